@@ -1,5 +1,7 @@
 """Clients of the HTTP API. Every request is safe to repeat, so one that gets no answer goes to the next ingress."""
 
+from __future__ import annotations
+
 import asyncio
 import contextlib
 import json
@@ -8,15 +10,16 @@ import threading
 import uuid
 from collections.abc import Coroutine
 from dataclasses import dataclass
-from typing import Any, Generic, Literal, Self, TypeVar
+from typing import TYPE_CHECKING, Any, Generic, Literal, Self, TypeVar
 from urllib.parse import quote
-
-import httpx
 
 from ._cluster import Where, find
 from ._failure import log
 from ._json import Json, dumps, text
 from ._service import Signal, Step, Workflow
+
+if TYPE_CHECKING:
+    import httpx
 
 In = TypeVar("In")
 Out = TypeVar("Out")
@@ -127,6 +130,10 @@ class AsyncClient:
         self._heard_at = dict.fromkeys(self._ingress, float("-inf"))
         self._probes: dict[str, asyncio.Task[None]] = {}
         self._headers = {"Authorization": f"Bearer {found.token}", "Content-Type": "application/json"}
+        # Imported here, so that a worker needs only the standard library.
+        import httpx
+
+        self._silences = httpx.TransportError, TimeoutError
         limits = httpx.Limits(max_connections=None, max_keepalive_connections=64)
         self._http = httpx.AsyncClient(verify=found._tls(), timeout=None, limits=limits, trust_env=False)
 
@@ -199,7 +206,7 @@ class AsyncClient:
                     pause = 0.25 if tries % len(self._ingress) == 0 else 0.0
                     try:
                         response = await self._try(base, method, path, body)
-                    except (httpx.TransportError, TimeoutError) as error:
+                    except self._silences as error:
                         cause = f"{base}: {error!r}"
                     else:
                         if response.is_success:
@@ -236,7 +243,7 @@ class AsyncClient:
 
     def _probe(self, base: str) -> asyncio.Task[None]:
         async def probe() -> None:
-            with contextlib.suppress(httpx.TransportError, TimeoutError):
+            with contextlib.suppress(*self._silences):
                 async with asyncio.timeout(self._silence):
                     await self._http.get(f"{base}/healthz")
                 self._heard_at[base] = asyncio.get_running_loop().time()

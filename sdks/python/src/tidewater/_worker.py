@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import hashlib
-import importlib.metadata
 import inspect
 import itertools
 import math
@@ -23,6 +22,7 @@ from ._failure import log
 from ._json import Json, dumps
 from ._run import Run
 from ._service import Definition, Service
+from ._version import VERSION
 from ._watchdog import exiting_if_blocked
 
 _FIRST_PAUSE, _LONGEST_PAUSE, _DIAL_SECONDS = 0.02, 1.0, 2.0
@@ -85,7 +85,7 @@ class Worker:
         self._tls.set_alpn_protocols(["tidewater-worker"])
         self._hello = {
             "token": self._cluster.worker_token,
-            "sdk": f"python/{importlib.metadata.version('tidewater')}",
+            "sdk": f"python/{VERSION}",
             "worker": secrets.token_hex(8),
             "machine": machine or os.environ.get("TIDEWATER_MACHINE"),
             "window": {"requests": window, "bytes": 16 << 20},

@@ -1,0 +1,75 @@
+"""The checkout: nine steps as one chain, in which each hands its result straight to the next."""
+
+from dataclasses import dataclass
+from typing import TypedDict
+
+from tidewater import Failure, Flow, Service
+
+from . import fraud, pricing, seat_hold
+from .order import Booking, Charge, Checkout, Order, Paid, Trip
+
+# These services are in TypeScript.
+record_order = Service.elsewhere("cart").step("record", Checkout, Checkout)
+spend_points = Service.elsewhere("loyalty").step("spend", Trip, Trip)
+refund_points = Service.elsewhere("loyalty").step("refund", Checkout, None)
+hold_room = Service.elsewhere("hotel").step("hold", Trip, Trip)
+release_room = Service.elsewhere("hotel").step("release", Checkout, None)
+hold_car = Service.elsewhere("car").step("hold", Trip, Charge)
+release_car = Service.elsewhere("car").step("release", Checkout, None)
+charge = Service.elsewhere("payment").step("charge", Charge, Paid)
+confirm = Service.elsewhere("confirmation").step("confirm", Paid, Booking)
+
+REFUSALS = {
+    "unknown_flight",
+    "sold_out",
+    "seat_taken",
+    "fraud",
+    "not_enough_points",
+    "unknown_hotel",
+    "no_room",
+    "unknown_car",
+    "no_car",
+    "declined",
+    "payment_unresolved",
+}
+
+
+class Booked(TypedDict):
+    Ok: Booking
+
+
+class Refused(TypedDict):
+    Err: str
+
+
+@dataclass(slots=True)
+class Ending:
+    order: Order  # a later `GET` has only the id, and must still name the shards
+    result: Booked | Refused
+
+
+service = Service("checkout")
+
+
+@service.workflow
+async def checkout(flow: Flow, order: Order) -> Ending:
+    """A checkout that is refused still has an `Ending`. The workflow itself fails only if it is left in doubt."""
+    try:
+        booking = await (
+            flow.chain(Checkout(flow.id, order))
+            .step(record_order, key=order.traveler)
+            .step(seat_hold.hold, key=order.flight, undo=seat_hold.release)
+            .step(pricing.quote, key=order.flight)
+            .step(fraud.screen, key=order.card)
+            .step(spend_points, key=order.traveler, undo=refund_points)
+            .step(hold_room, key=order.hotel or flow.id, undo=release_room)
+            .step(hold_car, key=order.car or flow.id, undo=release_car)
+            .step(charge, key=flow.id)
+            .step(confirm, key=flow.id)
+        )
+    except Failure as failure:
+        await flow.compensate()
+        if failure.reason not in REFUSALS:
+            raise
+        return Ending(order, Refused(Err=failure.reason))
+    return Ending(order, Booked(Ok=booking))

@@ -1,0 +1,1855 @@
+// Generated from src/ and the SDK by `npm run build`. Do not edit.
+
+// src/main.ts
+import { parseArgs } from "node:util";
+
+// ../../../../sdks/typescript/src/failure.ts
+import { inspect } from "node:util";
+var Failure = class extends Error {
+  name = "Failure";
+  kind;
+  keepWrites;
+  /** Whether some of the work may have been done all the same. */
+  inDoubt = false;
+  constructor(reason, options2 = {}) {
+    super(reason, options2);
+    this.kind = options2.retryable ? "retryable" : "terminal";
+    this.keepWrites = options2.keepWrites ?? false;
+  }
+  get reason() {
+    return this.message;
+  }
+};
+var Cancelled = class extends Failure {
+  name = "Cancelled";
+};
+var TimedOut = class extends Failure {
+  name = "TimedOut";
+};
+var Abandoned = class extends Error {
+  name = "Abandoned";
+};
+function shorten(reason) {
+  return reason.slice(0, 4096).toWellFormed();
+}
+function defect(reason) {
+  return { kind: "defect", reason: shorten(reason) };
+}
+function fromWire({ kind, reason, in_doubt: inDoubt = false }) {
+  return Object.assign(new (kind === "cancelled" ? Cancelled : Failure)(reason), { kind, inDoubt });
+}
+function toWire(failure) {
+  const wire = { kind: failure.kind, reason: shorten(failure.reason) };
+  if (failure.inDoubt) wire.in_doubt = true;
+  if (failure.keepWrites) wire.keep_writes = true;
+  return wire;
+}
+function failureIn(error) {
+  if (error instanceof AggregateError) {
+    const failures = error.errors.map(failureIn);
+    return failures.includes(void 0) ? void 0 : failures[0];
+  }
+  return error instanceof Failure ? error : void 0;
+}
+function messageOf(error) {
+  return error instanceof Error ? error.message : inspect(error);
+}
+function report(logger, name, error) {
+  try {
+    logger.error(`\`${name}\` threw ${inspect(error)}`);
+    return shorten(`\`${name}\` threw ${error instanceof Error ? `${error.name}: ` : ""}${messageOf(error)}`);
+  } catch {
+    return `\`${name}\` threw something that cannot be shown`;
+  }
+}
+
+// ../../../../sdks/typescript/src/json.ts
+import { randomUUID } from "node:crypto";
+var DEEPEST = 100;
+var TOO_LONG = 10n ** 308n;
+var LONG_DIGITS = /\d{16}/;
+var STRING_OR_NUMBER = /"[^"\\]*(?:\\.[^"\\]*)*"|-?\d+(\.\d+)?([eE][+-]?\d+)?/g;
+var MARK = randomUUID();
+var BadValue = class extends Error {
+  name = "BadValue";
+  #problem;
+  #path = [];
+  constructor(problem) {
+    super(problem);
+    this.#problem = problem;
+  }
+  /** @internal */
+  at(field) {
+    this.#path.unshift(String(field));
+    this.message = `at \`${this.#path.join(".")}\`: ${this.#problem}`;
+    return this;
+  }
+};
+function parse(text) {
+  if (!LONG_DIGITS.test(text)) return JSON.parse(text);
+  const marked = text.replace(
+    STRING_OR_NUMBER,
+    (token, fraction, exponent) => token.startsWith('"') || fraction || exponent || Number.isSafeInteger(Number(token)) ? token : `"${MARK}${token}"`
+  );
+  if (marked.length === text.length) return JSON.parse(text);
+  return JSON.parse(
+    marked,
+    (_, value) => typeof value === "string" && value.startsWith(MARK) ? BigInt(value.slice(MARK.length)) : value
+  );
+}
+function stringify(value) {
+  try {
+    const text = JSON.stringify(value);
+    if (!LONG_DIGITS.test(text)) return text;
+  } catch {
+  }
+  return exactly(value);
+}
+function exactly(value) {
+  if (typeof value === "bigint") return value.toString();
+  if (typeof value === "number" && Math.abs(value) > Number.MAX_SAFE_INTEGER) return value.toExponential();
+  if (typeof value !== "object" || value === null) return JSON.stringify(value);
+  if (Array.isArray(value)) return `[${value.map(exactly).join()}]`;
+  const fields = Object.entries(value).map(([key, item]) => `${JSON.stringify(key)}:${exactly(item)}`);
+  return `{${fields.join()}}`;
+}
+function narrowed(integer) {
+  return Number.isSafeInteger(Number(integer)) ? Number(integer) : integer;
+}
+function checkedText(value) {
+  if (typeof value !== "string") throw new BadValue(`expected a string, and found ${typeof value}`);
+  if (!value.isWellFormed()) throw new BadValue("the text has a lone surrogate");
+  return value;
+}
+function copy(value, depth = 0) {
+  switch (typeof value) {
+    case "string":
+      return checkedText(value);
+    case "boolean":
+      return value;
+    case "number":
+      if (!Number.isFinite(value)) throw new BadValue(`JSON has no ${value}`);
+      return value;
+    case "bigint":
+      if (value <= -TOO_LONG || value >= TOO_LONG) throw new BadValue("the integer has over 308 digits");
+      return narrowed(value);
+    case "object":
+      if (value === null) return null;
+      if (depth >= DEEPEST) throw new BadValue(`it nests more than ${DEEPEST} deep`);
+      return Array.isArray(value) ? copyArray(value, depth + 1) : copyObject(value, depth + 1);
+    default:
+      throw new BadValue(`JSON has no ${typeof value}`);
+  }
+}
+function copyArray(items, depth) {
+  const made = [];
+  try {
+    for (const item of items) made.push(copy(item, depth));
+  } catch (error) {
+    throw error instanceof BadValue ? error.at(made.length) : error;
+  }
+  return made;
+}
+function copyObject(object, depth) {
+  const prototype = Object.getPrototypeOf(object);
+  if (prototype !== Object.prototype && prototype !== null) {
+    throw new BadValue(`a ${object.constructor.name} would come back as something else. Use plain objects and arrays`);
+  }
+  const made = {};
+  for (const key of Object.keys(object)) {
+    const item = object[key];
+    if (item === void 0) continue;
+    try {
+      const value = copy(item, depth);
+      if (checkedText(key) !== "__proto__") made[key] = value;
+      else Object.defineProperty(made, key, { value, enumerable: true, writable: true, configurable: true });
+    } catch (error) {
+      throw error instanceof BadValue ? error.at(key) : error;
+    }
+  }
+  return made;
+}
+
+// ../../../../sdks/typescript/src/schema.ts
+var LossyValue = class extends BadValue {
+};
+var retiredFields = /* @__PURE__ */ new WeakMap();
+function validate(schema, value) {
+  if (!schema) return value;
+  const result = schema["~standard"].validate(value);
+  if (result instanceof Promise) {
+    result.catch(() => void 0);
+    throw new BadValue("the schema must not be async");
+  }
+  if (!result.issues) return result.value;
+  const [issue] = result.issues;
+  const error = new BadValue(issue?.message ?? "it does not fit the schema");
+  for (const part of [...issue?.path ?? []].reverse()) error.at(typeof part === "object" ? part.key : part);
+  throw error;
+}
+function read(schema, value) {
+  const result = validate(schema, value);
+  if (schema) compare(value, result, "", retiredFields.get(schema), false);
+  return result;
+}
+function write(schema, value) {
+  const written2 = copy(value ?? null);
+  if (schema) compare(written2, validate(schema, written2), "", retiredFields.get(schema), true);
+  return written2;
+}
+function compare(before, after, path, retired, isWriting) {
+  if (before === after || before === null) return;
+  if (typeof before !== "object") {
+    const isEqual = (typeof before === "bigint" || typeof after === "bigint") && typeof after !== "string";
+    if (isEqual && before == after) return;
+    if (typeof before === "bigint" && typeof after === "number") throw new LossyValue("a number would round this");
+    if (isWriting) throw new BadValue("the schema would read this back as another value");
+    return;
+  }
+  const isArray = Array.isArray(before);
+  for (const key of Object.keys(before)) {
+    const item = before[key] ?? null;
+    const isKept = typeof after === "object" && after !== null && Object.hasOwn(after, key);
+    const inner = isArray || !retired ? path : path ? `${path}.${key}` : key;
+    try {
+      if (isKept) compare(item, after[key], inner, retired, isWriting);
+      else if (item !== null && !retired?.has(inner)) throw new LossyValue("the schema would drop this field");
+    } catch (error) {
+      throw error instanceof BadValue ? error.at(key) : error;
+    }
+  }
+}
+function describe(schema) {
+  try {
+    return schema?.["~standard"].jsonSchema?.input({ target: "draft-2020-12" }) ?? {};
+  } catch {
+    return {};
+  }
+}
+
+// ../../../../sdks/typescript/src/calls.ts
+var LONGEST_TIMER_MS = 2 ** 31 - 1;
+function attempt(connection, id, [verb, name, key, sent, limit, detail]) {
+  const { definitions, logger, calls } = connection.host;
+  const definition = definitions.get(name);
+  const kind = verb === "call" && detail !== null ? "idempotent" : "at-most-once";
+  if (definition?.settings.kind !== kind) {
+    connection.finish(id, ["unfit", `this worker has no ${kind} effect \`${name}\``]);
+    return;
+  }
+  let input;
+  try {
+    input = read(definition.input, sent);
+  } catch (error) {
+    const reply = verb === "resolve" || error instanceof LossyValue ? "unfit" : "not-called";
+    connection.finish(id, [reply, shorten(`cannot read the input of \`${name}\`: ${messageOf(error)}`)]);
+    return;
+  }
+  const aborter = new AbortController();
+  const end = (reply) => {
+    clearTimeout(timer);
+    if (calls.delete(giveUp)) connection.finish(id, reply);
+  };
+  const giveUp = (why) => {
+    end(["unclear", why]);
+    aborter.abort(new Abandoned(why));
+  };
+  const late = `\`${name}\` passed its time limit of ${limit} ms`;
+  const timer = setTimeout(giveUp, Math.min(limit, LONGEST_TIMER_MS), late);
+  calls.add(giveUp);
+  const call = {
+    key,
+    [verb === "call" ? "idempotencyKey" : "afterRestore"]: detail ?? void 0,
+    // Making a signal costs more than the rest of a call, so one is made only for code that uses it.
+    get signal() {
+      return aborter.signal;
+    }
+  };
+  void replyOf(definition, () => definition[verb]?.(input, call), logger).then(end);
+}
+async function replyOf({ name, answer }, code, logger) {
+  let value;
+  try {
+    value = await code();
+  } catch (error) {
+    return error instanceof Failure ? ["failed", [], toWire(error)] : ["unclear", report(logger, name, error)];
+  }
+  try {
+    return ["answer", write(answer, value)];
+  } catch (error) {
+    return ["failed", [], defect(`cannot write the answer of \`${name}\`: ${messageOf(error)}`)];
+  }
+}
+
+// ../../../../sdks/typescript/src/cluster.ts
+import { readFileSync, statSync } from "node:fs";
+import { isIPv4 } from "node:net";
+import { join } from "node:path";
+function loadCluster(path) {
+  const file = statSync(path).isDirectory() ? join(path, "cluster.json") : path;
+  const text = new TextDecoder().decode(readFileSync(file));
+  try {
+    const listed = JSON.parse(text);
+    return {
+      ingress: listed.ingress,
+      token: listed.client_token ?? listed.token,
+      workerAddresses: listed.worker_addresses,
+      workerToken: listed.worker_token,
+      authority: listed.authority ?? void 0,
+      hasNoTls: listed.ingress.length > 0 && listed.ingress.every((url) => url.startsWith("http://"))
+    };
+  } catch (cause) {
+    throw new Error(`${file} is not a cluster's \`cluster.json\`: ${messageOf(cause)}`, { cause });
+  }
+}
+function find(cluster = process.env.TIDEWATER_CLUSTER) {
+  if (!cluster) throw new Error("no cluster is named. Pass its folder, or set TIDEWATER_CLUSTER");
+  return typeof cluster === "string" ? loadCluster(cluster) : cluster;
+}
+function tlsOptions({ authority }) {
+  return { minVersion: "TLSv1.3", ...authority !== void 0 && { ca: readFileSync(authority) } };
+}
+function needsTls({ authority, hasNoTls }, host) {
+  const isLoopback = isIPv4(host) ? host.startsWith("127.") : host === "::1" || host === "localhost";
+  return authority !== void 0 || !(isLoopback || hasNoTls);
+}
+function hostAndPort(address) {
+  const [, host, port] = /^\[?([^/\]]+)\]?:(\d+)$/.exec(address) ?? [];
+  if (!host || !(Number(port) > 0 && Number(port) < 65536)) throw new TypeError(`"${address}" is not \`host:port\``);
+  return { host, port: Number(port) };
+}
+
+// ../../../../sdks/typescript/src/state.ts
+var LARGEST_AMOUNT = 2n ** 63n - 1n;
+var LARGEST_ITEM = 2 ** 32 - 1;
+var Part = class {
+  constructor(service2, name, row) {
+    this.service = service2;
+    this.name = name;
+    this.row = row;
+    this.id = row === null ? name : `${name}/${checkedText(row)}`;
+  }
+  service;
+  name;
+  row;
+  /** @internal Tells this apart from every other row of a key. No name has a slash. */
+  id;
+  nested(row) {
+    if (this.row !== null) throw new TypeError(`\`${this.name}\` is indexed twice`);
+    return checkedText(row);
+  }
+};
+var Row = class extends Part {
+  constructor(service2, name, row, schema) {
+    super(service2, name, row);
+    this.schema = schema;
+  }
+  schema;
+};
+var Counter = class _Counter extends Part {
+  kind = "counter";
+  /** Another counter, which is nested under the key by this name. */
+  at(row) {
+    return new _Counter(this.service, this.name, this.nested(row));
+  }
+};
+var Pool = class _Pool extends Part {
+  kind = "pool";
+  /** Another pool, which is nested under the key by this name. */
+  at(row) {
+    return new _Pool(this.service, this.name, this.nested(row));
+  }
+};
+function hinted(part, hints) {
+  return part.row === null && hints && Object.hasOwn(hints, part.name) ? hints[part.name] : void 0;
+}
+function within(value, largest) {
+  const isInteger = Number.isSafeInteger(value) || typeof value === "bigint" && typeof largest === "bigint";
+  if (isInteger && value >= 0 && value <= largest) return value;
+  throw new RangeError(`expected an integer from 0 to ${largest}, and found ${value}`);
+}
+function add(one, other) {
+  const isExact = typeof one === "number" && typeof other === "number" && Number.isSafeInteger(one + other);
+  return isExact ? one + other : narrowed(BigInt(one) + BigInt(other));
+}
+var State = class {
+  /** @internal */
+  isOpen = true;
+  /** @internal */
+  uses = [];
+  /** @internal The reply that a value which cannot be read forces, even if the code catches the exception. */
+  verdict;
+  #service;
+  #hints;
+  #send;
+  #read;
+  #written;
+  #changes;
+  #answers;
+  #aborter;
+  #isStopped = false;
+  /** The key that the step was sent to. */
+  key;
+  /** No other step in the cluster's life has this id. It is null in a query. */
+  stepId;
+  /** @internal */
+  constructor(send, service2, key, stepId, hints) {
+    this.#send = send;
+    this.#service = service2;
+    this.#hints = hints;
+    this.key = key;
+    this.stepId = stepId;
+  }
+  /** No other run in the cluster's life has this id. A step and its undo share it. */
+  get runId() {
+    if (this.stepId === null) throw new Error("a query belongs to no run");
+    return this.stepId.slice(0, this.stepId.lastIndexOf("/"));
+  }
+  /** Aborted if the node gives this attempt up. Pass it to slow reads from outside. */
+  get signal() {
+    this.#aborter ??= new AbortController();
+    if (this.#isStopped) this.#aborter.abort(new Abandoned("this step was given up"));
+    return this.#aborter.signal;
+  }
+  /** Reads a copy of a row, or gives `undefined` if there is none. */
+  async get(row) {
+    this.#check(row);
+    let found = this.#written?.get(row.id) ?? this.#read?.get(row.id);
+    if (!found) {
+      found = this.#hints.left?.get(row.id) ?? hinted(row, this.#hints.sent.rows);
+      if (found) this.uses.push(["get", row.name, row.row]);
+      else found = await this.#ask(["get", row.name, row.row]);
+      (this.#read ??= /* @__PURE__ */ new Map()).set(row.id, found);
+    }
+    return found.length ? this.decode("a row", row.name, row.schema, copy(found[0])) : void 0;
+  }
+  /** Writes a copy of the value. */
+  set(row, value) {
+    this.#check(row);
+    const written2 = write(row.schema, value);
+    (this.#written ??= /* @__PURE__ */ new Map()).set(row.id, [written2]);
+    this.uses.push(["set", row.name, row.row, written2]);
+  }
+  /** Removes a row, if there is one. */
+  delete(row) {
+    this.#check(row);
+    (this.#written ??= /* @__PURE__ */ new Map()).set(row.id, []);
+    this.uses.push(["delete", row.name, row.row]);
+  }
+  /** Adds `amount` to what is in use, unless that would pass the limit `of`. */
+  async take(counter, amount, { of }) {
+    this.#check(counter);
+    const use = ["take", counter.name, counter.row, within(amount, LARGEST_AMOUNT), within(of, LARGEST_AMOUNT)];
+    const total = this.#total(counter);
+    if (total === void 0) return await this.#ask(use);
+    const fits = add(total, amount) <= of;
+    if (fits) this.#change(counter, amount);
+    this.uses.push([...use, fits]);
+    return fits;
+  }
+  /** Subtracts `amount` from what is in use, which may go below zero. */
+  giveBack(counter, amount) {
+    this.#check(counter);
+    this.uses.push(["give-back", counter.name, counter.row, within(amount, LARGEST_AMOUNT)]);
+    this.#change(counter, -BigInt(amount));
+  }
+  /** The exact amount in use. This depends on every unsaved take, so it suits queries best. */
+  async used(counter) {
+    this.#check(counter);
+    const total = this.#total(counter);
+    if (total === void 0) return await this.#ask(["used", counter.name, counter.row]);
+    this.uses.push(["used", counter.name, counter.row, total]);
+    return total;
+  }
+  /** Takes `count` free items from 1 to `of`, all or none. They need not be the lowest. */
+  async takeAny(pool, count, { of }) {
+    this.#check(pool);
+    const use = ["take-any", pool.name, pool.row, within(count, LARGEST_ITEM), within(of, LARGEST_ITEM)];
+    const offer = hinted(pool, this.#hints.sent.pools) ?? [];
+    const items = offer.filter((item) => item >= 1 && item <= of).slice(0, count);
+    if (items.length < count) return await this.#ask(use) ?? void 0;
+    for (const item of items) offer.splice(offer.indexOf(item), 1);
+    this.uses.push([...use, [...items]]);
+    return items;
+  }
+  /** Takes exactly these items, all or none. */
+  async takeThese(pool, items) {
+    this.#check(pool);
+    const wanted = Array.from(items, (item) => within(item, LARGEST_ITEM));
+    const use = ["take-these", pool.name, pool.row, wanted];
+    const offer = hinted(pool, this.#hints.sent.pools) ?? [];
+    if (offer.filter((item) => wanted.includes(item)).length < wanted.length) return await this.#ask(use);
+    for (const item of wanted) offer.splice(offer.indexOf(item), 1);
+    this.uses.push([...use, true]);
+    return true;
+  }
+  /** Frees those of the items that are taken. */
+  putBack(pool, items) {
+    this.#check(pool);
+    this.uses.push(["put-back", pool.name, pool.row, Array.from(items, (item) => within(item, LARGEST_ITEM))]);
+  }
+  /** How many items are taken. This depends on every unsaved take, so it suits queries best. */
+  async taken(pool) {
+    this.#check(pool);
+    return await this.#ask(["taken", pool.name, pool.row]);
+  }
+  /** @internal */
+  decode(what, owner, schema, value) {
+    try {
+      return read(schema, value);
+    } catch (error) {
+      const why = shorten(`cannot read ${what} of \`${owner}\`: ${messageOf(error)}`);
+      this.verdict ??= error instanceof LossyValue ? ["unfit", why] : ["failed", defect(why)];
+      throw error;
+    }
+  }
+  /** @internal */
+  hear(value) {
+    const answer = this.#answers?.shift();
+    if (!answer) throw new Error("a value came that no read had asked for");
+    answer.resolve(value);
+  }
+  /** @internal */
+  close(isStopped) {
+    this.isOpen = false;
+    this.#isStopped = isStopped;
+    this.#answers?.forEach((answer) => {
+      answer.reject(new Abandoned("this step is over"));
+    });
+    if (isStopped) this.#aborter?.abort(new Abandoned("this step was given up"));
+  }
+  /** @internal Hands what this step knows to the next of its line. */
+  leave(keepsWrites) {
+    const left = this.#hints.left ??= /* @__PURE__ */ new Map();
+    this.#read?.forEach((found, id) => left.set(id, found));
+    if (!keepsWrites) return;
+    this.#written?.forEach((found, id) => left.set(id, found));
+    const counters = this.#hints.sent.counters ?? {};
+    this.#changes?.forEach((change, name) => {
+      if (Object.hasOwn(counters, name)) counters[name] = add(counters[name] ?? 0, change);
+    });
+  }
+  #check(part) {
+    if (!this.isOpen) throw new Abandoned("this step is over, and its state cannot be used");
+    if (part.service !== this.#service) {
+      throw new Error(`\`${part.name}\` belongs to \`${part.service}\`, and this step to \`${this.#service}\``);
+    }
+  }
+  #total(counter) {
+    const total = hinted(counter, this.#hints.sent.counters);
+    return total === void 0 ? void 0 : add(total, this.#changes?.get(counter.id) ?? 0);
+  }
+  #change(counter, amount) {
+    (this.#changes ??= /* @__PURE__ */ new Map()).set(counter.id, add(this.#changes.get(counter.id) ?? 0, amount));
+  }
+  #ask(question) {
+    this.#send(["read", this.uses, question]);
+    this.uses = [];
+    this.#hints.sent = {};
+    this.#hints.left = void 0;
+    return new Promise((resolve, reject) => (this.#answers ??= []).push({ resolve, reject }));
+  }
+};
+
+// ../../../../sdks/typescript/src/service.ts
+function checkedName(name) {
+  if (typeof name === "string" && /^(?!\.)[\w.-]{1,64}$/.test(name)) return name;
+  throw new TypeError(`"${name}" is no name: use 1 to 64 of A-Z, a-z, 0-9, ".", "_" and "-", and no dot first`);
+}
+function positive(what, value, largest = 2 ** 32 - 1) {
+  if (value === void 0) return null;
+  if (Number.isInteger(value) && value >= 1 && value <= largest) return value;
+  throw new RangeError(`\`${what}\` must be an integer from 1 to ${largest}, and is ${value}`);
+}
+function checkedCode(name, code) {
+  if (typeof code === "function") return code;
+  throw new TypeError(`\`${name}\` needs a function`);
+}
+var Elsewhere = class {
+  name;
+  constructor(name) {
+    this.name = checkedName(name);
+  }
+  /** One of its handlers or effects. */
+  step(name, schemas = {}) {
+    return { kind: "step", ...this.#declared(name, schemas) };
+  }
+  /** One of its workflows. */
+  workflow(name, schemas = {}) {
+    return { kind: "workflow", ...this.#declared(name, schemas) };
+  }
+  #declared(name, { input, output }) {
+    return { service: this.name, name: `${this.name}/${checkedName(name)}`, input, output };
+  }
+};
+var Service = class {
+  name;
+  /** @internal */
+  definitions = /* @__PURE__ */ new Map();
+  #names;
+  #shards;
+  #state = /* @__PURE__ */ new Set();
+  constructor(name, shards) {
+    this.#names = new Elsewhere(name);
+    this.#shards = positive("shards", shards);
+    this.name = name;
+  }
+  /** One row for each key. */
+  value(name, schema) {
+    return new Row(this.name, this.#claim(name), null, schema);
+  }
+  /** Any number of named rows for each key. */
+  table(name, schema) {
+    this.#claim(name);
+    return { at: (row) => new Row(this.name, name, checkedText(row), schema) };
+  }
+  /** A stock of things that are all alike, for each key. */
+  counter(name) {
+    return new Counter(this.name, this.#claim(name), null);
+  }
+  /** Numbered things, for each key. */
+  pool(name) {
+    return new Pool(this.name, this.#claim(name), null);
+  }
+  handler(name, second, third) {
+    const options2 = third ? second : {};
+    const step = this.#names.step(name, options2);
+    const settings = {
+      query: Boolean(options2.query),
+      reads_outside: Boolean(options2.readsOutside),
+      time_limit_ms: positive("timeLimitMs", options2.timeLimitMs)
+    };
+    this.#define({ ...step, section: "handlers", settings, code: checkedCode(name, third ?? second) });
+    return step;
+  }
+  workflow(name, second, third) {
+    const options2 = third ? second : {};
+    const workflow = this.#names.workflow(name, options2);
+    const signals = Object.fromEntries((options2.signals ?? []).map((it) => [it.name, describe(it.schema)]));
+    const settings = { exposed: Boolean(options2.expose), signals };
+    this.#define({ ...workflow, section: "workflows", settings, code: checkedCode(name, third ?? second) });
+    return workflow;
+  }
+  /** An effect whose outside can say whether a call has arrived, and refuse it from then on if not. */
+  atMostOnce(name, effect) {
+    const settings = { kind: "at-most-once", attempts: null, deadline_ms: null, may_repeat_after_restore: false };
+    return this.#effect(name, effect, checkedCode("resolve", effect.resolve), settings);
+  }
+  /** An effect whose outside drops repeated calls by a key. */
+  idempotent(name, effect) {
+    return this.#effect(name, effect, void 0, {
+      kind: "idempotent",
+      attempts: positive("attempts", effect.attempts),
+      deadline_ms: positive("deadlineMs", effect.deadlineMs, Number.MAX_SAFE_INTEGER),
+      may_repeat_after_restore: Boolean(effect.mayRepeatAfterRestore)
+    });
+  }
+  /** @internal */
+  describe() {
+    const section = (sought) => Object.fromEntries(
+      [...this.definitions.values()].filter((it) => it.section === sought).map((it) => [
+        it.name.slice(this.name.length + 1),
+        { input: describe(it.input), output: describe(it.output), ...it.settings }
+      ])
+    );
+    const [handlers, effects, workflows] = [section("handlers"), section("effects"), section("workflows")];
+    return { shards: this.#shards, handlers, effects, workflows };
+  }
+  #effect(name, effect, resolve, settings) {
+    const step = this.#names.step(name, effect);
+    this.#define({
+      ...step,
+      section: "effects",
+      settings: {
+        ...settings,
+        records: Boolean(effect.record),
+        small_results: Boolean(effect.smallResults),
+        time_limit_ms: positive("timeLimitMs", effect.timeLimitMs)
+      },
+      code: effect.record && checkedCode("record", effect.record),
+      call: checkedCode("call", effect.call),
+      resolve,
+      answer: effect.answer ?? (effect.record ? void 0 : effect.output)
+    });
+    return step;
+  }
+  #define(definition) {
+    if (this.definitions.has(definition.name)) throw new Error(`\`${definition.name}\` is declared twice`);
+    this.definitions.set(definition.name, definition);
+  }
+  #claim(name) {
+    if (this.#state.has(checkedName(name))) throw new Error(`\`${this.name}\` already has state named \`${name}\``);
+    this.#state.add(name);
+    return name;
+  }
+};
+function service(name, options2 = {}) {
+  return new Service(name, options2.shards);
+}
+
+// ../../../../sdks/typescript/src/worker.ts
+import { createHash as createHash2, randomBytes } from "node:crypto";
+import { once, setMaxListeners } from "node:events";
+import { createRequire } from "node:module";
+import net from "node:net";
+import { setTimeout as sleep } from "node:timers/promises";
+import tls from "node:tls";
+
+// ../../../../sdks/typescript/src/flow.ts
+import { createHash } from "node:crypto";
+
+// ../../../../sdks/typescript/src/run.ts
+import { AsyncLocalStorage } from "node:async_hooks";
+
+// ../../../../sdks/typescript/src/rest.ts
+var waiting = [];
+function atRest(callback) {
+  if (waiting.push(callback) > 1) return;
+  queueMicrotask(() => {
+    const callbacks = waiting;
+    waiting = [];
+    process.nextTick(() => {
+      for (const callback2 of callbacks) callback2();
+    });
+  });
+}
+
+// ../../../../sdks/typescript/src/run.ts
+var GIVE_UP = /* @__PURE__ */ Symbol("give up");
+var branches = new AsyncLocalStorage();
+function ignore() {
+}
+function taskOf(promise, giveUp = ignore) {
+  promise.catch(ignore);
+  promise[GIVE_UP] = giveUp;
+  return promise;
+}
+var Run = class {
+  constructor(name, begin2) {
+    this.name = name;
+    this.#begin = begin2;
+  }
+  name;
+  time = 0;
+  isCancelled = false;
+  isReplaying = false;
+  isOver = false;
+  unfit;
+  #isActive = false;
+  #commands = [];
+  #number = 0;
+  #begin;
+  #waits = /* @__PURE__ */ new Map();
+  /** Calls back with a list of commands for each activation. All but the last are replayed. */
+  activate(activations, done) {
+    const decisions = [];
+    let next = 0;
+    const advance = () => {
+      for (let activation; activation = activations[decisions.length]; next = 0) {
+        [this.time, this.isCancelled] = activation;
+        this.isReplaying = decisions.length < activations.length - 1;
+        this.#isActive = true;
+        let hasWoken = this.#start();
+        for (let result; !hasWoken && !this.isOver && (result = activation[2][next]); next++) {
+          hasWoken = this.#deliver(...result);
+        }
+        if (hasWoken) {
+          atRest(advance);
+          return;
+        }
+        if (this.#waits.size === 0) this.pause(`\`${this.name}\` waits for something that is not from its flow`);
+        decisions.push(this.#commands);
+        this.#commands = [];
+      }
+      this.#isActive = false;
+      done(decisions);
+    };
+    advance();
+  }
+  #start() {
+    const begin2 = this.#begin;
+    this.#begin = void 0;
+    begin2?.();
+    return begin2 !== void 0;
+  }
+  #deliver(number, hasSucceeded, value) {
+    const wait = this.#waits.get(number);
+    if (!wait) return false;
+    this.#waits.delete(number);
+    try {
+      if (hasSucceeded) wait.resolve(read(wait.schema, value));
+      else wait.reject(fromWire(value));
+    } catch (error) {
+      this.pause(`what came from \`${wait.name}\` cannot be read: ${messageOf(error)}`);
+    }
+    return true;
+  }
+  get branch() {
+    const branch = branches.getStore();
+    return branch?.run === this ? branch : void 0;
+  }
+  /** Whether the calling code is on a side of a race that has been lost. */
+  get hasLost() {
+    for (let branch = this.branch; branch; branch = branch.parent) if (branch.hasLost) return true;
+    return false;
+  }
+  /** Pauses the run if its code was woken by something that a replay would not repeat. */
+  checkActive() {
+    if (!this.#isActive) this.pause(`\`${this.name}\` went on after it awaited something that is not from its flow`);
+  }
+  command(command) {
+    this.checkActive();
+    if (!this.isOver) this.#commands.push(command);
+  }
+  /** Sends a command that has a result. `name` says what the result comes from. */
+  open(kind, details, name, schema) {
+    if (this.hasLost) return taskOf(new Promise(ignore));
+    const number = ++this.#number;
+    this.command([kind, number, ...details]);
+    let isHeard = false;
+    const promise = new Promise((resolve, reject) => {
+      const hear = (value) => {
+        isHeard = kind === "chain" || kind === "child";
+        resolve(value);
+      };
+      this.#waits.set(number, { name, schema, resolve: hear, reject });
+    });
+    const task = taskOf(promise, (isAwaitedElsewhere) => {
+      const wait = this.#waits.get(number);
+      this.#waits.delete(number);
+      if (wait || isHeard) this.command([wait ? "drop" : "lost", number]);
+      isHeard = false;
+      if (isAwaitedElsewhere) wait?.reject(new Abandoned(`the wait for \`${name}\` has lost a race`));
+    });
+    for (let branch = this.branch; branch; branch = branch.parent) branch.tasks.push(task);
+    return task;
+  }
+  end(command) {
+    this.command(command);
+    this.isOver = true;
+  }
+  pause(why) {
+    if (!this.isOver) this.unfit = shorten(why);
+    this.isOver = true;
+  }
+};
+
+// ../../../../sdks/typescript/src/flow.ts
+var SHIELDED = 1;
+var ACCOUNTED_FOR = 2;
+function wholeMilliseconds(span) {
+  if (typeof span !== "number" || Number.isNaN(span)) throw new RangeError(`${span} is not a number of milliseconds`);
+  return Math.min(Math.max(Math.ceil(span), 0), Number.MAX_SAFE_INTEGER);
+}
+function written(name, schema, input) {
+  try {
+    return write(schema, input);
+  } catch (error) {
+    throw fromWire(defect(`cannot write the input of \`${name}\`: ${messageOf(error)}`));
+  }
+}
+function split(rest) {
+  return rest.length === 1 ? [null, rest[0]] : rest;
+}
+var Chain = class _Chain {
+  #send;
+  #input;
+  #steps;
+  #last;
+  #task;
+  /** @internal */
+  constructor(send, input, steps, last) {
+    this.#send = send;
+    this.#input = input;
+    this.#steps = steps;
+    this.#last = last;
+  }
+  /** Adds a step, whose input is the output of the one before. */
+  step(step, { key, undo }) {
+    if (undo && undo.service !== step.service) {
+      throw new TypeError(`\`${undo.name}\` must be in the service of \`${step.name}\`, which it undoes`);
+    }
+    const input = this.#last ? this.#input : written(step.name, step.input, this.#input);
+    return new _Chain(this.#send, input, [...this.#steps, [step.name, checkedText(key), undo?.name ?? null]], step);
+  }
+  /** Sends the chain now, unless it has been sent. Awaiting it does the same. */
+  run() {
+    this.#task ??= this.#last ? this.#send(this.#input, this.#steps, this.#last) : taskOf(Promise.resolve(this.#input));
+    return this.#task;
+  }
+  then(succeeded, failed) {
+    return this.run().then(succeeded, failed);
+  }
+};
+var Flow = class _Flow {
+  #shared;
+  #run;
+  #flags;
+  /** @internal */
+  constructor(shared, flags) {
+    this.#shared = shared;
+    this.#run = shared.run;
+    this.#flags = flags;
+  }
+  /** The id that the workflow was started under. */
+  get id() {
+    return this.#shared.id;
+  }
+  /** Sends one step at once. */
+  call(step, ...rest) {
+    const [input, options2] = split(rest);
+    return this.chain(input, options2).step(step, options2).run();
+  }
+  /** Begins a chain of steps. It takes half the hops of calling each in turn, and one activation in all. */
+  chain(input, { retry } = {}) {
+    const builtAt = this.#shared.compensations;
+    const policy = retry && {
+      attempts: positive("attempts", retry.attempts) ?? 10,
+      first_pause_ms: wholeMilliseconds(retry.firstPauseMs ?? 100),
+      longest_pause_ms: wholeMilliseconds(retry.longestPauseMs ?? 6e4)
+    };
+    const send = (first, steps, last) => builtAt === this.#shared.compensations ? this.#run.open("chain", [this.#flags, first, steps, policy ?? null], last.name, last.output) : taskOf(Promise.reject(new Failure("not sent, since an undo that may be for it has already run")));
+    return new Chain(send, input, []);
+  }
+  /** Adds any step to the undos. Name it before the step that it undoes, which may then not have happened. */
+  undoWith(step, input, { key }) {
+    try {
+      this.#run.command(["undo", step.name, checkedText(key), write(step.input, input)]);
+    } catch (error) {
+      this.#run.pause(`cannot write the input of the undo \`${step.name}\`: ${messageOf(error)}`);
+      throw error;
+    }
+    this.#shared.hasNamedUndo = true;
+  }
+  /** Runs the undos that are owed, as a workflow that fails does by itself. Fails if any undo so far has. */
+  compensate() {
+    if (this.#shared.hasNamedUndo) this.#shared.compensations++;
+    this.#shared.hasNamedUndo = false;
+    return this.#run.open("compensate", [], "compensate");
+  }
+  /** Waits, through any number of restarts. */
+  sleep(milliseconds) {
+    const until = wholeMilliseconds(this.#run.time + wholeMilliseconds(milliseconds));
+    return this.#run.open("sleep", [this.#flags, until], "sleep");
+  }
+  /** Waits until the wall clock shows this time. */
+  sleepUntil(time) {
+    return this.sleep(time.getTime() - this.#run.time);
+  }
+  /** Takes the oldest unread signal of this kind, waiting for one if need be. */
+  signal(signal2) {
+    return this.#run.open("signal", [this.#flags, signal2.name], signal2.name, signal2.schema);
+  }
+  /** Starts a workflow, or joins the one with this id and input, and waits for its end. */
+  child(workflow, ...rest) {
+    return this.#run.open("child", this.#childDetails(workflow, split(rest)), workflow.name, workflow.output);
+  }
+  /** Like `child`, but waits only until the workflow has started, and never cancels it. */
+  spawn(workflow, ...rest) {
+    return this.#run.open("spawn", this.#childDetails(workflow, split(rest)), workflow.name);
+  }
+  /**
+   * Like `Promise.race`, but gives up the losers. A timer is withdrawn, a wait for a signal takes none, and a child is
+   * cancelled. A chain finishes, and its own undos run. A function that loses is never resumed.
+   */
+  race(...sides) {
+    if (!sides.every((side) => typeof side === "function" || side instanceof Chain || GIVE_UP in side)) {
+      throw new TypeError("a side of a race must come straight from the flow, or be a function");
+    }
+    const tasks = sides.map((side) => this.#begin(side));
+    let isDecided = false;
+    const giveUp = (isAwaitedElsewhere, winner) => {
+      isDecided = true;
+      for (const task of tasks) if (task !== winner) task[GIVE_UP](isAwaitedElsewhere);
+    };
+    let abandon;
+    const first = new Promise((resolve, reject) => {
+      abandon = reject;
+      for (const task of tasks) {
+        const decide = () => {
+          if (isDecided) return;
+          giveUp(true, task);
+          resolve(task);
+        };
+        task.then(decide, decide);
+      }
+    });
+    const race = taskOf(first, (isAwaitedElsewhere) => {
+      if (isAwaitedElsewhere) abandon(new Abandoned("this race has lost another"));
+      giveUp(isAwaitedElsewhere);
+    });
+    return race;
+  }
+  /** Races the work against a timer, and throws `TimedOut` if that wins. */
+  timeout(milliseconds, work) {
+    const timer = this.shielded().sleep(milliseconds);
+    const late = timer.then(() => Promise.reject(new TimedOut("timed out")));
+    return this.race(work, taskOf(late, timer[GIVE_UP]));
+  }
+  /** Ends this code, and starts the workflow afresh under the same id, with the signals that are unread. */
+  async continueAs(input) {
+    const run = this.#run;
+    if (run.isCancelled && !(this.#flags & SHIELDED)) throw fromWire({ kind: "cancelled", reason: "cancelled" });
+    if (!run.hasLost) run.end(["continue-as", this.#flags, written(run.name, this.#shared.input, input)]);
+    return new Promise(() => void 0);
+  }
+  /** The time at which the code was last woken. A replay sees the same. */
+  now() {
+    return new Date(this.#run.time);
+  }
+  /** A number from 0 up to 1, which is the same in a replay. It is not fit for secrets. */
+  random() {
+    return Number(this.#draw().readBigUInt64BE() >> 11n) / 2 ** 53;
+  }
+  /** A random UUID, which is the same in a replay. */
+  uuid() {
+    const bytes = this.#draw();
+    bytes.writeUInt8(bytes.readUInt8(6) & 15 | 64, 6);
+    bytes.writeUInt8(bytes.readUInt8(8) & 63 | 128, 8);
+    return bytes.toString("hex", 0, 16).replace(/(.{8})(.{4})(.{4})(.{4})/, "$1-$2-$3-$4-");
+  }
+  /** Whether the run has been cancelled, so that waits and new steps throw `Cancelled`. */
+  get isCancelled() {
+    return this.#run.isCancelled;
+  }
+  /** A handle that takes no notice of the run's cancellation, for clean-up. */
+  shielded() {
+    return new _Flow(this.#shared, this.#flags | SHIELDED);
+  }
+  /** A handle for steps whose doubt the code deals with itself. Any other doubt puts a failed run in doubt. */
+  accountedFor() {
+    return new _Flow(this.#shared, this.#flags | ACCOUNTED_FOR);
+  }
+  /** Whether to take the new side of a change. It is false only for a run that got this far without it. */
+  patched(name) {
+    return this.#patch(name, { mayBeNew: true, isRequired: true });
+  }
+  /** Stands where `patched` stood, to take a change back. It is true only for a run that took the new side. */
+  wasPatched(name) {
+    return this.#patch(name, { mayBeNew: false, isRequired: false });
+  }
+  /** Stands where `patched` stood once the old side is gone, until the runs that met `patched` have ended. */
+  retirePatch(name) {
+    this.#patch(name, { mayBeNew: true, isRequired: false });
+  }
+  #patch(name, { mayBeNew, isRequired }) {
+    const patches = this.#shared.patches ??= /* @__PURE__ */ new Map();
+    let answer = patches.get(checkedName(name));
+    if (answer === void 0) {
+      answer = this.#shared.journaledPatches.includes(name) || mayBeNew && !this.#run.isReplaying;
+      patches.set(name, answer);
+      if (answer) this.#run.command(["patch", name, isRequired]);
+    }
+    return answer;
+  }
+  #draw() {
+    this.#run.checkActive();
+    return createHash("sha256").update(`${this.#shared.seed}:${this.#shared.draws++}`).digest();
+  }
+  #childDetails(workflow, [input, { id }]) {
+    return [this.#flags, workflow.name, checkedText(id), written(workflow.name, workflow.input, input)];
+  }
+  #begin(side) {
+    if (typeof side !== "function") return GIVE_UP in side ? side : side.run();
+    const branch = { run: this.#run, parent: this.#run.branch, tasks: [], hasLost: false };
+    const work = branches.run(branch, async () => side());
+    return taskOf(work, () => {
+      branch.hasLost = true;
+      for (const task of branch.tasks) task[GIVE_UP](false);
+    });
+  }
+};
+function begin(definition, [id, seed, sent, journaledPatches], logger) {
+  const { name, input, output, code } = definition;
+  const main = async () => {
+    const shared = { run, id, seed, input, journaledPatches, draws: 0, hasNamedUndo: false, compensations: 0 };
+    let value;
+    try {
+      value = read(input, sent);
+    } catch (error) {
+      const why = `cannot read the input of \`${name}\`: ${messageOf(error)}`;
+      if (error instanceof LossyValue) run.pause(why);
+      else run.end(["fail", defect(why)]);
+      return;
+    }
+    try {
+      value = await code?.(new Flow(shared, 0), value);
+    } catch (error) {
+      const failure = failureIn(error);
+      if (failure) run.end(["fail", toWire(failure)]);
+      else if (!run.isOver) run.pause(report(logger, name, error));
+      return;
+    }
+    try {
+      run.end(["return", write(output, value)]);
+    } catch (error) {
+      run.pause(`cannot write the output of \`${name}\`: ${messageOf(error)}`);
+    }
+  };
+  const run = new Run(name, () => void main());
+  return run;
+}
+
+// ../../../../sdks/typescript/src/frames.ts
+var LARGEST_FRAME = 64 << 20;
+var HEAD = 8;
+var CHUNK = 64 << 10;
+var BATCH = 32;
+var FrameTooLarge = class extends RangeError {
+};
+var FrameReader = class {
+  #chunks = [];
+  #length = 0;
+  #needed = HEAD;
+  /** Throws at a malformed frame. */
+  read(chunk, receive) {
+    this.#chunks.push(chunk);
+    this.#length += chunk.length;
+    if (this.#length < this.#needed) return;
+    const data = this.#chunks.length > 1 ? Buffer.concat(this.#chunks) : chunk;
+    let at = 0;
+    for (this.#needed = HEAD; data.length - at >= HEAD; this.#needed = HEAD) {
+      const length = data.readUInt32LE(at);
+      if (length > LARGEST_FRAME) throw new FrameTooLarge(`a frame has ${length} bytes`);
+      this.#needed += length;
+      if (data.length - at < this.#needed) break;
+      const message = parse(data.toString("utf8", at + HEAD, at + this.#needed));
+      if (!Array.isArray(message)) throw new TypeError("a frame is not an array");
+      receive(data.readUInt32LE(at + 4), message);
+      at += this.#needed;
+    }
+    this.#length = data.length - at;
+    this.#chunks = this.#length ? [data.subarray(at)] : [];
+  }
+};
+var FrameWriter = class {
+  #socket;
+  #buffer = Buffer.alloc(0);
+  #start = 0;
+  #end = 0;
+  #count = 0;
+  constructor(socket) {
+    this.#socket = socket;
+  }
+  send(id, message) {
+    const body = stringify(message);
+    if (this.#end + HEAD + 3 * body.length > this.#buffer.length) {
+      const length2 = Buffer.byteLength(body);
+      if (length2 > LARGEST_FRAME) throw new FrameTooLarge(`a message to the node would have ${length2} bytes`);
+      this.flush();
+      this.#buffer = Buffer.allocUnsafe(Math.max(CHUNK, HEAD + length2));
+      this.#start = this.#end = 0;
+    }
+    const length = this.#buffer.write(body, this.#end + HEAD);
+    this.#buffer.writeUInt32LE(length, this.#end);
+    this.#buffer.writeUInt32LE(id, this.#end + 4);
+    this.#end += HEAD + length;
+    if (++this.#count === 1) atRest(this.flush);
+    else if (this.#count >= BATCH) this.flush();
+  }
+  flush = () => {
+    if (this.#count && this.#socket.writable) this.#socket.write(this.#buffer.subarray(this.#start, this.#end));
+    this.#start = this.#end;
+    this.#count = 0;
+  };
+};
+
+// ../../../../sdks/typescript/src/steps.ts
+var Line = class {
+  #connection;
+  #key;
+  #hints;
+  #steps;
+  #running;
+  constructor(connection, key, hints, steps) {
+    this.#connection = connection;
+    this.#key = key;
+    this.#hints = { sent: hints, left: void 0 };
+    this.#steps = steps;
+  }
+  hear(id, value) {
+    if (this.#running?.id !== id) throw new Error("a value came for a step that has not begun");
+    this.#running.state.hear(value);
+  }
+  stop(id) {
+    if (this.#running?.id !== id) {
+      this.#steps = this.#steps.filter((step) => step[0] !== id);
+      return;
+    }
+    this.#running.state.close(true);
+    this.#running = void 0;
+    queueMicrotask(() => void this.run());
+  }
+  async run() {
+    const connection = this.#connection;
+    const { definitions, logger } = connection.host;
+    for (let next; next = this.#steps.shift(); ) {
+      const [id, name, step, input, answer] = next;
+      const definition = definitions.get(name);
+      if (!definition?.code || definition.section !== (answer === void 0 ? "handlers" : "effects")) {
+        connection.finish(id, [
+          "unfit",
+          `this worker has no ${answer === void 0 ? "handler" : "record"} \`${name}\``
+        ]);
+        continue;
+      }
+      const send = (message) => {
+        connection.send(id, message);
+      };
+      const state = new State(send, definition.service, this.#key, step, this.#hints);
+      this.#running = { id, state };
+      let reply;
+      try {
+        const value = state.decode("the input", name, definition.input, input);
+        const output = await (answer === void 0 ? definition.code(state, value) : definition.code(state, value, state.decode("the answer", name, definition.answer, answer)));
+        reply = ["done", write(definition.output, output)];
+      } catch (error) {
+        if (!state.isOpen) return;
+        reply = state.verdict ?? replyTo(error, definition, logger);
+      }
+      if (!state.isOpen) return;
+      const [kind, outcome] = reply = state.verdict ?? reply;
+      state.close(false);
+      this.#running = void 0;
+      if (this.#steps.length) state.leave(reply[0] === "failed" ? reply[1].keep_writes === true : kind === "done");
+      connection.finish(id, kind === "done" || kind === "failed" ? [kind, state.uses, outcome] : reply);
+    }
+  }
+};
+function replyTo(error, { name, settings }, logger) {
+  const failure = failureIn(error);
+  if (failure) return ["failed", toWire(failure)];
+  if (error instanceof BadValue) return ["failed", defect(`\`${name}\` cannot write a value: ${error.message}`)];
+  const why = report(logger, name, error);
+  return settings.reads_outside ? ["again", why] : ["failed", defect(why)];
+}
+
+// ../../../../sdks/typescript/src/connection.ts
+var VERSION = 1;
+var SILENT_SECONDS = 10;
+function expect(isWellFormed, what) {
+  if (!isWellFormed) throw new TypeError(`${JSON.stringify(what)} is not a message of this form, here`);
+}
+function isObject(value) {
+  return typeof value === "object" && value !== null && !Array.isArray(value);
+}
+function isStep(step) {
+  return Array.isArray(step) && (step.length === 4 || step.length === 5) && typeof step[1] === "string";
+}
+function isActivation(value) {
+  return Array.isArray(value) && Array.isArray(value[2]) && value[2].every((it) => Array.isArray(it));
+}
+var Connection = class {
+  isWelcome = false;
+  open = /* @__PURE__ */ new Map();
+  runs = /* @__PURE__ */ new Map();
+  closed;
+  host;
+  #socket;
+  #owner;
+  #writer;
+  constructor(socket, host, owner, endpoint) {
+    this.host = host;
+    this.#socket = socket;
+    this.#owner = owner;
+    this.#writer = new FrameWriter(socket);
+    host.connections.add(this);
+    let silentSeconds = 0;
+    const watch = setInterval(() => {
+      if (++silentSeconds <= SILENT_SECONDS) return;
+      host.logger.warn(`closing a connection to a node that has been silent for ${SILENT_SECONDS} s`);
+      this.close();
+    }, 1e3);
+    const reader = new FrameReader();
+    socket.setNoDelay(true).on("data", (chunk) => {
+      silentSeconds = 0;
+      try {
+        reader.read(chunk, this.#receive);
+      } catch (error) {
+        this.#refuse(error);
+      }
+    });
+    this.closed = new Promise((resolve) => {
+      socket.on("close", () => {
+        clearInterval(watch);
+        this.#lose();
+        resolve();
+      });
+    });
+    this.send(0, ["hello", { versions: [VERSION], endpoint, ...owner.hello }]);
+  }
+  send(id, message) {
+    this.#writer.send(id, message);
+  }
+  /** Sends a request's final reply. */
+  finish(id, reply) {
+    this.open.delete(id);
+    try {
+      this.send(id, reply);
+    } catch (error) {
+      if (!(error instanceof FrameTooLarge)) throw error;
+      this.host.take(this, id);
+      this.send(id, ["failed", [], { kind: "over-limit", reason: error.message }]);
+    }
+    this.host.progress();
+  }
+  /** Does not wait for unsent bytes, which a silent node might never take. */
+  close() {
+    this.#writer.flush();
+    this.#socket.destroy();
+  }
+  beginAlone(id, request2) {
+    this.send(id, ["begun"]);
+    this.#writer.flush();
+    try {
+      this.#begin(id, request2);
+    } catch (error) {
+      this.open.delete(id);
+      this.#refuse(error);
+    }
+  }
+  #refuse(error) {
+    this.host.logger.warn(`closing a connection on which a node sent a malformed frame: ${messageOf(error)}`);
+    this.close();
+  }
+  #lose() {
+    const { host } = this;
+    host.connections.delete(this);
+    for (const [id, line] of this.open) {
+      line?.stop(id);
+      if (line || this.#waitsAlone(id)) this.open.delete(id);
+    }
+    for (const id of this.runs.keys()) host.take(this, id);
+    host.progress();
+  }
+  #receive = (id, message) => {
+    const [kind, first] = message;
+    if (this.#socket.destroyed) return;
+    if (id === 0) {
+      this.#hear(message);
+      return;
+    }
+    expect(this.isWelcome, kind);
+    if (kind === "value") {
+      expect(first !== void 0, kind);
+      this.open.get(id)?.hear(id, first);
+    } else if (kind === "cancel") {
+      const line = this.open.get(id);
+      line?.stop(id);
+      if (line || this.#waitsAlone(id)) this.finish(id, ["cancelled"]);
+    } else if (kind === "forget") {
+      this.host.take(this, id);
+    } else if (kind === "alone") {
+      expect(Array.isArray(first), kind);
+      if (!this.#admit(id)) return;
+      this.host.alone = { connection: this, id, request: first, hasBegun: false };
+      this.host.progress();
+    } else if (this.#admit(id)) {
+      this.#begin(id, message);
+    }
+  };
+  #hear([kind, first, second, third]) {
+    if (kind === "ping" && first !== void 0) {
+      this.send(0, ["pong", first]);
+    } else if (kind === "line") {
+      expect(this.isWelcome && isObject(second) && Array.isArray(third) && third.every(isStep), kind);
+      const steps = third.filter(([id]) => this.#admit(id));
+      this.#runLine(first, second, steps);
+    } else if (kind === "welcome") {
+      expect(!this.isWelcome && isObject(first) && first.version === VERSION, kind);
+      this.isWelcome = true;
+      this.send(0, ["manifest", this.#owner.manifest]);
+    } else if (kind === "endpoints") {
+      expect(this.isWelcome && Array.isArray(first), kind);
+      this.#owner.setEndpoints(first);
+    } else if (kind === "refused") {
+      expect(typeof first === "string" && typeof second === "boolean", kind);
+      this.close();
+      this.#owner.hearRefusal(first, second);
+    } else {
+      expect(kind === "bye", kind);
+      this.close();
+    }
+  }
+  #waitsAlone(id) {
+    const { alone } = this.host;
+    return alone?.connection === this && alone.id === id && !alone.hasBegun;
+  }
+  #admit(id) {
+    if (this.open.has(id)) throw new Error(`request ${id} is already open`);
+    if (this.host.alone) this.send(id, ["busy"]);
+    else this.open.set(id, void 0);
+    return !this.host.alone;
+  }
+  #begin(id, message) {
+    const [kind, name] = message;
+    if (kind === "step") {
+      const [, , key, step, hints, input, answer] = message;
+      expect(typeof name === "string" && isObject(hints) && input !== void 0 && message.length <= 7, kind);
+      this.#runLine(key, hints, [[id, name, step, input, answer]]);
+    } else if (kind === "activate") {
+      expect(isActivation(name), kind);
+      const run = this.host.take(this, id);
+      if (run) this.#activate(id, run, [name]);
+      else this.finish(id, ["miss"]);
+    } else if (kind === "start") {
+      const activations = message[6];
+      expect(typeof name === "string" && Array.isArray(activations) && activations.every(isActivation), kind);
+      const definition = this.host.definitions.get(name);
+      this.host.take(this, id);
+      if (definition?.section === "workflows") {
+        const run = begin(definition, message.slice(2, 6), this.host.logger);
+        this.#activate(id, run, activations);
+      } else {
+        this.finish(id, ["unfit", `this worker has no workflow \`${name}\``]);
+      }
+    } else {
+      expect((kind === "call" || kind === "resolve") && message.length === 6, kind);
+      attempt(this, id, message);
+    }
+  }
+  #runLine(key, hints, steps) {
+    const line = new Line(this, key, hints, steps);
+    for (const [id] of steps) this.open.set(id, line);
+    void line.run();
+  }
+  #activate(id, run, activations) {
+    run.activate(activations, (decisions) => {
+      if (!run.isOver && !this.#socket.destroyed) this.host.keep(this, id, run);
+      this.finish(id, run.unfit === void 0 ? ["decision", decisions] : ["unfit", run.unfit]);
+    });
+  }
+};
+
+// ../../../../sdks/typescript/src/host.ts
+var Host = class {
+  constructor(definitions, logger, cachedRuns) {
+    this.definitions = definitions;
+    this.logger = logger;
+    this.cachedRuns = cachedRuns;
+  }
+  definitions;
+  logger;
+  cachedRuns;
+  connections = /* @__PURE__ */ new Set();
+  /** For each open call, what gives it up. */
+  calls = /* @__PURE__ */ new Set();
+  alone;
+  /** Called after each request's end and each connection's. */
+  onProgress;
+  /** With their connections and ids, least recently used first. */
+  #runs = /* @__PURE__ */ new Map();
+  keep(connection, id, run) {
+    connection.runs.set(id, run);
+    this.#runs.set(run, [connection, id]);
+    if (this.#runs.size <= this.cachedRuns) return;
+    const [oldest] = this.#runs.values();
+    if (oldest) this.take(...oldest);
+  }
+  /** A run that is taken and not kept again is forgotten. Its code is never resumed. */
+  take(connection, id) {
+    const run = connection.runs.get(id);
+    connection.runs.delete(id);
+    if (run) this.#runs.delete(run);
+    return run;
+  }
+  /** Begins the request that must run alone once no other is open, and ends its turn once it is over. */
+  progress() {
+    this.onProgress?.();
+    const alone = this.alone;
+    if (!alone) return;
+    if (!alone.connection.open.has(alone.id)) {
+      this.alone = void 0;
+    } else if (!alone.hasBegun && this.calls.size === 0) {
+      if ([...this.connections].reduce((sum, it) => sum + it.open.size, 0) > 1) return;
+      alone.hasBegun = true;
+      alone.connection.beginAlone(alone.id, alone.request);
+    }
+  }
+};
+
+// ../../../../sdks/typescript/src/worker.ts
+var FIRST_PAUSE_MS = 20;
+var LONGEST_PAUSE_MS = 1e3;
+var DIAL_MS = 2e3;
+var Refused = class extends Error {
+  name = "Refused";
+};
+var runningWorkers = 0;
+function spareFailures(reason) {
+  const isExpected = reason instanceof Abandoned || failureIn(reason) !== void 0;
+  if (!isExpected && process.listenerCount("unhandledRejection") === 1) throw reason;
+}
+function spareWarning() {
+}
+var Worker = class {
+  #cluster;
+  #seeds;
+  #secureContext;
+  #graceMs;
+  #host;
+  #owner;
+  #stopping = new AbortController();
+  #dialled = /* @__PURE__ */ new Set();
+  #endpoints = /* @__PURE__ */ new Map();
+  #refusal;
+  constructor(services2, options2 = {}) {
+    const all = services2 instanceof Service ? [services2] : services2;
+    const described = Object.fromEntries(all.map((it) => [it.name, it.describe()]));
+    if (all.length === 0 || Object.keys(described).length < all.length) {
+      throw new TypeError("a worker needs one or more services, with different names");
+    }
+    const definitions = new Map(all.flatMap((it) => [...it.definitions]));
+    const sources = [...definitions.values()].flatMap((it) => [it.code, it.call, it.resolve].map(String));
+    const digest = createHash2("sha256").update(JSON.stringify([described, sources]));
+    this.#cluster = find(options2.cluster);
+    this.#seeds = this.#cluster.workerAddresses ?? [];
+    if (!this.#seeds.length)
+      throw new Error("this cluster lists no `worker_addresses`: its server does not accept workers");
+    this.#seeds.forEach(hostAndPort);
+    this.#secureContext = tls.createSecureContext(tlsOptions(this.#cluster));
+    this.#graceMs = positive("graceMs", options2.graceMs, LONGEST_TIMER_MS) ?? 3e4;
+    this.#host = new Host(definitions, options2.logger ?? console, options2.cachedRuns ?? 1e4);
+    setMaxListeners(0, this.#stopping.signal);
+    const { version } = createRequire(import.meta.url)("../package.json");
+    const build = options2.build ?? process.env.TIDEWATER_BUILD ?? digest.digest("hex").slice(0, 12);
+    this.#owner = {
+      hello: {
+        token: this.#cluster.workerToken ?? "",
+        sdk: `typescript/${version}`,
+        worker: randomBytes(8).toString("hex"),
+        machine: options2.machine ?? process.env.TIDEWATER_MACHINE ?? null,
+        window: { requests: positive("window", options2.window) ?? 256, bytes: 16 << 20 }
+      },
+      manifest: { build, services: described },
+      setEndpoints: (endpoints) => {
+        for (const { address } of endpoints) hostAndPort(address);
+        this.#endpoints = new Map(endpoints.map(({ name, address }) => [name, address]));
+        for (const { name } of endpoints) if (!this.#dialled.has(name)) void this.#keepConnected(name);
+      },
+      hearRefusal: (why, isFinal) => {
+        this.#host.logger.warn(`a node refused this worker: ${why}`);
+        if (!isFinal) return;
+        this.#refusal = why;
+        this.stop();
+      }
+    };
+  }
+  /** Serves until `stop` has been called and the open work is done. Throws `Refused` if the cluster says so. */
+  async run() {
+    if (runningWorkers++ === 0) process.on("unhandledRejection", spareFailures).on("rejectionHandled", spareWarning);
+    void this.#keepConnected(null);
+    if (!this.#stopping.signal.aborted) await once(this.#stopping.signal, "abort");
+    await this.#drain();
+    await sleep(0);
+    if (--runningWorkers === 0) process.off("unhandledRejection", spareFailures).off("rejectionHandled", spareWarning);
+    if (this.#refusal !== void 0) throw new Refused(this.#refusal);
+  }
+  /** Asks the nodes for no more work. */
+  stop() {
+    this.#stopping.abort();
+  }
+  async #drain() {
+    const host = this.#host;
+    for (const connection of host.connections) {
+      if (connection.isWelcome) connection.send(0, ["drain"]);
+      else connection.close();
+    }
+    const grace = setTimeout(() => {
+      for (const giveUp of host.calls) giveUp("the worker has stopped");
+      for (const connection of host.connections) connection.close();
+    }, this.#graceMs);
+    await new Promise((resolve) => {
+      host.onProgress = () => {
+        if (host.connections.size + host.calls.size === 0) resolve();
+      };
+      host.onProgress();
+    });
+    clearTimeout(grace);
+  }
+  /** Keeps one connection open: to an endpoint while that is listed, or to any node as the seed. */
+  async #keepConnected(endpoint) {
+    const { signal: signal2 } = this.#stopping;
+    let pause = FIRST_PAUSE_MS;
+    let complaint;
+    if (endpoint !== null) this.#dialled.add(endpoint);
+    for (let turn = 0; !signal2.aborted; turn++) {
+      const known = endpoint === null ? [.../* @__PURE__ */ new Set([...this.#seeds, ...this.#endpoints.values()])] : [];
+      const address = endpoint === null ? known[turn % known.length] : this.#endpoints.get(endpoint);
+      if (address === void 0) break;
+      try {
+        const connection = await this.#dial(address, endpoint);
+        const opened = performance.now();
+        await connection.closed;
+        if (connection.isWelcome && performance.now() - opened > LONGEST_PAUSE_MS) {
+          [pause, complaint] = [FIRST_PAUSE_MS, void 0];
+        }
+      } catch (error) {
+        const { code } = error;
+        const warning = `cannot reach the node at ${address}, and will keep trying: ${messageOf(error)}`;
+        if (code !== complaint && !this.#stopping.signal.aborted) this.#host.logger.warn(warning);
+        complaint = code;
+      }
+      await sleep(pause * (1 + Math.random()) / 2, void 0, { signal: signal2 }).catch(() => void 0);
+      pause = Math.min(2 * pause, LONGEST_PAUSE_MS);
+    }
+    if (endpoint !== null) this.#dialled.delete(endpoint);
+  }
+  async #dial(address, endpoint) {
+    const { signal: signal2 } = this.#stopping;
+    const target = hostAndPort(address);
+    const isSecure = needsTls(this.#cluster, target.host);
+    const socket = isSecure ? tls.connect({ ...target, secureContext: this.#secureContext }) : net.connect(target);
+    socket.on("error", () => void 0);
+    const late = setTimeout(
+      () => socket.destroy(Object.assign(new Error("no answer"), { code: "ETIMEDOUT" })),
+      DIAL_MS
+    );
+    try {
+      await once(socket, isSecure ? "secureConnect" : "connect", { signal: signal2 });
+      signal2.throwIfAborted();
+      return new Connection(socket, this.#host, this.#owner, endpoint);
+    } catch (error) {
+      socket.destroy();
+      throw error;
+    } finally {
+      clearTimeout(late);
+    }
+  }
+};
+async function serve(services2, options2 = {}) {
+  const worker = new Worker(services2, options2);
+  const stop = () => {
+    process.off("SIGTERM", stop).off("SIGINT", stop);
+    worker.stop();
+  };
+  process.on("SIGTERM", stop).on("SIGINT", stop);
+  await worker.run().finally(stop);
+}
+
+// src/records.ts
+var MORE = "23456789ABCDEFGH";
+var LAST = "JKLMNPQRSTUVWXYZ";
+function bookingCode(state) {
+  let code = "";
+  for (const [index, part] of state.runId.split(".").entries()) {
+    let number = BigInt(part) + (index === 2 ? 0x1000n : 0n);
+    for (; number >= 16n; number /= 16n) code += MORE.charAt(Number(number % 16n));
+    code += LAST.charAt(Number(number));
+  }
+  return code;
+}
+function recordName(state, checkout = "") {
+  return `${checkout}/${bookingCode(state)}`;
+}
+
+// src/cart.ts
+var cart = service("cart");
+var records = cart.table("records");
+cart.handler("record", (state, checkout) => {
+  state.set(records.at(recordName(state, checkout.id)), { traveler: checkout.order.traveler });
+  return checkout;
+});
+
+// src/confirmation.ts
+var confirmation = service("confirmation");
+var records2 = confirmation.table("records");
+confirmation.handler("confirm", (state, { seats, amount }) => {
+  const code = bookingCode(state);
+  state.set(records2.at(recordName(state)), { booking: code });
+  return { code, seats, amount };
+});
+
+// src/gateway.ts
+import { Agent, request } from "node:http";
+import { setTimeout as sleep2 } from "node:timers/promises";
+import { urlToHttpOptions } from "node:url";
+var IDLE_MS = 1500;
+var START_MS = 2e4;
+var RECONNECT_MS = 100;
+var CHARGE_MS = 1e4;
+var RESOLVE_MS = 3e4;
+var LONGEST_ANSWER = 64 << 10;
+function replyIn({ code, body }) {
+  const { status, same } = code >= 200 && code < 300 ? JSON.parse(body) : {};
+  if (status === "approved" || status === "declined" || status === "closed") return { status, same };
+  throw new Error(`the gateway answered ${code}, with no status of a charge`);
+}
+function neverConnected(error) {
+  if (error instanceof AggregateError) return error.errors.every(neverConnected);
+  const { syscall } = error;
+  return syscall === "connect" || syscall === "getaddrinfo";
+}
+var Gateway = class {
+  #options;
+  #charges;
+  constructor(url) {
+    const { hostname, port } = urlToHttpOptions(url);
+    const agent = new Agent({ keepAlive: true, timeout: IDLE_MS, maxFreeSockets: 4096 });
+    this.#options = { hostname, port, agent, method: "POST" };
+    this.#charges = `${url.pathname.replace(/\/+$/, "")}/charges`;
+  }
+  async charge(charge) {
+    const response = await this.#post(this.#charges, toJson(charge), CHARGE_MS);
+    return response.code === 409 ? "closed" : replyIn(response).status;
+  }
+  /** After a restore the gateway is shown the charge. If it took another, the checkout fails as if none had arrived. */
+  async resolve(charge, afterRestore) {
+    const id = /^\.\.?$/.test(charge.checkout) ? charge.checkout.replaceAll(".", "%2E") : charge.checkout;
+    const body = afterRestore ? toJson(charge) : "";
+    const { status, same } = replyIn(await this.#post(`${this.#charges}/${id}/resolve`, body, RESOLVE_MS));
+    return afterRestore && same === false ? "closed" : status;
+  }
+  /** Keeps trying while it cannot connect, so a gateway that restarts fails no checkout that it never saw. */
+  async #post(path, body, limitMs) {
+    const startBy = performance.now() + START_MS;
+    for (; ; ) {
+      try {
+        return await this.#postOnce(path, body, limitMs);
+      } catch (error) {
+        if (!neverConnected(error) || performance.now() > startBy) throw error;
+      }
+      await sleep2(RECONNECT_MS);
+    }
+  }
+  #postOnce(path, body, limitMs) {
+    return new Promise((resolve, reject) => {
+      const headers = { "content-type": "application/json", "content-length": Buffer.byteLength(body) };
+      const sent = request({ ...this.#options, path, headers }, (response) => {
+        let text = "";
+        response.setEncoding("utf8").on("error", reject);
+        response.on("data", (piece) => {
+          text += piece;
+          if (text.length > LONGEST_ANSWER) sent.destroy(new Error("the gateway's answer is too long"));
+        });
+        response.on("end", () => {
+          resolve({ code: response.statusCode ?? 0, body: text });
+        });
+      });
+      const late = setTimeout(() => sent.destroy(new Error("the gateway did not answer in time")), limitMs);
+      sent.on("error", reject).on("close", () => {
+        clearTimeout(late);
+      });
+      sent.end(body);
+    });
+  }
+};
+function toJson({ amount, ...rest }) {
+  return `{"amount":${String(amount)},${JSON.stringify(rest).slice(1)}`;
+}
+
+// src/loyalty.ts
+var OPENING_BALANCE = 1e3;
+var loyalty = service("loyalty");
+var spent = loyalty.counter("spent");
+var records3 = loyalty.table("records");
+loyalty.handler("spend", async (state, trip) => {
+  const { traveler, points } = trip;
+  if (points > 0) {
+    if (points > OPENING_BALANCE || !await state.take(spent, points, { of: OPENING_BALANCE })) {
+      throw new Failure("not_enough_points");
+    }
+    state.set(records3.at(recordName(state, trip.checkout)), { traveler, points: Number(points) });
+  }
+  return { ...trip, traveler: "" };
+});
+loyalty.handler("refund", async (state, checkout) => {
+  const row = records3.at(recordName(state, checkout.id));
+  const record = await state.get(row);
+  if (!record) return;
+  state.giveBack(spent, record.points);
+  state.delete(row);
+});
+loyalty.handler("balance", { query: true }, async (state) => OPENING_BALANCE - Number(await state.used(spent)));
+
+// src/payment.ts
+function paymentThrough(gateway2) {
+  const payment = service("payment");
+  const records4 = payment.table("records");
+  payment.atMostOnce("charge", {
+    smallResults: true,
+    call: async (charge) => ({ ToCharge: await gateway2.charge(charge) }),
+    resolve: async (charge, { afterRestore }) => ({ ToResolve: await gateway2.resolve(charge, afterRestore) }),
+    async record(state, { checkout, seats, amount }, answer) {
+      const first = records4.at(checkout);
+      const isReused = await state.get(first) !== void 0;
+      const status = "ToCharge" in answer ? answer.ToCharge : answer.ToResolve;
+      if (isReused && "ToResolve" in answer && status !== "closed") {
+        throw new Failure(
+          "the charge got no answer, and the gateway cannot tell it from an earlier one with the same id"
+        );
+      }
+      state.set(isReused ? records4.at(recordName(state)) : first, { amount, status });
+      if (status === "approved") return { checkout, seats, amount };
+      throw new Failure(status === "declined" ? "declined" : "payment_unresolved", { keepWrites: true });
+    }
+  });
+  return payment;
+}
+
+// src/rentals.ts
+function declareStock(owner, refusals) {
+  const stock = owner.value("stock");
+  const held = owner.counter("held");
+  const records4 = owner.table("records");
+  const turns = owner.value("turns");
+  owner.handler("take-turn", async (state) => {
+    const { given = 0, used = 0 } = await state.get(turns) ?? {};
+    state.set(turns, { given: given + 1, used });
+    return given + 1;
+  });
+  owner.handler("stock", async (state, [, wanted, turn]) => {
+    const current = await state.get(stock);
+    if (current && current.capacity !== wanted.capacity) throw new Failure("capacity_is_fixed");
+    const { given = 0, used = 0 } = await state.get(turns) ?? {};
+    if (turn <= used) return;
+    state.set(turns, { given, used: turn });
+    state.set(stock, wanted);
+  });
+  owner.handler("show", { query: true }, async (state) => {
+    const current = await state.get(stock);
+    return current ? { ...current, held: await state.used(held) } : null;
+  });
+  owner.handler("release", async (state, checkout) => {
+    const row = records4.at(recordName(state, checkout.id));
+    if (!await state.get(row)) return;
+    state.giveBack(held, 1);
+    state.delete(row);
+  });
+  return async (state, checkout) => {
+    const current = await state.get(stock);
+    if (!current) throw new Failure(refusals.unknown);
+    if (!await state.take(held, 1, { of: current.capacity })) throw new Failure(refusals.allHeld);
+    state.set(records4.at(recordName(state, checkout)), { [owner.name]: state.key });
+    return BigInt(current.price);
+  };
+}
+var hotel = service("hotel");
+var holdRoom = declareStock(hotel, { unknown: "unknown_hotel", allHeld: "no_room" });
+hotel.handler("hold", async (state, trip) => {
+  if (!trip.hotel) return trip;
+  return { ...trip, hotel: null, subtotal: BigInt(trip.subtotal) + await holdRoom(state, trip.checkout) };
+});
+var car = service("car");
+var holdCar = declareStock(car, { unknown: "unknown_car", allHeld: "no_car" });
+car.handler("hold", async (state, trip) => {
+  const { checkout, card, flight, seats } = trip;
+  const due = BigInt(trip.subtotal) + (trip.car ? await holdCar(state, checkout) : 0n) - BigInt(trip.points);
+  return { checkout, card, amount: due > 0n ? due : 0, flight, seats };
+});
+
+// src/main.ts
+var { positionals, values } = parseArgs({
+  allowPositionals: true,
+  options: { cluster: { type: "string" }, machine: { type: "string" }, gateway: { type: "string" } }
+});
+var { gateway, ...options } = values;
+var services = [cart, loyalty, hotel, car, confirmation];
+if (gateway !== void 0) services.push(paymentThrough(new Gateway(new URL(gateway))));
+var chosen = services.find((it) => it.name === positionals.join(" "));
+if (chosen) {
+  await serve(chosen, { ...options, window: 4096 });
+} else {
+  console.error("error: name one of cart, loyalty, hotel, car and confirmation, or payment with --gateway URL");
+  process.exitCode = 2;
+}

@@ -1,0 +1,103 @@
+/** The payment step's calls to the gateway. A request that may have left is never sent again, and any error is unclear. */
+
+import { Agent, request, type RequestOptions } from "node:http";
+import { setTimeout as sleep } from "node:timers/promises";
+import { urlToHttpOptions } from "node:url";
+
+import type { Charge } from "./order.js";
+
+export type ChargeStatus = "approved" | "declined" | "closed";
+
+/** A charge that crosses with the closing of an idle connection is in doubt. Common servers wait two seconds or more. */
+const IDLE_MS = 1500;
+/** How long a call keeps trying to connect. */
+const START_MS = 20_000;
+const RECONNECT_MS = 100;
+const CHARGE_MS = 10_000;
+/** Longer, so that a gateway too slow for a charge's answer still gets through in the end. */
+const RESOLVE_MS = 30_000;
+const LONGEST_ANSWER = 64 << 10;
+
+interface Response {
+  code: number;
+  body: string;
+}
+
+function replyIn({ code, body }: Response): { status: ChargeStatus; same: unknown } {
+  const { status, same } = (code >= 200 && code < 300 ? JSON.parse(body) : {}) as Record<string, unknown>;
+  if (status === "approved" || status === "declined" || status === "closed") return { status, same };
+  throw new Error(`the gateway answered ${code}, with no status of a charge`);
+}
+
+/** Whether not a byte of the request was written. A name with several addresses gives an error for each. */
+function neverConnected(error: unknown): boolean {
+  if (error instanceof AggregateError) return error.errors.every(neverConnected);
+  const { syscall } = error as NodeJS.ErrnoException;
+  return syscall === "connect" || syscall === "getaddrinfo";
+}
+
+export class Gateway {
+  readonly #options: RequestOptions;
+  readonly #charges: string;
+
+  constructor(url: URL) {
+    const { hostname, port } = urlToHttpOptions(url);
+    const agent = new Agent({ keepAlive: true, timeout: IDLE_MS, maxFreeSockets: 4096 });
+    this.#options = { hostname, port, agent, method: "POST" };
+    this.#charges = `${url.pathname.replace(/\/+$/, "")}/charges`;
+  }
+
+  async charge(charge: Charge): Promise<ChargeStatus> {
+    const response = await this.#post(this.#charges, toJson(charge), CHARGE_MS);
+    return response.code === 409 ? "closed" : replyIn(response).status;
+  }
+
+  /** After a restore the gateway is shown the charge. If it took another, the checkout fails as if none had arrived. */
+  async resolve(charge: Charge, afterRestore: boolean): Promise<ChargeStatus> {
+    // An id needs no escaping, unless a server would take it for a step through its folders.
+    const id = /^\.\.?$/.test(charge.checkout) ? charge.checkout.replaceAll(".", "%2E") : charge.checkout;
+    const body = afterRestore ? toJson(charge) : "";
+    const { status, same } = replyIn(await this.#post(`${this.#charges}/${id}/resolve`, body, RESOLVE_MS));
+    return afterRestore && same === false ? "closed" : status;
+  }
+
+  /** Keeps trying while it cannot connect, so a gateway that restarts fails no checkout that it never saw. */
+  async #post(path: string, body: string, limitMs: number): Promise<Response> {
+    const startBy = performance.now() + START_MS;
+    for (;;) {
+      try {
+        return await this.#postOnce(path, body, limitMs);
+      } catch (error) {
+        if (!neverConnected(error) || performance.now() > startBy) throw error;
+      }
+      await sleep(RECONNECT_MS);
+    }
+  }
+
+  #postOnce(path: string, body: string, limitMs: number): Promise<Response> {
+    return new Promise((resolve, reject) => {
+      const headers = { "content-type": "application/json", "content-length": Buffer.byteLength(body) };
+      const sent = request({ ...this.#options, path, headers }, (response) => {
+        let text = "";
+        response.setEncoding("utf8").on("error", reject);
+        response.on("data", (piece: string) => {
+          text += piece;
+          if (text.length > LONGEST_ANSWER) sent.destroy(new Error("the gateway's answer is too long"));
+        });
+        response.on("end", () => {
+          resolve({ code: response.statusCode ?? 0, body: text });
+        });
+      });
+      const late = setTimeout(() => sent.destroy(new Error("the gateway did not answer in time")), limitMs);
+      sent.on("error", reject).on("close", () => {
+        clearTimeout(late);
+      });
+      sent.end(body);
+    });
+  }
+}
+
+/** `JSON.stringify` refuses a `bigint`, so the amount is written apart. */
+function toJson({ amount, ...rest }: Charge): string {
+  return `{"amount":${String(amount)},${JSON.stringify(rest).slice(1)}`;
+}

@@ -43,7 +43,7 @@ pub use metrics::{answers::Answers, counters::Counters, refusals::Refused};
 pub use net::{
     expiry::Expiry,
     socket::make_room_for_files,
-    tls::{Tls, TlsError, cryptography},
+    tls::{Tls, TlsError, cryptography, trusting},
     workers::{
         directory::{ConnectedWorker, EndpointCounters},
         token::WorkerKey,

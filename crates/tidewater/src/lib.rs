@@ -1,10 +1,11 @@
 //! Durable workflows that run ahead of the disk.
 //!
 //! An application gathers its [`Handler`]s, [`Effect`]s and [`Workflow`]s in an [`Application`], and runs it as a
-//! [`Program`]. One that has commands of its own builds its command line from the same three pieces:
+//! [`Program`]. One that has commands of its own builds its command line from the same pieces:
 //!
 //! - [`UpArgs`] and [`Up`] start a cluster, by running the same program again for each node.
 //! - [`NodeArgs`] and [`run_node`] are that node. The subcommand must be called `node`.
+//! - [`WorkerArgs`] and [`run_worker`] serve the same code from a process of its own.
 //! - [`OperatorCommand`] looks at a running cluster.
 //!
 //! Nodes that run workflows also serve the application's [`http::Routes`], which reach the cluster through a [`Client`].
@@ -26,9 +27,10 @@ mod stopping;
 mod telemetry;
 mod timelines;
 mod up;
+mod worker;
 
 pub use client::{Client, ClientError, Delivery, Progress, Scan};
-pub use cluster::{ClusterInfo, Counts, NodeInfo};
+pub use cluster::{ClusterInfo, Counts, NodeInfo, WorkerInfo};
 pub use error::Error;
 pub use node::{NodeArgs, answerer, run_node};
 pub use operator::OperatorCommand;
@@ -43,6 +45,7 @@ pub use tidewater_protocol::{
     Workflow, grown_shard_number, queued, shard_number,
 };
 pub use up::{Up, UpArgs};
+pub use worker::{WorkerArgs, run_worker};
 
 #[cfg(doctest)]
 #[doc = include_str!("../../../docs/tutorial.md")]

@@ -20,6 +20,8 @@ enum Command {
     Up(commands::up::Arguments),
     /// Run one node of a cluster that `up` prepared
     Node(commands::node::Arguments),
+    /// Serve some of the services to a cluster, as `up --workers rust` does
+    Worker(commands::worker::Arguments),
     /// Run the fake payment gateway
     Gateway(commands::gateway::Arguments),
     #[command(flatten)]
@@ -48,6 +50,7 @@ fn run(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Up(arguments) => Ok(commands::up::run(arguments)?),
         Command::Node(arguments) => Ok(commands::node::run(arguments)?),
+        Command::Worker(arguments) => Ok(commands::worker::run(arguments)?),
         Command::Gateway(arguments) => commands::gateway::run(arguments),
         Command::Driver(command) => command.run(),
         Command::Operator(command) => Ok(command.run(&layout::plan_for_this_host())?),

@@ -61,9 +61,7 @@ impl Tls {
             return Err(TlsError::WrongAddress(address));
         }
         check_length(&chain[1..])?;
-        let mut roots = RootCertStore::empty();
-        certificates(authority)?.into_iter().try_for_each(|root| roots.add(root))?;
-        let roots = Arc::new(roots);
+        let roots = roots(authority)?;
 
         let verifier = WebPkiServerVerifier::builder_with_provider(roots.clone(), provider.clone()).build()?;
         let verifier = Arc::new(ShortChains(verifier));
@@ -92,6 +90,18 @@ impl Tls {
             signet,
         })
     }
+}
+
+/// For a worker, which checks a node's certificate and shows none of its own. Takes PEM.
+pub fn trusting(authority: &str) -> Result<Arc<ClientConfig>, TlsError> {
+    let builder = ClientConfig::builder_with_provider(cryptography()).with_protocol_versions(&[&TLS13])?;
+    Ok(builder.with_root_certificates(roots(authority)?).with_no_client_auth().into())
+}
+
+fn roots(authority: &str) -> Result<Arc<RootCertStore>, TlsError> {
+    let mut roots = RootCertStore::empty();
+    certificates(authority)?.into_iter().try_for_each(|root| roots.add(root))?;
+    Ok(roots.into())
 }
 
 #[allow(deprecated, reason = "ring has no post-quantum key exchange, but it builds with a C compiler alone")]

@@ -24,7 +24,7 @@ use std::{
 use serde::Serialize;
 
 use super::{Certificates, ClusterInfo, Plan, Secret, Stage, Topology, private_file, random_hex};
-use crate::Error;
+use crate::{Error, worker::Access};
 
 const HAD_DATA: &str = "had-data";
 
@@ -181,6 +181,10 @@ impl Folder {
 
     pub fn publish(&self, info: &ClusterInfo) -> Result<(), Error> {
         self.replace_json(ClusterInfo::FILE_NAME, info)
+    }
+
+    pub fn save_worker_access(&self, access: &Access) -> Result<(), Error> {
+        self.replace_json(Access::FILE_NAME, access)
     }
 
     /// Removes `cluster.json`, so that nobody takes an old one for a sign of life, or signals the pids in it.

@@ -31,6 +31,9 @@ pub struct ClusterInfo {
     pub authority: Option<PathBuf>,
     /// The nodes that this `up` runs.
     pub nodes: Vec<NodeInfo>,
+    /// The workers that it runs.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub workers: Vec<WorkerInfo>,
     /// What the application added with [`Up::publish`](crate::Up::publish).
     #[serde(flatten)]
     pub extra: serde_json::Map<String, serde_json::Value>,
@@ -55,6 +58,21 @@ pub struct NodeInfo {
     /// All that the node saves, and nothing that it needs in order to start.
     pub data: PathBuf,
     /// Starts this node again.
+    pub command: Vec<String>,
+}
+
+/// One worker's process.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WorkerInfo {
+    /// Its log is named so.
+    pub name: String,
+    /// Those whose code it has.
+    pub services: Vec<String>,
+    /// Such as `rust`, `python` or `typescript`.
+    pub language: String,
+    /// Its process id.
+    pub pid: u32,
+    /// Starts this worker again.
     pub command: Vec<String>,
 }
 

@@ -21,7 +21,7 @@ pub use counts::Counts;
 pub(crate) use counts::resize;
 pub(crate) use file::ClusterFile;
 pub(crate) use folder::Folder;
-pub use info::{ClusterInfo, NodeInfo};
+pub use info::{ClusterInfo, NodeInfo, WorkerInfo};
 pub(crate) use pid_file::PidFile;
 pub(crate) use plan::{Plan, Stage, Tuning, check_services, digest, is_ingress, new_services};
 pub(crate) use ports::Ports;

@@ -1,4 +1,4 @@
-//! One process that `up` looks after: a node, or a companion.
+//! One process that `up` looks after: a node, or a companion such as a worker.
 
 use std::{
     fs::{self, File},

@@ -27,9 +27,10 @@ use roster::Roster;
 use supervisor::Supervisor;
 
 use crate::{
-    Application, ClusterInfo, Error, ServicePlan,
+    Application, ClusterInfo, Error, ServicePlan, WorkerInfo,
     cluster::{ClusterFile, Folder, PidFile, Plan, Ports, Secret},
     own_path::own_path,
+    worker::Access,
 };
 
 /// A cluster that is ready to start. Its folder is locked until this is dropped.
@@ -42,6 +43,7 @@ pub struct Up {
     restarts: bool,
     node_arguments: Vec<String>,
     companions: Vec<Child>,
+    workers: Vec<WorkerInfo>,
     published: serde_json::Map<String, serde_json::Value>,
     ports: Ports,
     _running: PidFile,
@@ -81,6 +83,7 @@ impl Up {
             restarts: !args.no_restart,
             node_arguments: vec![],
             companions: vec![],
+            workers: vec![],
             published: Default::default(),
             ports,
             _running: running,
@@ -109,6 +112,21 @@ impl Up {
         self.companions.push(Child::companion(name.into(), command.collect()));
     }
 
+    /// The path of this program.
+    pub fn program(&self) -> &str {
+        &self.program
+    }
+
+    /// Also runs a worker, which is looked after like a companion. The cluster is ready only once it has connected.
+    ///
+    /// `--cluster FILE` is appended to the command, and on a machine of a cluster file `--machine NAME` too.
+    pub fn add_worker(&mut self, name: &str, services: &[&str], language: &str, mut command: Vec<String>) {
+        command.extend(["--cluster".into(), self.dir().join(Access::FILE_NAME).display().to_string()]);
+        command.extend(self.plan.machine.iter().flat_map(|machine| ["--machine".into(), machine.clone()]));
+        let services = services.iter().map(|&service| service.into()).collect();
+        self.workers.push(WorkerInfo { name: name.into(), services, language: language.into(), pid: 0, command });
+    }
+
     /// Appends arguments to every node's command.
     pub fn add_node_arguments(&mut self, arguments: impl IntoIterator<Item = impl Into<String>>) {
         self.node_arguments.extend(arguments.into_iter().map(Into::into));
@@ -135,12 +153,17 @@ impl Up {
             worker_token: self.secret.worker_key().token_for_all(),
             authority: self.plan.tls.then(|| self.folder.certificates().authority_file()),
             nodes: roster.nodes(&self.plan, 0),
+            workers: self.workers,
             extra: self.published,
         };
+        if !info.workers.is_empty() {
+            self.folder.save_worker_access(&Access::of(&info))?;
+        }
         let companions = self.companions.iter().filter_map(|child| self.plan.companions.get(&child.name).copied());
         let (companions, folder) = (companions.collect(), self.folder.clone());
         let nodes = info.nodes.iter().map(|node| Child::node(node.name.clone(), node.command.clone()));
-        let children = nodes.chain(self.companions).collect();
+        let workers = info.workers.iter().map(|worker| Child::companion(worker.name.clone(), worker.command.clone()));
+        let children = nodes.chain(workers).chain(self.companions).collect();
 
         say(format_args!(
             "starting {} nodes, with their logs in {}/logs",

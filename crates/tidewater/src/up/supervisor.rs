@@ -44,7 +44,7 @@ pub struct Supervisor {
     pub cluster: String,
     pub cluster_file: Option<ClusterFile>,
     pub roster: Roster,
-    /// The nodes come first, in the order of `info`.
+    /// The nodes come first and then the workers, in the order of `info`.
     pub children: Vec<Child>,
     pub info: ClusterInfo,
     pub restarts: bool,
@@ -182,6 +182,8 @@ impl Supervisor {
 
     fn publish(&mut self) -> Result<(), Error> {
         self.info.nodes.iter_mut().zip(&self.children).for_each(|(node, child)| node.pid = child.pid);
+        let after_nodes = &self.children[self.info.nodes.len()..];
+        self.info.workers.iter_mut().zip(after_nodes).for_each(|(worker, child)| worker.pid = child.pid);
         self.folder.publish(&self.info)
     }
 

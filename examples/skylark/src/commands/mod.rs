@@ -1,5 +1,7 @@
-//! The three kinds of process that make up a running Skylark.
+//! The four kinds of process that make up a running Skylark.
 
 pub mod gateway;
 pub mod node;
 pub mod up;
+pub mod worker;
+mod worker_programs;

@@ -19,10 +19,14 @@ pub struct Arguments {
     /// As for `up`
     #[arg(long)]
     await_steps: bool,
+    /// Run none of the services' code, and leave it to workers
+    #[arg(long)]
+    remote: bool,
 }
 
-pub fn run(Arguments { node, gateway, await_steps }: Arguments) -> Result<(), Error> {
+pub fn run(Arguments { node, gateway, await_steps, remote }: Arguments) -> Result<(), Error> {
     let gateways = Gateways::new(gateway, Some(node.machine_address()?));
     let steps = if await_steps { Steps::Awaited } else { Steps::Chained };
-    run_node(&node, application_with(steps, gateways), Api)
+    let application = application_with(steps, gateways);
+    run_node(&node, if remote { application.all_remote() } else { application }, Api)
 }

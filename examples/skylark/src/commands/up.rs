@@ -4,6 +4,7 @@ use std::{fs, path::Path};
 
 use tidewater::{Error, Outside, Unclear, Up, UpArgs};
 
+use super::worker_programs::WorkerFlags;
 use crate::{
     application,
     gateway::{Charge, ChargeStatus, GatewayUrl},
@@ -29,13 +30,17 @@ pub struct Arguments {
     /// Await each of a checkout's steps in the workflow, in place of one chain. The answers are the same
     #[arg(long)]
     await_steps: bool,
+    #[command(flatten)]
+    workers: WorkerFlags,
 }
 
 pub fn run(mut arguments: Arguments) -> Result<(), Error> {
     if arguments.up.config.is_none() {
         arguments.up.flush_ms.get_or_insert(FLUSH_MS_ON_ONE_HOST);
     }
-    let mut up = Up::prepare(&arguments.up, &application(NoGateway), &layout::plan_for_this_host())?;
+    let workers = arguments.workers.find_programs(arguments.gateway.len(), arguments.await_steps)?;
+    let application = application(NoGateway);
+    let mut up = Up::prepare(&arguments.up, &application, &layout::plan_for_this_host())?;
     let gateway = match arguments.gateway.as_slice() {
         [] => add_fake_gateway(&mut up)?,
         urls => urls.iter().map(GatewayUrl::to_string).collect::<Vec<_>>().join(","),
@@ -43,6 +48,10 @@ pub fn run(mut arguments: Arguments) -> Result<(), Error> {
     note_gateway(up.dir(), &gateway)?;
     up.add_node_arguments(["--gateway", &gateway]);
     up.add_node_arguments(arguments.await_steps.then_some("--await-steps"));
+    if let Some(workers) = workers {
+        up.add_node_arguments(["--remote"]);
+        workers.add_to(&mut up, application.services(), &gateway, arguments.await_steps);
+    }
     up.publish("gateway", gateway);
     up.run()
 }
@@ -74,7 +83,7 @@ fn add_fake_gateway(up: &mut Up) -> Result<String, Error> {
     Ok(format!("http://{address}"))
 }
 
-/// `up` only looks at the application's shape. The nodes make the calls.
+/// `up` only looks at the application's shape. The nodes or the workers make the calls.
 struct NoGateway;
 
 impl Outside<Charge, ChargeStatus> for NoGateway {

@@ -1,0 +1,53 @@
+//! What a worker needs to know of a cluster.
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{ClusterInfo, Error};
+
+/// Some of the fields of `cluster.json`, without the operator's token. Every SDK reads either file.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Access {
+    pub ingress: Vec<String>,
+    #[serde(default)]
+    pub client_token: String,
+    pub worker_addresses: Vec<String>,
+    pub worker_token: String,
+    pub authority: Option<PathBuf>,
+}
+
+impl Access {
+    /// In the cluster's folder. `up` writes it before it starts its workers, and `cluster.json` only once they serve.
+    pub const FILE_NAME: &str = "worker-access.json";
+
+    pub fn of(info: &ClusterInfo) -> Access {
+        Access {
+            ingress: info.ingress.clone(),
+            client_token: info.client_token.clone(),
+            worker_addresses: info.worker_addresses.iter().map(ToString::to_string).collect(),
+            worker_token: info.worker_token.clone(),
+            authority: info.authority.clone(),
+        }
+    }
+
+    /// `path` is the file, or the folder that has `cluster.json`.
+    pub fn read(path: &Path) -> Result<Access, Error> {
+        let file = if path.is_dir() { path.join(ClusterInfo::FILE_NAME) } else { path.into() };
+        let read = || Ok(serde_json::from_str(fs::read_to_string(&file)?.trim_start_matches('\u{feff}'))?);
+        let access: Access = read().map_err(Error::file(&file))?;
+        let is_valid = |address: &String| address.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok());
+        if access.worker_addresses.is_empty() || !access.worker_addresses.iter().all(is_valid) {
+            let file = file.display();
+            return Err(Error::Refused(format!("{file} must list one or more `worker_addresses`, each as `host:port`")));
+        }
+        Ok(access)
+    }
+
+    pub fn has_no_tls(&self) -> bool {
+        !self.ingress.is_empty() && self.ingress.iter().all(|url| url.starts_with("http://"))
+    }
+}

@@ -1,0 +1,101 @@
+//! Keeps a worker connected: to any one node as its seed, and to each endpoint that the seed lists.
+
+use std::{io, sync::Arc, time::Duration};
+
+use tidewater_protocol::frames::Endpoint;
+use tokio::{
+    io::{AsyncRead, AsyncWrite},
+    net::TcpStream,
+    sync::{oneshot, watch},
+    time::{Instant, sleep, timeout},
+};
+use tokio_rustls::{TlsConnector, rustls::pki_types::ServerName};
+
+use super::Access;
+use crate::Error;
+
+const FIRST_PAUSE: Duration = Duration::from_millis(20);
+const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+const DIAL_TIME: Duration = Duration::from_secs(2);
+
+pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
+
+impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
+
+/// When this is dropped, its endpoint is dialled again.
+pub struct Dialled {
+    /// `None` for the seed.
+    pub endpoint: Option<String>,
+    pub stream: Box<dyn Stream>,
+    _open: oneshot::Sender<()>,
+}
+
+pub struct Dialler {
+    seeds: Vec<String>,
+    tls: Option<TlsConnector>,
+    pub endpoints: watch::Sender<Vec<Endpoint>>,
+}
+
+impl Dialler {
+    pub fn new(access: Access) -> Result<Arc<Dialler>, Error> {
+        let tls = match &access.authority {
+            Some(path) => {
+                let trust = || tidewater_node::trusting(&std::fs::read_to_string(path)?).map_err(io::Error::other);
+                Some(trust().map_err(Error::file(path))?.into())
+            }
+            None if access.has_no_tls() => None,
+            None => return Err(Error::Refused("this cluster uses TLS, so its file must name an `authority`".into())),
+        };
+        Ok(Arc::new(Dialler { seeds: access.worker_addresses, tls, endpoints: watch::Sender::default() }))
+    }
+
+    /// Gives `take` one connection after another, for as long as this is polled.
+    pub async fn keep_connected(self: Arc<Self>, endpoint: Option<String>, take: impl Fn(Dialled)) {
+        let (mut pause, mut complaint) = (FIRST_PAUSE, None);
+        for turn in 0.. {
+            let address = self.address(endpoint.as_deref(), turn).await;
+            match timeout(DIAL_TIME, self.dial(&address)).await.unwrap_or_else(|late| Err(late.into())) {
+                Ok(stream) => {
+                    let (opened, (open, closed)) = (Instant::now(), oneshot::channel());
+                    take(Dialled { endpoint: endpoint.clone(), stream, _open: open });
+                    closed.await.ok();
+                    if opened.elapsed() > LONGEST_PAUSE {
+                        (pause, complaint) = (FIRST_PAUSE, None);
+                    }
+                }
+                Err(error) if complaint.replace(error.kind()) == Some(error.kind()) => {}
+                Err(error) => tracing::warn!("cannot reach the node at {address}, and will keep trying: {error}"),
+            }
+            sleep(pause).await;
+            pause = LONGEST_PAUSE.min(2 * pause);
+        }
+    }
+
+    /// Waits while the endpoint is not listed.
+    async fn address(&self, endpoint: Option<&str>, turn: usize) -> String {
+        let mut endpoints = self.endpoints.subscribe();
+        loop {
+            let found = {
+                let listed = endpoints.borrow_and_update();
+                let mut all = self.seeds.iter().chain(listed.iter().map(|it| &it.address));
+                match endpoint {
+                    Some(name) => listed.iter().find(|it| it.name == name).map(|it| it.address.clone()),
+                    None => all.nth(turn % (self.seeds.len() + listed.len())).cloned(),
+                }
+            };
+            match found {
+                Some(address) => return address,
+                None => endpoints.changed().await.expect("the dialler holds the sender"),
+            }
+        }
+    }
+
+    async fn dial(&self, address: &str) -> io::Result<Box<dyn Stream>> {
+        let stream = TcpStream::connect(address).await?;
+        stream.set_nodelay(true)?;
+        let Some(tls) = &self.tls else { return Ok(Box::new(stream)) };
+        let host = address.rsplit_once(':').map_or(address, |(host, _)| host).trim_matches(['[', ']']);
+        let name = ServerName::try_from(host.to_owned()).map_err(io::Error::other)?;
+        Ok(Box::new(tls.connect(name, stream).await?))
+    }
+}

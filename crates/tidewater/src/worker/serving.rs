@@ -1,0 +1,200 @@
+//! A worker's loop: moves bytes between its sockets and its [`WorkerCore`], and runs the core's jobs.
+
+use std::{
+    collections::{BTreeMap, HashSet},
+    future::poll_fn,
+    io,
+    pin::Pin,
+    sync::Arc,
+    task::{Context, Poll, ready},
+    time::Duration,
+};
+
+use tidewater_protocol::worker_core::{Closing, Progress, WorkerCore, WorkerEvent};
+use tokio::{
+    io::{AsyncRead, AsyncWrite, ReadBuf},
+    sync::{mpsc, oneshot},
+    task::{JoinSet, coop::unconstrained, spawn_blocking},
+    time::{Interval, MissedTickBehavior, interval, sleep, timeout},
+};
+
+use super::dialling::{Dialled, Dialler};
+use crate::Error;
+
+/// How long a worker that is stopping waits for its open work.
+const GRACE: Duration = Duration::from_secs(30);
+/// Counting ticks, and not time, spares the connections of a worker that was itself paused.
+const MOST_SILENT_SECONDS: u32 = 10;
+const READ_BYTES: usize = 256 << 10;
+
+enum News {
+    Dialled(Dialled),
+    Progress(Progress),
+}
+
+struct Connection {
+    dialled: Dialled,
+    silent_seconds: u32,
+}
+
+struct Worker {
+    core: WorkerCore,
+    dialler: Arc<Dialler>,
+    /// `None` once the worker is stopping.
+    dialling: Option<JoinSet<()>>,
+    known_endpoints: HashSet<Option<String>>,
+    connections: BTreeMap<u64, Connection>,
+    next_number: u64,
+    sender: mpsc::UnboundedSender<News>,
+    news: mpsc::UnboundedReceiver<News>,
+    seconds: Interval,
+    buffer: Vec<u8>,
+    refusal: Option<String>,
+}
+
+pub async fn serve(core: WorkerCore, dialler: Arc<Dialler>, mut stop: oneshot::Receiver<()>) -> Result<(), Error> {
+    let mut worker = Worker::new(core, dialler);
+    worker.dial(None);
+    // A turn polls every socket, and tokio's budget would cut it short before it has written anything.
+    unconstrained(poll_fn(|context| {
+        worker.turn(context);
+        if worker.refusal.is_some() { Poll::Ready(()) } else { Pin::new(&mut stop).poll(context).map(drop) }
+    }))
+    .await;
+
+    worker.dialling = None;
+    worker.core.drain();
+    let drained = unconstrained(poll_fn(|context| {
+        worker.turn(context);
+        if worker.connections.is_empty() && worker.core.is_idle() { Poll::Ready(()) } else { Poll::Pending }
+    }));
+    if timeout(GRACE, drained).await.is_err() {
+        tracing::warn!("stopping with work still open, which the nodes will take up elsewhere");
+    }
+    worker.refusal.map_or(Ok(()), |why| Err(Error::Refused(format!("the cluster has refused this worker: {why}"))))
+}
+
+impl Worker {
+    fn new(core: WorkerCore, dialler: Arc<Dialler>) -> Worker {
+        let ((sender, news), mut seconds) = (mpsc::unbounded_channel(), interval(Duration::from_secs(1)));
+        seconds.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        Worker {
+            core,
+            dialler,
+            dialling: Some(JoinSet::new()),
+            known_endpoints: HashSet::new(),
+            connections: BTreeMap::new(),
+            next_number: 0,
+            sender,
+            news,
+            seconds,
+            buffer: vec![0; READ_BYTES],
+            refusal: None,
+        }
+    }
+
+    /// Does all that can be done now. The nodes' windows bound how much that is.
+    fn turn(&mut self, context: &mut Context) {
+        while let Poll::Ready(Some(news)) = self.news.poll_recv(context) {
+            match news {
+                News::Progress(progress) => self.core.advance(progress),
+                News::Dialled(dialled) => {
+                    self.next_number += 1;
+                    self.core.open(self.next_number, dialled.endpoint.clone());
+                    self.connections.insert(self.next_number, Connection { dialled, silent_seconds: 0 });
+                }
+            }
+        }
+        while self.seconds.poll_tick(context).is_ready() {
+            self.connections.values_mut().for_each(|connection| connection.silent_seconds += 1);
+        }
+        let mut broken = vec![];
+        for (&number, connection) in &mut self.connections {
+            let has_ended = connection.read(context, &mut self.buffer, |bytes| self.core.receive(number, bytes)).is_ready();
+            if has_ended || connection.silent_seconds > MOST_SILENT_SECONDS {
+                broken.push(number);
+            }
+        }
+        loop {
+            self.core.take_output(|number, bytes| {
+                let written = self.connections.get_mut(&number).map(|connection| connection.write(context, bytes));
+                broken.extend(matches!(written, Some(Poll::Ready(Err(_)))).then_some(number));
+            });
+            let mut may_have_output = !broken.is_empty();
+            for number in broken.drain(..) {
+                self.connections.remove(&number);
+                self.core.closed(number);
+            }
+            while let Some(event) = self.core.next_event() {
+                may_have_output |= matches!(event, WorkerEvent::Close { .. });
+                self.carry_out(event);
+            }
+            if !may_have_output {
+                return;
+            }
+        }
+    }
+
+    fn carry_out(&mut self, event: WorkerEvent) {
+        let sender = self.sender.clone();
+        let report = move |progress| _ = sender.send(News::Progress(progress));
+        match event {
+            WorkerEvent::Call(job) => {
+                let timer = sleep(job.time_limit);
+                tokio::spawn(async move { report(job.run(timer).await) });
+            }
+            WorkerEvent::Step(job) => _ = spawn_blocking(move || job.run(report)),
+            WorkerEvent::Endpoints(endpoints) => {
+                endpoints.iter().for_each(|endpoint| self.dial(Some(endpoint.name.clone())));
+                self.dialler.endpoints.send_replace(endpoints);
+            }
+            WorkerEvent::Close { connection, why } => {
+                self.connections.remove(&connection);
+                match why {
+                    Closing::Bye => {}
+                    Closing::Refused { why, is_final: true } => self.refusal = Some(why),
+                    Closing::Refused { why, .. } => tracing::warn!("a node has refused this worker for now: {why}"),
+                    Closing::Malformed(why) => tracing::warn!("closing a connection after a malformed frame: {why}"),
+                }
+            }
+        }
+    }
+
+    fn dial(&mut self, endpoint: Option<String>) {
+        if let Some(dialling) = &mut self.dialling
+            && self.known_endpoints.insert(endpoint.clone())
+        {
+            let sender = self.sender.clone();
+            let take = move |dialled| _ = sender.send(News::Dialled(dialled));
+            dialling.spawn(self.dialler.clone().keep_connected(endpoint, take));
+        }
+    }
+}
+
+impl Connection {
+    /// Ready only when the connection has ended.
+    fn read(&mut self, context: &mut Context, buffer: &mut [u8], mut take: impl FnMut(&[u8])) -> Poll<io::Result<()>> {
+        // TLS may hold bytes for which the socket had no room.
+        _ = Pin::new(&mut self.dialled.stream).poll_flush(context)?;
+        loop {
+            let mut piece = ReadBuf::new(buffer);
+            ready!(Pin::new(&mut self.dialled.stream).poll_read(context, &mut piece))?;
+            if piece.filled().is_empty() {
+                return Poll::Ready(Ok(()));
+            }
+            self.silent_seconds = 0;
+            take(piece.filled());
+        }
+    }
+
+    /// Leaves what the socket has no room for.
+    fn write(&mut self, context: &mut Context, bytes: &mut Vec<u8>) -> Poll<io::Result<()>> {
+        while !bytes.is_empty() {
+            match ready!(Pin::new(&mut self.dialled.stream).poll_write(context, bytes))? {
+                0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
+                written => drop(bytes.drain(..written)),
+            }
+        }
+        Pin::new(&mut self.dialled.stream).poll_flush(context)
+    }
+}

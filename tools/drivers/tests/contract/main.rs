@@ -10,6 +10,7 @@ mod flaky_gateway;
 #[path = "../harness/mod.rs"]
 mod harness;
 mod inventory;
+mod workers;
 
 use harness::Cluster;
 use serde_json::{Value, json};

@@ -10,7 +10,6 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Hang | [One dead gateway of several holds up the checkouts that go to the others](one-gateway-of-several.md) |
 | Hang | [A task that a route has spawned can block its node's ingress for good, and nothing notices](routes-task-keeps-ingress.md) |
 | Hang | [A new shard that has never served halts if two of its founders' logs are damaged first](unfounded-shard-halts.md) |
-| Broken promise | [Services cannot run as programs of their own, and `skylark up` has no `--workers`](no-workers-flag.md) |
 | Broken promise | [With one replica down and a second restarted, a shard waits for an operator](second-restart-waits.md) |
 | Broken promise | [When the outside turns slow by seconds, a small cluster refuses with room for a quarter of a minute](slow-outside-refused.md) |
 | Broken promise | [A node that is told to stop can take longer than 4 s](stop-outlasts-its-limit.md) |
@@ -224,6 +223,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Hang | [Runs whose ends waited for a stopped shard got everyone else refused](waiting-ends-fill-bound.md) |
 | Hang | [With a slow link between its followers, a shard stopped once its leader had restarted](winner-gives-up-on-a-slow-link.md) |
 | Hang | [One stall could cut a home's bound to zero, and an idle cluster then refused everyone](zero-bound.md) |
+| Broken promise | [Services cannot run as programs of their own, and `skylark up` has no `--workers`](no-workers-flag.md) |
 | Broken promise | [Two refusals came with a remedy that could not work](advice-that-fails.md) |
 | Broken promise | [An idempotent effect's first attempt began long after its deadline](attempt-after-deadline.md) |
 | Broken promise | [No backup could be made once one row passed 10 MiB](backup-of-large-row.md) |

@@ -1,6 +1,6 @@
 # Services cannot run as programs of their own, and `skylark up` has no `--workers`
 
-**Open.** Broken promise.
+**Mended.** Broken promise.
 
 ## How it showed
 
@@ -13,12 +13,8 @@ It was never built.
 
 ## Fix
 
-There is none yet. It takes a protocol for workers and a library for each language. That is a feature, and none is planned.
-
-## What is left
-
-All of it. Leave the flag out, and write services in Rust, linked into the node's program.
+[Workers](../worker-protocol.md) were built, and [Skylark's services were written for them](../skylark-in-workers.md).
 
 ## Test
 
-`checks/stories/run workers_flag`. Marked as expected to fail.
+`tools/stories/run workers_flag`, and `tools/drivers/tests/contract/workers.rs`.

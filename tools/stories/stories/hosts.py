@@ -80,7 +80,6 @@ def a_slow_gateway_costs_only_time_at_a_limit_of_4096_files(is_control):
     demand(within(65, shop.is_well), "65 s after the gateway was mended and the load ended, a node is still down")
 
 
-@known_issue("journal/bugs/no-workers-flag.md", "has no --workers")
 @story(seconds=1)
 def skylark_up_takes_the_workers_flag(is_control):
     """Skylark's outside interface lists it. Control: --machines, which it lists too."""

@@ -95,7 +95,9 @@ impl Tls {
 /// For a worker, which checks a node's certificate and shows none of its own. Takes PEM.
 pub fn trusting(authority: &str) -> Result<Arc<ClientConfig>, TlsError> {
     let builder = ClientConfig::builder_with_provider(cryptography()).with_protocol_versions(&[&TLS13])?;
-    Ok(builder.with_root_certificates(roots(authority)?).with_no_client_auth().into())
+    let mut config = builder.with_root_certificates(roots(authority)?).with_no_client_auth();
+    config.alpn_protocols = vec![tidewater_protocol::frames::ALPN.into()];
+    Ok(config.into())
 }
 
 fn roots(authority: &str) -> Result<Arc<RootCertStore>, TlsError> {

@@ -173,6 +173,7 @@ impl Up {
         if let Some(reason) = readiness::why_not_joined(&self.plan, &self.folder) {
             say(format_args!("{reason}"));
         }
+        let awaited_workers = info.workers.clone();
         let supervisor = Supervisor {
             folder: self.folder,
             cluster: self.plan.cluster.clone(),
@@ -184,7 +185,7 @@ impl Up {
         };
         #[cfg(target_os = "linux")]
         disk_core::guard();
-        supervisor.run(move || readiness::wait(&folder, self.plan, companions))
+        supervisor.run(move || readiness::wait(&folder, self.plan, companions, awaited_workers))
     }
 }
 

@@ -8,9 +8,9 @@ use std::{
 
 use super::say;
 use crate::{
-    Error,
+    Error, WorkerInfo,
     cluster::{Folder, Plan, Stage},
-    http::{operator::reshaping::INIT, reports::ClusterReport},
+    http::{operator::reshaping::INIT, reports::{ClusterReport, WorkersReport}},
     operator::advice,
     remote::Remote,
 };
@@ -19,8 +19,8 @@ const ASK_EVERY: Duration = Duration::from_millis(50);
 const EXPLAIN_EVERY: Duration = Duration::from_secs(10);
 
 /// It never gives up, because the cluster's other machines may be started at any time.
-pub fn wait(folder: &Folder, plan: Plan, companions: Vec<SocketAddr>) {
-    let mut waiter = Waiter { folder, plan, companions, listening: vec![], remote: None };
+pub fn wait(folder: &Folder, plan: Plan, companions: Vec<SocketAddr>, workers: Vec<WorkerInfo>) {
+    let mut waiter = Waiter { folder, plan, companions, workers, listening: vec![], remote: None };
     let mut explained = Instant::now();
     while let Some(obstacle) = waiter.obstacle().unwrap_or_else(|error| Some(error.to_string())) {
         if explained.elapsed() >= EXPLAIN_EVERY {
@@ -44,6 +44,7 @@ struct Waiter<'a> {
     folder: &'a Folder,
     plan: Plan,
     companions: Vec<SocketAddr>,
+    workers: Vec<WorkerInfo>,
     listening: Vec<SocketAddr>,
     remote: Option<Remote>,
 }
@@ -71,11 +72,25 @@ impl Waiter<'_> {
         let is_new_on_one_host = plan.machine.is_none() && plan.stage != Stage::Founded;
         let report: ClusterReport = if is_new_on_one_host { remote.post(INIT) } else { remote.get("/v1/cluster") }?;
         let Some(shard) = report.unhealthy().next() else {
-            return Ok((!plan.has_joined())
-                .then(|| why_not_joined(plan, folder).unwrap_or("the plan is not saved yet".into())));
+            if !plan.has_joined() {
+                return Ok(Some(why_not_joined(plan, folder).unwrap_or("the plan is not saved yet".into())));
+            }
+            return if self.workers.is_empty() { Ok(None) } else { missing_worker(&self.workers, remote) };
         };
         let (count, replicas) = (report.unhealthy().count(), shard.replicas.join(", "));
         let look = || format!("{count} shards are not ready, such as {}; see the logs of {replicas}", shard.name);
         Ok(Some(advice::on_start(plan, folder, &report).filter(|_| !is_new_on_one_host).unwrap_or_else(look)))
     }
+}
+
+/// The report does not say which process is which, so each service's workers are counted.
+fn missing_worker(started: &[WorkerInfo], remote: &mut Remote) -> Result<Option<String>, Error> {
+    let report: WorkersReport = remote.get("/v1/workers")?;
+    let is_short = |service: &&String| {
+        let connected = report.workers.iter().filter(|worker| worker.services.contains(service)).count();
+        connected < started.iter().filter(|worker| worker.services.contains(service)).count()
+            || report.unserved.iter().any(|unserved| unserved.service == **service)
+    };
+    let short = started.iter().flat_map(|worker| &worker.services).find(is_short);
+    Ok(short.map(|service| format!("not every worker of {service} has connected; see their logs")))
 }

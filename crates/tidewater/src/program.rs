@@ -6,12 +6,13 @@ use axum::Router;
 use clap::Parser;
 
 use crate::{
-    Application, Error, Handler, NodeArgs, OperatorCommand, ServicePlan, Signal, Up, UpArgs, Workflow,
+    Application, Error, Handler, NodeArgs, OperatorCommand, ServicePlan, Signal, Up, UpArgs, WorkerArgs, Workflow,
     http::{Api, Ingress, Json},
     run_node,
+    worker::run_described,
 };
 
-/// An application as a program, with `up`, `node` and the operator's commands.
+/// An application as a program, with `up`, `node`, `worker` and the operator's commands.
 ///
 /// Nothing can be reached over HTTP until it is exposed.
 #[must_use = "a program does nothing until its `main` is called"]
@@ -29,6 +30,8 @@ enum Command {
     Up(UpArgs),
     /// Run one node of a cluster that `up` prepared
     Node(NodeArgs),
+    /// Serve this program's code to a cluster whose nodes do not have it
+    Worker(WorkerArgs),
     #[command(flatten)]
     Operator(OperatorCommand),
 }
@@ -78,6 +81,7 @@ impl Program {
         match command {
             Command::Up(args) => Up::prepare(&args, &application, &services)?.run(),
             Command::Node(args) => run_node(&args, application, move |it| api.routes(it.clone()).merge(routes(it))),
+            Command::Worker(args) => run_described(&args, &application, |manifest| api.describe(manifest)),
             Command::Operator(command) => command.run(&crate::up::with_every_service(&application, &services)),
         }
     }

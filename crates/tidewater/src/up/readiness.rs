@@ -10,7 +10,10 @@ use super::say;
 use crate::{
     Error, WorkerInfo,
     cluster::{Folder, Plan, Stage},
-    http::{operator::reshaping::INIT, reports::{ClusterReport, WorkersReport}},
+    http::{
+        operator::reshaping::INIT,
+        reports::{ClusterReport, WorkersReport},
+    },
     operator::advice,
     remote::Remote,
 };

@@ -42,7 +42,9 @@ impl Access {
         let is_valid = |address: &String| address.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok());
         if access.worker_addresses.is_empty() || !access.worker_addresses.iter().all(is_valid) {
             let file = file.display();
-            return Err(Error::Refused(format!("{file} must list one or more `worker_addresses`, each as `host:port`")));
+            return Err(Error::Refused(format!(
+                "{file} must list one or more `worker_addresses`, each as `host:port`"
+            )));
         }
         Ok(access)
     }

@@ -65,7 +65,10 @@ pub(crate) fn run_described(
         versions: vec![VERSION],
         token: access.worker_token.clone(),
         sdk: concat!("rust/", env!("CARGO_PKG_VERSION")).into(),
-        worker: format!("{:016x}", getrandom::u64().map_err(|it| Error::System(std::io::Error::other(it.to_string())))?),
+        worker: format!(
+            "{:016x}",
+            getrandom::u64().map_err(|it| Error::System(std::io::Error::other(it.to_string())))?
+        ),
         machine: args.machine.clone(),
         endpoint: None,
         window: Window { requests: args.window, bytes: WINDOW_BYTES },
@@ -82,6 +85,7 @@ pub(crate) fn run_described(
 fn chosen_services<'a>(args: &'a WorkerArgs, application: &Application) -> Result<Vec<&'a str>, Error> {
     let known: Vec<String> = application.services().iter().map(|&name| name.into()).collect();
     match args.services.iter().find(|name| !known.contains(name)) {
+        _ if known.is_empty() => Err(Error::Refused("this program has no service to serve".into())),
         Some(name) => Err(Error::unknown("service", name, &known)),
         None if args.services.is_empty() => Ok(application.services().to_vec()),
         None => Ok(args.services.iter().map(String::as_str).collect()),

@@ -110,7 +110,8 @@ impl Worker {
         }
         let mut broken = vec![];
         for (&number, connection) in &mut self.connections {
-            let has_ended = connection.read(context, &mut self.buffer, |bytes| self.core.receive(number, bytes)).is_ready();
+            let has_ended =
+                connection.read(context, &mut self.buffer, |bytes| self.core.receive(number, bytes)).is_ready();
             if has_ended || connection.silent_seconds > MOST_SILENT_SECONDS {
                 broken.push(number);
             }

@@ -97,7 +97,8 @@ async fn a_checkout_waits_while_a_service_has_no_worker_and_ends_once_its_comman
     assert_eq!(cluster.api.get("/v1/checkouts/k").await.json(200)["status"], "running");
 
     let command = &workers[0].command;
-    let _worker = KilledOnDrop(Command::new(&command[0]).args(&command[1..]).env_clear().current_dir("/").spawn().unwrap());
+    let _worker =
+        KilledOnDrop(Command::new(&command[0]).args(&command[1..]).env_clear().current_dir("/").spawn().unwrap());
     assert_eq!((&cluster.api.outcome("k").await["amount"], cluster.charges("k")), (&json!(52_900), 1));
 }
 
@@ -109,7 +110,10 @@ async fn every_answer_is_right_while_each_worker_in_turn_is_ended_and_restarted(
         // A charge whose worker is killed may rightly end unresolved, which this load would not accept.
         let is_planned = index % 2 == 0 || worker.services == ["payment"];
         signal(worker.pid, Some(if is_planned { Signal::SIGTERM } else { Signal::SIGKILL })).unwrap();
-        eventually("the worker has a new pid", async || (cluster.info().workers[index].pid != worker.pid).then_some(())).await;
+        eventually("the worker has a new pid", async || {
+            (cluster.info().workers[index].pid != worker.pid).then_some(())
+        })
+        .await;
         tokio::time::sleep(Duration::from_millis(150)).await;
     }
     let output = load.wait_with_output().unwrap();
@@ -124,7 +128,11 @@ async fn typescript_resolves_an_unclear_charge_and_never_sends_it_again() {
         cluster.api.begin_checkout(fault, &order(json!({}))).await.json(202);
         eventually("the charge is sent", async || cluster.gateway_calls(fault).pop()).await;
         cluster.set_gateway_faults(json!([])).await;
-        assert_eq!((&cluster.api.outcome(fault).await["status"], cluster.charges(fault)), (&json!(status), 1), "{fault}");
+        assert_eq!(
+            (&cluster.api.outcome(fault).await["status"], cluster.charges(fault)),
+            (&json!(status), 1),
+            "{fault}"
+        );
     }
     assert_eq!(cluster.api.held("flights/f").await, 4);
 }

@@ -38,6 +38,7 @@ the [first](promise-check-1.md), [second](promise-check-2.md), [third](promise-c
 | [timeline-gaps](timeline-gaps.md) | Naming the steps that a replaced leader took out of a timeline |
 | [recalls](recalls.md) | Ending a killed run only once its calls are closed |
 | [worker-protocol](worker-protocol.md) | Code in other processes: guarding a key, and what a worker must say of a race's losers |
+| [Skylark in workers](skylark-in-workers.md) | How `--workers mixed` runs with nothing installed |
 | [sdks](sdks.md) | The Python and TypeScript SDKs: their speed, determinism and values |
 
 ## Replication and disks

@@ -714,16 +714,103 @@ function atRest(callback) {
   });
 }
 
-// ../../../../sdks/typescript/src/run.ts
-var GIVE_UP = /* @__PURE__ */ Symbol("give up");
-var branches = new AsyncLocalStorage();
+// ../../../../sdks/typescript/src/task.ts
 function ignore() {
 }
-function taskOf(promise, giveUp = ignore) {
-  promise.catch(ignore);
-  promise[GIVE_UP] = giveUp;
-  return promise;
+var Task = class _Task extends Promise {
+  /** @internal A combinator's task has none. */
+  giveUp;
+  /** @internal */
+  state = "pending";
+  /** @internal */
+  isSeen = false;
+  /** @internal Set once the node has been told that the code never had the result. */
+  withdrawn;
+  #isAwaited = false;
+  #onSeen = ignore;
+  #settle;
+  static get [Symbol.species]() {
+    return Promise;
+  }
+  /** @internal */
+  constructor() {
+    let settle;
+    super((...both) => settle = both);
+    this.#settle = settle;
+    void super.then(void 0, ignore);
+  }
+  /** @internal */
+  static of(promise, giveUp = ignore) {
+    return Object.assign(new _Task().follow(promise), { giveUp });
+  }
+  /** @internal */
+  settle(hasSucceeded, value, onSeen) {
+    [this.state, this.#onSeen] = [hasSucceeded ? "fulfilled" : "rejected", onSeen];
+    if (this.#isAwaited) this.see();
+    this.#settle[hasSucceeded ? 0 : 1](value);
+  }
+  /** @internal Settles as the promise does. `parts` gives the tasks whose results that passes on. */
+  follow(promise, parts) {
+    const settle = (hasSucceeded) => (value) => {
+      const passedOn = parts?.(hasSucceeded) ?? [];
+      this.settle(hasSucceeded, value, () => {
+        for (const part of passedOn) part.see();
+      });
+    };
+    promise.then(settle(true), settle(false));
+    return this;
+  }
+  /** @internal The same result, for a combinator, which holds it and does not show it to the code yet. */
+  unseen() {
+    return this.withdrawn ? Promise.reject(this.withdrawn) : super.then();
+  }
+  /** @internal */
+  see() {
+    if (this.isSeen || this.withdrawn) return;
+    this.isSeen = true;
+    this.#onSeen();
+  }
+  then(succeeded, failed) {
+    if (this.withdrawn) return this.unseen().then(succeeded, failed);
+    this.#isAwaited = true;
+    if (this.state !== "pending") this.see();
+    return super.then(succeeded, failed);
+  }
+};
+var TASK_OF = /* @__PURE__ */ Symbol("task of");
+var settled = (tasks) => tasks.filter((task) => task.state !== "pending");
+var rejected = (tasks) => tasks.filter((task) => task.state === "rejected");
+var PASSED_ON = {
+  all: (tasks, hasSucceeded) => hasSucceeded ? tasks : rejected(tasks).slice(0, 1),
+  allSettled: (tasks) => tasks,
+  any: (tasks) => [...rejected(tasks), ...tasks.filter((task) => task.state === "fulfilled").slice(0, 1)],
+  race: (tasks) => settled(tasks).slice(0, 1)
+};
+var areCombinatorsWrapped = false;
+function isFromFlow(value) {
+  return value instanceof Task || typeof value === "object" && value !== null && TASK_OF in value;
 }
+function wrapCombinators() {
+  if (areCombinatorsWrapped) return;
+  areCombinatorsWrapped = true;
+  for (const [name, parts] of Object.entries(PASSED_ON)) {
+    const native = Reflect.get(Promise, name);
+    Reflect.set(Promise, name, function(values2) {
+      if (!Array.isArray(values2) || !values2.some(isFromFlow)) return native.call(this, values2);
+      const all = values2.map((it) => isFromFlow(it) && TASK_OF in it ? it[TASK_OF]() : it);
+      const tasks = all.filter((it) => it instanceof Task);
+      const whole = native.call(
+        this,
+        all.map((it) => it instanceof Task ? it.unseen() : it)
+      );
+      return new Task().follow(whole, (hasSucceeded) => parts(tasks, hasSucceeded));
+    });
+  }
+}
+
+// ../../../../sdks/typescript/src/run.ts
+var WORK = /* @__PURE__ */ new Set(["chain", "child", "spawn"]);
+var branches = new AsyncLocalStorage();
 var Run = class {
   constructor(name, begin2) {
     this.name = name;
@@ -740,6 +827,12 @@ var Run = class {
   #number = 0;
   #begin;
   #waits = /* @__PURE__ */ new Map();
+  /** The commands whose results have come, and have not been shown to the code. */
+  #unseen = /* @__PURE__ */ new Set();
+  /** The work whose results some code has had, and whether that is known to be the workflow's main line. */
+  #heard = /* @__PURE__ */ new Map();
+  #justHeard = [];
+  #numberAtWaking = 0;
   /** Calls back with a list of commands for each activation. All but the last are replayed. */
   activate(activations, done) {
     const decisions = [];
@@ -749,6 +842,7 @@ var Run = class {
         [this.time, this.isCancelled] = activation;
         this.isReplaying = decisions.length < activations.length - 1;
         this.#isActive = true;
+        this.#confirmHeard();
         let hasWoken = this.#start();
         for (let result; !hasWoken && !this.isOver && (result = activation[2][next]); next++) {
           hasWoken = this.#deliver(...result);
@@ -776,9 +870,16 @@ var Run = class {
     const wait = this.#waits.get(number);
     if (!wait) return false;
     this.#waits.delete(number);
+    this.#numberAtWaking = this.#number;
+    if (hasSucceeded ? wait.isSignal || wait.isWork[0] : wait.isWork[1]) this.#unseen.add(number);
     try {
-      if (hasSucceeded) wait.resolve(read(wait.schema, value));
-      else wait.reject(fromWire(value));
+      const result = hasSucceeded ? read(wait.schema, value) : fromWire(value);
+      wait.task.settle(hasSucceeded, result, () => {
+        this.#unseen.delete(number);
+        if (!wait.isWork[hasSucceeded ? 0 : 1]) return;
+        this.#heard.set(number, false);
+        this.#justHeard.push([number, wait.timeouts]);
+      });
     } catch (error) {
       this.pause(`what came from \`${wait.name}\` cannot be read: ${messageOf(error)}`);
     }
@@ -803,30 +904,52 @@ var Run = class {
   }
   /** Sends a command that has a result. `name` says what the result comes from. */
   open(kind, details, name, schema) {
-    if (this.hasLost) return taskOf(new Promise(ignore));
+    const task = new Task();
+    task.giveUp = () => void 0;
+    if (this.hasLost) return task;
     const number = ++this.#number;
     this.command([kind, number, ...details]);
-    let isHeard = false;
-    const promise = new Promise((resolve, reject) => {
-      const hear = (value) => {
-        isHeard = kind === "chain" || kind === "child";
-        resolve(value);
-      };
-      this.#waits.set(number, { name, schema, resolve: hear, reject });
-    });
-    const task = taskOf(promise, (isAwaitedElsewhere) => {
-      const wait = this.#waits.get(number);
-      this.#waits.delete(number);
-      if (wait || isHeard) this.command([wait ? "drop" : "lost", number]);
-      isHeard = false;
-      if (isAwaitedElsewhere) wait?.reject(new Abandoned(`the wait for \`${name}\` has lost a race`));
-    });
-    for (let branch = this.branch; branch; branch = branch.parent) branch.tasks.push(task);
+    const isWork = [WORK.has(kind), kind === "chain" && details[2].length > 1];
+    const wait = { name, schema, task, isWork, timeouts: 0, isSignal: kind === "signal" };
+    this.#waits.set(number, wait);
+    task.giveUp = (isAwaitedElsewhere) => {
+      const abandoned = () => new Abandoned(`the wait for \`${name}\` has lost a race`);
+      if (this.#waits.delete(number)) {
+        this.command(["drop", number]);
+        if (isAwaitedElsewhere) task.settle(false, abandoned(), () => void 0);
+      } else if (this.#unseen.delete(number)) {
+        this.command(["drop", number]);
+        task.withdrawn = abandoned();
+      } else if (this.#heard.delete(number)) {
+        this.command(["lost", number]);
+      }
+    };
+    for (let branch = this.branch; branch; branch = branch.parent) {
+      branch.tasks.push(task);
+      if (branch.isTimed) wait.timeouts++;
+    }
     return task;
   }
+  /** Ends the code, and first gives up every result that has not reached it, or in a failure may not have. */
   end(command) {
+    this.#confirmHeard();
+    if (command[0] === "fail") {
+      for (const [number, isConfirmed] of this.#heard) if (!isConfirmed) this.command(["lost", number]);
+    }
+    for (const number of [...this.#waits.keys(), ...this.#unseen].sort((a, b) => a - b)) this.command(["drop", number]);
     this.command(command);
     this.isOver = true;
+  }
+  /**
+   * Nothing tells an async function that the workflow awaits from one that it has abandoned. But if a result is had while
+   * no older wait is open, the workflow can only have been waiting for that.
+   */
+  #confirmHeard() {
+    for (const [number, timeouts] of this.#justHeard.splice(0)) {
+      let older = 0;
+      for (const open of this.#waits.keys()) if (open > this.#numberAtWaking || ++older > timeouts) break;
+      if (older <= timeouts && this.#heard.has(number)) this.#heard.set(number, true);
+    }
   }
   pause(why) {
     if (!this.isOver) this.unfit = shorten(why);
@@ -874,8 +997,12 @@ var Chain = class _Chain {
   }
   /** Sends the chain now, unless it has been sent. Awaiting it does the same. */
   run() {
-    this.#task ??= this.#last ? this.#send(this.#input, this.#steps, this.#last) : taskOf(Promise.resolve(this.#input));
+    this.#task ??= this.#last ? this.#send(this.#input, this.#steps, this.#last) : Task.of(Promise.resolve(this.#input));
     return this.#task;
+  }
+  /** @internal */
+  [TASK_OF]() {
+    return this.run();
   }
   then(succeeded, failed) {
     return this.run().then(succeeded, failed);
@@ -908,7 +1035,7 @@ var Flow = class _Flow {
       first_pause_ms: wholeMilliseconds(retry.firstPauseMs ?? 100),
       longest_pause_ms: wholeMilliseconds(retry.longestPauseMs ?? 6e4)
     };
-    const send = (first, steps, last) => builtAt === this.#shared.compensations ? this.#run.open("chain", [this.#flags, first, steps, policy ?? null], last.name, last.output) : taskOf(Promise.reject(new Failure("not sent, since an undo that may be for it has already run")));
+    const send = (first, steps, last) => builtAt === this.#shared.compensations ? this.#run.open("chain", [this.#flags, first, steps, policy ?? null], last.name, last.output) : Task.of(Promise.reject(new Failure("not sent, since an undo that may be for it has already run")));
     return new Chain(send, input, []);
   }
   /** Adds any step to the undos. Name it before the step that it undoes, which may then not have happened. */
@@ -953,38 +1080,13 @@ var Flow = class _Flow {
    * cancelled. A chain finishes, and its own undos run. A function that loses is never resumed.
    */
   race(...sides) {
-    if (!sides.every((side) => typeof side === "function" || side instanceof Chain || GIVE_UP in side)) {
-      throw new TypeError("a side of a race must come straight from the flow, or be a function");
-    }
-    const tasks = sides.map((side) => this.#begin(side));
-    let isDecided = false;
-    const giveUp = (isAwaitedElsewhere, winner) => {
-      isDecided = true;
-      for (const task of tasks) if (task !== winner) task[GIVE_UP](isAwaitedElsewhere);
-    };
-    let abandon;
-    const first = new Promise((resolve, reject) => {
-      abandon = reject;
-      for (const task of tasks) {
-        const decide = () => {
-          if (isDecided) return;
-          giveUp(true, task);
-          resolve(task);
-        };
-        task.then(decide, decide);
-      }
-    });
-    const race = taskOf(first, (isAwaitedElsewhere) => {
-      if (isAwaitedElsewhere) abandon(new Abandoned("this race has lost another"));
-      giveUp(isAwaitedElsewhere);
-    });
-    return race;
+    return this.#race(sides, false);
   }
   /** Races the work against a timer, and throws `TimedOut` if that wins. */
   timeout(milliseconds, work) {
     const timer = this.shielded().sleep(milliseconds);
     const late = timer.then(() => Promise.reject(new TimedOut("timed out")));
-    return this.race(work, taskOf(late, timer[GIVE_UP]));
+    return this.#race([work, Task.of(late, timer.giveUp)], true);
   }
   /** Ends this code, and starts the workflow afresh under the same id, with the signals that are unread. */
   async continueAs(input) {
@@ -1049,18 +1151,49 @@ var Flow = class _Flow {
   #childDetails(workflow, [input, { id }]) {
     return [this.#flags, workflow.name, checkedText(id), written(workflow.name, workflow.input, input)];
   }
-  #begin(side) {
-    if (typeof side !== "function") return GIVE_UP in side ? side : side.run();
-    const branch = { run: this.#run, parent: this.#run.branch, tasks: [], hasLost: false };
+  #race(sides, isTimed) {
+    const isKnown = (side) => side instanceof Chain || side instanceof Task && !!side.giveUp;
+    if (!sides.every((side) => typeof side === "function" || isKnown(side))) {
+      throw new TypeError("a side of a race must come straight from the flow, or be a function");
+    }
+    const tasks = sides.map((side) => this.#begin(side, isTimed));
+    const race = new Task();
+    let isDecided = false;
+    const giveUp = (isAwaitedElsewhere, winner) => {
+      isDecided = true;
+      for (const task of tasks) if (task !== winner) task.giveUp?.(isAwaitedElsewhere);
+    };
+    for (const task of tasks) {
+      const decide = (value) => {
+        if (isDecided) return;
+        giveUp(true, task);
+        race.settle(task.state === "fulfilled" && !task.withdrawn, value, () => {
+          task.see();
+        });
+      };
+      task.unseen().then(decide, decide);
+    }
+    race.giveUp = (isAwaitedElsewhere) => {
+      const abandoned = new Abandoned("this race has lost another");
+      if (race.state !== "pending") race.withdrawn = race.isSeen ? void 0 : abandoned;
+      else if (isAwaitedElsewhere) race.settle(false, abandoned, () => void 0);
+      giveUp(isAwaitedElsewhere);
+    };
+    return race;
+  }
+  #begin(side, isTimed) {
+    if (typeof side !== "function") return side instanceof Task ? side : side.run();
+    const branch = { run: this.#run, parent: this.#run.branch, tasks: [], hasLost: false, isTimed };
     const work = branches.run(branch, async () => side());
-    return taskOf(work, () => {
+    return Task.of(work, () => {
       branch.hasLost = true;
-      for (const task of branch.tasks) task[GIVE_UP](false);
+      for (const task of branch.tasks) task.giveUp?.(false);
     });
   }
 };
 function begin(definition, [id, seed, sent, journaledPatches], logger) {
   const { name, input, output, code } = definition;
+  wrapCombinators();
   const main = async () => {
     const shared = { run, id, seed, input, journaledPatches, draws: 0, hasNamedUndo: false, compensations: 0 };
     let value;
@@ -1468,6 +1601,30 @@ var Host = class {
   }
 };
 
+// ../../../../sdks/typescript/src/watchdog.ts
+import { Worker } from "node:worker_threads";
+var TICKS = 15;
+var WATCHER = `
+const { missed, limitMs } = require("node:worker_threads").workerData;
+setInterval(() => {
+  if (Atomics.add(missed, 0, 1) < ${String(TICKS)}) return;
+  try {
+    require("node:fs").writeSync(2, "this worker is ending, since its code has blocked it for " + limitMs + " ms\\n");
+  } finally {
+    process.kill(process.pid, "SIGKILL");
+  }
+}, limitMs / ${String(TICKS)});
+`;
+function exitIfBlocked(limitMs) {
+  const missed = new Int32Array(new SharedArrayBuffer(4));
+  const watcher = new Worker(WATCHER, { eval: true, execArgv: [], workerData: { missed, limitMs } });
+  const turning = setInterval(() => Atomics.store(missed, 0, 0), limitMs / TICKS);
+  return () => {
+    clearInterval(turning);
+    void watcher.terminate();
+  };
+}
+
 // ../../../../sdks/typescript/src/worker.ts
 var FIRST_PAUSE_MS = 20;
 var LONGEST_PAUSE_MS = 1e3;
@@ -1482,7 +1639,7 @@ function spareFailures(reason) {
 }
 function spareWarning() {
 }
-var Worker = class {
+var Worker2 = class {
   #cluster;
   #seeds;
   #secureContext;
@@ -1619,13 +1776,16 @@ var Worker = class {
   }
 };
 async function serve(services2, options2 = {}) {
-  const worker = new Worker(services2, options2);
+  const { longestBlockMs, ...forWorker } = options2;
+  const worker = new Worker2(services2, forWorker);
+  const limitMs = positive("longestBlockMs", longestBlockMs ?? void 0) ?? 15e3;
+  const endWatch = longestBlockMs === null ? void 0 : exitIfBlocked(limitMs);
   const stop = () => {
     process.off("SIGTERM", stop).off("SIGINT", stop);
     worker.stop();
   };
   process.on("SIGTERM", stop).on("SIGINT", stop);
-  await worker.run().finally(stop);
+  await worker.run().finally(stop).finally(endWatch);
 }
 
 // src/records.ts

@@ -28,7 +28,9 @@ tagged! {
         "call" => Call {
             name: Text<'a>, key: Text<'a>, input: Value<'a>, time_limit_ms: u64, idempotency_key: Option<Text<'a>>
         },
-        "resolve" => Resolve { name: Text<'a>, key: Text<'a>, input: Value<'a>, time_limit_ms: u64, after_restore: bool },
+        "resolve" => Resolve {
+            name: Text<'a>, key: Option<Text<'a>>, input: Value<'a>, time_limit_ms: u64, after_restore: bool
+        },
         "start" => Start {
             name: Text<'a>, workflow_id: Text<'a>, seed: Text<'a>, input: Value<'a>, patches: Vec<Text<'a>>,
             activations: Vec<Activation<'a>>

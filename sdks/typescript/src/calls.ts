@@ -9,7 +9,7 @@ import type { Definition } from "./service.js";
 export type WireCall = [
   verb: "call" | "resolve",
   name: string,
-  key: string,
+  key: string | null,
   input: Json,
   timeLimitMs: number,
   detail: string | boolean | null,
@@ -48,7 +48,10 @@ export function attempt(connection: Connection, id: number, [verb, name, key, se
   const timer = setTimeout(giveUp, Math.min(limit, LONGEST_TIMER_MS), late);
   calls.add(giveUp);
   const call = {
-    key,
+    get key() {
+      if (key === null) throw new Error("the step's key is not known, since its run was killed while it was paused");
+      return key;
+    },
     [verb === "call" ? "idempotencyKey" : "afterRestore"]: detail ?? undefined,
     // Making a signal costs more than the rest of a call, so one is made only for code that uses it.
     get signal() {

@@ -56,7 +56,7 @@ export interface WorkflowOptions<In, Out> extends Schemas<In, Out> {
 
 /** What an effect's function is told besides its input. */
 export interface Call {
-  /** The key that the step was sent to. */
+  /** The key that the step was sent to. `resolve` should go by its input, since a killed run may lack its keys. */
   readonly key: string;
   /** Aborted at the time limit. */
   readonly signal: AbortSignal;

@@ -142,65 +142,65 @@ export class State {
 
   /** Reads a copy of a row, or gives `undefined` if there is none. */
   async get<T>(row: Row<T>): Promise<T | undefined> {
-    this.#check(row);
-    let found = this.#written?.get(row.id) ?? this.#read?.get(row.id);
+    const own = this.#own(row);
+    let found = this.#written?.get(own.id) ?? this.#read?.get(own.id);
     if (!found) {
-      found = this.#hints.left?.get(row.id) ?? hinted(row, this.#hints.sent.rows);
-      if (found) this.uses.push(["get", row.name, row.row]);
-      else found = (await this.#ask(["get", row.name, row.row])) as Found;
-      (this.#read ??= new Map()).set(row.id, found);
+      found = this.#hints.left?.get(own.id) ?? hinted(own, this.#hints.sent.rows);
+      if (found) this.uses.push(["get", own.name, own.row]);
+      else found = (await this.#ask(["get", own.name, own.row])) as Found;
+      (this.#read ??= new Map()).set(own.id, found);
     }
-    return found.length ? this.decode("a row", row.name, row.schema, copy(found[0])) : undefined;
+    return found.length ? this.decode("a row", own.name, row.schema, copy(found[0])) : undefined;
   }
 
   /** Writes a copy of the value. */
   set<T>(row: Row<T>, value: NoInfer<T>): void {
-    this.#check(row);
+    const own = this.#own(row);
     const written = write(row.schema, value);
-    (this.#written ??= new Map()).set(row.id, [written]);
-    this.uses.push(["set", row.name, row.row, written]);
+    (this.#written ??= new Map()).set(own.id, [written]);
+    this.uses.push(["set", own.name, own.row, written]);
   }
 
   /** Removes a row, if there is one. */
   delete<T>(row: Row<T>): void {
-    this.#check(row);
-    (this.#written ??= new Map()).set(row.id, []);
-    this.uses.push(["delete", row.name, row.row]);
+    const own = this.#own(row);
+    (this.#written ??= new Map()).set(own.id, []);
+    this.uses.push(["delete", own.name, own.row]);
   }
 
   /** Adds `amount` to what is in use, unless that would pass the limit `of`. */
   async take(counter: Counter, amount: Integer, { of }: { of: Integer }): Promise<boolean> {
-    this.#check(counter);
-    const use = ["take", counter.name, counter.row, within(amount, LARGEST_AMOUNT), within(of, LARGEST_AMOUNT)];
-    const total = this.#total(counter);
+    const own = this.#own(counter);
+    const use = ["take", own.name, own.row, within(amount, LARGEST_AMOUNT), within(of, LARGEST_AMOUNT)];
+    const total = this.#total(own);
     if (total === undefined) return (await this.#ask(use)) as boolean;
     const fits = add(total, amount) <= of;
-    if (fits) this.#change(counter, amount);
+    if (fits) this.#change(own, amount);
     this.uses.push([...use, fits]);
     return fits;
   }
 
   /** Subtracts `amount` from what is in use, which may go below zero. */
   giveBack(counter: Counter, amount: Integer): void {
-    this.#check(counter);
-    this.uses.push(["give-back", counter.name, counter.row, within(amount, LARGEST_AMOUNT)]);
-    this.#change(counter, -BigInt(amount));
+    const own = this.#own(counter);
+    this.uses.push(["give-back", own.name, own.row, within(amount, LARGEST_AMOUNT)]);
+    this.#change(own, -BigInt(amount));
   }
 
   /** The exact amount in use. This depends on every unsaved take, so it suits queries best. */
   async used(counter: Counter): Promise<Integer> {
-    this.#check(counter);
-    const total = this.#total(counter);
-    if (total === undefined) return (await this.#ask(["used", counter.name, counter.row])) as Integer;
-    this.uses.push(["used", counter.name, counter.row, total]);
+    const own = this.#own(counter);
+    const total = this.#total(own);
+    if (total === undefined) return (await this.#ask(["used", own.name, own.row])) as Integer;
+    this.uses.push(["used", own.name, own.row, total]);
     return total;
   }
 
   /** Takes `count` free items from 1 to `of`, all or none. They need not be the lowest. */
   async takeAny(pool: Pool, count: number, { of }: { of: number }): Promise<number[] | undefined> {
-    this.#check(pool);
-    const use = ["take-any", pool.name, pool.row, within(count, LARGEST_ITEM), within(of, LARGEST_ITEM)];
-    const offer = hinted(pool, this.#hints.sent.pools) ?? [];
+    const own = this.#own(pool);
+    const use = ["take-any", own.name, own.row, within(count, LARGEST_ITEM), within(of, LARGEST_ITEM)];
+    const offer = hinted(own, this.#hints.sent.pools) ?? [];
     const items = offer.filter((item) => item >= 1 && item <= of).slice(0, count);
     if (items.length < count) return ((await this.#ask(use)) as number[] | null) ?? undefined;
     for (const item of items) offer.splice(offer.indexOf(item), 1);
@@ -210,10 +210,10 @@ export class State {
 
   /** Takes exactly these items, all or none. */
   async takeThese(pool: Pool, items: Iterable<number>): Promise<boolean> {
-    this.#check(pool);
+    const own = this.#own(pool);
     const wanted = Array.from(items, (item) => within(item, LARGEST_ITEM));
-    const use = ["take-these", pool.name, pool.row, wanted];
-    const offer = hinted(pool, this.#hints.sent.pools) ?? [];
+    const use = ["take-these", own.name, own.row, wanted];
+    const offer = hinted(own, this.#hints.sent.pools) ?? [];
     if (offer.filter((item) => wanted.includes(item)).length < wanted.length) return (await this.#ask(use)) as boolean;
     for (const item of wanted) offer.splice(offer.indexOf(item), 1);
     this.uses.push([...use, true]);
@@ -222,14 +222,14 @@ export class State {
 
   /** Frees those of the items that are taken. */
   putBack(pool: Pool, items: Iterable<number>): void {
-    this.#check(pool);
-    this.uses.push(["put-back", pool.name, pool.row, Array.from(items, (item) => within(item, LARGEST_ITEM))]);
+    const own = this.#own(pool);
+    this.uses.push(["put-back", own.name, own.row, Array.from(items, (item) => within(item, LARGEST_ITEM))]);
   }
 
   /** How many items are taken. This depends on every unsaved take, so it suits queries best. */
   async taken(pool: Pool): Promise<number> {
-    this.#check(pool);
-    return (await this.#ask(["taken", pool.name, pool.row])) as number;
+    const own = this.#own(pool);
+    return (await this.#ask(["taken", own.name, own.row])) as number;
   }
 
   /** @internal */
@@ -272,19 +272,21 @@ export class State {
     });
   }
 
-  #check(part: Part): void {
+  /** Checks that the step may use the part. One that the key names gets a single spelling, for the caches. */
+  #own(part: Part): Part {
     if (!this.isOpen) throw new Abandoned("this step is over, and its state cannot be used");
     if (part.service !== this.#service) {
       throw new Error(`\`${part.name}\` belongs to \`${part.service}\`, and this step to \`${this.#service}\``);
     }
+    return part.row === this.key ? new Part(part.service, part.name, null) : part;
   }
 
-  #total(counter: Counter): Integer | undefined {
+  #total(counter: Part): Integer | undefined {
     const total = hinted(counter, this.#hints.sent.counters);
     return total === undefined ? undefined : add(total, this.#changes?.get(counter.id) ?? 0);
   }
 
-  #change(counter: Counter, amount: Integer): void {
+  #change(counter: Part, amount: Integer): void {
     (this.#changes ??= new Map()).set(counter.id, add(this.#changes.get(counter.id) ?? 0, amount));
   }
 

@@ -120,12 +120,18 @@ class Signal(Generic[T]):
 class Call:
     """What an effect's function may be told, as its second parameter."""
 
-    key: str
-    """The key that the step was sent to."""
+    _key: str | None
     idempotency_key: str | None = None
     """For an idempotent effect: the same in every attempt of this step, and in no other step."""
     after_restore: bool = False
     """For `resolve`: the cluster was restored from a backup, so a call that arrived may have had another input."""
+
+    @property
+    def key(self) -> str:
+        """The key that the step was sent to. `resolve` should go by its input, since a killed run may lack its keys."""
+        if self._key is None:
+            raise LookupError("the step's key is not known, since its run was killed while it was paused")
+        return self._key
 
 
 @dataclass(frozen=True, slots=True)

@@ -60,6 +60,9 @@ class Pool(_Stock):
     """Which of a key's numbered items are taken. Takes of different items do not depend on one another."""
 
 
+_Part = TypeVar("_Part", Row[Any], Counter, Pool)
+
+
 class Hints:
     """What is known of one key's state: from the node, and from earlier steps of the same line."""
 
@@ -127,7 +130,7 @@ class State:
 
     async def get(self, row: Row[T]) -> T | None:
         """Reads a row, or gives `None` if there is none."""
-        self._check(row)
+        row = self._own(row)
         name = row.name, row.row
         found = self._written.get(name)
         if found is None:
@@ -145,20 +148,20 @@ class State:
 
     def set(self, row: Row[T], value: T) -> None:
         """Writes a copy of the value."""
-        self._check(row)
+        row = self._own(row)
         written = row.codec.write(value, 0)
         self._written[row.name, row.row] = [written]
         self._uses.append(("set", row.name, row.row, written))
 
     def delete(self, row: Row[Any]) -> None:
         """Removes a row, if there is one."""
-        self._check(row)
+        row = self._own(row)
         self._written[row.name, row.row] = []
         self._uses.append(("delete", row.name, row.row))
 
     async def take(self, counter: Counter, amount: int = 1, *, of: int) -> bool:
         """Adds `amount` to what is in use, unless that would pass the limit `of`."""
-        self._check(counter)
+        counter = self._own(counter)
         use = "take", counter.name, counter.row, _within(amount, _LARGEST_AMOUNT), _within(of, _LARGEST_AMOUNT)
         total = self._total(counter)
         if total is None:
@@ -171,13 +174,13 @@ class State:
 
     def give_back(self, counter: Counter, amount: int = 1) -> None:
         """Subtracts `amount` from what is in use, which may go below zero."""
-        self._check(counter)
+        counter = self._own(counter)
         self._uses.append(("give-back", counter.name, counter.row, _within(amount, _LARGEST_AMOUNT)))
         self._change(counter, -amount)
 
     async def used(self, counter: Counter) -> int:
         """The exact amount in use. This depends on every unsaved take, so it suits queries best."""
-        self._check(counter)
+        counter = self._own(counter)
         total = self._total(counter)
         if total is None:
             return int(await self._ask("used", counter.name, counter.row))
@@ -186,7 +189,7 @@ class State:
 
     async def take_any(self, pool: Pool, count: int = 1, *, of: int) -> list[int] | None:
         """Takes `count` free items from 1 to `of`, all or none. They need not be the lowest."""
-        self._check(pool)
+        pool = self._own(pool)
         use = "take-any", pool.name, pool.row, _within(count, _LARGEST_ITEM), _within(of, _LARGEST_ITEM)
         offer = self._offer(pool)
         items = [item for item in offer if 1 <= item <= of][:count]
@@ -199,7 +202,7 @@ class State:
 
     async def take_these(self, pool: Pool, items: Iterable[int]) -> bool:
         """Takes exactly these items, all or none."""
-        self._check(pool)
+        pool = self._own(pool)
         wanted, offer = [_within(item, _LARGEST_ITEM) for item in items], self._offer(pool)
         if len(frozenset(wanted).intersection(offer)) < len(wanted):
             return bool(await self._ask("take-these", pool.name, pool.row, wanted))
@@ -210,19 +213,21 @@ class State:
 
     def put_back(self, pool: Pool, items: Iterable[int]) -> None:
         """Frees those of the items that are taken."""
-        self._check(pool)
+        pool = self._own(pool)
         self._uses.append(("put-back", pool.name, pool.row, [_within(item, _LARGEST_ITEM) for item in items]))
 
     async def taken(self, pool: Pool) -> int:
         """How many items are taken. This depends on every unsaved take, so it suits queries best."""
-        self._check(pool)
+        pool = self._own(pool)
         return int(await self._ask("taken", pool.name, pool.row))
 
-    def _check(self, part: Row[Any] | _Stock) -> None:
+    def _own(self, part: _Part) -> _Part:
+        """Checks that the step may use the part. One that the key names gets a single spelling, for the caches."""
         if not self._is_open:
             raise RuntimeError("this step is over, and its state cannot be used")
         if part.service != self._service:
             raise ValueError(f"`{part.name}` belongs to `{part.service}`, and this step to `{self._service}`")
+        return replace(part, row=None) if part.row == self.key else part
 
     def _total(self, counter: Counter) -> int | None:
         hinted = self._hints.counters.get(counter.name) if counter.row is None else None

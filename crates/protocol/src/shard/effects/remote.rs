@@ -74,7 +74,13 @@ impl Effects {
         let body = Value::new(&attempt.input).and_then(|input| {
             Body::new(&match is_idempotent || attempt.kind == OutsideKind::Call {
                 true => ToWorker::Call { name, key, input, time_limit_ms, idempotency_key },
-                false => ToWorker::Resolve { name, key, input, time_limit_ms, after_restore: attempt.is_restored },
+                false => ToWorker::Resolve {
+                    name,
+                    key: (!call.chain.lacks_key).then_some(key),
+                    input,
+                    time_limit_ms,
+                    after_restore: attempt.is_restored,
+                },
             })
         });
         let kind = Kind::Call { may_repeat: is_idempotent || attempt.kind == OutsideKind::Resolve, time_limit };

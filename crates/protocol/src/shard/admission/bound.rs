@@ -33,12 +33,15 @@ pub struct Trip {
     /// Of its steps, those that call outside.
     calls: u64,
     steps: u64,
+    /// Those among which its time outside is shared: its calls, or else all its steps in workers as one, since they may await.
+    waits: u64,
 }
 
 impl Trip {
     pub fn along(hops: &[Hop], env: &Environment) -> Trip {
         let calls = hops.iter().filter(|hop| env.catalog.is_effect(hop.handler)).count();
-        Trip { calls: calls as u64, steps: hops.len() as u64 }
+        let waits = if calls > 0 { calls } else { hops.iter().any(|hop| env.catalog.is_remote(hop.handler)).into() };
+        Trip { calls: calls as u64, steps: hops.len() as u64, waits: waits as u64 }
     }
 
     /// Its time inside the cluster. Each call waits for a commit, and so does the run's end.
@@ -89,7 +92,7 @@ impl Bound {
 
     /// Gives the part of a place that the trip has earned. The commit of a run's end is counted with its first trip.
     pub fn begin(&mut self, trip: Trip, is_first: bool, env: &Environment) -> f32 {
-        let time = MARGIN * trip.inside(is_first, env) as f32 + trip.calls as f32 * self.usual_call;
+        let time = MARGIN * trip.inside(is_first, env) as f32 + trip.waits as f32 * self.usual_call;
         // A trip counts by its length, or a batch of short ones would make the long ones be forgotten early.
         let longer = self.usual_trip.max(time).max(1.0);
         self.usual_trip += (time - self.usual_trip) * (time / longer).max(1.0 / SAMPLES) / SAMPLES;
@@ -107,7 +110,7 @@ impl Bound {
         let change = (LONGEST_QUEUE - queue) / LONGEST_QUEUE.max(queue);
         self.fit(self.fitting + change);
         // A chain may have turned back before its call.
-        if let Some(call) = outside.checked_div(trip.calls).filter(|&call| call > 0) {
+        if let Some(call) = outside.checked_div(trip.waits).filter(|&call| call > 0) {
             self.usual_call += (call.min(LONGEST_CALL) as f32 - self.usual_call) / SAMPLES;
         }
     }

@@ -86,6 +86,12 @@ impl Cluster {
         self.workers.processes.keys().copied().collect()
     }
 
+    /// Nodes follow this plan from their next start on. The workers that it lacks start now.
+    pub fn plan_workers(&mut self, plan: WorkerPlan) {
+        self.workers.plan = plan;
+        self.start_missing_workers();
+    }
+
     /// Starts a worker of the build that was deployed last. Workers with one label count as one build.
     pub fn start_worker(&mut self, label: &str) -> WorkerId {
         self.workers.last_number += 1;

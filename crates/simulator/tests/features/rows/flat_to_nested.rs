@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use tidewater_protocol::{Itinerary, Part, Request, Restoration, RowName, RunState, ShardRequest, codec, value};
-use tidewater_simulator::Dice;
+use tidewater_simulator::{Dice, WorkerPlan};
 
 use super::*;
 use crate::stage;
@@ -175,4 +175,45 @@ fn a_scan_meets_each_row_once_while_old_rows_are_replaced_and_their_shard_splits
         expected.sort();
         assert_eq!(met, expected, "seed {seed}");
     }
+}
+
+fn move_lodge(cluster: &mut Cluster, to_workers: bool) {
+    cluster.plan_workers(WorkerPlan::of(if to_workers { &["lodge"] } else { &[] }));
+    stage::cut_power(cluster);
+}
+
+#[test]
+fn linked_code_and_workers_take_turns_on_the_same_old_own_and_nested_rows() {
+    let mut cluster = open(lodge::<true>, [rate("old", 0, "ada"), beds("old", "ada"), rooms("old", "ada")]);
+    for round in 0..3 {
+        move_lodge(&mut cluster, round != 1);
+        for (name, beds, rooms) in [("old", 7, 3), ("ada", 0, 0), ("new", 0, 0)] {
+            let found = ["get", "used", "taken"].map(|how| visit(&mut cluster, "ada", how, name).unwrap_or(0));
+            assert_eq!(found, [round, beds + round, rooms + round], "{name}");
+            _ = [&format!("put {}", round + 1), "take", "take any"].map(|how| visit(&mut cluster, "ada", how, name));
+        }
+        assert_eq!(
+            listing(&mut cluster),
+            ["ada", "new", "old"].map(|name| (name.into(), Some("ada".into()), round + 1))
+        );
+    }
+    assert!(cluster.coverage.count("step sent to a worker") >= 36);
+}
+
+#[test]
+fn an_old_row_is_back_if_its_deletion_by_a_worker_is_rolled_back_after_its_successor_was_written() {
+    let mut cluster = open(lodge::<true>, [rate("old", 1, "ada")]);
+    move_lodge(&mut cluster, true);
+    assert_eq!(visit(&mut cluster, "ada", "get", "old"), Some(1));
+    cluster.nodes().into_iter().for_each(|node| cluster.hold_flushes(node));
+    for how in ["delete", "put 2"] {
+        let errand = ("ada".into(), how.into(), "old".into());
+        cluster.submit(NodeId(0), VISIT.start(cluster.layout(), &how[..3], &errand, tidewater_protocol::Until::Ended));
+        cluster.run_for(3_000);
+    }
+    assert_eq!(stage::points_of(&cluster, USE.id()).len(), 3);
+    cluster.nodes().into_iter().for_each(|node| cluster.crash(node));
+    cluster.mend_everything();
+    assert_eq!(visit(&mut cluster, "ada", "get", "old"), Some(1));
+    assert_eq!(listing(&mut cluster), [("old".into(), None, 1)]);
 }

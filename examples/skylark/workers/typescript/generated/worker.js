@@ -258,7 +258,10 @@ function attempt(connection, id, [verb, name, key, sent, limit, detail]) {
   const timer = setTimeout(giveUp, Math.min(limit, LONGEST_TIMER_MS), late);
   calls.add(giveUp);
   const call = {
-    key,
+    get key() {
+      if (key === null) throw new Error("the step's key is not known, since its run was killed while it was paused");
+      return key;
+    },
     [verb === "call" ? "idempotencyKey" : "afterRestore"]: detail ?? void 0,
     // Making a signal costs more than the rest of a call, so one is made only for code that uses it.
     get signal() {
@@ -413,59 +416,59 @@ var State = class {
   }
   /** Reads a copy of a row, or gives `undefined` if there is none. */
   async get(row) {
-    this.#check(row);
-    let found = this.#written?.get(row.id) ?? this.#read?.get(row.id);
+    const own = this.#own(row);
+    let found = this.#written?.get(own.id) ?? this.#read?.get(own.id);
     if (!found) {
-      found = this.#hints.left?.get(row.id) ?? hinted(row, this.#hints.sent.rows);
-      if (found) this.uses.push(["get", row.name, row.row]);
-      else found = await this.#ask(["get", row.name, row.row]);
-      (this.#read ??= /* @__PURE__ */ new Map()).set(row.id, found);
+      found = this.#hints.left?.get(own.id) ?? hinted(own, this.#hints.sent.rows);
+      if (found) this.uses.push(["get", own.name, own.row]);
+      else found = await this.#ask(["get", own.name, own.row]);
+      (this.#read ??= /* @__PURE__ */ new Map()).set(own.id, found);
     }
-    return found.length ? this.decode("a row", row.name, row.schema, copy(found[0])) : void 0;
+    return found.length ? this.decode("a row", own.name, row.schema, copy(found[0])) : void 0;
   }
   /** Writes a copy of the value. */
   set(row, value) {
-    this.#check(row);
+    const own = this.#own(row);
     const written2 = write(row.schema, value);
-    (this.#written ??= /* @__PURE__ */ new Map()).set(row.id, [written2]);
-    this.uses.push(["set", row.name, row.row, written2]);
+    (this.#written ??= /* @__PURE__ */ new Map()).set(own.id, [written2]);
+    this.uses.push(["set", own.name, own.row, written2]);
   }
   /** Removes a row, if there is one. */
   delete(row) {
-    this.#check(row);
-    (this.#written ??= /* @__PURE__ */ new Map()).set(row.id, []);
-    this.uses.push(["delete", row.name, row.row]);
+    const own = this.#own(row);
+    (this.#written ??= /* @__PURE__ */ new Map()).set(own.id, []);
+    this.uses.push(["delete", own.name, own.row]);
   }
   /** Adds `amount` to what is in use, unless that would pass the limit `of`. */
   async take(counter, amount, { of }) {
-    this.#check(counter);
-    const use = ["take", counter.name, counter.row, within(amount, LARGEST_AMOUNT), within(of, LARGEST_AMOUNT)];
-    const total = this.#total(counter);
+    const own = this.#own(counter);
+    const use = ["take", own.name, own.row, within(amount, LARGEST_AMOUNT), within(of, LARGEST_AMOUNT)];
+    const total = this.#total(own);
     if (total === void 0) return await this.#ask(use);
     const fits = add(total, amount) <= of;
-    if (fits) this.#change(counter, amount);
+    if (fits) this.#change(own, amount);
     this.uses.push([...use, fits]);
     return fits;
   }
   /** Subtracts `amount` from what is in use, which may go below zero. */
   giveBack(counter, amount) {
-    this.#check(counter);
-    this.uses.push(["give-back", counter.name, counter.row, within(amount, LARGEST_AMOUNT)]);
-    this.#change(counter, -BigInt(amount));
+    const own = this.#own(counter);
+    this.uses.push(["give-back", own.name, own.row, within(amount, LARGEST_AMOUNT)]);
+    this.#change(own, -BigInt(amount));
   }
   /** The exact amount in use. This depends on every unsaved take, so it suits queries best. */
   async used(counter) {
-    this.#check(counter);
-    const total = this.#total(counter);
-    if (total === void 0) return await this.#ask(["used", counter.name, counter.row]);
-    this.uses.push(["used", counter.name, counter.row, total]);
+    const own = this.#own(counter);
+    const total = this.#total(own);
+    if (total === void 0) return await this.#ask(["used", own.name, own.row]);
+    this.uses.push(["used", own.name, own.row, total]);
     return total;
   }
   /** Takes `count` free items from 1 to `of`, all or none. They need not be the lowest. */
   async takeAny(pool, count, { of }) {
-    this.#check(pool);
-    const use = ["take-any", pool.name, pool.row, within(count, LARGEST_ITEM), within(of, LARGEST_ITEM)];
-    const offer = hinted(pool, this.#hints.sent.pools) ?? [];
+    const own = this.#own(pool);
+    const use = ["take-any", own.name, own.row, within(count, LARGEST_ITEM), within(of, LARGEST_ITEM)];
+    const offer = hinted(own, this.#hints.sent.pools) ?? [];
     const items = offer.filter((item) => item >= 1 && item <= of).slice(0, count);
     if (items.length < count) return await this.#ask(use) ?? void 0;
     for (const item of items) offer.splice(offer.indexOf(item), 1);
@@ -474,10 +477,10 @@ var State = class {
   }
   /** Takes exactly these items, all or none. */
   async takeThese(pool, items) {
-    this.#check(pool);
+    const own = this.#own(pool);
     const wanted = Array.from(items, (item) => within(item, LARGEST_ITEM));
-    const use = ["take-these", pool.name, pool.row, wanted];
-    const offer = hinted(pool, this.#hints.sent.pools) ?? [];
+    const use = ["take-these", own.name, own.row, wanted];
+    const offer = hinted(own, this.#hints.sent.pools) ?? [];
     if (offer.filter((item) => wanted.includes(item)).length < wanted.length) return await this.#ask(use);
     for (const item of wanted) offer.splice(offer.indexOf(item), 1);
     this.uses.push([...use, true]);
@@ -485,13 +488,13 @@ var State = class {
   }
   /** Frees those of the items that are taken. */
   putBack(pool, items) {
-    this.#check(pool);
-    this.uses.push(["put-back", pool.name, pool.row, Array.from(items, (item) => within(item, LARGEST_ITEM))]);
+    const own = this.#own(pool);
+    this.uses.push(["put-back", own.name, own.row, Array.from(items, (item) => within(item, LARGEST_ITEM))]);
   }
   /** How many items are taken. This depends on every unsaved take, so it suits queries best. */
   async taken(pool) {
-    this.#check(pool);
-    return await this.#ask(["taken", pool.name, pool.row]);
+    const own = this.#own(pool);
+    return await this.#ask(["taken", own.name, own.row]);
   }
   /** @internal */
   decode(what, owner, schema, value) {
@@ -529,11 +532,13 @@ var State = class {
       if (Object.hasOwn(counters, name)) counters[name] = add(counters[name] ?? 0, change);
     });
   }
-  #check(part) {
+  /** Checks that the step may use the part. One that the key names gets a single spelling, for the caches. */
+  #own(part) {
     if (!this.isOpen) throw new Abandoned("this step is over, and its state cannot be used");
     if (part.service !== this.#service) {
       throw new Error(`\`${part.name}\` belongs to \`${part.service}\`, and this step to \`${this.#service}\``);
     }
+    return part.row === this.key ? new Part(part.service, part.name, null) : part;
   }
   #total(counter) {
     const total = hinted(counter, this.#hints.sent.counters);

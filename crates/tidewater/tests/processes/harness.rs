@@ -21,6 +21,9 @@ use tidewater::{ClusterInfo, NodeInfo, http::reports::ClusterReport};
 /// When this is set, the test program is the shop.
 pub const AS_SHOP: &str = "TIDEWATER_TEST_AS_SHOP";
 
+/// The server with no application in it.
+pub const SERVER: &str = env!("CARGO_BIN_EXE_tidewater");
+
 #[track_caller]
 pub fn eventually<T>(what: &str, mut check: impl FnMut() -> Option<T>) -> T {
     let began = Instant::now();
@@ -124,23 +127,33 @@ impl Drop for Process {
 }
 
 pub fn shop<'a>(arguments: impl IntoIterator<Item = &'a str>) -> Process {
-    Process::start(&shop_command(arguments))
+    Process::start(&Vec::from_iter([this_program()].into_iter().chain(arguments.into_iter().map(String::from))))
 }
 
-fn shop_command<'a>(arguments: impl IntoIterator<Item = &'a str>) -> Vec<String> {
-    let program = std::env::current_exe().unwrap().display().to_string();
-    [program].into_iter().chain(arguments.into_iter().map(String::from)).collect()
+pub fn this_program() -> String {
+    std::env::current_exe().unwrap().display().to_string()
 }
 
 /// A cluster's folder.
 pub struct Site {
     folder: TempDir,
     port_block: usize,
+    program: Vec<String>,
 }
 
 impl Site {
     pub fn new() -> Site {
-        Site { folder: TempDir::new().unwrap(), port_block: port_block() }
+        Site { folder: TempDir::new().unwrap(), port_block: port_block(), program: vec![this_program()] }
+    }
+
+    /// Its commands begin with these words, and are not the shop's.
+    pub fn with_program(self, words: impl IntoIterator<Item = impl Into<String>>) -> Site {
+        Site { program: words.into_iter().map(Into::into).collect(), ..self }
+    }
+
+    fn command(&self, command: &str) -> Vec<String> {
+        let words = self.program.iter().cloned().chain(command.split_whitespace().map(String::from));
+        words.chain(["--dir".into(), self.dir().display().to_string()]).collect()
     }
 
     pub fn dir(&self) -> PathBuf {
@@ -153,13 +166,13 @@ impl Site {
 
     /// Runs a command of the shop's on this folder.
     pub fn run(&self, command: &str) -> Process {
-        let command = shop_command(command.split_whitespace().chain(["--dir", self.dir().to_str().unwrap()]));
+        let command = self.command(command);
         Process::start_with_ports(&command, self.port_block)
     }
 
     /// Likewise, as the other build of the shop that this environment variable selects.
     pub fn run_as(&self, build: &str, command: &str) -> Process {
-        let command = shop_command(command.split_whitespace().chain(["--dir", self.dir().to_str().unwrap()]));
+        let command = self.command(command);
         Process::start_with_ports(&[vec!["env".into(), format!("{build}=1")], command].concat(), self.port_block)
     }
 

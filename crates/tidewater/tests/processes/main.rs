@@ -1,10 +1,12 @@
 //! The library's commands, run as real processes. This program is both the tests and the application that they start.
 
 mod backup;
+mod catalog;
 mod disks;
 mod encryption;
 mod files;
 mod founding;
+mod guestbook;
 mod harness;
 mod lifecycle;
 mod membership;
@@ -31,7 +33,9 @@ macro_rules! trials {
 }
 
 fn main() -> ExitCode {
-    if std::env::var_os(harness::AS_SHOP).is_some() {
+    if std::env::var_os(guestbook::SERVICE).is_some() {
+        return guestbook::main();
+    } else if std::env::var_os(harness::AS_SHOP).is_some() {
         return shop::main();
     }
     let trials = trials![
@@ -44,6 +48,13 @@ fn main() -> ExitCode {
         backup::up_refuses_a_folder_whose_restore_was_cut_short_and_the_restore_can_be_run_again,
         backup::a_restored_cluster_without_its_data_founds_no_shard_and_says_what_to_do,
         backup::a_retention_outlasts_a_start_without_its_flag_and_a_restore,
+        catalog::a_worker_joins_an_empty_server_whose_routes_then_follow_its_manifest,
+        catalog::a_new_builds_manifest_is_in_force_until_its_workers_leave_and_one_that_changes_a_kind_is_refused,
+        catalog::several_workers_add_their_services_at_once_under_load_and_during_a_growth,
+        catalog::a_service_begins_while_a_machine_is_down_which_then_does_not_deny_that_its_runs_exist,
+        catalog::without_a_coordinator_a_known_manifest_connects_and_a_new_one_waits,
+        catalog::a_workers_service_is_split_by_a_cluster_file_and_outlasts_an_emptied_machine_and_a_restore,
+        catalog::a_linked_service_moves_to_a_worker_with_its_rows_and_its_unfinished_run_waits_for_the_way_back,
         disks::nodes_that_start_while_the_folder_of_all_their_data_is_away_found_no_cluster,
         disks::nodes_that_start_while_each_ones_own_folder_is_away_found_no_cluster,
         disks::nor_do_they_if_they_cannot_tell_whether_they_have_had_data,

@@ -5,7 +5,7 @@ use std::fs;
 use nix::sys::signal::Signal;
 use tidewater::{ClusterInfo, http::reports::ClusterReport};
 
-use crate::harness::{Process, Site, ask, eventually, free_ports, shop, signal};
+use crate::harness::{Process, Site, ask, eventually, free_ports, signal, this_program};
 
 /// The machines of a cluster file, each with a folder. They share this host's address.
 pub struct Machines {
@@ -17,19 +17,29 @@ pub struct Machines {
 impl Machines {
     /// The file names the first three. None of them is up.
     pub fn new(most: usize) -> Machines {
-        let sites: Vec<_> = (0..most).map(|_| Site::new()).collect();
+        Machines::of_program(most, &this_program())
+    }
+
+    pub fn of_program(most: usize, program: &str) -> Machines {
+        let sites: Vec<_> = (0..most).map(|_| Site::new().with_program([program])).collect();
         let (first_file, base_port) = (sites[0].beside("cluster.toml"), free_ports().to_string());
-        shop(["init-cluster", "127.0.0.1,127.0.0.1,127.0.0.1", "--base-port", &base_port, "--out", &first_file])
-            .ends_with(0, "Wrote");
+        let hosts = "127.0.0.1,127.0.0.1,127.0.0.1";
+        Process::start(
+            &[program, "init-cluster", hosts, "--base-port", &base_port, "--out", &first_file].map(String::from),
+        )
+        .ends_with(0, "Wrote");
         Machines { sites, first_file }
     }
 
     pub fn found(most: usize) -> (Machines, Vec<Process>, ClusterInfo) {
-        let machines = Machines::new(most);
-        let mut ups: Vec<_> = (0..3).map(|number| machines.start(number, &machines.first_file)).collect();
-        machines.sites[0].init();
-        let [info, ..] = [0, 1, 2].map(|number| machines.sites[number].ready(&mut ups[number]));
-        (machines, ups, info)
+        Machines::new(most).begin()
+    }
+
+    pub fn begin(self) -> (Machines, Vec<Process>, ClusterInfo) {
+        let mut ups: Vec<_> = (0..3).map(|number| self.start(number, &self.first_file)).collect();
+        self.sites[0].init();
+        let [info, ..] = [0, 1, 2].map(|number| self.sites[number].ready(&mut ups[number]));
+        (self, ups, info)
     }
 
     pub fn start(&self, number: usize, file: &str) -> Process {

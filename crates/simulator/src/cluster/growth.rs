@@ -18,9 +18,9 @@ impl Cluster {
     }
 
     /// Puts a worker's manifest in force, as the node `first` does when the coordinator has agreed.
-    pub fn announce(&mut self, manifest: &Manifest, first: NodeId) -> Result<(), ManifestError> {
+    pub(super) fn announce(&mut self, manifest: &Manifest, first: NodeId) -> Result<(), ManifestError> {
         let absent = self.layout.node_ids().filter(|&node| !self.is_up(node)).collect();
-        let layout = Arc::new(self.layout.with_manifest(manifest, self.application.catalog(), &absent)?);
+        let layout = Arc::new(self.layout.with_manifest(manifest, self.linked_application().catalog(), &absent)?);
         self.note(|_| format!("build {} announces {:?}", manifest.build, manifest.services.keys()));
         self.adopt(layout, first);
         Ok(())

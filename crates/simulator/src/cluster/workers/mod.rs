@@ -9,7 +9,7 @@ mod jobs;
 use std::{collections::BTreeMap, sync::Arc};
 
 use tidewater_protocol::{
-    Application, Micros, WorkerInfo,
+    Application, ManifestError, Micros, NodeId, WorkerInfo,
     frames::{Hello, VERSION, Window},
     worker_core::{CallJob, Progress, StepJob, WorkerCore},
 };
@@ -47,6 +47,8 @@ impl WorkerPlan {
 
 pub(super) struct Workers {
     plan: WorkerPlan,
+    /// The build and the services of workers that the nodes know only by their manifests.
+    brought: Option<(Arc<Application>, Vec<&'static str>)>,
     processes: BTreeMap<WorkerId, Process>,
     connections: BTreeMap<u64, Connection>,
     /// Of processes and of connections.
@@ -76,7 +78,7 @@ pub(super) enum ForWorker {
 
 impl Workers {
     pub fn new(plan: WorkerPlan) -> Workers {
-        Workers { plan, processes: BTreeMap::new(), connections: BTreeMap::new(), last_number: 0 }
+        Workers { plan, brought: None, processes: BTreeMap::new(), connections: BTreeMap::new(), last_number: 0 }
     }
 }
 
@@ -105,13 +107,34 @@ impl Cluster {
             endpoint: None,
             window: Window { requests: self.workers.plan.window, bytes: 16 << 20 },
         };
-        let manifest = self.application.manifest(label, &self.remote_services());
+        let deployed = || (self.application.clone(), self.remote_services());
+        let (application, services) = self.workers.brought.clone().unwrap_or_else(deployed);
+        let manifest = application.manifest(label, &services);
         let info = Arc::new(WorkerInfo::new(&hello, &manifest, false));
-        let core = WorkerCore::new(&self.application, hello, manifest);
+        let core = WorkerCore::new(&application, hello, manifest);
         self.workers.processes.insert(id, Process { core, info, is_draining: false, unnoticed: None, is_held: false });
         self.note(|_| format!("{id:?} starts"));
         self.tell_worker(id, 0, ForWorker::Dial);
         id
+    }
+
+    /// Starts two workers with services that the nodes' build need not declare, as all later workers will be. The node
+    /// `first` hears their manifest, and adds the services that the cluster lacks.
+    pub fn bring_workers(
+        &mut self,
+        build: &Application,
+        services: &[&'static str],
+        first: NodeId,
+    ) -> Result<(), ManifestError> {
+        self.announce(&build.manifest("", services), first)?;
+        (self.workers.brought, self.workers.plan.count) = (Some((Arc::new(build.clone()), services.into())), 2);
+        (0..2).for_each(|_| _ = self.start_worker(""));
+        Ok(())
+    }
+
+    /// Nodes that start from now on declare these services remote, and link the others.
+    pub fn leave_to_workers(&mut self, services: &[&'static str]) {
+        self.workers.plan.services = services.into();
     }
 
     /// Ends the process and closes its connections, as `kill -9` does.

@@ -135,11 +135,15 @@ pub fn a_service_begins_while_a_machine_is_down_which_then_does_not_deny_that_it
     let site = Site::new().with_program([SERVER]);
     let (_up, info) = site.up("--machines 4 --no-restart");
     signal(info.nodes[0].pid, SIGKILL);
+    // On one host all nodes share the plan, so the one that is down would learn from it.
+    let plan = site.dir().join("plan.json");
+    let first_plan = fs::read(&plan).unwrap();
     let others = ClusterInfo { ingress: info.ingress[1..].into(), ..info.clone() };
     let _worker = worker(&site, "guestbook", "first");
     all_visit(&others, "guestbook", 1);
 
     info.nodes[1..].iter().for_each(|node| signal(node.pid, SIGKILL));
+    fs::write(&plan, first_plan).unwrap();
     let _behind = Process::start(&info.nodes[0].command);
     let look = || http_with_body("GET", &format!("{}{GREET}/1-guest0", info.ingress[0]), &info.token, "");
     let (status, why) = eventually("it answers", || Some(look()).filter(|it| it.0 > 0));
@@ -207,13 +211,16 @@ pub fn a_linked_service_moves_to_a_worker_with_its_rows_and_its_unfinished_run_w
     let site = site.with_program([SERVER]);
     let (up, info) = site.up("");
     let worker = worker(&site, "guestbook", "first");
+    assert_eq!(visit(&info, "guestbook/greet", "remote", "Ada"), 2);
+    expect(&info, ("PUT", &format!("{GREET}/stranded?wait=false"), ADA_WHO_TIPS), 202, "running");
     all_visit(&info, "guestbook", 2);
-    expect(&info, ("PUT", &format!("{run}/signals/tip/1"), "5"), 200, "durable");
     site.run("workflows show guestbook/greet unfinished").ends_with(0, "paused");
     [worker, up].into_iter().for_each(|process| process.stop(SIGTERM));
 
     let site = site.with_program(guestbook("guestbook", "first"));
     let (_up, info) = site.up("");
+    expect(&info, ("PUT", &format!("{run}/signals/tip/1"), "5"), 200, "durable");
     expect(&info, ("GET", &format!("{run}?wait=true"), ""), 200, r#""output":[1,5]"#);
     all_visit(&info, "guestbook", 3);
+    site.run("workflows show guestbook/greet stranded").ends_with(0, "paused");
 }

@@ -2,10 +2,12 @@
 
 use std::process::ExitCode;
 
-use tidewater::{Application, Program};
+use mimalloc::MiMalloc;
+use tidewater::{Application, Program, ThreadCached};
 
+// SAFETY: it is the global allocator.
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: ThreadCached<MiMalloc> = unsafe { ThreadCached::new(MiMalloc) };
 
 fn main() -> ExitCode {
     tidewater::keep_freed_memory();

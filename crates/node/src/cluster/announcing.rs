@@ -140,6 +140,13 @@ impl Handle {
         let adds_shards = manifest.services.keys().any(|name| self.shape().layout.service(name).is_none());
         let absent = if adds_shards { self.absent_nodes().await? } else { BTreeSet::new() };
         let (shape, (node, built_in)) = (self.shape(), self.own());
+        let is_in_force = |(name, service)| {
+            shape.layout.manifests.get::<String>(name).is_some_and(|it| it.is_current(ManifestDigest::of(service)))
+        };
+        // Another node's proposal may have arrived meanwhile.
+        if manifest.services.iter().all(is_in_force) {
+            return Ok(());
+        }
         let layout = shape.layout.with_manifest(manifest, built_in, &absent).map_err(|error| self.refusal(error))?;
         if adds_shards && let Ok((limit, _)) = getrlimit(Resource::RLIMIT_NOFILE) {
             let refusal = |error| NotAnnounced { why: format!("with the new shards, {error}"), is_final: true };

@@ -116,7 +116,8 @@ fn forge(manifest: &Path, change: impl FnOnce(&mut Value)) {
     let mut sealed: Value = serde_json::from_slice(&fs::read(manifest).unwrap()).unwrap();
     let backup = &mut sealed["backup"];
     change(backup);
-    let shape: (Layout, Vec<Place>) = (read(&backup["shape"]["layout"]), read(&backup["shape"]["places"]));
+    let layout = tidewater_protocol::LayoutV1::from(read::<Layout>(&backup["shape"]["layout"]));
+    let shape: (_, Vec<Place>) = (layout, read(&backup["shape"]["places"]));
     let shard =
         |it: &Value| -> (Capture, u64, String) { (read(&it["capture"]), read(&it["bytes"]), read(&it["checksum"])) };
     let shards: Vec<_> = backup["shards"].as_array().unwrap().iter().map(shard).collect();

@@ -3,6 +3,7 @@
 mod access;
 mod dialling;
 mod serving;
+mod watchdog;
 
 use std::{env, path::PathBuf, thread};
 
@@ -76,6 +77,7 @@ pub(crate) fn run_described(
     let dialler = dialling::Dialler::new(access)?;
     telemetry::start_logging();
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().map_err(Error::System)?;
+    watchdog::exit_if_blocked(&runtime).map_err(Error::System)?;
     let served = runtime.block_on(serving::serve(WorkerCore::new(application, hello, manifest), dialler, on_signal()?));
     // A slow handler that is still running has been given up.
     runtime.shutdown_background();

@@ -17,7 +17,9 @@ mod reshaping;
 mod retries;
 mod shop;
 mod strangers;
+mod tally;
 mod watching;
+mod workers;
 
 use std::process::ExitCode;
 
@@ -191,6 +193,11 @@ fn main() -> ExitCode {
         watching::a_sampled_caller_gets_a_span_for_each_step_and_an_unsampled_one_gets_none,
         watching::the_stages_show_a_slow_disk_in_both_legs,
         watching::the_graph_of_a_recovery_leads_from_the_lost_work_to_the_shard_that_used_it,
+        workers::every_step_counts_once_while_workers_are_killed_paused_and_replaced_and_a_node_is_killed,
+        workers::a_step_that_ends_its_worker_pauses_its_own_run_by_name_and_the_rest_goes_on,
+        workers::a_worker_that_its_code_has_blocked_is_given_up_and_then_ends_itself,
+        workers::with_tls_a_worker_needs_the_authority_and_one_without_is_told_so,
+        workers::wrong_tokens_and_frames_are_refused_with_their_reason_and_harm_no_node,
     ];
     libtest_mimic::run(&Arguments::from_args(), trials).exit_code()
 }

@@ -87,6 +87,7 @@ fn routes(ingress: Ingress) -> Router {
         .signal(&WISH, &AMEND)
         .routes(ingress.clone());
     let own = Router::new().route("/orders/{id}", put(place)).route("/taken", get(taken)).route("/open", put(open));
+    let own = own.route("/tally/{key}/{id}", put(crate::tally::route));
     own.route("/stream", put(stream)).route("/returns/{id}", put(give_back)).with_state(ingress.client).merge(wishes)
 }
 
@@ -131,6 +132,7 @@ async fn taken(With(client): With<Client>) -> Result<Json<Vec<String>>, Problem>
 enum Command {
     Up(UpArgs),
     Node(NodeArgs),
+    Worker(tidewater::WorkerArgs),
     #[command(flatten)]
     Operator(OperatorCommand),
 }
@@ -160,6 +162,7 @@ pub fn main() -> ExitCode {
             Up::prepare(&args, &application, &services).and_then(Up::run)
         }
         Command::Node(args) => run_node(&args, application, routes),
+        Command::Worker(args) => tidewater::run_worker(&args, &crate::tally::application()),
         Command::Operator(command) => command.run(&services),
     };
     done.map_or_else(|error| error.report(), |()| ExitCode::SUCCESS)

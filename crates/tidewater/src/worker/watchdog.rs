@@ -1,0 +1,37 @@
+//! Ends a worker whose thread is stuck, so that its supervisor can restart it. Its work has gone elsewhere by then.
+
+use std::{io, sync::mpsc, thread, time::Duration};
+
+use mpsc::TryRecvError;
+use tokio::runtime::Runtime;
+
+const TICK: Duration = Duration::from_secs(1);
+/// Counting ticks, and not time, spares a process that was paused.
+const MOST_MISSED_TICKS: u32 = 15;
+
+/// The watch ends with the runtime.
+pub fn exit_if_blocked(runtime: &Runtime) -> io::Result<()> {
+    let (turned, turns) = mpsc::sync_channel(1);
+    runtime.spawn(async move {
+        loop {
+            turned.try_send(()).ok();
+            tokio::time::sleep(TICK).await;
+        }
+    });
+    let watch = move || {
+        let mut missed = 0;
+        while missed < MOST_MISSED_TICKS {
+            thread::sleep(TICK);
+            missed = match turns.try_recv() {
+                Ok(()) => 0,
+                Err(TryRecvError::Empty) => missed + 1,
+                Err(TryRecvError::Disconnected) => return,
+            };
+        }
+        // The stuck code may hold the lock of the log.
+        let why = format!("this worker is ending, since its code has blocked it for {MOST_MISSED_TICKS} s\n");
+        nix::unistd::write(io::stderr(), why.as_bytes()).ok();
+        signal_hook::low_level::exit(1)
+    };
+    thread::Builder::new().name("watchdog".into()).spawn(watch).map(drop)
+}

@@ -1143,3 +1143,19 @@ No assertion changed.
 | change | reason |
 |---|---|
 | The conversation of two branches whose first fails, and two of Python's tests of workflows, expect a `drop` before the end. | Without it the node could not tell which results of the last activation the code had received. |
+
+## Sleeping runs leave memory
+
+Many tests used sleepers to fill a shard's memory, which they no longer do. Their bounds on memory are the same.
+
+| change | reason |
+|---|---|
+| Removed: the two unit tests of `application/branch.rs`. | They tested `relation_to`, which only the rules of precedence used. |
+| `memory.rs`, `full_queues.rs` and `turns::a_shard_lets_in_fewer_runs_if_they_hold_much` run with `evict_after` at its greatest. | They test the room in memory, and their sleepers now stand for runs that cannot leave it. A shortage still evicts. |
+| In `shortage.rs`, the runs of `runs_that_wake_together_…`, `small_results_…`, `more_memory_…` and `only_a_few_…` wait for a step that the build lacks, where they waited for a signal. | Sleepers end the shortage by themselves, which the new `runs_that_fetch_much_and_then_sleep_…` asserts. |
+| `runs_that_were_let_in_while_small_…`, both `an_outsides_answers_stop_…`, `a_tree_that_is_joined_…` and `only_a_few_…` bound the results that are held at once, and not all that were ever made. | The two were the same until a run could leave memory with its results. |
+| `a_run_that_goes_first_and_sleeps_stands_aside_…` is `exempt_runs_that_get_stuck_…`, and fills the room with stuck runs. | A run that sleeps no longer holds its turn. All must end in the same time. Its check of the staging asks for 20 waiting runs and not 200, since the others now wait in the store. |
+| `cancelled_runs_end_though_the_one_that_goes_first_sleeps` is `cancelled_runs_end_in_a_shortage`. It cancels 4.5 s sooner, and asserts that there is a shortage then. | The shortage is now over by the old time. |
+| `and_with_one_that_has_six_sides` is `runs_that_race_six_children_…`, and no longer expected to fail. Four other tests there have whole names. | The bug is mended. |
+| `a_parent_soon_asks_again_for_a_result_that_its_home_had_to_drop` no longer asserts that the parent is still waiting half a second later, and gives it 1 s in place of 3. | The child's notification has replaced the rule for dropped results, and is quicker. |
+| Most generated scripts whose clients do not wait have one more stage, a sleep. Half of all seeds evict at once, and a quarter after 100 ms. | So that every checker meets evictions. It takes no throw of the dice, so the scripts are otherwise the same. |

@@ -26,7 +26,6 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Crash | [An endless handler, a stack overflow or a double panic stopped every service](poisonous-run.md) |
 | Crash | [Runs that were let in while they were small could grow past a node's memory](runs-that-grow.md) |
 | Hang | [Code that hung while it held the lock of the log was never blamed](hang-with-the-log-locked.md) |
-| Hang | [In a shortage of memory, runs that race two children could wait for ever](race-in-a-shortage.md) |
 | Hang | [After a slow spell of the outside, a home let in one workflow at a time](shut-window.md) |
 | Broken promise | [A cold start is refused with room to spare, if the outside takes seconds to answer](cold-start-refused.md) |
 | Broken promise | [Crashes can fail more than one checkout in a hundred as `payment_unresolved`](crashes-leave-many-unresolved.md) |
@@ -149,6 +148,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Crash | [A node whose store fell behind grew without bound](store-falls-behind.md) |
 | Crash | [A limit on open files that was too low for the layout had all nodes step down, again and again](too-few-files.md) |
 | Crash | [A stack overflow often ended its process after all, or was forgotten, and no log named the code](verdict-dies-with-node.md) |
+| Hang | [In a shortage of memory, runs that race two children could wait for ever](race-in-a-shortage.md) |
 | Hang | [With one of four voters dead and one link cut, a shard could not elect a leader](best-log-behind-a-cut.md) |
 | Hang | [One blocking call in an `Outside` stopped every effect of its node, while `status` said that all was well](blocked-call-thread.md) |
 | Hang | [A step that read a busy counter never ran](busy-counter-starves-reader.md) |

@@ -21,9 +21,8 @@ A chain may be lost at any point, and is then sent again. So putting one off nee
 - **An effect** sets aside, before its intent, as much as its answers have lately had. Until a leader has had one, [clear or not](first-calls-hold-up-the-rest.md), it makes only one call for each 64 MiB of its memory, and
   then four a second. Results of a fixed size are exempt, and so are those that the application declares small, as Skylark does: a slow gateway would have had its first checkouts refused.
 - **A home** takes no large result once its runs have gathered two rooms, and no small one and no timer at three. With the inputs it may hold one more.
-- **One run goes first** on each home, and is refused nothing until it ends. Otherwise all would be half done, and none could make room.
-  It passes that on to one awaited child at a time, and [to that child's rivals](race-in-a-shortage.md). Only a few that sleep stand aside, or the next would grow and sleep too, without end.
-  Cancelled runs have a first of their own, and so have awaited children.
+- **One run goes first** on each home, and is refused nothing until it ends or [is evicted](../sleeping-runs.md). Otherwise all would be half done, and none could make room.
+  If it gets stuck, a few more go first. With no limit, each would grow and get stuck too.
 - The others try again a few at a time, and twice as many whenever none was put off. They hold no place in admission meanwhile.
 
 Setting a run's allowance aside at its start would have let in a few dozen runs. Failing the step would lose work to a passing shortage.
@@ -50,5 +49,5 @@ The test is `an_outsides_answers_stop_though_those_before_were_small`, in `short
 ## Cost
 
 None while there is room, or for a service whose results have 1 KiB at most. In a shortage runs end about twenty a second on each home, or as fast as room
-is made. If many sleep in their turn, those behind them wait until others end, or an operator cancels runs or adds memory. A handler that is put off runs again.
+is made. If many get stuck in their turn, those behind them wait until others end, or an operator cancels runs or adds memory. A handler that is put off runs again.
 After a change of leader, the calls of an effect that is not exempt may wait for as long as its outside takes to answer once. A chain and a replica's status have one more field each, and there is one more kind of message.

@@ -31,8 +31,10 @@ pub struct Settings {
     pub retained_log_bytes: usize,
     /// Bytes of log or snapshot in one catch-up message. A page of a scan is half as long.
     pub chunk_bytes: usize,
-    /// The runs that a shard may hold before it refuses clients. Those that only wait cost nothing but memory.
+    /// The runs that a shard may hold in memory before it refuses clients.
     pub live_runs: usize,
+    /// How long a run sleeps in memory before it is evicted to the store. One whose timer is as near as that stays.
+    pub evict_after: Micros,
     /// How much a shard's workflows may do in one turn. A wait or a journal's line is one unit.
     pub slice_units: usize,
     /// The least time for which an ended workflow is kept. After that its id is free again.
@@ -61,6 +63,7 @@ impl Default for Settings {
             retained_log_bytes: 128 << 20,
             chunk_bytes: 512 << 10,
             live_runs: 50_000,
+            evict_after: SECOND,
             slice_units: 20_000,
             retention: 7 * 24 * 3_600 * SECOND,
             is_retention_given: false,

@@ -42,6 +42,13 @@ pub enum Trace {
         id: u32,
         call: Box<OutsideCall>,
     },
+    /// By its original id.
+    Evicted(RunId),
+    /// An evicted run goes on under this id.
+    Reloaded {
+        run: RunId,
+        original: RunId,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -1,6 +1,9 @@
 //! Everything that was seen of a run, in the order in which it happened. The checkers read nothing else.
 
-use tidewater_protocol::{Event, Micros, NodeId, OutsideCall, Point, Request, Response, StepId};
+use rustc_hash::FxHashMap;
+use tidewater_protocol::{
+    Action, Cause, Event, Micros, NodeId, Occurrence, OutsideCall, Point, Request, Response, RunId, StepId, Trace,
+};
 
 /// A place in a [`History`]. Of two moments, the smaller came first, even within one microsecond.
 pub type Moment = usize;
@@ -57,20 +60,50 @@ pub struct Sighting {
 
 /// Every sighting of a run, in order.
 #[derive(Default)]
-pub struct History(Vec<Sighting>);
+pub struct History {
+    sightings: Vec<Sighting>,
+    /// The id that each reloaded run was started under.
+    originals: FxHashMap<RunId, RunId>,
+}
 
 impl History {
     pub(crate) fn amend(&mut self, moment: Moment, observation: Observation) {
-        self.0[moment].observation = observation;
+        self.sightings[moment].observation = observation;
     }
 
-    pub(crate) fn push(&mut self, time: Micros, node: NodeId, observation: Observation) {
-        self.0.push(Sighting { time, node, observation });
+    pub(crate) fn push(&mut self, time: Micros, node: NodeId, mut observation: Observation) {
+        match &mut observation {
+            Observation::Reported(Event::Trace(Trace::Reloaded { run, original })) => {
+                _ = self.originals.insert(*run, *original)
+            }
+            Observation::Reported(Event::Trace(Trace::Acted { action, .. })) => self.use_original_ids(action),
+            _ => {}
+        }
+        self.sightings.push(Sighting { time, node, observation });
+    }
+
+    /// A run gets a new id whenever it is reloaded. The checkers see one run, so a step that is done under two ids counts twice.
+    fn use_original_ids(&self, action: &mut Action) {
+        let rename = |run: &mut RunId| *run = self.originals.get(run).copied().unwrap_or(*run);
+        match action {
+            Action::Advance { run, cause, .. } => {
+                rename(run);
+                match cause {
+                    Cause::Adoption { by, .. } | Cause::Occurrence(Occurrence::Cancelled { by: Some(by) }) => {
+                        rename(&mut by.run)
+                    }
+                    Cause::Succession { of } => rename(of),
+                    _ => {}
+                }
+            }
+            Action::Step { step, .. } | Action::Intent { step, .. } => rename(&mut step.run),
+            Action::Note => {}
+        }
     }
 
     /// The nodes' own events, from `first` on.
     pub fn events(&self, first: Moment) -> impl Iterator<Item = (NodeId, &Event)> {
-        self.0[first..].iter().filter_map(|sighting| match &sighting.observation {
+        self.sightings[first..].iter().filter_map(|sighting| match &sighting.observation {
             Observation::Reported(event) => Some((sighting.node, event)),
             _ => None,
         })
@@ -81,6 +114,6 @@ impl std::ops::Deref for History {
     type Target = [Sighting];
 
     fn deref(&self) -> &[Sighting] {
-        &self.0
+        &self.sightings
     }
 }

@@ -1,6 +1,6 @@
 //! Where among its races and joins a workflow asked for something.
 //!
-//! In a shortage of memory, rivals must go first together. And what a race's loser has learnt is dropped with it.
+//! What a race's loser has learnt is dropped with it.
 
 use std::{cell::Cell, iter::successors, rc::Rc};
 
@@ -12,7 +12,6 @@ pub(crate) struct Branch(Option<Rc<Fork>>);
 struct Fork {
     outer: Branch,
     number: u64,
-    side: usize,
     sides_are: Relation,
     /// This side of a join is a chain or a wait for a signal and nothing more, so no code of the workflow's receives its result.
     is_bare: Cell<bool>,
@@ -24,17 +23,15 @@ struct Fork {
 pub(crate) enum Relation {
     Rivals,
     Joined,
-    /// As when the workflow has a combinator of its own.
-    Unknown,
 }
 
 impl Branch {
-    /// The sides of a race or a join that begins here.
-    pub(super) fn fork(&self, number: u64, sides_are: Relation) -> impl Fn(usize) -> Branch + use<> {
+    /// Makes the sides of a race or a join that begins here.
+    pub(super) fn fork(&self, number: u64, sides_are: Relation) -> impl Fn() -> Branch + use<> {
         let outer = self.clone();
-        move |side| {
+        move || {
             let (is_bare, has_lost) = Default::default();
-            Branch(Some(Rc::new(Fork { outer: outer.clone(), number, side, sides_are, is_bare, has_lost })))
+            Branch(Some(Rc::new(Fork { outer: outer.clone(), number, sides_are, is_bare, has_lost })))
         }
     }
 
@@ -53,7 +50,7 @@ impl Branch {
 
     /// The side of a race that is over, and was lost.
     pub(super) fn lost() -> Branch {
-        let side = Branch::default().fork(0, Relation::Rivals)(0);
+        let side = Branch::default().fork(0, Relation::Rivals)();
         side.lose();
         side
     }
@@ -74,41 +71,5 @@ impl Branch {
 
     fn forks(&self) -> impl Iterator<Item = &Fork> {
         successors(self.0.as_deref(), |fork| fork.outer.0.as_deref())
-    }
-
-    /// That of the fork at which the two part. Inner forks begin later, so both lists go down.
-    pub fn relation_to(&self, other: &Branch) -> Relation {
-        let mut others = other.forks().peekable();
-        let parting = self.forks().find(|own| {
-            while others.next_if(|other| other.number > own.number).is_some() {}
-            others.peek().is_some_and(|other| other.number == own.number && other.side != own.side)
-        });
-        parting.map_or(Relation::Unknown, |fork| fork.sides_are)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::{Relation::*, *};
-
-    #[test]
-    fn only_the_two_sides_of_one_race_are_rivals_however_deep_they_lie() {
-        let race = |branch: &Branch, number| [0, 1].map(branch.fork(number, Rivals));
-        let outside = Branch::default();
-        let ([left, right], [other, _]) = (race(&outside, 1), race(&outside, 2));
-        let ([inner, beside], [deep, _]) = (race(&left, 3), race(&right, 4));
-        for (one, another) in [(&left, &right), (&inner, &beside), (&inner, &right), (&beside, &deep)] {
-            assert_eq!((one.relation_to(another), another.relation_to(one)), (Rivals, Rivals));
-        }
-        for (one, another) in [(&left, &left), (&inner, &left), (&right, &other), (&deep, &outside)] {
-            assert_eq!((one.relation_to(another), another.relation_to(one)), (Unknown, Unknown));
-        }
-    }
-
-    #[test]
-    fn the_sides_of_a_join_are_joined_and_each_is_a_rival_of_what_the_join_races() {
-        let [left, right] = [0, 1].map(Branch::default().fork(1, Rivals));
-        let [first, second] = [0, 1].map(left.fork(2, Joined));
-        assert_eq!((first.relation_to(&second), second.relation_to(&right)), (Joined, Rivals));
     }
 }

@@ -99,7 +99,6 @@ pub(crate) struct Command {
     pub digest: u64,
     pub input: Bytes,
     pub(super) input_type: InputType,
-    pub branch: Branch,
     pub is_accounted_for: bool,
     /// A worker's decision has put its input in the journal already.
     pub is_decided: bool,
@@ -115,7 +114,6 @@ impl Command {
             digest: 0,
             input,
             input_type,
-            branch: Branch::default(),
             is_accounted_for: false,
             is_decided: false,
         }
@@ -196,11 +194,11 @@ impl Flow {
         let mut exchange = self.exchange();
         let position = exchange.next_position;
         exchange.next_position += hops.len() as u32;
-        let (branch, is_accounted_for) = (exchange.branch.clone(), self.is_accounted_for);
+        let is_accounted_for = self.is_accounted_for;
         let is_decided = exchange.history.is_some();
         exchange.commands.push((
             position,
-            Command { hops, keys: keys.build(), digest, input, input_type, branch, is_accounted_for, is_decided },
+            Command { hops, keys: keys.build(), digest, input, input_type, is_accounted_for, is_decided },
         ));
         position
     }

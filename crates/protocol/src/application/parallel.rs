@@ -19,7 +19,7 @@ impl Flow {
     /// Runs both at once, and waits for both.
     pub async fn join<A: IntoFuture, B: IntoFuture>(&self, left: A, right: B) -> (A::Output, B::Output) {
         let (side, join) = (self.fork(Relation::Joined), Join(self, self.exchange().forks));
-        let both = pin!(future::join(joined(self, side(0), left), joined(self, side(1), right)));
+        let both = pin!(future::join(joined(self, side(), left), joined(self, side(), right)));
         self.begin_wait().await;
         let (left, right) = both.await;
         join.hand_over();
@@ -30,8 +30,7 @@ impl Flow {
     pub async fn join_all<A: IntoFuture>(&self, all: impl IntoIterator<Item = A>) -> Vec<A::Output> {
         let (side, join) = (self.fork(Relation::Joined), Join(self, self.exchange().forks));
         // `future::join_all` polls every member of a short list for each result, and so all of a nest of short lists.
-        let branches: FuturesOrdered<_> =
-            all.into_iter().enumerate().map(|(number, work)| joined(self, side(number), work)).collect();
+        let branches: FuturesOrdered<_> = all.into_iter().map(|work| joined(self, side(), work)).collect();
         self.begin_wait().await;
         let results: Vec<_> = branches.collect().await;
         join.hand_over();
@@ -44,7 +43,8 @@ impl Flow {
     pub async fn race<A: IntoFuture, B: IntoFuture>(&self, left: A, right: B) -> Either<A::Output, B::Output> {
         let (mut left, mut right) = (pin!(branch(left)), pin!(branch(right)));
         self.begin_wait().await;
-        let [on_left, on_right] = [0, 1].map(self.fork(Relation::Rivals));
+        let side = self.fork(Relation::Rivals);
+        let (on_left, on_right) = (side(), side());
         let winner = poll_fn(|context| {
             if let Poll::Ready(winner) = self.within(&on_left, || left.as_mut().poll(context)) {
                 return Poll::Ready(Either::Left(winner));
@@ -60,7 +60,7 @@ impl Flow {
         winner
     }
 
-    fn fork(&self, sides_are: Relation) -> impl Fn(usize) -> Branch + use<> {
+    fn fork(&self, sides_are: Relation) -> impl Fn() -> Branch + use<> {
         let mut exchange = self.exchange();
         exchange.forks += 1;
         exchange.branch.fork(exchange.forks, sides_are)

@@ -14,7 +14,7 @@ use super::{Capture, ListedCall, Part, Terms, ancestry::Legacies};
 use crate::{
     ChangedRows, HandlerId, Incarnation, Layout, Micros, RunId, Settings, ShardId, Slot, StoreChange, codec,
     log::{EntryId, Members},
-    state_machine::{DedupRecord, Doubt, EndedRun, Ending, Head, Presence, Record, Start, Write, labelled},
+    state_machine::{DedupRecord, Doubt, EndedRun, Ending, EvictedRun, Head, Presence, Record, Start, Write, labelled},
 };
 
 /// A restored cluster starts in one of this many ranges of terms, each of this many terms.
@@ -147,7 +147,7 @@ impl Restoration {
             members: Members::founding(&self.layout, shard),
             term: self.term,
             in_doubt: self.in_doubt.get(&shard).cloned().unwrap_or_default(),
-            ended: BTreeSet::new(),
+            with_rows: BTreeSet::new(),
             head: vec![],
             age: None,
             unsaved: ChangedRows::default(),
@@ -160,8 +160,8 @@ pub struct ShardRestoration<'a> {
     members: Members,
     term: Incarnation,
     in_doubt: Listed,
-    /// Those of them that have ended in the backup.
-    ended: BTreeSet<Bytes>,
+    /// Those of them that have ended in the backup, or are evicted there.
+    with_rows: BTreeSet<Bytes>,
     head: Vec<u8>,
     /// The head's, once it has been needed.
     age: Option<Micros>,
@@ -192,12 +192,15 @@ impl ShardRestoration<'_> {
     /// A mark that an earlier restore has left is made anew, so that it lasts as long as the others and has all their terms.
     /// An ending is given back with a new stamp, and as listed: its id may have expired since the backup, and have called again.
     fn meet(&mut self, key: &[u8], row: &[u8]) -> Result<Option<Bytes>, RestoreError> {
+        if key.starts_with(Start::KEYS) && EvictedRun::is_row(row) {
+            return self.doubt_evicted_run(row).map(Some);
+        }
         let Some((_, terms)) = self.in_doubt.get_mut(key) else { return Ok(None) };
         if let Some(earlier) = Ending::doubt_in(row) {
             terms.add(&earlier);
             return Ok(None);
         }
-        self.ended.insert(Bytes::copy_from_slice(key));
+        self.with_rows.insert(Bytes::copy_from_slice(key));
         let age = match self.age {
             Some(age) => age,
             None => *self.age.insert(codec::decode::<Head>(&self.head)?.aging.age),
@@ -209,13 +212,22 @@ impl ShardRestoration<'_> {
         Ok(Some([&Ending::stamped_from(&codec::encode(&ended), age), label].concat().into()))
     }
 
+    fn doubt_evicted_run(&mut self, row: &[u8]) -> Result<Bytes, RestoreError> {
+        let mut label = row;
+        let mut run = EvictedRun::take(&mut label)?;
+        let (start, steps) = run.start_and_steps();
+        doubt_run(start, steps, &self.in_doubt, self.legacies);
+        self.with_rows.extend(self.in_doubt.contains_key(&start.key).then(|| start.key.clone()));
+        Ok([&run.row(), label].concat().into())
+    }
+
     fn finish(&mut self) -> Result<Vec<StoreChange>, RestoreError> {
         let mut head: Head = codec::decode(&self.head)?;
         let mut rows = std::mem::take(&mut self.unsaved);
         for (key, row) in rows.clone().iter().filter_map(|(key, row)| Some((key, row?))) {
             self.meet(key, row)?.into_iter().for_each(|renewed| rows.insert(key, Some(&renewed)));
         }
-        for (key, (slot, terms)) in self.in_doubt.iter().filter(|(key, _)| !self.ended.contains(*key)) {
+        for (key, (slot, terms)) in self.in_doubt.iter().filter(|(key, _)| !self.with_rows.contains(*key)) {
             rows.insert(key, Some(&labelled(&Ending::doubt(head.aging.age, terms), *slot)));
         }
         doubt_live_runs(&mut head, &self.in_doubt, self.legacies);
@@ -257,6 +269,20 @@ impl EntryId {
     }
 }
 
+/// For a run that had asked for so many `steps` in the backup.
+fn doubt_run(start: &mut Start, steps: u32, listed: &Listed, legacies: &Legacies) {
+    let own = listed.get(&start.key).map(|(_, terms)| terms.clone());
+    start.is_listed |= own.is_some();
+    let mut terms = own.unwrap_or_default();
+    legacies.hand_down(&start.ancestors, &mut terms);
+    start.terms.add(&terms);
+    start.doubt = match start.doubt {
+        _ if start.terms.is_open_ended() => Doubt::BegunAgain,
+        Doubt::None | Doubt::Before(_) => Doubt::Before(steps),
+        lasting => lasting,
+    };
+}
+
 fn doubt_live_runs(head: &mut Head, listed: &Listed, legacies: &Legacies) {
     let mut asked: BTreeMap<RunId, u32> = head.runs.iter().map(|(&id, run)| (id, run.step_digest.steps)).collect();
     for Record { origin, writes, .. } in head.undecided.values_mut().map(|action| action.record()) {
@@ -267,18 +293,7 @@ fn doubt_live_runs(head: &mut Head, listed: &Listed, legacies: &Legacies) {
             }
         }
     }
-    let doubt = |run: RunId, start: &mut Start| {
-        let own = listed.get(&start.key).map(|(_, terms)| terms.clone());
-        start.is_listed |= own.is_some();
-        let mut terms = own.unwrap_or_default();
-        legacies.hand_down(&start.ancestors, &mut terms);
-        start.terms.add(&terms);
-        start.doubt = match start.doubt {
-            _ if start.terms.is_open_ended() => Doubt::BegunAgain,
-            Doubt::None | Doubt::Before(_) => Doubt::Before(asked.get(&run).copied().unwrap_or(0)),
-            lasting => lasting,
-        };
-    };
+    let doubt = |run, start: &mut Start| doubt_run(start, asked.get(&run).copied().unwrap_or(0), listed, legacies);
     // The cluster went on after its backup, and may have made those calls under later intents.
     head.never_called.clear();
     head.runs.iter_mut().for_each(|(&id, run)| doubt(id, &mut run.start));

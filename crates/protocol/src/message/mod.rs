@@ -30,7 +30,7 @@ pub use crate::{
     health::{Ping, Pong},
     log::{Entry, EntryId, Members, Payload},
     quarantine::Verdicts,
-    shard::{Recall, Recalled, Round, SplitMessage, Unsupported},
+    shard::{Recall, Recalled, Round, SplitMessage, Subscription, Unsupported},
     speculation::{ShardDescriptor, Tag},
     step_keys::Keys,
     tallies::ActionCount,
@@ -153,6 +153,8 @@ pub enum LeaderMessage {
     /// From the home of a killed run, to the shard of a step that was under way.
     Recall(Recall),
     Recalled(Box<Recalled>),
+    /// Between the homes of a child and of a parent that may be evicted.
+    Subscription(Box<Subscription>),
 }
 
 /// The point, and all before it in its incarnation, is durable.
@@ -236,6 +238,11 @@ impl Handoff {
     pub fn step(&self) -> StepId {
         StepId { run: self.trail.run, position: self.trail.position.wrapping_add(self.done) }
     }
+
+    /// The step as applications and external systems know it, by the id that its run was started under.
+    pub fn original_step(&self) -> StepId {
+        StepId { run: self.trail.kin.as_ref().map_or(self.trail.run, |kin| kin.original), ..self.step() }
+    }
 }
 
 /// A chain's result on its way back to the workflow.
@@ -288,7 +295,7 @@ pub struct Trail {
     pub doubt: Doubt,
     /// The calls that are listed for the run, with marks on those that it has met.
     pub terms: Terms,
-    /// Only if the step is a child.
+    /// Only if the step is a child, or the run has been reloaded.
     pub kin: Option<Box<Kin>>,
     /// Goes up whenever the workflow hears of a cut that may have touched it.
     pub attempt: u8,
@@ -301,15 +308,29 @@ pub struct Trail {
     pub outside: u32,
 }
 
-/// What a step that is a workflow tells of the runs above it.
+/// What a step tells of its run's earlier ids and, if it is a workflow, of the runs above it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Kin {
+    /// The id that the step's run was started under.
+    pub original: RunId,
     /// The step's own run, or the first of those that it continues. Their children are its own.
     pub first_run: RunId,
     /// Those of the child that the step would start.
     pub ancestors: Ancestors,
-    /// The runs that wait for the end of the step's own run.
+    /// The runs that wait for the end of the step's own run, by their original ids.
     pub waiters: Vec<RunId>,
+    /// Whether the step asks to be notified of the child's end, so that its run can be evicted.
+    pub wants_to_subscribe: bool,
+}
+
+impl Kin {
+    /// For a step that starts no workflow.
+    pub(crate) fn of_plain_step(run: RunId, original: RunId) -> Option<Box<Kin>> {
+        (run != original).then(|| {
+            let (ancestors, waiters, wants_to_subscribe) = Default::default();
+            Box::new(Kin { original, first_run: original, ancestors, waiters, wants_to_subscribe })
+        })
+    }
 }
 
 impl Message {
@@ -377,6 +398,7 @@ impl LeaderMessage {
     fn fits(&self, to: ShardId, layout: &Layout) -> bool {
         let trail_fits = |trail: &Trail| {
             let named = trail.tag.points().iter().map(|point| point.shard);
+            let named = named.chain(trail.kin.as_ref().map(|kin| kin.original.home));
             named.chain([trail.run.home, trail.previous, trail.listener]).all(|shard| layout.has_shard(shard))
         };
         match self {
@@ -401,6 +423,7 @@ impl LeaderMessage {
             LeaderMessage::Testimony(_) | LeaderMessage::KillsHeard { .. } => true,
             LeaderMessage::Kills(kills) => layout.has_shard(kills.1.below.home),
             LeaderMessage::Recalled(answer) => answer.ask_also.iter().all(|&shard| layout.has_shard(shard)),
+            LeaderMessage::Subscription(message) => message.fits(layout),
             LeaderMessage::Order(order) => order.fits(layout),
             LeaderMessage::Register(registration) => registration.descriptor.fits(layout),
         }

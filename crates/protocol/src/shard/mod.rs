@@ -38,6 +38,6 @@ pub use self::{
     leader::Leader,
     recall::{Recall, Recalled},
     split::SplitMessage,
-    workflows::Unsupported,
+    workflows::{Subscription, Unsupported},
 };
 pub use workflows::LargeEndings;

@@ -29,7 +29,7 @@ const REASON_BYTES: usize = 200;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Recall {
-    /// The step as a chain of one, with no input.
+    /// The step as a chain of one. Its input is its run's key, by which a child's home knows the run's own children.
     pub chain: Box<Handoff>,
     /// A paused run does not know its steps' keys, so it asks every shard of their services.
     pub has_key: bool,

@@ -9,8 +9,10 @@
 //! - A [`LowWatermark`] says which runs are over, and a [`step_digest`] which steps a run has asked for.
 //! - A [`kill`] is the last line of a run's journal.
 //! - A [`succession`] passes a workflow's id from one run to the next.
+//! - An [`eviction`] moves a sleeping run from the head to the rows.
 //! - [`share`] says which keys are this shard's.
 
+mod eviction;
 mod kill;
 mod numbered;
 mod record;
@@ -23,6 +25,7 @@ mod undecided;
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
+pub use eviction::{EvictedRun, Eviction, Resident, Sleep, Stored, Subscriber};
 pub use kill::{Address, Kill, UndosLeft};
 use numbered::Numbered;
 pub use record::{
@@ -36,7 +39,7 @@ pub use succession::{Inheritance, Lineage, SentSignal, Signals, is_past_signal};
 pub use undecided::{RecordView, Undecided};
 
 use crate::{
-    Incarnation, Layout, Micros, Point, RunId, ShardId, StepId, codec, door,
+    Incarnation, Layout, Micros, Point, RunId, ShardId, Slot, StepId, codec, door,
     log::{Entry, EntryId, Members, Payload},
     message::IntentId,
     store_reader::StoreReader,
@@ -87,12 +90,14 @@ pub struct Head {
     pub watermarks: BTreeMap<ShardId, LowWatermark>,
     /// For each run, one bit for each attempt of which work was discarded here.
     pub discarded: BTreeMap<RunId, u64>,
-    /// This shard's own runs, as far as they are settled.
+    /// This shard's own runs, as far as they are settled, except for those that are evicted.
     pub runs: BTreeMap<RunId, SavedRun>,
     /// Those that were abandoned, until every shard has heard.
     pub killed: BTreeSet<RunId>,
     pub aging: Aging,
     pub share: Share,
+    #[serde(serialize_with = "Resident::write", deserialize_with = "Resident::read")]
+    pub resident: Resident,
 }
 
 /// Whether this replica was ever removed from its shard, and if so by which version of the members.
@@ -145,6 +150,7 @@ impl Head {
             killed: BTreeSet::new(),
             aging: Aging::default(),
             share: Share::default(),
+            resident: Resident::default(),
         }
     }
 
@@ -156,6 +162,17 @@ impl Head {
         if !self.is_over(intent.step.run) {
             self.never_called.insert(intent);
         }
+    }
+
+    fn remove_run(&mut self, run: RunId) -> Option<SavedRun> {
+        self.discarded.remove(&run);
+        self.resident.originals.remove(&run);
+        self.runs.remove(&run)
+    }
+
+    /// The id that a run of this head was started under.
+    pub fn original_of(&self, run: RunId) -> RunId {
+        self.resident.originals.get(&run).copied().unwrap_or(run)
     }
 
     pub fn is_over(&self, run: RunId) -> bool {
@@ -216,7 +233,7 @@ impl StateMachine {
             Item::Aged { aging, expired } => {
                 self.head.aging = aging;
                 for key in expired {
-                    let slot = self.label_for(Start::try_id_in(&key).ok_or(Nonsense::BadKey)?, context.layout);
+                    let slot = self.label_of_key(&key, context)?;
                     self.rows.set(&key, None, slot);
                 }
             }
@@ -224,8 +241,13 @@ impl StateMachine {
             Item::Killed(run) => _ = self.head.killed.insert(run),
             Item::KillsHeard(runs) => runs.iter().for_each(|run| _ = self.head.killed.remove(run)),
             Item::Share(change) => self.change_share(*change, context),
+            Item::Eviction(change) => self.apply_eviction(*change, context)?,
         }
         Ok(())
+    }
+
+    fn label_of_key(&self, key: &[u8], context: &ApplyContext) -> Result<Slot, Nonsense> {
+        Ok(self.label_for(Start::try_id_in(key).ok_or(Nonsense::BadKey)?, context.layout))
     }
 
     fn hold(&mut self, encoded: Bytes, point: Point, now: Micros) {
@@ -291,8 +313,7 @@ impl StateMachine {
                 }
                 Write::Asked(step_digest) => self.saved_run(run()?).step_digest = step_digest,
                 Write::End(ending) => {
-                    let ended = self.head.runs.remove(&run()?).expect("a start settles first");
-                    self.head.discarded.remove(&run()?);
+                    let ended = self.head.remove_run(run()?).expect("a start settles first");
                     let slot = self.label_for(ended.start.id(), context.layout);
                     // Nobody could see the ending until now, however long ago it was logged.
                     let ending = Ending::stamped_from(ending, self.head.aging.age.saturating_add(Aging::MOST_UNLOGGED));

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use super::{Inheritance, Kill, LowWatermark, ShareChange, StepDigest};
+use super::{Eviction, Inheritance, Kill, LowWatermark, ShareChange, StepDigest};
 use crate::{
     Failure, HandlerId, Leftovers, Micros, NodeId, Occurrence, Outcome, Point, Response, RunId, SECOND, Settings,
     ShardId, Slot, StepId,
@@ -35,6 +35,7 @@ pub enum Item<'a> {
     /// The run was abandoned with steps under way, so every shard must be told when it is over.
     Killed(RunId),
     KillsHeard(Vec<RunId>),
+    Eviction(Box<Eviction>),
 }
 
 /// How far a shard has got with forgetting old endings.
@@ -318,7 +319,7 @@ impl Start {
         Self::try_id_in(key).expect("it was made from a string")
     }
 
-    pub(super) fn try_id_in(key: &[u8]) -> Option<&str> {
+    pub fn try_id_in(key: &[u8]) -> Option<&str> {
         std::str::from_utf8(key.get(5..)?).ok()
     }
 }

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{ApplyContext, DedupRecord, LowWatermark, StateMachine};
-use crate::{Depth, Incarnation, Layout, Micros, RunId, ShardId, Slot, Slots, StepId, message::IntentId};
+use super::{ApplyContext, DedupRecord, LowWatermark, StateMachine, Subscriber};
+use crate::{Depth, Incarnation, Layout, Micros, RunId, ShardId, Slot, Slots, StepId, codec, message::IntentId};
 
 /// One try at filling a new shard: its parent's incarnation, and a count. A later one starts the new shard over.
 pub type Attempt = (Incarnation, u64);
@@ -20,7 +20,7 @@ pub struct Share {
     pub rows: u64,
     /// Some rows are of slots that the shard does not own, and have yet to be purged.
     pub has_strays: bool,
-    /// Workflows that were running when their slot came here, and the shard that goes on answering for their ids.
+    /// Workflows that were in memory when their slot came here, and the shard that goes on answering for their ids.
     pub delegated: BTreeMap<Bytes, ShardId>,
     /// Unused. Heads of format 13 have it, and an encoded field cannot be dropped.
     retired: BTreeSet<String>,
@@ -41,6 +41,8 @@ pub enum Piece {
         age: Micros,
         given_retention: Micros,
     },
+    /// Of the ended workflow with this key.
+    Subscriber(Bytes, Subscriber),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -78,6 +80,7 @@ impl Piece {
             Piece::LowWatermark(watermark) => watermark.except.len() * size_of::<RunId>(),
             Piece::DedupRecord(_, DedupRecord::Done { outcome: Err(failure), .. }) => failure.reason().len(),
             Piece::NeverCalled(_) => size_of::<IntentId>(),
+            Piece::Subscriber(key, subscriber) => key.len() + codec::size(subscriber),
             Piece::Discarded(..) | Piece::Age { .. } => 0,
         }
     }
@@ -146,6 +149,7 @@ impl StateMachine {
                 (head.aging.age, head.aging.given_retention) = (age, given_retention)
             }
             Piece::LowWatermark(watermark) => self.raise_watermark(watermark),
+            Piece::Subscriber(key, subscriber) => head.resident.subscribe(key, subscriber),
             Piece::Delegated(key, shard) => drop(head.share.delegated.insert(key, shard)),
         }
     }

@@ -77,9 +77,8 @@ pub fn is_past_signal(key: &[u8]) -> bool {
 
 impl StateMachine {
     pub(super) fn retire_predecessor(&mut self, lineage: Lineage, context: &ApplyContext) {
-        let Some(predecessor) = self.head.runs.remove(&lineage.predecessor) else { return };
-        self.head.discarded.remove(&lineage.predecessor);
-        // A workflow stays on its shard through a split, so these rows take the slot that never moves.
+        let Some(predecessor) = self.head.remove_run(lineage.predecessor) else { return };
+        // The label says nothing. A split gives these rows to both sides, since their run may end up on either.
         let slot = self.slots(context.layout).anchor();
         let stamp = self.head.aging.age.saturating_add(Aging::MOST_UNLOGGED).div_ceil(SECOND) as u32;
         let mut signals = Signals::default();

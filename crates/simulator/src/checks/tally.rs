@@ -1,7 +1,7 @@
 //! Counting the rare things in a history.
 
 use rustc_hash::FxHashSet;
-use tidewater_protocol::{Action, Awaitable, Cause, Event, Occurrence, OutsideKind, Response, SplitStage};
+use tidewater_protocol::{Action, Awaitable, Cause, Event, Occurrence, OutsideKind, Response, SplitStage, Trace};
 
 use super::{
     evidence::{Act, Evidence, Verdict},
@@ -31,6 +31,10 @@ pub(super) fn tally(evidence: &Evidence) -> Coverage {
             Observation::Reported(Event::MembersChanged { voters, .. }) if voters.len() > 3 => "replica added",
             Observation::Reported(Event::Retired { .. }) => "replica retired",
             Observation::Reported(Event::RolledBack { .. }) => "rollback",
+            Observation::Reported(Event::Trace(Trace::Reloaded { run, original })) if run.home != original.home => {
+                "evicted run moved"
+            }
+            Observation::Reported(Event::Trace(Trace::Reloaded { .. })) => "run reloaded",
             Observation::Reported(Event::Split { child, stage }) => match stage {
                 SplitStage::StartedOver => "split started over",
                 SplitStage::Thawed => "split thawed",

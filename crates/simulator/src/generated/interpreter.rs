@@ -6,6 +6,7 @@ use std::{
     hash::{BuildHasher, Hash},
     pin::Pin,
     task::Poll,
+    time::Duration,
 };
 
 use rustc_hash::FxBuildHasher;
@@ -77,6 +78,7 @@ async fn run_workflow(flow: Flow, mut script: Script) -> Result<u64, Failure> {
             Stage::Join(all) => digest = mix(digest, join(all.into_iter().map(|tasks| begin(tasks, digest))).await),
             Stage::Branch(even, odd) => drop(script.splice(..0, if digest.is_multiple_of(2) { even } else { odd })),
             Stage::Compensate => flow.compensate().await?,
+            Stage::Sleep(millis) => flow.sleep(Duration::from_millis(millis)).await?,
         }
     }
     Ok(digest)

@@ -64,7 +64,11 @@ impl Workload for Generated {
         // Now and then an id is used again, with another script.
         self.started += usize::from(!dice.chance(0.02));
         let until = dice.pick(&[Until::Ended, Until::Ended, Until::Accepted]);
-        WORKFLOW.start(layout, &format!("w{}", self.started), &self.author.script(dice), until)
+        let mut script = self.author.script(dice);
+        if until == Until::Accepted && !self.started.is_multiple_of(5) {
+            script.insert(self.started % (script.len() + 1), Stage::Sleep(150 * (self.started % 5) as u64));
+        }
+        WORKFLOW.start(layout, &format!("w{}", self.started), &script, until)
     }
 
     fn audit(&self, cluster: &mut Cluster, _: &Endings) -> Result<(), Violation> {

@@ -15,6 +15,8 @@ pub enum Stage {
     /// Takes one way or the other, by what the steps so far have found.
     Branch(Script, Script),
     Compensate,
+    /// For so many milliseconds, in which the run may be evicted.
+    Sleep(u64),
 }
 
 /// One step.

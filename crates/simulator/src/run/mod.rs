@@ -129,6 +129,7 @@ impl<W: Workload> Run<W> {
         let workload = W::new(&mut dice);
         let mut blueprint = shape::draw_blueprint(&mut dice, workload.application(), narration);
         blueprint.conditions.has_cold_rows = blueprint.seed.is_multiple_of(5);
+        blueprint.settings.evict_after = shape::evict_after(seed);
         if W::HAS_SHORT_TURNS {
             blueprint.settings.slice_units = dice.magnitude(1..=100) as usize;
         }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tidewater_protocol::{Application, Layout, MILLISECOND, SECOND, ServicePlan, Settings};
+use tidewater_protocol::{Application, Layout, MILLISECOND, Micros, SECOND, ServicePlan, Settings};
 
 use crate::{Blueprint, Conditions, Dice, Narration};
 
@@ -45,6 +45,11 @@ fn draw_settings(dice: &mut Dice) -> Settings {
         suspend_after: dice.pick(&[50, 200, 500, 5_000]) * MILLISECOND,
         ..Settings::default()
     }
+}
+
+/// In half of all seeds, a run is evicted as soon as it may be.
+pub(super) fn evict_after(seed: u64) -> Micros {
+    [0, Settings::default().evict_after, 0, 100 * MILLISECOND][(seed % 4) as usize]
 }
 
 fn draw_speeds(dice: &mut Dice) -> Conditions {

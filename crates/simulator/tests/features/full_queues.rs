@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use tidewater_protocol::{
     Application, BackupStep, Failure, Flow, Handler, Layout, MILLISECOND, Request, Response, SECOND, ServicePlan,
-    Settings, ShardRequest, Unavailable, Until, Workflow,
+    ShardRequest, Unavailable, Until, Workflow,
 };
 use tidewater_simulator::{Blueprint, Cluster, Conditions, narration};
 
-use crate::stage::Role;
+use crate::stage::{self, Role};
 
 const MEMORY: usize = 256 << 20;
 const LARGE: usize = 500_000;
@@ -30,7 +30,8 @@ fn start() -> Cluster {
         application.workflow(&ORDER, |flow, ()| async move { flow.child(&BREW, "beer", &()).await.map(drop) });
     let plan = |(name, shards): (&str, _)| ServicePlan { name: name.into(), shards, nodes: 0, beside: None };
     let layout = Layout::plan(&["a", "b", "c"].map(String::from), &[("desk", 1), ("cellar", 6)].map(plan)).unwrap();
-    let (settings, conditions) = (Settings::default(), Conditions { memory: MEMORY, ..Conditions::default() });
+    // An evicted parent is sent no result that could be dropped.
+    let (settings, conditions) = (stage::without_eviction(), Conditions { memory: MEMORY, ..Conditions::default() });
     let (layout, application) = (layout.into(), application.into());
     let mut cluster =
         Cluster::start(Blueprint { seed: 1, layout, application, settings, conditions, narration: narration() });
@@ -65,8 +66,7 @@ fn a_parent_soon_asks_again_for_a_result_that_its_home_had_to_drop() {
     flood(&mut cluster);
     cluster.run_for(SECOND / 2);
     assert_eq!(Role(BREW, "beer").result(&mut cluster).map(drop), Ok(()));
-    assert_eq!(order.poll(&mut cluster), Response::Running, "the result was not dropped");
-    cluster.run_for(3 * SECOND);
+    cluster.run_for(SECOND);
     assert!(matches!(order.poll(&mut cluster), Response::Ended { .. }), "it still waits for a child that has ended");
 }
 

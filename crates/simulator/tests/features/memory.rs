@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use tidewater_protocol::{
-    Application, Failure, Flow, Handler, Layout, NodeId, Request, Response, RunOrder, SECOND, ServicePlan, Settings,
-    Signal, Unavailable, Until, Workflow,
+    Application, Failure, Flow, Handler, Layout, NodeId, Request, Response, RunOrder, SECOND, ServicePlan, Signal,
+    Unavailable, Until, Workflow,
 };
 use tidewater_simulator::{Blueprint, Cluster, Conditions, narration};
 
-use crate::stage::{Role, cut_power, points_of};
+use crate::stage::{Role, cut_power, most_held_at_once, without_eviction};
 
 const MEMORY: usize = 96 << 20;
 /// For starts. Signals may take twice that, and small ones and children three times.
@@ -48,7 +48,7 @@ fn start(memory: usize) -> Cluster {
     let application = application.workflow(&GATHER, gather).workflow(&DELEGATE, delegate).handler(&FETCH).into();
     let plan = |(name, shards): (&str, _)| ServicePlan { name: name.into(), shards, nodes: 0, beside: None };
     let layout = Layout::plan(&["a", "b", "c"].map(String::from), &[("hooks", 3), ("front", 1)].map(plan)).unwrap();
-    let (settings, conditions) = (Settings::default(), Conditions { memory, ..Conditions::default() });
+    let (settings, conditions) = (without_eviction(), Conditions { memory, ..Conditions::default() });
     let layout = layout.into();
     let mut cluster =
         Cluster::start(Blueprint { seed: 1, layout, application, settings, conditions, narration: narration() });
@@ -176,6 +176,6 @@ fn runs_that_were_let_in_while_small_do_not_outgrow_the_memory() {
     let mut cluster = start(MEMORY);
     taken(&mut cluster, 1_000, |layout, it| GATHER.start(layout, &it.to_string(), &(), Until::Accepted));
     cluster.run_for(70 * SECOND);
-    let held = LARGE * points_of(&cluster, FETCH.id()).len();
+    let held = LARGE * most_held_at_once(&cluster, FETCH.id(), LARGE);
     assert!(held <= 4 * ROOM, "live runs hold {held} bytes of results");
 }

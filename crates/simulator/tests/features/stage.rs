@@ -1,7 +1,9 @@
 //! A small, healthy cluster for a story to play out on.
 
+use std::collections::BTreeMap;
+
 use tidewater_protocol::{
-    Action, Application, Event, Failure, HandlerId, Layout, Point, Response, RunOrder, RunReport, ServicePlan,
+    Action, Application, Event, Failure, HandlerId, Layout, Micros, Point, Response, RunOrder, RunReport, ServicePlan,
     Settings, Trace, Until, Value, Workflow,
 };
 use tidewater_simulator::{Blueprint, Cluster, Conditions, narration, value};
@@ -12,6 +14,33 @@ pub fn start(application: Application, settings: Settings) -> Cluster {
     let layout = Layout::plan(&["a", "b", "c"].map(String::from), &services).unwrap().into();
     let (application, conditions) = (application.into(), Conditions::default());
     Cluster::start(Blueprint { seed: 1, layout, application, settings, conditions, narration: narration() })
+}
+
+/// For tests of what a shard holds in memory, in which sleepers stand for runs that cannot leave it.
+pub fn without_eviction() -> Settings {
+    Settings { evict_after: Micros::MAX, ..Settings::default() }
+}
+
+/// The most results of this handler that runs have held at once, before they ended or were evicted.
+pub fn most_held_at_once(cluster: &Cluster, sought: HandlerId, least_bytes: usize) -> usize {
+    let (mut held, mut most) = (BTreeMap::new(), 0);
+    for (_, event) in cluster.history().events(0) {
+        match event {
+            Event::Trace(Trace::Evicted(run)) => _ = held.remove(run),
+            Event::Trace(Trace::Acted { action, .. }) => match &**action {
+                Action::Advance { run, ending: Some(_), .. } => _ = held.remove(run),
+                Action::Step { step, handler, transcript, .. }
+                    if *handler == sought && transcript.outcome.as_ref().is_ok_and(|it| it.len() >= least_bytes) =>
+                {
+                    *held.entry(step.run).or_insert(0) += 1;
+                    most = most.max(held.values().sum());
+                }
+                _ => {}
+            },
+            _ => {}
+        }
+    }
+    most
 }
 
 pub fn cut_power(cluster: &mut Cluster) {

@@ -162,7 +162,7 @@ fn so_does_a_leader_whose_runs_are_all_rolled_back() {
 
 #[test]
 fn a_shard_lets_in_fewer_runs_if_they_hold_much() {
-    let mut cluster = start(Settings { live_runs: 100, ..Settings::default() });
+    let mut cluster = start(Settings { live_runs: 100, ..stage::without_eviction() });
     for id in ["a", "b", "c", "d"] {
         Role(HOARDER, id).start(&mut cluster, &1_000_000);
         cluster.run_for(SECOND);

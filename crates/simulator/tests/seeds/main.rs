@@ -20,6 +20,7 @@ fn generated_applications_keep_every_promise() {
         "killed run's step had run",
         "killed run's step had not run",
         "killed run's step left open",
+        "run reloaded",
         "checkpoint",
         "log segment trimmed",
         "snapshot installed",

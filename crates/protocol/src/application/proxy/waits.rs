@@ -56,7 +56,7 @@ impl Wake for Enqueue {
 impl Waits {
     /// Each command is the bare side of a join that has its number. So its result is held, and does not count as received.
     pub fn begin(&mut self, number: u32, wait: &Wait, flow: &Flow) {
-        let side = Branch::default().fork(number.into(), Relation::Joined)(0);
+        let side = Branch::default().fork(number.into(), Relation::Joined)();
         side.mark_as_bare();
         let waker = Arc::new(Enqueue(number, self.woken.clone())).into();
         self.open.insert(number, Open { work: work_of(wait, flow.clone()), side, waker });

@@ -319,7 +319,7 @@ impl Effects {
         let errand = Errand::of_call(executor.shard(), effect, step, kind);
         let call = OutsideCall {
             effect,
-            step,
+            step: chain.original_step(),
             kind,
             input: chain.input.clone(),
             digest: *digest,

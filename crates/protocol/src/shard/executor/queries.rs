@@ -5,12 +5,10 @@ use bytes::Bytes;
 use super::{Executor, Job, Then, remote::Subject, versions::written_key};
 use crate::{
     HandlerId, Response, Scan, ShardRequest, Slot, Trace, Unavailable,
-    backup::Terms,
-    context::{Context, StoreReader},
+    context::Context,
     message::ClientId,
     row_key::{self, Kind},
     speculation::Tag,
-    state_machine::{EndedRun, Ending},
 };
 
 impl Executor {
@@ -43,19 +41,6 @@ impl Executor {
     pub fn begin_scan(&mut self, client: ClientId, scan: Scan, context: &mut Context) {
         let tag = self.undecided_in(&scan.table).with(self.fresh_point(context));
         self.wait(tag, false, Then::Scan { client, scan }, context);
-    }
-
-    /// How the workflow with this key ended, and what a restore has listed if it put the id in doubt.
-    pub fn past_of(&self, key: &[u8], store: &mut StoreReader) -> (Option<EndedRun>, Option<Terms>) {
-        let row = self.state_machine.rows.get_once(key, store);
-        match row.as_deref().and_then(Ending::doubt_in) {
-            None => {
-                let ended: Option<EndedRun> = row.and_then(|row| store.decoded(self.shard, EndedRun::decode(&row)));
-                let listed = ended.as_ref().and_then(|ended| ended.listed.clone()).map(Terms::or_bare);
-                (ended, listed)
-            }
-            listed => (None, listed),
-        }
     }
 
     /// Answers once the log so far is durable, which also proves that nobody had replaced this leader.

@@ -38,7 +38,7 @@ impl Job<'_> {
             handler: hop.handler,
             key,
             slot: hop.slot,
-            subject: Subject::Step(chain.step()),
+            subject: Subject::Step(chain.original_step()),
             has_waited: chain.has_waited,
         }
     }

@@ -27,6 +27,9 @@ const MOST_BEATS: usize = 4_096;
 /// Workflows that a home remembers having been asked to time.
 const MOST_WANTED: usize = 16;
 
+/// Timed runs whose original ids a leader remembers.
+const MOST_RELOADED: usize = 256;
+
 #[derive(Default)]
 pub struct Timeline {
     /// In log order.
@@ -37,6 +40,8 @@ pub struct Timeline {
     unflushed: usize,
     spent: u32,
     wanted: VecDeque<Bytes>,
+    /// Timed runs that have been reloaded, each with its original id, under which its times are kept.
+    reloaded: VecDeque<(RunId, RunId)>,
 }
 
 struct Entry {
@@ -69,6 +74,26 @@ impl Timeline {
         }
     }
 
+    /// For a run that is being reloaded. The id is at least `least`, and is timed if the original was.
+    pub fn choose_new_id(&mut self, least: RunId, original: RunId) -> RunId {
+        let untimed = least.serial + u64::from(is_timed(least));
+        let id =
+            RunId { serial: if is_timed(original) { least.serial.next_multiple_of(STRIDE) } else { untimed }, ..least };
+        self.note_original(id, original);
+        id
+    }
+
+    pub fn note_original(&mut self, run: RunId, original: RunId) {
+        if is_timed(run) && self.original_of(run) != original {
+            self.reloaded.truncate(MOST_RELOADED - 1);
+            self.reloaded.push_front((run, original));
+        }
+    }
+
+    fn original_of(&self, run: RunId) -> RunId {
+        self.reloaded.iter().find(|(reloaded, _)| *reloaded == run).map_or(run, |&(_, original)| original)
+    }
+
     pub(super) fn tick(&mut self) {
         self.spent = self.spent.saturating_sub(1);
     }
@@ -83,7 +108,8 @@ impl Timeline {
             _ => None,
         };
         let (kind, ran) = (kind_of(record), env.wall_time());
-        let beat = Beat { run, kind, ran, flushed: None, durable: None, passed: None, discarded: None };
+        let beat =
+            Beat { run: self.original_of(run), kind, ran, flushed: None, durable: None, passed: None, discarded: None };
         self.entries.push_back(Entry { number, index, started, beat, sent: vec![], returned: None });
         self.unsaved = (self.unsaved + 1).min(MOST_BEATS);
         self.unflushed = (self.unflushed + 1).min(MOST_BEATS);
@@ -103,7 +129,7 @@ impl Timeline {
             entry.sent.extend((chain..).zip(hops).map(|(position, hop)| {
                 let (handler, shard) = (hop.handler, context.owner(hop.shard, hop.slot));
                 let is_effect = context.catalog.is_effect(handler);
-                SentStep { run, position, chain, handler, is_effect, shard, has_succeeded: None }
+                SentStep { run: entry.beat.run, position, chain, handler, is_effect, shard, has_succeeded: None }
             }));
         }
     }

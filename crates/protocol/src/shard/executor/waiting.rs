@@ -38,6 +38,8 @@ pub enum Then {
     Recall(Recall),
     /// A run that has called `continue_as` hands its id on.
     Continue(RunId),
+    /// The run's eviction is durable.
+    Evicted(RunId),
     /// Sends a client its answer, or starts over if what the answer was read from is lost.
     Respond {
         client: ClientId,

@@ -26,6 +26,9 @@ impl Leader {
             LeaderMessage::Return(back) => self.workflows.take_result(*back, &mut self.executor, context),
             LeaderMessage::Request { client, request } => self.answer(client, request, context),
             LeaderMessage::Delegated { client, request } => self.answer_here(client, request, context),
+            LeaderMessage::Subscription(message) => {
+                self.workflows.take_subscription(*message, self.split.open_slots(), &mut self.executor, context)
+            }
             _ => {}
         }
     }
@@ -50,6 +53,7 @@ impl Leader {
             return;
         }
         chain.trail.discarded |= executor.head().discarded.get(&step.run).unwrap_or(&0);
+        chain.trail.kin.iter().for_each(|kin| executor.timeline.note_original(step.run, kin.original));
 
         if let Some(doubt) = executor.doubt_about_step(step) {
             return executor.park(chain, doubt, context);
@@ -88,7 +92,7 @@ impl Leader {
     }
 
     fn answer_here(&mut self, client: ClientId, request: ShardRequest, context: &mut Context) {
-        let Leader { executor, workflows, .. } = self;
+        let Leader { executor, workflows, split, .. } = self;
         if !workflows.catch_up_for(&request, executor, context) {
             return executor.ask_again_soon(client, request, context);
         }
@@ -104,7 +108,7 @@ impl Leader {
             }
             ShardRequest::Knock { ids, .. } => workflows.answer_knock(client, &ids, context),
             ShardRequest::Timeline(of) => context.respond(client, executor.timeline.answer(of, context)),
-            ShardRequest::List(from) => workflows.list_runs(client, from, executor, context),
+            ShardRequest::List(from) => workflows.list_runs(client, from, split.open_slots(), executor, context),
             ShardRequest::Query { handler, ref key, slot, ref input } => {
                 executor.query(client, (handler, key, slot), input, request.clone(), context)
             }
@@ -150,6 +154,7 @@ impl Leader {
             (Then::Call { step, intent }, _) => effects.make_call(step, intent, is_durable, executor, context),
             (Then::Continue(run), _) => workflows.start_successor(run, executor, context),
             (Then::Finish { run, end }, true) => workflows.finish(run, end, executor, context),
+            (Then::Evicted(run), true) => workflows.finish_eviction(run, context),
             (Then::BeginRecalls(run), true) => workflows.begin_recalls(run, executor, context),
             (Then::Recall(recall), _) => close_step(recall, (split, workflows), effects, executor, context),
             (Then::Respond { client, response, .. }, true) => context.respond(client, response),

@@ -104,7 +104,6 @@ impl Leader {
             }
             work if held.is_empty() && takes_work => self.work_on(work, context),
             work if held.has_room_for(work.size(), context) => held.push(work.size(), work),
-            LeaderMessage::Return(back) => workflows.note_dropped_result(&back.trail, context),
             LeaderMessage::Request { client, .. } => {
                 context.respond(client, Response::Unavailable(Unavailable::Overloaded));
             }

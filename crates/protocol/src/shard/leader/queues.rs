@@ -4,13 +4,14 @@ use super::Leader;
 use crate::context::Context;
 
 /// Each does one piece of its queue's work, and says whether there was one.
-const QUEUES: [fn(&mut Leader, &mut Context) -> bool; 6] = [
+const QUEUES: [fn(&mut Leader, &mut Context) -> bool; 7] = [
     Leader::take_from_workers,
     Leader::begin_a_call,
     Leader::take_held_work,
     Leader::ring_an_alarm,
     Leader::replay_a_run,
     Leader::admit_a_waiter,
+    Leader::tend_a_sleeper,
 ];
 
 impl Leader {
@@ -56,7 +57,12 @@ impl Leader {
     }
 
     fn ring_an_alarm(&mut self, context: &mut Context) -> bool {
-        self.workflows.ring_an_alarm(&mut self.executor, context)
+        self.workflows.ring_an_alarm(self.split.open_slots(), &mut self.executor, context)
+    }
+
+    fn tend_a_sleeper(&mut self, context: &mut Context) -> bool {
+        self.workflows.notify_subscribers(&self.executor, context)
+            || self.workflows.evict_one(self.split.open_slots(), &mut self.executor, context)
     }
 
     fn replay_a_run(&mut self, context: &mut Context) -> bool {

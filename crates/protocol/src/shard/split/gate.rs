@@ -2,7 +2,7 @@
 
 use super::Split;
 use crate::{
-    Response, ShardId, ShardRequest, Slot, Unavailable,
+    Response, ShardId, ShardRequest, Slot, Slots, Unavailable,
     context::{Context, Environment},
     message::{ClientId, Handoff, LeaderMessage},
     shard::{chain::next_hop, executor::Executor},
@@ -12,6 +12,10 @@ use crate::{
 impl Split {
     pub fn is_open_for(&self, slot: Slot) -> bool {
         self.open.contains(slot)
+    }
+
+    pub fn open_slots(&self) -> Slots {
+        self.open
     }
 
     /// For a step whose slot is not open.

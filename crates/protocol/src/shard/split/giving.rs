@@ -196,7 +196,8 @@ impl Split {
             }
             Stage::Finishing(pieces) if pieces.is_empty() => {
                 effects.pass_testimony_to(giving.child, context);
-                return self.release(giving.child, executor, context);
+                self.release(giving.child, executor, context);
+                return workflows.take_stock_of_sleepers(executor);
             }
             Stage::Finishing(pieces) => {
                 let batch = take_about(4 * context.settings.chunk_bytes, from_fn(|| pieces.pop_front()), Piece::size);

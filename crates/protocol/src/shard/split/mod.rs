@@ -21,7 +21,7 @@ use crate::{
     context::{Context, Environment},
     message::LeaderMessage,
     speculation::Fates,
-    state_machine::{Attempt, Item, Piece, ShareChange, StateMachine, Walk},
+    state_machine::{Attempt, Item, Piece, ShareChange, Start, StateMachine, Walk},
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -48,6 +48,7 @@ impl SplitMessage {
             SplitMessage::Want { child, .. } => layout.has_shard(*child),
             SplitMessage::Batch { pieces, .. } => pieces.iter().all(|piece| match piece {
                 Piece::Delegated(_, shard) => layout.has_shard(*shard),
+                Piece::Subscriber(key, _) => Start::try_id_in(key).is_some(),
                 _ => true,
             }),
             SplitMessage::Begin(_) | SplitMessage::Released => true,

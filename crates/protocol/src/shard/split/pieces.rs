@@ -1,6 +1,6 @@
 //! What a parent reads to fill its child: the moving slots' rows and, once those slots are quiet, all else about them.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use crate::{
     Slots,
@@ -54,13 +54,19 @@ pub fn last_pieces(
     pieces.extend(head.never_called.iter().copied().map(Piece::NeverCalled));
     pieces.extend(head.discarded.iter().map(|(&run, &attempts)| Piece::Discarded(run, attempts)));
 
-    // A run's identity names its home, so it stays, however long it lasts. One whose end has settled is a row already.
+    // A run's identity names its home, so one that is in memory stays. One that is evicted, or whose end has settled, is a row.
     let is_unsettled = |action: u64| head.undecided.contains(action);
     let running =
         workflows.live().filter(|run| !run.progress.phase.has_ended() || run.progress.newest.is_some_and(is_unsettled));
-    let running = running.map(|run| (&run.start.key, executor.shard()));
-    let delegated = running.chain(head.share.delegated.iter().map(|(key, &shard)| (key, shard)));
+    let running: BTreeSet<_> = running.map(|run| &run.start.key).collect();
+    let delegated = running
+        .iter()
+        .map(|&key| (key, executor.shard()))
+        .chain(head.share.delegated.iter().map(|(key, &shard)| (key, shard)));
     let moves = |key: &[u8]| moving.contains(context.layout.slot_of(executor.shard(), Start::id_in(key)));
     pieces.extend(delegated.filter(|(key, _)| moves(key)).map(|(key, shard)| Piece::Delegated(key.clone(), shard)));
+    for (key, subscribers) in head.resident.subscribers.iter().filter(|(key, _)| moves(key) && !running.contains(key)) {
+        pieces.extend(subscribers.iter().map(|subscriber| Piece::Subscriber(key.clone(), subscriber.clone())));
+    }
     pieces
 }

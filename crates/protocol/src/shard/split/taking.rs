@@ -54,6 +54,7 @@ impl Split {
         change_share(ShareChange::Serve, executor, context);
         executor.fresh_point(context);
         workflows.inherit_age(&executor.head().aging, context);
+        workflows.take_stock_of_sleepers(executor);
         self.reopen(executor, context);
         report(self.shard, SplitStage::Serving, context);
     }

@@ -1,13 +1,14 @@
 //! Giving workflows the time and random numbers, and waking those that sleep.
 //!
 //! A timer is no state of its own: it follows from the journal, so a rollback or a new leader sets it again by
-//! replaying. Whichever leader first sees its time pass journals that, once.
+//! replaying. Whichever leader first sees its time pass journals that, once. Only an evicted run's is [stored](super::stored_alarms),
+//! and that row does no more than have the run reloaded.
 
 use super::Workflows;
 use crate::{
-    RunId, ShardId,
+    RunId, ShardId, Slots,
     application::{Awaitable, Execution, Occurrence},
-    context::{Context, Environment},
+    context::Context,
     shard::executor::Executor,
     state_machine::{Origin, Write},
 };
@@ -27,21 +28,21 @@ impl Workflows {
         }
     }
 
-    /// Timers go first, as many as a tick allows. Runs that ask for the time or a random number may never stop coming.
-    fn take_due_alarm(&mut self, env: &Environment) -> Option<RunId> {
-        let &(earliest, first) = self.alarms.first()?;
-        match self.alarms.range((1, RunId::first(ShardId(0)))..).next() {
-            Some(&(time, id)) if time <= env.wall_time() && self.alarms_rung < ALARMS_IN_A_TICK => {
-                self.alarms_rung += 1;
-                Some(id)
-            }
-            _ => (earliest == 0).then_some(first),
-        }
-    }
-
-    /// Says whether one was due.
-    pub fn ring_an_alarm(&mut self, executor: &mut Executor, context: &mut Context) -> bool {
-        let Some(id) = self.take_due_alarm(context) else { return false };
+    /// Says whether there was work. Timers go first, as many as a tick allows, since runs that ask for the time or a
+    /// random number may never stop coming.
+    pub fn ring_an_alarm(&mut self, open: Slots, executor: &mut Executor, context: &mut Context) -> bool {
+        let may_ring = self.alarms_rung < ALARMS_IN_A_TICK;
+        let timer = self.alarms.range((1, RunId::first(ShardId(0)))..).next();
+        let id = if let Some(&(_, id)) = timer.filter(|(time, _)| may_ring && *time <= context.wall_time()) {
+            self.alarms_rung += 1;
+            id
+        } else if may_ring && self.reload_for_alarm(open, executor, context) {
+            return true;
+        } else if let Some(&(0, id)) = self.alarms.first() {
+            id
+        } else {
+            return false;
+        };
         if let Some(shortage) = self.shortage_for(id, 0, context) {
             self.run(id).alarm.take().into_iter().for_each(|time| _ = self.alarms.remove(&(time, id)));
             self.join_line(id, shortage, context);
@@ -61,6 +62,7 @@ impl Workflows {
     /// Journals the occurrence, and lets the code go on from it.
     pub(super) fn occur(&mut self, id: RunId, occurrence: Occurrence, executor: &mut Executor, context: &mut Context) {
         let is_cancelled = matches!(occurrence, Occurrence::Cancelled { .. });
+        self.run(id).pinned_until = 0;
         self.run(id).progress.witness(&occurrence);
         let origin = self.own_origin(id);
         self.advance(origin, Some(Write::Occurred(Box::new(occurrence))), executor, context);

@@ -13,7 +13,7 @@ use crate::{
     context::Context,
     shard::executor::Executor,
     speculation::Tag,
-    state_machine::{Head, Start, Write},
+    state_machine::{Head, SavedRun, Start, Write},
 };
 
 /// One write of a run, with the number and tag of its action if that is undecided.
@@ -36,10 +36,12 @@ fn undecided_actions(head: &Head, wanted: impl Fn(RunId) -> bool) -> BTreeMap<Ru
 
 /// Those of the `actions` that have settled since they were listed are in the saved part.
 fn journal(head: &Head, id: RunId, actions: &[u64]) -> Vec<Line> {
-    let saved = head.runs.get(&id).into_iter().flat_map(|run| {
-        [Write::Start(Box::new(run.start.clone())), Write::Asked(run.step_digest)].into_iter().chain(run.journal())
-    });
-    saved.map(|write| (write, None)).chain(undecided_lines(head, actions)).collect()
+    head.runs.get(&id).into_iter().flat_map(settled_lines).chain(undecided_lines(head, actions)).collect()
+}
+
+pub fn settled_lines(run: &SavedRun) -> impl Iterator<Item = Line> {
+    let first = [Write::Start(Box::new(run.start.clone())), Write::Asked(run.step_digest)];
+    first.into_iter().chain(run.journal()).map(|write| (write, None))
 }
 
 fn undecided_lines(head: &Head, actions: &[u64]) -> impl DoubleEndedIterator<Item = Line> {
@@ -74,7 +76,7 @@ impl Workflows {
     }
 
     /// Makes the run live, with nothing loaded.
-    fn list(&mut self, id: RunId, actions: &[u64], head: &Head, context: &Context) {
+    pub(super) fn list(&mut self, id: RunId, actions: &[u64], head: &Head, context: &Context) {
         let (start, first_action) = match (head.runs.get(&id), undecided_lines(head, actions).next()) {
             (Some(saved), _) => (saved.start.clone(), None),
             (None, Some((Write::Start(start), _))) => (*start, Some(actions[0])),
@@ -83,7 +85,9 @@ impl Workflows {
         self.by_key.insert(start.key.clone(), id);
         let run = self.live.entry(id).or_insert_with(|| {
             self.room.enter(start.input.len(), start.tier);
-            Run::new(start, context.now)
+            let run = Run::new(start, head.original_of(id), context.now);
+            self.evictions.note(id, &run);
+            run
         });
         self.room.gather(&mut run.gathered, head.runs.get(&id).map_or(0, |saved| saved.journal_bytes()));
         run.discarded |= head.discarded.get(&id).unwrap_or(&0);

@@ -7,23 +7,94 @@
 use bytes::Bytes;
 use smallvec::smallvec;
 
-use super::{Workflows, clients::is_same_input, deadlock::report_any_cycle, shortage::tell_of_shortage};
+use super::{Workflows, clients::is_same_input, deadlock::report_any_cycle, subscriptions::Publisher};
 use crate::{
     Action, Failure, Outcome, RunId, ShardId, StepId,
     application::{ChildStep, KEY_BYTES, Occurrence, Purpose},
+    backup::Terms,
     codec,
-    context::{Context, Environment},
+    context::Context,
     message::{Handoff, Hop, LeaderMessage, Trail},
     shard::{
         chain::{next_hop, origin},
         executor::Executor,
     },
     speculation::Tag,
-    state_machine::{DedupRecord, Doubt, EndedRun, Head, Record, Start, Write},
+    state_machine::{DedupRecord, Doubt, EndedRun, EvictedRun, Head, Record, Start, Stored, Write},
 };
 
 /// Parents that are told of one child's end. Any others find it when they ask again.
 const MOST_PARENTS: usize = 64;
+
+/// The step that awaits or spawns a child. A cancellation speaks for the step that it cancels.
+pub(super) struct Asker {
+    step: StepId,
+    /// The same step, by its run's original id.
+    original: StepId,
+    /// Of its run.
+    key: Bytes,
+}
+
+impl Asker {
+    pub fn new(chain: &Handoff, awaited_at: Option<u32>, key: Bytes) -> Asker {
+        let position = awaited_at.unwrap_or(chain.step().position);
+        Asker { step: StepId { position, ..chain.step() }, original: StepId { position, ..chain.original_step() }, key }
+    }
+
+    /// Whether a child's parent is this step's run. That has had rising ids, and no other run has had its key meanwhile.
+    pub fn has_started(&self, parent: Option<StepId>, parent_key: &[u8]) -> bool {
+        self.key == parent_key && parent.is_some_and(|parent| (self.original.run..=self.step.run).contains(&parent.run))
+    }
+}
+
+/// What a step asks of the workflow with this key.
+struct ChildRequest {
+    key: Bytes,
+    input: Bytes,
+    purpose: Purpose,
+    asker: Asker,
+}
+
+/// How the workflow that has the id was started: by which step, of the run with which key, and with what input.
+type Beginning<'a> = (Option<StepId>, &'a [u8], &'a [u8]);
+
+fn beginning(start: &Start) -> Beginning<'_> {
+    (start.parent, &start.parent_key, &start.input)
+}
+
+impl ChildRequest {
+    /// For a workflow that exists. Notes the join, and gives the failure if its input is another.
+    fn join(
+        &self,
+        chain: &Handoff,
+        (parent, parent_key, input): Beginning,
+        executor: &mut Executor,
+        context: &mut Context,
+    ) -> Option<Failure> {
+        let ChildRequest { key, asker, .. } = self;
+        // A run that has been reloaded joins its own child, since the low watermark has passed the id that started that.
+        if parent.is_none_or(|parent| parent.run != asker.step.run) {
+            note_join(chain, asker, key, executor, context);
+        }
+        // Like any step, the one that started a child gets the same outcome whatever input a replay gives it.
+        if asker.has_started(parent.filter(|parent| parent.position == asker.step.position), parent_key) {
+            return None;
+        }
+        let id = Start::id_in(key);
+        match is_same_input((executor.shard(), next_hop(chain).handler), [&self.input, input], context) {
+            Some(true) => None,
+            Some(false) => Some(Failure::new(format!("the id `{id}` belongs to a workflow with another input"))),
+            None => Some(Failure::in_doubt(format!(
+                "the id `{id}` is taken, and this build cannot tell whether by the same input"
+            ))),
+        }
+    }
+
+    /// Whether it cancels a child that is someone else's. That goes on, and only the wait for it ends.
+    fn only_stops_waiting(&self, child: &Start) -> bool {
+        self.purpose == Purpose::Cancel && !self.asker.has_started(child.parent, &child.parent_key)
+    }
+}
 
 impl Workflows {
     pub fn run_child(&mut self, chain: Box<Handoff>, executor: &mut Executor, context: &mut Context) {
@@ -32,85 +103,146 @@ impl Workflows {
             let why = format!("a child's id may have {KEY_BYTES} bytes at most");
             return executor.hand_on(chain, Err(Failure::defect(why)), context);
         };
-        let workflow = next_hop(&chain).handler;
-        let key = Start::key(workflow, &id);
+        let key = Start::key(next_hop(&chain).handler, &id);
         if let Some(&delegate) = executor.head().share.delegated.get(&key) {
             return delegate_child(chain, delegate, context);
         }
-        let asker = StepId { position: awaited_at.unwrap_or(chain.step().position), ..chain.step() };
-        // Like any step, the one that started a child gets the same outcome whatever input a replay gives it.
-        let home = self.shard;
-        let refusal = |parent, started_with: &[u8], env: &Environment| {
-            if parent == Some(asker) {
-                return None;
-            }
-            match is_same_input((home, workflow), [&input, started_with], env) {
-                Some(true) => None,
-                Some(false) => Some(Failure::new(format!("the id `{id}` belongs to a workflow with another input"))),
-                None => Some(Failure::in_doubt(format!(
-                    "the id `{id}` is taken, and this build cannot tell whether by the same input"
-                ))),
-            }
-        };
-        if let Some(&run) = self.by_key.get(&key) {
-            if !self.catch_up(run, executor, context) {
-                let soon = executor.fresh_point(context);
-                return executor.park(chain, soon.into(), context);
-            }
-            let start = &self.run(run).start;
-            let (refusal, is_joiner) = (refusal(start.parent, &start.input, context), is_joiner(&chain, start.parent));
-            if is_joiner {
-                note_join(&chain, asker, &key, executor, context);
-            }
-            return match (self.doubt_about_start(run, executor.head()), refusal) {
-                (Some(doubt), _) => executor.park(chain, doubt, context),
-                (None, Some(refusal)) => self.answer_parent(run, chain, Err(refusal), executor, context),
-                _ if purpose == Purpose::Cancel && is_joiner && !self.run(run).progress.phase.has_ended() => {
-                    // The child is someone else's, and goes on. This answer ends the joiner's wait for it.
-                    self.run(run).parents.retain(|waiting| waiting.step() != asker);
-                    self.answer_parent(run, chain, Err(Failure::cancelled()), executor, context)
-                }
-                _ => self.serve_parent(run, chain, purpose, executor, context),
-            };
+        let request = ChildRequest { key, input, purpose, asker: Asker::new(&chain, awaited_at, parent_key) };
+        if let Some(&run) = self.by_key.get(&request.key) {
+            return self.meet_live_child(run, chain, &request, executor, context);
         }
-        let (ended, listed) = executor.past_of(&key, &mut context.store);
+        match executor.state_machine().stored(&request.key, &mut context.store) {
+            Stored::Nothing(listed) => self.start_child(chain, request, listed, executor, context),
+            Stored::Evicted(child) => self.meet_evicted_child(&child, chain, &request, executor, context),
+            Stored::Ended(child) => self.meet_ended_child(child, chain, request, executor, context),
+        }
+    }
+
+    fn meet_live_child(
+        &mut self,
+        run: RunId,
+        chain: Box<Handoff>,
+        request: &ChildRequest,
+        executor: &mut Executor,
+        context: &mut Context,
+    ) {
+        if !self.catch_up(run, executor, context) {
+            let soon = executor.fresh_point(context);
+            return executor.park(chain, soon.into(), context);
+        }
+        let child = &self.live[&run];
+        let refusal = request.join(&chain, beginning(&child.start), executor, context);
+        match (self.doubt_about_start(run, executor.head()), refusal) {
+            (Some(doubt), _) => executor.park(chain, doubt, context),
+            (None, Some(refusal)) => self.answer_parent(run, chain, Err(refusal), executor, context),
+            _ if request.only_stops_waiting(&child.start) && !child.progress.phase.has_ended() => {
+                let (key, step) = (&request.key, request.asker.original);
+                self.run(run).parents.retain(|waiting| waiting.original_step() != step);
+                Publisher::new(key, executor.head().resident.subscribers_of(key), step)
+                    .forget_waiters(executor, context);
+                self.answer_parent(run, chain, Err(Failure::cancelled()), executor, context)
+            }
+            _ => self.serve_parent(run, chain, request, executor, context),
+        }
+    }
+
+    /// Only a cancellation needs the child in memory. Parents that waited for room for that could fill the shard for good.
+    fn meet_evicted_child(
+        &mut self,
+        child: &EvictedRun,
+        chain: Box<Handoff>,
+        request: &ChildRequest,
+        executor: &mut Executor,
+        context: &mut Context,
+    ) {
+        let publisher = Publisher::new(&request.key, &child.subscribers, request.asker.original);
+        if let Some(refusal) = request.join(&chain, beginning(child.start()), executor, context) {
+            return executor.hand_on(chain, Err(refusal), context);
+        }
+        match request.purpose {
+            Purpose::Start => executor.hand_on(chain, Ok(Bytes::new()), context),
+            Purpose::Cancel if request.only_stops_waiting(child.start()) => {
+                publisher.forget_waiters(executor, context);
+                executor.hand_on(chain, Err(Failure::cancelled()), context);
+            }
+            Purpose::Cancel => {
+                let Some(run) = self.reload(&request.key, executor, context) else { return };
+                self.run(run).pin(context);
+                self.meet_live_child(run, chain, request, executor, context);
+            }
+            Purpose::AwaitEnd => {
+                let has_new_waiters =
+                    !report_any_cycle(&chain, (child.original, child.start().id()), self.shard, context)
+                        && publisher.subscribe(&chain, &request.asker.key, executor, context);
+                // Its own children must hear of them, or a deadlock would go unreported.
+                if has_new_waiters && !child.sleep.children.is_empty() && self.has_room_to_reload(context) {
+                    self.reload(&request.key, executor, context);
+                }
+            }
+        }
+    }
+
+    fn meet_ended_child(
+        &mut self,
+        child: EndedRun,
+        chain: Box<Handoff>,
+        request: ChildRequest,
+        executor: &mut Executor,
+        context: &mut Context,
+    ) {
+        let ChildRequest { key, asker, purpose, .. } = &request;
         // An id that is used again runs again, children and all, though theirs may not have expired yet.
         let first_run = chain.trail.kin.as_ref().map_or(chain.trail.run, |kin| kin.first_run);
-        let is_of_earlier_life = |ended: &EndedRun| {
-            ended.parent_key == parent_key
-                && ended.parent.is_some_and(|parent| parent.run < first_run)
-                && !has_joined(asker, &key, executor.head())
-        };
-        let is_replaced = ended.as_ref().is_some_and(is_of_earlier_life);
-        if is_replaced && is_joined_by_another(asker.run, &key, executor.head()) {
-            let why = format!("the id `{id}` is not free yet: a run that joined its earlier workflow has not ended");
-            executor.refuse_step(chain, Failure::retryable(why), context);
-        } else if let Some(ended) = ended.filter(|_| !is_replaced) {
-            if is_joiner(&chain, ended.parent) {
-                note_join(&chain, asker, &key, executor, context);
-            }
-            let outcome = match (refusal(ended.parent, &ended.input, context), purpose) {
-                (Some(refusal), _) => Err(refusal),
-                (None, Purpose::AwaitEnd) => ended.ending.for_parent(),
-                (None, Purpose::Start | Purpose::Cancel) => Ok(Bytes::new()),
+        let is_of_earlier_life = child.parent_key == asker.key
+            && child.parent.is_some_and(|parent| parent.run < first_run)
+            && !has_joined(asker, key, executor.head());
+        if !is_of_earlier_life {
+            let outcome = match request.join(&chain, (child.parent, &child.parent_key, &child.input), executor, context)
+            {
+                Some(refusal) => Err(refusal),
+                None if *purpose == Purpose::AwaitEnd => child.ending.for_parent(),
+                None => Ok(Bytes::new()),
             };
             executor.hand_on(chain, outcome, context);
+        } else if is_joined_by_another(asker, key, executor.head()) {
+            let id = Start::id_in(key);
+            let why = format!("the id `{id}` is not free yet: a run that joined its earlier workflow has not ended");
+            executor.refuse_step(chain, Failure::retryable(why), context);
         } else {
-            let tier = match self.admit_child(&chain.trail, purpose, context) {
-                Ok(Some(tier)) => tier,
-                Ok(None) => return,
-                Err(failure) => return executor.refuse_step(chain, failure, context),
-            };
-            let mut terms = listed.unwrap_or_default();
-            let doubt = Doubt::of_new_run(&terms, chain.trail.doubt);
-            terms.inherit(&chain.trail.terms);
-            let (parent, ancestors) =
-                (Some(asker), chain.trail.kin.as_ref().map(|kin| kin.ancestors.clone()).unwrap_or_default());
-            let start =
-                Start { key, input, body: None, parent, parent_key, ancestors, tier, doubt, terms, is_listed: false };
-            let run = self.start_run(start, Some(&chain), executor, context);
-            self.serve_parent(run, chain, purpose, executor, context);
+            self.start_child(chain, request, child.listed.map(Terms::or_bare), executor, context);
         }
+    }
+
+    fn start_child(
+        &mut self,
+        chain: Box<Handoff>,
+        request: ChildRequest,
+        listed: Option<Terms>,
+        executor: &mut Executor,
+        context: &mut Context,
+    ) {
+        let tier = match self.admit_child(&chain.trail, request.purpose, context) {
+            Ok(Some(tier)) => tier,
+            Ok(None) => return,
+            Err(failure) => return executor.refuse_step(chain, failure, context),
+        };
+        let mut terms = listed.unwrap_or_default();
+        let doubt = Doubt::of_new_run(&terms, chain.trail.doubt);
+        terms.inherit(&chain.trail.terms);
+        let start = Start {
+            key: request.key.clone(),
+            input: request.input.clone(),
+            body: None,
+            parent: Some(request.asker.step),
+            parent_key: request.asker.key.clone(),
+            ancestors: chain.trail.kin.as_ref().map(|kin| kin.ancestors.clone()).unwrap_or_default(),
+            tier,
+            doubt,
+            terms,
+            is_listed: false,
+        };
+        let run = self.start_run(start, Some(&chain), executor, context);
+        self.serve_parent(run, chain, &request, executor, context);
     }
 
     /// Gives its tier, or nothing if it must wait. A child that the others wait for cannot, so it starts or fails.
@@ -124,13 +256,11 @@ impl Workflows {
         // A large child can fill several tiers at once, and its own child would then fit in none.
         let is_deepest =
             purpose == Purpose::AwaitEnd && self.live.len() < by_memory && !self.room.has_runs_above(parent.tier);
-        let rooms = match (parent.goes_first, is_deepest) {
-            (true, _) => 5,
-            (false, true) => 4,
-            (false, false) => return Ok(None),
-        };
+        if !is_deepest {
+            return Ok(None);
+        }
         // In the lowest tiers there is no long line to blame: the node has lost memory, or one value is huge.
-        if by_memory < rooms * context.settings.live_runs || (is_deepest && highest <= 2) {
+        if by_memory < 4 * context.settings.live_runs || highest <= 2 {
             return Ok(Some(highest));
         }
         let shard = &context.layout.shard(self.shard).name;
@@ -150,7 +280,7 @@ impl Workflows {
         &mut self,
         id: RunId,
         chain: Box<Handoff>,
-        purpose: Purpose,
+        &ChildRequest { ref key, purpose, ref asker, .. }: &ChildRequest,
         executor: &mut Executor,
         context: &mut Context,
     ) {
@@ -163,21 +293,20 @@ impl Workflows {
         if purpose != Purpose::AwaitEnd {
             return self.answer_parent(id, chain, Ok(Bytes::new()), executor, context);
         }
-        report_any_cycle(&chain, (id, self.live[&id].start.id()), self.shard, context);
-        let is_waiting = self.shortages.line_of(id).is_some();
-        if is_waiting && !chain.trail.goes_first {
-            tell_of_shortage(&chain.trail, self.shard, context);
+        let child = &self.live[&id];
+        let is_deadlocked = report_any_cycle(&chain, (child.original, child.start.id()), self.shard, context);
+        let publisher = Publisher::new(key, executor.head().resident.subscribers_of(key), asker.original);
+        if !is_deadlocked
+            && !child.progress.phase.has_ended()
+            && publisher.subscribe(&chain, &asker.key, executor, context)
+        {
+            // Its own children must hear of the new waiters before it is evicted.
+            self.run(id).progress.sent.iter_mut().for_each(|sent| sent.is_subscribed = false);
         }
         let parents = &mut self.run(id).parents;
-        let was_awaited = !parents.is_empty();
-        parents.retain(|earlier| earlier.step() != chain.step());
-        if parents.len() < MOST_PARENTS || chain.trail.goes_first {
+        parents.retain(|earlier| earlier.original_step() != asker.original);
+        if parents.len() < MOST_PARENTS {
             parents.push(*chain);
-        }
-        self.inherit_precedence(id, executor, context);
-        if is_waiting && !was_awaited {
-            // It stands in a line for another kind of run.
-            self.try_again(id, executor, context);
         }
         self.tell_parents(id, executor, context);
     }
@@ -206,28 +335,31 @@ impl Workflows {
     }
 }
 
-fn is_joiner(chain: &Handoff, started_by: Option<StepId>) -> bool {
-    started_by.is_none_or(|parent| parent.run != chain.trail.run)
-}
-
-fn has_joined(step: StepId, sought: &Bytes, head: &Head) -> bool {
+fn has_join_record(step: StepId, sought: &Bytes, head: &Head) -> bool {
     matches!(head.dedup_records.get(&step), Some(DedupRecord::Joined { key, .. }) if key == sought)
 }
 
+/// The record of a join goes when its run is evicted, and its subscription then stands for it.
+fn has_joined(asker: &Asker, sought: &Bytes, head: &Head) -> bool {
+    has_join_record(asker.step, sought, head)
+        || head.resident.subscribers_of(sought).iter().any(|it| it.step == asker.original)
+}
+
 /// That run may ask for the ending again, so no new one may take its place.
-fn is_joined_by_another(own: RunId, sought: &Bytes, head: &Head) -> bool {
+fn is_joined_by_another(asker: &Asker, sought: &Bytes, head: &Head) -> bool {
     let is_join = |dedup: &DedupRecord| matches!(dedup, DedupRecord::Joined { key, .. } if key == sought);
-    head.dedup_records.iter().any(|(step, dedup)| step.run != own && is_join(dedup))
+    head.dedup_records.iter().any(|(step, dedup)| step.run != asker.step.run && is_join(dedup))
+        || head.resident.subscribers_of(sought).iter().any(|it| it.step.run != asker.original.run)
 }
 
 /// Keeps the child's ending until the joiner is over, since that may send its step again at any time. One that is
 /// told of a conflict counts too, or a copy of its step could find the id free. The record depends on nothing: if the
 /// joiner is rolled back, the ending is only kept for longer.
-fn note_join(chain: &Handoff, step: StepId, key: &Bytes, executor: &mut Executor, context: &mut Context) {
+fn note_join(chain: &Handoff, asker: &Asker, key: &Bytes, executor: &mut Executor, context: &mut Context) {
     let Hop { handler, slot, .. } = next_hop(chain);
-    if !has_joined(step, key, executor.head()) {
+    if !has_join_record(asker.step, key, executor.head()) {
         let dedup = DedupRecord::Joined { handler, key: key.clone() };
-        let writes = smallvec![Write::Remember { position: step.position, dedup }];
+        let writes = smallvec![Write::Remember { position: asker.step.position, dedup }];
         let record = Record { origin: Some(origin(&chain.trail)), writes, slot, ..Record::default() };
         executor.act(record, || Action::Note, context);
     }

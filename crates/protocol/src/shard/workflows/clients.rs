@@ -1,9 +1,8 @@
 //! Clients that start a workflow, or ask how it stands. Each answer is a settled fact, or waits at the barrier.
 
 use bytes::Bytes;
-use smallvec::SmallVec;
 
-use super::{Workflows, large_endings::past_for, progress::Progress};
+use super::{Clients, Workflows, large_endings::stored_for, progress::Progress};
 use crate::{
     HandlerId, IdDigest, Micros, Response, RunId, ShardId, ShardRequest, StartInput, Unavailable, Until,
     application::KEY_BYTES,
@@ -15,7 +14,7 @@ use crate::{
         executor::{Executor, Then},
     },
     speculation::Tag,
-    state_machine::{Doubt, EndedRun, Start},
+    state_machine::{Doubt, EndedRun, Start, Stored},
     value::{BodyDigest, is_same_value},
 };
 
@@ -57,9 +56,15 @@ impl Workflows {
             executor.fetch(key, Then::Ask { client, request }, context);
             return None;
         }
-        let (ended, listed) = past_for(client, &key, executor, context)?;
-        match (ended, input) {
-            (Some(EndedRun { input: first, body, ending, .. }), input) => {
+        match (stored_for(client, &key, executor, context)?, input) {
+            (Stored::Evicted(run), input) => {
+                if is_joining(client, (self.shard, run.start()), input, executor, context)
+                    && must_wait(client, until, executor, context)
+                {
+                    add_waiter(self.evictions.clients_of(key), client, context.now, context.settings.request_timeout());
+                }
+            }
+            (Stored::Ended(EndedRun { input: first, body, ending, .. }), input) => {
                 let response = match is_retry((self.shard, workflow), input, &first, body, context) {
                     Some(true) => ending.into_response(),
                     Some(false) if self.retention.keeps_for_long(ending.ended_at, context) => Response::Conflict,
@@ -68,7 +73,7 @@ impl Workflows {
                 };
                 context.respond(client, response);
             }
-            (None, Some(StartInput { value: Some(input), body })) => {
+            (Stored::Nothing(listed), Some(StartInput { value: Some(input), body })) => {
                 return Some(Start {
                     key,
                     input,
@@ -82,7 +87,7 @@ impl Workflows {
                     is_listed: false,
                 });
             }
-            (None, _) => executor.vouch(client, Response::NotFound, context),
+            (Stored::Nothing(_), _) => executor.vouch(client, Response::NotFound, context),
         }
         None
     }
@@ -97,8 +102,7 @@ impl Workflows {
         context: &mut Context,
     ) {
         let hops = || Progress::try_out(self.shard, &start, context).hops(context).collect();
-        let taken = (self.live.len() + self.extra_places).max(self.room.places_taken(context));
-        match self.admission.decide(start.workflow(), taken, hops, context) {
+        match self.admission.decide(start.workflow(), self.places_taken(context), hops, context) {
             Decision::Start => {
                 let run = self.start_run(start, None, executor, context);
                 self.join(client, run, until, executor, context);
@@ -135,10 +139,8 @@ impl Workflows {
             let request = request_about((workflow, id), input, until);
             return executor.wait(doubt, false, Then::Ask { client, request }, context);
         }
-        match is_retry((self.shard, workflow), input, &start.input, start.body, context) {
-            Some(true) => self.join(client, run, until, executor, context),
-            Some(false) => executor.vouch(client, Response::Conflict, context),
-            None => context.respond(client, Response::Unavailable(Unavailable::UnreadableInput)),
+        if is_joining(client, (self.shard, start), input, executor, context) {
+            self.join(client, run, until, executor, context);
         }
     }
 
@@ -149,15 +151,38 @@ impl Workflows {
     }
 
     fn join(&mut self, client: ClientId, run: RunId, until: Until, executor: &mut Executor, context: &mut Context) {
-        if until == Until::Accepted {
-            return executor.vouch(client, Response::Running, context);
+        if must_wait(client, until, executor, context) {
+            add_waiter(&mut self.run(run).clients, client, context.now, context.settings.request_timeout());
         }
-        add_waiter(&mut self.run(run).clients, client, context.now, context.settings.request_timeout());
     }
 }
 
+/// Whether the client may join the run with this start. If not, it is told why.
+fn is_joining(
+    client: ClientId,
+    (home, start): (ShardId, &Start),
+    input: Option<StartInput>,
+    executor: &mut Executor,
+    context: &mut Context,
+) -> bool {
+    match is_retry((home, start.workflow()), input, &start.input, start.body, context) {
+        Some(true) => return true,
+        Some(false) => executor.vouch(client, Response::Conflict, context),
+        None => context.respond(client, Response::Unavailable(Unavailable::UnreadableInput)),
+    }
+    false
+}
+
+/// Whether the client waits for the end of a run that it has joined. If not, it is told that the run goes on.
+fn must_wait(client: ClientId, until: Until, executor: &mut Executor, context: &mut Context) -> bool {
+    if until == Until::Accepted {
+        executor.vouch(client, Response::Running, context);
+    }
+    until == Until::Ended
+}
+
 /// To go through a crowd at each arrival would take the whole thread. A client that is answered twice hears once.
-fn add_waiter(clients: &mut SmallVec<[(ClientId, Micros); 1]>, client: ClientId, now: Micros, timeout: Micros) {
+fn add_waiter(clients: &mut Clients, client: ClientId, now: Micros, timeout: Micros) {
     if clients.len() < CROWD || clients.len().is_power_of_two() {
         clients.retain(|(other, since)| *other != client && now - *since < timeout);
     }
@@ -198,7 +223,7 @@ mod tests {
     /// It takes some hundredths of a second, and took a quarter of an hour.
     #[test]
     fn a_crowd_can_wait_for_one_run_and_those_that_have_given_up_are_forgotten() {
-        let (mut clients, began) = (SmallVec::new(), Instant::now());
+        let (mut clients, began) = (Clients::new(), Instant::now());
         for ticket in 0..3_000_000 {
             let client = ClientId { node: NodeId(0), thread: ThreadId::MAIN, boot: 0, ticket };
             add_waiter(&mut clients, client, 10 * ticket, 2 * SECOND);

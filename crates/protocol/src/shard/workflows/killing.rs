@@ -8,20 +8,19 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bytes::Bytes;
 use smallvec::smallvec;
 
-use super::{Workflows, kill_report::Steps, phase::Phase, progress::Progress};
+use super::{Workflows, children::Asker, kill_report::Steps, phase::Phase, progress::Progress};
 use crate::{
     Failure, HandlerId, Micros, RunId, ShardId, SignalId, Slot,
     context::{Context, Environment},
-    message::{Handoff, Hop, Keys, LeaderMessage, Trail},
+    message::{Handoff, Hop, Keys, Kin, LeaderMessage, Trail},
     shard::{
         chain::next_hop,
         executor::{Executor, Then},
         recall::{Finding, Recall, Recalled},
     },
-    state_machine::{Address, Item, Kill, LowWatermark, Start, Write},
+    state_machine::{Address, Item, Kill, LowWatermark, Start, Stored, Write},
 };
 
 /// A run between its kill and its end.
@@ -203,9 +202,10 @@ impl Workflows {
                     None => (anchor_of(shard, context), ""),
                 };
                 let trail = Trail::new(id, position, &run.start, executor.action_count());
-                let trail = Trail { terms: run.start.terms.clone(), ..trail };
+                let trail =
+                    Trail { terms: run.start.terms.clone(), kin: Kin::of_plain_step(id, run.original), ..trail };
                 let hop = (smallvec![Hop { handler: step.handler, shard, slot }], Keys::single(key));
-                let chain = Handoff::new(trail, hop, Bytes::new(), watermark);
+                let chain = Handoff::new(trail, hop, run.start.key.clone(), watermark);
                 let recall = Recall { chain: Box::new(chain), has_key: step.address.is_some() };
                 context.send_to_leader(shard, LeaderMessage::Recall(recall));
                 sent += 1;
@@ -234,9 +234,14 @@ impl Workflows {
         } else if let Some(&child) = self.by_key.get(&key) {
             return self.doubt_about_start(child, executor.head()).is_none().then_some(Finding::ChildRunning);
         }
-        let (ended, _) = executor.past_of(&key, &mut context.store);
-        let own = ended.filter(|ended| ended.parent.is_some_and(|parent| parent.run == step.trail.run));
-        Some(own.map_or(Finding::NotDone, |ended| Finding::of(&ended.ending.for_parent())))
+        let asker = Asker::new(step, None, step.input.clone());
+        Some(match executor.state_machine().stored(&key, &mut context.store) {
+            Stored::Evicted(_) => Finding::ChildRunning,
+            Stored::Ended(child) if asker.has_started(child.parent, &child.parent_key) => {
+                Finding::of(&child.ending.for_parent())
+            }
+            _ => Finding::NotDone,
+        })
     }
 
     pub fn is_live(&self, id: RunId) -> bool {

@@ -8,8 +8,11 @@ use rustc_hash::FxHashSet;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
-    MILLISECOND, Micros, Response, Unavailable, backup::Terms, context::Context, message::ClientId,
-    shard::executor::Executor, state_machine::EndedRun,
+    MILLISECOND, Micros, Response, Unavailable,
+    context::Context,
+    message::ClientId,
+    shard::executor::Executor,
+    state_machine::{EndedRun, Stored},
 };
 
 const SMALL_BYTES: usize = 4 << 10;
@@ -25,29 +28,28 @@ pub struct LargeEndings {
 }
 
 /// What is kept of the id. `None` if the client has been told to try again.
-pub(super) fn past_for(
-    client: ClientId,
-    key: &[u8],
-    executor: &Executor,
-    context: &mut Context,
-) -> Option<(Option<EndedRun>, Option<Terms>)> {
+pub(super) fn stored_for(client: ClientId, key: &[u8], executor: &Executor, context: &mut Context) -> Option<Stored> {
     if context.now >= context.large_endings.until {
         context.large_endings = LargeEndings { until: context.now + PERIOD, ..LargeEndings::default() };
     }
     let read = &mut context.large_endings;
     let has_room = read.bytes < MOST_BYTES;
     if has_room || !read.keys.contains(&xxh3_64(key)) {
-        let (ended, listed) = executor.past_of(key, &mut context.store);
-        let bytes = ended.as_ref().map_or(0, |EndedRun { input, ending, .. }| {
-            let leftovers = ending.leftovers.as_ref().map_or(0, |it| it.size());
-            input.len() + ending.outcome.as_ref().map_or(0, Bytes::len) + leftovers
-        });
+        let stored = executor.state_machine().stored(key, &mut context.store);
+        let bytes = match &stored {
+            Stored::Nothing(_) => 0,
+            Stored::Evicted(run) => run.start().input.len(),
+            Stored::Ended(EndedRun { input, ending, .. }) => {
+                let leftovers = ending.leftovers.as_ref().map_or(0, |it| it.size());
+                input.len() + ending.outcome.as_ref().map_or(0, Bytes::len) + leftovers
+            }
+        };
         if bytes > SMALL_BYTES {
             read.bytes += bytes;
             read.keys.insert(xxh3_64(key));
         }
         if has_room || bytes <= SMALL_BYTES {
-            return Some((ended, listed));
+            return Some(stored);
         }
     }
     context.respond(client, Response::Unavailable(Unavailable::Overloaded));

@@ -1,20 +1,25 @@
 //! Telling an operator about workflows. Like any answer, it shows only what is durable.
 
 use bytes::Bytes;
+use itertools::Itertools;
 
-use super::{Run, Workflows, backlog::journal_of, phase::Phase};
+use super::{
+    Run, Workflows,
+    backlog::journal_of,
+    eviction::is_open,
+    phase::Phase,
+    progress::{BYTES_OF_A_UNIT, Progress},
+};
 use crate::{
-    Cursor, Failure, JournalLine, Leftovers, Response, RunId, RunReport, RunState, ShardRequest,
+    Cursor, Failure, JournalLine, Leftovers, Response, RunId, RunReport, RunState, ShardId, ShardRequest, Slots,
+    Unavailable,
     application::shorten,
     codec,
     context::{Context, Environment},
     message::{ClientId, Hop},
-    shard::{
-        batch::take_about,
-        executor::{Executor, Then},
-    },
+    shard::executor::{Executor, Then},
     speculation::Tag,
-    state_machine::{Doubt, EndedRun, Ending, Head, Start, StateMachine, Write, is_past_signal},
+    state_machine::{Doubt, EndedRun, Ending, EvictedRun, Head, Start, StateMachine, Write, is_past_signal},
 };
 
 const PAGE_BYTES: usize = 64 << 10;
@@ -23,8 +28,26 @@ const PAGE_BYTES: usize = 64 << 10;
 const SHOWN: usize = 20;
 const LINE_BYTES: usize = 512;
 
+/// What reading an evicted run and beginning its code count for in a slice.
+const UNITS_OF_A_READ: usize = 40;
+
+enum Whereabouts {
+    Live(RunId),
+    Evicted(Bytes),
+}
+
+/// The evicted run with this key can be listed only from memory.
+struct MustReload(Bytes);
+
 impl Workflows {
-    pub fn list_runs(&self, client: ClientId, from: Cursor, executor: &mut Executor, context: &mut Context) {
+    pub fn list_runs(
+        &mut self,
+        client: ClientId,
+        from: Cursor,
+        open: Slots,
+        executor: &mut Executor,
+        context: &mut Context,
+    ) {
         let mut tag = Tag::from(executor.fresh_point(context));
         let response = match &from {
             // Only its replay tells whether a run is paused.
@@ -32,20 +55,79 @@ impl Workflows {
                 return executor.wait(tag, true, Then::Ask { client, request: ShardRequest::List(from) }, context);
             }
             Cursor::Live(first) => {
-                let live = self.live.range(first.unwrap_or(RunId::first(self.shard))..);
-                let mut live = live.filter(|(_, run)| !run.progress.phase.has_continued());
-                let page = live.by_ref().inspect(|(_, run)| tag.merge(&run.progress.tag));
-                let runs = take_about(
-                    PAGE_BYTES,
-                    page.map(|(&id, run)| summarise(run, self.describe_lack(id, context), context)),
-                    codec::size,
-                );
-                Response::Runs { runs, next: live.next().map(|(&id, _)| Cursor::Live(Some(id))) }
+                let first = first.unwrap_or(RunId::first(ShardId(0)));
+                match self.list_unfinished(first, &mut tag, executor, context) {
+                    Ok(page) => page,
+                    Err(_) if !self.has_room_to_reload(context) => Response::Unavailable(Unavailable::Full),
+                    Err(MustReload(key)) => {
+                        if is_open(&key, open, executor, context) {
+                            self.reload(&key, executor, context).into_iter().for_each(|id| self.run(id).pin(context));
+                        }
+                        return executor.ask_again_soon(client, ShardRequest::List(from), context);
+                    }
+                }
             }
             Cursor::Ended(first) => list_endings(first, executor.state_machine(), context),
         };
         let request = Some(ShardRequest::List(from));
         executor.wait(tag, false, Then::Respond { client, response, request }, context);
+    }
+
+    /// The runs in memory, by their original ids from `first` upward.
+    fn by_original_id(&self, first: RunId) -> impl Iterator<Item = (RunId, Whereabouts)> {
+        let as_started = self.live.range(first..).filter(|(id, run)| run.original == **id).map(|(id, _)| (id, id));
+        let all = as_started.merge(self.evictions.reloaded.range(first..));
+        all.filter(|(_, id)| !self.live[id].progress.phase.has_left())
+            .map(|(&original, &id)| (original, Whereabouts::Live(id)))
+    }
+
+    /// A run keeps its place in this order when it is evicted or reloaded, so the pages together have it once.
+    fn list_unfinished(
+        &mut self,
+        first: RunId,
+        tag: &mut Tag,
+        executor: &Executor,
+        context: &mut Context,
+    ) -> Result<Response, MustReload> {
+        let (state_machine, from) = (executor.state_machine(), EvictedRun::listing_key(first));
+        let slots = state_machine.slots(&context.layout);
+        let (rows, unread) =
+            state_machine.rows.page(slots, EvictedRun::LISTING, &from, PAGE_BYTES / 4, &mut context.store);
+        // The key to go on from begins with the last one read.
+        let last_read = unread.and_then(|key| EvictedRun::listed_under(&key));
+        let mut next = last_read.map(|last| RunId { serial: last.serial.saturating_add(1), ..last });
+        let evicted = rows
+            .into_iter()
+            .filter_map(|(row, key)| Some((EvictedRun::listed_under(&row)?, Whereabouts::Evicted(key))));
+        let all = self.by_original_id(first).merge_by(evicted, |left, right| left.0 < right.0);
+        let (mut runs, mut bytes, mut units) = (vec![], 0, 0);
+        for (original, whereabouts) in all.take_while(|(original, _)| last_read.is_none_or(|last| *original <= last)) {
+            let report = match whereabouts {
+                _ if bytes >= PAGE_BYTES || units >= context.settings.slice_units => None,
+                Whereabouts::Live(id) => {
+                    tag.merge(&self.live[&id].progress.tag);
+                    Some(self.summarise(id, context))
+                }
+                Whereabouts::Evicted(key) => match summarise_evicted(&key, &mut units, state_machine, context) {
+                    None if runs.is_empty() => return Err(MustReload(key)),
+                    report => report,
+                },
+            };
+            let Some(report) = report else {
+                next = Some(original);
+                break;
+            };
+            bytes += codec::size(&report);
+            runs.push(report);
+        }
+        self.slice.spend(units, context);
+        Ok(Response::Runs { runs, next: next.map(|next| Cursor::Live(Some(next))) })
+    }
+
+    fn summarise(&self, id: RunId, env: &Environment) -> RunReport {
+        let Run { start, progress, discarded, .. } = &*self.live[&id];
+        let lack = self.describe_missing_worker(id, &env.catalog).or_else(|| self.describe_shortage(id, env));
+        summarise((start, progress, *discarded), lack, env)
     }
 
     pub(super) fn describe_run(&self, id: RunId, head: &Head, env: &Environment) -> RunReport {
@@ -63,12 +145,26 @@ impl Workflows {
             _ => None,
         };
         let journal = lines.into_iter().filter_map(|(write, _)| line(write)).collect();
-        RunReport { journal, ..summarise(&self.live[&id], self.describe_lack(id, env), env) }
+        RunReport { journal, ..self.summarise(id, env) }
     }
+}
 
-    fn describe_lack(&self, id: RunId, env: &Environment) -> Option<String> {
-        self.describe_missing_worker(id, &env.catalog).or_else(|| self.describe_shortage(id, env))
-    }
+/// Replays the run, since the code may have changed while it slept. `None` if it must be reloaded: its replay is too long
+/// for one turn, or the code now sets another timer than the one that is stored.
+fn summarise_evicted(
+    key: &[u8],
+    units: &mut usize,
+    state_machine: &StateMachine,
+    context: &mut Context,
+) -> Option<RunReport> {
+    let run = state_machine.evicted(key, &mut context.store)?;
+    let progress =
+        Progress::of_trial_replay(state_machine.shard, &state_machine.read_whole(&run, &mut context.store)?, context)?;
+    *units += UNITS_OF_A_READ + progress.work + run.start().input.len() / BYTES_OF_A_UNIT;
+    let alarm = progress.phase.execution().map(|execution| execution.next_due().map(|(time, ..)| time));
+    alarm
+        .is_none_or(|alarm| alarm == run.sleep.alarm)
+        .then(|| summarise((run.start(), &progress, run.sleep.discarded), None, context))
 }
 
 fn list_endings(first: &[u8], state_machine: &StateMachine, context: &mut Context) -> Response {
@@ -98,12 +194,17 @@ fn list_endings(first: &[u8], state_machine: &StateMachine, context: &mut Contex
             context,
         ))
     };
-    let endings = rows.into_iter().filter(|(key, row)| !is_past_signal(key) && Ending::doubt_in(row).is_none());
+    let endings = rows
+        .into_iter()
+        .filter(|(key, row)| !is_past_signal(key) && !EvictedRun::is_row(row) && Ending::doubt_in(row).is_none());
     Response::Runs { runs: endings.filter_map(report).collect(), next }
 }
 
-fn summarise(run: &Run, shortage: Option<String>, env: &Environment) -> RunReport {
-    let progress = &run.progress;
+fn summarise(
+    (start, progress, discarded): (&Start, &Progress, u64),
+    shortage: Option<String>,
+    env: &Environment,
+) -> RunReport {
     let state = match (&progress.phase, progress.obstacle()) {
         (Phase::Ended { ending, .. }, _) => RunState::Ended { failure: ending.outcome.clone().err() },
         (Phase::Paused(why), _) => RunState::Paused { why: why.clone() },
@@ -123,7 +224,7 @@ fn summarise(run: &Run, shortage: Option<String>, env: &Environment) -> RunRepor
         }
     };
     let leftovers = progress.phase.ending().and_then(|ending| ending.leftovers.clone());
-    report(&run.start, state, run.discarded.count_ones(), leftovers, env)
+    report(start, state, discarded.count_ones(), leftovers, env)
 }
 
 fn report(

@@ -9,7 +9,8 @@
 //!   force, with a [`kill_report`].
 //! - [`activations`] go to the workers of a run whose code is not linked.
 //! - [`clients`] start and await them, while there is [`room`], and [`listing`] shows them to operators.
-//!   In a [`shortage`] of memory, most of them wait, and a few have [`precedence`].
+//!   In a [`shortage`] of memory, most of them wait.
+//! - A run that sleeps leaves memory, by [`eviction`]. Its [`stored_alarms`] and [`subscriptions`] bring it back.
 //! - A run that continues hands its id on, in a [`succession`].
 //! - [`unsupported`] steps and a [`deadlock`] pause them, [`retention`] forgets them, and [`tracing`] describes them to the simulator.
 
@@ -20,6 +21,7 @@ mod child_room;
 mod children;
 mod clients;
 mod deadlock;
+mod eviction;
 mod inputs;
 mod kill_report;
 mod killing;
@@ -27,7 +29,6 @@ mod large_endings;
 mod listing;
 mod orders;
 mod phase;
-mod precedence;
 mod progress;
 mod quarantined;
 mod replay;
@@ -38,6 +39,8 @@ mod runs;
 mod sending;
 mod shortage;
 mod slice;
+mod stored_alarms;
+mod subscriptions;
 mod succession;
 mod tracing;
 mod unsupported;
@@ -49,17 +52,20 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 pub use self::large_endings::LargeEndings;
+pub use self::subscriptions::Subscription;
 pub use self::unsupported::{Unsupported, refuse_unsupported, report_defect, report_refusal};
 use self::{
     activations::Activations,
     child_room::ChildRoom,
-    precedence::Precedence,
+    eviction::Evictions,
     progress::Progress,
     retention::Retention,
     room::{BYTES_OF_A_LINE, Room},
     sending::Resending,
     shortage::Shortages,
     slice::Slice,
+    stored_alarms::StoredAlarms,
+    subscriptions::Notification,
 };
 use super::{
     admission::{Admission, Place, Waiter},
@@ -80,14 +86,13 @@ const BYTES_OF_A_PLACE: usize = 32 << 10;
 pub struct Workflows {
     shard: ShardId,
     incarnation: Incarnation,
-    /// Every run whose end is not settled yet.
+    /// Every run whose end is not settled yet, and that is not durably evicted.
     live: BTreeMap<RunId, Box<Run>>,
     by_key: FxHashMap<Bytes, RunId>,
     /// The sum of the runs' extra places.
     extra_places: usize,
     room: Room,
     shortages: Shortages,
-    precedence: Precedence,
     /// The runs that are unloaded or loading.
     backlog: BTreeSet<RunId>,
     /// Those that are paused until their code's second try.
@@ -104,6 +109,10 @@ pub struct Workflows {
     alarms: BTreeSet<(WallTime, RunId)>,
     alarms_rung: usize,
     activations: Activations,
+    evictions: Evictions,
+    stored_alarms: StoredAlarms,
+    /// For the workflows that have ended, and still have subscribers.
+    notifications: BTreeSet<Notification>,
     child_room: ChildRoom,
     retention: Retention,
     admission: Admission,
@@ -112,17 +121,26 @@ pub struct Workflows {
     recalling: BTreeSet<RunId>,
 }
 
+/// Who waits for a run's end, and since when.
+type Clients = SmallVec<[(ClientId, Micros); 1]>;
+
 pub struct Run {
     pub start: Start,
+    /// The id that it was started under. It gets another whenever it is reloaded.
+    original: RunId,
     since: Micros,
+    /// When it last had an action or a replay, and until when a request needs it in memory.
+    idle_since: Micros,
+    pinned_until: Micros,
+    /// Its place among the runs that may be evicted.
+    eviction_due: Option<Micros>,
     place: Option<Place>,
     extra_places: usize,
     /// What the room has counted besides its input, and how much that was when a signal first found no room at all.
     gathered: usize,
     gathered_when_full: Option<usize>,
-    /// Who waits for the end, and since when.
-    clients: SmallVec<[(ClientId, Micros); 1]>,
-    /// Likewise the steps of other workflows.
+    clients: Clients,
+    /// The steps of other workflows that wait for its end.
     parents: Vec<Handoff>,
     /// The action that started it, unless that was settled before this leader came.
     first_action: Option<u64>,
@@ -137,6 +155,8 @@ pub struct Run {
     discarded: u64,
     /// A lost point for each cut that has been counted among those.
     losses: Vec<Point>,
+    /// A shard changed its leader under one of its chains, so orphans may be reported late. They count only under this id.
+    has_met_cut: bool,
     pub progress: Progress,
 }
 
@@ -151,11 +171,15 @@ impl Run {
             || sent.iter().any(|sent| !sent.is_child(env) && !sent.is_put_off)
     }
 
-    fn new(start: Start, since: Micros) -> Box<Run> {
+    fn new(start: Start, original: RunId, since: Micros) -> Box<Run> {
         let progress = Progress::default();
         Box::new(Run {
             start,
+            original,
             since,
+            idle_since: since,
+            pinned_until: 0,
+            eviction_due: None,
             place: None,
             extra_places: 0,
             gathered: 0,
@@ -169,6 +193,7 @@ impl Run {
             attempt: 0,
             discarded: 0,
             losses: vec![],
+            has_met_cut: false,
             progress,
         })
     }
@@ -185,7 +210,6 @@ impl Workflows {
             extra_places: 0,
             room: Room::new(executor.shard(), context),
             shortages: Shortages::default(),
-            precedence: Precedence::default(),
             backlog: BTreeSet::new(),
             suspects: BTreeSet::new(),
             slice: Slice::default(),
@@ -196,6 +220,9 @@ impl Workflows {
             alarms: BTreeSet::new(),
             alarms_rung: 0,
             activations: Activations::default(),
+            evictions: Evictions::default(),
+            stored_alarms: StoredAlarms::default(),
+            notifications: BTreeSet::new(),
             child_room: ChildRoom::default(),
             retention: Retention::take_over(executor, context),
             admission: Admission::new(executor.shard(), context),
@@ -206,7 +233,14 @@ impl Workflows {
         // listed.
         workflows.decide(executor, context);
         workflows.replay_runs(|_| true, executor, context);
+        workflows.take_stock_of_sleepers(executor);
         workflows
+    }
+
+    /// For a new leader, and whenever a split has changed which slots the shard owns.
+    pub fn take_stock_of_sleepers(&mut self, executor: &Executor) {
+        self.stored_alarms = StoredAlarms::unread();
+        self.notifications = executor.head().resident.subscribers.keys().map(|key| (0, key.clone(), 0)).collect();
     }
 
     pub fn tick(&mut self, executor: &mut Executor, context: &mut Context) {
@@ -218,6 +252,8 @@ impl Workflows {
         self.admission.tick(context);
         self.room.follow_layout(self.shard, context);
         self.alarms_rung = 0;
+        self.stored_alarms.forget_the_latest(context);
+        self.evictions.forget_clients_that_gave_up(context);
         self.child_room.warn_if_due(self.shard, context);
     }
 
@@ -247,7 +283,7 @@ impl Workflows {
     }
 
     pub fn live(&self) -> impl Iterator<Item = &Run> {
-        self.live.values().map(Box::as_ref).filter(|run| !run.progress.phase.has_continued())
+        self.live.values().map(Box::as_ref).filter(|run| !run.progress.phase.has_left())
     }
 
     /// A request that has waited for admission, and may be looked at again.
@@ -269,19 +305,24 @@ impl Workflows {
         self.retention = Retention::new(aging, env);
     }
 
+    /// How much of the room for clients' starts is in use, by number or by memory.
+    fn places_taken(&self, env: &Environment) -> usize {
+        (self.live.len() + self.extra_places).max(self.room.places_taken(env))
+    }
+
     fn next_run(&self) -> RunId {
         RunId { home: self.shard, incarnation: self.incarnation, serial: self.next_serial }
     }
 
-    /// Its end is settled or its start discarded, so low watermarks may pass it.
+    /// Its end is settled, its eviction durable or its start discarded, so low watermarks may pass it.
     fn remove_run(&mut self, id: RunId, now: Micros) -> Option<Box<Run>> {
         let mut run = self.live.remove(&id)?;
-        if !run.progress.phase.has_continued() {
+        if !run.progress.phase.has_left() {
             self.by_key.remove(&run.start.key);
         }
         self.backlog.remove(&id);
-        self.shortages.leave_lines(id);
-        self.precedence.forget(id);
+        self.evictions.forget(id, &mut run);
+        self.shortages.forget(id);
         self.extra_places -= run.extra_places;
         self.room.leave(run.start.input.len(), run.start.tier, run.gathered);
         run.place.take().into_iter().for_each(|place| self.admission.leave(place, now));

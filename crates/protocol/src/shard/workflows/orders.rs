@@ -3,7 +3,7 @@
 //! An order that would change the run first fetches an [`Aim`], so that no copy of one that was refused can act.
 //! The answer waits at the barrier. If a rollback takes the order with it, the order is carried out again.
 
-use super::{BYTES_OF_A_PLACE, Workflows, large_endings::past_for, phase::Phase, progress::Progress};
+use super::{BYTES_OF_A_PLACE, Workflows, large_endings::stored_for, phase::Phase, progress::Progress};
 use crate::{
     Aim, Failure, HandlerId, Response, RunId, RunOrder, ShardRequest, Unavailable,
     application::Execution,
@@ -11,7 +11,7 @@ use crate::{
     context::{Context, Environment},
     message::ClientId,
     shard::executor::{Executor, Then},
-    state_machine::{Start, Write},
+    state_machine::{Start, Stored, Write},
 };
 
 const MOST_UNREAD_SIGNALS: usize = 1_000;
@@ -32,10 +32,13 @@ impl Workflows {
         }
         let key = Start::key(workflow, &id);
         let Some(run) = self.unfinished_run(&key, executor, context) else {
-            let Some((ended, _)) = past_for(client, &key, executor, context) else { return };
-            return match ended {
-                Some(ended) => context.respond(client, ended.ending.into_response()),
-                None => executor.vouch(client, Response::NotFound, context),
+            return match stored_for(client, &key, executor, context) {
+                Some(Stored::Ended(ended)) => context.respond(client, ended.ending.into_response()),
+                Some(Stored::Nothing(_)) => executor.vouch(client, Response::NotFound, context),
+                Some(Stored::Evicted(_)) => {
+                    self.reload_for_order(client, (workflow, id), (order, aim), executor, context)
+                }
+                None => {}
             };
         };
         let request = ShardRequest::Order { workflow, id: id.clone(), order: order.clone(), aim };
@@ -51,7 +54,10 @@ impl Workflows {
         let response = match repeat.or_else(|| needs_no_change(&order, &self.run(run).progress)) {
             Some(response) => response,
             None if !self.has_room_for(run, &order, context) => Response::Unavailable(Unavailable::Full),
-            None if needs_aim && aim != Some(target) => return context.respond(client, Response::TakeAim(target)),
+            None if needs_aim && aim != Some(target) => {
+                self.run(run).pin(context);
+                return context.respond(client, Response::TakeAim(target));
+            }
             None if order == RunOrder::Resume && aim != Some(target) && !self.resume(run, executor, context) => {
                 // Aimed at this replay, it will wait for the end of it, and begin no other.
                 let aim = Some(Aim { execution: self.run(run).execution, ..target });
@@ -63,6 +69,28 @@ impl Workflows {
         let point = executor.fresh_point(context);
         let tag = self.run(run).progress.tag.clone().with(point);
         executor.wait(tag, false, Then::Respond { client, response, request: Some(request) }, context);
+    }
+
+    /// Only a signal must wait for room, since the other orders are how an operator makes some.
+    fn reload_for_order(
+        &mut self,
+        client: ClientId,
+        (workflow, id): (HandlerId, String),
+        (order, aim): (RunOrder, Option<Aim>),
+        executor: &mut Executor,
+        context: &mut Context,
+    ) {
+        let is_signal = matches!(order, RunOrder::Signal { .. } | RunOrder::UnreadableSignal { .. });
+        if is_signal && !self.has_room_to_reload(context) {
+            return context.respond(client, Response::Unavailable(Unavailable::Full));
+        }
+        let Some(run) = self.reload(&Start::key(workflow, &id), executor, context) else { return };
+        self.run(run).pin(context);
+        if self.catch_up(run, executor, context) {
+            self.take_order(client, (workflow, id), (order, aim), executor, context);
+        } else {
+            executor.ask_again_soon(client, ShardRequest::Order { workflow, id, order, aim }, context);
+        }
     }
 
     fn answer_to_repeated_signal(
@@ -92,7 +120,7 @@ impl Workflows {
         let most = shares * env.settings.live_runs;
         // However full the memory is, each run has a little left for its last signals.
         let has_memory = self.room.places_taken(env) < most
-            || self.precedence.goes_first(id)
+            || self.shortages.is_exempt(id)
             || (shares == 3
                 && run.gathered + bytes <= *run.gathered_when_full.get_or_insert(run.gathered) + SMALL_SIGNAL_BYTES);
         has_memory && (!adds_a_place || self.extra_places < most)

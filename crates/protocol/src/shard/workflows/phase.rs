@@ -3,15 +3,16 @@
 //! | from | on | to |
 //! |---|---|---|
 //! | none | a start | `Running`, or `Paused` if its code cannot begin |
-//! | none, or any but `Continued` | a new leader, a rollback, or an order to resume | `Unloaded` |
+//! | none, or any but `Continued` and `Evicted` | a new leader, a rollback, a reload, or an order to resume | `Unloaded` |
 //! | `Unloaded` | its turn in the backlog, or a message about it | `Loading` |
 //! | `Loading` | the journal's last line | `Running`, `Paused`, `Killing` or `Ended` |
 //! | `Running` | a panic | `Paused` |
 //! | `Running`, `Paused` | a kill | `Killing` |
 //! | `Running`, `Killing` | the last answer | `Ended` |
 //! | `Running` | its successor's start | `Continued` |
+//! | `Running` | a long sleep | `Evicted` |
 //!
-//! A run leaves from `Ended` or `Continued` when that has settled, and from any state if its start is discarded.
+//! A run leaves from `Ended`, `Continued` or `Evicted` when that has settled, and from any state if its start is discarded.
 
 use super::{activations::AtWorker, killing::Killing, replay::Replay};
 use crate::{
@@ -37,6 +38,8 @@ pub enum Phase {
     },
     /// A successor has its id. It stays live until that has settled, since a new leader might load it again.
     Continued,
+    /// It is in the store. It stays live until that is durable, since a new leader might go on under this id.
+    Evicted,
 }
 
 /// All that only running the code can tell. It can be dropped at any time, and a replay makes it again.
@@ -80,7 +83,8 @@ impl Phase {
         self.ending().is_some()
     }
 
-    pub fn has_continued(&self) -> bool {
-        matches!(self, Phase::Continued)
+    /// Whether the run only holds the low watermark back, and no longer answers for its workflow's id.
+    pub fn has_left(&self) -> bool {
+        matches!(self, Phase::Continued | Phase::Evicted)
     }
 }

@@ -6,7 +6,7 @@ use smallvec::SmallVec;
 use super::{
     inputs::Inputs,
     phase::{Phase, Running},
-    quarantined::begin_code,
+    quarantined::{Hindrance, begin_code},
     unsupported::Obstacle,
 };
 use crate::{
@@ -18,7 +18,7 @@ use crate::{
     message::Hop,
     shard::admission::Trip,
     speculation::Tag,
-    state_machine::{Ending, Lineage, Signals, Start, StepDigest, Write, Writes},
+    state_machine::{Ending, Inheritance, Lineage, Signals, Start, StepDigest, Write, Writes},
 };
 
 /// What counts as one unit of a [slice](super::slice): so many bytes, or a look at so many open waits.
@@ -64,9 +64,10 @@ pub struct Sent {
     pub due: Micros,
     pub first_sent: Micros,
     pub obstacle: Option<Box<Obstacle>>,
+    /// It awaits a child, whose home has promised to tell of the end.
+    pub is_subscribed: bool,
     /// It waits for memory, and is not sent again meanwhile.
     pub is_put_off: bool,
-    pub put_off_by: Option<ShardId>,
     /// Its last copy was not to be put off.
     pub went_first: bool,
 }
@@ -78,6 +79,28 @@ impl Sent {
 }
 
 impl Progress {
+    /// Starts over, with code that has not run yet.
+    pub fn begin(
+        &mut self,
+        home: ShardId,
+        start: &Start,
+        inheritance: Option<&Inheritance>,
+        env: &Environment,
+    ) -> Result<(), Hindrance> {
+        let input = inheritance.map_or(&start.input, |it| &it.handover.input);
+        *self = Progress {
+            inputs: Inputs::new(input.clone()),
+            reckoning: Reckoning::of(start, inheritance.is_some()),
+            lineage: inheritance.map(|it| it.lineage),
+            is_cancelled: inheritance.is_some_and(|it| it.handover.is_cancelled),
+            ..Progress::default()
+        };
+        let mut execution = begin_code(home, start, input, env)?;
+        inheritance.into_iter().for_each(|it| execution.inherit(&it.handover));
+        self.phase = Phase::of(execution);
+        Ok(())
+    }
+
     /// Runs a workflow's code up to its first wait, without sending or logging anything, to see where it would go.
     pub fn try_out(home: ShardId, start: &Start, context: &Context) -> Progress {
         let phase = begin_code(home, start, &start.input, context).map(Phase::of).unwrap_or_default();
@@ -131,8 +154,8 @@ impl Progress {
                 due: 0,
                 first_sent: 0,
                 obstacle: None,
+                is_subscribed: false,
                 is_put_off: false,
-                put_off_by: None,
                 went_first: false,
             }));
         }

@@ -3,7 +3,7 @@
 
 use bytes::Bytes;
 
-use super::{Workflows, phase::Phase};
+use super::Workflows;
 use crate::{
     Micros, RunId, SECOND, ShardId,
     application::Execution,
@@ -38,26 +38,33 @@ pub fn begin_code(home: ShardId, start: &Start, input: &Bytes, env: &Environment
     env.code.begin_run(errand, start.id(), input.clone(), &env.layout).ok_or(Hindrance::Unknown)
 }
 
-impl Workflows {
-    pub(super) fn pause_unbegun(&mut self, id: RunId, hindrance: Hindrance, context: &mut Context) {
-        let why = match hindrance {
+impl Hindrance {
+    pub fn why(self) -> String {
+        match self {
             Hindrance::Unknown => "this build has no such workflow".into(),
             Hindrance::Quarantined(Ruling { offence, is_final: true, .. }) => {
                 format!("its code {offence}, so a node had to restart; kill it, or mend the code and resume it")
             }
             Hindrance::Quarantined(Ruling { offence, .. }) => {
-                self.suspects.insert(id);
                 format!("its code {offence}, so a node had to restart; it will be tried once more")
             }
-        };
-        self.pause(id, why, context);
+        }
+    }
+}
+
+impl Workflows {
+    pub(super) fn pause_unbegun(&mut self, id: RunId, hindrance: Hindrance, context: &mut Context) {
+        if matches!(hindrance, Hindrance::Quarantined(Ruling { is_final: false, .. })) {
+            self.suspects.insert(id);
+        }
+        self.pause(id, hindrance.why(), context);
     }
 
     pub fn give_second_tries(&mut self, executor: &mut Executor, context: &mut Context) {
         self.try_new_builds(executor, context);
         for id in std::mem::take(&mut self.suspects) {
             let Some(run) =
-                self.live.get(&id).filter(|run| !matches!(run.progress.phase, Phase::Ended { .. } | Phase::Continued))
+                self.live.get(&id).filter(|run| !run.progress.phase.has_ended() && !run.progress.phase.has_left())
             else {
                 continue;
             };

@@ -3,18 +3,24 @@
 //! The code may not be the code that wrote the journal. It must ask for the very same steps, with the same keys and
 //! inputs, and for no more. The run is then as if this code had run it from the start. Otherwise it is paused.
 
-use super::{Workflows, backlog::Line, killing::Killing, phase::Phase, progress::Progress};
+use super::{
+    Workflows,
+    backlog::{Line, settled_lines},
+    killing::Killing,
+    phase::Phase,
+    progress::Progress,
+};
 use crate::{
-    Catalog, HandlerId, Leftovers, Occurrence, RunId, codec,
-    context::Context,
+    Catalog, Leftovers, Occurrence, RunId, ShardId, codec,
+    context::{Context, Environment},
     shard::executor::Executor,
-    state_machine::{Ending, Kill, Write},
+    state_machine::{Ending, Inheritance, Kill, SavedRun, Write},
 };
 
 impl Workflows {
     pub(super) fn begin_replay(&mut self, id: RunId, journal: Vec<Line>, context: &mut Context) -> Box<Replay> {
         let lines = || journal.iter().map(|(write, _)| write);
-        let inheritance = lines().find_map(|it| if let Write::Inherit(it) = it { Some(&**it) } else { None });
+        let inheritance = inheritance_in(&journal);
         match lines().find_map(|it| if let Write::Killed(kill) = it { Some(Kill::clone(kill)) } else { None }) {
             // A killed run's code may be what brings nodes down, and its journal has all that is needed.
             Some(kill) => {
@@ -49,8 +55,8 @@ impl Workflows {
             } else if let Write::End(ending) = write {
                 let ending = context.store.decoded(executor.shard(), codec::decode(&ending));
                 ending.into_iter().for_each(|it| progress.end(Ending { leftovers: replay.leftovers.take(), ..it }));
-            } else if !has_ended && let Some(step) = unknown_step_in(&write, progress, &context.catalog) {
-                self.pause(id, format!("this node has yet to hear of {}", context.catalog.name_of(step)), context);
+            } else if !has_ended && let Some(why) = unknown_step_in(&write, progress, &context.catalog) {
+                self.pause(id, why, context);
                 self.activations.paused.insert(id);
             } else if !has_ended && let Err(why) = replay.feed(write, progress, &context.catalog) {
                 self.pause(id, why, context);
@@ -71,6 +77,33 @@ impl Workflows {
             self.carry_on(id, executor, context);
         }
         None
+    }
+}
+
+fn inheritance_in(journal: &[Line]) -> Option<&Inheritance> {
+    journal.iter().find_map(|(write, _)| if let Write::Inherit(it) = write { Some(&**it) } else { None })
+}
+
+impl Progress {
+    /// Replays an evicted run without sending or logging anything, to see how this build's code stands to it. `None` if
+    /// that takes more than a slice.
+    pub fn of_trial_replay(home: ShardId, run: &SavedRun, env: &Environment) -> Option<Progress> {
+        let (journal, mut progress): (Vec<Line>, _) = (settled_lines(run).collect(), Progress::default());
+        if let Err(hindrance) = progress.begin(home, &run.start, inheritance_in(&journal), env) {
+            progress.phase = Phase::Paused(hindrance.why());
+        }
+        let mut replay = Replay::new(journal, progress);
+        let mut progress = std::mem::take(&mut replay.progress);
+        while let Some((write, _)) = replay.lines.next() {
+            if progress.work > env.settings.slice_units {
+                return None;
+            }
+            let unknown = unknown_step_in(&write, &progress, &env.catalog);
+            if let Some(why) = unknown.or_else(|| replay.feed(write, &mut progress, &env.catalog).err()) {
+                progress.stop_code(Phase::Paused(why));
+            }
+        }
+        Some(progress)
     }
 }
 
@@ -139,10 +172,11 @@ impl Replay {
     }
 }
 
-/// A step that a worker has asked for, and that a new leader's catalog lacks so far.
-fn unknown_step_in(line: &Write, progress: &Progress, catalog: &Catalog) -> Option<HandlerId> {
+/// Names a step that a worker has asked for, and that a new leader's catalog lacks so far.
+fn unknown_step_in(line: &Write, progress: &Progress, catalog: &Catalog) -> Option<String> {
     let (Write::Occurred(occurrence), Phase::Running(_)) = (line, &progress.phase) else { return None };
-    if let Occurrence::Decided(decision) = &**occurrence { decision.unknown_step(catalog) } else { None }
+    let Occurrence::Decided(decision) = &**occurrence else { return None };
+    Some(format!("this node has yet to hear of {}", catalog.name_of(decision.unknown_step(catalog)?)))
 }
 
 /// The code has seen all that earlier code saw, and must stand where that stood.

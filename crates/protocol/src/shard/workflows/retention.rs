@@ -171,7 +171,7 @@ fn spare_children_of_live_runs(
     expired
 }
 
-/// The workflows that live runs have joined.
+/// The workflows that live runs have joined, or that evicted runs may wait for.
 fn joined_keys(head: &Head) -> BTreeSet<&[u8]> {
     let settled = head.dedup_records.values().filter_map(|dedup| match dedup {
         DedupRecord::Joined { key, .. } => Some(&key[..]),
@@ -182,5 +182,5 @@ fn joined_keys(head: &Head) -> BTreeSet<&[u8]> {
         Write::Remember { dedup: DedupRecord::Joined { key, .. }, .. } => Some(key),
         _ => None,
     });
-    settled.chain(undecided).collect()
+    settled.chain(undecided).chain(head.resident.subscribers.keys().map(|key| &key[..])).collect()
 }

@@ -84,7 +84,7 @@ impl Room {
         (bytes + self.runs * BYTES_OF_A_RUN).saturating_mul(env.settings.live_runs) / self.size(env)
     }
 
-    pub fn size(&self, env: &Environment) -> usize {
+    fn size(&self, env: &Environment) -> usize {
         let share = |&(node, homes): &(NodeId, usize)| env.health.memory(node).unwrap_or(env.memory) / homes;
         (self.holders.iter().map(share).fold(env.memory, usize::min) / PART_OF_MEMORY).max(1)
     }

@@ -2,16 +2,14 @@
 
 use super::{
     Run, Workflows,
-    inputs::Inputs,
+    eviction::stay_in_memory,
     phase::Phase,
     progress::{BYTES_OF_A_UNIT, Progress},
-    quarantined::begin_code,
     tracing::trace_advance,
 };
 use crate::{
     Event, Outcome, RunId,
     application::Execution,
-    backup::Reckoning,
     codec,
     context::Context,
     message::{Handoff, Return},
@@ -49,7 +47,7 @@ impl Workflows {
     /// Makes a new run live. The next action must be its first.
     pub(super) fn enter_run(&mut self, start: &Start, executor: &mut Executor, context: &Context) -> RunId {
         self.next_serial = executor.timeline.choose_serial(self.next_serial, &start.key, &context.settings);
-        let (id, mut run) = (self.next_run(), Run::new(start.clone(), context.now));
+        let (id, mut run) = (self.next_run(), Run::new(start.clone(), self.next_run(), context.now));
         self.next_serial += 1;
         run.first_action = Some(executor.head().next_number);
         self.by_key.insert(start.key.clone(), id);
@@ -71,21 +69,9 @@ impl Workflows {
         self.executions += 1;
         self.run(id).execution = self.executions;
         let (home, Run { start, progress, .. }) = (self.shard, self.run(id));
-        let input = inheritance.map_or(&start.input, |it| &it.handover.input);
-        let (begun, input_bytes) = (begin_code(home, start, input, context), input.len());
-        *progress = Progress {
-            inputs: Inputs::new(input.clone()),
-            reckoning: Reckoning::of(start, inheritance.is_some()),
-            ..Progress::default()
-        };
-        progress.lineage = inheritance.map(|it| it.lineage);
-        progress.is_cancelled = inheritance.is_some_and(|it| it.handover.is_cancelled);
-        match begun {
-            Ok(mut execution) => {
-                inheritance.into_iter().for_each(|it| execution.inherit(&it.handover));
-                progress.phase = Phase::of(execution);
-            }
-            Err(hindrance) => self.pause_unbegun(id, hindrance, context),
+        let input_bytes = inheritance.map_or(&start.input, |it| &it.handover.input).len();
+        if let Err(hindrance) = progress.begin(home, start, inheritance, context) {
+            self.pause_unbegun(id, hindrance, context);
         }
         self.slice.spend(input_bytes / BYTES_OF_A_UNIT, context);
     }
@@ -112,7 +98,6 @@ impl Workflows {
             return self.put_off_chain(trail.run, trail.position, shortage, context);
         }
         let Some(sent) = self.run(trail.run).progress.accept(trail.position, &result) else { return };
-        self.note_memory_found(&sent, &result, context);
         let run = self.live.get_mut(&trail.run).expect("the run is live");
         run.discarded |= trail.discarded;
         if let (Some(reckoning), Some(running)) = (&mut run.progress.reckoning, run.progress.phase.running()) {
@@ -233,7 +218,16 @@ impl Workflows {
         if self.shortages.waiting() > 0 && !run.progress.sent.iter().any(|sent| sent.is_put_off) {
             self.shortages.leave_lines(id);
         }
-        if run.place.is_some() && !run.is_busy(context) {
+        let is_busy = run.is_busy(context);
+        if !is_busy {
+            run.idle_since = context.now;
+            self.evictions.look_again(
+                id,
+                run,
+                Some(context.now.saturating_add(stay_in_memory(&self.shortages, context))),
+            );
+        }
+        if run.place.is_some() && !is_busy {
             self.admission.leave(run.place.take().expect("it has one"), context.now);
         } else if let Some(place) = &mut run.place {
             self.admission.go_on(place, run.progress.longest_trip(|sent| sent.due == 0, context), context);
@@ -254,7 +248,6 @@ impl Workflows {
             }
             _ => {
                 self.send_chains(id, |sent| sent.due == 0, executor, context);
-                self.pass_on_precedence(id, executor, context);
                 self.activate(id, context);
             }
         }
@@ -262,12 +255,15 @@ impl Workflows {
 
     pub fn finish(&mut self, id: RunId, end: u64, executor: &mut Executor, context: &mut Context) {
         executor.settle_released(id, end, context);
-        let Some(run) = self.remove_run(id, context.now).filter(|run| !run.progress.phase.has_continued()) else {
+        let Some(run) = self.remove_run(id, context.now).filter(|run| !run.progress.phase.has_left()) else {
             return;
         };
         let ending = run.progress.phase.ending().expect("a settled end is never rolled back");
         for (client, _) in run.clients {
             context.respond(client, ending.clone().into_response());
+        }
+        if executor.head().resident.subscribers.contains_key(&run.start.key) {
+            self.notifications.insert((context.now, run.start.key, 0));
         }
     }
 

@@ -4,6 +4,7 @@ use std::{collections::BTreeSet, ops::Bound};
 
 use super::{
     Run, Workflows,
+    eviction::stay_in_memory,
     progress::{BYTES_OF_A_UNIT, LOOKS_OF_A_UNIT, Sent},
 };
 use crate::{
@@ -57,17 +58,17 @@ impl Workflows {
         let (action_count, resend_delay) = (executor.action_count(), self.resending.delay(context));
         let under_way = self.run(id).progress.sent.len();
         self.slice.spend(under_way / LOOKS_OF_A_UNIT, context);
-        let (goes_first, favoured) = (self.precedence.goes_first(id), self.favoured_children(id, context));
-        let waiters = self.run(id).waiters();
+        let (is_exempt, stay) = (self.shortages.is_exempt(id), stay_in_memory(&self.shortages, context));
+        let waiters = self.run(id).waiters(executor.head());
         for which in 0..under_way {
-            let Run { start, attempt, progress, .. } = self.run(id);
+            let &mut Run { ref start, original, attempt, ref mut progress, .. } = self.run(id);
             let sent = &mut progress.sent[which];
             if !wanted(sent) {
                 continue;
             }
             // The wait for memory says nothing of how the shards answer.
             sent.due = if std::mem::take(&mut sent.is_put_off) { 0 } else { sent.due };
-            sent.went_first = goes_first && (!sent.is_child(context) || favoured.contains(&sent.position));
+            sent.went_first = is_exempt;
             sent.obstacle.take_if(|obstacle| obstacle.note_resend());
             // A child may take days, and answers unasked when it ends. Its cancellation is answered as soon as there is room.
             let is_long_child =
@@ -85,8 +86,21 @@ impl Workflows {
             // Notices for earlier steps are on their way to this thread, and serve every shard that it leads.
             let is_near = listener == home || context.is_here(context.leader_of(listener), listener);
             let announced = sent.tag.points().len() == own.iter().len() || (is_near && !progress.unannounced);
-            let (position, tag, attempt) = (sent.position, sent.tag.clone(), *attempt);
+            let (position, tag) = (sent.position, sent.tag.clone());
             let is_child = sent.is_child(context);
+            let kin = if is_child {
+                // Most children end before their step is first sent again, and are spared the subscription.
+                let is_long = sent.resends > 0 || original != id || stay < pause;
+                Some(Box::new(Kin {
+                    original,
+                    first_run: progress.lineage.map_or(original, |lineage| lineage.first),
+                    ancestors: Ancestors::of_children_of(start),
+                    waiters: waiters.clone(),
+                    wants_to_subscribe: is_long && !sent.is_subscribed,
+                }))
+            } else {
+                Kin::of_plain_step(id, original)
+            };
             let trail = Trail {
                 tag,
                 listener,
@@ -94,10 +108,7 @@ impl Workflows {
                 goes_first: sent.went_first,
                 doubt: start.doubt.of_chain(position, is_child),
                 terms: progress.reckoning.as_ref().map(|it| it.terms_for(position, &start.terms)).unwrap_or_default(),
-                kin: is_child.then(|| {
-                    let first_run = progress.lineage.map_or(id, |lineage| lineage.first);
-                    Box::new(Kin { first_run, ancestors: Ancestors::of_children_of(start), waiters: waiters.clone() })
-                }),
+                kin,
                 attempt,
                 sent_at: context.now as u32,
                 ..Trail::new(id, position, start, action_count)
@@ -111,17 +122,6 @@ impl Workflows {
             }
             own.into_iter().for_each(|index| executor.announce(index, listener, context));
             executor.pass_on(first, LeaderMessage::Chain(Box::new(chain)), resends, context);
-        }
-    }
-
-    /// A child tells of its end only once, and one that took long is seldom asked. Its pauses begin again as a step's.
-    pub fn note_dropped_result(&mut self, trail: &Trail, context: &mut Context) {
-        let Some(sent) = self.sent_at(trail.run, trail.position) else { return };
-        if sent.is_child(context) && sent.resends > SHORT_PAUSES {
-            let pause = context.settings.resend_after() << SHORT_PAUSES;
-            let due = context.now + context.random.u64(pause / 2..pause);
-            (sent.resends, sent.due) = (SHORT_PAUSES - 1, due);
-            self.agenda.insert((due, trail.run));
         }
     }
 
@@ -199,6 +199,7 @@ impl Workflows {
             .filter(|(id, run)| !sent.contains(id) && run.progress.sent.iter().any(|sent| passes(sent)));
         for id in touched.map(|(&id, _)| id).collect::<Vec<_>>() {
             self.run(id).attempt = self.run(id).attempt.saturating_add(1);
+            self.run(id).has_met_cut = true;
             if self.has_time(context) {
                 self.send_chains(id, |sent| passes(sent), executor, context);
             } else {

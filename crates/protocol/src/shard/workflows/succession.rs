@@ -34,10 +34,9 @@ impl Workflows {
         run.progress = Progress { phase: Phase::Continued, signals, lineage, ..Progress::default() };
         run.place.take().into_iter().for_each(|place| self.admission.leave(place, context.now));
         self.set_alarm(id);
-        self.shortages.leave_lines(id);
-        self.precedence.forget(id);
+        self.shortages.forget(id);
 
-        let lineage = Lineage { first: lineage.map_or(id, |it| it.first), predecessor: id };
+        let lineage = Lineage { first: lineage.map_or(self.run(id).original, |it| it.first), predecessor: id };
         let inheritance = Box::new(Inheritance { lineage, handover });
         let (successor, first_action) = (self.enter_run(&start, executor, context), executor.head().next_number);
         self.begin(successor, Some(&inheritance), context);
@@ -47,7 +46,6 @@ impl Workflows {
         executor.wait(own.into(), true, Then::Finish { run: id, end: first_action }, context);
         let origin = self.own_origin(successor);
         self.advance(origin, Some(Write::Start(Box::new(start))), executor, context);
-        self.inherit_precedence(successor, executor, context);
         self.take_place(successor, context);
     }
 

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use rustc_hash::FxHashSet;
 
 use super::{DecodedPool, Rows, key_after};
-use crate::{Slot, Slots, codec, row_key::flat_name, store_reader::StoreReader};
+use crate::{Slot, Slots, codec, row_key::flat_name, state_machine::is_past_signal, store_reader::StoreReader};
 
 /// No application's row ends in this byte: a table's is JSON, and a counter's or a pool's ends with a varint.
 const OWN: u8 = 0xff;
@@ -60,8 +60,11 @@ pub fn is_in(slots: Slots, labelled: &[u8]) -> bool {
 ///
 /// In format 13 a flat row could have any name. It belongs to its label if its table is now nested, and to its name if its
 /// steps are now sent there. Only the code knows which, so a split that parts the two gives the row to both sides.
+/// So it does with the signals of runs that have continued, whose keys do not say which workflow had them.
 pub fn is_needed_by(slots: Slots, key: &[u8], labelled: &[u8], slot_of: impl Fn(&str) -> Slot) -> bool {
-    is_in(slots, labelled) || (!labelled.is_empty() && flat_name(key).is_some_and(|name| slots.contains(slot_of(name))))
+    is_in(slots, labelled)
+        || is_past_signal(key)
+        || (!labelled.is_empty() && flat_name(key).is_some_and(|name| slots.contains(slot_of(name))))
 }
 
 /// The keys that some slots have changed, while those slots are being copied.
@@ -123,6 +126,11 @@ impl Rows {
         self.read(key, store, |_, label| label)
     }
 
+    /// Whether these slots have one of the runtime's own rows with this key. One that a split has left behind does not count.
+    pub fn has_in(&self, slots: Slots, key: &[u8], store: &mut StoreReader) -> bool {
+        self.labelled_once(key, store).is_some_and(|row| is_in(slots, &row))
+    }
+
     pub fn label_of_pool(&mut self, key: &[u8], store: &mut StoreReader) -> Option<Label> {
         self.pool_entry(key, store).label
     }
@@ -163,7 +171,7 @@ impl Rows {
     pub(super) fn note_change(&mut self, key: &[u8], bytes: usize, slot: Slot) {
         let Some(watch) = &mut self.watch else { return };
         watch.bytes += key.len() + bytes;
-        if watch.slots.contains(slot) {
+        if watch.slots.contains(slot) || is_past_signal(key) {
             watch.changed.insert(Bytes::copy_from_slice(key));
         }
     }

@@ -86,6 +86,10 @@ impl Handle {
     /// Returns once this node's layout has the manifest's services and names, and its threads have been sent that layout.
     /// Call it inside a runtime.
     pub async fn announce(&self, manifest: &Manifest) -> Result<Announced, NotAnnounced> {
+        // The seed may have just accepted this manifest, in which case the refusal is not final.
+        if manifest.services.keys().any(|name| self.built_in_catalog().is_linked_service(name)) {
+            _ = timeout(COORDINATOR_TIMEOUT, self.catch_up()).await;
+        }
         self.catalog().with_manifest(manifest).map_err(|error| self.refusal(error))?;
         if !self.shape().layout.knows(manifest) {
             timeout(COORDINATOR_TIMEOUT, self.make_known(manifest)).await.map_err(|_| Unavailable::TimedOut)??;

@@ -51,6 +51,11 @@ impl Run {
         self.tables.iter().map(|table| table.bytes).sum()
     }
 
+    /// Tiers go by this. By their files, a merged run that has been compressed would pass for a large checkpoint.
+    pub fn entry_bytes(&self) -> u64 {
+        self.tables.iter().map(|table| table.summary.entry_bytes).sum()
+    }
+
     pub fn entries(&self) -> u64 {
         self.entries
     }

@@ -86,7 +86,7 @@ impl ShardStore {
             self.finish_merge(ended)?;
         }
         let first = self.merges.last().map_or(0, |merge| merge.inputs.end);
-        let sizes: Vec<u64> = self.snapshot.runs[first..].iter().map(|run| run.bytes()).collect();
+        let sizes: Vec<u64> = self.snapshot.runs[first..].iter().map(|run| run.entry_bytes()).collect();
         let whole =
             (self.merges.is_empty() && self.waste.calls_for_a_merge(&self.snapshot.runs)?).then_some(0..sizes.len());
         if let Some(chosen) = whole.or_else(|| merge::choose(&sizes)).filter(|_| self.merges.len() < MOST_MERGES) {
@@ -222,6 +222,18 @@ mod tests {
             assert!(entries <= 2 * u64::from(LIVE), "{entries} entries after row {first}");
         }
         assert!((0..3 * LIVE).all(|row| store.snapshot.get(&key(row)).unwrap().is_some() == (row >= 2 * LIVE)));
+    }
+
+    #[test]
+    fn a_merged_run_that_compressed_well_is_not_merged_again_with_the_next_checkpoints() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut store = ShardStore::create(folder.path(), ShardId(1), Arc::new(TableMemory::new(0))).unwrap();
+        for row in 0..31 {
+            store.checkpoint(&[(key(row), Some(vec![7; 100_000]))].into_iter().collect(), "head".into()).unwrap();
+            store.keep_merging(|| ()).unwrap();
+            (0..store.merges.len()).for_each(|_| store.finish_merge(0).unwrap());
+        }
+        assert_eq!(store.snapshot.runs.len(), 16);
     }
 
     /// Saves rows that do not compress, and waits out any merge. Returns the bytes of each run.

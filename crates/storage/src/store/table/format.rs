@@ -34,6 +34,8 @@ pub struct Contents {
 pub struct Summary {
     pub entries: u64,
     pub deletions: u64,
+    /// Of its keys and values, before any compression.
+    pub entry_bytes: u64,
     pub first_key: Vec<u8>,
     pub last_key: Vec<u8>,
 }

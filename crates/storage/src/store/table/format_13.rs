@@ -35,6 +35,7 @@ impl OldTable {
         let summary = Summary {
             entries: table.metadata.item_count,
             deletions: table.metadata.tombstone_count,
+            entry_bytes: table.metadata.file_size,
             first_key: table.metadata.key_range.min().to_vec(),
             last_key: table.metadata.key_range.max().to_vec(),
         };

@@ -82,6 +82,7 @@ impl TableWriter {
         entry.append_to(&mut self.block, &summary.last_key);
         entry.key.clone_into(&mut summary.last_key);
         summary.entries += 1;
+        summary.entry_bytes += entry.bytes() as u64;
         summary.deletions += u64::from(entry.value.is_none());
         self.hashes.push(KeyHash::of(entry.key));
         self.block_entries += 1;

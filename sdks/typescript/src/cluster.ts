@@ -1,11 +1,13 @@
 /** Where a cluster is, and how to prove oneself to it. */
 
-import { readFileSync, statSync } from "node:fs";
+import { existsSync, readFileSync, statSync } from "node:fs";
 import { isIPv4 } from "node:net";
 import { join } from "node:path";
 import type { SecureContextOptions } from "node:tls";
 
 import { messageOf } from "./failure.js";
+
+export const LOCAL_FOLDER = ".tidewater";
 
 /** A client needs `ingress` and `token`, and a worker needs `workerAddresses` and `workerToken`. */
 export interface Cluster {
@@ -49,10 +51,18 @@ export function loadCluster(path: string): Cluster {
   }
 }
 
-/** With nothing named, the path is that in `TIDEWATER_CLUSTER`. */
-export function find(cluster: Cluster | string | undefined = process.env.TIDEWATER_CLUSTER): Cluster {
-  if (!cluster) throw new Error("no cluster is named. Pass its folder, or set TIDEWATER_CLUSTER");
-  return typeof cluster === "string" ? loadCluster(cluster) : cluster;
+/** By default the path in `TIDEWATER_CLUSTER`. */
+export function named(cluster: Cluster | string = process.env.TIDEWATER_CLUSTER ?? ""): Cluster | string | undefined {
+  return cluster === "" ? undefined : cluster;
+}
+
+/** With none named, it is the local cluster. */
+export function find(cluster: Cluster | string | undefined): Cluster {
+  const where = named(cluster);
+  if (where === undefined && !existsSync(join(LOCAL_FOLDER, "cluster.json"))) {
+    throw new Error(`no cluster runs in ./${LOCAL_FOLDER}. Start it, pass a folder, or set TIDEWATER_CLUSTER`);
+  }
+  return typeof where === "object" ? where : loadCluster(where ?? LOCAL_FOLDER);
 }
 
 export function tlsOptions({ authority }: Cluster): SecureContextOptions {

@@ -7,6 +7,7 @@ export { Cancelled, Failure, TimedOut } from "./failure.js";
 export type { FailureKind, FailureOptions, Logger } from "./failure.js";
 export type { CallOptions, Chain, Flow, Retry, Side, StepOptions } from "./flow.js";
 export { BadValue, type Integer, type Json } from "./json.js";
+export { withLocalCluster } from "./local.js";
 export type { Task } from "./task.js";
 export { retiring, type Schema } from "./schema.js";
 export { elsewhere, service, signal } from "./service.js";

@@ -8,10 +8,11 @@ import { setTimeout as sleep } from "node:timers/promises";
 import tls from "node:tls";
 
 import { LONGEST_TIMER_MS } from "./calls.js";
-import { type Cluster, find, hostAndPort, needsTls, tlsOptions } from "./cluster.js";
+import { type Cluster, find, hostAndPort, named, needsTls, tlsOptions } from "./cluster.js";
 import { Connection, type Owner } from "./connection.js";
 import { Abandoned, failureIn, type Logger, messageOf } from "./failure.js";
 import { Host } from "./host.js";
+import { withLocalCluster } from "./local.js";
 import { positive, Service } from "./service.js";
 import { exitIfBlocked } from "./watchdog.js";
 
@@ -205,8 +206,12 @@ export class Worker {
   }
 }
 
-/** Runs a worker until SIGTERM or SIGINT. A second signal stops the process at once. */
+/**
+ * Runs a worker until SIGTERM or SIGINT. A second signal stops the process at once. If neither `cluster` nor
+ * `TIDEWATER_CLUSTER` names a cluster, it also runs a local one.
+ */
 export async function serve(services: Service | readonly Service[], options: ServeOptions = {}): Promise<void> {
+  if (!named(options.cluster)) return withLocalCluster((cluster) => serve(services, { ...options, cluster }));
   const { longestBlockMs, ...forWorker } = options;
   const worker = new Worker(services, forWorker);
   const limitMs = positive("longestBlockMs", longestBlockMs ?? undefined) ?? 15_000;

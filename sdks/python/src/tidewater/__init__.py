@@ -16,6 +16,7 @@ from ._cluster import Cluster
 from ._failure import Cancelled, Failure
 from ._flow import Chain, Flow, Retry
 from ._json import BadValue
+from ._local import local_cluster
 from ._service import Call, Elsewhere, Service, Signal, Step, Workflow
 from ._state import Counter, Pool, Row, State, Table
 from ._worker import Refused, Worker, serve
@@ -51,5 +52,6 @@ __all__ = [
     "Unavailable",
     "Worker",
     "Workflow",
+    "local_cluster",
     "serve",
 ]

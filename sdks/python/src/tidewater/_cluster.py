@@ -9,6 +9,8 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Self, TypeAlias
 
+LOCAL_FOLDER = ".tidewater"
+
 
 @dataclass(frozen=True, kw_only=True)
 class Cluster:
@@ -56,16 +58,20 @@ class Cluster:
 
 
 Where: TypeAlias = Cluster | str | os.PathLike[str] | None
-"""A cluster, or the path that `Cluster.load` takes. `None` is the path in `TIDEWATER_CLUSTER`."""
+"""A cluster, or the path that `Cluster.load` takes. `None` is the one in `TIDEWATER_CLUSTER`, or else the local one."""
+
+
+def named(cluster: Where) -> Where:
+    return cluster or os.environ.get("TIDEWATER_CLUSTER")
 
 
 def find(cluster: Where) -> Cluster:
-    if isinstance(cluster, Cluster):
-        return cluster
-    path = cluster or os.environ.get("TIDEWATER_CLUSTER")
-    if not path:
-        raise ValueError("no cluster is named. Pass its folder, or set TIDEWATER_CLUSTER")
-    return Cluster.load(path)
+    where = named(cluster)
+    if isinstance(where, Cluster):
+        return where
+    if not where and not Path(LOCAL_FOLDER, "cluster.json").exists():
+        raise ValueError(f"no cluster runs in ./{LOCAL_FOLDER}. Start it, pass a folder, or set TIDEWATER_CLUSTER")
+    return Cluster.load(where or LOCAL_FOLDER)
 
 
 def host_and_port(address: str) -> tuple[str, int]:

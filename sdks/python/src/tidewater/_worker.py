@@ -16,10 +16,11 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from ._cluster import Where, find, host_and_port
+from ._cluster import Where, find, host_and_port, named
 from ._connection import Connection
 from ._failure import log
 from ._json import Json, dumps
+from ._local import local_cluster
 from ._run import Run
 from ._service import Definition, Service
 from ._version import VERSION
@@ -235,16 +236,18 @@ class Worker:
             self._move_alone()
 
 
-def serve(*services: Service, longest_block: float | None = 15, **options: Any) -> None:
+def serve(*services: Service, cluster: Where = None, longest_block: float | None = 15, **options: Any) -> None:
     """Runs a `Worker`, which takes the same options, until SIGTERM or SIGINT. A second signal stops it at once.
+
+    If neither `cluster` nor `TIDEWATER_CLUSTER` names a cluster, it also runs a `local_cluster`.
 
     The process ends if code blocks its event loop for `longest_block` seconds. Pass `None` under a debugger.
     """
     if longest_block is not None and not 0 < longest_block < math.inf:
         raise ValueError("`longest_block` must be a number of seconds above 0, or `None`")
 
-    async def main() -> None:
-        worker, loop = Worker(*services, **options), asyncio.get_running_loop()
+    async def main(cluster: Where) -> None:
+        worker, loop = Worker(*services, cluster=cluster, **options), asyncio.get_running_loop()
 
         def stop() -> None:
             worker.stop()
@@ -256,4 +259,5 @@ def serve(*services: Service, longest_block: float | None = 15, **options: Any) 
         with exiting_if_blocked(longest_block) if longest_block else contextlib.nullcontext():
             await worker.run()
 
-    asyncio.run(main())
+    with contextlib.ExitStack() as stack:
+        asyncio.run(main(named(cluster) or stack.enter_context(local_cluster())))

@@ -285,9 +285,10 @@ async function replyOf({ name, answer }, code, logger) {
 }
 
 // ../../../../sdks/typescript/src/cluster.ts
-import { readFileSync, statSync } from "node:fs";
+import { existsSync, readFileSync, statSync } from "node:fs";
 import { isIPv4 } from "node:net";
 import { join } from "node:path";
+var LOCAL_FOLDER = ".tidewater";
 function loadCluster(path) {
   const file = statSync(path).isDirectory() ? join(path, "cluster.json") : path;
   const text = new TextDecoder().decode(readFileSync(file));
@@ -305,9 +306,15 @@ function loadCluster(path) {
     throw new Error(`${file} is not a cluster's \`cluster.json\`: ${messageOf(cause)}`, { cause });
   }
 }
-function find(cluster = process.env.TIDEWATER_CLUSTER) {
-  if (!cluster) throw new Error("no cluster is named. Pass its folder, or set TIDEWATER_CLUSTER");
-  return typeof cluster === "string" ? loadCluster(cluster) : cluster;
+function named(cluster = process.env.TIDEWATER_CLUSTER ?? "") {
+  return cluster === "" ? void 0 : cluster;
+}
+function find(cluster) {
+  const where = named(cluster);
+  if (where === void 0 && !existsSync(join(LOCAL_FOLDER, "cluster.json"))) {
+    throw new Error(`no cluster runs in ./${LOCAL_FOLDER}. Start it, pass a folder, or set TIDEWATER_CLUSTER`);
+  }
+  return typeof where === "object" ? where : loadCluster(where ?? LOCAL_FOLDER);
 }
 function tlsOptions({ authority }) {
   return { minVersion: "TLSv1.3", ...authority !== void 0 && { ca: readFileSync(authority) } };
@@ -552,7 +559,7 @@ var State = class {
     this.uses = [];
     this.#hints.sent = {};
     this.#hints.left = void 0;
-    return new Promise((resolve, reject) => (this.#answers ??= []).push({ resolve, reject }));
+    return new Promise((resolve2, reject) => (this.#answers ??= []).push({ resolve: resolve2, reject }));
   }
 };
 
@@ -660,7 +667,7 @@ var Service = class {
     const [handlers, effects, workflows] = [section("handlers"), section("effects"), section("workflows")];
     return { shards: this.#shards, handlers, effects, workflows };
   }
-  #effect(name, effect, resolve, settings) {
+  #effect(name, effect, resolve2, settings) {
     const step = this.#names.step(name, effect);
     this.#define({
       ...step,
@@ -673,7 +680,7 @@ var Service = class {
       },
       code: effect.record && checkedCode("record", effect.record),
       call: checkedCode("call", effect.call),
-      resolve,
+      resolve: resolve2,
       answer: effect.answer ?? (effect.record ? void 0 : effect.output)
     });
     return step;
@@ -692,12 +699,62 @@ function service(name, options2 = {}) {
   return new Service(name, options2.shards);
 }
 
-// ../../../../sdks/typescript/src/worker.ts
-import { createHash as createHash2, randomBytes } from "node:crypto";
-import { once, setMaxListeners } from "node:events";
+// ../../../../sdks/typescript/src/local.ts
+import { spawn } from "node:child_process";
+import { once } from "node:events";
+import { existsSync as existsSync2 } from "node:fs";
 import { createRequire } from "node:module";
 import net from "node:net";
+import { join as join2, resolve } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
+async function withLocalCluster(use, folder = LOCAL_FOLDER) {
+  const path = resolve(folder);
+  let cluster = await runningIn(path);
+  if (cluster) {
+    console.error(`using the local cluster that is running in ${path}`);
+    return use(cluster);
+  }
+  const up = spawn(server(), ["up", "--dir", path], { stdio: ["ignore", "inherit", "inherit"] });
+  await once(up, "spawn");
+  const ended = once(up, "exit");
+  try {
+    while (!(cluster = await runningIn(path))) {
+      if (up.exitCode !== null || up.signalCode !== null) {
+        throw new Error(`the local cluster in ${path} did not start. Its reason is on standard error`);
+      }
+      await sleep(50);
+    }
+    return await use(cluster);
+  } finally {
+    up.kill();
+    await ended;
+  }
+}
+function server() {
+  try {
+    return createRequire(import.meta.url).resolve("tidewater-server/tidewater");
+  } catch (cause) {
+    const advice = "a local cluster needs the package `tidewater-server`. Install it, or set TIDEWATER_CLUSTER";
+    throw new Error(advice, { cause });
+  }
+}
+async function runningIn(folder) {
+  const cluster = existsSync2(join2(folder, "cluster.json")) ? loadCluster(folder) : void 0;
+  for (const address of cluster?.workerAddresses ?? []) {
+    const socket = net.connect({ ...hostAndPort(address), signal: AbortSignal.timeout(1e3) });
+    const isThere = await once(socket, "connect").then(Boolean, () => false);
+    socket.destroy();
+    if (isThere) return cluster;
+  }
+  return void 0;
+}
+
+// ../../../../sdks/typescript/src/worker.ts
+import { createHash as createHash2, randomBytes } from "node:crypto";
+import { once as once2, setMaxListeners } from "node:events";
+import { createRequire as createRequire2 } from "node:module";
+import net2 from "node:net";
+import { setTimeout as sleep2 } from "node:timers/promises";
 import tls from "node:tls";
 
 // ../../../../sdks/typescript/src/flow.ts
@@ -1407,11 +1464,11 @@ var Connection = class {
         this.#refuse(error);
       }
     });
-    this.closed = new Promise((resolve) => {
+    this.closed = new Promise((resolve2) => {
       socket.on("close", () => {
         clearInterval(watch);
         this.#lose();
-        resolve();
+        resolve2();
       });
     });
     this.send(0, ["hello", { versions: [VERSION], endpoint, ...owner.hello }]);
@@ -1673,7 +1730,7 @@ var Worker2 = class {
     this.#graceMs = positive("graceMs", options2.graceMs, LONGEST_TIMER_MS) ?? 3e4;
     this.#host = new Host(definitions, options2.logger ?? console, options2.cachedRuns ?? 1e4);
     setMaxListeners(0, this.#stopping.signal);
-    const { version } = createRequire(import.meta.url)("../package.json");
+    const { version } = createRequire2(import.meta.url)("../package.json");
     const build = options2.build ?? process.env.TIDEWATER_BUILD ?? digest.digest("hex").slice(0, 12);
     this.#owner = {
       hello: {
@@ -1701,9 +1758,9 @@ var Worker2 = class {
   async run() {
     if (runningWorkers++ === 0) process.on("unhandledRejection", spareFailures).on("rejectionHandled", spareWarning);
     void this.#keepConnected(null);
-    if (!this.#stopping.signal.aborted) await once(this.#stopping.signal, "abort");
+    if (!this.#stopping.signal.aborted) await once2(this.#stopping.signal, "abort");
     await this.#drain();
-    await sleep(0);
+    await sleep2(0);
     if (--runningWorkers === 0) process.off("unhandledRejection", spareFailures).off("rejectionHandled", spareWarning);
     if (this.#refusal !== void 0) throw new Refused(this.#refusal);
   }
@@ -1721,9 +1778,9 @@ var Worker2 = class {
       for (const giveUp of host.calls) giveUp("the worker has stopped");
       for (const connection of host.connections) connection.close();
     }, this.#graceMs);
-    await new Promise((resolve) => {
+    await new Promise((resolve2) => {
       host.onProgress = () => {
-        if (host.connections.size + host.calls.size === 0) resolve();
+        if (host.connections.size + host.calls.size === 0) resolve2();
       };
       host.onProgress();
     });
@@ -1752,7 +1809,7 @@ var Worker2 = class {
         if (code !== complaint && !this.#stopping.signal.aborted) this.#host.logger.warn(warning);
         complaint = code;
       }
-      await sleep(pause * (1 + Math.random()) / 2, void 0, { signal: signal2 }).catch(() => void 0);
+      await sleep2(pause * (1 + Math.random()) / 2, void 0, { signal: signal2 }).catch(() => void 0);
       pause = Math.min(2 * pause, LONGEST_PAUSE_MS);
     }
     if (endpoint !== null) this.#dialled.delete(endpoint);
@@ -1762,14 +1819,14 @@ var Worker2 = class {
     const target = hostAndPort(address);
     const isSecure = needsTls(this.#cluster, target.host);
     const secure = { secureContext: this.#secureContext, ALPNProtocols: ["tidewater-worker"] };
-    const socket = isSecure ? tls.connect({ ...target, ...secure }) : net.connect(target);
+    const socket = isSecure ? tls.connect({ ...target, ...secure }) : net2.connect(target);
     socket.on("error", () => void 0);
     const late = setTimeout(
       () => socket.destroy(Object.assign(new Error("no answer"), { code: "ETIMEDOUT" })),
       DIAL_MS
     );
     try {
-      await once(socket, isSecure ? "secureConnect" : "connect", { signal: signal2 });
+      await once2(socket, isSecure ? "secureConnect" : "connect", { signal: signal2 });
       signal2.throwIfAborted();
       return new Connection(socket, this.#host, this.#owner, endpoint);
     } catch (error) {
@@ -1781,6 +1838,7 @@ var Worker2 = class {
   }
 };
 async function serve(services2, options2 = {}) {
+  if (!named(options2.cluster)) return withLocalCluster((cluster) => serve(services2, { ...options2, cluster }));
   const { longestBlockMs, ...forWorker } = options2;
   const worker = new Worker2(services2, forWorker);
   const limitMs = positive("longestBlockMs", longestBlockMs ?? void 0) ?? 15e3;
@@ -1828,7 +1886,7 @@ confirmation.handler("confirm", (state, { seats, amount }) => {
 
 // src/gateway.ts
 import { Agent, request } from "node:http";
-import { setTimeout as sleep2 } from "node:timers/promises";
+import { setTimeout as sleep3 } from "node:timers/promises";
 import { urlToHttpOptions } from "node:url";
 var IDLE_MS = 1500;
 var START_MS = 2e4;
@@ -1875,11 +1933,11 @@ var Gateway = class {
       } catch (error) {
         if (!neverConnected(error) || performance.now() > startBy) throw error;
       }
-      await sleep2(RECONNECT_MS);
+      await sleep3(RECONNECT_MS);
     }
   }
   #postOnce(path, body, limitMs) {
-    return new Promise((resolve, reject) => {
+    return new Promise((resolve2, reject) => {
       const headers = { "content-type": "application/json", "content-length": Buffer.byteLength(body) };
       const sent = request({ ...this.#options, path, headers }, (response) => {
         let text = "";
@@ -1889,7 +1947,7 @@ var Gateway = class {
           if (text.length > LONGEST_ANSWER) sent.destroy(new Error("the gateway's answer is too long"));
         });
         response.on("end", () => {
-          resolve({ code: response.statusCode ?? 0, body: text });
+          resolve2({ code: response.statusCode ?? 0, body: text });
         });
       });
       const late = setTimeout(() => sent.destroy(new Error("the gateway did not answer in time")), limitMs);

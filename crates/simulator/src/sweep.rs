@@ -68,7 +68,7 @@ pub fn sweep<W: Workload>(seeds: Range<u64>) -> Option<Coverage> {
 }
 
 /// Whether every seed is to run with workers, or none.
-fn chosen_way() -> Option<bool> {
+pub(crate) fn chosen_way() -> Option<bool> {
     env::var("TIDEWATER_WORKERS").ok().map(|text| match &*text {
         "always" => true,
         "never" => false,

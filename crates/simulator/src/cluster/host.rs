@@ -90,6 +90,7 @@ impl Cluster {
 
     /// Starts the node from what is on its disk, unless it is up already or its disk is full.
     pub fn restart(&mut self, id: NodeId) {
+        self.replace_workers_that_follow_nodes();
         if self.is_up(id) || self.host(id).disk.is_full {
             return;
         }

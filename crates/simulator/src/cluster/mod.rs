@@ -57,7 +57,7 @@ use self::{
     throttle::Throttled,
     workers::{ForWorker, Workers},
 };
-use crate::{Coverage, Dice, History, Observation};
+use crate::{Coverage, Dice, History, Observation, sweep::chosen_way};
 
 /// Far beyond any healthy run, and well short of filling the memory.
 const LONGEST_HISTORY: usize = 1_000_000;
@@ -142,9 +142,11 @@ enum Due {
 }
 
 impl Cluster {
-    /// Starts every node, on an empty disk, and [`init`](Self::init).
+    /// Starts every node, on an empty disk, and [`init`](Self::init). With `TIDEWATER_WORKERS=always`, all the code is in
+    /// workers.
     pub fn start(blueprint: Blueprint) -> Cluster {
-        Cluster::start_with_workers(blueprint, WorkerPlan::of(&[]))
+        let workers = WorkerPlan::of(if chosen_way() == Some(true) { blueprint.application.services() } else { &[] });
+        Cluster::start_with_workers(blueprint, WorkerPlan { follows_nodes: true, ..workers })
     }
 
     /// Likewise, with some of the application's services in workers, which it also starts.

@@ -28,7 +28,6 @@ const MENU: [WorkerFault; 6] = {
 pub(super) fn draw_worker_plan(dice: &mut Dice, application: &Application) -> WorkerPlan {
     let (share, surely) = (dice.pick(&[0.5, 1.0]), dice.pick(application.services()));
     let services = application.services().iter().copied().filter(|&service| service == surely || dice.chance(share));
-    let services = services.filter(|service| !application.catalog().runs_workflows(service));
     let services: Vec<_> = services.collect();
     WorkerPlan {
         count: dice.pick(&[1, 2, 2, 3]),

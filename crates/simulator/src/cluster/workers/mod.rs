@@ -35,13 +35,15 @@ pub struct WorkerPlan {
     pub window: u32,
     /// What a handler that is declared slow does, given its input as JSON.
     pub conduct: fn(&[u8]) -> Conduct,
+    /// Whether all are replaced when a node starts with another build, as a story that was written for linked code expects.
+    pub follows_nodes: bool,
 }
 
 impl WorkerPlan {
     /// Two quick workers, close to the nodes.
     pub fn of(services: &[&'static str]) -> WorkerPlan {
         let count = if services.is_empty() { 0 } else { 2 };
-        WorkerPlan { services: services.into(), count, latency: 100, window: 256, conduct: |_| Conduct::Takes(1_000) }
+        WorkerPlan { services: services.into(), count, latency: 100, window: 256, conduct: |_| Conduct::Takes(1_000), follows_nodes: false }
     }
 }
 
@@ -58,6 +60,7 @@ pub(super) struct Workers {
 struct Process {
     core: WorkerCore,
     info: Arc<WorkerInfo>,
+    build: Arc<Application>,
     is_draining: bool,
     /// While it is paused, what it has yet to notice.
     unnoticed: Option<Vec<ForWorker>>,
@@ -111,8 +114,8 @@ impl Cluster {
         let (application, services) = self.workers.brought.clone().unwrap_or_else(deployed);
         let manifest = application.manifest(label, &services);
         let info = Arc::new(WorkerInfo::new(&hello, &manifest, false));
-        let core = WorkerCore::new(&application, hello, manifest);
-        self.workers.processes.insert(id, Process { core, info, is_draining: false, unnoticed: None, is_held: false });
+        let (core, build) = (WorkerCore::new(&application, hello, manifest), self.application.clone());
+        self.workers.processes.insert(id, Process { core, info, build, is_draining: false, unnoticed: None, is_held: false });
         self.note(|_| format!("{id:?} starts"));
         self.tell_worker(id, 0, ForWorker::Dial);
         id
@@ -186,6 +189,16 @@ impl Cluster {
     pub(crate) fn start_missing_workers(&mut self) {
         let serving = self.workers.processes.values().filter(|process| !process.is_draining).count();
         (serving..self.workers.plan.count).for_each(|_| _ = self.start_worker(""));
+    }
+
+    /// A node is starting.
+    pub(super) fn replace_workers_that_follow_nodes(&mut self) {
+        let is_old = |id: &WorkerId| !Arc::ptr_eq(&self.workers.processes[id].build, &self.application);
+        let old: Vec<_> = self.workers().into_iter().filter(is_old).collect();
+        if self.workers.plan.follows_nodes && !old.is_empty() {
+            old.into_iter().for_each(|id| self.kill_worker(id));
+            self.start_missing_workers();
+        }
     }
 
     /// What a node that starts now runs.

@@ -194,9 +194,11 @@ impl Usage {
 
     /// After a breach the code first sees its chains and children come back, since it may name their undos only then.
     /// But it cannot be given results without end, so there is room for all of its chains and only some of its children.
+    /// A chain is under way until a worker has decided on its result.
     fn must_stop(&self, children: &Children, is_deciding: bool) -> bool {
-        let for_chains = if self.under_way.is_empty() { 0 } else { STEPS_UNDER_WAY * VALUE_BYTES };
-        (self.under_way.is_empty() && children.is_empty() && !is_deciding)
+        let has_chains = !self.under_way.is_empty() || is_deciding;
+        let for_chains = if has_chains { STEPS_UNDER_WAY * VALUE_BYTES } else { 0 };
+        (!has_chains && children.is_empty())
             || self.journal_bytes > 2 * JOURNAL_BYTES + for_chains
     }
 }

@@ -75,22 +75,7 @@ pub(crate) fn is_same_json(left: &[u8], right: &[u8]) -> bool {
 
 /// Likewise, but also overlooking a null that the other leaves out. It is how values that no type reads here are compared.
 pub fn is_same_value(left: &[u8], right: &[u8]) -> bool {
-    fn is_same(left: &Json, right: &Json) -> bool {
-        let filled = |json| Json::fields(json).filter(|(_, field)| field.scalar() != Some("null"));
-        match (left, right) {
-            (Json::Array(left), Json::Array(right)) => {
-                left.len() == right.len() && left.iter().zip(right).all(|(left, right)| is_same(left, right))
-            }
-            (Json::Object(_), Json::Object(_)) => {
-                filled(left).count() == filled(right).count()
-                    && filled(left)
-                        .zip(filled(right))
-                        .all(|(left, right)| left.0 == right.0 && is_same(left.1, right.1))
-            }
-            _ => left.digest() == right.digest(),
-        }
-    }
-    left == right || Json::parse(left).zip(Json::parse(right)).is_some_and(|(left, right)| is_same(&left, &right))
+    left == right || canonical::untyped_digest(left) == canonical::untyped_digest(right)
 }
 
 /// The JSON in one spelling, with no spaces. `None` if it is not JSON.

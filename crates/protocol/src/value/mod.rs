@@ -10,6 +10,7 @@ mod dropped;
 mod excerpts;
 mod json;
 mod loss;
+mod sorted_sets;
 #[cfg(test)]
 mod tests;
 mod writing;

@@ -5,6 +5,8 @@ use std::{cell::Cell, io};
 use serde::Serialize;
 use serde_json::{Serializer, ser::Formatter};
 
+use super::sorted_sets::SortingSets;
+
 const SPARE_BYTES: usize = 16 << 10;
 
 thread_local! {
@@ -19,7 +21,7 @@ pub(super) fn with_json<R>(
     borrower: impl FnOnce(&[u8]) -> R,
 ) -> serde_json::Result<R> {
     let mut buffer = SPARE.take();
-    let written = value.serialize(&mut Serializer::with_formatter(&mut buffer, DepthLimit { depth: 0, deepest }));
+    let written = SortingSets(value).serialize(&mut Serializer::with_formatter(&mut buffer, DepthLimit { depth: 0, deepest }));
     let result = written.map(|()| borrower(&buffer));
     buffer.clear();
     buffer.shrink_to(SPARE_BYTES);

@@ -48,7 +48,7 @@ pub(super) enum Command {
     },
     Return(Bytes),
     Fail(Failure),
-    ContinueAs(frames::Flags, Bytes),
+    ContinueAs(Bytes),
     /// Stands for all the commands of a decision that no journal could hold.
     TooLarge,
 }
@@ -192,7 +192,7 @@ impl<'a> Names<'a> {
             Sent::Patch { name, is_required } => return Ok(Command::Patch { name: name.0.into(), is_required }),
             Sent::Return { output } => return Ok(Command::Return(copy(output))),
             Sent::Fail { failure } => return Ok(Command::Fail(failure.into())),
-            Sent::ContinueAs { flags, input } => return Ok(Command::ContinueAs(flags, copy(input))),
+            Sent::ContinueAs { input, .. } => return Ok(Command::ContinueAs(copy(input))),
         };
         *asked += 1;
         if number != *asked {

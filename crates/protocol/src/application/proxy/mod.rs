@@ -54,7 +54,8 @@ async fn follow_decisions(flow: &Flow) -> Outcome {
     match ending {
         Command::Return(output) => Ok(output),
         Command::Fail(failure) => Err(failure),
-        Command::ContinueAs(flags, input) => flow.with(flags).continue_with(|| Ok(input)).await,
+        // A cancellation that the worker had not been told of passes to the successor, as if it had come just after.
+        Command::ContinueAs(input) => flow.shielded().continue_with(|| Ok(input)).await,
         _ => Err(flow.exchange().usage.overflow_journal()),
     }
 }

@@ -1159,3 +1159,10 @@ Many tests used sleepers to fill a shard's memory, which they no longer do. Thei
 | `and_with_one_that_has_six_sides` is `runs_that_race_six_children_…`, and no longer expected to fail. Four other tests there have whole names. | The bug is mended. |
 | `a_parent_soon_asks_again_for_a_result_that_its_home_had_to_drop` no longer asserts that the parent is still waiting half a second later, and gives it 1 s in place of 3. | The child's notification has replaced the rule for dropped results, and is quicker. |
 | Most generated scripts whose clients do not wait have one more stage, a sleep. Half of all seeds evict at once, and a quarter after 100 ms. | So that every checker meets evictions. It takes no throw of the dice, so the scripts are otherwise the same. |
+## Workflows in workers
+
+| change | reason |
+|---|---|
+| Sweeps with workers now put workflows there too. | It only adds cases. |
+| The two sweeps of carts in `features/values.rs` run only linked, as they did in the release. | A cart has a hash set in a flattened variant, which is not written sorted, and a node has no type to see through its order. |
+| Tests that build a `HashSet` twice now get the same bytes, unless it is in a flattened variant. No assertion changed. | Hash sets are written sorted. The carts, and the tests with literal bodies, still give sets in other orders. |

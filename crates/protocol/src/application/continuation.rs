@@ -80,6 +80,7 @@ impl Exchange {
             self.inbox.inherit(signal.clone());
         }
         (self.inbox.latest, self.inbox.is_cancelled) = (handover.latest_time, handover.is_cancelled);
+        self.history.iter_mut().for_each(|history| history.inherit(handover.is_cancelled));
         self.ledger.inherited = handover.leftovers.clone();
     }
 }

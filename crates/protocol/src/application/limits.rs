@@ -198,8 +198,7 @@ impl Usage {
     fn must_stop(&self, children: &Children, is_deciding: bool) -> bool {
         let has_chains = !self.under_way.is_empty() || is_deciding;
         let for_chains = if has_chains { STEPS_UNDER_WAY * VALUE_BYTES } else { 0 };
-        (!has_chains && children.is_empty())
-            || self.journal_bytes > 2 * JOURNAL_BYTES + for_chains
+        (!has_chains && children.is_empty()) || self.journal_bytes > 2 * JOURNAL_BYTES + for_chains
     }
 }
 
@@ -268,7 +267,8 @@ impl Flow {
     pub(super) async fn conclude(&self, returned: Result<Option<Outcome>, Failure>) -> Outcome {
         if self.is_in_worker() {
             // Failing for an output that cannot be encoded would hide the steps that were done.
-            return returned.map(|output| output.transpose().unwrap_or_else(door::pass_on).unwrap_or_default());
+            let pause = |why| door::pass_on(Failure::defect(format!("its output cannot be written: {why}")));
+            return returned.map(|output| output.transpose().unwrap_or_else(pause).unwrap_or_default());
         }
         let outcome = returned.and_then(|output| {
             let Some(output) = output else { return Ok(Bytes::new()) };

@@ -21,7 +21,8 @@ pub(super) fn with_json<R>(
     borrower: impl FnOnce(&[u8]) -> R,
 ) -> serde_json::Result<R> {
     let mut buffer = SPARE.take();
-    let written = SortingSets(value).serialize(&mut Serializer::with_formatter(&mut buffer, DepthLimit { depth: 0, deepest }));
+    let written =
+        SortingSets(value).serialize(&mut Serializer::with_formatter(&mut buffer, DepthLimit { depth: 0, deepest }));
     let result = written.map(|()| borrower(&buffer));
     buffer.clear();
     buffer.shrink_to(SPARE_BYTES);

@@ -2,6 +2,7 @@
 
 mod player;
 mod shop;
+mod workflows;
 
 use std::{
     panic::{AssertUnwindSafe, catch_unwind},
@@ -13,7 +14,8 @@ use serde_json::json;
 use shop::{NOTES, ROOMS, shop};
 
 /// Each with the reason.
-const NOT_FOR_RUST: [(&str, &str); 5] = [
+const NOT_FOR_RUST: [(&str, &str); 6] = [
+    ("time and randomness come from the node", "a Rust flow makes no UUID"),
     ("an input of another type is a defect", "serde names the column and not the field"),
     ("the manifest names all the code", "a Rust effect always records"),
     ("reads overlap, and a read drops the hints", "a Rust handler makes one read at a time"),
@@ -21,17 +23,16 @@ const NOT_FOR_RUST: [(&str, &str); 5] = [
     ("integers keep every digit", "no Rust type holds every integer, so `echo` is unfit for these"),
 ];
 
-/// Leaves out the conversations that start a workflow.
 fn play_all(file: &str) {
     let path = format!("{}/../../sdks/protocol/conversations/{file}.txt", env!("CARGO_MANIFEST_DIR"));
     let (text, mut failed, mut played) = (std::fs::read_to_string(path).unwrap(), vec![], 0);
     for (title, script) in text.split("== ").skip(1).map(|it| it.split_once('\n').unwrap()) {
-        if NOT_FOR_RUST.iter().any(|&(other, _)| other == title) || script.contains(r#"["start""#) {
+        if NOT_FOR_RUST.iter().any(|&(other, _)| other == title) {
             continue;
         }
         for is_slow in [false, true] {
             played += 1;
-            if catch_unwind(|| Player::play(&shop(is_slow).application, script)).is_err() {
+            if catch_unwind(|| Player::play(&workflows::add_to(shop(is_slow).application), script)).is_err() {
                 failed.push((title, is_slow));
             }
         }
@@ -62,6 +63,19 @@ fn the_core_plays_the_conversations_about_effects() {
 #[test]
 fn the_core_plays_the_conversations_about_values() {
     play_all("values");
+}
+
+#[test]
+fn the_core_plays_the_conversations_about_workflows() {
+    play_all("workflows");
+}
+
+#[test]
+fn a_workflow_gets_the_same_time_and_random_number_as_in_the_other_sdks() {
+    let script = r#"
+> 1 ["start", "shop/nap", "w", "0123456789abcdef0123456789abcdef", null, [], [[1000, false, []], [2507, false, [[1, true, null]]]]]
+< 1 ["decision", [[["sleep", 1, 0, 2500]], [["return", [2507, 0.7907578067541842]]]]]"#;
+    Player::play(&workflows::add_to(shop(false).application), script);
 }
 
 #[test]

@@ -16,8 +16,8 @@ const NIGHTS: Counter = Counter::nested("nights");
 const SEATS: Pool = Pool::new("seats");
 
 #[derive(PartialEq, Serialize, Deserialize)]
-struct Profile {
-    name: String,
+pub struct Profile {
+    pub name: String,
     credit: i64,
     #[serde(default, skip_serializing)]
     fax: Removed,

@@ -9,11 +9,15 @@ use tidewater_protocol::{
 use tidewater_simulator::{Blueprint, Cluster, Conditions, narration, value};
 
 pub fn start(application: Application, settings: Settings) -> Cluster {
+    Cluster::start(blueprint(application, settings))
+}
+
+pub fn blueprint(application: Application, settings: Settings) -> Blueprint {
     let plan = |name: &&str| ServicePlan { name: name.to_string(), shards: 1, nodes: 3, beside: None };
     let services: Vec<_> = application.services().iter().map(plan).collect();
     let layout = Layout::plan(&["a", "b", "c"].map(String::from), &services).unwrap().into();
     let (application, conditions) = (application.into(), Conditions::default());
-    Cluster::start(Blueprint { seed: 1, layout, application, settings, conditions, narration: narration() })
+    Blueprint { seed: 1, layout, application, settings, conditions, narration: narration() }
 }
 
 /// For tests of what a shard holds in memory, in which sleepers stand for runs that cannot leave it.

@@ -293,8 +293,6 @@ fn a_value_that_cannot_be_encoded_or_decoded_fails_its_run_with_the_reason() {
 struct Shoppers(usize);
 
 impl Workload for Shoppers {
-    const RUNS_IN_WORKERS: bool = true;
-
     fn new(_: &mut Dice) -> Shoppers {
         Shoppers(0)
     }
@@ -334,8 +332,6 @@ fn workflows_that_pass_maps_and_sets_keep_every_promise() {
 struct Muddlers(Shoppers);
 
 impl Workload for Muddlers {
-    const RUNS_IN_WORKERS: bool = true;
-
     fn new(dice: &mut Dice) -> Muddlers {
         Muddlers(Shoppers::new(dice))
     }

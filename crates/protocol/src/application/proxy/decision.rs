@@ -201,6 +201,15 @@ impl<'a> Names<'a> {
         Ok(Command::Ask(flags, wait))
     }
 
+    /// Leaves out any chain that could not be sent.
+    pub fn hops_of_chains<'c>(self, commands: impl Iterator<Item = frames::Command<'c>>) -> impl Iterator<Item = Hop> {
+        let chains = commands.filter_map(move |command| match command {
+            frames::Command::Chain { steps, .. } => self.steps(&steps, Bytes::new(), None).ok(),
+            _ => None,
+        });
+        chains.flat_map(|chain| chain.hops)
+    }
+
     fn steps(self, sent: &[frames::Hop], input: Bytes, retry: Option<frames::Retry>) -> Result<Box<Steps>, Misfit> {
         let (mut hops, mut keys, mut undos) = (Hops::new(), KeysBuilder::default(), SmallVec::new());
         for frames::Hop(name, key, undo) in sent {

@@ -41,9 +41,16 @@ pub(crate) struct Terms {
 }
 
 impl History {
-    pub(super) fn new(input: Bytes) -> History {
-        let (decided, open, accepted, asked, awaited, build) = Default::default();
+    /// Its first activation is open.
+    pub fn new(input: Bytes) -> History {
+        let open = Some(Activation { is_cancelled: false, results: Results::new() });
+        let (decided, accepted, asked, awaited, build) = Default::default();
         History { input, decided, open, accepted, asked, awaited, build }
+    }
+
+    /// For a successor, before its first activation is sent.
+    pub(in crate::application) fn inherit(&mut self, is_cancelled: bool) {
+        self.open.iter_mut().for_each(|first| first.is_cancelled = is_cancelled);
     }
 
     pub fn is_deciding(&self) -> bool {

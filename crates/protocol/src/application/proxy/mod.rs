@@ -9,6 +9,8 @@
 
 mod decision;
 mod history;
+#[cfg(test)]
+mod tests;
 mod waits;
 
 use std::{
@@ -107,7 +109,7 @@ impl<'a> Proxy<'a> {
     fn open_activation(&mut self) {
         let mut results = std::mem::take(&mut self.waits.arrived);
         results.insert_many(0, self.take_signal().map(|(number, value)| (number, Ok(value))));
-        if !results.is_empty() || self.applied == 0 {
+        if !results.is_empty() {
             let is_cancelled = self.flow.exchange().inbox.is_cancelled;
             let mut history = self.history();
             results.iter().for_each(|(number, _)| _ = history.awaited.remove(number));

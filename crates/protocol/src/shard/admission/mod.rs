@@ -231,7 +231,25 @@ impl Admission {
         }
         self.places += 1;
         self.begin_trip(trip, true, &route, env);
-        for &shard in &route {
+        self.note_crowded(&route, env);
+        Place { since: now, is_stranded: false, route: Some(route), has_turned_back: false }
+    }
+
+    /// For a run that had no chain when it took its place, since only its worker could tell them.
+    pub fn add_route(&mut self, place: &mut Place, route: impl FnOnce() -> Route, env: &Environment) {
+        let Some(known) = place.route.as_mut().filter(|known| known.is_empty()) else { return };
+        let mut route = route();
+        route.retain(|shard| *shard != self.home);
+        if route.iter().any(|&shard| self.lanes.of(shard).silence.since.is_some()) {
+            return self.strand(place, env.now, env.now);
+        }
+        route.iter().for_each(|&shard| self.lanes.of(shard).enter(self.waitlist.has_any_for(shard)));
+        self.note_crowded(&route, env);
+        *known = route;
+    }
+
+    fn note_crowded(&mut self, route: &[ShardId], env: &Environment) {
+        for &shard in route {
             if self.lanes.of(shard).queued() >= self.bound.share_of_one_shard()
                 && self.lanes.lags_its_siblings(shard, env)
             {
@@ -239,7 +257,6 @@ impl Admission {
                 self.limited.insert(shard);
             }
         }
-        Place { since: now, is_stranded: false, route: Some(route), has_turned_back: false }
     }
 
     /// The run has done what it set out to do.

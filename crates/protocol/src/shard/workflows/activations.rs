@@ -87,7 +87,7 @@ impl Workflows {
 
     /// A reply for an earlier execution of the run is ignored.
     pub fn worker_replied(&mut self, ticket: Ticket, origin: Origin, reply: Reply, context: &mut Context) {
-        let Some(id) = origin.step.map(|step| step.run) else { return };
+        let Some(id) = origin.step.map(|step| step.run) else { return self.trials.take_reply(ticket, reply, context) };
         let Some(Phase::Running(running)) = self.live.get_mut(&id).map(|run| &mut run.progress.phase) else { return };
         let Some(at_worker) = running.at_worker.take_if(|it| it.ticket == ticket) else { return };
         match reply {

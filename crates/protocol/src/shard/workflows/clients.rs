@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 
-use super::{Clients, Workflows, large_endings::stored_for, progress::Progress};
+use super::{Clients, Workflows, large_endings::stored_for, progress::Progress, trials::Trials};
 use crate::{
     HandlerId, IdDigest, Micros, Response, RunId, ShardId, ShardRequest, StartInput, Unavailable, Until,
     application::KEY_BYTES,
@@ -10,7 +10,7 @@ use crate::{
     context::{Context, Environment},
     message::ClientId,
     shard::{
-        admission::{Decision, Waiter},
+        admission::{Decision, Route, Waiter, route_of},
         executor::{Executor, Then},
     },
     speculation::Tag,
@@ -101,19 +101,38 @@ impl Workflows {
         executor: &mut Executor,
         context: &mut Context,
     ) {
-        let hops = || Progress::try_out(self.shard, &start, context).hops(context).collect();
+        let (mut needs_trial, since) = (false, context.now);
+        let hops = || {
+            if !context.catalog.is_remote(start.workflow()) {
+                return Progress::try_out(self.shard, &start, context).hops(context).collect();
+            }
+            let known = self.trials.hops_of(&start);
+            needs_trial = known.is_none();
+            known.unwrap_or_default()
+        };
+        let waiter = |start: Start, route| {
+            let (workflow, id, bytes) = (start.workflow(), start.id().into(), start.input.len());
+            let input = StartInput { value: Some(start.input), body: start.body };
+            Waiter { client, request: ShardRequest::Start { workflow, id, input, until }, bytes, route, since }
+        };
         match self.admission.decide(start.workflow(), self.places_taken(context), hops, context) {
+            Decision::Start if needs_trial && let Some(ticket) = Trials::send(self.shard, &start, context) => {
+                self.trials.wait(ticket, start.key.clone(), waiter(start, Route::new()));
+            }
             Decision::Start => {
+                let tried = self.trials.hops_of(&start);
                 let run = self.start_run(start, None, executor, context);
+                // Were its lanes entered only at its first decision, one free place would let in a whole line of starts.
+                if let Some((hops, place)) =
+                    tried.and_then(|hops| Some((hops, self.live.get_mut(&run)?.place.as_mut()?)))
+                {
+                    self.admission.add_route(place, || route_of(hops.into_iter()), context);
+                }
                 self.join(client, run, until, executor, context);
             }
             Decision::Wait(shard, route) => {
-                let (workflow, id, bytes) = (start.workflow(), start.id().into(), start.input.len());
-                let digest = IdDigest::of(workflow, start.id());
-                let input = StartInput { value: Some(start.input), body: start.body };
-                let request = ShardRequest::Start { workflow, id, input, until };
-                let waiter = Waiter { client, request, bytes, route, since: context.now };
-                self.admission.wait(shard, digest, waiter, context);
+                let digest = IdDigest::of(start.workflow(), start.id());
+                self.admission.wait(shard, digest, waiter(start, route), context);
             }
             Decision::Refuse(why) => context.respond(client, Response::Unavailable(why)),
         }

@@ -7,7 +7,7 @@
 //! - [`rollback`] rewinds the runs whose work was discarded.
 //! - [`alarms`], [`children`] and [`orders`] bring them time, other workflows, and signals. [`killing`] ends them by
 //!   force, with a [`kill_report`].
-//! - [`activations`] go to the workers of a run whose code is not linked.
+//! - [`activations`] go to the workers of a run whose code is not linked, and [`trials`] ask them about a new one.
 //! - [`clients`] start and await them, while there is [`room`], and [`listing`] shows them to operators.
 //!   In a [`shortage`] of memory, most of them wait.
 //! - A run that sleeps leaves memory, by [`eviction`]. Its [`stored_alarms`] and [`subscriptions`] bring it back.
@@ -43,6 +43,7 @@ mod stored_alarms;
 mod subscriptions;
 mod succession;
 mod tracing;
+mod trials;
 mod unsupported;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -66,6 +67,7 @@ use self::{
     slice::Slice,
     stored_alarms::StoredAlarms,
     subscriptions::Notification,
+    trials::Trials,
 };
 use super::{
     admission::{Admission, Place, Waiter},
@@ -113,6 +115,7 @@ pub struct Workflows {
     stored_alarms: StoredAlarms,
     /// For the workflows that have ended, and still have subscribers.
     notifications: BTreeSet<Notification>,
+    trials: Trials,
     child_room: ChildRoom,
     retention: Retention,
     admission: Admission,
@@ -223,6 +226,7 @@ impl Workflows {
             evictions: Evictions::default(),
             stored_alarms: StoredAlarms::default(),
             notifications: BTreeSet::new(),
+            trials: Trials::default(),
             child_room: ChildRoom::default(),
             retention: Retention::take_over(executor, context),
             admission: Admission::new(executor.shard(), context),
@@ -245,6 +249,7 @@ impl Workflows {
 
     pub fn tick(&mut self, executor: &mut Executor, context: &mut Context) {
         self.forget_dropped_runs(context);
+        self.trials.tick(context);
         self.tend_shortages(executor, context);
         self.repeat_recalls(executor, context);
         self.send_overdue_chains(executor, context);
@@ -288,7 +293,7 @@ impl Workflows {
 
     /// A request that has waited for admission, and may be looked at again.
     pub fn next_waiter(&mut self, env: &Environment) -> Option<Waiter> {
-        self.admission.next_waiter(env.now)
+        self.admission.next_waiter(env.now).or_else(|| self.trials.next_waiter())
     }
 
     pub fn expire_endings(&mut self, may_log: bool, executor: &mut Executor, context: &mut Context) {

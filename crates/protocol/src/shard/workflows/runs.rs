@@ -230,6 +230,9 @@ impl Workflows {
         if run.place.is_some() && !is_busy {
             self.admission.leave(run.place.take().expect("it has one"), context.now);
         } else if let Some(place) = &mut run.place {
+            if run.progress.phase.execution().is_some_and(|execution| execution.history().is_some()) {
+                self.admission.add_route(place, || route_of(run.progress.hops(context)), context);
+            }
             self.admission.go_on(place, run.progress.longest_trip(|sent| sent.due == 0, context), context);
         }
         let Run { progress, parents, .. } = self.run(id);

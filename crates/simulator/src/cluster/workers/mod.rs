@@ -43,7 +43,14 @@ impl WorkerPlan {
     /// Two quick workers, close to the nodes.
     pub fn of(services: &[&'static str]) -> WorkerPlan {
         let count = if services.is_empty() { 0 } else { 2 };
-        WorkerPlan { services: services.into(), count, latency: 100, window: 256, conduct: |_| Conduct::Takes(1_000), follows_nodes: false }
+        WorkerPlan {
+            services: services.into(),
+            count,
+            latency: 100,
+            window: 256,
+            conduct: |_| Conduct::Takes(1_000),
+            follows_nodes: false,
+        }
     }
 }
 
@@ -115,7 +122,9 @@ impl Cluster {
         let manifest = application.manifest(label, &services);
         let info = Arc::new(WorkerInfo::new(&hello, &manifest, false));
         let (core, build) = (WorkerCore::new(&application, hello, manifest), self.application.clone());
-        self.workers.processes.insert(id, Process { core, info, build, is_draining: false, unnoticed: None, is_held: false });
+        self.workers
+            .processes
+            .insert(id, Process { core, info, build, is_draining: false, unnoticed: None, is_held: false });
         self.note(|_| format!("{id:?} starts"));
         self.tell_worker(id, 0, ForWorker::Dial);
         id

@@ -45,3 +45,5 @@ and would still miss the losers of `Promise.race`.
 
 A signal that a `gather` or `Promise.all` holds when it times out is read, although the code never sees it. An SDK cannot tell that from a signal which a cancelled branch has acted on, and putting that one back would have it acted on twice.
 `lost` could name such signals in a run's ending.
+
+Both gaps [were closed later](remote-workflows.md#what-the-node-cannot-see), and a signal can now be given back.

@@ -1,0 +1,62 @@
+# Workflows in workers
+
+**The problem.** A workflow's code is to run in another process, in any language, with the same undos, races, doubts and rollback as linked code. That logic is some 2,500 lines, and had just been mended for
+[seven wrong answers](attacks-on-the-fixes.md). It must not be written a second time, or once for each SDK.
+
+## Where the logic lives
+
+| option | verdict |
+|---|---|
+| A core in each SDK | Three copies, or native packages. |
+| A Rust worker runs the whole linked `Execution`, and sends bare steps | No new Rust. But a kill could not name the undos, a failed run could not be undone without its worker, and the protocol would need a second dialect. |
+| **A built-in workflow, the proxy, that turns each command into a future of `Flow`** | Chosen. The fixes of the wrong answers held for remote runs with no further code. |
+
+The Rust worker's `Flow` is the same type, with a branch in each primitive. Its races, joins and `retry` are the linked ones.
+
+## What the node cannot see
+
+The proxy runs each command as the bare side of a join, so its result is held until the code ends or gives it up. That reuses the bookkeeping of linked joins.
+
+**The protocol had a hole.** It said that a result which follows the code's end in one activation is unheard. But a decision is one list for the whole activation, so the node could not tell where the end had come.
+A charge in the same activation as a sibling's failure would have been hidden. Now `drop` may name a result that was sent, and a worker drops all that its code has not had before it ends. The same rule lets a
+combinator give a signal back, which closed the two gaps that [the protocol's page](worker-protocol.md) had left.
+
+| how an SDK learns that the code has a result | |
+|---|---|
+| Python: a result moves to the first task that looks at a finished one | Exact, through `await`, `gather`, `shield`, `wait` and `TaskGroup`. `gather` does not ask the loop for its future, so that is found in its callback's closure. It passes under 3.11, 3.12 and 3.13. |
+| TypeScript: a subclass of `Promise` notes its `then` | It finds a call that is never awaited, but cannot tell `await` from `Promise.all`. |
+| TypeScript: V8's promise hooks, or async stack traces | Not built. The first cannot link an early element of `Promise.all` to the whole, and the second differs between versions, which would break replays. |
+| **TypeScript: the subclass, and wrappers round the four combinators** | Exact for a flow's own promises. An abandoned async function still looks like an awaited one. So a run that fails names an effect that a function received while an older wait was open. That can be a needless doubt, but the effect does stand. |
+
+A cancellation that crossed `continue-as` at first failed the run, as the protocol said. The generated accounts found that in one seed of 60: their code catches that failure, and had no chance to. It now passes to the successor.
+
+## The journal
+
+A decision is stored with its names resolved to hops, and without its numbers. The chain's own line then leaves out the input. The checkout logs four actions where linked code logs two, and its last decision is never logged.
+
+An accepted decision waits among the alarms. So it waits for room in the log, for a backup's hold and for memory by rules that were there already.
+
+Decisions count against a journal's 16 MiB and not its 10,000 lines. Counted as lines, they would halve the steps of a remote run.
+
+## Sets
+
+A node compares a replay's inputs with no type. The first remote sweep of the sagas with debits failed in 13 of its first 17 seeds, because a `HashSet` is written in another order by each process.
+
+| option | verdict |
+|---|---|
+| Send the journal's inputs with each `start`, for the worker's types to compare | It mends replays, but not a start that joins, or an idempotency key after a restore. |
+| Find sets by rotating arrays, as the digests do | It reads a value again for each array, in every step of the checkout. |
+| **A serializer that sorts what serde shows to be a `HashSet`** | It adds no work for other values but a look at a type's name for each sequence. It misses a set in a flattened variant, which serde buffers. |
+
+## Admission
+
+Linked code is tried out to see which shards a start would need. The plan for remote runs was to start them all and hold their first chains. But held runs would fill the home, and then refuse everyone.
+So while some shard is slow or silent, a worker is asked first, and nothing is logged.
+
+A run enters its shards' lanes at its first decision. With that alone, one free place let in a whole line of starts: in the test of one overloaded shard, its clients' p99 was 2,000 ms, where the limit is 100. It passes with a tried run entering them at its start.
+
+Four of the simulator's tests of load still refuse work when all code is in two workers. Each has thousands of outside calls open at once, which I take to be more than those workers' windows hold. I did not confirm that.
+
+## What differs from linked code
+
+All of the simulator's stories of features were played with their code in workers. [The manual](../docs/workers.md#rust-workflows-in-a-worker) lists the differences, and `features/remote_runs/other_stories.rs` keeps 22 of the modules playing both ways.

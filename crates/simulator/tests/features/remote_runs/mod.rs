@@ -1,5 +1,6 @@
 //! Workflows whose code is in workers. Their steps are linked, so that those go on while no worker is connected.
 
+mod admission;
 mod away;
 mod deploys;
 #[cfg(feature = "slow")]

@@ -1136,6 +1136,7 @@ No assertion changed.
 | Tests of views and pages use `entries` and `next`, and leave out deletions before they compare. | A view now shows deleted rows, so that a scan can stop among them. They expect the same rows. |
 | The two tests in `store/memory.rs` ask `has_room_for`, and no longer `allowance_for_merge`. | Whether a filter stays in memory is decided when it is read, and no longer when it is written. The shares are the same. |
 | `once_the_budget_is_spent_…` also looks up absent keys after each checkpoint. | A filter that nobody asks now takes no memory, so the test would show nothing. |
+| `rows_that_expire_in_order_…` is in the slow tier. | Unoptimised, it takes several seconds. |
 | The values in `long_merge.rs` are random bytes, of the same length. | Equal bytes would compress, and the merge would not be long. |
 
 ## Results that a worker's code never had

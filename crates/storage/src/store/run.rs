@@ -108,6 +108,8 @@ pub struct RunWriter {
     tables: Vec<Table>,
     open: Option<OpenTable>,
     deletions: usize,
+    /// What the last deletion hid. Rows often expire in key order, so the next may be in the same block.
+    last_hidden: Option<BlockCursor>,
     /// Of the older rows that its deletions hide.
     pub deleted_bytes: u64,
 }
@@ -121,7 +123,16 @@ struct OpenTable {
 impl RunWriter {
     pub fn new(folder: Arc<TableFolder>, purpose: Purpose, older: Vec<Arc<Run>>) -> RunWriter {
         let older = Some(older);
-        RunWriter { folder, purpose, older, tables: Vec::new(), open: None, deletions: 0, deleted_bytes: 0 }
+        RunWriter {
+            folder,
+            purpose,
+            older,
+            tables: Vec::new(),
+            open: None,
+            deletions: 0,
+            last_hidden: None,
+            deleted_bytes: 0,
+        }
     }
 
     pub fn keeping_deletions(folder: Arc<TableFolder>) -> RunWriter {
@@ -180,8 +191,13 @@ impl RunWriter {
         let Some(older) = &self.older else { return Ok(true) };
         self.deletions += 1;
         let claim = if self.deletions < FEW_DELETIONS { Claim::None } else { Claim::Always };
-        let beneath = newest_entry(older, Probe::new(key).claiming_at_most(claim))?;
-        let row = beneath.as_ref().map(BlockCursor::entry).filter(|entry| entry.value.is_some());
+        // A run in between may have deleted the nearby row already. A second deletion is harmless.
+        let nearby = self.last_hidden.take().map_or(Ok(None), |last| last.find(key))?;
+        self.last_hidden = match nearby.filter(|nearby| nearby.entry().value.is_some()) {
+            None => newest_entry(older, Probe::new(key).claiming_at_most(claim))?,
+            nearby => nearby,
+        };
+        let row = self.last_hidden.as_ref().map(BlockCursor::entry).filter(|entry| entry.value.is_some());
         self.deleted_bytes += row.map_or(0, |row| row.bytes() as u64);
         Ok(row.is_some())
     }

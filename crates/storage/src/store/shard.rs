@@ -207,6 +207,7 @@ mod tests {
     }
 
     #[test]
+    #[cfg_attr(not(feature = "slow"), ignore = "slow")]
     fn rows_that_expire_in_order_take_at_most_twice_the_entries_of_the_live_ones() {
         const ROWS: u32 = 1_000;
         const LIVE: u32 = 20 * ROWS;

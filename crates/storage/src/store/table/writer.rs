@@ -18,6 +18,7 @@ use crate::{
 pub const STEP_BYTES: usize = 256 << 10;
 /// A larger block compresses better, and costs more to read one row from.
 const BLOCK_BYTES: usize = 16 << 10;
+const BLOCK_ENTRIES: usize = 256;
 /// Tiny rows, such as counters, are read the most and take the least space. So a block ends early, and is not
 /// compressed, if this many entries take under this many bytes.
 const TINY_BLOCK_ENTRIES: usize = 64;
@@ -87,6 +88,7 @@ impl TableWriter {
         self.hashes.push(KeyHash::of(entry.key));
         self.block_entries += 1;
         if self.block.len() >= BLOCK_BYTES
+            || self.block_entries == BLOCK_ENTRIES
             || (self.block_entries == TINY_BLOCK_ENTRIES && self.block.len() < TINY_BLOCK_BYTES)
         {
             self.close_block()?;

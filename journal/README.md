@@ -60,6 +60,8 @@ the [first](promise-check-1.md), [second](promise-check-2.md), [third](promise-c
 | [pace](pace.md) | When to seal an entry |
 | [settled-store](settled-store.md) | Where settled rows are kept |
 | [store-at-the-peak](store-at-the-peak.md) | What random ids and slow syncs cost the store, and what each change to it gained |
+| [tables](tables.md) | The store's own compressed tables, its syncs, and cold reads |
+| [cpu-profile](cpu-profile.md) | Where a checkout's CPU and a node's memory go, and what the allocator and a profile-guided build gain |
 | [shared-faults](shared-faults.md) | Keeping one replica's trouble from the others on its node |
 | [real-disks](real-disks.md) | Thirty busy nodes on one disk |
 

@@ -107,3 +107,5 @@ The store then held 3.5 KB a checkout.
 - **`--flush-ms` does not delay the store's syncs.** That now costs the checkout little, but a rebuilt replica makes about nine syncs in a row, and the tests with long flushes have not been run so.
 - **A scan still steps over deletions without a limit,** though they are now at most a quarter of a shard's entries once its merge has ended.
 - **A cold read still blocks its shard's thread,** and tmpfs has none.
+
+[Tables of our own](tables.md) takes these up, and compression.

@@ -1167,3 +1167,13 @@ Many tests used sleepers to fill a shard's memory, which they no longer do. Thei
 | Sweeps with workers now put workflows there too. | It only adds cases. |
 | The two sweeps of carts in `features/values.rs` run only linked, as they did in the release. | A cart has a hash set in a flattened variant, which is not written sorted, and a node has no type to see through its order. |
 | Tests that build a `HashSet` twice now get the same bytes, unless it is in a flattened variant. No assertion changed. | Hash sets are written sorted. The carts, and the tests with literal bodies, still give sets in other orders. |
+
+## Flushes that overlap
+
+| change | reason |
+|---|---|
+| The test in `flush/appender.rs` and the two in `flush/queue.rs` are gone. | So are the rewritten last block and the single writer's batches. `no_two_flushes_share_a_block_…` and the tests in `disk/flushes.rs` cover what replaced them. |
+| `flushes_make_room_while_syncs_are_slow_…` is gone, and `one_stall_is_not_taken_for_a_slow_disk` counts flushes instead of reading the spacing. | The first expected wide spacing on any disk that is slower than the injected delay, which was the fault. Four tests over model disks replace it. |
+| `a_trimmed_log_stays_small_…`, and half of the flushes in `overlapping_flushes_of_all_sizes_…`, write random bytes of the same length. | Equal bytes would compress, and fill no segment. |
+| The property test of recovery draws a block size for each life, and the simulator draws a kind of disk. | Stricter. |
+| The independent check's `gray-nodes`, `suspicion` and `stuck-disk` scenarios set `TIDEWATER_NO_IO_URING`. | They hold syncs with `strace`, which would miss those of the ring. |

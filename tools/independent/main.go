@@ -77,6 +77,10 @@ func checkScenario(name string) error {
 	if err != nil {
 		return err
 	}
+	// These slow a disk with strace, which cannot hold a write that goes through io_uring.
+	if strings.HasPrefix(name, "gray-nodes") || strings.HasPrefix(name, "suspicion") || name == "stuck-disk" {
+		os.Setenv("TIDEWATER_NO_IO_URING", "1")
+	}
 	flags := fmt.Sprintf("%s --no-restart --flush-ms %d --gateway %s", scenario.flags, scenario.flushMs, gateway.URL)
 	cluster, client, err := start("cluster", strings.Fields(flags)...)
 	if err != nil {

@@ -1,6 +1,6 @@
 //! The one handle that a host needs: it takes the protocol's disk outputs, and gives back its disk inputs.
 
-use std::{io, path::PathBuf, sync::Arc, time::Duration};
+use std::{io, os::fd::RawFd, path::PathBuf, sync::Arc, time::Duration};
 
 use tidewater_protocol::{Input, Recovered, ShardId, Store, StoreChange};
 
@@ -17,7 +17,8 @@ pub struct DiskConfig {
     pub folder: PathBuf,
     pub cluster: String,
     pub node: String,
-    /// Each flush waits this long before its real write and sync.
+    /// Once the folder is open, each sync of the log or the store takes this much longer. A flush's bytes reach the file
+    /// only after that time.
     pub flush_delay: Duration,
     /// The node's memory in bytes, from which the store's filters and cache are sized. Zero gives the least.
     pub memory: usize,
@@ -48,8 +49,8 @@ impl Disk {
 
     fn claim(config: DiskConfig, wake: Wake, may_be_new: bool) -> Result<(Disk, Recovered), OpenError> {
         let failed = |error| OpenError::from_io(config.folder.clone(), error);
-        let folder = Arc::new(DataFolder::claim(&config.folder, &config.cluster, &config.node, may_be_new)?);
-        let (flusher, log) = Flusher::open(folder.clone(), &config, wake.clone()).map_err(failed)?;
+        let folder = Arc::new(DataFolder::claim(&config, may_be_new)?);
+        let (flusher, log) = Flusher::open(folder.clone(), wake.clone()).map_err(failed)?;
         let (store, put_back) = SettledStore::open(folder.clone(), config.memory, wake).map_err(failed)?;
         // Whatever was missed because the folder was away would pass for never saved.
         folder.check_in_place().map_err(failed)?;
@@ -72,9 +73,22 @@ impl Disk {
         Box::new(self.store.reader())
     }
 
+    /// Has small flushes written through io_uring instead of threads, or says why that cannot be. Call it at most once.
+    ///
+    /// Their ends then call no [`Wake`]. They make this descriptor readable, and may interrupt a system call of the
+    /// thread that began them. The descriptor is open for as long as the disk is.
+    pub fn use_io_uring(&mut self) -> io::Result<RawFd> {
+        self.flusher.use_io_uring()
+    }
+
     /// Numbers must be consecutive, from [`Recovered::next_flush`].
     pub fn flush(&mut self, number: u64, bytes: Vec<u8>) {
         self.flusher.flush(number, bytes);
+    }
+
+    /// What flushes have taken of the log's files since the last call, compressed and padded.
+    pub fn take_written_bytes(&mut self) -> u64 {
+        self.flusher.take_written_bytes()
     }
 
     /// Frees whole segments, so a restart may still find some flushes below `before`.

@@ -5,13 +5,16 @@ use std::{
     io,
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
+    sync::Arc,
 };
 
 use crate::{
+    DiskConfig,
     error::OpenError,
     flush::mark,
     sealed_file::{self, SEAL_BYTES, seal},
     set_aside::SetAsideFolder,
+    slow_syncs::SyncDelay,
     system::{create_folder, create_subfolder, numbered_entries, sync_folder},
 };
 
@@ -34,11 +37,13 @@ pub struct DataFolder {
     owner: String,
     lock: File,
     pub set_aside: SetAsideFolder,
+    pub delay: Arc<SyncDelay>,
 }
 
 impl DataFolder {
     /// Unless it `may_be_new`, a folder that is missing or empty is taken to be away, and is left so.
-    pub fn claim(path: &Path, cluster: &str, node: &str, may_be_new: bool) -> Result<DataFolder, OpenError> {
+    pub fn claim(config: &DiskConfig, may_be_new: bool) -> Result<DataFolder, OpenError> {
+        let DiskConfig { folder: path, cluster, node, .. } = config;
         let failed = |error| OpenError::from_io(path.to_owned(), error);
         let path = std::path::absolute(path).map_err(failed)?;
         if may_be_new {
@@ -49,7 +54,8 @@ impl DataFolder {
         let (cluster, node) = (cluster.escape_debug().to_string(), node.escape_debug().to_string());
         let owner = format!("cluster {cluster}\nnode {node}\n");
         let set_aside = SetAsideFolder::at(path.join(SET_ASIDE));
-        let folder = DataFolder { lock: lock(&path)?, path, owner, set_aside };
+        let delay = SyncDelay::new(config.flush_delay);
+        let folder = DataFolder { lock: lock(&path)?, path, owner, set_aside, delay };
         let found = match fs::read(folder.path.join(IDENTITY)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
             other => other.map_err(failed)?,

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! identity                 format version, cluster and node            folder.rs
-//! flush-log/<segment>      checksummed frames, one for each flush      log/ (format), flush/ (timing)
+//! flush-log/<segment>      checksummed frames, one for each flush      log/ (format), flush/ (writing)
 //! flush-log/ended-<flush>  shows the loss of the newest segments       flush/ended.rs
 //! settled-store/<shard>/   sorted tables, and a manifest with the head store/
 //! set-aside/<item>/        what a verdict has taken out of use         set_aside.rs

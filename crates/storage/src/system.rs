@@ -9,8 +9,20 @@ use std::{
 
 pub use tuning::*;
 
+/// What the log needs to know of its file system.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[cfg_attr(not(target_os = "linux"), allow(dead_code))]
+pub enum FileSystem {
+    /// Tmpfs, where writes and syncs never wait for a device.
+    Memory,
+    /// Ext4 or XFS, which let direct writes to one file overlap.
+    ParallelDirectWrites,
+    Other,
+}
+
 /// Makes the creation, renaming and removal of the folder's entries durable.
 pub fn sync_folder(folder: &Path) -> io::Result<()> {
+    crate::slow_syncs::before_sync();
     File::open(folder)?.sync_all()
 }
 
@@ -36,13 +48,6 @@ pub fn copy_durably(file: &Path, folder: &Path) -> io::Result<()> {
     File::open(copy)?.sync_all()
 }
 
-/// Opens a file whose writes go around the page cache, if its file system allows that. They must be of whole blocks.
-pub fn open_for_direct_writes(path: &Path) -> io::Result<File> {
-    let file = File::options().write(true).open(path)?;
-    bypass_page_cache(&file);
-    Ok(file)
-}
-
 /// The entries of a folder whose names are numbers, in ascending order.
 pub fn numbered_entries(folder: &Path) -> io::Result<Vec<u64>> {
     let mut numbers = Vec::new();
@@ -61,12 +66,17 @@ pub fn unless_missing(result: io::Result<()>) -> io::Result<()> {
 // Failures are ignored here: each of these is advice, which a sandbox may refuse.
 #[cfg(target_os = "linux")]
 mod tuning {
-    use super::{File, Path};
+    use super::{File, FileSystem, Path};
 
-    /// Whether the folder is on tmpfs, where writes and syncs never wait for a device.
-    pub fn is_in_memory(folder: &Path) -> bool {
-        const TMPFS_MAGIC: rustix::fs::FsWord = 0x0102_1994;
-        rustix::fs::statfs(folder).is_ok_and(|found| found.f_type == TMPFS_MAGIC)
+    pub fn file_system_of(folder: &Path) -> FileSystem {
+        const TMPFS: rustix::fs::FsWord = 0x0102_1994;
+        const EXT4: rustix::fs::FsWord = 0xef53;
+        const XFS: rustix::fs::FsWord = 0x5846_5342;
+        match rustix::fs::statfs(folder).map(|found| found.f_type) {
+            Ok(TMPFS) => FileSystem::Memory,
+            Ok(EXT4 | XFS) => FileSystem::ParallelDirectWrites,
+            _ => FileSystem::Other,
+        }
     }
 
     /// Lowers the priority of this thread, and of those that it starts.
@@ -79,8 +89,13 @@ mod tuning {
         let _ = rustix::thread::set_current_timer_slack(std::num::NonZeroU64::new(1_000));
     }
 
-    pub(super) fn bypass_page_cache(file: &File) {
-        let _ = rustix::fs::fcntl_setfl(file, rustix::fs::OFlags::DIRECT);
+    /// Says whether the file system allows it. If so, writes must be of whole blocks.
+    ///
+    /// Unless io_uring is told that a file `never_blocks`, it hands each write on tmpfs to a kernel thread.
+    pub fn bypass_page_cache(file: &File, never_blocks: bool) -> bool {
+        use rustix::fs::OFlags;
+        let flags = if never_blocks { OFlags::DIRECT | OFlags::NONBLOCK } else { OFlags::DIRECT };
+        rustix::fs::fcntl_setfl(file, flags).is_ok()
     }
 
     /// Makes the next read come from the device.
@@ -91,17 +106,19 @@ mod tuning {
 
 #[cfg(not(target_os = "linux"))]
 mod tuning {
-    use super::{File, Path};
+    use super::{File, FileSystem, Path};
 
-    pub fn is_in_memory(_folder: &Path) -> bool {
-        false
+    pub fn file_system_of(_folder: &Path) -> FileSystem {
+        FileSystem::Other
     }
 
     pub fn lower_thread_priority(_steps: i32) {}
 
     pub fn sharpen_thread_timers() {}
 
-    pub(super) fn bypass_page_cache(_file: &File) {}
+    pub fn bypass_page_cache(_file: &File, _never_blocks: bool) -> bool {
+        false
+    }
 
     pub fn forget_cached_pages(_file: &File) {}
 }

@@ -1,24 +1,26 @@
 //! What recovery makes of torn, reordered and corrupt writes.
 
 use proptest::{collection::vec, prelude::*};
-use tidewater_storage::log::{Log, LogFiles, LogWrite, MemoryFiles, write_and_sync};
+use tidewater_storage::log::{Geometry, Log, LogFiles, LogWrite, MemoryFiles, write_and_sync};
 
-/// Holds two ten-byte flushes and no third.
-const SEGMENT_BYTES: u64 = 122;
+/// A segment holds two ten-byte flushes and no third.
+const UNPADDED: Geometry = Geometry { segment_bytes: 122, block_bytes: 1 };
 
 /// A node's log through many lives.
 struct Node {
     files: MemoryFiles,
     log: Log,
     life: u64,
+    /// For the next life.
+    geometry: Geometry,
     next: u64,
 }
 
 impl Node {
     fn new() -> Node {
         let files = MemoryFiles::default();
-        let (log, _) = Log::recover(&files, 0, SEGMENT_BYTES).unwrap();
-        Node { files, log, life: 0, next: 0 }
+        let (log, _) = Log::recover(&files, 0, UNPADDED).unwrap();
+        Node { files, log, life: 0, geometry: UNPADDED, next: 0 }
     }
 
     fn with_saved(count: u8) -> Node {
@@ -29,7 +31,7 @@ impl Node {
 
     fn begin(&mut self, bytes: &[u8]) -> LogWrite {
         self.next += 1;
-        self.log.append(self.next - 1, bytes.to_vec())
+        self.log.append(self.next - 1, bytes)
     }
 
     fn save(&mut self, bytes: &[u8]) {
@@ -48,7 +50,7 @@ impl Node {
 
     fn recover(&mut self) -> Vec<(u64, bytes::Bytes)> {
         self.life += 1;
-        let (log, recovered) = Log::recover(&self.files, self.life, SEGMENT_BYTES).unwrap();
+        let (log, recovered) = Log::recover(&self.files, self.life, self.geometry).unwrap();
         (self.log, self.next) = (log, recovered.next_flush);
         recovered.flushes
     }
@@ -89,7 +91,7 @@ fn a_flipped_bit_in_any_flush_but_the_last_is_known_for_damage_unless_it_costs_n
 #[test]
 fn damage_is_remembered_through_restarts_until_the_log_is_trimmed_past_it() {
     let mut node = Node::with_saved(6);
-    let damaged_at = |node: &Node| Log::recover(&node.files.clone(), 9, SEGMENT_BYTES).unwrap().1.damaged_at;
+    let damaged_at = |node: &Node| Log::recover(&node.files.clone(), 9, UNPADDED).unwrap().1.damaged_at;
     node.files.remove(1).unwrap();
     node.restart();
     (0..4).for_each(|_| node.save(&[9; 10]));
@@ -134,7 +136,7 @@ fn a_reused_file_brings_back_nothing_before_or_after_it_is_written() {
     let old = node.files.read(0).unwrap();
     node.trim(3);
     node.files.damage(2, |content| *content = old.to_vec());
-    assert_eq!(Log::recover(&node.files.clone(), 9, SEGMENT_BYTES).unwrap().1.next_flush, 4);
+    assert_eq!(Log::recover(&node.files.clone(), 9, UNPADDED).unwrap().1.next_flush, 4);
 
     node.save(&[0; 10]);
     assert_eq!(node.restart(), [2, 3, 4]);
@@ -149,6 +151,55 @@ fn what_recovery_read_from_a_killed_process_survives_a_later_power_loss() {
     assert_eq!(node.restart(), [0, 1]);
 }
 
+fn node_with_whole_blocks() -> Node {
+    let mut node = Node { geometry: Geometry { segment_bytes: 64 << 10, block_bytes: 4096 }, ..Node::new() };
+    node.restart();
+    node
+}
+
+#[test]
+fn no_two_flushes_share_a_block_and_recovery_cuts_none_in_two() {
+    let (mut node, mut end) = (node_with_whole_blocks(), 0);
+    for length in [0, 1, 4068, 4069, 10_000, 7] {
+        let write = node.begin(&vec![1; length]);
+        assert_eq!((write.offset, write.size() % 4096, write.blocks().as_ptr().addr() % 4096), (end, 0, 0));
+        end += write.size();
+        node.land(write);
+    }
+    assert_eq!(node.restart().len(), 6);
+    assert_eq!(node.files.read(0).unwrap().len() as u64, end);
+}
+
+#[test]
+fn a_repetitive_flush_is_stored_smaller_and_no_flipped_bit_changes_what_is_read() {
+    let flush = br#"{"checkout":"k1","traveler":"t81"}"#.repeat(200);
+    let mut node = Node::new();
+    node.save(&flush);
+    let (files, length) = (node.files.clone(), node.files.read(0).unwrap().len());
+    assert!(length < flush.len() / 10);
+    assert_eq!(node.recover(), [(0, flush.clone().into())]);
+    for bit in 0..8 * length {
+        node.files = files.clone();
+        node.files.damage(0, |content| content[bit / 8] ^= 1 << (bit % 8));
+        assert!(node.recover().iter().all(|(_, found)| *found == flush), "bit {bit}");
+    }
+}
+
+#[test]
+fn a_hole_is_damage_only_if_a_later_flush_began_after_the_missing_one_had_ended() {
+    for had_ended in [false, true] {
+        let mut node = node_with_whole_blocks();
+        node.save(b"saved");
+        let _missing = node.begin(b"missing");
+        if had_ended {
+            node.log.note_ended(1);
+        }
+        let later = node.begin(b"later");
+        node.land(later);
+        assert_eq!((node.restart(), node.files.times_set_aside()), (vec![0], usize::from(had_ended)));
+    }
+}
+
 #[derive(Clone, Debug)]
 struct Life {
     saved: Vec<Vec<u8>>,
@@ -157,14 +208,26 @@ struct Life {
     /// Seeds which pieces land, and which byte rots.
     luck: u64,
     rots: bool,
+    next_geometry: Geometry,
 }
 
 fn lives() -> impl Strategy<Value = Vec<Life>> {
     // Few distinct flushes, so that one life often writes just what another did.
     let flushes =
         || vec((0..2u8, prop::sample::select(vec![0, 10, 120])).prop_map(|(fill, size)| vec![fill; size]), 0..5);
-    let life = (flushes(), any::<bool>(), flushes(), any::<u64>(), prop::bool::weighted(0.2));
-    vec(life.prop_map(|(saved, trims, in_flight, luck, rots)| Life { saved, trims, in_flight, luck, rots }), 1..8)
+    let geometry = prop::sample::select(vec![(122, 1), (256, 16), (256, 64), (12_288, 4096)])
+        .prop_map(|(segment_bytes, block_bytes)| Geometry { segment_bytes, block_bytes });
+    let life = (flushes(), any::<bool>(), flushes(), any::<u64>(), prop::bool::weighted(0.2), geometry).prop_map(
+        |(saved, trims, in_flight, luck, rots, next_geometry)| Life {
+            saved,
+            trims,
+            in_flight,
+            luck,
+            rots,
+            next_geometry,
+        },
+    );
+    vec(life, 1..8)
 }
 
 fn rot(files: &MemoryFiles, random: &mut fastrand::Rng) {
@@ -194,6 +257,7 @@ proptest! {
             }
 
             let times_set_aside = node.files.times_set_aside();
+            node.geometry = life.next_geometry;
             let found = node.recover();
             prop_assert!(life.rots || node.files.times_set_aside() == times_set_aside, "a crash is no damage");
             let first = node.next - found.len() as u64;

@@ -4,19 +4,19 @@
 
 use bytes::Bytes;
 use tidewater_protocol::{Recovered, ShardId};
-use tidewater_storage::log::{Log, LogFiles, MemoryFiles, write_and_sync};
+use tidewater_storage::log::{Geometry, Log, LogFiles, MemoryFiles, write_and_sync};
 
 use crate::specimens;
 
 const SEGMENT: u8 = 0;
 const RECORDS: u8 = 1;
 const HEAD: u8 = 2;
-const SEGMENT_BYTES: u64 = 1 << 20;
+const GEOMETRY: Geometry = Geometry { segment_bytes: 1 << 20, block_bytes: 16 };
 
 pub fn seeds() -> Vec<Vec<u8>> {
     let (found, files) = (specimens::collect(), MemoryFiles::default());
-    let (mut log, _) = Log::recover(&files, 0, SEGMENT_BYTES).expect("memory never fails");
-    let writes: Vec<_> = (0..4).zip(&found.flushes).map(|(number, bytes)| log.append(number, bytes.clone())).collect();
+    let (mut log, _) = Log::recover(&files, 0, GEOMETRY).expect("memory never fails");
+    let writes: Vec<_> = (0..4).zip(&found.flushes).map(|(number, bytes)| log.append(number, bytes)).collect();
     write_and_sync(&files, &writes).expect("memory never fails");
 
     let segment = [&[SEGMENT], &files.read(0).expect("it was written")[..]].concat();
@@ -32,7 +32,7 @@ pub fn decode(input: &[u8]) -> bool {
         SEGMENT => {
             let files = MemoryFiles::default();
             files.damage(0, |content| *content = bytes.into());
-            Log::recover(&files, 0, SEGMENT_BYTES).expect("memory never fails").1
+            Log::recover(&files, 0, GEOMETRY).expect("memory never fails").1
         }
         RECORDS => Recovered { flushes: vec![(0, bytes)], next_flush: 1, ..Recovered::default() },
         _ => Recovered { heads: vec![(ShardId(1), bytes)], ..Recovered::default() },

@@ -88,6 +88,8 @@ pub struct Driver<'host> {
     census: Option<CounterPoll>,
     rests: Rests,
     warming: Warming,
+    /// Before compression and padding, which say nothing of the load.
+    logged_bytes: u64,
     thrift: MallocTrim,
     knocking: Knocking,
     subscriptions: Subscriptions,
@@ -107,9 +109,15 @@ impl<'host> Driver<'host> {
     pub fn boot(
         host: &'host mut Host,
         listener: std::net::TcpListener,
-        disk: Disk,
+        mut disk: Disk,
         recovered: Recovered,
     ) -> Result<Driver<'host>, Fault> {
+        if std::env::var_os("TIDEWATER_NO_IO_URING").is_none() {
+            match disk.use_io_uring() {
+                Ok(descriptor) => host.poller.watch_disk(descriptor)?,
+                Err(error) => tracing::info!(%error, "io_uring is not used, so threads write the log"),
+            }
+        }
         let (config, shape, cores) = (&host.config, host.handle.shape(), host.cores);
         let boot = Boot {
             id: config.id,
@@ -188,6 +196,7 @@ impl<'host> Driver<'host> {
             census: None,
             rests: Rests::new(cores.has_spare),
             warming: Warming::default(),
+            logged_bytes: 0,
             thrift: MallocTrim::default(),
             leaving: None,
             subscriptions: Subscriptions::default(),
@@ -223,7 +232,8 @@ impl<'host> Driver<'host> {
             self.wall_clock_due = now + WALL_CLOCK_INTERVAL;
             self.inputs.push(Input::WallClock { ahead: clock::wall_time().wrapping_sub(clock.now()) });
         }
-        self.warming.watch(now, self.host.counters.bytes_flushed, self.host.cores);
+        self.host.counters.bytes_flushed += self.disk.take_written_bytes();
+        self.warming.watch(now, self.logged_bytes, self.host.cores);
         self.thrift.watch(now, self.host.memory);
         self.disk.take_done(&mut self.inputs)?;
         for input in self.inputs.drain(..) {
@@ -378,7 +388,7 @@ impl<'host> Driver<'host> {
             }
             Output::Flush { number, bytes } => {
                 counters.flushes += 1;
-                counters.bytes_flushed += bytes.len() as u64;
+                self.logged_bytes += bytes.len() as u64;
                 self.disk.flush(number, bytes);
             }
             Output::TrimLog { before } => self.disk.trim_log(before),

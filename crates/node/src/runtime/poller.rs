@@ -2,6 +2,7 @@
 
 use std::{
     io,
+    os::fd::RawFd,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::SeqCst},
@@ -9,9 +10,10 @@ use std::{
     time::Duration,
 };
 
-use mio::{Events, Poll, Registry, Token, Waker};
+use mio::{Events, Interest, Poll, Registry, Token, Waker, unix::SourceFd};
 
 const NOTIFIER: Token = Token(usize::MAX);
+const DISK: Token = Token(usize::MAX - 1);
 const EVENTS_PER_WAIT: usize = 256;
 
 /// Readiness is edge-triggered, and may be spurious.
@@ -64,6 +66,11 @@ impl Poller {
 
     pub fn registry(&self) -> io::Result<Registry> {
         self.poll.registry().try_clone()
+    }
+
+    /// Also wakes when the disk's descriptor turns readable, until that is closed.
+    pub fn watch_disk(&self, descriptor: RawFd) -> io::Result<()> {
+        self.poll.registry().register(&mut SourceFd(&descriptor), DISK, Interest::READABLE)
     }
 
     pub fn notifier(&self) -> Arc<Notifier> {

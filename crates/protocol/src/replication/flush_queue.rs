@@ -1,20 +1,15 @@
 //! One queue of flushes for all of a node's replicas.
 //!
-//! With one flush at a time, a record waits for the flush ahead and then for its own. So flushes overlap. They start
-//! evenly spaced, because started greedily they bunch, and the wait nears two flushes again. They also
-//! make room when the real syncs turn slow, which is how a disk that many nodes share says that it has too many.
+//! With one flush at a time, a record waits for the flush ahead and then for its own. So flushes overlap. The
+//! [`FlushPacer`] says how far.
 
 use std::{
     collections::VecDeque,
     sync::{Arc, Mutex, MutexGuard},
 };
 
+use super::flush_pacer::FlushPacer;
 use crate::{Micros, Output, Settings, ShardId, ThreadId, codec, log::DiskRecord, message::LONGEST_WAIT};
-
-/// On a disk with no delay to speak of, closer flushes would spend wake-ups to save microseconds.
-const LEAST_SPACING: Micros = 150;
-/// A slow sync may be the disk's nature and not its queue, and then wider spacing is only more waiting.
-const MOST_ROOM_FOR_SYNCS: Micros = 1_500;
 
 /// While its own disk stalls, a leader goes on with its followers alone, until this much waits for that disk.
 const MOST_WAITING_BYTES: usize = 64 << 20;
@@ -95,26 +90,26 @@ impl LogWriter {
     }
 }
 
+struct InFlight {
+    started: Micros,
+    began_alone: bool,
+    writers: u64,
+}
+
 pub struct FlushQueue {
-    depth: usize,
+    pacer: FlushPacer,
     next_number: u64,
     waiting: Vec<u8>,
     appended_bytes: usize,
     is_urgent: bool,
     /// One bit for each thread that has a record among those waiting.
     writers: u64,
-    /// When each flush in flight started, and its writers.
-    in_flight: VecDeque<(Micros, u64)>,
+    in_flight: VecDeque<InFlight>,
     /// For each thread, the oldest flush that a restart would need.
     needed: Vec<u64>,
     backlogs: Vec<usize>,
     log_sizes: Vec<(usize, usize)>,
     last_start: Micros,
-    /// How long flushes have taken lately.
-    duration: Micros,
-    delay: Micros,
-    /// How much longer than the delay they have taken, which is mostly the real write and sync.
-    sync: Micros,
     /// When the last flush to end started, and ended.
     last_ended: Option<(Micros, Micros)>,
 }
@@ -122,7 +117,7 @@ pub struct FlushQueue {
 impl FlushQueue {
     pub fn new(next_number: u64, threads: usize, settings: &Settings) -> FlushQueue {
         FlushQueue {
-            depth: settings.flush_depth.max(1),
+            pacer: FlushPacer::new(settings),
             next_number,
             waiting: vec![],
             appended_bytes: 0,
@@ -133,9 +128,6 @@ impl FlushQueue {
             log_sizes: vec![(0, 0); threads],
             in_flight: VecDeque::new(),
             last_start: 0,
-            duration: settings.flush,
-            delay: settings.flush,
-            sync: 0,
             last_ended: None,
         }
     }
@@ -162,19 +154,13 @@ impl FlushQueue {
     /// How long flushes take at present, counting one that hangs. Zero only if there has been none lately.
     pub fn latency(&self, now: Micros) -> Micros {
         let ended = self.last_ended.filter(|(_, ended)| now < ended + crate::SECOND / 4);
-        let spans = ended.into_iter().chain(self.in_flight.front().map(|(started, _)| (*started, now)));
+        let spans = ended.into_iter().chain(self.in_flight.front().map(|oldest| (oldest.started, now)));
         spans.map(|(started, ended)| ended.saturating_sub(started).max(1)).max().unwrap_or(0)
-    }
-
-    fn spacing(&self) -> Micros {
-        let room_for_syncs = (self.sync * 5 / 2).clamp(LEAST_SPACING, MOST_ROOM_FOR_SYNCS);
-        // A lone flush is paced by its own end.
-        if self.depth == 1 { 0 } else { (self.duration / self.depth as u64).max(room_for_syncs) }
     }
 
     /// The earliest that another flush may start.
     fn earliest_start(&self) -> Micros {
-        if self.in_flight.len() < self.depth { self.last_start + self.spacing() } else { Micros::MAX }
+        if self.in_flight.len() < self.pacer.window() { self.last_start + self.pacer.spacing() } else { Micros::MAX }
     }
 
     /// When the records that are waiting start their flush.
@@ -190,15 +176,19 @@ impl FlushQueue {
     pub fn next_seal(&self, now: Micros) -> Micros {
         // One that would start a flush for its own sake keeps a slightly slower pace than its followers may, so that
         // their flushes start as its entries arrive and do not queue behind their own pacing.
-        let paced = self.earliest_start().saturating_add(if self.is_urgent { 0 } else { self.spacing() / 4 });
+        let paced = self.earliest_start().saturating_add(if self.is_urgent { 0 } else { self.pacer.spacing() / 4 });
         // Two followers are a quorum, so a disk that has stalled is not waited for.
-        let stalled = now + 2 * (self.duration / self.depth as u64).max(self.spacing()).max(LEAST_SPACING);
+        let stalled = now + self.pacer.longest_wait();
         if self.waiting.len() < MOST_WAITING_BYTES { paced.min(stalled) } else { paced }
     }
 
     pub fn start_if_due(&mut self, now: Micros) -> Option<Output> {
         (now >= self.next_start()).then(|| {
-            self.in_flight.push_back((now, std::mem::take(&mut self.writers)));
+            let (began_alone, writers) = (self.in_flight.is_empty(), std::mem::take(&mut self.writers));
+            if began_alone {
+                self.pacer.note_began_alone();
+            }
+            self.in_flight.push_back(InFlight { started: now, began_alone, writers });
             (self.last_start, self.next_number, self.is_urgent) = (now, self.next_number + 1, false);
             let room = Vec::with_capacity(self.waiting.len().min(1 << 16));
             Output::Flush { number: self.next_number - 1, bytes: std::mem::replace(&mut self.waiting, room) }
@@ -209,15 +199,11 @@ impl FlushQueue {
     pub fn ended(&mut self, number: u64, now: Micros) -> u64 {
         let mut waiting = 0;
         while self.ended_below() <= number
-            && let Some((started, writers)) = self.in_flight.pop_front()
+            && let Some(InFlight { started, began_alone, writers }) = self.in_flight.pop_front()
         {
             waiting |= writers;
             self.last_ended = Some((started, now));
-            // One stall, or a pause of the whole process, must not slow the flushes after it.
-            let took = now.saturating_sub(started).min(2 * self.duration + LEAST_SPACING);
-            self.duration = (self.duration * 31 + took) / 32;
-            let sync = took.saturating_sub(self.delay).min(2 * self.sync + 50);
-            self.sync = (self.sync * 31 + sync) / 32;
+            self.pacer.note_ended(now.saturating_sub(started), began_alone);
         }
         waiting
     }
@@ -227,28 +213,67 @@ impl FlushQueue {
 mod tests {
     use super::*;
 
-    /// The spacing after flushes that outlasted the usual delay of 8 ms by each of these times.
-    fn spacing_after(syncs: impl IntoIterator<Item = Micros>) -> Micros {
-        let mut queue = FlushQueue::new(0, 1, &Settings::default());
-        for (number, sync) in (0..).zip(syncs) {
-            let start = (number + 1) * crate::SECOND;
-            queue.waiting.push(1);
-            queue.start_if_due(start).unwrap();
-            queue.ended(number, start + queue.delay + sync);
+    use crate::{MILLISECOND, SECOND};
+
+    const STEP: Micros = 50;
+
+    /// Logs a record at every step for four seconds, with no flush time in the settings. `disk` is given the start of a
+    /// flush, and gives its end. The result is the mean wait for the disk of the records from `from` on, and the flushes.
+    fn mean_wait_and_flushes(from: Micros, mut disk: impl FnMut(Micros) -> Micros) -> (Micros, u64) {
+        let mut queue = FlushQueue::new(0, 1, &Settings { flush: 0, ..Settings::default() });
+        let (mut ends, mut records, mut waits) = (VecDeque::new(), vec![], vec![]);
+        for now in (0..4 * SECOND).step_by(STEP as usize) {
+            while ends.pop_front_if(|end| *end <= now).is_some() {
+                queue.ended(queue.ended_below(), now);
+            }
+            (queue.waiting, queue.is_urgent) = (vec![1], true);
+            records.push(now);
+            if queue.start_if_due(now).is_some() {
+                let end = disk(now).max(ends.back().copied().unwrap_or(0));
+                ends.push_back(end);
+                waits.extend(records.drain(..).filter(|&logged| logged >= from).map(|logged| end - logged));
+            }
         }
-        queue.spacing()
+        (waits.iter().sum::<Micros>() / waits.len() as u64, queue.next_number)
     }
 
     #[test]
-    fn flushes_make_room_while_syncs_are_slow_but_only_so_much() {
-        assert!(spacing_after([60; 300]) < 520);
-        assert!(spacing_after([450; 300]) > 1_000);
-        assert_eq!(spacing_after([5_000; 300]), MOST_ROOM_FOR_SYNCS);
-        assert!(spacing_after([5_000; 300].into_iter().chain([60; 300])) < 520);
+    fn records_wait_little_more_than_one_flush_on_a_slow_disk_whose_writes_overlap() {
+        assert!(mean_wait_and_flushes(SECOND, |start| start + 8 * MILLISECOND).0 < 8_300);
+    }
+
+    #[test]
+    fn records_share_flushes_on_a_disk_that_takes_one_write_at_a_time() {
+        let mut free_at = 0;
+        let (wait, _) = mean_wait_and_flushes(SECOND, |start| {
+            free_at = free_at.max(start) + 8 * MILLISECOND;
+            free_at
+        });
+        assert!(wait < 14 * MILLISECOND, "{wait} µs, where the least is 12 ms");
+    }
+
+    #[test]
+    fn flushes_slow_down_to_a_disks_limit_on_operations() {
+        let mut free_at = 0;
+        let (wait, _) = mean_wait_and_flushes(SECOND, |start| {
+            free_at = free_at.max(start) + MILLISECOND;
+            free_at + 7 * MILLISECOND
+        });
+        assert!(wait < 10_500, "{wait} µs, where a full queue gives 16 ms");
+    }
+
+    #[test]
+    fn flushes_overlap_again_after_a_disk_has_become_slower_for_good() {
+        let disk = |start| start + if start < SECOND { 2 * MILLISECOND } else { 8 * MILLISECOND };
+        assert!(mean_wait_and_flushes(2 * SECOND, disk).0 < 8_300);
     }
 
     #[test]
     fn one_stall_is_not_taken_for_a_slow_disk() {
-        assert!(spacing_after([60; 300].into_iter().chain([200_000; 16])) < 1_000);
+        let stall = 2 * SECOND..2 * SECOND + 200 * MILLISECOND;
+        let steady = |start| start + 8 * MILLISECOND;
+        let stalling = |start| if stall.contains(&steady(start)) { stall.end } else { steady(start) };
+        let missed = mean_wait_and_flushes(0, steady).1 - mean_wait_and_flushes(0, stalling).1;
+        assert!(missed < 420, "{missed} fewer flushes, where the stall itself has room for 400");
     }
 }

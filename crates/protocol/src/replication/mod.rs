@@ -25,6 +25,7 @@ mod consensus;
 mod containment;
 mod dispatch;
 mod failover;
+mod flush_pacer;
 mod flush_queue;
 mod follower;
 mod handover;

@@ -2,6 +2,17 @@
 
 use tidewater_protocol::{MILLISECOND, Micros};
 
+/// How a disk treats the flushes that it has at the same time.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum DiskKind {
+    /// They overlap, and each takes about as long.
+    Steady,
+    /// They overlap, and each takes from half to one and a half times the usual, so they land in no order.
+    Reordering,
+    /// Each waits for the one before.
+    OneAtATime,
+}
+
 /// The default is a healthy cluster, in which nothing is lost and every link delivers in order.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Conditions {
@@ -17,6 +28,8 @@ pub struct Conditions {
     pub cores: f32,
     /// The bytes of memory that a node is told it has, when it starts.
     pub memory: usize,
+    /// What the nodes' disks are like.
+    pub disks: DiskKind,
     /// The longest that one change to the settled store takes.
     pub store_time: Micros,
     /// Whether stored rows must be fetched before they can be read without waiting.
@@ -44,6 +57,7 @@ impl Default for Conditions {
             threads: (1, 1),
             cores: 8.0,
             memory: 64 << 30,
+            disks: DiskKind::Steady,
             store_time: 2 * MILLISECOND,
             has_cold_rows: false,
             outside_time: MILLISECOND,

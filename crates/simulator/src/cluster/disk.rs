@@ -5,10 +5,10 @@ use std::collections::BTreeMap;
 use tidewater_protocol::{
     Input, Micros, NodeId, Point, Recovered, ShardId, StoreChange, points_in_flush, promotions_in_flush,
 };
-use tidewater_storage::log::{Log, LogFiles, LogWrite, MemoryFiles, write_and_sync};
+use tidewater_storage::log::{Geometry, Log, LogFiles, LogWrite, MemoryFiles, write_and_sync};
 
 use super::{BootId, Cluster, Due, store::MemoryStore};
-use crate::{Dice, Observation};
+use crate::{Dice, DiskKind, Observation};
 
 const SOUND: &str = "files in memory do not fail";
 
@@ -24,6 +24,7 @@ pub(super) struct Disk {
     /// Only while the node is up.
     log: Option<Log>,
     in_flight: BTreeMap<u64, Flush>,
+    last_flush_ends: Micros,
     /// When each shard's latest change to the store ends.
     store_busy_until: BTreeMap<ShardId, Micros>,
 }
@@ -45,6 +46,7 @@ impl Disk {
             segment_bytes: dice.magnitude(256..=64 << 10),
             log: None,
             in_flight: BTreeMap::new(),
+            last_flush_ends: 0,
             store_busy_until: BTreeMap::new(),
         }
     }
@@ -64,7 +66,7 @@ impl Disk {
         self.store.crash(dice);
         self.store_busy_until.clear();
         self.held.iter_mut().for_each(Vec::clear);
-        self.log = None;
+        (self.log, self.last_flush_ends) = (None, 0);
     }
 }
 
@@ -72,8 +74,10 @@ impl Cluster {
     pub(super) fn recover_disk(&mut self, node: NodeId) -> Recovered {
         let boot_id = self.dice.seed();
         let disk = &mut self.host_mut(node).disk;
+        // Blocks are small in proportion to the segments. Their size may change with a restart, as when a folder is moved.
+        let geometry = Geometry { segment_bytes: disk.segment_bytes, block_bytes: 1 << (boot_id % 6) };
         let times_set_aside = disk.files.times_set_aside();
-        let (log, mut recovered) = Log::recover(&disk.files, boot_id, disk.segment_bytes).expect(SOUND);
+        let (log, mut recovered) = Log::recover(&disk.files, boot_id, geometry).expect(SOUND);
         let is_taken_for_damaged = disk.files.times_set_aside() > times_set_aside;
         assert!(!is_taken_for_damaged || disk.promised == 0, "what a crash left is taken for damage");
         assert!(recovered.next_flush >= disk.promised, "a sound disk has lost flush {}", recovered.next_flush);
@@ -85,16 +89,27 @@ impl Cluster {
     }
 
     pub(super) fn begin_flush(&mut self, boot_id: BootId, number: u64, bytes: Vec<u8>) {
-        let real_disk_time = self.dice.within(20..=300);
-        let at = self.now + self.with_hiccups(self.settings.flush + real_disk_time) + self.disk_delay(boot_id.node);
+        let at = self.draw_end_of_flush(boot_id.node);
         self.agenda.add(at, Due::FlushEnd(boot_id, number));
         self.promotions.extend(promotions_in_flush(&bytes));
         let depth = self.settings.flush_depth;
         let disk = &mut self.host_mut(boot_id.node).disk;
         assert!(disk.in_flight.len() < depth, "more than {depth} flushes are in flight");
         let points = points_in_flush(&bytes);
-        let write = disk.log.as_mut().expect("the node is up").append(number, bytes);
+        let write = disk.log.as_mut().expect("the node is up").append(number, &bytes);
         disk.in_flight.insert(number, Flush { write, points, has_landed: false });
+    }
+
+    fn draw_end_of_flush(&mut self, node: NodeId) -> Micros {
+        let usual = self.settings.flush + self.dice.within(20..=300);
+        let (begins, span) = match self.conditions.disks {
+            DiskKind::Steady => (self.now, usual),
+            DiskKind::Reordering => (self.now, self.dice.within(usual / 2..=usual * 3 / 2)),
+            DiskKind::OneAtATime => (self.now.max(self.host(node).disk.last_flush_ends), usual),
+        };
+        let ends = begins + self.with_hiccups(span) + self.disk_delay(node);
+        self.host_mut(node).disk.last_flush_ends = ends;
+        ends
     }
 
     pub(super) fn end_flush(&mut self, node: NodeId, number: u64) {
@@ -123,7 +138,7 @@ impl Cluster {
         if let Some(number) = last {
             disk.promised = number + 1;
             let first = disk.log.as_mut().and_then(|log| log.note_ended(number));
-            first.into_iter().for_each(|first| disk.files.note_ended(first).expect(SOUND));
+            first.into_iter().for_each(|first| disk.files.note_ended(first));
             self.observe_on_disk(node, points);
             self.give(node, Input::Flushed { number });
         }

@@ -39,7 +39,7 @@ pub(crate) use self::{agenda::Agenda, clients::TIMEOUT};
 pub use self::{
     backup::Backup,
     bad_links::Flaw,
-    conditions::Conditions,
+    conditions::{Conditions, DiskKind},
     disk_faults::DiskCopy,
     handicaps::Handicap,
     narration::Narration,

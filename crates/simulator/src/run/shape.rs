@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tidewater_protocol::{Application, Layout, MILLISECOND, Micros, SECOND, ServicePlan, Settings};
 
-use crate::{Blueprint, Conditions, Dice, Narration};
+use crate::{Blueprint, Conditions, Dice, DiskKind, Narration};
 
 pub(super) fn draw_blueprint(dice: &mut Dice, application: Application, narration: Narration) -> Blueprint {
     Blueprint {
@@ -60,6 +60,7 @@ fn draw_speeds(dice: &mut Dice) -> Conditions {
         threads: (1, dice.pick(&[1, 2, 4])),
         store_time: dice.magnitude(100..=30 * MILLISECOND),
         outside_time: dice.magnitude(100..=50 * MILLISECOND),
+        disks: dice.pick(&[DiskKind::Steady, DiskKind::Steady, DiskKind::Reordering, DiskKind::OneAtATime]),
         ..Conditions::default()
     }
 }

@@ -11,12 +11,12 @@ use crate::system::sync_folder;
 
 const PREFIX: &str = "ended-";
 
+/// The caller syncs the folder.
 pub fn write(log: &Path, flush: u64) -> io::Result<()> {
     match read(log)? {
-        Some(earlier) => fs::rename(path_of(log, earlier), path_of(log, flush))?,
-        None => drop(File::create(path_of(log, flush))?),
+        Some(earlier) => fs::rename(path_of(log, earlier), path_of(log, flush)),
+        None => File::create(path_of(log, flush)).map(drop),
     }
-    sync_folder(log)
 }
 
 /// There are several only if one copy of the folder has been laid over another.

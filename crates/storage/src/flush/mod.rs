@@ -1,139 +1,174 @@
-//! The node's one flush queue: each flush is the configured delay, then a real write and sync.
+//! Writing the WAL: flushes are concurrent direct writes of whole blocks, into segments that were prepared earlier.
+//!
+//! ```text
+//! tail.rs       gives each flush its place
+//! ring.rs       writes a small flush through io_uring, with no thread of ours
+//! writers.rs    compresses and writes a large flush on a thread, and any other if there is no ring
+//! recycler.rs   keeps segments ready ahead of the log's end
+//! segments.rs   the files
+//! ```
+//!
+//! Writes finish in any order. A flush has ended once it and all before it are on disk.
 
-mod appender;
 mod ended;
 pub mod mark;
-mod queue;
+mod recycler;
+#[cfg_attr(not(target_os = "linux"), path = "no_ring.rs")]
+mod ring;
 mod segments;
-mod writer;
+mod tail;
+mod writers;
 
 use std::{
     hash::{BuildHasher, RandomState},
     io,
+    os::fd::RawFd,
     sync::{
         Arc, Mutex, MutexGuard,
         mpsc::{self, Receiver, Sender},
     },
-    thread::{self, JoinHandle},
-    time::{Duration, Instant},
+    thread::JoinHandle,
 };
 
+use recycler::Recycler;
+use ring::Ring;
 use segments::{SEGMENT_BYTES, SegmentFolder};
+use tail::Tail;
 use tidewater_protocol::{Input, Recovered};
-use writer::Writer;
+use writers::{Job, Writers};
 
 use crate::{
-    DiskConfig, DiskError, Wake,
+    DiskError, Wake,
     folder::DataFolder,
-    log::{Log, LogFiles},
-    system::is_in_memory,
+    log::{Geometry, LARGEST_BLOCK_BYTES, Log},
+    slow_syncs::SyncDelay,
 };
 
+/// Memory has no blocks that a crash could tear, and padding would only take more of it.
+const BLOCK_BYTES_IN_MEMORY: usize = 64;
+/// Up to this size, compressing and copying a flush costs less than waking a thread to do it. Larger ones come from a
+/// busy node, whose main thread has no time for them.
+const MOST_BYTES_ON_THE_HOSTS_THREAD: usize = 16 << 10;
+
+const PANICKED: &str = "a log thread panicked";
+
 pub struct Flusher {
-    log: Log,
-    delay: Duration,
+    tail: Arc<Tail>,
+    delay: Arc<SyncDelay>,
+    ring: Option<Ring>,
+    writers: Writers,
+    recycler: Arc<Recycler>,
+    recycler_thread: Option<JoinHandle<()>>,
+    reports: Receiver<io::Result<u64>>,
+    /// How many of the written bytes the host has been told of.
+    counted_bytes: u64,
+    first_unended: u64,
+    /// Flushes that are on disk, and wait for an earlier one.
+    landed: Vec<u64>,
     /// The last `Flushed` that the host was given.
     reported: Option<u64>,
-    /// The newest segment that has been asked for ahead of need.
-    prepared: u64,
-    writer: Arc<Writer>,
-    chores: Sender<Chore>,
-    threads: Vec<JoinHandle<()>>,
 }
 
-/// Work on segments that no flush should wait for. There are at most three for each segment.
-enum Chore {
-    Prepare(u64),
-    NoteEnded(u64),
-    Retire(u64),
-    Stop,
+/// How a thread tells the host that a flush is on disk, or that the disk has failed.
+#[derive(Clone)]
+struct Reporter {
+    reports: Sender<io::Result<u64>>,
+    wake: Wake,
+}
+
+impl Reporter {
+    fn report(&self, outcome: io::Result<u64>) {
+        let _ = self.reports.send(outcome);
+        (self.wake)();
+    }
 }
 
 impl Flusher {
-    pub fn open(folder: Arc<DataFolder>, config: &DiskConfig, wake: Wake) -> io::Result<(Flusher, Recovered)> {
-        let is_in_memory = is_in_memory(&folder.log());
+    pub fn open(folder: Arc<DataFolder>, wake: Wake) -> io::Result<(Flusher, Recovered)> {
+        let delay = folder.delay.clone();
         let files = SegmentFolder::open(folder)?;
         let life = RandomState::new().hash_one(std::process::id());
-        let (log, recovered) = Log::recover(&files, life, SEGMENT_BYTES)?;
-        let prepared = files.first_unnamed();
-        if !is_in_memory {
-            files.prepare(prepared)?;
-        }
-        let (chores, chore_queue) = mpsc::channel();
-        let writer = Arc::new(Writer::new(files, wake));
-        let delay = config.flush_delay;
-        let mut flusher = Flusher { log, delay, reported: None, prepared, writer, chores, threads: Vec::new() };
-        flusher.spawn("log-chores", move |writer| do_chores(writer, chore_queue))?;
-        flusher.spawn("log-writer", Writer::run)?;
+        let block_bytes = if files.is_in_memory() { BLOCK_BYTES_IN_MEMORY } else { LARGEST_BLOCK_BYTES };
+        let (log, recovered) = Log::recover(&files, life, Geometry { segment_bytes: SEGMENT_BYTES, block_bytes })?;
+        let (sender, reports) = mpsc::channel();
+        let reporter = Reporter { reports: sender, wake };
+        let recycler = Arc::new(Recycler::new(files, log.segment())?);
+        let tail = Arc::new(Tail::new(log, recycler.clone()));
+        let flusher = Flusher {
+            ring: None,
+            writers: Writers::new(tail.clone(), recycler.clone(), delay.clone(), reporter.clone()),
+            recycler_thread: Some(recycler.clone().spawn(delay.clone(), reporter)?),
+            tail,
+            recycler,
+            delay,
+            reports,
+            counted_bytes: 0,
+            first_unended: recovered.next_flush,
+            landed: Vec::new(),
+            reported: None,
+        };
         Ok((flusher, recovered))
     }
 
+    pub fn use_io_uring(&mut self) -> io::Result<RawFd> {
+        assert!(self.ring.is_none(), "a disk has one ring");
+        Ok(self.ring.insert(Ring::new(self.recycler.file_system())?).descriptor())
+    }
+
     pub fn flush(&mut self, number: u64, bytes: Vec<u8>) {
-        let due = Instant::now() + self.delay;
-        let write = self.log.append(number, bytes);
-        // On tmpfs too: a fresh page can cost microseconds, and a flush would wait for it.
-        if write.segment >= self.prepared && write.offset >= SEGMENT_BYTES / 4 {
-            self.prepared = write.segment + 1;
-            self.assign(Chore::Prepare(self.prepared));
-        }
-        self.writer.submit(due, write);
+        let is_small = bytes.len() <= MOST_BYTES_ON_THE_HOSTS_THREAD;
+        let ring = self.ring.as_mut().filter(|_| is_small);
+        let job = match ring.and_then(|ring| Some((ring, self.tail.try_append(number, &bytes)?))) {
+            Some((ring, (write, Some(file)))) => ring.submit(file, write, self.delay.length()).err().map(Job::Placed),
+            Some((_, (write, None))) => Some(Job::Placed(write)),
+            None => Some(Job::Raw { number, bytes }),
+        };
+        job.into_iter().for_each(|job| self.writers.submit(job));
+    }
+
+    pub fn take_written_bytes(&mut self) -> u64 {
+        let written = self.tail.written_bytes();
+        written - std::mem::replace(&mut self.counted_bytes, written)
     }
 
     pub fn trim(&mut self, before: u64) {
-        let Some(flushed) = self.reported else { return };
-        for segment in self.log.trim(before.min(flushed)) {
-            self.assign(Chore::Retire(segment));
+        if let Some(flushed) = self.reported {
+            self.tail.trim(before.min(flushed));
         }
     }
 
     pub fn take_done(&mut self, inputs: &mut Vec<Input>) -> Result<(), DiskError> {
-        let flushed = self.writer.flushed()?;
-        if flushed != self.reported {
-            self.reported = flushed;
-            if let Some(first) = flushed.and_then(|number| self.log.note_ended(number)) {
-                self.assign(Chore::NoteEnded(first));
-            }
-            inputs.extend(flushed.map(|number| Input::Flushed { number }));
+        self.collect_landed().map_err(DiskError::log)?;
+        self.landed.sort_unstable();
+        let in_order = self.landed.iter().zip(self.first_unended..).take_while(|(landed, next)| *landed == next);
+        if let Some(number) = self.landed.drain(..in_order.count()).next_back() {
+            (self.first_unended, self.reported) = (number + 1, Some(number));
+            self.tail.note_ended(number);
+            inputs.push(Input::Flushed { number });
         }
         Ok(())
     }
 
-    fn assign(&self, chore: Chore) {
-        // The thread ends early only on a failure, which `take_done` reports.
-        let _ = self.chores.send(chore);
-    }
-
-    fn spawn(&mut self, name: &str, work: impl FnOnce(&Writer) + Send + 'static) -> io::Result<()> {
-        let writer = self.writer.clone();
-        self.threads.push(thread::Builder::new().name(name.into()).spawn(move || work(&writer))?);
-        Ok(())
+    fn collect_landed(&mut self) -> io::Result<()> {
+        if let Some(ring) = &mut self.ring {
+            ring.reap(&mut self.landed, |refused| self.writers.submit(Job::Placed(refused)))?;
+        }
+        self.reports.try_iter().try_for_each(|report| report.map(|number| self.landed.push(number)))
     }
 }
 
 impl Drop for Flusher {
     fn drop(&mut self) {
-        self.writer.stop();
-        self.assign(Chore::Stop);
-        for thread in self.threads.drain(..) {
-            let _ = thread.join();
-        }
-    }
-}
-
-fn do_chores(writer: &Writer, chores: Receiver<Chore>) {
-    for chore in chores {
-        let result = match chore {
-            Chore::Prepare(segment) => writer.files.prepare(segment),
-            Chore::NoteEnded(flush) => writer.files.note_ended(flush),
-            Chore::Retire(segment) => writer.files.retire(segment),
-            Chore::Stop => return,
-        };
-        if let Err(error) = result {
-            return writer.fail(error);
-        }
+        // Writers stop first, so that none takes the end of its delay for leave to write.
+        self.writers.stop();
+        self.ring = None;
+        self.recycler.stop();
+        self.delay.end();
+        let _ = self.recycler_thread.take().map(JoinHandle::join);
+        self.writers.join();
     }
 }
 
 fn locked<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().expect("a log thread panicked")
+    mutex.lock().expect(PANICKED)
 }

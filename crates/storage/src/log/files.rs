@@ -1,4 +1,4 @@
-//! All that the log asks of a file system.
+//! All that recovery asks of a file system.
 
 use std::io;
 
@@ -14,16 +14,12 @@ pub enum Mark {
     Lost,
 }
 
-/// A folder of numbered segments. Creating and removing a segment are durable at once; its bytes, only once synced.
+/// A folder of numbered segments. Removing a segment is durable at once; its bytes, only once synced.
 pub trait LogFiles {
     /// In ascending order.
     fn list(&self) -> io::Result<Vec<u64>>;
 
     fn read(&self, segment: u64) -> io::Result<Bytes>;
-
-    /// Writes the parts back to back. A segment beyond the last is created, with any content at all, and so are those
-    /// before it: otherwise a log whose first segment never landed would look like a trimmed one.
-    fn write(&self, segment: u64, offset: u64, parts: [&[u8]; 2]) -> io::Result<()>;
 
     fn truncate(&self, segment: u64, length: u64) -> io::Result<()>;
 
@@ -32,14 +28,11 @@ pub trait LogFiles {
     fn remove(&self, segment: u64) -> io::Result<()>;
 
     /// Keeps a copy of every segment elsewhere, and then marks the log as having gone on from this flush. Both durably.
-    /// What was [noted as ended](Self::note_ended) is forgotten, since those numbers will be used again.
+    /// What was [noted as ended](Self::noted_as_ended) is forgotten, since those numbers will be used again.
     fn set_aside(&self, damaged_at: u64) -> io::Result<()>;
 
     fn mark(&self) -> io::Result<Mark>;
 
-    /// Notes beside the segments that this flush has ended. Nothing in them would show that the newest are gone.
-    fn note_ended(&self, flush: u64) -> io::Result<()>;
-
-    /// The last flush that was so noted.
+    /// The last flush that was noted beside the segments as having ended. Nothing in them would show that the newest are gone.
     fn noted_as_ended(&self) -> io::Result<Option<u64>>;
 }

@@ -8,7 +8,7 @@ use std::{
 
 use bytes::Bytes;
 
-use super::{LogFiles, Mark};
+use super::{LogFiles, LogWrite, Mark};
 
 /// Cloning it takes a copy of the disk, to restore later as an old one.
 #[derive(Clone, Debug, Default)]
@@ -63,6 +63,10 @@ impl MemoryFiles {
         change(&mut self.segments.borrow_mut().entry(segment).or_default().durable);
     }
 
+    pub fn note_ended(&self, flush: u64) {
+        self.ended.set(Some(flush));
+    }
+
     pub fn forget_ended(&self) {
         self.ended.set(None);
     }
@@ -71,6 +75,7 @@ impl MemoryFiles {
         self.times_set_aside.get()
     }
 
+    /// Segments are created in order. Otherwise a log whose first segment never landed would look like a trimmed one.
     fn record(&self, segment: u64, change: Change) -> io::Result<()> {
         let mut segments = self.segments.borrow_mut();
         let first_missing = segments.last_key_value().map_or(0, |(last, _)| last + 1);
@@ -78,6 +83,24 @@ impl MemoryFiles {
         segments.entry(segment).or_default().unsynced.push(change);
         Ok(())
     }
+}
+
+impl LogWrite {
+    /// Writes without syncing.
+    pub fn write(&self, files: &MemoryFiles) -> io::Result<()> {
+        files.record(self.segment, Change::Write { offset: self.offset as usize, bytes: self.blocks().to_vec() })
+    }
+}
+
+/// Makes these flushes durable and, as with direct writes, nothing else.
+pub fn write_and_sync(files: &MemoryFiles, writes: &[LogWrite]) -> io::Result<()> {
+    for write in writes {
+        write.write(files)?;
+        let mut segments = files.segments.borrow_mut();
+        let Segment { durable, unsynced } = segments.entry(write.segment).or_default();
+        unsynced.pop().into_iter().for_each(|change| change.apply(durable));
+    }
+    Ok(())
 }
 
 impl LogFiles for MemoryFiles {
@@ -91,10 +114,6 @@ impl LogFiles for MemoryFiles {
         let mut content = segment.durable.clone();
         segment.unsynced.iter().for_each(|change| change.apply(&mut content));
         Ok(content.into())
-    }
-
-    fn write(&self, segment: u64, offset: u64, parts: [&[u8]; 2]) -> io::Result<()> {
-        self.record(segment, Change::Write { offset: offset as usize, bytes: parts.concat() })
     }
 
     fn truncate(&self, segment: u64, length: u64) -> io::Result<()> {
@@ -122,11 +141,6 @@ impl LogFiles for MemoryFiles {
 
     fn mark(&self) -> io::Result<Mark> {
         Ok(self.mark.get())
-    }
-
-    fn note_ended(&self, flush: u64) -> io::Result<()> {
-        self.ended.set(Some(flush));
-        Ok(())
     }
 
     fn noted_as_ended(&self) -> io::Result<Option<u64>> {

@@ -1,6 +1,6 @@
 //! The log's format and recovery, with no thread, clock or real file.
 //!
-//! [`Log::recover`] reads the files; [`Log::append`] decides where a flush goes; [`write_and_sync`] puts it there.
+//! [`Log::recover`] reads the files; [`Log::append`] gives a flush whole blocks of its own, so no block is written twice.
 //! Writes may land in any order, or in part. Recovery keeps the longest prefix whose checksums chain. If a flush
 //! beyond it is known to have ended, that is no torn write but damage, and the files are set aside first.
 
@@ -9,16 +9,29 @@ mod frame;
 mod memory;
 mod recovery;
 
-use std::{collections::VecDeque, io};
+use std::collections::VecDeque;
 
 pub use files::{LogFiles, Mark};
+pub use frame::Body;
 use frame::{FRAME_HEADER_BYTES, Header, SegmentHeader, Stamp};
-pub use memory::MemoryFiles;
+pub use memory::{MemoryFiles, write_and_sync};
+
+/// What direct writes must be aligned to, and what a power cut can tear, on any common device.
+pub const LARGEST_BLOCK_BYTES: usize = 4096;
+
+/// How new flushes are laid out. It may differ from one start to the next.
+#[derive(Clone, Copy, Debug)]
+pub struct Geometry {
+    /// A segment takes flushes while they fit in this, and always one.
+    pub segment_bytes: u64,
+    /// A power of two, up to [`LARGEST_BLOCK_BYTES`].
+    pub block_bytes: usize,
+}
 
 /// The end of the log: where the next flush goes, and the checksum that it must follow.
 #[derive(Debug)]
 pub struct Log {
-    segment_bytes: u64,
+    geometry: Geometry,
     life: u64,
     /// The segments that have been begun and not trimmed, oldest first, each with its first flush's number.
     begun: VecDeque<(u64, u64)>,
@@ -35,15 +48,31 @@ pub struct LogWrite {
     pub number: u64,
     pub segment: u64,
     pub offset: u64,
-    header: Header,
-    bytes: Vec<u8>,
+    /// The blocks begin at `start`, which aligns them in memory for a direct write.
+    memory: Vec<u8>,
+    start: usize,
 }
 
 impl Log {
+    /// The segment that the log has reached. After recovery, no file has this number or a higher one.
+    pub fn segment(&self) -> u64 {
+        self.segment
+    }
+
+    pub fn next_flush(&self) -> u64 {
+        self.next_flush
+    }
+
     /// Touches no file. Panics unless numbers are consecutive.
-    pub fn append(&mut self, number: u64, bytes: Vec<u8>) -> LogWrite {
+    pub fn append(&mut self, number: u64, bytes: &[u8]) -> LogWrite {
+        self.append_body(number, &Body::of(bytes))
+    }
+
+    /// The same, for a flush that was compressed beforehand.
+    pub fn append_body(&mut self, number: u64, body: &Body) -> LogWrite {
         assert_eq!(number, self.next_flush, "flush numbers must be consecutive");
-        if self.offset > 0 && self.offset + (FRAME_HEADER_BYTES + bytes.len()) as u64 > self.segment_bytes {
+        let Geometry { segment_bytes, block_bytes } = self.geometry;
+        if self.offset > 0 && self.offset + (FRAME_HEADER_BYTES + body.bytes.len()) as u64 > segment_bytes {
             self.segment += 1;
             self.offset = 0;
         }
@@ -54,15 +83,22 @@ impl Log {
             self.begun.push_back((self.segment, number));
         }
         let stamp = Stamp { ended_below: self.ended_below, segment: self.segment, life: self.life };
-        self.chain = frame::encode(self.chain, stamp, &bytes, &mut header);
-        let write = LogWrite { number, segment: self.segment, offset: self.offset, header, bytes };
+        self.chain = frame::encode(self.chain, stamp, body, &mut header);
+        let size = (header.len() + body.bytes.len()).next_multiple_of(block_bytes);
+        let mut memory = Vec::<u8>::with_capacity(size + block_bytes);
+        let start = memory.as_ptr().addr().wrapping_neg() % block_bytes;
+        memory.resize(start, 0);
+        memory.extend_from_slice(&header);
+        memory.extend_from_slice(&body.bytes);
+        memory.resize(start + size, 0);
+        let write = LogWrite { number, segment: self.segment, offset: self.offset, memory, start };
         self.offset += write.size();
         self.next_flush += 1;
         write
     }
 
     /// This flush and all before it are on disk. If a segment begins among those that had not ended yet, gives its first
-    /// flush, which is then to be [noted](LogFiles::note_ended).
+    /// flush, which is then to be [noted](LogFiles::noted_as_ended).
     pub fn note_ended(&mut self, number: u64) -> Option<u64> {
         let before = std::mem::replace(&mut self.ended_below, number + 1);
         self.begun.iter().rev().map(|&(_, first)| first).find(|&first| first <= number).filter(|&first| first >= before)
@@ -78,21 +114,11 @@ impl Log {
 }
 
 impl LogWrite {
+    pub fn blocks(&self) -> &[u8] {
+        &self.memory[self.start..]
+    }
+
     pub fn size(&self) -> u64 {
-        (self.header.len() + self.bytes.len()) as u64
+        self.blocks().len() as u64
     }
-
-    /// Writes without syncing.
-    pub fn write(&self, files: &impl LogFiles) -> io::Result<()> {
-        files.write(self.segment, self.offset, [&self.header, &self.bytes])
-    }
-}
-
-/// Makes consecutive flushes durable, with one sync for each segment that they touch.
-pub fn write_and_sync(files: &impl LogFiles, writes: &[LogWrite]) -> io::Result<()> {
-    for in_segment in writes.chunk_by(|left, right| left.segment == right.segment) {
-        in_segment.iter().try_for_each(|write| write.write(files))?;
-        files.sync(in_segment[0].segment)?;
-    }
-    Ok(())
 }

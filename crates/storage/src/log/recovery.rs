@@ -6,22 +6,22 @@ use bytes::Bytes;
 use tidewater_protocol::Recovered;
 
 use super::{
-    Log, LogFiles, Mark,
-    frame::{self, SegmentHeader, Stamp},
+    Geometry, Log, LogFiles, Mark,
+    frame::{self, SEGMENT_HEADER_BYTES, SegmentHeader, Stamp},
 };
 
 impl Log {
     /// Keeps the valid prefix, syncs it, and removes the rest. The result has no heads: those are the store's.
     ///
-    /// `life` must differ at each start. A segment takes flushes while they fit in `segment_bytes`, and always one.
-    pub fn recover(files: &impl LogFiles, life: u64, segment_bytes: u64) -> io::Result<(Log, Recovered)> {
+    /// `life` must differ at each start.
+    pub fn recover(files: &impl LogFiles, life: u64, geometry: Geometry) -> io::Result<(Log, Recovered)> {
         let (begun, [segment, offset, chain, next_flush, ended_below]) = Default::default();
-        let mut log = Log { segment_bytes, life, begun, segment, offset, chain, next_flush, ended_below };
+        let mut log = Log { geometry, life, begun, segment, offset, chain, next_flush, ended_below };
         let (mut flushes, mut valid_lengths, mut last) = (Vec::new(), Vec::new(), None);
         let segments = files.list()?;
         for &segment in &segments {
             let content = files.read(segment)?;
-            let Some(valid_length) = log.follow(segment, content.clone(), &mut flushes) else { break };
+            let Some(valid_length) = log.follow(segment, &content, &mut flushes) else { break };
             valid_lengths.push(valid_length);
             last = Some((segment, content));
         }
@@ -65,7 +65,7 @@ impl Log {
                 return Ok(true);
             }
             // The rest are files that were kept for reuse, and reading them all would slow every start.
-            unbegun = if SegmentHeader::decode(segment, &mut content.clone()).is_some() { 0 } else { unbegun + 1 };
+            unbegun = if SegmentHeader::decode(segment, &content).is_some() { 0 } else { unbegun + 1 };
             if unbegun == 2 {
                 break;
             }
@@ -74,9 +74,8 @@ impl Log {
     }
 
     /// Extends the log with a segment's valid frames, and returns their extent. `None` if it does not follow on.
-    fn follow(&mut self, segment: u64, mut content: Bytes, flushes: &mut Vec<(u64, Bytes)>) -> Option<u64> {
-        let length = content.len();
-        let (header, checksum) = SegmentHeader::decode(segment, &mut content)?;
+    fn follow(&mut self, segment: u64, content: &Bytes, flushes: &mut Vec<(u64, Bytes)>) -> Option<u64> {
+        let (header, checksum) = SegmentHeader::decode(segment, content)?;
         let is_oldest = self.begun.is_empty();
         if !is_oldest && (header.previous, header.first_flush) != (self.chain, self.next_flush) {
             return None;
@@ -86,11 +85,13 @@ impl Log {
         self.segment = segment + 1;
         self.chain = checksum;
         self.next_flush = header.first_flush;
-        while let Some((bytes, checksum)) = frame::decode(self.chain, &mut content) {
+        let mut end = SEGMENT_HEADER_BYTES;
+        while let Some((bytes, checksum)) = frame::find_next(self.chain, content, &mut end) {
             flushes.push((self.next_flush, bytes));
             self.chain = checksum;
             self.next_flush += 1;
         }
-        Some((length - content.len()) as u64)
+        // Cutting a file within a block would write that block again.
+        Some(end.next_multiple_of(self.geometry.block_bytes).min(content.len()) as u64)
     }
 }

@@ -72,7 +72,9 @@ impl Merge {
         let turns = &TURNS[usize::from(folder.shard.0) % TURNS.len()];
         let flags = Arc::new(Flags::default());
         let shared = flags.clone();
+        let delay = crate::slow_syncs::SyncDelay::of_this_thread();
         let thread = thread::Builder::new().name("store-merge".into()).spawn(move || {
+            delay.apply_to_this_thread();
             lower_thread_priority(PRIORITY_STEPS);
             let merged = merge(&runs, RunWriter::new(folder, Purpose::Lasting, older), turns, &shared.is_cancelled);
             shared.has_ended.store(true, Ordering::Release);

@@ -126,6 +126,7 @@ impl Drop for SettledStore {
 
 impl Shared {
     fn enter_thread(&self) {
+        self.folder.delay.apply_to_this_thread();
         lower_thread_priority(PRIORITY_STEPS);
     }
 

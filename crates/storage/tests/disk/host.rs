@@ -2,6 +2,7 @@
 
 use std::{
     fs,
+    os::fd::{BorrowedFd, RawFd},
     path::{Path, PathBuf},
     sync::{
         Arc,
@@ -11,6 +12,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tidewater_protocol::{Input, Recovered, ShardId, StoreChange, StoreView};
 use tidewater_storage::{Disk, DiskConfig, DiskError, OpenError};
 
@@ -23,6 +25,7 @@ pub struct Host {
     pub disk: Disk,
     pub recovered: Recovered,
     woken: Receiver<()>,
+    ring: Option<RawFd>,
 }
 
 pub fn config(folder: &Path) -> DiskConfig {
@@ -38,13 +41,29 @@ impl Host {
     pub fn with(config: DiskConfig) -> Result<Host, OpenError> {
         let (wake, woken) = mpsc::channel();
         let (disk, recovered) = Disk::open(config, Arc::new(move || wake.send(()).unwrap_or(())))?;
-        Ok(Host { disk, recovered, woken })
+        Ok(Host { disk, recovered, woken, ring: None })
+    }
+
+    /// Where io_uring is forbidden, it stays with threads, as a node does.
+    pub fn with_ring_if(mut self, is_wanted: bool) -> Host {
+        self.ring = is_wanted.then(|| self.disk.use_io_uring().ok()).flatten();
+        self
+    }
+
+    fn sleep_until_woken(&self) {
+        let Some(ring) = self.ring else { return self.woken.recv_timeout(PATIENCE).expect("the disk never answered") };
+        // SAFETY: the descriptor is open for as long as the disk is.
+        let mut watched = [PollFd::from_borrowed_fd(unsafe { BorrowedFd::borrow_raw(ring) }, PollFlags::IN)];
+        eventually("an answer from the disk", || {
+            self.woken.try_recv().is_ok()
+                || poll(&mut watched, Some(&Timespec { tv_sec: 0, tv_nsec: 1_000_000 })) == Ok(1)
+        });
     }
 
     /// Polls only when woken, so a missing wake-up fails the test.
     pub fn wait_for(&mut self, mut is_wanted: impl FnMut(&Input) -> bool) -> Result<(), DiskError> {
         loop {
-            self.woken.recv_timeout(PATIENCE).expect("the disk never answered");
+            self.sleep_until_woken();
             let mut inputs = Vec::new();
             self.disk.take_done(&mut inputs)?;
             if inputs.iter().any(&mut is_wanted) {

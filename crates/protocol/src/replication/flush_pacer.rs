@@ -1,0 +1,113 @@
+//! How many flushes may be in flight, and how far apart they start: delay-based congestion control for the disk.
+//!
+//! Flushes start evenly spaced, because started greedily they bunch, and a record waits for nearly two flushes. The base
+//! latency is that of a flush that began with none in flight, and any time beyond it is queueing, as in TCP Vegas. A little
+//! queueing widens the spacing. When a long queue seems to stand, the flushes drain and one goes alone, as in BBR. If that is
+//! quick, the window halves: on a disk that takes one write at a time, records then share the next flush instead of waiting
+//! behind sixteen. If it is as slow, the disk itself has become slower, and overlap still pays.
+
+use crate::{Micros, Settings};
+
+/// On a disk with no delay to speak of, closer flushes would spend wake-ups to save microseconds.
+const LEAST_SPACING: Micros = 150;
+/// What looks like queueing may be the disk's own jitter, and then wider spacing is only more waiting.
+const MOST_SPACING_FOR_QUEUEING: Micros = 1_500;
+/// After this many flushes in a row with no long queue, the window doubles.
+const FLUSHES_BEFORE_GROWTH: usize = 32;
+
+/// A check of whether flushes that took this long were queueing.
+#[derive(Clone, Copy)]
+enum Probe {
+    Draining(Micros),
+    InFlight(Micros),
+}
+
+pub struct FlushPacer {
+    depth: usize,
+    window: usize,
+    /// How long flushes have taken lately.
+    duration: Micros,
+    base_latency: Micros,
+    queueing: Micros,
+    /// Whether the last flush met a long queue, and how many in a row have fared alike.
+    streak: (bool, usize),
+    probe: Option<Probe>,
+}
+
+impl FlushPacer {
+    pub fn new(settings: &Settings) -> FlushPacer {
+        let (depth, expected) = (settings.flush_depth.max(1), settings.flush);
+        FlushPacer {
+            depth,
+            window: depth,
+            duration: expected,
+            base_latency: expected,
+            queueing: 0,
+            streak: (false, 0),
+            probe: None,
+        }
+    }
+
+    /// How many flushes may be in flight.
+    pub fn window(&self) -> usize {
+        if matches!(self.probe, Some(Probe::Draining(_))) { 1 } else { self.window }
+    }
+
+    /// The least time between the starts of two flushes.
+    pub fn spacing(&self) -> Micros {
+        let for_queueing = (self.queueing * 5 / 2).clamp(LEAST_SPACING, MOST_SPACING_FOR_QUEUEING);
+        let even = (self.base_latency + self.queueing).min(self.latency_with_long_queue()) / self.window as u64;
+        // A lone flush is paced by its own end.
+        if self.window == 1 { 0 } else { even.max(for_queueing) }
+    }
+
+    /// The longest that it is worth waiting for a flush to start.
+    pub fn longest_wait(&self) -> Micros {
+        2 * (self.duration / self.depth as u64).max(self.spacing()).max(LEAST_SPACING)
+    }
+
+    pub fn note_began_alone(&mut self) {
+        if let Some(Probe::Draining(took)) = self.probe {
+            self.probe = Some(Probe::InFlight(took));
+        }
+    }
+
+    pub fn note_ended(&mut self, took: Micros, began_alone: bool) {
+        // One stall, or a pause of the whole process, must not slow the flushes after it.
+        self.duration = (self.duration * 31 + took.min(2 * self.duration + LEAST_SPACING)) / 32;
+        if began_alone {
+            // It may rise at once, since the next quick flush corrects it.
+            self.base_latency = took.max((self.base_latency * 3 + took) / 4);
+        }
+        self.base_latency = self.base_latency.min(self.duration.max(took));
+        self.queueing = (self.queueing * 31 + took.saturating_sub(self.base_latency).min(2 * self.queueing + 50)) / 32;
+        match self.probe {
+            None => self.extend_streak(took),
+            Some(Probe::Draining(_)) => {}
+            Some(Probe::InFlight(took_together)) => {
+                (self.base_latency, self.probe) = (took, None);
+                if took_together > self.latency_with_long_queue() {
+                    self.window = self.window.div_ceil(2);
+                } else {
+                    self.queueing = 0;
+                }
+            }
+        }
+    }
+
+    fn latency_with_long_queue(&self) -> Micros {
+        self.base_latency + (self.base_latency / 2).max(MOST_SPACING_FOR_QUEUEING)
+    }
+
+    fn extend_streak(&mut self, took: Micros) {
+        let has_queued = took > self.latency_with_long_queue();
+        let count = if self.streak.0 == has_queued { self.streak.1 + 1 } else { 1 };
+        self.streak = (has_queued, 0);
+        match has_queued {
+            // One stall delays one window of flushes, and no more.
+            true if count > 2 * self.window => self.probe = Some(Probe::Draining(took)),
+            false if count == FLUSHES_BEFORE_GROWTH => self.window = self.depth.min(2 * self.window),
+            _ => self.streak.1 = count,
+        }
+    }
+}

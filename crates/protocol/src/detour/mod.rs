@@ -89,6 +89,7 @@ impl Detours {
         let via = route.via();
         if via != before {
             self.outputs.push_back(Output::Event(Event::Detour { to, via }));
+            self.forgive_links_if_most_fail(now);
         }
         probe.into_iter().for_each(|probe| self.send_probes(to, probe, layout));
         match via {
@@ -135,6 +136,14 @@ impl Detours {
     /// How many nodes are reached through a relay.
     pub fn count(&self) -> usize {
         self.routes.values().filter(|route| route.via().is_some()).count()
+    }
+
+    /// The fault is then probably in this node, and says nothing of how soon any one link can be trusted again.
+    fn forgive_links_if_most_fail(&mut self, now: Micros) {
+        let failing = self.routes.values().filter(|route| route.has_lost_a_race_lately(now)).count();
+        if failing > (self.routes.len() / 2).max(1) {
+            self.routes.values_mut().for_each(Route::forgive_relapses);
+        }
     }
 
     /// The direct link always gets one. So does the relay in use, and if the route is late, another that races it.

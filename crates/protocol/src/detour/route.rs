@@ -47,6 +47,7 @@ pub struct Route {
     relapses: u32,
     /// When the direct link ended its probation, unless a race has been lost since.
     returned: Option<Micros>,
+    last_lost_race: Option<Micros>,
 }
 
 impl Route {
@@ -65,6 +66,14 @@ impl Route {
     /// Much later than it was last time, and so not merely long.
     pub fn is_lost(&self, now: Micros) -> bool {
         self.wait(now) >= 2 * self.round_trip + self.patience
+    }
+
+    pub fn has_lost_a_race_lately(&self, now: Micros) -> bool {
+        self.last_lost_race.is_some_and(|lost| now < lost + FORGIVEN_AFTER)
+    }
+
+    pub fn forgive_relapses(&mut self) {
+        self.relapses = 0;
     }
 
     /// Settles the way for a message that is about to be sent. Gives a probe, if one should go with it.
@@ -118,6 +127,7 @@ impl Route {
 
     /// Only a link's own relapses count against it. If its relay has lost a race too, the fault is probably in a node.
     fn count_lost_race(&mut self, now: Micros) {
+        self.last_lost_race = Some(now);
         let has_relapsed = self.returned.take().is_some_and(|returned| now - returned < FORGIVEN_AFTER);
         self.relapses = if has_relapsed { (self.relapses + 1).min(MOST_DOUBLINGS) } else { 0 };
     }

@@ -28,6 +28,9 @@ combinator give a signal back, which closed the two gaps that [the protocol's pa
 | TypeScript: V8's promise hooks, or async stack traces | Not built. The first cannot link an early element of `Promise.all` to the whole, and the second differs between versions, which would break replays. |
 | **TypeScript: the subclass, and wrappers round the four combinators** | Exact for a flow's own promises. An abandoned async function still looks like an awaited one. So a run that fails names an effect that a function received while an older wait was open. That can be a needless doubt, but the effect does stand. |
 
+Giving a result up at the end brought back the first of the attacks. After a `Promise.race` with a timer and a second try, the first try's undo came last, and took the second back. I found that by reading, after the sweeps had passed,
+since generated code drops its losers at once. Such a chain is now named, and not undone.
+
 A cancellation that crossed `continue-as` at first failed the run, as the protocol said. The generated accounts found that in one seed of 60: their code catches that failure, and had no chance to. It now passes to the successor.
 
 ## The journal

@@ -185,6 +185,13 @@ impl Debts {
         std::mem::take(&mut self.losers)
     }
 
+    /// Forgets the undos of the chains that have been abandoned since this news was taken, and puts that back.
+    pub(super) fn forgive_new_losers(&mut self, earlier_news: BTreeSet<u32>) {
+        let chains = std::mem::replace(&mut self.losers, earlier_news);
+        self.pending.retain(|undos| !chains.contains(&undos.position));
+        self.owed.retain(|debt| !debt.is_for_any(&chains) || debt.failure.is_some());
+    }
+
     /// Whether any of these `chains` has a step to undo. Those that are `back` come with how many steps succeeded.
     pub(super) fn owes_for(&self, chains: &BTreeSet<u32>, back: &[(u32, u32)]) -> bool {
         let has_succeeded = |chain, step| back.iter().any(|&(at, succeeded)| at == chain && step < succeeded);

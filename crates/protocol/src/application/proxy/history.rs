@@ -1,12 +1,15 @@
 //! What a run's worker has been told and has decided. It is sent whole to a worker that lacks the run, whose replay must
 //! then give the same commands.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use smallvec::SmallVec;
 
-use super::decision::{Command, Decision, Misfit, Names, Seed};
+use super::decision::{Command, Decision, Misfit, Names, Seed, Wait};
 use crate::{Outcome, application::limits::JOURNAL_BYTES, codec, frames};
 
 /// By the numbers of their commands.
@@ -135,9 +138,7 @@ impl History {
         if let Some(end) = commands.iter().position(Command::is_ending) {
             return if end + 1 == commands.len() { Ok(()) } else { Err("its worker sent commands after its end") };
         }
-        let dropped =
-            commands.iter().filter_map(|it| if let Command::Drop(number) = it { Some(*number) } else { None });
-        let dropped: BTreeSet<u32> = dropped.collect();
+        let dropped: BTreeSet<u32> = dropped_by(commands).collect();
         let mut awaited = self.awaited.iter().copied().chain(self.asked + 1..=asked);
         if awaited.all(|number| dropped.contains(&number)) { Err("its code waits for nothing") } else { Ok(()) }
     }
@@ -168,6 +169,32 @@ impl History {
         }
     }
 
+    /// The chains that the last decision gives up as the code succeeds, and that a later chain may have replaced: one that stands,
+    /// and has the key of one of their undos. An undo knows only its key and input, so it would take back that second try.
+    pub(super) fn replaced_chains(&self) -> Vec<u32> {
+        let Some((_, last)) = self.decided.last() else { return vec![] };
+        let given_up: BTreeSet<u32> = dropped_by(&last.commands).chain(self.awaited.iter().copied()).collect();
+        if given_up.is_empty() {
+            return vec![];
+        }
+        let dropped: BTreeSet<u32> = self.decided.iter().flat_map(|(_, it)| dropped_by(&it.commands)).collect();
+        let (mut number, mut candidates, mut last_uses) = (0, vec![], BTreeMap::new());
+        for (turn, (_, decision)) in self.decided.iter().enumerate() {
+            for command in &decision.commands {
+                number += u32::from(matches!(command, Command::Ask(..)));
+                let Command::Ask(_, Wait::Chain(steps)) = command else { continue };
+                let owners: Vec<_> = steps.hops.iter().map(|hop| hop.shard).zip(steps.keys.iter()).collect();
+                if given_up.contains(&number) {
+                    candidates.extend(steps.undos.iter().map(|&(step, _)| (number, turn, owners[step as usize])));
+                } else if !dropped.contains(&number) && number <= self.asked {
+                    last_uses.extend(owners.into_iter().map(|owner| (owner, turn)));
+                }
+            }
+        }
+        candidates.retain(|(_, turn, owner)| last_uses.get(owner) > Some(turn));
+        candidates.into_iter().map(|(number, ..)| number).collect()
+    }
+
     /// Each with whether the code must know it.
     fn patches(&self) -> impl Iterator<Item = (&str, bool)> {
         self.decided.iter().flat_map(|(_, decision)| &decision.commands).filter_map(|command| match command {
@@ -175,6 +202,10 @@ impl History {
             _ => None,
         })
     }
+}
+
+fn dropped_by(commands: &[Command]) -> impl Iterator<Item = u32> {
+    commands.iter().filter_map(|command| if let Command::Drop(number) = command { Some(*number) } else { None })
 }
 
 fn misfit(decision: usize, journaled: &str, replayed: &str) -> Misfit {

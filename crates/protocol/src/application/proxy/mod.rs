@@ -145,6 +145,10 @@ impl<'a> Proxy<'a> {
     /// Gives the command that ends the code, if there is one.
     fn apply<'d>(&mut self, decision: &'d Decision) -> Option<&'d Command> {
         self.flow.reach(decision.time_ms.saturating_mul(MILLISECOND));
+        if let Some(Command::Return(_) | Command::ContinueAs(_)) = decision.commands.last() {
+            let replaced = self.history().replaced_chains();
+            replaced.into_iter().for_each(|number| self.give_up_without_undos(number));
+        }
         let mut given_back = BTreeMap::new();
         for command in &decision.commands {
             match command {
@@ -189,6 +193,13 @@ impl<'a> Proxy<'a> {
         self.history().awaited.remove(&number);
         self.waits.end(number);
         self.flow.exchange().abandon_held_by(number.into());
+    }
+
+    /// Its steps stand, and the run's ending names them.
+    fn give_up_without_undos(&mut self, number: u32) {
+        let others = self.flow.exchange().debts.take_news_of_losers();
+        self.give_up(number);
+        self.flow.exchange().debts.forgive_new_losers(others);
     }
 
     fn hear(&self, number: u32, branch: &Branch) {

@@ -45,6 +45,9 @@ impl Drop for AtWorker {
 impl Workflows {
     /// Sends the run's open activation, unless that is with a worker already.
     pub(super) fn activate(&mut self, id: RunId, context: &mut Context) {
+        if !context.catalog.has_remote() {
+            return;
+        }
         let Some(Run { start, progress, .. }) = self.live.get_mut(&id).map(Box::as_mut) else { return };
         let Phase::Running(running) = &mut progress.phase else { return };
         if !running.execution.history().is_some_and(|history| history.needs_worker())

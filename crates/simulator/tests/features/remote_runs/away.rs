@@ -188,3 +188,30 @@ fn a_decision_that_no_journal_could_hold_fails_its_run_and_names_what_stands() {
     assert!(failure.is_over_limit() && failure.reason().ends_with("(1): step 0 `desk/charge`."), "{failure}");
     assert_eq!(stage::points_of(&cluster, FILE.id()), []);
 }
+
+/// As after a `Promise.race` with a timer, the first try is given up only when the code ends.
+#[test]
+fn a_first_try_that_is_given_up_at_the_end_is_named_and_does_not_undo_the_second() {
+    async fn twice(flow: Flow, second_hotel: &str, is_first_back: bool) -> Result<String, Failure> {
+        let mut first = flow.call(&CHARGE, "card", &1).then(&HOLD, "ritz").undo_with(&RELEASE).into_future();
+        flow.race(&mut first, flow.call(&FILE, "", &String::new())).await;
+        flow.call(&HOLD, second_hotel, &10).await?;
+        if is_first_back {
+            flow.sleep(A_SECOND).await?;
+        }
+        Ok(String::new())
+    }
+    let both = "Done, though the code gave up waiting (2): step 0 `desk/charge`, step 1 `desk/hold`.";
+    let charge = "Done, though the code gave up waiting (1): step 0 `desk/charge`.";
+    for (application, held, notes) in [
+        (build(|flow, ()| twice(flow, "ritz", true)), r#"{"ritz": 11}"#, both),
+        (build(|flow, ()| twice(flow, "ritz", false)), r#"{"ritz": 11}"#, both),
+        (build(|flow, ()| twice(flow, "savoy", true)), r#"{"savoy": 10}"#, charge),
+    ] {
+        let mut cluster = start(application);
+        ADA.start(&mut cluster, &());
+        assert_eq!((end(&mut cluster), holds(&mut cluster)), (Ok(String::new()), held.into()));
+        let Response::Ended { leftovers: Some(left), .. } = ADA.poll(&mut cluster) else { panic!("nothing is named") };
+        assert_eq!(left.notes, notes);
+    }
+}

@@ -120,7 +120,7 @@ impl Cause {
 /// The log entries in the bytes of a flush.
 pub fn points_in_flush(bytes: &[u8]) -> Vec<Point> {
     let mut points = vec![];
-    for DiskRecord { shard, entries, .. } in codec::decode_all(bytes).map_while(Result::ok) {
+    for DiskRecord { shard, entries, .. } in codec::decode_all::<DiskRecord>(bytes).map_while(Result::ok) {
         points.extend(entries.iter().map(|entry| Point { shard, incarnation: entry.id.term, index: entry.id.index }));
     }
     points
@@ -129,7 +129,7 @@ pub fn points_in_flush(bytes: &[u8]) -> Vec<Point> {
 /// Those among them that leave no learner, each with the last voter, which may just have been promoted or reinstated.
 pub fn promotions_in_flush(bytes: &[u8]) -> Vec<(Point, NodeId)> {
     let mut promotions = vec![];
-    for DiskRecord { shard, entries, .. } in codec::decode_all(bytes).map_while(Result::ok) {
+    for DiskRecord { shard, entries, .. } in codec::decode_all::<DiskRecord>(bytes).map_while(Result::ok) {
         for entry in entries.iter() {
             let Payload::Members(members) = &entry.payload else { continue };
             let point = Point { shard, incarnation: entry.id.term, index: entry.id.index };

@@ -8,7 +8,7 @@ use crate::{Incarnation, Layout, ShardId};
 
 /// There is no vote here. A restarted replica casts none in the term that it finds, so it need not remember the last.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct DiskRecord {
+pub struct DiskRecord<E = Entry> {
     pub shard: ShardId,
     pub term: Incarnation,
     pub commit: u64,
@@ -16,7 +16,7 @@ pub struct DiskRecord {
     pub is_damaged: bool,
     /// The entry before `entries`. If the log so far lacks it, the log starts afresh from here.
     pub previous: EntryId,
-    pub entries: SmallVec<[Entry; 2]>,
+    pub entries: SmallVec<[E; 2]>,
 }
 
 impl DiskRecord {

@@ -25,6 +25,12 @@ pub struct Log {
     /// The entry before the first one held.
     base: EntryId,
     entries: VecDeque<Entry>,
+    /// The last entry, and an index from which all have its term. Raft keeps asking about the newest entries, which
+    /// have left the processor's cache by then.
+    last: EntryId,
+    last_term_from: u64,
+    /// No entry beyond this index changes the members.
+    last_change: u64,
     bytes: usize,
     appended_bytes: usize,
     /// What is left of the last block.
@@ -33,7 +39,7 @@ pub struct Log {
 
 impl Log {
     pub fn after(base: EntryId) -> Log {
-        Log { base, ..Log::default() }
+        Log { base, last: base, last_term_from: base.index, ..Log::default() }
     }
 
     pub fn base(&self) -> EntryId {
@@ -41,7 +47,7 @@ impl Log {
     }
 
     pub fn last(&self) -> EntryId {
-        self.entries.back().map_or(self.base, |entry| entry.id)
+        self.last
     }
 
     pub fn bytes(&self) -> usize {
@@ -56,6 +62,7 @@ impl Log {
     pub fn id_at(&self, index: u64) -> Option<EntryId> {
         match index.checked_sub(self.base.index)? {
             0 => Some(self.base),
+            _ if index >= self.last_term_from => (index <= self.last.index).then_some(EntryId { index, ..self.last }),
             offset => self.entries.get(offset as usize - 1).map(|entry| entry.id),
         }
     }
@@ -66,6 +73,14 @@ impl Log {
 
     pub fn entry(&self, index: u64) -> &Entry {
         &self.entries[(index - self.base.index - 1) as usize]
+    }
+
+    /// The members that the entry at this index names, if it is a change of them.
+    pub fn change_at(&self, index: u64) -> Option<&Members> {
+        match &(index <= self.last_change).then(|| self.entry(index))?.payload {
+            Payload::Members(members) => Some(members),
+            Payload::Items(_) => None,
+        }
     }
 
     pub fn entries_after(&self, index: u64) -> impl DoubleEndedIterator<Item = &Entry> {
@@ -80,10 +95,17 @@ impl Log {
 
     /// Replaces any entry at its index, and all after that.
     pub fn append(&mut self, mut entry: Entry) {
-        while let Some(replaced) = self.entries.pop_back_if(|last| last.id.index >= entry.id.index) {
-            self.bytes -= replaced.size();
+        if entry.id.index <= self.last.index || entry.id.term != self.last.term {
+            self.last_term_from = entry.id.index;
+            while let Some(replaced) = self.entries.pop_back_if(|last| last.id.index >= entry.id.index) {
+                self.bytes -= replaced.size();
+            }
         }
-        assert_eq!(entry.id.index, self.last().index + 1, "a log has no gaps");
+        assert_eq!(entry.id.index, self.base.index + self.entries.len() as u64 + 1, "a log has no gaps");
+        self.last = entry.id;
+        if matches!(entry.payload, Payload::Members(_)) {
+            self.last_change = entry.id.index;
+        }
         if let Payload::Items(items) = &mut entry.payload
             && (1..BLOCK_BYTES / 8).contains(&items.len())
         {

@@ -34,7 +34,7 @@ impl LogWriter {
     }
 
     /// Gives the number of the flush that will hold the record. Unless it `is_urgent`, it waits a moment for one that is.
-    pub fn append(&mut self, record: &DiskRecord, is_urgent: bool) -> u64 {
+    pub fn append(&mut self, record: &DiskRecord<impl serde::Serialize>, is_urgent: bool) -> u64 {
         let mut queue = FlushQueue::lock(&self.queue);
         self.has_begun_a_flush |= !queue.has_waiting() || (is_urgent && !queue.is_urgent);
         queue.is_urgent |= is_urgent;

@@ -12,6 +12,8 @@ use crate::{
 pub struct WalIndex {
     /// Flush numbers, each with the highest index in it that has not been replaced.
     flushes: VecDeque<(u64, u64)>,
+    /// The index of the newest of those, kept here so that an append need not fetch it from memory.
+    newest_index: u64,
     /// A flush that has all the unsaved entries once more, and makes the earlier ones needless when it has ended.
     copy: Option<u64>,
     /// The oldest flush that it needs, and how many bytes the node had logged when that was first so.
@@ -19,15 +21,22 @@ pub struct WalIndex {
 }
 
 impl WalIndex {
-    pub fn note(&mut self, flush: u64, record: &DiskRecord) {
-        let replaced = self.flushes.iter_mut().rev().take_while(|(_, last)| *last > record.previous.index);
-        replaced.for_each(|(_, last)| *last = record.previous.index);
-        self.flushes.push_back((flush, record.previous.index + record.entries.len() as u64));
+    pub fn note(&mut self, flush: u64, record: &DiskRecord<impl Sized>) {
+        if self.newest_index > record.previous.index {
+            let replaced = self.flushes.iter_mut().rev().take_while(|(_, last)| *last > record.previous.index);
+            replaced.for_each(|(_, last)| *last = record.previous.index);
+        }
+        self.push(flush, record);
     }
 
     pub fn note_copy(&mut self, flush: u64, record: &DiskRecord) {
         self.copy = Some(flush);
-        self.flushes.push_back((flush, record.previous.index + record.entries.len() as u64));
+        self.push(flush, record);
+    }
+
+    fn push(&mut self, flush: u64, record: &DiskRecord<impl Sized>) {
+        self.newest_index = record.previous.index + record.entries.len() as u64;
+        self.flushes.push_back((flush, self.newest_index));
     }
 
     pub fn note_pinned(&mut self, flush: u64, logged: usize) {

@@ -8,7 +8,7 @@ use super::{
 };
 use crate::{
     Incarnation, Layout, NodeId,
-    log::{DiskRecord, Entry, EntryId, Payload},
+    log::{DiskRecord, Entry, EntryId},
     message::{RaftKind, RaftMessage, ReplicaMessage},
     replication::LogWriter,
 };
@@ -139,7 +139,10 @@ impl Consensus {
 
     /// With the log's entries after `previous`.
     fn record_after(&self, previous: u64) -> DiskRecord {
-        let entries = self.log().entries_after(previous).cloned().collect();
+        self.record_of(previous, self.log().entries_after(previous).cloned().collect())
+    }
+
+    fn record_of<E>(&self, previous: u64, entries: SmallVec<[E; 2]>) -> DiskRecord<E> {
         let previous = self.log().id_at(previous).expect("nothing unsaved is trimmed");
         let (shard, is_damaged) = (self.shard, self.is_damaged);
         DiskRecord { shard, term: self.term(), commit: self.commit(), is_damaged, previous, entries }
@@ -155,7 +158,7 @@ impl Consensus {
     fn write(&mut self, flushes: &mut LogWriter) {
         let last = self.log().last();
         let previous = self.unwritten.take().map_or(last.index, |first| first - 1);
-        let record = self.record_after(previous);
+        let record = self.record_of(previous, self.raw.store().log.entries_after(previous).collect());
         let is_new_term = self.written_term.replace(record.term) != Some(record.term);
         let flush = flushes.append(&record, std::mem::take(&mut self.is_write_urgent) || is_new_term);
         self.wal_index.note(flush, &record);
@@ -169,8 +172,8 @@ impl Consensus {
         let before = self.members.version;
         while self.applicable < self.commit().min(self.flushed_index()) {
             self.applicable += 1;
-            if let Payload::Members(members) = &self.log().entry(self.applicable).payload {
-                self.commit_change((**members).clone(), layout);
+            if let Some(members) = self.log().change_at(self.applicable) {
+                self.commit_change(members.clone(), layout);
             }
         }
         self.raw.advance_apply_to(self.applicable);

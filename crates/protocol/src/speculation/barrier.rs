@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use smallvec::SmallVec;
+
 use super::{Fate, Fates, Point, Tag};
 use crate::{Micros, ShardId};
 
@@ -14,13 +16,16 @@ struct Waiter<Then> {
 /// Each waiter is filed under one undecided point of its tag, so a notice touches only those that it may free.
 pub struct Barrier<Then> {
     waiters: BTreeMap<(Point, u64), Box<Waiter<Then>>>,
+    /// Those under whose points anyone may be filed. Every leader on a thread is shown every notice, and most notices
+    /// are for the others.
+    shards: SmallVec<[ShardId; 16]>,
     arrivals: u64,
     released: Vec<(Then, Fate)>,
 }
 
 impl<Then> Default for Barrier<Then> {
     fn default() -> Self {
-        Barrier { waiters: BTreeMap::new(), arrivals: 0, released: vec![] }
+        Barrier { waiters: BTreeMap::new(), shards: SmallVec::new(), arrivals: 0, released: vec![] }
     }
 }
 
@@ -33,21 +38,30 @@ impl<Then> Barrier<Then> {
     fn file(&mut self, arrival: u64, mut waiter: Box<Waiter<Then>>, fates: &Fates) {
         match (fates.prune(&mut waiter.tag), waiter.tag.points().last()) {
             // The latest work is usually the last to be saved, so most waiters are filed once or twice.
-            (Fate::Undecided, Some(&latest)) => drop(self.waiters.insert((latest, arrival), waiter)),
+            (Fate::Undecided, Some(&latest)) => {
+                if !self.shards.contains(&latest.shard) {
+                    self.shards.push(latest.shard);
+                }
+                self.waiters.insert((latest, arrival), waiter);
+            }
             (fate, _) => self.released.push((waiter.then, fate)),
         }
     }
 
     /// More of this shard is known durable.
     pub fn advance(&mut self, shard: ShardId, fates: &Fates) {
+        let Some(place) = self.shards.iter().position(|&awaited| awaited == shard) else { return };
         let first = (Point { shard, incarnation: 0, index: 0 }, 0);
         while let Some((&key @ (point, arrival), _)) = self.waiters.range(first..).next()
             && point.shard == shard
-            && fates.of_point(point) != Fate::Undecided
         {
+            if fates.of_point(point) == Fate::Undecided {
+                return;
+            }
             let waiter = self.waiters.remove(&key).expect("it was just found");
             self.file(arrival, waiter, fates);
         }
+        self.shards.swap_remove(place);
     }
 
     /// A cut may decide any point of any waiter, not only the one that it is filed under.

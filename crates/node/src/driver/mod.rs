@@ -245,8 +245,7 @@ impl<'host> Driver<'host> {
         self.shards.tell_if_busy(&self.rests);
         self.read_mail(now)?;
 
-        let shards_due = self.shards.poll(&mut self.outputs)?;
-        self.shards.send_envelopes();
+        let shards_due = self.shards.poll(&mut self.outputs)?.min(self.shards.send_envelopes());
         let mut outputs = std::mem::take(&mut self.outputs);
         outputs.drain(..).try_for_each(|output| self.carry_out(now, output))?;
         self.outputs = outputs;

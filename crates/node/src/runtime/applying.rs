@@ -6,12 +6,18 @@ use std::{
     thread,
 };
 
-use tidewater_protocol::{Applier, Batch, Store, ThreadId};
+use tidewater_protocol::{Applier, Batch, MILLISECOND, Micros, Store, ThreadId};
+
+use crate::runtime::coalescing::Coalescing;
+
+/// Well within a tick, at which each follower wants its state machine back.
+const WAKE_INTERVAL: Micros = 12 * MILLISECOND;
 
 /// The thread ends when this is dropped. Its queue is bounded, since a follower has one batch under way.
 pub struct Applying {
     queue: Sender<Vec<Batch>>,
     gathered: Vec<Batch>,
+    wakes: Coalescing,
 }
 
 impl Applying {
@@ -21,17 +27,24 @@ impl Applying {
             let mut applier = Applier::new(store);
             arriving.into_iter().flatten().for_each(|batch| applier.apply(batch));
         })?;
-        Ok(Applying { queue, gathered: vec![] })
+        Ok(Applying { queue, gathered: vec![], wakes: Coalescing::default() })
     }
 
     pub fn add(&mut self, batch: Batch) {
+        if batch.is_full() {
+            self.wakes.note_urgent_job()
+        } else {
+            self.wakes.note_job()
+        }
         self.gathered.push(batch);
     }
 
-    pub fn hand_over(&mut self) {
-        if !self.gathered.is_empty() {
+    /// Says when to call it again at the latest.
+    pub fn hand_over(&mut self, now: Micros) -> Micros {
+        if self.wakes.should_wake(now, WAKE_INTERVAL) {
             // If the thread has panicked, the batch that it held tells the shard's.
             self.queue.send(std::mem::take(&mut self.gathered)).ok();
         }
+        self.wakes.due()
     }
 }

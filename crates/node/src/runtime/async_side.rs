@@ -4,7 +4,7 @@
 
 use std::{cell::Cell, future::pending, io, sync::Arc, thread, time::Duration};
 
-use tidewater_protocol::{LinkedCode, OutsideCall, Response, Unavailable};
+use tidewater_protocol::{LinkedCode, MILLISECOND, Micros, OutsideCall, Response, Unavailable};
 use tokio::{
     runtime,
     sync::{mpsc, oneshot},
@@ -19,9 +19,13 @@ use crate::{
     overload::{crowd, run_queue},
     runtime::{
         calls::{Calls, OwedAnswer},
+        coalescing::Coalescing,
         cores, reply,
     },
 };
+
+/// Responses that cross together also share their writes to clients.
+const RESPONSE_INTERVAL: Micros = MILLISECOND;
 
 thread_local! {
     static THIS_THREAD: Cell<Option<usize>> = const { Cell::new(None) };
@@ -84,6 +88,7 @@ pub struct AsyncSide {
 pub struct Jobs {
     side: AsyncSide,
     batches: Vec<Responses>,
+    wakes: Coalescing,
     calls: Vec<(OwedAnswer, OutsideCall)>,
 }
 
@@ -121,7 +126,8 @@ impl AsyncSide {
     }
 
     pub fn jobs(&self) -> Jobs {
-        Jobs { side: self.clone(), batches: self.runtimes.iter().map(|_| vec![]).collect(), calls: vec![] }
+        let batches = self.runtimes.iter().map(|_| vec![]).collect();
+        Jobs { side: self.clone(), batches, wakes: Coalescing::default(), calls: vec![] }
     }
 }
 
@@ -134,19 +140,24 @@ impl Jobs {
             None => (Response::Unavailable(Unavailable::Overloaded), Load::default()),
         };
         self.batches[thread].push((reply.sender, answer));
+        self.wakes.note_job();
     }
 
     pub fn call_outside(&mut self, owed: OwedAnswer, call: OutsideCall) {
         self.calls.push((owed, call));
     }
 
-    pub fn hand_over(&mut self) {
+    /// Says when to call it again at the latest.
+    pub fn hand_over(&mut self, now: Micros) -> Micros {
         if !self.calls.is_empty() {
             self.side.calls.begin(self.calls.drain(..));
         }
-        for (batch, (_, queue)) in self.batches.iter_mut().zip(&*self.side.runtimes).filter(|it| !it.0.is_empty()) {
-            assert!(queue.send(std::mem::take(batch)).is_ok(), "the async side runs as long as the process");
+        if self.wakes.should_wake(now, RESPONSE_INTERVAL) {
+            for (batch, (_, queue)) in self.batches.iter_mut().zip(&*self.side.runtimes).filter(|it| !it.0.is_empty()) {
+                assert!(queue.send(std::mem::take(batch)).is_ok(), "the async side runs as long as the process");
+            }
         }
+        self.wakes.due()
     }
 }
 
@@ -175,7 +186,7 @@ mod tests {
         let mut answer = |bytes| {
             let (reply, waiting) = Reply::new(Load::default());
             jobs.respond(reply, Response::Answer(Ok(Bytes::from(vec![0; bytes]))));
-            jobs.hand_over();
+            jobs.hand_over(jobs.wakes.due());
             waiting
         };
         let is_given = |it: oneshot::Receiver<Answer>| matches!(it.blocking_recv(), Ok((Response::Answer(_), _)));

@@ -4,6 +4,7 @@ pub mod applying;
 pub mod async_side;
 pub mod calls;
 pub mod clock;
+pub mod coalescing;
 pub mod cores;
 pub mod mailbox;
 pub mod poller;

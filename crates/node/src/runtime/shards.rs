@@ -153,7 +153,7 @@ impl Shards {
             let due = self.poll(&mut for_main)?;
             let outputs = for_main.drain(..).map(|output| Envelope::ForMain(ForMain::Output(output)));
             self.outgoing[ThreadId::MAIN.index()].extend(outputs);
-            self.send_envelopes();
+            let due = due.min(self.send_envelopes());
             rests.until(if self.has_mail() { 0 } else { due }, clock, |longest| {
                 if !self.workers.is_empty() {
                     return poller.wait(longest, &mut ready);
@@ -177,14 +177,14 @@ impl Shards {
         self.outgoing[thread.index()].push(Envelope::Input(input));
     }
 
-    pub fn send_envelopes(&mut self) {
+    /// Says when to call it again at the latest.
+    pub fn send_envelopes(&mut self) -> Micros {
         for (thread, envelopes) in (0..).map(ThreadId).zip(&mut self.outgoing) {
             if thread != self.wiring.thread && !envelopes.is_empty() {
                 self.wiring.mailboxes.of(thread).post(self.wiring.boot_id, envelopes.drain(..));
             }
         }
-        self.wiring.jobs.hand_over();
-        self.applying.hand_over();
+        self.wiring.jobs.hand_over(self.turn.began).min(self.applying.hand_over(self.turn.began))
     }
 
     pub fn tell_if_busy(&mut self, rests: &Rests) {

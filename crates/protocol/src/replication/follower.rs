@@ -63,6 +63,11 @@ impl Batch {
         self.0.lock().expect("applying an entry panicked")
     }
 
+    /// Whether its follower may have more entries that wait for it.
+    pub fn is_full(&self) -> bool {
+        self.lock().entries.iter().map(Entry::size).sum::<usize>() >= BATCH_BYTES
+    }
+
     fn is_done(&self) -> bool {
         self.0.try_lock().is_ok_and(|work| work.entries.is_empty())
     }

@@ -1177,3 +1177,9 @@ Many tests used sleepers to fill a shard's memory, which they no longer do. Thei
 | `a_trimmed_log_stays_small_…`, and half of the flushes in `overlapping_flushes_of_all_sizes_…`, write random bytes of the same length. | Equal bytes would compress, and fill no segment. |
 | The property test of recovery draws a block size for each life, and the simulator draws a kind of disk. | Stricter. |
 | The independent check's `gray-nodes`, `suspicion` and `stuck-disk` scenarios set `TIDEWATER_NO_IO_URING`. | They hold syncs with `strace`, which would miss those of the ring. |
+
+## Polling by utilization
+
+| change | reason |
+|---|---|
+| `a_busy_thread_spins_for_a_usual_wake_up_…` in `runtime/resting.rs` is replaced by `a_thread_polls_only_while_it_is_mostly_at_work_…`. | The estimate of a wake-up's time is gone. The new test still checks that a quiet thread does not spin, and that one late wake-up changes nothing. |

@@ -174,7 +174,7 @@ impl<'host> Driver<'host> {
                 part,
                 [disk.reader(), disk.reader()],
                 host.wiring(thread, &posts),
-                Rests::new(cores.has_spare),
+                Rests::new(cores.polls_above()),
             )?;
         }
         let handle = host.handle.clone();
@@ -194,7 +194,7 @@ impl<'host> Driver<'host> {
             wills: Wills::default(),
             delayed: DelayLine::new(),
             census: None,
-            rests: Rests::new(cores.has_spare),
+            rests: Rests::new(cores.polls_above()),
             warming: Warming::default(),
             logged_bytes: 0,
             thrift: MallocTrim::default(),

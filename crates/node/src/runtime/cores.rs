@@ -12,7 +12,7 @@ pub struct Cores {
     pub share: f32,
     pub shard_threads: usize,
     pub async_threads: usize,
-    /// Whether a thread may look for work for a moment before it sleeps, without keeping another from a core.
+    /// Whether the host is large for its nodes.
     pub has_spare: bool,
 }
 
@@ -22,6 +22,15 @@ impl Cores {
         let cores =
             Cores::for_share(std::thread::available_parallelism().map_or(1, usize::from) as f32 / neighbours as f32);
         Cores { shard_threads: shard_threads.unwrap_or(cores.shard_threads), ..cores }
+    }
+
+    /// The utilization above which a shard thread polls for work. It never does without a core to itself.
+    pub fn polls_above(self) -> f32 {
+        match (self.share > self.shard_threads as f32, self.has_spare) {
+            (false, _) => f32::INFINITY,
+            (true, false) => 0.6,
+            (true, true) => 0.35,
+        }
     }
 
     fn for_share(share: f32) -> Cores {

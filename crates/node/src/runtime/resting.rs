@@ -1,4 +1,7 @@
-//! How a thread passes the time between turns. Waking a thread costs its waker more than handling a message does.
+//! How a thread passes the time between turns: a busy one polls, and any other sleeps.
+//!
+//! Waking a thread costs its waker more than handling a message does. The kernel may also wake it onto a core that is in
+//! use, where it waits for a whole time slice with cold caches.
 
 use std::{io, thread, time::Duration};
 
@@ -6,21 +9,24 @@ use tidewater_protocol::Micros;
 
 use crate::runtime::clock::Clock;
 
-const LONGEST_SPIN: Micros = 100;
+const SPIN: Micros = 300;
+/// A longer turn or rest counts as this long, so that one stall or lull is soon forgotten.
+const LONGEST_SAMPLE: Micros = 4_000;
+const SAMPLES_AVERAGED: f32 = 64.0;
 
 pub struct Rests {
-    has_spare_cores: bool,
-    /// How long rests have lasted lately.
-    usual: Micros,
-    /// How late this thread wakes from a sleep, as a running median. Virtual machines differ in it severalfold.
-    wake_up: Micros,
+    polls_above: f32,
+    /// Moving averages of how long turns and rests last.
+    turn: f32,
+    rest: f32,
+    turn_began: Option<Micros>,
     /// The time spent looking for work, in all.
     pub spun: Micros,
 }
 
 impl Rests {
-    pub fn new(has_spare_cores: bool) -> Rests {
-        Rests { has_spare_cores, usual: 0, wake_up: 0, spun: 0 }
+    pub fn new(polls_above: f32) -> Rests {
+        Rests { polls_above, turn: 0.0, rest: 0.0, turn_began: None, spun: 0 }
     }
 
     /// Returns when there is work, or at `due`. `wait` waits for work for the given time, and says whether any came.
@@ -31,36 +37,37 @@ impl Rests {
         mut wait: impl FnMut(Duration) -> io::Result<bool>,
     ) -> io::Result<()> {
         let began = clock.now();
-        if due <= began {
-            return wait(Duration::ZERO).map(drop);
-        }
-        let mut is_roused = false;
-        while !is_roused && clock.now() < due.min(began + self.spin()) {
+        let (spin_until, mut now, mut is_roused) =
+            (if self.is_busy() { due.min(began + SPIN) } else { 0 }, began, false);
+        while !is_roused && now < spin_until {
             // A thread that was woken onto this core has real work.
             thread::yield_now();
             is_roused = wait(Duration::ZERO)?;
+            now = clock.now();
         }
-        let now = clock.now();
         self.spun += now - began;
         if !is_roused {
-            let left = due.saturating_sub(now);
-            wait(Duration::from_micros(left))?;
-            if let Some(lateness) = clock.now().checked_sub(due).filter(|_| left > 0) {
-                self.woke_late_by(lateness);
-            }
+            wait(Duration::from_micros(due.saturating_sub(now)))?;
+            now = clock.now();
         }
-        self.usual = (15 * self.usual + (clock.now() - began).min(4_000)) / 16;
+        self.note_rest(began, now);
         Ok(())
     }
 
-    /// A busy thread looks for work before it sleeps, for as long as a wake-up takes. Longer would waste more than a
-    /// wake-up costs, and shorter would spare few hops one.
-    fn spin(&self) -> Micros {
-        if self.has_spare_cores && self.usual < 2 * LONGEST_SPIN { self.wake_up } else { 0 }
+    /// How long turns have lasted lately.
+    pub fn usual_turn(&self) -> Micros {
+        self.turn as Micros
     }
 
-    fn woke_late_by(&mut self, lateness: Micros) {
-        self.wake_up = lateness.clamp(self.wake_up.saturating_sub(1), self.wake_up + 1).min(LONGEST_SPIN);
+    fn is_busy(&self) -> bool {
+        self.turn > self.polls_above * (self.turn + self.rest)
+    }
+
+    fn note_rest(&mut self, began: Micros, ended: Micros) {
+        let turn = self.turn_began.replace(ended).map_or(0, |turn_began| began - turn_began);
+        for (average, sample) in [(&mut self.turn, turn), (&mut self.rest, ended - began)] {
+            *average += (sample.min(LONGEST_SAMPLE) as f32 - *average) / SAMPLES_AVERAGED;
+        }
     }
 }
 
@@ -69,12 +76,19 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_busy_thread_spins_for_a_usual_wake_up_however_long_the_odd_one_takes() {
-        let mut rests = Rests { has_spare_cores: true, usual: 50, wake_up: 0, spun: 0 };
-        [30, 30, 30, 9_000].into_iter().cycle().take(400).for_each(|lateness| rests.woke_late_by(lateness));
-        assert!((30..=31).contains(&rests.spin()));
-
-        rests.usual = 1_000;
-        assert_eq!(rests.spin(), 0, "a quiet one would spin in vain");
+    fn a_thread_polls_only_while_it_is_mostly_at_work_however_short_its_rests_are() {
+        let (mut rests, mut now) = (Rests::new(0.6), 0);
+        let mut is_busy_after = |turns, turn, rest| {
+            for _ in 0..turns {
+                now += turn + rest;
+                rests.note_rest(now - rest, now);
+            }
+            rests.is_busy()
+        };
+        assert!(is_busy_after(400, 200, 30));
+        assert!(is_busy_after(1, 200, 9_000), "one late wake-up is no lull");
+        assert!(!is_busy_after(400, 30, 50));
+        assert!(!is_busy_after(400, 30, 1_000));
+        assert!(!is_busy_after(1, 1_000_000, 0), "one slow turn is no load");
     }
 }

@@ -379,7 +379,8 @@ impl<'host> Driver<'host> {
             Output::Send { to, message } => {
                 counters.tag_bytes_sent += message.tag().map_or(0, codec::size) as u64;
                 let (to, message) = self.detours.steer(to, message, &handle.shape().layout, now);
-                let lull = if message.may_wait() { LONGEST_WAIT } else { 0 };
+                let slack = if message.has_slack() { slack_for(self.rests.usual_turn()) } else { 0 };
+                let lull = if message.may_wait() { LONGEST_WAIT } else { slack };
                 match self.delayed.is_in_use() {
                     true => self.delayed.hold(now, to, message),
                     false => self.links.lock().send_by(lull, message.class(), to, &Frame::Message(message), counters),
@@ -405,6 +406,13 @@ impl<'host> Driver<'host> {
         }
         Ok(())
     }
+}
+
+/// How long a message with slack may wait for a write. Writes are much of a busy turn, so the longer the turns are, the
+/// more the chains gain from fewer of them. While turns are short, waiting gains nothing.
+fn slack_for(usual_turn: Micros) -> Micros {
+    const SHORT_TURN: Micros = 150;
+    (4 * usual_turn.saturating_sub(SHORT_TURN)).min(LONGEST_WAIT)
 }
 
 impl Drop for Driver<'_> {

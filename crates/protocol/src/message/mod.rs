@@ -349,6 +349,12 @@ impl Message {
         }
     }
 
+    /// Whether a busy link may keep it for a hop's time or two. The barrier that a notice opens also waits for an entry
+    /// that was logged at least one hop later, and no work in the cluster waits for a response.
+    pub fn has_slack(&self) -> bool {
+        matches!(self, Message::Durable(_) | Message::Response { .. })
+    }
+
     /// The tag that travels with it, if one does.
     pub fn tag(&self) -> Option<&Tag> {
         match self {

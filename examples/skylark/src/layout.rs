@@ -35,10 +35,11 @@ pub fn plan_for_this_host() -> Vec<ServicePlan> {
 }
 
 /// Few shards batch well, but a shard has one thread. The workflow's is the busiest, twice over if it awaits each step,
-/// and the two services with its key go along with it. Seat-hold has the contended keys.
+/// and the two services with its key go along with it. On a large host each shard thread of three nodes gets one of those.
+/// Seat-hold has the contended keys.
 fn shards(role: &str, cores: usize) -> usize {
     match (role, cores) {
-        (workflows::SERVICE | payment::SERVICE | confirmation::SERVICE, 24..) => 6,
+        (workflows::SERVICE | payment::SERVICE | confirmation::SERVICE, 24..) => 12,
         (_, 16..) => 3,
         (workflows::SERVICE, 8..) | (seat_hold::SERVICE, _) => 2,
         _ => 1,

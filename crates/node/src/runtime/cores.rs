@@ -37,7 +37,8 @@ impl Cores {
         let cores = share as usize;
         let async_threads = ((cores + 1) / 3).max(1);
         // Passing messages between threads costs as much as a second thread gains, so it takes three to be worth it.
-        let shard_threads = if cores < 4 { 1 } else { (1 + async_threads).clamp(3, MOST_SHARD_THREADS) };
+        // Shards are half of a saturated node's work.
+        let shard_threads = if cores < 4 { 1 } else { (1 + cores / 2).min(MOST_SHARD_THREADS) };
         Cores { share, shard_threads, async_threads, has_spare: cores >= 8 }
     }
 }

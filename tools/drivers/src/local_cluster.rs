@@ -112,6 +112,11 @@ impl LocalCluster {
         &self.target.cluster.nodes
     }
 
+    /// Of the nodes that should be running.
+    pub fn pids(&self) -> impl Iterator<Item = u32> {
+        self.pids.values().copied()
+    }
+
     pub fn node(&self, name: &str) -> &NodeInfo {
         self.nodes().iter().find(|node| node.name == name).expect("the name came from this cluster")
     }

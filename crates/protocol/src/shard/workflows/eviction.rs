@@ -25,6 +25,8 @@ use crate::{
 /// that its replay would take. Otherwise one that is signalled every few seconds would do little but replay.
 const UNITS_OF_A_STAY: usize = 200;
 const MOST_STAYS: usize = 30;
+/// So many sleepers in memory take about 10 MB.
+const FLOOD: usize = 1_000;
 
 #[derive(Default)]
 pub struct Evictions {
@@ -40,6 +42,16 @@ pub struct Evictions {
 }
 
 impl Evictions {
+    /// For how long a run sleeps before it is evicted. In a flood of sleepers that is less, and while others wait for
+    /// memory it goes at once.
+    pub fn stay(&self, shortages: &Shortages, env: &Environment) -> Micros {
+        match env.settings.evict_after {
+            _ if shortages.waiting() > 0 => 0,
+            usual if self.due.len() > FLOOD => usual / 4,
+            usual => usual,
+        }
+    }
+
     pub fn look_again(&mut self, id: RunId, run: &mut Run, when: Option<Micros>) {
         std::mem::replace(&mut run.eviction_due, when).into_iter().for_each(|due| _ = self.due.remove(&(due, id)));
         self.due.extend(when.map(|due| (due, id)));
@@ -96,11 +108,6 @@ pub fn is_open(key: &[u8], open: Slots, executor: &Executor, env: &Environment) 
     Start::try_id_in(key).is_some_and(|id| open.contains(executor.state_machine().label_for(id, &env.layout)))
 }
 
-/// For how long a run sleeps before it is evicted. While others wait for memory, it goes at once.
-pub fn stay_in_memory(shortages: &Shortages, env: &Environment) -> Micros {
-    if shortages.waiting() > 0 { 0 } else { env.settings.evict_after }
-}
-
 pub fn log(change: Eviction, executor: &mut Executor, context: &mut Context) {
     executor.log(Item::Eviction(Box::new(change)), context);
 }
@@ -117,15 +124,16 @@ impl Workflows {
             // Its next action, replay or subscription has it looked at again.
             return true;
         }
-        let stay = stay_in_memory(&self.shortages, context);
+        let stay = self.evictions.stay(&self.shortages, context);
         let stays = match run.progress.work / UNITS_OF_A_STAY {
             _ if is_crowded => 1,
             _ if run.has_met_cut => MOST_STAYS,
             more => MOST_STAYS.min(1 + more),
         };
+        let least_sleep = if stay == 0 { 0 } else { context.settings.evict_after };
         let may_go = context.now >= run.idle_since.saturating_add(stay.saturating_mul(stays as u64))
             && (context.now >= run.pinned_until || self.shortages.is_exempt(id))
-            && run.alarm.is_none_or(|alarm| alarm > context.wall_time().saturating_add(stay))
+            && run.alarm.is_none_or(|alarm| alarm > context.wall_time().saturating_add(least_sleep))
             && run.progress.newest.is_none_or(|action| !executor.head().undecided.contains(action))
             && run.progress.obstacle().is_none()
             && self.shortages.line_of(id).is_none()

@@ -2,7 +2,6 @@
 
 use super::{
     Run, Workflows,
-    eviction::stay_in_memory,
     phase::Phase,
     progress::{BYTES_OF_A_UNIT, Progress},
     tracing::trace_advance,
@@ -221,11 +220,8 @@ impl Workflows {
         let is_busy = run.is_busy(context);
         if !is_busy {
             run.idle_since = context.now;
-            self.evictions.look_again(
-                id,
-                run,
-                Some(context.now.saturating_add(stay_in_memory(&self.shortages, context))),
-            );
+            let stay = self.evictions.stay(&self.shortages, context);
+            self.evictions.look_again(id, run, Some(context.now.saturating_add(stay)));
         }
         if run.place.is_some() && !is_busy {
             self.admission.leave(run.place.take().expect("it has one"), context.now);

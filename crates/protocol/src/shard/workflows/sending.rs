@@ -4,7 +4,6 @@ use std::{collections::BTreeSet, ops::Bound};
 
 use super::{
     Run, Workflows,
-    eviction::stay_in_memory,
     progress::{BYTES_OF_A_UNIT, LOOKS_OF_A_UNIT, Sent},
 };
 use crate::{
@@ -58,7 +57,7 @@ impl Workflows {
         let (action_count, resend_delay) = (executor.action_count(), self.resending.delay(context));
         let under_way = self.run(id).progress.sent.len();
         self.slice.spend(under_way / LOOKS_OF_A_UNIT, context);
-        let (is_exempt, stay) = (self.shortages.is_exempt(id), stay_in_memory(&self.shortages, context));
+        let (is_exempt, stay) = (self.shortages.is_exempt(id), self.evictions.stay(&self.shortages, context));
         let waiters = self.run(id).waiters(executor.head());
         for which in 0..under_way {
             let &mut Run { ref start, original, attempt, ref mut progress, .. } = self.run(id);
@@ -90,7 +89,7 @@ impl Workflows {
             let is_child = sent.is_child(context);
             let kin = if is_child {
                 // Most children end before their step is first sent again, and are spared the subscription.
-                let is_long = sent.resends > 0 || original != id || stay < pause;
+                let is_long = sent.resends > 0 || original != id || stay == 0;
                 Some(Box::new(Kin {
                     original,
                     first_run: progress.lineage.map_or(original, |lineage| lineage.first),

@@ -26,6 +26,7 @@ the [first](promise-check-1.md), [second](promise-check-2.md), [third](promise-c
 | [clean-failures](clean-failures.md) | What a failure must name, which of a race's losers are undone, and how a retry goes on |
 | [continuing](continuing.md) | Going on under one id with an empty journal, and losing no signal |
 | [run-states](run-states.md) | A run's explicit states, and its execution as a cache |
+| [sleeping-runs](sleeping-runs.md) | Evicting sleeping runs to the store, under ids that services can forget |
 | [values](values.md) | How inputs, outputs and rows are encoded, and compared |
 | [catalog-and-host](catalog-and-host.md) | Keeping what an application declares apart from the code that runs it |
 | [values-read-back](values-read-back.md) | Checking values by a round trip and `==`, and waiting rather than dropping a field |

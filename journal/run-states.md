@@ -24,8 +24,6 @@ two runs of one build as well.
 
 ## Where the next states go
 
-- **A parked run** is `Unloaded` without being in the backlog. `catch_up` is already the one way from there to `Running`, and every result, order and parent's step passes it.
-  Parking must keep three things that are now asked of the execution: the time of its next alarm, its bytes for the room, and what it waits for, for listings.
-  Alarms do not pass `catch_up` yet, since only a running run has one.
+- **A parked run** was to be `Unloaded` without being in the backlog. That would have kept a `Run` in memory for each, so it [left the states altogether](sleeping-runs.md).
 - **An activation** is a wait of `Running`, as an alarm is. `Execution::next_due` is where the home learns of it, and `occur` journals the decision and runs the proxy on.
   A rollback makes the run `Unloaded` and gives it a new execution number, by which a late decision is known.

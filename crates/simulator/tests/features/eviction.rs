@@ -408,6 +408,20 @@ fn evicted_runs_move_in_a_split_with_their_timers_children_and_past_signals() {
 }
 
 #[test]
+fn runs_that_wake_and_sleep_all_through_a_split_each_go_on_once() {
+    const RUNS: usize = 100;
+    let mut cluster = start(Settings { evict_after: 0, ..Settings::default() });
+    start_many(&mut cluster, RUNS, |_| vec![Sleep(1); 4]);
+    cluster.grow(&Growth { shards: [("home".into(), 4)].into(), ..Growth::default() }, NodeId(0)).unwrap();
+    // A slow network keeps the slots frozen for several ticks.
+    cluster.conditions.latency = 20 * MILLISECOND;
+    cluster.run_for(10 * SECOND);
+    assert_eq!(cluster.come_to_rest().unwrap().len(), RUNS);
+    assert_eq!(check(&mut cluster), []);
+    assert!(cluster.coverage.count("evicted run moved") > 0);
+}
+
+#[test]
 fn an_evicted_run_calls_under_the_same_idempotency_key_after_a_restore() {
     let (mut old, run) = (start(Settings::default()), Role(NEAR, "ada"));
     run.start(&mut old, &vec![Await("child".into(), vec![Sleep(10)]), Mail]);

@@ -119,6 +119,16 @@ async fn measure(Arguments { sleepers, homes, rate, parents, all_due_after, scra
     let [median, p99, most] = [50, 99, 100].map(|percent| late[(late.len() - 1) * percent / 100]);
     println!("{} woke, late by {median:.0?} at the median, {p99:.0?} at p99 and {most:.0?} at most", late.len());
     println!("afterwards: {}", memory(&cluster));
+
+    // This parts what the sleepers need from what the allocator has kept of their starts.
+    let all: Vec<String> = cluster.nodes().iter().map(|node| node.name.clone()).collect();
+    cluster.kill(&all).await;
+    let killed = Instant::now();
+    cluster.restart(&all)?;
+    ensure!(cluster.client.await_view(ClusterView::is_healthy).await, "the cluster has not come back");
+    let healthy = killed.elapsed();
+    tokio::time::sleep(REST).await;
+    println!("healthy {healthy:.1?} after every node was killed: {}", memory(&cluster));
     Ok(())
 }
 

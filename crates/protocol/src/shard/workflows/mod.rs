@@ -66,7 +66,7 @@ use self::{
     shortage::Shortages,
     slice::Slice,
     stored_alarms::StoredAlarms,
-    subscriptions::Notification,
+    subscriptions::Notifications,
     trials::Trials,
 };
 use super::{
@@ -113,8 +113,7 @@ pub struct Workflows {
     activations: Activations,
     evictions: Evictions,
     stored_alarms: StoredAlarms,
-    /// For the workflows that have ended, and still have subscribers.
-    notifications: BTreeSet<Notification>,
+    notifications: Notifications,
     trials: Trials,
     child_room: ChildRoom,
     retention: Retention,
@@ -225,7 +224,7 @@ impl Workflows {
             activations: Activations::default(),
             evictions: Evictions::default(),
             stored_alarms: StoredAlarms::default(),
-            notifications: BTreeSet::new(),
+            notifications: Notifications::default(),
             trials: Trials::default(),
             child_room: ChildRoom::default(),
             retention: Retention::take_over(executor, context),
@@ -244,7 +243,8 @@ impl Workflows {
     /// For a new leader, and whenever a split has changed which slots the shard owns.
     pub fn take_stock_of_sleepers(&mut self, executor: &Executor) {
         self.stored_alarms = StoredAlarms::unread();
-        self.notifications = executor.head().resident.subscribers.keys().map(|key| (0, key.clone(), 0)).collect();
+        self.notifications = Notifications::default();
+        executor.head().resident.subscribers.keys().for_each(|key| self.notifications.add(0, key.clone(), 0));
     }
 
     pub fn tick(&mut self, executor: &mut Executor, context: &mut Context) {

@@ -262,7 +262,7 @@ impl Workflows {
             context.respond(client, ending.clone().into_response());
         }
         if executor.head().resident.subscribers.contains_key(&run.start.key) {
-            self.notifications.insert((context.now, run.start.key, 0));
+            self.notifications.add(context.now, run.start.key, 0);
         }
     }
 

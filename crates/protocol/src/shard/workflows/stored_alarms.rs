@@ -118,10 +118,9 @@ impl Workflows {
     }
 
     /// A workflow's timers stop once its `reloaded` runs have half of the room for starts, so that they keep no client out.
-    /// Children whose ends nobody has taken count too, or they would pile up while their parents' home is down.
     fn has_room_for_timer(&self, reloaded: usize, env: &Environment) -> bool {
         2 * self.places_taken(env) * reloaded / self.live.len().max(1) < env.settings.live_runs
-            && self.notifications.len() < 2 * env.settings.live_runs
+            && !self.notifications.is_backed_up(env)
             && self.has_room_to_reload(env)
     }
 }

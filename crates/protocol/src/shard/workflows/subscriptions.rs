@@ -4,6 +4,8 @@
 //! the child has ended, its home repeats a notification until the parent has durably stopped waiting, and keeps the
 //! ending until then. A notification only makes the parent send its step again, so any number of copies are harmless.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -14,7 +16,7 @@ use super::{
 };
 use crate::{
     Layout, Message, Micros, RunId, ShardId, Slots, StepId,
-    context::Context,
+    context::{Context, Environment},
     message::{Handoff, LeaderMessage},
     shard::executor::{Executor, Then},
     speculation::Tag,
@@ -25,6 +27,7 @@ use crate::{
 const MOST_SUBSCRIBERS: usize = 1_000;
 /// How often the pause before a notification is repeated doubles.
 const DOUBLINGS: u8 = 4;
+const MOST_RECENT: usize = 8_000;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Subscription {
@@ -42,8 +45,32 @@ impl Subscription {
     }
 }
 
-/// When to notify the subscribers of the workflow with this key, and how often that has been done.
-pub type Notification = (Micros, Bytes, u8);
+/// For the workflows that have ended, and may still have subscribers.
+#[derive(Default)]
+pub struct Notifications {
+    /// When to notify those of the workflow with this key, and how often the pause has doubled.
+    agenda: BTreeSet<(Micros, Bytes, u8)>,
+    /// How many of those are still repeated often.
+    recent: usize,
+}
+
+impl Notifications {
+    pub fn add(&mut self, due: Micros, child: Bytes, doublings: u8) {
+        self.recent += usize::from(self.agenda.insert((due, child, doublings)) && doublings < DOUBLINGS);
+    }
+
+    fn take_due(&mut self, now: Micros) -> Option<(Bytes, u8)> {
+        self.agenda.first().filter(|(due, ..)| *due <= now)?;
+        let (_, child, doublings) = self.agenda.pop_first()?;
+        self.recent -= usize::from(doublings < DOUBLINGS);
+        Some((child, doublings))
+    }
+
+    /// Whether children end faster than their parents take the results. The repeats would then crowd out the work.
+    pub fn is_backed_up(&self, env: &Environment) -> bool {
+        self.recent >= MOST_RECENT || self.agenda.len() >= 2 * env.settings.live_runs
+    }
+}
 
 fn send_once_saved(to: ShardId, message: Subscription, tag: Tag, executor: &mut Executor, context: &mut Context) {
     let message = Message::ForLeader { shard: to, sender: None, message: LeaderMessage::Subscription(message.into()) };
@@ -179,10 +206,7 @@ impl Workflows {
 
     /// Says whether a notification was due.
     pub fn notify_subscribers(&mut self, executor: &Executor, context: &mut Context) -> bool {
-        if self.notifications.first().is_none_or(|(due, ..)| *due > context.now) {
-            return false;
-        }
-        let (_, child, times) = self.notifications.pop_first().expect("it was just found");
+        let Some((child, times)) = self.notifications.take_due(context.now) else { return false };
         let subscribers = executor.head().resident.subscribers_of(&child);
         self.slice.spend(1 + subscribers.len(), context);
         if subscribers.is_empty() || self.by_key.contains_key(&child) {
@@ -199,7 +223,7 @@ impl Workflows {
             context.send_to_leader(step.run.home, LeaderMessage::Subscription(ended.into()));
         }
         let pause = context.settings.resend_after() << times;
-        self.notifications.insert((context.now + pause, child, DOUBLINGS.min(times + 1)));
+        self.notifications.add(context.now + pause, child, DOUBLINGS.min(times + 1));
         true
     }
 }

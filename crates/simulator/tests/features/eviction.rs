@@ -211,6 +211,32 @@ fn a_service_forgets_the_steps_of_an_evicted_run_and_still_knows_it_by_one_id() 
 }
 
 #[test]
+fn a_run_whose_eviction_is_lost_goes_on_under_its_old_id() {
+    let (mut cluster, run) = (start(Settings::default()), Role(NEAR, "ada"));
+    run.start(&mut cluster, &vec![NameRun, Listen, NameRun]);
+    cluster.run_for(SECOND / 2);
+    let home = cluster.members(HOME);
+    // The flushes are held from just before the tick that evicts it.
+    for _ in 0..1_000 {
+        cluster.run_for(50 * MILLISECOND - cluster.now() % (50 * MILLISECOND) - 1);
+        home.iter().for_each(|&node| cluster.hold_flushes(node));
+        cluster.run_for(2 * MILLISECOND);
+        if evicted(&cluster) == 1 {
+            break;
+        }
+        home.iter().for_each(|&node| cluster.release_flushes(node));
+    }
+    // Its chain takes the low watermark to the service.
+    cluster.submit(home[0], NEAR.start(cluster.layout(), "bob", &vec![NameRun], Until::Accepted));
+    cluster.run_for(300 * MILLISECOND);
+    home.iter().for_each(|&node| cluster.crash(node));
+    cluster.mend_everything();
+    tell(&mut cluster, NEAR, "ada", "go");
+    run.result(&mut cluster).unwrap();
+    assert_eq!(evicted(&cluster), 1, "it was never reloaded");
+}
+
+#[test]
 fn a_timeline_has_the_steps_from_before_and_after_an_eviction() {
     let (mut cluster, run) = (start(Settings::default()), Role(NEAR, "ada"));
     run.start(&mut cluster, &vec![NameRun, Sleep(5), NameRun]);

@@ -43,6 +43,8 @@ pub enum Observation {
     DeclinedCall(OutsideCall),
     /// A run shows as paused, for this reason, but only because workers or the external system that they call are down.
     HeldUp(String),
+    /// A worker ran a handler for the node.
+    HandlerRan(Box<tidewater_protocol::worker_core::HandlerRun>),
     /// This step's call, or a `resolve` of it, arrived there. Its node is the one that it left.
     ReachedOutside(StepId),
 }

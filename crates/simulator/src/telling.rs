@@ -23,6 +23,7 @@ impl Display for Observation {
             Observation::CalledOutside(call) => write!(out, "goes outside: {:?} {:?}", call.kind, call.input),
             Observation::DeclinedCall(call) => write!(out, "finds no worker for: {:?} {:?}", call.kind, call.input),
             Observation::HeldUp(why) => write!(out, "has a run held up: {why}"),
+            Observation::HandlerRan(run) => write!(out, "has a worker run {}", Brief(&run.transcript)),
             Observation::ReachedOutside(step) => write!(out, "is heard outside about step {}", Brief(step)),
         }
     }

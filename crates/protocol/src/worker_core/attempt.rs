@@ -8,8 +8,9 @@ use super::{
     state_view::{Ask, Pass, StateView},
 };
 use crate::{
-    Failure, HandlerId, LinkedCode, Outcome, State, StepId,
+    Failure, HandlerId, LinkedCode, Outcome, State, StepId, Transcript,
     application::Pace,
+    code_host::Access,
     frames::{self, ToNode, Value},
 };
 
@@ -19,6 +20,7 @@ pub struct Step {
     pub serial: u64,
     pub handler: HandlerId,
     pub pace: Pace,
+    pub is_traced: bool,
     /// `None` for a query.
     pub step: Option<StepId>,
     pub key: Box<str>,
@@ -32,11 +34,13 @@ pub struct Attempt {
     pub view: StateView,
     /// Whether the node has been sent writes to log.
     pub keeps_writes: bool,
+    /// Of the pass that gave the outcome, if the step is traced.
+    pub transcript: Option<Box<Transcript>>,
 }
 
 impl Attempt {
     pub fn new(step: Step, known: super::state_view::Known) -> Attempt {
-        Attempt { step, view: StateView::new(known), keeps_writes: false }
+        Attempt { step, view: StateView::new(known), keeps_writes: false, transcript: None }
     }
 
     /// Runs the handler, and writes either a `read` or the final reply.
@@ -44,7 +48,18 @@ impl Attempt {
         let Step { id, handler, pace, step, ref key, ref input, ref answer, .. } = self.step;
         let mut pass = Pass::begin(&mut self.view, id, ask);
         // A slot only says where the node stores a nested row, and never leaves the worker.
-        let ran = code.run(handler, &mut State { access: &mut pass, step, key, slot: 0 }, (input, answer));
+        let run =
+            |access: &mut dyn Access| code.run(handler, &mut State { access, step, key, slot: 0 }, (input, answer));
+        let (mut ran, mut transcript) = (None, None);
+        if self.step.is_traced {
+            let recorded = Transcript::record((input, answer), &mut pass, |access| {
+                ran = run(access);
+                Ok(Default::default())
+            });
+            transcript = Some(recorded);
+        } else {
+            ran = run(&mut pass);
+        }
         let (refusal, has_diverged) = pass.end();
         let mut put_off = |message: ToNode| _ = write_reply(out, id, &message);
         let outcome = match (ran, refusal) {
@@ -63,6 +78,7 @@ impl Attempt {
             }
             (Some(outcome), _) => outcome.flatten(),
         };
+        self.transcript = transcript.map(|it| Box::new(Transcript { outcome: outcome.clone(), ..it }));
         match self.write_outcome(&outcome, out) {
             Ok(is_whole) => self.keeps_writes = is_whole && outcome.err().is_none_or(|failure| failure.keeps_writes()),
             Err(error) => write_failure(out, id, &Failure::defect(format!("a value cannot be sent: {error}"))),

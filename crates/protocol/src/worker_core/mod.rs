@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, VecDeque};
 use self::connection::{Connection, Open};
 pub use self::{calls::CallJob, steps::StepJob};
 use crate::{
-    Application, HandlerId,
+    Application, HandlerId, StepId, Transcript,
     catalog::StepKind,
     frames::{Endpoint, Frame, Hello, LARGEST_FRAME, Manifest, ToNode, ToWorker, VERSION},
 };
@@ -35,6 +35,17 @@ struct Shared {
     events: VecDeque<WorkerEvent>,
     /// Calls outlast their connections.
     calls_under_way: usize,
+    /// Only for the simulator.
+    runs: Option<Vec<HandlerRun>>,
+}
+
+/// For the simulator: one attempt of a step that came to an outcome, as its handler saw it.
+#[derive(Clone, Debug)]
+pub struct HandlerRun {
+    pub connection: u64,
+    pub handler: HandlerId,
+    pub step: Option<StepId>,
+    pub transcript: Transcript,
 }
 
 /// The request beside which nothing may run.
@@ -102,7 +113,8 @@ fn malformed(why: impl ToString) -> Closing {
 impl WorkerCore {
     /// The manifest must be the application's.
     pub fn new(application: &Application, hello: Hello, manifest: Manifest) -> WorkerCore {
-        let shared = Shared { application: application.clone(), events: VecDeque::new(), calls_under_way: 0 };
+        let shared =
+            Shared { application: application.clone(), events: VecDeque::new(), calls_under_way: 0, runs: None };
         WorkerCore { shared, hello, manifest, connections: BTreeMap::new(), alone: None, is_draining: false }
     }
 
@@ -158,6 +170,11 @@ impl WorkerCore {
         }
         let ready = self.connections.iter_mut().filter(|(_, connection)| !connection.output.is_empty());
         ready.for_each(|(&number, connection)| write(number, &mut connection.output));
+    }
+
+    /// For the simulator. Runs are noted only from the first call on.
+    pub fn take_runs(&mut self) -> Vec<HandlerRun> {
+        self.shared.runs.replace(vec![]).unwrap_or_default()
     }
 
     pub fn next_event(&mut self) -> Option<WorkerEvent> {

@@ -9,7 +9,7 @@ use std::{
 };
 
 use super::{
-    Closing, JobState, Progress, Shared, WorkerEvent,
+    Closing, HandlerRun, JobState, Progress, Shared, WorkerEvent,
     attempt::{Attempt, Step},
     connection::{Connection, Open},
     malformed,
@@ -93,6 +93,7 @@ impl Connection {
                 input: input.as_str().as_bytes().into(),
                 answer: answer.map_or("", |answer| answer.as_str()).as_bytes().into(),
                 pace: shared.application.code().pace_of(handler),
+                is_traced: shared.runs.is_some(),
             });
         }
         self.run_line(line, Known::new(key, hints), shared);
@@ -144,7 +145,7 @@ impl Connection {
         *known = Known::default();
         if let Some(attempt) = attempt {
             let rest = std::mem::take(rest);
-            let next = self.after_pass(attempt, rest);
+            let next = self.after_pass(attempt, rest, shared);
             next.into_iter().for_each(|(rest, known)| self.run_line(rest, known, shared));
         }
     }
@@ -163,7 +164,7 @@ impl Connection {
         let (code, Step { id, serial, pace, .. }) = (shared.application.code(), &attempt.step);
         if !pace.is_slow() {
             attempt.pass(code, None, &mut self.output);
-            return self.after_pass(attempt, rest);
+            return self.after_pass(attempt, rest, shared);
         }
         let (sender, values) = channel();
         self.open.insert(*id, Open::InJob { serial: *serial, values: sender, rest, known: attempt.view.known.clone() });
@@ -172,12 +173,16 @@ impl Connection {
         None
     }
 
-    fn after_pass(&mut self, attempt: Box<Attempt>, rest: Line) -> Option<(Line, Known)> {
+    fn after_pass(&mut self, mut attempt: Box<Attempt>, rest: Line, shared: &mut Shared) -> Option<(Line, Known)> {
         if attempt.view.is_asking() {
             self.open.insert(attempt.step.id, Open::Reading { attempt, rest });
             return None;
         }
-        self.open.remove(&attempt.step.id);
+        let Step { id, handler, step, .. } = attempt.step;
+        self.open.remove(&id);
+        if let Some((runs, transcript)) = shared.runs.as_mut().zip(attempt.transcript.take()) {
+            runs.push(HandlerRun { connection: self.number, handler, step, transcript: *transcript });
+        }
         (!rest.is_empty()).then(|| (rest, attempt.view.leave(attempt.keeps_writes)))
     }
 }

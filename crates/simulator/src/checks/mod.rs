@@ -18,6 +18,7 @@ mod replay;
 mod saved_stays_saved;
 mod tally;
 mod true_kills;
+mod validation;
 
 use std::fmt;
 
@@ -74,11 +75,12 @@ impl fmt::Display for Violation {
 /// An error describes the first breach found.
 type Checker = fn(&Evidence) -> Result<(), String>;
 
-const CHECKERS: [(Promise, Checker); 10] = [
+const CHECKERS: [(Promise, Checker); 11] = [
     (Promise::NeverUndone, never_undone::check),
     (Promise::FinishesOnce, finishes_once::check),
     (Promise::FinishesOnce, true_kills::check),
     (Promise::NoOrphanSurvives, no_orphan_survives::check),
+    (Promise::NoOrphanSurvives, validation::check),
     (Promise::SavedStaysSaved, saved_stays_saved::check),
     (Promise::NothingEarly, nothing_early::check),
     (Promise::ExactRollback, exact_rollback::check),

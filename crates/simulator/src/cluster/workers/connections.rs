@@ -123,6 +123,11 @@ impl Cluster {
     /// Carries out all that the worker's core has ready.
     pub(super) fn run_worker(&mut self, id: WorkerId) {
         while let Some(process) = self.workers.processes.get_mut(&id) {
+            for run in process.core.take_runs() {
+                let node = self.workers.connections[&run.connection].node.node;
+                self.observe(node, Observation::HandlerRan(Box::new(run)));
+            }
+            let process = self.workers.processes.get_mut(&id).expect("it was there a moment ago");
             match process.core.next_event() {
                 Some(worker_core::WorkerEvent::Call(job)) => {
                     let connection = self.workers.connections.get_mut(&job.connection).expect("the call came by it");

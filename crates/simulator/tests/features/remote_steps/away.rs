@@ -145,3 +145,12 @@ fn a_return_waits_for_old_unsaved_work_that_it_used_and_does_not_run_again() {
     assert_eq!((shop.end(&slow), shop.count([SENT])), (Ok(101), [2]));
     shop.check_every_promise();
 }
+
+#[test]
+fn a_read_is_not_answered_once_what_its_step_has_seen_is_out_of_date() {
+    let mut shop = shop();
+    let slow = shop.send(order(Audit, 0).taking(50));
+    assert_eq!(shop.serve(order(Overwrite, 100)), Ok(100));
+    assert_eq!((shop.end(&slow), shop.count([READS, "worker's step cancelled"])), (Ok(100), [2, 1]));
+    shop.check_every_promise();
+}

@@ -177,3 +177,17 @@ fn a_call_of_which_the_worker_would_drop_a_field_waits_for_a_build_that_fits() {
     let books = shop.gateway.0.lock().unwrap();
     assert_eq!((books.charged.len(), books.closed.len()), (1, 0));
 }
+
+#[test]
+fn a_charge_whose_resolve_waits_for_a_worker_is_not_made_again_by_the_next_leader() {
+    let (mut shop, run) = caught_in_a_call(order(Charge, 7), true);
+    let (worker, leader) = (shop.workers()[0], shop.leader_of("shop"));
+    shop.kill_worker(worker);
+    shop.run_for(SECOND);
+    shop.leave(leader);
+    shop.run_for(SECOND);
+    shop.start_worker("");
+    assert_eq!(shop.end(&run), Ok(7));
+    shop.check_every_promise();
+    assert_eq!(shop.gateway.0.lock().unwrap().charged, [7]);
+}

@@ -62,6 +62,8 @@ enum Verb {
     Seat,
     Release,
     CountRooms,
+    /// It reads the balance, and then counts the seats, which no hint tells.
+    Audit,
     /// It panics while the balance is zero.
     LookUp,
     Charge,
@@ -98,6 +100,7 @@ fn serve(state: &mut State, Order { key, verb, amount, .. }: Order) -> Result<i6
         Verb::CountRooms => return Ok(state.used(&ROOMS, &key)),
         Verb::Balance => return Ok(state.get(&BALANCES, &key).unwrap_or(0)),
         Verb::LookUp => return Ok(state.get(&BALANCES, &key).expect("the registry is down")),
+        Verb::Audit => return Ok(state.get(&BALANCES, &key).unwrap_or(0) + state.taken(&SEATS, &key) as i64),
         Verb::Overwrite => amount,
         Verb::Deposit | Verb::Charge | Verb::Mail => state.get(&BALANCES, &key).unwrap_or(0) + amount,
     };

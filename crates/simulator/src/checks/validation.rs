@@ -1,0 +1,66 @@
+//! Part of promise 3: what a leader logs of a worker's step is what some run of its handler truly saw and did.
+//!
+//! A leader's transcript of such a step is of its own replay, and so agrees with the state whatever the worker was told. The
+//! other checkers go by that transcript. This one ties it to the handler's own.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+use tidewater_protocol::{Action, Event, HandlerId, StepId, Trace, Transcript, Use};
+
+use super::{demand, evidence::Evidence};
+use crate::Observation;
+
+pub(super) fn check(evidence: &Evidence) -> Result<(), String> {
+    let mut runs = FxHashMap::<_, Vec<&Transcript>>::default();
+    for (moment, sighting) in evidence.history.iter().enumerate() {
+        let (handler, step, logged) = match &sighting.observation {
+            Observation::HandlerRan(run) => {
+                runs.entry(subject(run.handler, run.step, &run.transcript)).or_default().push(&run.transcript);
+                continue;
+            }
+            Observation::Reported(Event::Trace(Trace::Queried { handler, transcript, .. })) => {
+                (handler, None, transcript)
+            }
+            Observation::Reported(Event::Trace(Trace::Acted { action, .. })) => {
+                let Action::Step { step, handler, transcript, .. } = &**action else { continue };
+                (handler, Some(*step), transcript)
+            }
+            _ => continue,
+        };
+        if let Some(runs) = runs.get(&subject(*handler, step, logged)).filter(|_| !may_be_the_leaders_own(logged)) {
+            let is_logged = |run: &&Transcript| gist(run) == gist(logged);
+            demand!(runs.iter().any(is_logged), "at {}, no worker had seen {logged:?}", evidence.when(moment));
+        }
+    }
+    Ok(())
+}
+
+/// A query is known only by its input.
+fn subject(handler: HandlerId, step: Option<StepId>, transcript: &Transcript) -> (HandlerId, Result<StepId, &Bytes>) {
+    (handler, step.ok_or(&transcript.input))
+}
+
+/// A leader fails some steps without a worker, and rewords some failures.
+fn may_be_the_leaders_own(logged: &Transcript) -> bool {
+    logged.outcome.as_ref().is_err_and(|it| logged.uses.is_empty() || it.is_over_limit() || it.is_in_doubt())
+}
+
+/// All of a transcript that validation keeps. It drops the order of different rows' uses, and reads of a row that the step
+/// knows already.
+fn gist(transcript: &Transcript) -> impl PartialEq {
+    let mut rows = BTreeMap::<_, Vec<Use>>::new();
+    for (row, used) in &transcript.uses {
+        // A worker is not told the slot, which follows a nested row's name.
+        let uses = rows.entry(row.split(|&byte| byte == 0xff).next()).or_default();
+        match used.clone() {
+            Use::Get(_) if !uses.is_empty() => {}
+            Use::TakeAny { granted: Some(items), .. } => uses.push(Use::TakeThese { items, granted: true }),
+            Use::TakeAny { count, capacity, .. } if count > capacity as usize => {}
+            used => uses.push(used),
+        }
+    }
+    rows.retain(|_, uses| !uses.is_empty());
+    (&transcript.input, &transcript.answer, &transcript.outcome, rows)
+}

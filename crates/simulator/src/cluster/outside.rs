@@ -18,7 +18,7 @@ const LATEST_CALL: Micros = 3 * SECOND;
 
 pub(super) struct CallUnderWay {
     call: OutsideCall,
-    from: NodeId,
+    pub from: NodeId,
     /// Who waits for the answer, and under which ticket.
     caller: Option<(BootId, u64)>,
     left: Micros,
@@ -52,6 +52,7 @@ impl Cluster {
 
     /// Lets the held calls leave, and holds no more.
     pub fn release_outside_calls(&mut self, node: NodeId) {
+        self.release_workers_calls(node);
         for call in self.host_mut(node).held_calls.take().unwrap_or_default() {
             self.agenda.add(self.now, Due::OutsideArrival(call));
         }

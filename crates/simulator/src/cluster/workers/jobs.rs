@@ -3,7 +3,7 @@
 use std::future::pending;
 
 use tidewater_protocol::{
-    MILLISECOND, Micros,
+    MILLISECOND, Micros, NodeId,
     worker_core::{CallJob, StepJob},
 };
 
@@ -41,8 +41,17 @@ impl Cluster {
     }
 
     pub(super) fn begin_workers_call(&mut self, id: WorkerId, job: CallJob, call: CallUnderWay) {
+        let (node, call) = (call.from, ForWorker::Call(Box::new((job, call))));
+        if self.host(node).held_calls.is_some() {
+            return self.workers.held_calls.push((node, id, call));
+        }
         let delay = self.dice.within(1..=self.conditions.outside_time);
-        self.tell_worker(id, delay, ForWorker::Call(Box::new((job, call))));
+        self.tell_worker(id, delay, call);
+    }
+
+    pub(in crate::cluster) fn release_workers_calls(&mut self, of: NodeId) {
+        let released: Vec<_> = self.workers.held_calls.extract_if(.., |(node, ..)| *node == of).collect();
+        released.into_iter().for_each(|(_, id, call)| self.tell_worker(id, 0, call));
     }
 
     pub(super) fn make_workers_call(&mut self, id: WorkerId, job: CallJob, call: CallUnderWay) {

@@ -60,6 +60,8 @@ pub(super) struct Workers {
     brought: Option<(Arc<Application>, Vec<&'static str>)>,
     processes: BTreeMap<WorkerId, Process>,
     connections: BTreeMap<u64, Connection>,
+    /// Each with the node whose calls are held.
+    held_calls: Vec<(NodeId, WorkerId, ForWorker)>,
     /// Of processes and of connections.
     last_number: u64,
 }
@@ -88,7 +90,14 @@ pub(super) enum ForWorker {
 
 impl Workers {
     pub fn new(plan: WorkerPlan) -> Workers {
-        Workers { plan, brought: None, processes: BTreeMap::new(), connections: BTreeMap::new(), last_number: 0 }
+        Workers {
+            plan,
+            brought: None,
+            processes: BTreeMap::new(),
+            connections: BTreeMap::new(),
+            held_calls: vec![],
+            last_number: 0,
+        }
     }
 }
 

@@ -44,7 +44,7 @@ impl Executor {
             finding.builds.extend(context.workers.builds_with(handler));
         }
         if context.workers.builds_with(handler).all(|build| finding.builds.contains(&build)) {
-            return Some(finding.why.clone());
+            return Some(format!("{}; it is tried again on another build, and every ten minutes", finding.why));
         }
         self.remote.harmful.0.remove(&step?);
         None

@@ -60,6 +60,8 @@ enum Verb {
     /// These two take one, of as many as the amount.
     Book,
     Seat,
+    /// It takes as many rooms as the amount, one by one.
+    BookEach,
     Release,
     CountRooms,
     /// It reads the balance, and then counts the seats, which no hint tells.
@@ -93,6 +95,7 @@ fn serve(state: &mut State, Order { key, verb, amount, .. }: Order) -> Result<i6
     let balance = match verb {
         Verb::Book => return state.take(&ROOMS, &key, 1, amount as u64).then_some(1).ok_or_else(full),
         Verb::Seat => return state.take_any(&SEATS, &key, 1, amount as u32).map(|it| it[0].into()).ok_or_else(full),
+        Verb::BookEach => return Ok((0..amount).filter(|_| state.take(&ROOMS, &key, 1, u64::MAX)).count() as i64),
         Verb::Release => {
             state.give_back(&ROOMS, &key, 1);
             return Ok(0);

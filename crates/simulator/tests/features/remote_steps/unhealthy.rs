@@ -54,6 +54,15 @@ fn a_step_that_kills_its_worker_or_hangs_pauses_its_own_run_and_none_of_its_neig
     }
 }
 
+#[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
+fn a_step_whose_uses_would_keep_the_node_too_long_fails_over_its_limit_and_leaves_nothing() {
+    let mut shop = Shop::with_workers(2).warmed_by(&[order(Book, 1)]);
+    assert_eq!(shop.serve(order(BookEach, 2_000)), Ok(2_000));
+    assert!(shop.serve(order(BookEach, 10_000)).unwrap_err().is_over_limit());
+    assert_eq!(shop.serve(order(CountRooms, 0)), Ok(2_000));
+}
+
 /// Gives how many of the runs were refused.
 fn offer(shop: &mut Shop, (rate, seconds): (u64, u64), ms: u64) -> usize {
     let start = |key| {

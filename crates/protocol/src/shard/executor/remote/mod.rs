@@ -132,13 +132,15 @@ struct Attempt {
     reads: usize,
     /// The shard's [version](Executor::version) when the uses so far last held.
     held_at: Option<(u64, usize)>,
+    /// When its last read came, and what the reads of that instant have cost.
+    burst: (Micros, usize),
     /// `None` if it had to wait for a worker.
     began: Option<Micros>,
 }
 
 impl Attempt {
     fn new(ticket: Ticket, told: Option<Told>, began: Option<Micros>) -> Attempt {
-        Attempt { ticket, told, uses: vec![], bytes: 0, reads: 0, held_at: None, began }
+        Attempt { ticket, told, uses: vec![], bytes: 0, reads: 0, held_at: None, burst: (0, 0), began }
     }
 }
 

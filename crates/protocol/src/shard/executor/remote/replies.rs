@@ -5,7 +5,7 @@ use bytes::Bytes;
 use super::{
     Executor, RemoteSteps, Returned, Stage, Then,
     hints::{Offer, Offers},
-    validation::holds,
+    validation::{check_cost, cost_of, holds},
 };
 use crate::{
     Failure, Outcome, Use,
@@ -54,7 +54,9 @@ impl Executor {
             }
         };
         let mut uses = self.remote.give_up_attempt(number, context);
-        uses.retain(|_| verdict.is_ok());
+        if verdict.is_err() || check_cost(cost_of(uses.iter())).is_err() {
+            uses.clear();
+        }
         self.remote.task(number).stage = Stage::Returned(Returned::new(uses, verdict));
         self.remote.ready.push_back(number);
     }
@@ -76,7 +78,7 @@ impl Executor {
             ToNode::Failed { uses, failure } => (uses, Err(Failure::from(failure))),
             _ => unreachable!("the registry passes on only what fits a step"),
         };
-        self.remote.add_uses(number, uses)?;
+        check_cost(cost_of(self.remote.add_uses(number, uses)?.iter()))?;
         match outcome {
             // This may stand in for a reply that no frame could hold, whose writes a line's next step has seen.
             Err(failure) if failure.is_over_limit() => return Err(failure),
@@ -100,9 +102,13 @@ impl Executor {
             )));
         }
         let is_here = self.state_machine.slots(&context.layout).contains(task.slot);
+        // A worker has no hints after its first read, so the uses that it has sent since then are writes, which always hold.
         let is_unchanged = attempt.held_at.replace(version) == Some(version);
-        let mut state = Transaction::new(&mut self.state_machine, &self.versions, context);
         let mut replayed = attempt.uses.iter().filter(|(other, _)| !is_unchanged || *other == row);
+        let spent = if attempt.burst.0 == context.now { attempt.burst.1 } else { 0 };
+        attempt.burst = (context.now, spent + attempt.uses.len() / 4 + cost_of(replayed.clone()));
+        check_cost(attempt.burst.1)?;
+        let mut state = Transaction::new(&mut self.state_machine, &self.versions, context);
         if !is_here || !replayed.all(|used| holds(used, &mut state)) {
             let began = if attempt.told.is_some() { attempt.began } else { Some(lines[&task.key].last_heard) };
             task.longest = task.longest.max(began.map_or(0, |began| context.now - began));
@@ -166,8 +172,8 @@ fn answer(
 }
 
 impl RemoteSteps {
-    /// Notes each use with the answer that the worker went by.
-    fn add_uses(&mut self, number: u64, uses: Vec<frames::Use>) -> Result<(), Failure> {
+    /// Notes each use with the answer that the worker went by, and gives all the attempt's uses.
+    fn add_uses(&mut self, number: u64, uses: Vec<frames::Use>) -> Result<&[RowUse], Failure> {
         let task = self.tasks.get_mut(&number).expect("the task is at hand");
         let Stage::Away(attempt) = &mut task.stage else { unreachable!("the worker has the task") };
         let told = attempt.told.as_ref().unwrap_or_else(|| &self.lines[&task.key].told);
@@ -186,10 +192,10 @@ impl RemoteSteps {
                     "the worker noted an answer from `{table}` that it was not given"
                 )));
             }
-            (attempt.bytes, attempt.held_at) = (attempt.bytes + row.len() + used.size(), None);
+            attempt.bytes += row.len() + used.size();
             attempt.uses.push((row, used));
         }
-        Ok(())
+        Ok(&attempt.uses)
     }
 
     fn end_attempt(&mut self, number: u64, outcome: Outcome, context: &Context) {

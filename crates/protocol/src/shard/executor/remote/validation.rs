@@ -5,6 +5,7 @@ use bytes::Bytes;
 use super::{Executor, Footprint, Job};
 use crate::{
     Failure, Outcome, Use,
+    application::VALUE_BYTES,
     code_host::{Access, Refusal},
     context::Context,
     wire_uses::RowUse,
@@ -29,6 +30,33 @@ impl Returned {
         let are_kept = self.verdict.as_ref().is_ok_and(|it| it.as_ref().err().is_none_or(Failure::keeps_writes));
         self.uses.iter().filter(move |(_, used)| are_kept && used.is_write())
     }
+}
+
+/// Roughly how many comparisons it takes to replay these uses. All but a `set` search the step's own writes so far.
+pub fn cost_of<'a>(uses: impl Iterator<Item = &'a RowUse>) -> usize {
+    const OF_AN_ITEM: usize = 16;
+    let (mut cost, mut own_writes) = (0_usize, 0);
+    for (_, used) in uses {
+        let (searched, items) = match used {
+            Use::Set(_) => (0, 0),
+            Use::TakeAny { count, granted: None, .. } => (own_writes + VALUE_BYTES.min(*count), 0),
+            Use::TakeAny { granted: Some(items), .. } | Use::TakeThese { items, .. } | Use::PutBack(items) => {
+                (own_writes, items.len())
+            }
+            _ => (own_writes, 0),
+        };
+        cost = cost.saturating_add(OF_AN_ITEM * (2 + items / 2) + searched);
+        own_writes += usize::from(used.is_write()) * (1 + OF_AN_ITEM * items);
+    }
+    cost
+}
+
+/// No watchdog guards a replay, so a worker must not be able to keep the thread for over about a tenth of a second.
+pub fn check_cost(cost: usize) -> Result<(), Failure> {
+    if cost <= 1 << 25 {
+        return Ok(());
+    }
+    Err(Failure::over_limit("the step uses its state too often to be validated; divide its work among several steps"))
 }
 
 /// Makes the use again, and says whether it gives the same answer.

@@ -6,7 +6,7 @@ the node comes from reading its code, or from a throwaway trial that ran Skylark
 
 ## Guarding a key
 
-The trial's figures, in steps a second for one key, of 6,000 offered, between Python and a stand-in node 0.2 ms away. They have not been measured again with these SDKs, since lines need the node.
+The trial's figures, in steps a second for one key, of 6,000 offered, between Python and a stand-in node 0.2 ms away. [remote-steps.md](remote-steps.md) has those of the real node.
 
 | | hold the key while a step is away | always validate on return | validate, with a line |
 |---|--:|--:|--:|

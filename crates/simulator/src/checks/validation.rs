@@ -13,9 +13,15 @@ use super::{demand, evidence::Evidence};
 use crate::Observation;
 
 pub(super) fn check(evidence: &Evidence) -> Result<(), String> {
-    let mut runs = FxHashMap::<_, Vec<&Transcript>>::default();
+    // Another node, or the same one after a restart, may have the code linked.
+    let mut runs_by_node = FxHashMap::<_, FxHashMap<_, Vec<&Transcript>>>::default();
     for (moment, sighting) in evidence.history.iter().enumerate() {
+        let runs = runs_by_node.entry(sighting.node).or_default();
         let (handler, step, logged) = match &sighting.observation {
+            Observation::Started => {
+                runs.clear();
+                continue;
+            }
             Observation::HandlerRan(run) => {
                 runs.entry(subject(run.handler, run.step, &run.transcript)).or_default().push(&run.transcript);
                 continue;

@@ -63,3 +63,10 @@ Four of the simulator's tests of load still refuse work when all code is in two 
 ## What differs from linked code
 
 All of the simulator's stories of features were played with their code in workers. [The manual](../docs/workers.md#rust-workflows-in-a-worker) lists the differences, and `features/remote_runs/other_stories.rs` keeps 22 of the modules playing both ways.
+
+## Checked
+
+The sweeps of errands, sagas, accounts and the notary passed 160 further seeds each with workers. I then broke four things at once: no trials, no check of a replay, a drop that forgets held results, and no sparing of a
+first try. The stories of each failed, and the generated sagas did in five of their six seeds with workers.
+
+In one profile of the nodes under `skylark up --workers rust`, the proxy's own functions had under 2% of the samples. That leaves out the JSON and the two further actions, which I did not separate.

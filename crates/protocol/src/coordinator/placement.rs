@@ -1,5 +1,8 @@
 //! Where replicas and leaders should be: on their preferred nodes, unless those are dead or drained.
 //!
+//! A lost zone's replicas are not rebuilt where that would give another zone a majority of them. With a leader zone,
+//! each shard is led from the first zone in [one order](crate::Layout::leader_rank) that has a well replica.
+//!
 //! It decides from what it sees now and remembers no plan, so a new coordinator simply carries on.
 
 use std::collections::BTreeSet;
@@ -19,6 +22,9 @@ const SETTLING: Micros = 5 * SECOND;
 /// Shards that may be copying a replica at once, so that losing many machines causes no storm.
 const MOST_MOVES: usize = 16;
 
+/// Leaders return to the leader zone in this many batches, a round apart, so that its nodes take the load in steps.
+const RETURN_BATCHES: usize = 4;
+
 /// Counted in the coordinator's own rounds, so that a pause of the coordinator makes nobody look dead.
 #[derive(Clone, Default)]
 struct Pulse {
@@ -35,6 +41,7 @@ pub struct Health {
     /// Nodes that are to hold no replica.
     pub drained: BTreeSet<NodeId>,
     next_round: Micros,
+    rounds: usize,
 }
 
 /// What the nodes hold.
@@ -46,7 +53,12 @@ struct Loads {
 
 impl Health {
     pub fn new(context: &Context) -> Health {
-        Health { pulses: vec![Pulse::default(); context.layout.nodes.len()], drained: BTreeSet::new(), next_round: 0 }
+        Health {
+            pulses: vec![Pulse::default(); context.layout.nodes.len()],
+            drained: BTreeSet::new(),
+            next_round: 0,
+            rounds: 0,
+        }
     }
 
     pub fn hear(&mut self, node: NodeId, status: &Status, context: &Context) {
@@ -70,6 +82,7 @@ impl Health {
             return vec![];
         }
         self.next_round = context.now + STATUS_INTERVAL;
+        self.rounds += 1;
         // One may have been undrained while its decommissioning was on its way to the log.
         self.drained.extend(&context.fates.descriptor(ShardId::COORDINATOR).members.decommissioned);
         self.pulses.resize(context.layout.nodes.len(), Pulse::default());
@@ -99,6 +112,10 @@ impl Health {
                     .push((descriptor.shard, Order::Replace { version: descriptor.members.version, leaving, joining }));
             } else if self.should_give_up_newcomer(&descriptor.members, context) {
                 orders.push((descriptor.shard, Order::GiveUp(descriptor.members.version)));
+            } else if let Some(to) = self.leader_in_better_zone(descriptor, &loads, context) {
+                let batch = usize::from(context.layout.partner(descriptor.shard).0) % RETURN_BATCHES;
+                let is_due = context.layout.leader_rank(to) > 0 || batch == self.rounds % RETURN_BATCHES;
+                orders.extend(is_due.then_some((descriptor.shard, Order::HandOver { to })));
             } else if let Some(to) = self.better_leader(descriptor, &loads, context) {
                 orders.push((descriptor.shard, Order::HandOver { to }));
             } else if let Some(to) = self.less_busy_leader(descriptor, &loads, context) {
@@ -156,12 +173,22 @@ impl Health {
             let mut staying = members.voters.iter().filter(|&&voter| voter != leaving);
             !members.includes(node) && staying.all(|&voter| layout.node(voter).machine != layout.node(node).machine)
         };
+        let staying = |leaving: NodeId| members.voters.iter().copied().filter(move |&voter| voter != leaving);
+        let crowding = |leaving: NodeId, node: NodeId| layout.count_in_zone_of(node, staying(leaving));
+        let minority = layout.replicas_of(descriptor.shard) / 2;
         let must_go = members.replicas().filter(may_leave).find(|&voter| self.must_go(voter, context));
         if let Some(leaving) = must_go {
-            let candidates = layout.node_ids().filter(|&node| self.is_welcome(node) && can_replace(leaving, node));
+            // A dead node may return, so a zone gets a majority only if the nodes of every emptier zone are drained.
+            let possible = layout.node_ids().filter(|&node| node == leaving || can_replace(leaving, node));
+            let least = possible.filter(|it| !self.drained.contains(it)).map(|node| crowding(leaving, node)).min()?;
+            let keeps_spread = |node: NodeId| crowding(leaving, node) <= least.max(minority - 1);
+            let candidates = layout
+                .node_ids()
+                .filter(|&node| self.is_welcome(node) && can_replace(leaving, node) && keeps_spread(node));
             let unfitness = |&node: &NodeId| {
                 (
                     !shard.preferred.contains(&node),
+                    layout.zone_misfit(layout.node(node).machine, staying(leaving).map(|it| layout.node(it).machine)),
                     !layout.is_meant_for(node, descriptor.shard),
                     // For a moment both would vote, and their machine would then hold half of the votes.
                     layout.node(node).machine == layout.node(leaving).machine,
@@ -174,9 +201,36 @@ impl Health {
         let mut stand_ins =
             members.voters.iter().copied().filter(may_leave).filter(|voter| !shard.preferred.contains(voter));
         stand_ins.find_map(|leaving| {
-            let mut preferred = shard.preferred.iter().copied();
-            Some((leaving, preferred.find(|&node| self.is_steady(node) && can_replace(leaving, node))?))
+            let can_join = |&node: &NodeId| self.is_steady(node) && can_replace(leaving, node);
+            let preferred = shard.preferred.iter().copied();
+            let has_room = |&node: &NodeId| crowding(leaving, node) < layout.count_in_zone_of(node, preferred.clone());
+            let spreads = |&node: &NodeId| crowding(leaving, node) < crowding(leaving, leaving);
+            let in_emptier_zone = || {
+                let nodes = layout.node_ids().filter(spreads).filter(can_join);
+                nodes.min_by_key(|node| loads.replicas_by_node[usize::from(node.0)])
+            };
+            Some((leaving, preferred.clone().filter(has_room).find(can_join).or_else(in_emptier_zone)?))
         })
+    }
+
+    fn leader_in_better_zone(&self, descriptor: &ShardDescriptor, loads: &Loads, context: &Context) -> Option<NodeId> {
+        let layout = &context.layout;
+        // The preferred leader is outside the leader zone if growth has left that zone out.
+        let better =
+            layout.leader_rank(layout.shard(descriptor.shard).preferred[0])..layout.leader_rank(descriptor.leader);
+        let is_better = |&voter: &NodeId| better.contains(&layout.leader_rank(voter));
+        let unfitness = |&voter: &NodeId| {
+            let is_preferred = voter == layout.shard(descriptor.shard).preferred[0];
+            (layout.leader_rank(voter), !is_preferred, loads.leaders_by_machine[layout.node(voter).machine])
+        };
+        descriptor
+            .members
+            .voters
+            .iter()
+            .copied()
+            .filter(is_better)
+            .filter(|&it| self.is_steady(it))
+            .min_by_key(unfitness)
     }
 
     /// A handover stalls a shard for a few flushes, so it is ordered only if the leader's machine leads others too.
@@ -191,7 +245,9 @@ impl Health {
     fn less_busy_leader(&self, descriptor: &ShardDescriptor, loads: &Loads, context: &Context) -> Option<NodeId> {
         let first = context.layout.shard(descriptor.shard).preferred[0];
         let leads = |node: &NodeId| loads.leaders_by_machine[context.layout.node(*node).machine];
-        let steady = descriptor.members.voters.iter().copied().filter(|&voter| self.is_steady(voter));
+        let rank = |node: NodeId| context.layout.leader_rank(node);
+        let may_lead = |&voter: &NodeId| self.is_steady(voter) && rank(voter) <= rank(descriptor.leader);
+        let steady = descriptor.members.voters.iter().copied().filter(may_lead);
         steady.min_by_key(leads).filter(|to| self.must_go(first, context) && leads(to) + 1 < leads(&descriptor.leader))
     }
 }

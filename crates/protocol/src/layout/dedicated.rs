@@ -1,38 +1,75 @@
 //! Placing a service that has processes of its own, so that its faults and its load are kept apart from the others'.
 
-use std::cmp::Reverse;
+use std::{cmp::Reverse, collections::BTreeSet};
 
-use super::{Layout, NodeLayout, REPLICAS, ServicePlan};
-use crate::NodeId;
+use super::{Layout, NodeLayout, ServicePlan};
+use crate::{NodeId, ShardId};
 
 impl Layout {
     /// Adds the nodes of the next service, and gives the members of each of its shards. No node leads two.
     pub(super) fn add_dedicated_nodes(&mut self, plan: &ServicePlan, later: &[ServicePlan]) -> Vec<Vec<NodeId>> {
-        let count = plan.nodes.max(plan.shards).max(REPLICAS);
-        let (service, first_node) = (Some(self.services.len()), self.nodes.len());
-        let first_machine = self.first_machine(plan, count, later);
-        self.nodes.extend((0..count).map(|number| NodeLayout {
-            name: format!("{}-{number}", plan.name),
-            service,
-            machine: (first_machine + number) % self.machines.len(),
-        }));
+        let replicas = self.replicas_of(ShardId(self.shards.len() as u16));
+        let least = plan.nodes.max(plan.shards).max(replicas);
+        let machines = if self.has_zones() {
+            self.machines_across_zones(plan.shards, least, replicas)
+        } else {
+            let first = self.first_machine(plan, least, later);
+            (first..first + least).map(|machine| machine % self.machines.len()).collect()
+        };
+        let (service, first_node, count) = (Some(self.services.len()), self.nodes.len(), machines.len());
+        let node = |(number, machine)| NodeLayout { name: format!("{}-{number}", plan.name), service, machine };
+        self.nodes.extend(machines.into_iter().enumerate().map(node));
 
         let mut hosted: Vec<usize> = (0..count).map(|number| usize::from(number < plan.shards)).collect();
         let members_of = |number: usize| {
             let mut members = vec![number];
-            while members.len() < REPLICAS {
+            while members.len() < replicas {
                 let machine = |member: usize| self.nodes[first_node + member].machine;
                 let follower = (1..count)
                     .map(|step| (number + step) % count)
                     .filter(|&other| members.iter().all(|&member| machine(member) != machine(other)))
-                    .min_by_key(|&other| hosted[other])
-                    .expect("three nodes in a row are on three machines");
+                    .min_by_key(|&other| {
+                        (self.zone_misfit(machine(other), members.iter().map(|&it| machine(it))), hosted[other])
+                    })
+                    .expect("the nodes span a machine for each replica");
                 hosted[follower] += 1;
                 members.push(follower);
             }
             members.iter().map(|member| NodeId((first_node + member) as u16)).collect()
         };
         (0..plan.shards).map(members_of).collect()
+    }
+
+    /// The machine of each of a service's nodes, the leaders' first. There are more than `least` if the followers need
+    /// nodes in other zones.
+    fn machines_across_zones(&self, shards: usize, least: usize, replicas: usize) -> Vec<usize> {
+        let (all, zones) = (0..self.machines.len(), self.zone_names());
+        let followers = if self.leader_zone.is_some() { (replicas - 1) * shards.div_ceil(replicas) } else { 0 };
+        // How many of a shard's replicas fit on these machines, for each limit on the replicas in one zone.
+        let room = |machines: &BTreeSet<usize>| {
+            let size = |zone: &str| machines.iter().filter(|&&it| self.zone_of_domain(it) == zone).count();
+            let within = |limit| zones.iter().map(|zone| size(zone).min(limit)).sum::<usize>().min(replicas);
+            Vec::from_iter((1..=replicas).map(within))
+        };
+        let most_room = room(&all.clone().collect());
+        let (mut led, mut held) = (vec![0; all.len()], vec![0; all.len()]);
+        self.shards.iter().filter_map(|it| it.founders.first()).for_each(|&it| led[self.node(it).machine] += 1);
+        self.nodes.iter().for_each(|node| held[node.machine] += 1);
+
+        let mut chosen: Vec<usize> = vec![];
+        while chosen.len() < least.max(shards + followers) || room(&chosen.iter().copied().collect()) != most_room {
+            let leads = chosen.len() < shards;
+            let unfitness = |&machine: &usize| {
+                let as_leader = leads.then(|| (self.leader_rank_of_domain(machine), led[machine]));
+                let own = chosen.iter().filter(|&&it| it == machine).count();
+                let adds_no_room = own > 0 && chosen.len() >= least.max(shards + followers);
+                (as_leader, adds_no_room, self.zone_misfit(machine, chosen.iter().copied()), own, held[machine])
+            };
+            let machine = all.clone().min_by_key(unfitness).expect("there are machines");
+            led[machine] += usize::from(leads);
+            chosen.push(machine);
+        }
+        chosen
     }
 
     /// Makes the machines differ by one leader at most, as far as moving dedicated nodes can.
@@ -100,9 +137,8 @@ impl Layout {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeSet;
-
     use super::*;
+    use crate::REPLICAS;
 
     #[test]
     fn leaders_on_dedicated_nodes_are_spread_evenly_over_the_machines_and_replicas_stay_apart() {

@@ -1,10 +1,10 @@
 //! Growing a layout. Machines, nodes, services and shards are only ever appended, so every id keeps its meaning.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use super::{Layout, LayoutError, NodeLayout, REPLICAS, ServiceLayout, ServicePlan, ShardLayout, Slot};
+use super::{Layout, LayoutError, NodeLayout, ServiceLayout, ServicePlan, ShardLayout, Slot};
 use crate::{NodeId, ShardId};
 
 /// One step of growth.
@@ -20,6 +20,12 @@ pub struct Growth {
     pub shards: Vec<(String, usize)>,
     /// Nodes that are to hold nothing, such as those of a drained machine.
     pub without: BTreeSet<NodeId>,
+    /// The zones of the new failure domains, by the domain's name. A cluster without zones may be given them for all.
+    #[serde(default)]
+    pub zones: BTreeMap<String, String>,
+    /// The zone that is to lead from now on, if that changes. An empty name spreads the leaders over all zones.
+    #[serde(default)]
+    pub leader_zone: Option<String>,
 }
 
 /// One of a shard's preferred members. The first is its leader.
@@ -41,9 +47,13 @@ impl Layout {
         grower.vacate()?;
         growth.services.iter().try_for_each(|service| grower.add_service(service))?;
         growth.shards.iter().try_for_each(|(service, shards)| grower.add_shards(service, *shards))?;
-        if !growth.machines.is_empty() {
-            while grower.move_one(0..1)? {}
-            while grower.move_one(1..REPLICAS)? {}
+        grower.spread_over_zones()?;
+        if !growth.machines.is_empty() || growth.leader_zone.is_some() {
+            let leading = Vec::from_iter(grower.open.iter().copied().filter(|&it| grower.may_lead(it)));
+            while grower.move_one(0..1, &leading)? {}
+            for machines in grower.open_by_zone() {
+                while grower.move_one(1..self.replicas.shards, &machines)? {}
+            }
         }
         let mut grown = grower.layout;
         if !self.copysets.is_empty() {
@@ -72,6 +82,8 @@ impl Layout {
         // Anyone can work a digest out, so it shows no more than which growths were meant.
         self.ancestors.get(earlier.version as usize) == Some(&earlier.digest())
             && self.machines.starts_with(&earlier.machines)
+            && self.zones.starts_with(&earlier.zones)
+            && self.replicas == earlier.replicas
             && self.nodes.starts_with(&earlier.nodes)
             && self.shards.len() >= earlier.shards.len()
             && self.shards.iter().zip(&earlier.shards).all(is_same_shard)
@@ -93,15 +105,50 @@ impl<'a> Grower<'a> {
                 add_node(&mut layout, None, machine)?;
             }
         }
+        layout.add_zones(&growth.zones)?;
+        growth.leader_zone.iter().try_for_each(|zone| layout.set_leader_zone(zone))?;
         let is_open = |machine: &usize| {
             let mut nodes = layout.node_ids().filter(|&node| layout.node(node).machine == *machine).peekable();
             nodes.peek().is_none() || nodes.any(|node| !growth.without.contains(&node))
         };
         let open: Vec<usize> = (0..layout.machines.len()).filter(is_open).collect();
-        match open.len() {
-            REPLICAS.. => Ok(Grower { layout, without: &growth.without, open }),
-            count => Err(LayoutError::TooFewMachines(count)),
+        layout.check_room(open.len())?;
+        Ok(Grower { layout, without: &growth.without, open })
+    }
+
+    fn may_lead(&self, machine: usize) -> bool {
+        let rank = |machine| self.layout.leader_rank_of_domain(machine);
+        self.open.iter().all(|&other| rank(machine) <= rank(other))
+    }
+
+    fn open_by_zone(&self) -> Vec<Vec<usize>> {
+        let mut zones: BTreeMap<&str, Vec<usize>> = BTreeMap::new();
+        self.open.iter().for_each(|&it| zones.entry(self.layout.zone_of_domain(it)).or_default().push(it));
+        zones.into_values().collect()
+    }
+
+    /// Moves each replica for which there is now a better zone, and has the replica in the leader zone lead.
+    fn spread_over_zones(&mut self) -> Result<(), LayoutError> {
+        let seats: Vec<Seat> = self.seats().filter(|_| self.layout.has_zones()).collect();
+        // Followers first, so that a leader stays where it is if it can.
+        for &seat in seats.iter().rev() {
+            let best = self.roomiest_for(seat);
+            if self.zone_misfit(seat, best) < self.zone_misfit(seat, self.machine_of(seat)) {
+                self.assign(seat, best)?;
+            }
         }
+        for seat @ (shard, place) in seats {
+            if self.layout.leader_rank(self.node_in(seat)) < self.layout.leader_rank(self.node_in((shard, 0))) {
+                self.layout.shards[shard].preferred.swap(0, place);
+                self.assign((shard, 0), self.machine_of((shard, 0)))?;
+            }
+        }
+        Ok(())
+    }
+
+    fn zone_misfit(&self, (shard, place): Seat, machine: usize) -> (usize, usize) {
+        let others = (0..self.layout.shards[shard].preferred.len()).filter(|&other| other != place);
+        self.layout.zone_misfit(machine, others.map(|other| self.machine_of((shard, other))))
     }
 
     fn vacate(&mut self) -> Result<(), LayoutError> {
@@ -136,22 +183,24 @@ impl<'a> Grower<'a> {
             self.layout.services[service].shards.push(ShardId(id_after(shard)?));
             self.layout.shards.push(ShardLayout { name, service, number, founders: vec![], preferred: vec![] });
             if !self.layout.services[service].is_shared {
-                (0..REPLICAS).try_for_each(|place| self.assign((shard, place), self.roomiest_for((shard, place))))?;
+                (0..self.layout.replicas.shards)
+                    .try_for_each(|place| self.assign((shard, place), self.roomiest_for((shard, place))))?;
             }
         }
         Ok(())
     }
 
-    /// Moves one of the members in these places to the emptiest machine, if that makes the machines more even.
-    fn move_one(&mut self, places: std::ops::Range<usize>) -> Result<bool, LayoutError> {
+    /// Moves one of the members in these places to the emptiest of the `machines`, if that makes those more even.
+    fn move_one(&mut self, places: std::ops::Range<usize>, machines: &[usize]) -> Result<bool, LayoutError> {
         let is_leader = places.start == 0;
         let loads = self.loads(|seat| !is_leader || seat.1 == 0);
-        let to = *self.open.iter().min_by_key(|&&machine| loads[machine]).expect("there are open machines");
+        let to = *machines.iter().min_by_key(|&&machine| loads[machine]).expect("there are open machines");
         let mut on_target = vec![0; self.layout.services.len()];
         for (shard, _) in self.seats().filter(|&seat| places.contains(&seat.1) && self.machine_of(seat) == to) {
             on_target[self.layout.shards[shard].service] += 1;
         }
-        let is_worth_it = |&seat: &Seat| loads[self.machine_of(seat)] > loads[to] + 1;
+        let is_worth_it =
+            |&seat: &Seat| loads[self.machine_of(seat)] > loads[to] + 1 && machines.contains(&self.machine_of(seat));
         let may_move = |&(shard, place): &Seat| {
             shard > 0 && places.contains(&place) && (is_leader || self.seat_on(shard, to).is_none())
         };
@@ -162,7 +211,11 @@ impl<'a> Grower<'a> {
         let Some(seat) = self.seats().filter(may_move).filter(is_worth_it).min_by_key(unfitness) else {
             return Ok(false);
         };
-        if let Some((shard, place)) = self.seat_on(seat.0, to) {
+        // A leader that moves to a zone with a follower takes that follower's place, which keeps the spread.
+        let zone = self.layout.zone_of_domain(to);
+        let in_zone = self.seats().find(|&it| it.0 == seat.0 && self.layout.zone_of(self.node_in(it)) == zone);
+        let changes_zone = self.layout.zone_of(self.node_in(seat)) != zone;
+        if let Some((shard, place)) = self.seat_on(seat.0, to).or(in_zone.filter(|_| changes_zone)) {
             self.layout.shards[shard].preferred.swap(seat.1, place);
         }
         self.assign(seat, to).map(|()| true)
@@ -172,15 +225,18 @@ impl<'a> Grower<'a> {
         let (leaders, replicas) = (self.loads(|other| seat.1 == 0 && other.1 == 0), self.loads(|_| true));
         let is_free = |machine: &usize| self.seat_on(seat.0, *machine).is_none_or(|taken| taken == seat);
         let free = self.open.iter().copied().filter(is_free);
-        free.min_by_key(|&machine| (leaders[machine], replicas[machine])).expect("three machines are open")
+        free.min_by_key(|&machine| (self.zone_misfit(seat, machine), leaders[machine], replicas[machine]))
+            .expect("a machine is open for each replica")
     }
 
-    /// As in a new cluster, a dedicated node leads one shard at most, and holds three replicas at most.
+    /// As in a new cluster, a dedicated node leads one shard at most, and holds no more replicas than a shard has.
     fn assign(&mut self, seat @ (shard, place): Seat, machine: usize) -> Result<(), LayoutError> {
         let service = Some(self.layout.shards[shard].service);
         let this = &*self;
         let held = |node: NodeId| this.seats().filter(move |&other| other != seat && this.node_in(other) == node);
-        let has_room = |&node: &NodeId| held(node).count() < REPLICAS && (place > 0 || held(node).all(|it| it.1 > 0));
+        let has_room = |&node: &NodeId| {
+            held(node).count() < this.layout.replicas.shards && (place > 0 || held(node).all(|it| it.1 > 0))
+        };
         let is_there = |&node: &NodeId| {
             let found = self.layout.node(node);
             (found.service, found.machine) == (service, machine) && !self.without.contains(&node)
@@ -236,6 +292,7 @@ fn id_after(count: usize) -> Result<u16, LayoutError> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::REPLICAS;
 
     fn machines(numbers: std::ops::Range<usize>) -> Vec<String> {
         numbers.map(|number| format!("m{number}")).collect()

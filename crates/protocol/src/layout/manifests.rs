@@ -70,9 +70,11 @@ impl Layout {
             let can_stand_in =
                 |node: &&NodeId| !absent.contains(node) && !machines.contains(&self.node(**node).machine);
             // Each shard begins its search elsewhere, so that no node stands in for all.
-            let mut nodes = self.copysets.iter().cycle().skip(shard).take(self.copysets.len());
+            let nodes = self.copysets.iter().cycle().skip(shard).take(self.copysets.len());
+            // With a whole zone absent, another holds two founders. The coordinator spreads them when the zone returns.
+            let misfit = |node: &&NodeId| self.zone_misfit(self.node(**node).machine, machines.iter().copied());
             if absent.contains(&founders[seat])
-                && let Some(&stand_in) = nodes.find(can_stand_in)
+                && let Some(&stand_in) = nodes.filter(can_stand_in).min_by_key(misfit)
             {
                 founders[seat] = stand_in;
             }

@@ -8,6 +8,7 @@ mod slots;
 mod soundness;
 mod spreading;
 mod v1;
+mod zones;
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -16,10 +17,11 @@ use serde::{Deserialize, Serialize};
 pub use slots::{Depth, Slot, Slots, grown_shard_number, shard_number};
 pub use soundness::check_file_name;
 pub use v1::LayoutV1;
+pub use zones::{Redundancy, ReplicaCounts};
 
 use crate::{NodeId, ShardId, StoredManifests};
 
-/// Replicas of each shard.
+/// Replicas of each shard, unless the cluster was planned with other [`ReplicaCounts`].
 pub const REPLICAS: usize = 3;
 
 /// What an operator asks for, for one service.
@@ -53,12 +55,22 @@ pub struct Layout {
     pub nodes: Vec<NodeLayout>,
     /// The names of the failure domains.
     pub machines: Vec<String>,
-    /// The shared nodes that are in use. Each three in a row replicate one another, and any left over join the last.
+    /// The shared nodes that are in use. They replicate one another in runs of as many as a shard has replicas, and
+    /// any left over join the last run.
     pub copysets: Vec<NodeId>,
     /// What workers have declared, by the name of the service.
     #[doc(hidden)]
     #[serde(default)]
     pub manifests: BTreeMap<String, Arc<StoredManifests>>,
+    /// How many replicas the shards have.
+    #[serde(default)]
+    pub replicas: ReplicaCounts,
+    /// The zone of each of the [failure domains](Self::machines). Empty if they have none.
+    #[serde(default)]
+    pub zones: Vec<String>,
+    /// The zone that leads every shard while it is well.
+    #[serde(default)]
+    pub leader_zone: Option<String>,
 }
 
 /// One service, and where it runs.
@@ -108,6 +120,20 @@ pub struct NodeLayout {
 pub enum LayoutError {
     #[error("a cluster needs at least {REPLICAS} machines in different failure domains, one for each replica; got {0}")]
     TooFewMachines(usize),
+    #[error("{replicas} replicas need {replicas} machines in different failure domains; got {domains}")]
+    TooFewForReplicas { replicas: usize, domains: usize },
+    #[error("a shard has three replicas or five, not {0}")]
+    ReplicaCount(usize),
+    #[error("{zones} zones need {zones} machines at least; got {domains}")]
+    TooManyZones { zones: usize, domains: usize },
+    #[error("`{0}` has no zone; give a zone to every machine, or to none")]
+    NoZone(String),
+    #[error("`{domain}` is in the zone `{zone}`, and cannot be in another")]
+    OtherZone { domain: String, zone: String },
+    #[error("no machine is in the zone `{0}`, so it cannot be the leader zone")]
+    NoSuchZone(String),
+    #[error("the cluster has no failure domain `{0}`")]
+    NoSuchDomain(String),
     #[error("service `{0}` needs at least one shard")]
     NoShards(String),
     #[error("service `{0}` is named twice")]
@@ -131,31 +157,46 @@ impl Layout {
     ///
     /// `domains` has the failure domain of each machine. No two replicas of a shard are in the same one.
     pub fn plan(domains: &[String], services: &[ServicePlan]) -> Result<Layout, LayoutError> {
-        let mut layout = Layout::default();
+        Layout::plan_with(domains, services, &Redundancy::default())
+    }
+
+    /// Like [`plan`](Self::plan), with zones or other numbers of replicas.
+    pub fn plan_with(
+        domains: &[String],
+        services: &[ServicePlan],
+        redundancy: &Redundancy,
+    ) -> Result<Layout, LayoutError> {
+        let mut layout = Layout { replicas: redundancy.replicas, ..Layout::default() };
         for domain in domains {
             if !layout.machines.contains(domain) {
                 layout.machines.push(domain.clone());
             }
         }
-        if layout.machines.len() < REPLICAS {
-            return Err(LayoutError::TooFewMachines(layout.machines.len()));
-        }
+        layout.check_room(layout.machines.len())?;
+        layout.add_zones(&redundancy.zones)?;
+        redundancy.leader_zone.iter().try_for_each(|zone| layout.set_leader_zone(zone))?;
         let is_any_shared = services.is_empty() || services.iter().any(|service| service.nodes == 0);
         if is_any_shared {
             layout.add_shared_nodes(domains);
         }
-        let nodes = if is_any_shared { 0 } else { REPLICAS };
+        let nodes = if is_any_shared { 0 } else { layout.replicas.coordinator };
         layout.add(&ServicePlan { name: "coordinator".into(), shards: 1, nodes, beside: None }, &[])?;
         for (position, service) in services.iter().enumerate() {
             layout.add(service, &services[position + 1..])?;
         }
         layout.place_shared_shards();
-        layout.even_out_dedicated_leaders();
+        if !layout.has_zones() {
+            layout.even_out_dedicated_leaders();
+        }
         layout.check().map(|()| layout)
     }
 
     fn add(&mut self, plan: &ServicePlan, later: &[ServicePlan]) -> Result<(), LayoutError> {
-        let most = plan.nodes.max(plan.shards).max(REPLICAS).saturating_add(self.nodes.len().max(self.shards.len()));
+        let most = plan
+            .nodes
+            .max(plan.shards)
+            .max(self.replicas.most())
+            .saturating_add(self.nodes.len().max(self.shards.len()));
         if plan.shards == 0 {
             return Err(LayoutError::NoShards(plan.name.clone()));
         } else if self.service(&plan.name).is_some() {

@@ -1,11 +1,11 @@
 //! Placing shards on the one node that each machine has for all services.
 //!
-//! Machines form *copysets* of three, and a shard's replicas stay within one. All that a node replicates then goes to
-//! two peers, in one write to each, however many shards it leads.
+//! Machines form *copysets* of three or five, and a shard's replicas stay within one. All that a node replicates then goes
+//! to the same few peers, in one write to each, however many shards it leads.
 
 use std::cmp::Reverse;
 
-use super::{Layout, NodeLayout, REPLICAS};
+use super::{Layout, NodeLayout};
 use crate::{NodeId, ShardId};
 
 impl Layout {
@@ -26,14 +26,41 @@ impl Layout {
 
     pub(super) fn place_shared_shards(&mut self) {
         let nodes: Vec<NodeId> = self.shared_nodes().collect();
-        for (place, led) in self.deal_leaders(nodes.len()).into_iter().enumerate() {
-            let members = self.copyset(&nodes, place);
-            for shard in led {
-                let shard = &mut self.shards[usize::from(shard.0)];
-                (shard.founders, shard.preferred) = (members.clone(), members.clone());
+        let nodes = self.with_zones_in_turn(nodes);
+        let places = self.leading_places(&nodes);
+        self.seat_shards(&nodes, places.iter().copied().zip(self.deal_leaders(places.len())));
+        self.shards.iter_mut().for_each(|shard| shard.founders.clone_from(&shard.preferred));
+        self.copysets = nodes;
+    }
+
+    /// The zones take turns, so that neighbours are in different ones. Each zone's nodes keep their order.
+    pub(super) fn with_zones_in_turn(&self, nodes: Vec<NodeId>) -> Vec<NodeId> {
+        let mut places: Vec<usize> = (0..nodes.len()).collect();
+        places.sort_by_cached_key(|&place| {
+            let turn = self.count_in_zone_of(nodes[place], nodes[..place].iter().copied());
+            (turn, self.zones.iter().position(|zone| zone == self.zone_of(nodes[place])))
+        });
+        places.into_iter().map(|place| nodes[place]).collect()
+    }
+
+    /// The places of the nodes that are to lead: all, or those of the leader zone.
+    pub(super) fn leading_places(&self, nodes: &[NodeId]) -> Vec<usize> {
+        let best = nodes.iter().map(|&node| self.leader_rank(node)).min();
+        (0..nodes.len()).filter(|&place| Some(self.leader_rank(nodes[place])) == best).collect()
+    }
+
+    /// Sets the preferred nodes of the shards that are led from each place.
+    pub(super) fn seat_shards(&mut self, nodes: &[NodeId], led: impl Iterator<Item = (usize, Vec<ShardId>)>) {
+        let mut leaders_followed = vec![0; self.nodes.len()];
+        for (place, shards) in led {
+            let members = self.copyset(nodes, place, self.replicas.most(), &leaders_followed);
+            if self.has_zones() {
+                members[1..self.replicas.shards].iter().for_each(|it| leaders_followed[usize::from(it.0)] += 1);
+            }
+            for shard in shards {
+                self.shards[usize::from(shard.0)].preferred = members[..self.replicas_of(shard)].to_vec();
             }
         }
-        self.copysets = nodes;
     }
 
     /// The shards that each node leads. The nodes differ by one at most, and within that, partners stay together.
@@ -61,16 +88,21 @@ impl Layout {
     }
 
     /// The node in this place, and its followers. Nodes that are left over join the last copyset, which is then a ring.
-    pub(super) fn copyset(&self, nodes: &[NodeId], place: usize) -> Vec<NodeId> {
-        let first = (place / REPLICAS).min(nodes.len() / REPLICAS - 1) * REPLICAS;
-        let size = if first + 2 * REPLICAS > nodes.len() { nodes.len() - first } else { REPLICAS };
-        let within = (0..size).map(|step| first + (place - first + step) % size);
-        // With uneven domains, a copyset may not span three.
-        let beyond = (0..nodes.len()).map(|step| (place + step) % nodes.len());
-        let mut members: Vec<NodeId> = vec![];
-        for node in within.chain(beyond).map(|place| nodes[place]) {
-            let is_apart = members.iter().all(|&member| self.node(member).machine != self.node(node).machine);
-            members.extend((is_apart && members.len() < REPLICAS).then_some(node));
+    fn copyset(&self, nodes: &[NodeId], place: usize, count: usize, leaders_followed: &[usize]) -> Vec<NodeId> {
+        let replicas = self.replicas.shards;
+        let first = (place / replicas).min(nodes.len() / replicas - 1) * replicas;
+        let size = if first + 2 * replicas > nodes.len() { nodes.len() - first } else { replicas };
+        let within = (0..size).map(|step| nodes[first + (place - first + step) % size]);
+        // With uneven domains or zones, a copyset may span too few.
+        let mut beyond = Vec::from_iter((0..nodes.len()).map(|step| nodes[(place + step) % nodes.len()]));
+        beyond.sort_by_key(|node| leaders_followed[usize::from(node.0)]);
+        let domain = |node: &NodeId| self.node(*node).machine;
+        let mut members = vec![nodes[place]];
+        while members.len() < count {
+            let candidates = within.clone().chain(beyond.iter().copied());
+            let apart = candidates.filter(|node| members.iter().all(|member| domain(member) != domain(node)));
+            let follower = apart.min_by_key(|node| self.zone_misfit(domain(node), members.iter().map(domain)));
+            members.push(follower.expect("there is a domain for each replica"));
         }
         members
     }
@@ -80,8 +112,7 @@ impl Layout {
 mod tests {
     use std::collections::BTreeSet;
 
-    use super::*;
-    use crate::layout::spreading::tests::plan;
+    use crate::{REPLICAS, layout::spreading::tests::plan};
 
     #[test]
     fn each_machine_has_one_node_with_its_share_of_leaders_and_only_two_followers() {

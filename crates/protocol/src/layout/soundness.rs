@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use super::{Layout, LayoutError, NodeLayout, REPLICAS, ServiceLayout};
-use crate::{NodeId, ShardId};
+use crate::ShardId;
 
 /// Refuses a name that, joined to a folder, could lead anywhere but to an entry of that folder.
 pub fn check_file_name(name: &str) -> Result<(), LayoutError> {
@@ -23,17 +23,31 @@ impl Layout {
                 return Err(LayoutError::RepeatedNode(name.clone()));
             }
         }
+        self.check_room(self.machines.len())?;
         let listed: usize = self.services.iter().map(|service| service.shards.len()).sum();
         let is_sound = (1..=usize::from(u16::MAX)).contains(&listed)
             && listed == self.shards.len()
             && self.ancestors.len() == self.version as usize
             && self.nodes.len() <= usize::from(u16::MAX)
             && self.services.iter().enumerate().all(|(index, service)| self.is_sound_service(index, service))
-            && self.shards.iter().all(|it| self.are_replicas(&it.founders) && self.are_replicas(&it.preferred))
+            && self.shard_ids().all(|shard| self.has_sound_replicas(shard))
+            && [0, self.machines.len()].contains(&self.zones.len())
+            && self.leader_zone.iter().all(|zone| self.zones.contains(zone))
             && self.nodes.iter().all(|node| self.is_sound_node(node))
             && self.manifests.keys().all(|name| self.service(name).is_some())
             && self.copysets.iter().all(|&node| self.has_node(node));
         if is_sound { Ok(()) } else { Err(LayoutError::Unsound) }
+    }
+
+    /// Fails unless so many failure domains can keep each shard's replicas apart.
+    pub fn check_room(&self, domains: usize) -> Result<(), LayoutError> {
+        let (counts, replicas) = ([self.replicas.shards, self.replicas.coordinator], self.replicas.most());
+        match counts.into_iter().find(|count| !matches!(count, 3 | 5)) {
+            Some(count) => Err(LayoutError::ReplicaCount(count)),
+            None if domains >= replicas => Ok(()),
+            None if replicas == REPLICAS => Err(LayoutError::TooFewMachines(domains)),
+            None => Err(LayoutError::TooFewForReplicas { replicas, domains }),
+        }
     }
 
     fn is_sound_service(&self, index: usize, service: &ServiceLayout) -> bool {
@@ -49,9 +63,11 @@ impl Layout {
         node.machine < self.machines.len() && node.service.is_none_or(|service| service < self.services.len())
     }
 
-    fn are_replicas(&self, nodes: &[NodeId]) -> bool {
-        let known: BTreeSet<_> = nodes.iter().filter(|&&node| self.has_node(node)).collect();
-        nodes.len() == REPLICAS && known.len() == REPLICAS
+    fn has_sound_replicas(&self, shard: ShardId) -> bool {
+        [&self.shard(shard).founders, &self.shard(shard).preferred].into_iter().all(|nodes| {
+            let known: BTreeSet<_> = nodes.iter().filter(|&&node| self.has_node(node)).collect();
+            nodes.len() == self.replicas_of(shard) && known.len() == nodes.len()
+        })
     }
 }
 

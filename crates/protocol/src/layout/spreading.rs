@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use super::{Layout, LayoutError, REPLICAS};
+use super::{Layout, LayoutError};
 use crate::{NodeId, ShardId};
 
 impl Layout {
@@ -10,19 +10,17 @@ impl Layout {
     pub(super) fn spread_shared_shards(&mut self, without: &BTreeSet<NodeId>) -> Result<(), LayoutError> {
         let heirs = self.line_up_again(without);
         let domains: BTreeSet<usize> = self.copysets.iter().map(|&node| self.node(node).machine).collect();
-        if domains.len() < REPLICAS {
-            return Err(LayoutError::TooFewMachines(domains.len()));
-        }
-        let mut leaders = Leaders::new(self, &heirs);
+        self.check_room(domains.len())?;
+        let line = self.copysets.clone();
+        let places = self.leading_places(&line);
+        let mut leaders = Leaders::new(self, &Vec::from_iter(places.iter().map(|&place| line[place])), &heirs);
         leaders.even_out();
-        for (place, led) in leaders.led.into_iter().enumerate() {
-            let members = self.copyset(&self.copysets, place);
-            led.iter().for_each(|shard| self.shards[usize::from(shard.0)].preferred.clone_from(&members));
-        }
+        let led = leaders.led;
+        self.seat_shards(&line, places.into_iter().zip(led));
         Ok(())
     }
 
-    /// A gap is filled by a new node, or else by the last, so that the copysets between stay as they are.
+    /// A gap is filled from its own zone, by a new node or else by the last, so that the copysets between stay as they are.
     /// Gives each node that left with the new one that took its place.
     fn line_up_again(&mut self, without: &BTreeSet<NodeId>) -> Vec<(NodeId, NodeId)> {
         let mut line = std::mem::take(&mut self.copysets);
@@ -30,22 +28,30 @@ impl Layout {
         let domain = |node: NodeId| self.node(node).machine;
         let mut heirs = vec![];
         while let Some(gap) = line.iter().position(|node| without.contains(node)) {
-            match (0..new.len()).min_by_key(|&it| domain(new[it]) != domain(line[gap])) {
+            let is_in_zone = |node: NodeId| self.zone_of(node) == self.zone_of(line[gap]);
+            let last = line.iter().rposition(|&node| is_in_zone(node)).unwrap_or(gap);
+            match (0..new.len())
+                .filter(|&it| is_in_zone(new[it]))
+                .min_by_key(|&it| domain(new[it]) != domain(line[gap]))
+            {
                 Some(heir) => heirs.push((std::mem::replace(&mut line[gap], new.remove(heir)), line[gap])),
-                None => _ = line.swap_remove(gap),
+                None => {
+                    line.swap(gap, last);
+                    line.remove(last);
+                }
             }
         }
         while !new.is_empty() {
-            let fellows = &line[line.len() / REPLICAS * REPLICAS..];
+            let fellows = &line[line.len() / self.replicas.shards * self.replicas.shards..];
             let apart = new.iter().position(|&node| fellows.iter().all(|&fellow| domain(fellow) != domain(node)));
             line.push(new.remove(apart.unwrap_or(0)));
         }
-        self.copysets = line;
+        self.copysets = self.with_zones_in_turn(line);
         heirs
     }
 }
 
-/// Which shards each node is to lead, by its place in [`Layout::copysets`].
+/// Which shards each node is to lead, by its place among those that may lead.
 struct Leaders<'a> {
     layout: &'a Layout,
     led: Vec<Vec<ShardId>>,
@@ -54,12 +60,12 @@ struct Leaders<'a> {
 }
 
 impl<'a> Leaders<'a> {
-    fn new(layout: &'a Layout, heirs: &[(NodeId, NodeId)]) -> Leaders<'a> {
-        let mut leaders = Leaders { layout, led: vec![vec![]; layout.copysets.len()], loose: BTreeSet::new() };
+    fn new(layout: &'a Layout, nodes: &[NodeId], heirs: &[(NodeId, NodeId)]) -> Leaders<'a> {
+        let mut leaders = Leaders { layout, led: vec![vec![]; nodes.len()], loose: BTreeSet::new() };
         for shard in layout.shard_ids().filter(|&shard| layout.service_of(shard).is_shared) {
             let or_heir = |node: &NodeId| heirs.iter().find(|(left, _)| left == node).map_or(*node, |(_, heir)| *heir);
             let leader = layout.shard(shard).preferred.first().map(or_heir);
-            match layout.copysets.iter().position(|&node| Some(node) == leader) {
+            match nodes.iter().position(|&node| Some(node) == leader) {
                 Some(place) => leaders.led[place].push(shard),
                 None => _ = leaders.loose.insert(shard),
             }
@@ -111,7 +117,7 @@ impl<'a> Leaders<'a> {
 #[cfg(test)]
 pub(super) mod tests {
     use super::*;
-    use crate::{Growth, ServicePlan};
+    use crate::{Growth, REPLICAS, ServicePlan};
 
     fn machines(numbers: impl IntoIterator<Item = usize>) -> Vec<String> {
         numbers.into_iter().map(|number| format!("m{number}")).collect()

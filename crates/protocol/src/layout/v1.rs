@@ -3,15 +3,14 @@
 //! Those digests are in the id of every cluster that has a cluster file, in its data folders, in each grown layout's
 //! `ancestors` and in each backup's checksum. So these bytes must never change, whatever becomes of [`Layout`].
 //!
-//! New services and five replicas fit as it is, since services and members are lists. To add a field, such as a
-//! machine's zone, give it a `serde` default for the JSON files, and write it as a `LaterField` only where it
+//! To add a field, give it a `serde` default for the JSON files, and write it as a `LaterField` only where it
 //! differs from that default. The conversions below name every field, so the compiler points here.
 
 use std::{collections::BTreeMap, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
-use super::{Layout, NodeLayout, ServiceLayout, ShardLayout};
+use super::{Layout, NodeLayout, ReplicaCounts, ServiceLayout, ShardLayout};
 use crate::{NodeId, ShardId, StoredManifests, codec};
 
 /// A [`Layout`] with the fields that it had in plan format 4, in their order.
@@ -34,6 +33,9 @@ type NodeV1 = (String, Option<usize>, usize);
 #[derive(Serialize, Deserialize)]
 enum LaterField {
     Manifests(BTreeMap<String, Arc<StoredManifests>>),
+    Replicas(ReplicaCounts),
+    Zones(Vec<String>),
+    LeaderZone(String),
 }
 
 impl Layout {
@@ -49,6 +51,15 @@ impl Layout {
         if !self.manifests.is_empty() {
             codec::append(&LaterField::Manifests(self.manifests.clone()), bytes);
         }
+        if self.replicas != ReplicaCounts::default() {
+            codec::append(&LaterField::Replicas(self.replicas), bytes);
+        }
+        if self.has_zones() {
+            codec::append(&LaterField::Zones(self.zones.clone()), bytes);
+        }
+        if let Some(zone) = &self.leader_zone {
+            codec::append(&LaterField::LeaderZone(zone.clone()), bytes);
+        }
     }
 
     /// Reads what [`append_later_fields`](Self::append_later_fields) wrote.
@@ -56,6 +67,9 @@ impl Layout {
         for field in codec::decode_all(bytes) {
             match field? {
                 LaterField::Manifests(manifests) => self.manifests = manifests,
+                LaterField::Replicas(replicas) => self.replicas = replicas,
+                LaterField::Zones(zones) => self.zones = zones,
+                LaterField::LeaderZone(zone) => self.leader_zone = Some(zone),
             }
         }
         Ok(self)
@@ -69,7 +83,19 @@ impl Layout {
 
 impl From<Layout> for LayoutV1 {
     fn from(
-        Layout { version, ancestors, services, shards, nodes, machines, copysets, manifests: _ }: Layout,
+        Layout {
+            version,
+            ancestors,
+            services,
+            shards,
+            nodes,
+            machines,
+            copysets,
+            manifests: _,
+            replicas: _,
+            zones: _,
+            leader_zone: _,
+        }: Layout,
     ) -> LayoutV1 {
         let service =
             |ServiceLayout { name, shards, roots, beside, is_shared }| (name, shards, roots, beside, is_shared);
@@ -104,6 +130,9 @@ impl From<LayoutV1> for Layout {
             machines,
             copysets,
             manifests: BTreeMap::new(),
+            replicas: ReplicaCounts::default(),
+            zones: vec![],
+            leader_zone: None,
         }
     }
 }

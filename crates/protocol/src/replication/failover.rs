@@ -137,7 +137,9 @@ impl Replica {
         let turn = rank_among_fellows(self.shard, &context.layout) % voters.len().max(1);
         voters.rotate_left(turn);
         let preferred = context.layout.shard(self.shard).preferred[0];
-        voters.sort_by_key(|&voter| (Some(voter) == members.leaving, voter != preferred));
+        voters.sort_by_key(|&voter| {
+            (Some(voter) == members.leaving, voter != preferred, context.layout.leader_rank(voter))
+        });
         voters
     }
 }

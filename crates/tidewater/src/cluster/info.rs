@@ -48,6 +48,9 @@ pub struct NodeInfo {
     pub role: String,
     /// The name of its machine.
     pub machine: String,
+    /// Its machine's zone, if the cluster has zones.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub zone: Option<String>,
     /// Its process id.
     pub pid: u32,
     /// Where other nodes reach it.

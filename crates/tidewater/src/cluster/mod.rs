@@ -15,6 +15,7 @@ pub(crate) mod private_file;
 mod proposal;
 pub(crate) mod restored;
 mod secret;
+pub mod zones;
 
 pub(crate) use certificates::Certificates;
 pub use counts::Counts;

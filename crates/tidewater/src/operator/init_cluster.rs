@@ -6,18 +6,22 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use tidewater_protocol::{Layout, ServicePlan};
+use tidewater_protocol::{Layout, LayoutError, Redundancy, ServicePlan};
 
 use crate::{
     Counts, Error,
-    cluster::{ClusterFile, Secret, random_hex, resize},
+    cluster::{ClusterFile, Secret, random_hex, resize, zones},
 };
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct InitClusterArgs {
-    /// Names or addresses. Write HOST@DOMAIN for hosts that may fail together, such as those in one rack
+    /// Names or addresses. Write HOST@DOMAIN for hosts that may fail together, such as those in one rack, and
+    /// ZONE/HOST or ZONE/HOST@DOMAIN if they stand in several zones
     #[arg(required = true, value_delimiter = ',')]
     hosts: Vec<String>,
+    /// Lead every shard from this zone while it is well, so that only replication crosses between zones
+    #[arg(long)]
+    leader_zone: Option<String>,
     /// The file to write. The secret and the certificates go beside it
     #[arg(long, default_value = "cluster.toml")]
     out: PathBuf,
@@ -32,6 +36,19 @@ pub struct InitClusterArgs {
     base_port: u16,
 }
 
+struct Machine<'a> {
+    name: String,
+    host: &'a str,
+    domain: Option<&'a str>,
+    zone: Option<&'a str>,
+}
+
+impl Machine<'_> {
+    fn domain(&self) -> String {
+        self.domain.unwrap_or(&self.name).into()
+    }
+}
+
 impl InitClusterArgs {
     /// Returns what to tell the operator.
     pub fn write(&self, defaults: &[ServicePlan]) -> Result<String, Error> {
@@ -40,8 +57,8 @@ impl InitClusterArgs {
             ServicePlan { shards, ..service.clone() }
         };
         let services = resize(&defaults.iter().map(spread).collect::<Vec<_>>(), &self.shards, &self.nodes)?;
-        let domains: Vec<_> = self.machines().map(|(name, _, domain)| domain.map_or(name, Into::into)).collect();
-        let layout = Layout::plan(&domains, &services)?;
+        let layout = self.layout(&services)?;
+        zones::warnings(&layout, &[]).iter().for_each(|warning| eprintln!("{warning}"));
 
         let secret_file = self.out.with_extension("secret");
         let secret_name = secret_file.file_name().unwrap_or_default().to_string_lossy();
@@ -66,19 +83,34 @@ impl InitClusterArgs {
         ))
     }
 
-    /// Each machine's name, host and failure domain.
-    fn machines(&self) -> impl Iterator<Item = (String, &str, Option<&str>)> {
-        self.hosts.iter().enumerate().map(|(number, host)| match host.split_once('@') {
-            Some((host, domain)) => (format!("m{number}"), host, Some(domain)),
-            None => (format!("m{number}"), host.as_str(), None),
+    fn layout(&self, services: &[ServicePlan]) -> Result<Layout, LayoutError> {
+        let mut redundancy = Redundancy { leader_zone: self.leader_zone.clone(), ..Redundancy::default() };
+        let has_zones = self.machines().any(|machine| machine.zone.is_some());
+        for machine in self.machines().filter(|_| has_zones) {
+            let asked = machine.zone.ok_or_else(|| LayoutError::NoZone(machine.host.into()))?;
+            if let Some(zone) = redundancy.zones.insert(machine.domain(), asked.into()).filter(|zone| zone != asked) {
+                return Err(LayoutError::OtherZone { domain: machine.domain(), zone });
+            }
+        }
+        Layout::plan_with(&Vec::from_iter(self.machines().map(|machine| machine.domain())), services, &redundancy)
+    }
+
+    fn machines(&self) -> impl Iterator<Item = Machine<'_>> {
+        self.hosts.iter().enumerate().map(|(number, text)| {
+            let (host, domain) =
+                text.split_once('@').map_or((text.as_str(), None), |(host, domain)| (host, Some(domain)));
+            let (zone, host) = host.split_once('/').map_or((None, host), |(zone, host)| (Some(zone), host));
+            Machine { name: format!("m{number}"), host, domain, zone }
         })
     }
 
     fn text(&self, secret_name: &str, services: &[ServicePlan]) -> String {
         let quoted = |text: &str| toml::Value::from(text).to_string();
-        let machine = |(name, host, domain): (String, &str, Option<&str>)| {
-            let domain = domain.map(|domain| format!(", domain = {}", quoted(domain))).unwrap_or_default();
-            format!("  {{ name = {}, host = {}{domain} }},\n", quoted(&name), quoted(host))
+        let field =
+            |key: &str, value: Option<&str>| value.map(|it| format!(", {key} = {}", quoted(it))).unwrap_or_default();
+        let machine = |Machine { name, host, domain, zone }| {
+            let (domain, zone) = (field("domain", domain), field("zone", zone));
+            format!("  {{ name = {}, host = {}{domain}{zone} }},\n", quoted(&name), quoted(host))
         };
         let counts = |count: fn(&ServicePlan) -> usize| -> String {
             let counted = services.iter().filter(|service| count(service) > 0);
@@ -91,6 +123,8 @@ impl InitClusterArgs {
             certificates = quoted(&Path::new(secret_name).with_extension("certificates").to_string_lossy()),
             base_port = self.base_port,
             machines = self.machines().map(machine).collect::<String>(),
+            leader_zone =
+                self.leader_zone.as_ref().map(|it| format!("leader_zone = {}\n", quoted(it))).unwrap_or_default(),
             shards = counts(|service| service.shards),
             nodes = counts(|service| service.nodes),
         )

@@ -24,7 +24,7 @@ use workflows::WorkflowCommand;
 
 use crate::{
     Error, ServicePlan,
-    cluster::{Folder, expiry},
+    cluster::{Folder, expiry, zones},
     http::reports::{ClusterReport, CountersReport, RecoveriesReport, WorkersReport},
     printable::printable,
     remote::Remote,
@@ -137,6 +137,8 @@ impl Target {
             .iter()
             .filter_map(|report| advice::on_start(&plan, &folder, report))
             .for_each(|advice| eprintln!("{advice}"));
+        let shards = report.as_ref().map_or(&[][..], |report| &report.shards);
+        zones::warnings(&plan.layout, shards).iter().for_each(|warning| eprintln!("{}", printable(warning)));
         expiry::all_warnings(&plan, &folder).iter().for_each(|warning| eprintln!("{warning}"));
         match report?.unhealthy().count() {
             0 => Ok(()),

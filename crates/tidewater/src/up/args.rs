@@ -15,6 +15,12 @@ pub struct UpArgs {
     /// Failure domains, each with a node and a loopback address of its own [default: 3]
     #[arg(long, value_parser = value_parser!(u8).range(3..=250))]
     pub machines: Option<u8>,
+    /// Deal the machines in turn to this many zones, z0, z1 and so on, and spread each shard's replicas over them
+    #[arg(long, value_parser = value_parser!(u8).range(1..=250), conflicts_with = "config")]
+    pub zones: Option<u8>,
+    /// Lead every shard from this zone while it is well, so that only replication crosses between zones
+    #[arg(long, requires = "zones", conflicts_with = "config")]
+    pub leader_zone: Option<String>,
     /// Shards for each service: `4`, or `orders=5,stock=4` [default: what suits this host]
     #[arg(long)]
     pub shards: Option<Counts>,

@@ -28,7 +28,7 @@ use supervisor::Supervisor;
 
 use crate::{
     Application, ClusterInfo, Error, ServicePlan, WorkerInfo,
-    cluster::{ClusterFile, Folder, PidFile, Plan, Ports, Secret},
+    cluster::{ClusterFile, Folder, PidFile, Plan, Ports, Secret, zones},
     own_path::own_path,
     worker::Access,
 };
@@ -170,6 +170,7 @@ impl Up {
             info.nodes.len(),
             self.folder.path().display()
         ));
+        zones::warnings(&self.plan.layout, &[]).iter().for_each(|warning| say(format_args!("{warning}")));
         if let Some(reason) = readiness::why_not_joined(&self.plan, &self.folder) {
             say(format_args!("{reason}"));
         }

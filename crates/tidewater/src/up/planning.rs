@@ -1,6 +1,6 @@
 //! Works out the plan to run, from what the operator asks for and what the folder holds.
 
-use tidewater_protocol::{Application, Layout, REPLICAS, ServicePlan};
+use tidewater_protocol::{Application, Growth, Layout, REPLICAS, Redundancy, ServicePlan};
 
 use super::{UpArgs, encryption, joining, say};
 use crate::{
@@ -50,9 +50,15 @@ impl<'a> Requested<'a> {
     }
 
     fn local_layout(&self) -> Result<Layout, Error> {
-        let machines = self.args.machines.map_or(REPLICAS, usize::from);
+        let zones = self.args.zones.map_or(0, usize::from);
+        let machines = self.args.machines.map_or(REPLICAS.max(zones), usize::from);
         let machines: Vec<_> = (0..machines).map(|number| format!("m{number}")).collect();
-        Ok(Layout::plan(&machines, &self.services)?)
+        let redundancy = Redundancy {
+            zones: Redundancy::deal_zones(&machines, zones)?,
+            leader_zone: self.args.leader_zone.clone(),
+            ..Redundancy::default()
+        };
+        Ok(Layout::plan_with(&machines, &self.services, &redundancy)?)
     }
 
     /// Fails if the folder holds a cluster that is not the one wished for.
@@ -99,7 +105,10 @@ impl<'a> Requested<'a> {
                     plan = joined;
                 }
             }
-            None => self.add_new_services(&mut plan, folder, ports)?,
+            None => {
+                self.add_new_services(&mut plan, folder, ports)?;
+                self.change_leader_zone(&mut plan, ports)?;
+            }
         }
         if let Some(draft) = saved.filter(|saved| saved.cluster != plan.cluster) {
             folder.set_draft_aside(&draft)?;
@@ -118,6 +127,16 @@ impl<'a> Requested<'a> {
             say(format_args!("adding the service `{}`, with {} shards", service.name, service.shards));
         }
         plan.reshape(Proposal::with_services(shape, added, |it| ports.place(it.layout, it.machine, it.is_ingress))?);
+        Ok(())
+    }
+
+    fn change_leader_zone(&self, plan: &mut Plan, ports: &mut Ports) -> Result<(), Error> {
+        let (shape, leader_zone) = (plan.shape(), self.args.leader_zone.clone());
+        if leader_zone.as_ref().is_some_and(|zone| zone != shape.layout.leader_zone.as_deref().unwrap_or_default()) {
+            let growth = Growth { leader_zone, without: shape.layout.unused_nodes(), ..Growth::default() };
+            let proposal = Proposal::new(&shape, growth, |it| ports.place(it.layout, it.machine, it.is_ingress))?;
+            plan.reshape(proposal.apply_to(&shape)?);
+        }
         Ok(())
     }
 
@@ -160,6 +179,12 @@ fn local_differences(saved: &Layout, wished: &Layout, args: &UpArgs) -> Vec<[Str
     let mut figures = vec![];
     if args.machines.is_some() {
         figures.push(figure("--machines ".into(), &|layout| layout.machines.len()));
+    }
+    if args.zones.is_some() {
+        figures.push(both(&|layout| match layout.zone_names().len() {
+            0 => "no zones".into(),
+            count => format!("--zones {count}"),
+        }));
     }
     for name in wished.services[1..].iter().map(|service| &service.name).filter(|name| saved.service(name).is_some()) {
         if args.shards.as_ref().is_some_and(|counts| counts.of(name).is_some()) {

@@ -33,12 +33,14 @@ impl Roster {
 
     fn describe(&self, plan: &Plan, node: NodeId, place: &Place) -> NodeInfo {
         let (layout, dir) = (&plan.layout, self.folder.path().display().to_string());
+        let zone = layout.has_zones().then(|| layout.zone_of(node).into());
         let (role, node) = (layout.role(node).into(), layout.node(node));
         let command = [&self.program, "node", "--dir", &dir, "--name", &node.name].map(String::from);
         NodeInfo {
             name: node.name.clone(),
             role,
             machine: place.machine.clone(),
+            zone,
             pid: 0,
             listen: place.listen,
             ingress: plan.ingress_url(place),

@@ -2,7 +2,7 @@
 
 use std::net::{Ipv4Addr, SocketAddr};
 
-use tidewater_protocol::{Application, Layout, LayoutError, ServicePlan};
+use tidewater_protocol::{Application, Layout, LayoutError, Redundancy, ServicePlan};
 
 use super::{ClusterFile, Contents, Machine};
 use crate::{
@@ -54,11 +54,20 @@ impl ClusterFile {
 
     fn layout(&self, defaults: &[ServicePlan]) -> Result<Layout, Error> {
         let domains: Vec<String> = self.machines().iter().map(Machine::domain).cloned().collect();
-        Layout::plan(&domains, &self.services(defaults)?).map_err(|error| match error {
+        let leader_zone = self.contents.leader_zone.as_ref();
+        let redundancy = Redundancy {
+            zones: self.zones_of(self.machines())?,
+            leader_zone: leader_zone.map(ToString::to_string),
+            ..Redundancy::default()
+        };
+        Layout::plan_with(&domains, &self.services(defaults)?, &redundancy).map_err(|error| match error {
             LayoutError::TooFewMachines(count) => self.error(
                 self.contents.machines.span(),
                 format!("a shard's three replicas need three failure domains, and these machines are in {count}"),
             ),
+            LayoutError::NoSuchZone(_) => {
+                self.error(leader_zone.map(|it| it.span()).unwrap_or_default(), error.to_string())
+            }
             other => self.error(self.contents.shards.span(), other.to_string()),
         })
     }

@@ -1,6 +1,6 @@
 //! The `[[growth]]` sections of a cluster file. Each is one step from the layout that the cluster has.
 
-use std::{net::IpAddr, ops::Range};
+use std::{collections::BTreeMap, net::IpAddr, ops::Range};
 
 use serde::Deserialize;
 use tidewater_protocol::{Growth, NodeId, ServicePlan};
@@ -22,10 +22,15 @@ pub struct Section {
     /// Machines that are to hold nothing from now on.
     #[serde(default)]
     without: Vec<Spanned<String>>,
+    /// For a cluster that began without zones: the zone of each failure domain.
+    #[serde(default)]
+    zones: BTreeMap<String, String>,
+    /// Empty for none.
+    leader_zone: Option<String>,
 }
 
 impl Section {
-    /// Whether the cluster has all that this asks for.
+    /// Whether the cluster has all that this asks for, apart from its leader zone.
     fn is_applied_in(&self, shape: &Topology) -> bool {
         let layout = &shape.layout;
         let has_shards = |(name, count): (&String, &Spanned<u64>)| {
@@ -33,6 +38,7 @@ impl Section {
         };
         let unused = layout.unused_nodes();
         self.machines.iter().all(|machine| machine.is_in(shape))
+            && self.zones.iter().all(|asked| layout.machines.iter().zip(&layout.zones).any(|it| it == asked))
             && self.shards.iter().all(has_shards)
             && self.without.iter().flat_map(|machine| shape.nodes_on(machine.get_ref())).all(|it| unused.contains(&it))
     }
@@ -61,7 +67,11 @@ impl ClusterFile {
     /// of, since the later ones were then written for another cluster than this has become.
     pub fn pending_sections(&self, shape: &Topology) -> Result<Range<usize>, Error> {
         self.check_against(shape)?;
-        let applied = self.first_sections(self.sections()).take_while(|it| it.is_applied_in(shape)).count();
+        let sections = Vec::from_iter(self.first_sections(self.sections()).take_while(|it| it.is_applied_in(shape)));
+        // A later leader zone overrides an earlier one, so only those after the one in force are still to come.
+        let in_force = shape.layout.leader_zone.as_deref().unwrap_or_default();
+        let past = sections.iter().rposition(|it| it.leader_zone.as_deref() == Some(in_force)).map_or(0, |it| it + 1);
+        let applied = past + sections[past..].iter().take_while(|it| it.leader_zone.is_none()).count();
         match self.unlisted_growth(applied, shape)? {
             None => Ok(applied..self.sections()),
             Some(growth) => Err(Error::Refused(format!(
@@ -103,7 +113,11 @@ impl ClusterFile {
                 let shards = *section.get_ref().shards.get(&service.name)?.get_ref() as usize;
                 Some(ServicePlan { shards, nodes: 0, ..service.clone() })
             });
+        let mut zones = section.get_ref().zones.clone();
+        zones.extend(self.zones_of(&section.get_ref().machines)?);
         let growth = Growth {
+            zones,
+            leader_zone: section.get_ref().leader_zone.clone(),
             services: added.collect(),
             machines: section.get_ref().machines.iter().map(Machine::domain).cloned().collect(),
             shards: section.get_ref().shards.iter().map(|(name, it)| (name.clone(), *it.get_ref() as usize)).collect(),

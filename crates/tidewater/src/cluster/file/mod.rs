@@ -9,6 +9,7 @@ mod draft;
 mod growth;
 #[cfg(test)]
 mod tests;
+mod zones;
 
 use std::{
     collections::BTreeMap,
@@ -48,6 +49,7 @@ struct Contents {
     replace_after_s: Option<Spanned<u64>>,
     retention_hours: Option<Spanned<u64>>,
     threads: Option<Spanned<u64>>,
+    leader_zone: Option<Spanned<String>>,
     #[serde(default = "no_shards")]
     shards: Spanned<PerService>,
     #[serde(default)]
@@ -70,6 +72,8 @@ struct Machine {
     host: Spanned<String>,
     /// Machines that may fail together. No two replicas of a shard share one.
     domain: Option<String>,
+    /// Domains that may be lost together. A shard's replicas are spread over the zones.
+    zone: Option<String>,
 }
 
 impl Machine {
@@ -153,7 +157,7 @@ impl ClusterFile {
                 it.name.span(),
                 format!("the cluster has no machine `{}` in the domain `{}`", it.name, it.domain()),
             ),
-            None => Ok(()),
+            None => self.check_zones_against(shape),
         }
     }
 

@@ -149,3 +149,40 @@ fn a_section_adds_a_service_only_if_the_build_has_it() {
     assert_eq!(grown.draft("a", &Application::new(), &build).unwrap().shape(), added);
     assert_eq!(grown.shape_for_backup(&shape, &build).unwrap(), added);
 }
+
+fn with_zones() -> String {
+    FILE.replace("\"left\"", "\"left\", zone = \"west\"")
+        .replace("0.3\"", "0.3\", zone = \"north\"")
+        .replace("0.4\"", "0.4\", zone = \"east\"")
+        .replace("flush_ms = 5", "leader_zone = \"west\"")
+}
+
+#[test]
+fn each_mistake_in_zones_is_reported_with_its_line() {
+    for (right, wrong, expected) in [
+        ("leader_zone = \"west\"", "leader_zone = \"south\"", "line 4: no machine is in the zone `south`"),
+        (", zone = \"north\"", "", "line 8: `c` has no zone"),
+        (", zone = \"west\"", ", zone = \"east\"", "line 7: `left` is in the zone `east`, and cannot be in another"),
+    ] {
+        let error = plan(&with_zones().replacen(right, wrong, 1)).err().unwrap().to_string();
+        assert!(error.contains(expected), "{error}");
+    }
+}
+
+#[test]
+fn zones_and_the_leader_zone_change_only_by_growth() {
+    let pending = |text: &str, running: &str| {
+        let file = ClusterFile::parse(Path::new("cluster.toml"), text.into()).unwrap();
+        file.pending_sections(&plan(running).unwrap().shape()).map_err(|error| error.to_string())
+    };
+    let first = with_zones();
+    let moved = format!("{first}[[growth]]\nleader_zone = \"east\"\n");
+    let spread = format!("{moved}[[growth]]\nleader_zone = \"\"\n");
+    assert_eq!([&first, &moved, &spread].map(|running| pending(&spread, running)), [Ok(0..2), Ok(1..2), Ok(2..2)]);
+    let edited = first.replace("leader_zone = \"west\"", "leader_zone = \"east\"");
+    assert!(pending(&edited, &first).unwrap_err().contains("line 4: the cluster did not begin with the leader zone"));
+
+    assert!(pending(&first, FILE).unwrap_err().contains("line 6: the cluster began without zones"));
+    let given = format!("{FILE}[[growth]]\nzones = {{ left = \"west\", c = \"north\", d = \"east\" }}");
+    assert_eq!([FILE, &given].map(|running| pending(&given, running)), [Ok(0..1), Ok(1..1)]);
+}

@@ -2,16 +2,14 @@
 
 use std::collections::BTreeSet;
 
-use tidewater_protocol::REPLICAS;
-
 use super::{Session, unreadiness};
-use crate::Error;
+use crate::{Error, cluster::zones, operator::printable};
 
 impl Session {
     pub(super) fn drain(&self, machine: &str) -> Result<(), Error> {
         let (layout, nodes, drained) = (&self.shape.layout, self.nodes_on(machine)?, self.drained()?);
         let staying = layout.node_ids().filter(|node| !nodes.contains(node) && !drained.contains(node));
-        if staying.map(|node| layout.node(node).machine).collect::<BTreeSet<_>>().len() < REPLICAS {
+        if staying.map(|node| layout.node(node).machine).collect::<BTreeSet<_>>().len() < layout.replicas.most() {
             return Err(Error::NoRoomToDrain(machine.into()));
         }
         let names: BTreeSet<_> = nodes.iter().map(|&node| &layout.node(node).name).collect();
@@ -23,7 +21,10 @@ impl Session {
                 (&shard.name, left.map(|node| format!("still has a replica on {node}")).or_else(|| unreadiness(shard)))
             });
             Ok(obstacles.collect())
-        })
+        })?;
+        let shards = self.shards().unwrap_or_default();
+        zones::warnings(layout, &shards).iter().for_each(|warning| eprintln!("{}", printable(warning)));
+        Ok(())
     }
 
     pub(super) fn decommission(&self, machine: &String) -> Result<(), Error> {

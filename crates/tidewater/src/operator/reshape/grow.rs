@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use clap::value_parser;
-use tidewater_protocol::{Growth, Layout, NodeId, ServicePlan};
+use tidewater_protocol::{Growth, Layout, NodeId, Redundancy, ServicePlan};
 
 use super::Session;
 use crate::{
@@ -22,8 +22,14 @@ pub struct GrowArgs {
     /// that this build has and the cluster lacks is added if it is named
     #[arg(long)]
     shards: Option<Counts>,
+    /// For a cluster on one host that has no zones: deal its machines in turn to this many
+    #[arg(long, value_parser = value_parser!(u8).range(1..=250))]
+    zones: Option<u8>,
+    /// For a cluster on one host: move every leader to this zone. '' spreads them over all zones
+    #[arg(long)]
+    leader_zone: Option<String>,
     /// For any other: its cluster file, with a new `[[growth]]` section at the end
-    #[arg(long, conflicts_with_all = ["machines", "shards"])]
+    #[arg(long, conflicts_with_all = ["machines", "shards", "zones", "leader_zone"])]
     config: Option<PathBuf>,
 }
 
@@ -68,13 +74,18 @@ impl Session {
         let changed = services.iter().filter_map(|service| {
             counts.of(&service.name).filter(|&count| count != service.shards.len()).map(|it| (service.name.clone(), it))
         });
+        let new = Vec::from_iter((layout.machines.len()..machines).map(|number| format!("m{number}")));
+        let zones = args.zones.map_or(layout.zone_names().len(), usize::from);
         let growth = Growth {
-            machines: (layout.machines.len()..machines).map(|number| format!("m{number}")).collect(),
+            zones: Redundancy::deal_zones(&[&layout.machines[..], &new].concat(), zones)?,
+            leader_zone: args.leader_zone.clone().filter(|it| it != layout.leader_zone.as_deref().unwrap_or_default()),
+            machines: new,
             services: added,
             shards: changed.collect(),
             without: self.drained()?.into_iter().collect(),
         };
-        if growth.machines.is_empty() && growth.services.is_empty() && growth.shards.is_empty() {
+        let keeps_zones = zones == layout.zone_names().len() && growth.leader_zone.is_none();
+        if keeps_zones && growth.machines.is_empty() && growth.services.is_empty() && growth.shards.is_empty() {
             return Ok(Outcome::Done);
         }
         let mut ports = Ports::default();
@@ -143,5 +154,6 @@ fn have_only_workers_changed(before: &Layout, after: &Layout) -> bool {
     let added = after.services.strip_prefix(&before.services[..]);
     after.extends(before)
         && (&after.nodes, &after.copysets) == (&before.nodes, &before.copysets)
+        && (&after.zones, &after.leader_zone) == (&before.zones, &before.leader_zone)
         && added.is_some_and(|added| added.iter().all(|service| after.manifests.contains_key(&service.name)))
 }

@@ -22,6 +22,9 @@ pub trait Workload {
     /// Set by [`NeverMended`](crate::NeverMended).
     const HAS_LASTING_FAULTS: bool = false;
 
+    /// Set by [`Zoned`](crate::Zoned).
+    const HAS_ZONES: bool = false;
+
     /// Set by [`Moving`](crate::Moving).
     const IS_MOVING: bool = false;
 

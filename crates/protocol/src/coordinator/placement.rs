@@ -169,9 +169,10 @@ impl Health {
             return None;
         }
         let shard = layout.shard(descriptor.shard);
+        let domain = |node| layout.domain_for(descriptor.shard, node);
         let can_replace = |leaving: NodeId, node: NodeId| {
             let mut staying = members.voters.iter().filter(|&&voter| voter != leaving);
-            !members.includes(node) && staying.all(|&voter| layout.node(voter).machine != layout.node(node).machine)
+            !members.includes(node) && staying.all(|&voter| domain(voter) != domain(node))
         };
         let staying = |leaving: NodeId| members.voters.iter().copied().filter(move |&voter| voter != leaving);
         let crowding = |leaving: NodeId, node: NodeId| layout.count_in_zone_of(node, staying(leaving));
@@ -219,18 +220,14 @@ impl Health {
         let better =
             layout.leader_rank(layout.shard(descriptor.shard).preferred[0])..layout.leader_rank(descriptor.leader);
         let is_better = |&voter: &NodeId| better.contains(&layout.leader_rank(voter));
+        // Leaders that elections have scattered are gathered at once. Only the return to the leader zone is in no hurry.
+        let is_ready =
+            |&it: &NodeId| if layout.leader_rank(it) == 0 { self.is_steady(it) } else { self.is_welcome(it) };
         let unfitness = |&voter: &NodeId| {
             let is_preferred = voter == layout.shard(descriptor.shard).preferred[0];
             (layout.leader_rank(voter), !is_preferred, loads.leaders_by_machine[layout.node(voter).machine])
         };
-        descriptor
-            .members
-            .voters
-            .iter()
-            .copied()
-            .filter(is_better)
-            .filter(|&it| self.is_steady(it))
-            .min_by_key(unfitness)
+        descriptor.members.voters.iter().copied().filter(is_better).filter(is_ready).min_by_key(unfitness)
     }
 
     /// A handover stalls a shard for a few flushes, so it is ordered only if the leader's machine leads others too.

@@ -61,9 +61,10 @@ impl Detector {
         }
     }
 
-    pub fn watch(&mut self, nodes: BTreeSet<NodeId>) {
+    /// A peer `is_distant` if it is in another zone.
+    pub fn watch(&mut self, nodes: BTreeSet<NodeId>, is_distant: impl Fn(NodeId) -> bool) {
         self.peers.retain(|node, _| nodes.contains(node));
-        nodes.into_iter().for_each(|node| _ = self.peers.entry(node).or_default());
+        nodes.into_iter().for_each(|node| self.peers.entry(node).or_default().is_distant = is_distant(node));
     }
 
     pub fn next_round(&self) -> Micros {
@@ -142,6 +143,7 @@ impl Detector {
         peer.memory = Some((pong.memory_mebibytes as usize) << 20);
         (peer.retention, peer.is_retention_given) = (Some(pong.retention), pong.is_retention_given);
         if let Some(wait) = peer.take_pong(pong, self.interval, now) {
+            let usual = usual.max(2 * peer.distance());
             // Less than an interval is what a few long turns and an uneven network add.
             let lost = if wait > usual + self.interval { (wait - usual).min(limit * 2 / 3) } else { 0 };
             peer.answers_lost = (peer.answers_lost + lost).min(limit * 3 / 2);

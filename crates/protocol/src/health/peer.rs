@@ -36,6 +36,8 @@ pub struct Peer {
     pub longest: Micros,
     /// That of the last ping to be answered. Unlike the others it tells a distant peer from one that has just woken.
     pub last_round_trip: Micros,
+    least_round_trip: Option<Micros>,
+    pub is_distant: bool,
     /// Leaky buckets: the time that its answers, and its disk, have lost against those of others.
     pub answers_lost: Micros,
     pub disk_lost: Micros,
@@ -59,6 +61,11 @@ pub struct Peer {
 impl Peer {
     pub fn is_awaited(&self) -> bool {
         self.asked.is_some()
+    }
+
+    /// The part of a round trip that a peer in another zone is not to blame for, though nearer peers answer sooner.
+    pub fn distance(&self) -> Micros {
+        self.least_round_trip.filter(|_| self.is_distant).unwrap_or(0)
     }
 
     pub fn is_unreachable(&self) -> bool {
@@ -103,6 +110,7 @@ impl Peer {
         (self.answered, self.flush, self.is_stopping) = (Some(now), pong.flush, pong.is_stopping);
         (self.is_behind, self.has_blocked_call) = (pong.is_behind, pong.has_blocked_call);
         self.last_round_trip = now.saturating_sub(pong.sent);
+        self.least_round_trip = Some(self.last_round_trip.min(self.least_round_trip.unwrap_or(Micros::MAX)));
         let wait = now - self.asked.take_if(|asked| *asked <= pong.sent)?;
         // A silence that it was blamed for, or a very long one, says nothing about the network's usual ways.
         if self.is_unreachable() && (self.is_on_probation(now) || silence >= OUTAGE) {

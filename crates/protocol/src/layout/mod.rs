@@ -10,7 +10,10 @@ mod spreading;
 mod v1;
 mod zones;
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 pub use growth::Growth;
 use serde::{Deserialize, Serialize};
@@ -71,6 +74,9 @@ pub struct Layout {
     /// The zone that leads every shard while it is well.
     #[serde(default)]
     pub leader_zone: Option<String>,
+    /// Whether no two of the coordinator's replicas have ever shared a zone. If so, none ever will.
+    #[serde(default)]
+    pub is_coordinator_zoned: bool,
 }
 
 /// One service, and where it runs.
@@ -126,6 +132,10 @@ pub enum LayoutError {
     ReplicaCount(usize),
     #[error("{zones} zones need {zones} machines at least; got {domains}")]
     TooManyZones { zones: usize, domains: usize },
+    #[error(
+        "each of the coordinator's replicas needs a zone of its own, and too few would be left; add machines in another zone first"
+    )]
+    TooFewZones,
     #[error("`{0}` has no zone; give a zone to every machine, or to none")]
     NoZone(String),
     #[error("`{domain}` is in the zone `{zone}`, and cannot be in another")]
@@ -188,6 +198,8 @@ impl Layout {
         if !layout.has_zones() {
             layout.even_out_dedicated_leaders();
         }
+        let zones = BTreeSet::from_iter(layout.shards[0].founders.iter().map(|&node| layout.zone_of(node))).len();
+        layout.is_coordinator_zoned = zones == layout.replicas.coordinator;
         layout.check().map(|()| layout)
     }
 

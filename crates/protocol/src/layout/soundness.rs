@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use super::{Layout, LayoutError, NodeLayout, REPLICAS, ServiceLayout};
-use crate::ShardId;
+use crate::{NodeId, ShardId};
 
 /// Refuses a name that, joined to a folder, could lead anywhere but to an entry of that folder.
 pub fn check_file_name(name: &str) -> Result<(), LayoutError> {
@@ -36,7 +36,11 @@ impl Layout {
             && self.nodes.iter().all(|node| self.is_sound_node(node))
             && self.manifests.keys().all(|name| self.service(name).is_some())
             && self.copysets.iter().all(|&node| self.has_node(node));
-        if is_sound { Ok(()) } else { Err(LayoutError::Unsound) }
+        if is_sound {
+            self.check_room_for_coordinator(self.shards[0].preferred.iter().copied())
+        } else {
+            Err(LayoutError::Unsound)
+        }
     }
 
     /// Fails unless so many failure domains can keep each shard's replicas apart.
@@ -47,6 +51,16 @@ impl Layout {
             None if domains >= replicas => Ok(()),
             None if replicas == REPLICAS => Err(LayoutError::TooFewMachines(domains)),
             None => Err(LayoutError::TooFewForReplicas { replicas, domains }),
+        }
+    }
+
+    /// Fails if the coordinator's replicas are kept in different zones, and these nodes are in too few.
+    pub fn check_room_for_coordinator(&self, nodes: impl Iterator<Item = NodeId>) -> Result<(), LayoutError> {
+        let zones = BTreeSet::from_iter(nodes.map(|node| self.zone_of(node))).len();
+        if self.is_coordinator_zoned && zones < self.replicas.coordinator {
+            Err(LayoutError::TooFewZones)
+        } else {
+            Ok(())
         }
     }
 

@@ -36,6 +36,7 @@ enum LaterField {
     Replicas(ReplicaCounts),
     Zones(Vec<String>),
     LeaderZone(String),
+    CoordinatorZoned,
 }
 
 impl Layout {
@@ -60,6 +61,9 @@ impl Layout {
         if let Some(zone) = &self.leader_zone {
             codec::append(&LaterField::LeaderZone(zone.clone()), bytes);
         }
+        if self.is_coordinator_zoned {
+            codec::append(&LaterField::CoordinatorZoned, bytes);
+        }
     }
 
     /// Reads what [`append_later_fields`](Self::append_later_fields) wrote.
@@ -70,6 +74,7 @@ impl Layout {
                 LaterField::Replicas(replicas) => self.replicas = replicas,
                 LaterField::Zones(zones) => self.zones = zones,
                 LaterField::LeaderZone(zone) => self.leader_zone = Some(zone),
+                LaterField::CoordinatorZoned => self.is_coordinator_zoned = true,
             }
         }
         Ok(self)
@@ -95,6 +100,7 @@ impl From<Layout> for LayoutV1 {
             replicas: _,
             zones: _,
             leader_zone: _,
+            is_coordinator_zoned: _,
         }: Layout,
     ) -> LayoutV1 {
         let service =
@@ -133,6 +139,7 @@ impl From<LayoutV1> for Layout {
             replicas: ReplicaCounts::default(),
             zones: vec![],
             leader_zone: None,
+            is_coordinator_zoned: false,
         }
     }
 }

@@ -31,11 +31,13 @@ impl Pinger {
     }
 
     fn find_peers(&mut self, context: &Context) {
-        let versions = (context.layout.shards.len(), context.fates.version());
+        let versions = (context.layout.version as usize, context.fates.version());
         if self.peers_as_of.replace(versions) != Some(versions) {
             let groups = context.layout.shard_ids().map(|shard| &context.fates.descriptor(shard).members);
             let own = groups.filter(|members| members.includes(context.id));
-            self.detector.watch(own.flat_map(|members| members.all()).filter(|&node| node != context.id).collect());
+            let peers = own.flat_map(|members| members.all()).filter(|&node| node != context.id);
+            let is_distant = |node| context.layout.zone_of(node) != context.layout.zone_of(context.id);
+            self.detector.watch(peers.collect(), is_distant);
         }
     }
 }

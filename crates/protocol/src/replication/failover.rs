@@ -20,6 +20,9 @@ const COMPLAINTS_FOR_AN_EXCUSE: Micros = 640 * MILLISECOND;
 /// A disk that takes longer counts as hung.
 const LONGEST_COMMIT: Micros = 10 * SECOND;
 
+/// The head start of a voter in a better zone for leading. Its pre-vote and its vote may each have to cross a region.
+const TURNS_FOR_A_ZONE: usize = 8;
+
 impl Replica {
     /// It puts an election off as a heartbeat would, and no more, so nothing here bears on safety.
     pub(super) fn take_excuse(&mut self, from: NodeId, context: &Context) {
@@ -92,7 +95,9 @@ impl Replica {
     /// other follower refuses, and a pre-vote disturbs nobody.
     pub(super) fn abandon_leader(&mut self, node: NodeId, context: &Context) {
         if self.recovery.may_vote() && !self.is_dormant() && self.follows() == Some(node) {
-            let turn = self.successors(node, context).into_iter().take_while(|&it| it != context.id).count();
+            let earlier = self.successors(node, context).into_iter().take_while(|&it| it != context.id);
+            let is_in_better_zone = |voter| context.layout.leader_rank(voter) < context.layout.leader_rank(context.id);
+            let turn = earlier.map(|voter| if is_in_better_zone(voter) { TURNS_FOR_A_ZONE } else { 1 }).sum();
             self.consensus.campaign_in_turn(turn, context);
         }
     }

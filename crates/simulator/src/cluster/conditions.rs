@@ -20,6 +20,8 @@ pub struct Conditions {
     pub latency: Micros,
     /// The most that a message takes on top of that.
     pub jitter: Micros,
+    /// What a message between two zones takes besides.
+    pub zone_latency: Micros,
     /// The longest that a thread takes to get round to an input. Inputs that come meanwhile join the batch.
     pub busy: Micros,
     /// The fewest and the most threads that a node runs, drawn anew at each start.
@@ -53,6 +55,7 @@ impl Default for Conditions {
         Conditions {
             latency: 100,
             jitter: 100,
+            zone_latency: 0,
             busy: 20,
             threads: (1, 1),
             cores: 8.0,

@@ -192,6 +192,9 @@ impl Cluster {
         let packet = self.queue(from, to, class).unsent.pop_front().expect("it was being sent");
         let mut at = self.pass_uplink(from, packet.bytes.len());
         at += self.conditions.latency + self.dice.within(0..=self.conditions.jitter);
+        if self.layout.zone_of(from) != self.layout.zone_of(to) {
+            at += self.conditions.zone_latency;
+        }
         at += self.link_delay(packet.from, packet.to) + self.flaw_delay(packet.from, packet.to);
         if self.dice.chance(self.conditions.stragglers) {
             at += self.dice.magnitude(MILLISECOND / 4..=LATEST_STRAGGLER);

@@ -198,6 +198,10 @@ impl<W: Workload> Run<W> {
             0..6 => vec![self.cluster.leader(shard).unwrap_or(member)],
             6..10 => vec![member],
             10..12 => members.into_iter().filter(|&other| other != member).collect(),
+            13..17 if layout.has_zones() => {
+                self.cluster.coverage.mark("fault in a whole zone");
+                layout.node_ids().filter(|&node| layout.zone_of(node) == layout.zone_of(member)).collect()
+            }
             12..15 => members,
             15..18 => {
                 layout.node_ids().filter(|&node| layout.node(node).machine == layout.node(member).machine).collect()

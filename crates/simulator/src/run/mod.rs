@@ -22,7 +22,7 @@ use std::{
 
 use tidewater_protocol::{Event, MILLISECOND, Micros, NodeId, Request, SECOND, ShardId};
 
-pub use self::variants::{Moving, NeverMended, Overridden, Reshaped, ShortTurns};
+pub use self::variants::{Moving, NeverMended, Overridden, Reshaped, ShortTurns, Zoned};
 use self::{
     bad_disks::BadDisks,
     faults::{Fault, Sequel},
@@ -138,6 +138,10 @@ impl<W: Workload> Run<W> {
         }
         if W::IS_MOVING {
             blueprint.layout = moving::draw_crowded_layout(&mut dice, &blueprint.application).into();
+        }
+        if W::HAS_ZONES {
+            blueprint.layout = shape::draw_zoned_layout(&mut dice, &blueprint.application).into();
+            blueprint.conditions.zone_latency = dice.magnitude(100..=15 * MILLISECOND);
         }
         let workers =
             if has_workers { draw_worker_plan(&mut dice, &blueprint.application) } else { WorkerPlan::of(&[]) };

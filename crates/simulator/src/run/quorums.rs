@@ -49,9 +49,10 @@ impl<W: Workload> Run<W> {
         if let Some(other) = half_suspended.or(self.cluster.half_promoted(shard)).filter(|&it| !lasting.can_save(it)) {
             return Some(vec![other]);
         }
-        // The coordinator restarts only once all machines but one have answered.
+        // The coordinator restarts only once all machines, or zones, but one have answered.
+        let domain = |node: &NodeId| self.cluster.layout().domain_for(shard, *node);
         let dead: Vec<NodeId> = self.cluster.nodes().into_iter().filter(|&node| lasting.is_dead(node)).collect();
-        (shard == ShardId::COORDINATOR && dead.iter().any(|it| machine(it) != machine(&dead[0]))).then_some(dead)
+        (shard == ShardId::COORDINATOR && dead.iter().any(|it| domain(it) != domain(&dead[0]))).then_some(dead)
     }
 
     /// A detour takes one hop, by a third machine.

@@ -58,6 +58,12 @@ impl<W: Workload> Run<W> {
     fn grow(&mut self, layout: &Layout, first: NodeId) {
         let mut growth = Growth::default();
         growth.machines.extend(self.dice.chance(0.4).then(|| format!("m{}", layout.machines.len())));
+        if layout.has_zones() {
+            growth
+                .zones
+                .extend(growth.machines.iter().map(|machine| (machine.clone(), format!("z{}", self.dice.below(4)))));
+            growth.leader_zone = self.dice.pick(&[None, None, Some(""), Some("z0"), Some("z1")]).map(Into::into);
+        }
         let surely = 1 + self.dice.below(layout.services.len() - 1);
         for (number, service) in layout.services.iter().enumerate().skip(1) {
             if number == surely || self.dice.chance(0.25) {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tidewater_protocol::{Application, Layout, MILLISECOND, Micros, SECOND, ServicePlan, Settings};
+use tidewater_protocol::{Application, Layout, MILLISECOND, Micros, Redundancy, SECOND, ServicePlan, Settings};
 
 use crate::{Blueprint, Conditions, Dice, DiskKind, Narration};
 
@@ -19,6 +19,20 @@ pub(super) fn draw_blueprint(dice: &mut Dice, application: Application, narratio
 
 fn draw_layout(dice: &mut Dice, application: &Application) -> Layout {
     let machines: Vec<String> = (0..dice.within(3..=5)).map(|number| format!("m{number}")).collect();
+    Layout::plan(&machines, &draw_services(dice, application)).expect("the plan is within the limits")
+}
+
+pub(super) fn draw_zoned_layout(dice: &mut Dice, application: &Application) -> Layout {
+    let machines: Vec<String> = (0..dice.within(4..=7)).map(|number| format!("m{number}")).collect();
+    let redundancy = Redundancy {
+        zones: Redundancy::deal_zones(&machines, dice.pick(&[2, 3, 3, 3, 4])).expect("each zone has a machine"),
+        leader_zone: dice.pick(&[None, Some("z0"), Some("z1")]).map(Into::into),
+        ..Redundancy::default()
+    };
+    Layout::plan_with(&machines, &draw_services(dice, application), &redundancy).expect("the plan is within the limits")
+}
+
+fn draw_services(dice: &mut Dice, application: &Application) -> Vec<ServicePlan> {
     // Half of all clusters have one node a machine. In the others, most or all services have processes of their own.
     let nodes = dice.pick(&[&[0][..], &[0], &[0, 3, 4, 6], &[3, 3, 4, 5, 6]]);
     let plan = |name: &&str| ServicePlan {
@@ -27,8 +41,7 @@ fn draw_layout(dice: &mut Dice, application: &Application) -> Layout {
         nodes: dice.pick(nodes),
         beside: None,
     };
-    let services: Vec<ServicePlan> = application.services().iter().map(plan).collect();
-    Layout::plan(&machines, &services).expect("the plan is within the limits")
+    application.services().iter().map(plan).collect()
 }
 
 fn draw_settings(dice: &mut Dice) -> Settings {

@@ -21,6 +21,9 @@ pub type NeverMended<W> = Variant<W, false, false, false, true>;
 /// The workload, with one shard that is always on the move, mostly within a machine, and with faults at every step.
 pub type Moving<W> = Variant<W, false, false, false, false, true>;
 
+/// The workload, on machines in zones that are some way apart and fail as a whole.
+pub type Zoned<W> = Variant<W, false, false, false, false, false, true>;
+
 /// Adds to the conditions that `W` asks for.
 pub struct Variant<
     W,
@@ -29,6 +32,7 @@ pub struct Variant<
     const OVERRIDES: bool = false,
     const LASTS: bool = false,
     const MOVES: bool = false,
+    const ZONES: bool = false,
 >(W);
 
 impl<
@@ -38,11 +42,13 @@ impl<
     const OVERRIDES: bool,
     const LASTS: bool,
     const MOVES: bool,
-> Workload for Variant<W, RESHAPES, SHORTENS, OVERRIDES, LASTS, MOVES>
+    const ZONES: bool,
+> Workload for Variant<W, RESHAPES, SHORTENS, OVERRIDES, LASTS, MOVES, ZONES>
 {
     const IS_OVERRIDDEN: bool = OVERRIDES || W::IS_OVERRIDDEN;
     const HAS_LASTING_FAULTS: bool = LASTS || W::HAS_LASTING_FAULTS;
     const RUNS_IN_WORKERS: bool = W::RUNS_IN_WORKERS;
+    const HAS_ZONES: bool = ZONES || W::HAS_ZONES;
     const IS_MOVING: bool = MOVES || W::IS_MOVING;
     const IS_RESHAPED: bool = RESHAPES || W::IS_RESHAPED;
     const HAS_SHORT_TURNS: bool = SHORTENS || W::HAS_SHORT_TURNS;

@@ -83,7 +83,12 @@ impl Stage {
     ) -> Stage {
         let machines: Vec<String> = (0..machines).map(|number| format!("m{number}")).collect();
         let services = SERVICES.map(|name| ServicePlan { name: name.into(), shards: 1, nodes, beside: None });
-        let (layout, outside) = (Layout::plan(&machines, &services[..count]).unwrap(), Witness::default());
+        Stage::of_layout(Layout::plan(&machines, &services[..count]).unwrap(), conditions, settings)
+    }
+
+    /// Likewise, in any layout with one shard in each service.
+    pub fn of_layout(layout: Layout, conditions: Conditions, settings: Settings) -> Stage {
+        let (count, outside) = (layout.services.len() - 1, Witness::default());
         let ingress = layout.node_ids().max_by_key(|node| !layout.shards[count].founders.contains(node)).unwrap();
         let cluster = Cluster::start(Blueprint {
             seed: 1,

@@ -14,6 +14,8 @@ use crate::{NodeId, ShardId};
 mod tests;
 
 /// How many replicas the shards have: three or five. It is fixed when the cluster is planned.
+///
+/// Five can be laid out but not run, since replication's quorums are those of three.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReplicaCounts {
     /// Of each service's shards.
@@ -80,10 +82,16 @@ impl Layout {
         self.zones.iter().map(String::as_str).collect()
     }
 
-    /// Whether the two nodes share a failure domain or a zone.
-    pub fn may_fail_together(&self, one: NodeId, other: NodeId) -> bool {
-        self.node(one).machine == self.node(other).machine
-            || self.has_zones() && self.zone_of(one) == self.zone_of(other)
+    /// Numbers the node's failure domain as this shard counts them: no two of its replicas ever share one.
+    ///
+    /// For the coordinator of a cluster that began in enough zones, that is the node's zone. Its commit probe can then
+    /// do without a whole zone, by the argument that otherwise lets it do without one machine.
+    pub fn domain_for(&self, shard: ShardId, node: NodeId) -> usize {
+        if shard == ShardId::COORDINATOR && self.is_coordinator_zoned {
+            self.zones.iter().take_while(|&zone| zone != self.zone_of(node)).count()
+        } else {
+            self.node(node).machine
+        }
     }
 
     /// A shard is led by the well replica of the lowest rank. The leader zone comes first, and then the other zones in

@@ -149,3 +149,19 @@ fn zones_and_replica_counts_survive_the_frozen_form() {
     layout.append_later_fields(&mut later);
     assert_eq!(Layout::from(crate::LayoutV1::from(layout.clone())).with_later_fields(&later).unwrap(), layout);
 }
+
+#[test]
+fn only_a_cluster_that_began_in_three_zones_counts_them_as_the_coordinators_domains_and_it_must_keep_three() {
+    let third = Growth { machines: domains(4..5), zones: zones(4, "c"), ..Growth::default() };
+    assert!(!plans("abab", 3, None)[0].grown(&third).unwrap().is_coordinator_zoned);
+    for layout in plans("abcabc", 3, None) {
+        let counted = BTreeSet::from_iter(layout.node_ids().map(|node| layout.domain_for(ShardId::COORDINATOR, node)));
+        assert_eq!(counted.len(), 3);
+        let without = layout.node_ids().filter(|&node| layout.zone_of(node) == "c").collect();
+        let growth = Growth { without, ..Growth::default() };
+        assert_eq!(layout.grown(&growth), Err(LayoutError::TooFewZones));
+        assert_survives_any_zone(
+            &layout.grown(&Growth { machines: domains(6..7), zones: zones(6, "d"), ..growth }).unwrap(),
+        );
+    }
+}

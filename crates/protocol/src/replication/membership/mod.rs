@@ -195,10 +195,10 @@ impl Membership {
             && let Some((confirmation, appended)) = self.confirmation
             && let Some(absent) = staying.clone().find(|&voter| consensus.matched(voter) < confirmation.index)
         {
-            // The three that would be left must all hold it, and be on different machines.
+            // The three that would be left must all hold it, and be in different failure domains.
             let holds = |&voter: &NodeId| voter == absent || consensus.matched(voter) >= confirmation.index;
             let do_all_hold = consensus.members().voters.iter().all(holds);
-            let domain = |node| context.layout.node(node).machine;
+            let domain = |node| context.layout.domain_for(self.shard, node);
             let are_apart = staying.filter(|&it| it != absent).all(|it| domain(it) != domain(leaving));
             let is_dead = absent != context.id && context.now - appended >= context.settings.replace_after;
             return (do_all_hold && are_apart && is_dead).then_some(absent);

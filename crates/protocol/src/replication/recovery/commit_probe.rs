@@ -5,6 +5,7 @@
 //! three are on different machines, and only one of their disks may be bad. So if the coordinator has moved on, and
 //! every machine but one answers, some answer shows it. With more machines silent the caller waits, however long.
 //! Nodes that an operator has decommissioned can never be among the three, and are not asked.
+//! Where the three are always [in different zones](Layout::domain_for), the same holds with a whole zone silent.
 //!
 //! A bootstrap waits for every node. All its voters' disks are empty, so that argument is of no use, and any node may be
 //! the last that knows of an earlier cluster. A node that has ever had a coordinator knows of one, though it never held that shard.
@@ -80,7 +81,7 @@ impl CommitProbe {
     }
 
     fn can_do_without(&self, nodes: impl Iterator<Item = NodeId>, layout: &Layout) -> bool {
-        let domains: BTreeSet<usize> = nodes.map(|node| layout.node(node).machine).collect();
+        let domains: BTreeSet<usize> = nodes.map(|node| layout.domain_for(ShardId::COORDINATOR, node)).collect();
         domains.len() <= if self.is_bootstrap { 0 } else { QUORUMS.most_silent_domains() }
     }
 

@@ -24,7 +24,7 @@ any machine that stays away would bar one that is only being repaired, and a way
 
 ## Fix
 
-None.
+None, except that a cluster that began in three zones [can do without one whole zone](../zones.md#the-coordinators-restart).
 
 ## What is left
 

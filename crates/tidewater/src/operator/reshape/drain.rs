@@ -8,12 +8,11 @@ use crate::{Error, cluster::zones, operator::printable};
 impl Session {
     pub(super) fn drain(&self, machine: &str) -> Result<(), Error> {
         let (layout, nodes, drained) = (&self.shape.layout, self.nodes_on(machine)?, self.drained()?);
-        let staying = layout.node_ids().filter(|node| !nodes.contains(node) && !drained.contains(node));
-        if staying.clone().map(|node| layout.node(node).machine).collect::<BTreeSet<_>>().len() < layout.replicas.most()
-        {
+        let staying = || layout.node_ids().filter(|node| !nodes.contains(node) && !drained.contains(node));
+        if staying().map(|node| layout.node(node).machine).collect::<BTreeSet<_>>().len() < layout.replicas.most() {
             return Err(Error::NoRoomToDrain(machine.into()));
         }
-        layout.check_room_for_coordinator(staying)?;
+        layout.check_room_for_coordinator(staying())?;
         let names: BTreeSet<_> = nodes.iter().map(|&node| &layout.node(node).name).collect();
         self.remote.post::<()>(&format!("/v1/machines/{machine}/drain"))?;
         self.wait_until(&format!("draining {machine}"), || {

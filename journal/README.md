@@ -63,6 +63,7 @@ the [first](promise-check-1.md), [second](promise-check-2.md), [third](promise-c
 | [flush](flush.md) | The log's files, and overlapping flushes |
 | [pace](pace.md) | When to seal an entry |
 | [settled-store](settled-store.md) | Where settled rows are kept |
+| [overlapping-flushes](overlapping-flushes.md) | Direct writes through io_uring or threads, a disk that really takes 8 ms, compression and pacing |
 | [store-at-the-peak](store-at-the-peak.md) | What random ids and slow syncs cost the store, and what each change to it gained |
 | [tables](tables.md) | The store's own compressed tables, its syncs, and cold reads |
 | [cpu-profile](cpu-profile.md) | Where a checkout's CPU and a node's memory go, and what the allocator and a profile-guided build gain |

@@ -134,6 +134,11 @@ impl Consensus {
         }
     }
 
+    /// Whether the members in force include this replica, if only as a learner. The library panics if another takes the lead.
+    pub fn is_among_members(&self) -> bool {
+        self.raw.raft.prs().get(self.raw.raft.id).is_some()
+    }
+
     /// For the winner of a recovery election, which the library knows nothing of.
     pub fn take_lead(&mut self) {
         self.raw.raft.state = StateRole::Candidate;

@@ -256,10 +256,14 @@ impl Recovery {
         let is_present = |node| node == context.id || voters.contains_key(&node);
         let members = consensus.newest_members();
         let is_unanimous = members.is_recovery_voter(context.id) && members.recovery_voters().all(is_present);
-        self.acknowledgements.note_voters_logs(ends, is_unanimous, is_any_bad, consensus);
         if is_override {
             consensus.force_quorum(is_present, &context.layout);
         }
+        if !consensus.is_among_members() {
+            // This replica was removed, and the change that brings it back is not known to have committed. Another must lead.
+            return;
+        }
+        self.acknowledgements.note_voters_logs(ends, is_unanimous, is_any_bad, consensus);
         consensus.take_lead();
         self.regain_vote(grant.term, consensus, context);
         if is_override {

@@ -153,4 +153,21 @@ mod tests {
         let value = BTreeMap::from([("k".to_owned(), ([2, 1], Part::Named { sets }))]);
         assert_eq!(encode(&value).unwrap(), r#"{"k":[[2,1],{"Named":{"sets":[[5,6,7,8,9],[0,1,2,3,4]]}}]}"#);
     }
+
+    #[test]
+    #[should_panic(expected = "the set is not sorted")] // Known issue: journal/bugs/set-in-flattened-variant.md
+    fn hash_set_in_a_flattened_variant_is_written_sorted() {
+        #[derive(PartialEq, Serialize, Deserialize)]
+        enum Part {
+            Named { set: HashSet<u8> },
+        }
+        #[derive(PartialEq, Serialize, Deserialize)]
+        struct Whole {
+            #[serde(flatten)]
+            part: Part,
+        }
+        let value = Whole { part: Part::Named { set: (0..100).collect() } };
+        let sorted = serde_json::json!({"Named": {"set": Vec::from_iter(0..100)}}).to_string();
+        assert_eq!(encode(&value).unwrap(), sorted.as_str(), "the set is not sorted");
+    }
 }

@@ -28,6 +28,12 @@ combinator give a signal back, which closed the two gaps that [the protocol's pa
 | TypeScript: V8's promise hooks, or async stack traces | Not built. The first cannot link an early element of `Promise.all` to the whole, and the second differs between versions, which would break replays. |
 | **TypeScript: the subclass, and wrappers round the four combinators** | Exact for a flow's own promises. An abandoned async function still looks like an awaited one. So a run that fails names an effect that a function received while an older wait was open. That can be a needless doubt, but the effect does stand. |
 
+A TypeScript run that *succeeded* at first named nothing of that kind. So `Promise.race([timer, pay()])` could return "too late" and hide the charge, though the manual promises to list what only a race's loser received.
+Treating every success like a failure would put a false leftover on each `Promise.all` over functions. Now the wrappers note when a combinator goes on without some function, and only such a run is treated so. That needs
+`AsyncLocalStorage` for every workflow, since a race of two functions has no task to say whose it is. A function that is started and never awaited still counts as having received its result, which the README says.
+
+A signal that losing code has had stays read, in every language. That is no bug: the code may have acted on it, so giving it back would break "taken once".
+
 Giving a result up at the end brought back the first of the attacks. After a `Promise.race` with a timer and a second try, the first try's undo came last, and took the second back. I found that by reading, after the sweeps had passed,
 since generated code drops its losers at once. Such a chain is now named, and not undone.
 
@@ -49,7 +55,7 @@ A node compares a replay's inputs with no type. The first remote sweep of the sa
 |---|---|
 | Send the journal's inputs with each `start`, for the worker's types to compare | It mends replays, but not a start that joins, or an idempotency key after a restore. |
 | Find sets by rotating arrays, as the digests do | It reads a value again for each array, in every step of the checkout. |
-| **A serializer that sorts what serde shows to be a `HashSet`** | It adds no work for other values but a look at a type's name for each sequence. It misses a set in a flattened variant, which serde buffers. |
+| **A serializer that sorts what serde shows to be a `HashSet`** | It adds no work for other values but a look at a type's name for each sequence. It misses [a set in a flattened variant](bugs/set-in-flattened-variant.md), which serde buffers. |
 
 ## Admission
 

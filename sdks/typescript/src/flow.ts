@@ -15,7 +15,7 @@ import {
   toWire,
 } from "./failure.js";
 import { checkedText, type Json } from "./json.js";
-import { type Branch, branches, Run } from "./run.js";
+import { type Branch, branches, currentRun, Run } from "./run.js";
 import { LossyValue, read, type Schema, write } from "./schema.js";
 import { checkedName, type Definition, positive, type Signal, type Step, type Workflow } from "./service.js";
 import { Task, TASK_OF, wrapCombinators } from "./task.js";
@@ -363,7 +363,7 @@ export type Start = [id: string, seed: string, input: Json, patches: string[]];
 /** Makes a run whose code starts at its first activation. */
 export function begin(definition: Definition, [id, seed, sent, journaledPatches]: Start, logger: Logger): Run {
   const { name, input, output, code } = definition;
-  wrapCombinators();
+  wrapCombinators(currentRun);
   const main = async (): Promise<void> => {
     const shared = { run, id, seed, input, journaledPatches, draws: 0, hasNamedUndo: false, compensations: 0 };
     let value: unknown;

@@ -33,8 +33,13 @@ export interface Branch {
   isTimed: boolean;
 }
 
-// This slows promises down only from the first race that has a function as a side.
-export const branches = new AsyncLocalStorage<Branch>();
+/** Whose code is running. This slows promises down, but only from a process's first workflow. */
+export const branches = new AsyncLocalStorage<Branch | Run>();
+
+export function currentRun(): Run | undefined {
+  const owner = branches.getStore();
+  return owner instanceof Run ? owner : owner?.run;
+}
 
 export class Run {
   time = 0;
@@ -42,6 +47,8 @@ export class Run {
   isReplaying = false;
   isOver = false;
   unfit: string | undefined;
+  /** A combinator of `Promise` has gone on without waiting for all the async functions that it was given. */
+  mayHaveLosers = false;
   #isActive = false;
   #commands: unknown[] = [];
   #number = 0;
@@ -92,7 +99,7 @@ export class Run {
   #start(): boolean {
     const begin = this.#begin;
     this.#begin = undefined;
-    begin?.();
+    if (begin) branches.run(this, begin);
     return begin !== undefined;
   }
 
@@ -119,7 +126,7 @@ export class Run {
 
   get branch(): Branch | undefined {
     const branch = branches.getStore();
-    return branch?.run === this ? branch : undefined;
+    return branch instanceof Run || branch?.run !== this ? undefined : branch;
   }
 
   /** Whether the calling code is on a side of a race that has been lost. */
@@ -168,10 +175,10 @@ export class Run {
     return task;
   }
 
-  /** Ends the code, and first gives up every result that has not reached it, or in a failure may not have. */
+  /** Ends the code, and first gives up every result that has not reached it, or after a failure or a race may not have. */
   end(command: unknown[]): void {
     this.#confirmHeard();
-    if (command[0] === "fail") {
+    if (command[0] === "fail" || this.mayHaveLosers) {
       for (const [number, isConfirmed] of this.#heard) if (!isConfirmed) this.command(["lost", number]);
     }
     for (const number of [...this.#waits.keys(), ...this.#unseen].sort((a, b) => a - b)) this.command(["drop", number]);

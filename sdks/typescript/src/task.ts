@@ -20,6 +20,8 @@ export class Task<T> extends Promise<T> {
   isSeen = false;
   /** @internal Set once the node has been told that the code never had the result. */
   withdrawn: Error | undefined;
+  /** @internal It combines promises that are not tasks, such as those of async functions. */
+  hasFunctions = false;
   #isAwaited = false;
   #onSeen: () => void = ignore;
   readonly #settle: Settlers;
@@ -104,22 +106,28 @@ function isFromFlow(value: unknown): value is Task<unknown> | { [TASK_OF](): Tas
 
 /**
  * Wraps `Promise.all`, `allSettled`, `any` and `race`, since a task cannot tell those from an `await`. They do as before
- * unless they are given an array with a task in it.
+ * unless a workflow's code calls them.
  */
-export function wrapCombinators(): void {
+export function wrapCombinators(currentRun: () => { mayHaveLosers: boolean } | undefined): void {
   if (areCombinatorsWrapped) return;
   areCombinatorsWrapped = true;
   for (const [name, parts] of Object.entries<Parts>(PASSED_ON)) {
     const native = Reflect.get(Promise, name) as (this: unknown, values: unknown) => Promise<unknown>;
-    Reflect.set(Promise, name, function (this: unknown, values: unknown): Promise<unknown> {
-      if (!Array.isArray(values) || !values.some(isFromFlow)) return native.call(this, values);
-      const all = values.map((it: unknown) => (isFromFlow(it) && TASK_OF in it ? it[TASK_OF]() : it));
+    Reflect.set(Promise, name, function (this: unknown, values: Iterable<unknown>): Promise<unknown> {
+      const run = currentRun();
+      if (!run || !(Symbol.iterator in (Object(values) as object))) return native.call(this, values);
+      const all = Array.from(values, (it) => (isFromFlow(it) && TASK_OF in it ? it[TASK_OF]() : it));
       const tasks = all.filter((it): it is Task<unknown> => it instanceof Task);
+      const hasFunctions = all.some((it) => (it instanceof Task ? it.hasFunctions : it instanceof Promise));
       const whole = native.call(
         this,
         all.map((it) => (it instanceof Task ? it.unseen() : it)),
       );
-      return new Task().follow(whole, (hasSucceeded) => parts(tasks, hasSucceeded));
+      return Object.assign(new Task(), { hasFunctions }).follow(whole, (hasSucceeded) => {
+        const isEarly = name === "race" || name === (hasSucceeded ? "any" : "all");
+        if (isEarly && hasFunctions) run.mayHaveLosers = true;
+        return parts(tasks, hasSucceeded);
+      });
     });
   }
 }

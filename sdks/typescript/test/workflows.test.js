@@ -228,6 +228,35 @@ for (const name of ["race", "any"]) {
   }
 }
 
+const nap = async (flow) => await flow.sleep(1);
+const refusal = (flow) => nap(flow).then(() => Promise.reject(new Failure("no")));
+const losers = {
+  "loses a Promise.race": (flow) => Promise.race([flow.sleep(1), wrapped(flow)]),
+  "loses a Promise.race to another": (flow) => Promise.race([nap(flow), wrapped(flow)]),
+  "loses a Promise.any over a set": (flow) => Promise.any(new Set([nap(flow), wrapped(flow)])),
+  "loses inside a Promise.all": (flow) => Promise.race([flow.sleep(1), Promise.all([wrapped(flow)])]),
+  "is left by a Promise.all that fails": (flow) => Promise.all([refusal(flow), wrapped(flow)]).catch(() => null),
+};
+
+for (const [name, work] of Object.entries(losers)) {
+  test(`a run that succeeds names the call of a function that ${name}`, LIMIT, async (t) => {
+    const [, decisions] = await decide(t, (flow) => work(flow).then(() => nap(flow)), ok(1), ok(2), ok(3));
+    assert.deepEqual(decisions.at(-1), [
+      ["lost", 2],
+      ["return", null],
+    ]);
+  });
+}
+
+test("a run that succeeds names no call of the functions in a Promise.all", LIMIT, async (t) => {
+  const code = async (flow) => {
+    await Promise.race([flow.sleep(1)]);
+    await Promise.all([wrapped(flow), wrapped(flow)]);
+  };
+  const [, decisions] = await decide(t, code, ok(1), ok(3), ok(2));
+  assert.deepEqual(decisions.at(-1), [["return", null]]);
+});
+
 test("a Promise.all that fails gives up the result beside the failure", LIMIT, async (t) => {
   assert.deepEqual(await lastOf(t, (flow) => Promise.all([call(flow), call(flow)]), ok(1), [2, false, NO]), [
     ["drop", 1],

@@ -45,7 +45,7 @@ A cancelled run must fail `asyncio.sleep`, but a loop's timers cannot fail. The 
 |---|---|
 | Give each side a flow of its own | Using the outer one by mistake compiles, and leaves a wait that takes a later signal |
 | Lay each command to the result that woke the code | Wrong as soon as two sides await one promise |
-| **`AsyncLocalStorage`** | Exact. On Node 20 it slows every promise once it is used: a workflow took 20.3 and 24.7 µs against 19.1 and 17.3, and steps did not change measurably. So it begins only at the first race that has a function as a side |
+| **`AsyncLocalStorage`** | Exact. On Node 20 it slows every promise once it is used: a workflow took 20.3 and 24.7 µs against 19.1 and 17.3, and steps did not change measurably. So at first it began only with a race that had a function as a side. It is now on for every workflow, [to find the losers of `Promise.race`](remote-workflows.md#what-the-node-cannot-see) |
 
 ## Values
 
@@ -57,3 +57,13 @@ A cancelled run must fail `asyncio.sleep`, but a loop's timers cannot fail. The 
 
 A waiting request may rightly be quiet for ten seconds, so a time limit alone would take that long to leave a paused node. After a quiet second the client asks the same ingress for `/healthz`, once for all its requests, and leaves after another.
 With a real node stopped by SIGSTOP, ten requests ended at another in 2.0 s, each counted once. Sending a copy to a second ingress at once would be quicker, and would double the load when a cluster is slow.
+
+## The test fixture
+
+A user's test must be able to cause a rollback at a chosen step. A kill after a sleep lands anywhere, and killing one node of three may lose nothing, since a follower has its entries in memory.
+So the worker runs in the test's process, and kills all three nodes from inside the chosen step. Workers in processes of their own would die more truly, but a test's mocks would not reach them.
+
+The chosen step's result is always lost. Earlier ones are lost if they are under a flush old. With 100 ms, all of 36 runs discarded the step before, six at a time on three cores of a crowded host, and a language's tests took 6.3 to 7.2 s.
+Over half of that is the cluster's start. Nothing can hold a flush back for good, so our own test crashes a further order if a stall has saved the first.
+
+Not built: a rollback of a run whose home survives. Here the home dies too.

@@ -1,6 +1,6 @@
 /** A cluster on this host, for development. The package `tidewater-server` carries its program. */
 
-import { spawn } from "node:child_process";
+import { type ChildProcess, spawn } from "node:child_process";
 import { once } from "node:events";
 import { existsSync } from "node:fs";
 import { createRequire } from "node:module";
@@ -16,7 +16,7 @@ import { type Cluster, hostAndPort, loadCluster, LOCAL_FOLDER } from "./cluster.
  */
 export async function withLocalCluster<T>(use: (cluster: Cluster) => Promise<T>, folder = LOCAL_FOLDER): Promise<T> {
   const path = resolve(folder);
-  let cluster = await runningIn(path);
+  const cluster = await runningIn(path);
   if (cluster) {
     console.error(`using the local cluster that is running in ${path}`);
     return use(cluster);
@@ -25,20 +25,26 @@ export async function withLocalCluster<T>(use: (cluster: Cluster) => Promise<T>,
   await once(up, "spawn");
   const ended = once(up, "exit");
   try {
-    while (!(cluster = await runningIn(path))) {
-      if (up.exitCode !== null || up.signalCode !== null) {
-        throw new Error(`the local cluster in ${path} did not start. Its reason is on standard error`);
-      }
-      await sleep(50);
-    }
-    return await use(cluster);
+    return await use(await startedBy(up, path));
   } finally {
     up.kill();
     await ended;
   }
 }
 
-function server(): string {
+/** Waits for the cluster that this `tidewater up` is starting. */
+export async function startedBy(up: ChildProcess, folder: string): Promise<Cluster> {
+  for (;;) {
+    const cluster = await runningIn(folder);
+    if (cluster) return cluster;
+    if (up.exitCode !== null || up.signalCode !== null) {
+      throw new Error(`the local cluster in ${folder} did not start. Its reason is on standard error`);
+    }
+    await sleep(50);
+  }
+}
+
+export function server(): string {
   try {
     return createRequire(import.meta.url).resolve("tidewater-server/tidewater");
   } catch (cause) {

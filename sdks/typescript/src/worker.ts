@@ -13,7 +13,7 @@ import { Connection, type Owner } from "./connection.js";
 import { Abandoned, failureIn, type Logger, messageOf } from "./failure.js";
 import { Host } from "./host.js";
 import { withLocalCluster } from "./local.js";
-import { positive, Service } from "./service.js";
+import { type Definition, positive, Service } from "./service.js";
 import { exitIfBlocked } from "./watchdog.js";
 
 const FIRST_PAUSE_MS = 20;
@@ -34,6 +34,8 @@ export interface WorkerOptions {
   /** How long `stop` waits for open work. By default 30,000. */
   graceMs?: number;
   logger?: Logger;
+  /** @internal Changes what is run under each name, but not the manifest. */
+  wrap?: (definition: Definition) => Definition;
 }
 
 export interface ServeOptions extends WorkerOptions {
@@ -80,6 +82,7 @@ export class Worker {
     const definitions = new Map(all.flatMap((it) => [...it.definitions]));
     const sources = [...definitions.values()].flatMap((it) => [it.code, it.call, it.resolve].map(String));
     const digest = createHash("sha256").update(JSON.stringify([described, sources]));
+    if (options.wrap) for (const [name, it] of definitions) definitions.set(name, options.wrap(it));
 
     this.#cluster = find(options.cluster);
     this.#seeds = this.#cluster.workerAddresses ?? [];
@@ -133,6 +136,13 @@ export class Worker {
     this.#stopping.abort();
   }
 
+  /** @internal Stops with no further word to the nodes, as a process that dies does. */
+  kill(): void {
+    this.stop();
+    for (const connection of this.#host.connections) connection.close();
+    for (const giveUp of this.#host.calls) giveUp("the worker was killed");
+  }
+
   async #drain(): Promise<void> {
     const host = this.#host;
     for (const connection of host.connections) {
@@ -141,7 +151,7 @@ export class Worker {
     }
     const grace = setTimeout(() => {
       for (const giveUp of host.calls) giveUp("the worker has stopped");
-      for (const connection of host.connections) connection.close();
+      this.kill();
     }, this.#graceMs);
     await new Promise<void>((resolve) => {
       host.onProgress = () => {

@@ -52,14 +52,19 @@ def attempt(connection: Connection, id: int, message: Json) -> None:
     return None
 
 
+async def make_call(code: Code, arguments: tuple[object, ...]) -> object:
+    """A function that is not async may block, so it runs on a thread."""
+    if inspect.iscoroutinefunction(code.function):
+        return await code.function(*arguments)
+    answer = await asyncio.to_thread(code.function, *arguments)
+    return await answer if inspect.isawaitable(answer) else answer
+
+
 async def _reply(definition: Definition, code: Code, arguments: tuple[object, ...]) -> Json:
     name, codec = definition.declared.name, definition.answer
     assert isinstance(codec, Codec)
     try:
-        if inspect.iscoroutinefunction(code.function):
-            answer = await code.function(*arguments)
-        elif inspect.isawaitable(answer := await asyncio.to_thread(code.function, *arguments)):
-            answer = await answer
+        answer = await make_call(code, arguments)
     except (Exception, BaseExceptionGroup, SystemExit) as error:
         # One task's refusal in a group does not say what the others did.
         return ("failed", (), to_wire(error)) if isinstance(error, Failure) else ("unclear", report(name, error))

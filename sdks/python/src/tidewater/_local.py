@@ -22,18 +22,23 @@ def local_cluster(folder: str | os.PathLike[str] = LOCAL_FOLDER) -> Iterator[Clu
         print(f"using the local cluster that is running in {path}", file=sys.stderr)
         yield cluster
         return
-    with subprocess.Popen([_server(), "up", "--dir", path], stdin=subprocess.DEVNULL) as up:
+    with subprocess.Popen([find_server(), "up", "--dir", path], stdin=subprocess.DEVNULL) as up:
         try:
-            while not (cluster := _running_in(path)):
-                if up.poll() is not None:
-                    raise RuntimeError(f"the local cluster in {path} did not start. Its reason is on standard error")
-                time.sleep(0.05)
-            yield cluster
+            yield started_by(up, path)
         finally:
             up.terminate()
 
 
-def _server() -> str:
+def started_by(up: subprocess.Popen[bytes], folder: Path) -> Cluster:
+    """Waits for the cluster that this `tidewater up` is starting."""
+    while not (cluster := _running_in(folder)):
+        if up.poll() is not None:
+            raise RuntimeError(f"the local cluster in {folder} did not start. Its reason is on standard error")
+        time.sleep(0.05)
+    return cluster
+
+
+def find_server() -> str:
     # A virtual environment need not be activated.
     folders = os.pathsep.join([sysconfig.get_path("scripts"), *os.get_exec_path()])
     if found := shutil.which("tidewater", path=folders):

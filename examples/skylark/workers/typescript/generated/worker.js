@@ -709,7 +709,7 @@ import { join as join2, resolve } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 async function withLocalCluster(use, folder = LOCAL_FOLDER) {
   const path = resolve(folder);
-  let cluster = await runningIn(path);
+  const cluster = await runningIn(path);
   if (cluster) {
     console.error(`using the local cluster that is running in ${path}`);
     return use(cluster);
@@ -718,16 +718,20 @@ async function withLocalCluster(use, folder = LOCAL_FOLDER) {
   await once(up, "spawn");
   const ended = once(up, "exit");
   try {
-    while (!(cluster = await runningIn(path))) {
-      if (up.exitCode !== null || up.signalCode !== null) {
-        throw new Error(`the local cluster in ${path} did not start. Its reason is on standard error`);
-      }
-      await sleep(50);
-    }
-    return await use(cluster);
+    return await use(await startedBy(up, path));
   } finally {
     up.kill();
     await ended;
+  }
+}
+async function startedBy(up, folder) {
+  for (; ; ) {
+    const cluster = await runningIn(folder);
+    if (cluster) return cluster;
+    if (up.exitCode !== null || up.signalCode !== null) {
+      throw new Error(`the local cluster in ${folder} did not start. Its reason is on standard error`);
+    }
+    await sleep(50);
   }
 }
 function server() {
@@ -788,6 +792,8 @@ var Task = class _Task extends Promise {
   isSeen = false;
   /** @internal Set once the node has been told that the code never had the result. */
   withdrawn;
+  /** @internal It combines promises that are not tasks, such as those of async functions. */
+  hasFunctions = false;
   #isAwaited = false;
   #onSeen = ignore;
   #settle;
@@ -852,20 +858,26 @@ var areCombinatorsWrapped = false;
 function isFromFlow(value) {
   return value instanceof Task || typeof value === "object" && value !== null && TASK_OF in value;
 }
-function wrapCombinators() {
+function wrapCombinators(currentRun2) {
   if (areCombinatorsWrapped) return;
   areCombinatorsWrapped = true;
   for (const [name, parts] of Object.entries(PASSED_ON)) {
     const native = Reflect.get(Promise, name);
     Reflect.set(Promise, name, function(values2) {
-      if (!Array.isArray(values2) || !values2.some(isFromFlow)) return native.call(this, values2);
-      const all = values2.map((it) => isFromFlow(it) && TASK_OF in it ? it[TASK_OF]() : it);
+      const run = currentRun2();
+      if (!run || !(Symbol.iterator in Object(values2))) return native.call(this, values2);
+      const all = Array.from(values2, (it) => isFromFlow(it) && TASK_OF in it ? it[TASK_OF]() : it);
       const tasks = all.filter((it) => it instanceof Task);
+      const hasFunctions = all.some((it) => it instanceof Task ? it.hasFunctions : it instanceof Promise);
       const whole = native.call(
         this,
         all.map((it) => it instanceof Task ? it.unseen() : it)
       );
-      return new Task().follow(whole, (hasSucceeded) => parts(tasks, hasSucceeded));
+      return Object.assign(new Task(), { hasFunctions }).follow(whole, (hasSucceeded) => {
+        const isEarly = name === "race" || name === (hasSucceeded ? "any" : "all");
+        if (isEarly && hasFunctions) run.mayHaveLosers = true;
+        return parts(tasks, hasSucceeded);
+      });
     });
   }
 }
@@ -873,7 +885,11 @@ function wrapCombinators() {
 // ../../../../sdks/typescript/src/run.ts
 var WORK = /* @__PURE__ */ new Set(["chain", "child", "spawn"]);
 var branches = new AsyncLocalStorage();
-var Run = class {
+function currentRun() {
+  const owner = branches.getStore();
+  return owner instanceof Run ? owner : owner?.run;
+}
+var Run = class _Run {
   constructor(name, begin2) {
     this.name = name;
     this.#begin = begin2;
@@ -884,6 +900,8 @@ var Run = class {
   isReplaying = false;
   isOver = false;
   unfit;
+  /** A combinator of `Promise` has gone on without waiting for all the async functions that it was given. */
+  mayHaveLosers = false;
   #isActive = false;
   #commands = [];
   #number = 0;
@@ -925,7 +943,7 @@ var Run = class {
   #start() {
     const begin2 = this.#begin;
     this.#begin = void 0;
-    begin2?.();
+    if (begin2) branches.run(this, begin2);
     return begin2 !== void 0;
   }
   #deliver(number, hasSucceeded, value) {
@@ -949,7 +967,7 @@ var Run = class {
   }
   get branch() {
     const branch = branches.getStore();
-    return branch?.run === this ? branch : void 0;
+    return branch instanceof _Run || branch?.run !== this ? void 0 : branch;
   }
   /** Whether the calling code is on a side of a race that has been lost. */
   get hasLost() {
@@ -992,10 +1010,10 @@ var Run = class {
     }
     return task;
   }
-  /** Ends the code, and first gives up every result that has not reached it, or in a failure may not have. */
+  /** Ends the code, and first gives up every result that has not reached it, or after a failure or a race may not have. */
   end(command) {
     this.#confirmHeard();
-    if (command[0] === "fail") {
+    if (command[0] === "fail" || this.mayHaveLosers) {
       for (const [number, isConfirmed] of this.#heard) if (!isConfirmed) this.command(["lost", number]);
     }
     for (const number of [...this.#waits.keys(), ...this.#unseen].sort((a, b) => a - b)) this.command(["drop", number]);
@@ -1255,7 +1273,7 @@ var Flow = class _Flow {
 };
 function begin(definition, [id, seed, sent, journaledPatches], logger) {
   const { name, input, output, code } = definition;
-  wrapCombinators();
+  wrapCombinators(currentRun);
   const main = async () => {
     const shared = { run, id, seed, input, journaledPatches, draws: 0, hasNamedUndo: false, compensations: 0 };
     let value;
@@ -1721,6 +1739,7 @@ var Worker2 = class {
     const definitions = new Map(all.flatMap((it) => [...it.definitions]));
     const sources = [...definitions.values()].flatMap((it) => [it.code, it.call, it.resolve].map(String));
     const digest = createHash2("sha256").update(JSON.stringify([described, sources]));
+    if (options2.wrap) for (const [name, it] of definitions) definitions.set(name, options2.wrap(it));
     this.#cluster = find(options2.cluster);
     this.#seeds = this.#cluster.workerAddresses ?? [];
     if (!this.#seeds.length)
@@ -1768,6 +1787,12 @@ var Worker2 = class {
   stop() {
     this.#stopping.abort();
   }
+  /** @internal Stops with no further word to the nodes, as a process that dies does. */
+  kill() {
+    this.stop();
+    for (const connection of this.#host.connections) connection.close();
+    for (const giveUp of this.#host.calls) giveUp("the worker was killed");
+  }
   async #drain() {
     const host = this.#host;
     for (const connection of host.connections) {
@@ -1776,7 +1801,7 @@ var Worker2 = class {
     }
     const grace = setTimeout(() => {
       for (const giveUp of host.calls) giveUp("the worker has stopped");
-      for (const connection of host.connections) connection.close();
+      this.kill();
     }, this.#graceMs);
     await new Promise((resolve2) => {
       host.onProgress = () => {

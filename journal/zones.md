@@ -59,6 +59,19 @@ In the simulator (`scenarios/zones.rs`): six machines, three regions 30 ms apart
 
 One round trip and one flush are 38 ms, so notices and the barrier cross no zone. No leader changed in the runs without faults.
 
+On real processes: `skylark up --machines 6 --shards 2 --zones 3`, built with the `ci` profile, on 8 cores of a busy host. A tun device in a network namespace held each packet between zones for 15 ms.
+`skylark load --rate 300` ran for 8 to 12 s against the ingresses of one zone, the leaders' if there was one. Every answer was right, and no leader changed without a fault.
+
+| to the gateway, ms | p50 | p99 |
+|---|--:|--:|
+| no leader zone, data in memory under the 8 ms flush | 123 | 175 |
+| with a leader zone, likewise, three runs | 41, 41, 41 | 48, 47, 48 |
+| with a leader zone, on the host's shared disk | 41 | 67 |
+| likewise, with the leader zone lost | 43 | 53 |
+
+So the target of 50 ms was met only with the data in memory. Killing both machines of the leader zone delayed the slowest reply to 0.3 s, and all 21 leaders were in the next zone 1.5 s later.
+Restarting one of that zone's machines 10 s afterwards delayed it to 1.0 s. Nothing was refused, and 14 of 6,502 payments were left unresolved. Zones have not been measured at 30,000 a second.
+
 ## Not covered
 
 - A move within a zone has four voters for a few commits, two of them in that zone. Joint consensus covers that within a failure domain (`Members::swap`), and not yet within a zone.

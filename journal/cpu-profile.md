@@ -30,6 +30,17 @@ Compressing merged runs adds about 2% later on.
 The last row shows no gain, but the same build varies by a third there. Counting the samples in `serde_json` as a yardstick, the first row's gain is only 2 to 4%. We believe about 5%.
 The build before the new tables gave 0.391, 0.350 and 0.335 in the last row's turns.
 
+## A profile-guided build
+
+`tools/scripts/build-guided` builds with one codegen unit, and with the counts of 15 s of Skylark's load. The load that we measured it on is of the same kind.
+
+| CPU ms a checkout, saturated | release | guided |
+|---|--:|--:|
+| three cores each, at the same time, swapping cores | 0.420; 0.367; 0.398; 0.352 | 0.335; 0.280; 0.322; 0.296 |
+
+That is 16 to 24%, the largest gain here. It is not the default, because a profile fits only one commit and one compiler. It was not measured on 32 cores.
+Counters that are mapped to their files could not be merged, so the script has the nodes end by `exit`.
+
 ## Memory
 
 We had guessed at the store's filters and cache. A sampling heap profiler, at 9,000 checkouts a second, found only 98 to 143 MB alive in nodes of 540 to 570 MB.
@@ -51,6 +62,19 @@ One thread sent 45,000 a second at 18 µs each, of which most were refused, and 
 
 On five cores the generator offers 150,000 a second, 4 ms late at the p99, in six runs of six. Before, it was 1 ms late in two runs and 471 in the third, at the same 25 µs: threads that are short of cores batch by themselves.
 If the cluster answered all of those, the two would need a little over the five cores.
+
+## Where that leaves 150,000 a second offered
+
+On 32 cores, for 5 s. The CPU includes the refusals.
+
+| | answered a second, thousands | CPU ms for each |
+|---|--:|--:|
+| before | 21; 32; 28 | 0.86; 0.56; 0.63 |
+| the new tables, changed rows walked in order, and the batching generator, not timed apart | 49; 41; 41 | 0.41; 0.49; 0.48 |
+| also `ThreadCached` | 41; 44; 50 | 0.49; 0.45; 0.41 |
+| `448e9e27`, with overlapping flushes and 54 shards | 47; 49 | 0.48; 0.48 |
+
+In one run of each row, some requests got neither an answer nor a refusal: 30%, 2%, 2% and 10%. We did not find out whether those timed out, or met the generator's limit on open requests.
 
 ## Not tried
 

@@ -69,3 +69,19 @@ A lookup reads with `RWF_NOWAIT`. If the page cache lacks a piece, the handler i
 - The fetch does not bring the value back, since a checkpoint may come in between.
 
 A real disk shows a row cold after `fadvise`, and every fifth seed has only cold rows. What it gains under load was not measured. Reads for workers still wait on the shard's thread.
+
+## Ten minutes at 30,000 a second
+
+One run of `448e9e27` on an otherwise idle 32-core machine, which lost 7 s to its host. It also has overlapping flushes, the delay on every sync, and 54 shards. Every answer was right, and none was refused.
+
+| minute | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| p50, ms | 12.9 | 13.0 | 13.0 | 13.0 | 13.0 | 13.3 | 12.7 | 12.6 | 12.3 | 12.7 |
+| p99 | 19.5 | 18.7 | 18.9 | 19.2 | 19.5 | 20.1 | 18.7 | 18.6 | 17.8 | 23.0 |
+| memory, MB | 3,183 | 3,368 | 3,400 | 3,432 | 3,498 | 3,624 | 3,624 | 3,624 | 3,688 | 3,688 |
+| store, MB | 2,350 | 4,289 | 6,016 | 7,948 | 9,389 | 10,891 | 12,641 | 14,199 | 15,509 | 17,346 |
+
+That is 1.0 KB a checkout, which meets the goal. The p99 misses 15 ms, and memory misses 3 GB. The first minute is as slow as the rest, so the store's size is not the cause.
+We guess that the tenth minute had the first merges of the second tier, but did not check.
+
+An earlier run of 170 s, before the flushes and the allocator's pages changed, lost 628 s to its host. Its p99 by ten seconds was 18 ms at best, it refused 4%, mostly in its last 40 s, and it ended at 5.0 GB.

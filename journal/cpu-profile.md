@@ -72,7 +72,7 @@ On 32 cores, for 5 s. The CPU includes the refusals.
 | before | 21; 32; 28 | 0.86; 0.56; 0.63 |
 | the new tables, changed rows walked in order, and the batching generator, not timed apart | 49; 41; 41 | 0.41; 0.49; 0.48 |
 | also `ThreadCached` | 41; 44; 50 | 0.49; 0.45; 0.41 |
-| `448e9e27`, with overlapping flushes and 54 shards | 47; 49 | 0.48; 0.48 |
+| `448e9e27`, with overlapping flushes and 57 shards | 47; 49 | 0.48; 0.48 |
 
 In one run of each row, some requests got neither an answer nor a refusal: 30%, 2%, 2% and 10%. We did not find out whether those timed out, or met the generator's limit on open requests.
 

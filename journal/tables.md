@@ -72,7 +72,7 @@ A real disk shows a row cold after `fadvise`, and every fifth seed has only cold
 
 ## Ten minutes at 30,000 a second
 
-One run of `448e9e27` on an otherwise idle 32-core machine, which lost 7 s to its host. It also has overlapping flushes, the delay on every sync, and 54 shards. Every answer was right, and none was refused.
+One run of `448e9e27` on an otherwise idle 32-core machine, which lost 7 s to its host. It also has overlapping flushes, the delay on every sync, and 57 shards. Every answer was right, and none was refused.
 
 | minute | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 |
 |---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|

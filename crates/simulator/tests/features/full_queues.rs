@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use tidewater_protocol::{
-    Application, BackupStep, Failure, Flow, Handler, Layout, MILLISECOND, Request, Response, SECOND, ServicePlan,
-    ShardRequest, Unavailable, Until, Workflow,
+    Application, BackupStep, Failure, Flow, Handler, Layout, MILLISECOND, Message, Request, Response, SECOND,
+    ServicePlan, ShardRequest, Unavailable, Until, Workflow, message::LeaderMessage,
 };
 use tidewater_simulator::{Blueprint, Cluster, Conditions, narration};
 
@@ -63,9 +63,13 @@ fn a_parent_soon_asks_again_for_a_result_that_its_home_had_to_drop() {
     let due = cluster.now() + 45 * SECOND;
     order.start(&mut cluster, &());
     cluster.run_for(due - 200 * MILLISECOND - cluster.now());
+    // The child's notification would make up for the result before it is seen to be missing.
+    cluster.lose_messages(|it| matches!(it, Message::ForLeader { message: LeaderMessage::Subscription(_), .. }));
     flood(&mut cluster);
     cluster.run_for(SECOND / 2);
     assert_eq!(Role(BREW, "beer").result(&mut cluster).map(drop), Ok(()));
+    assert_eq!(order.poll(&mut cluster), Response::Running, "the result was not dropped");
+    cluster.lose_messages(|_| false);
     cluster.run_for(SECOND);
     assert!(matches!(order.poll(&mut cluster), Response::Ended { .. }), "it still waits for a child that has ended");
 }

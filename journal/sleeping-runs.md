@@ -42,6 +42,21 @@ A parent asked for its child's result every 32 s or so, which for a million is 3
 
 A notification only makes the parent send its step again, so results take the old path. It replaced the rule for results that a full queue had dropped.
 
+## Endings that a sleeper may ask for again
+
+A child's ending was kept until the low watermark passed its parent, and eviction made that happen while the parent lived. So `spawn`, a sleep of eight days and `child` with the same id ran the child twice.
+A reader found that by asking what else had taken "passed" for "ended". The sweeps keep endings for a week, and could not.
+
+| option | verdict |
+|---|---|
+| Keep runs that have had children in memory | They would fill shards again. |
+| A subscription for each past child | It takes memory and a repeated message for each sleeper. |
+| The second request fails in doubt | Nothing runs twice, but a documented program stops working. |
+| **Ask the parent's home when the ending is due to expire** | One round trip for each child, and again in each pass while the parent sleeps. |
+
+The ending names the run that started it. Those that joined it or were refused its id are a stack of rows beside it, which costs a join one lookup and two small rows.
+A split copies those rows to both sides, and the side without the ending never deletes them. A join that format 13 recorded has no such row, since its record lacks the joiner's key.
+
 ## Deploys
 
 A new leader used to replay every run, and so paused the misfits at once. A slow replay in the background would cost each failover, since linked code has no build id, and would miss a deploy of workers.

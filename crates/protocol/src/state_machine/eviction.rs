@@ -17,7 +17,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use super::{ApplyContext, EndedRun, Ending, Nonsense, SavedRun, Start, StateMachine};
+use super::{ApplyContext, EndedRun, Ending, Holder, Nonsense, SavedRun, Start, StateMachine};
 use crate::{HandlerId, RunId, ShardId, Slot, StepId, WallTime, backup::Terms, codec, store_reader::StoreReader};
 
 /// A client's poll reads the first row, so that holds only a short journal.
@@ -43,6 +43,15 @@ pub enum Eviction {
     Unsubscribe {
         key: Bytes,
         step: StepId,
+    },
+    /// A run has joined the workflow with this key, or has been refused its id.
+    Hold {
+        key: Bytes,
+        holder: Holder,
+    },
+    /// The latest of those has ended.
+    Release {
+        key: Bytes,
     },
 }
 
@@ -241,6 +250,8 @@ impl StateMachine {
                     None => self.head.resident.subscribe(key, subscriber),
                 }
             }
+            Eviction::Hold { key, holder } => self.push_holder(&key, &holder, context),
+            Eviction::Release { key } => self.pop_holder(&key, context),
             Eviction::Unsubscribe { key, step } => {
                 let mut others = self.head.resident.subscribers.remove(&key).unwrap_or_default();
                 others.retain(|other| other.step != step);

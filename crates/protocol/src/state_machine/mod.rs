@@ -10,9 +10,11 @@
 //! - A [`kill`] is the last line of a run's journal.
 //! - A [`succession`] passes a workflow's id from one run to the next.
 //! - An [`eviction`] moves a sleeping run from the head to the rows.
+//! - An ending's [`holders`] keep it from expiring.
 //! - [`share`] says which keys are this shard's.
 
 mod eviction;
+mod holders;
 mod kill;
 mod numbered;
 mod record;
@@ -26,6 +28,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 pub use eviction::{EvictedRun, Eviction, Resident, Sleep, Stored, Subscriber};
+pub use holders::{Holder, is_holder_row};
 pub use kill::{Address, Kill, UndosLeft};
 use numbered::Numbered;
 pub use record::{

@@ -40,6 +40,7 @@ enum Task {
     Mail,
     Stall,
     Await(String, Vec<Task>),
+    Spawn(String, Vec<Task>),
     /// Goes on with the remaining tasks in a successor.
     Continue,
 }
@@ -63,6 +64,7 @@ async fn follow(flow: Flow, tasks: Vec<Task>) -> Result<Vec<String>, Failure> {
             Mail => found.push(flow.call(&MAIL, "key", &()).await?),
             Stall => found.push(flow.call(&MISSING, "key", &()).await?),
             Await(id, tasks) => found.extend(flow.child(&FAR, id, tasks).await?),
+            Spawn(id, tasks) => flow.spawn(&FAR, id, tasks).await?,
             Continue => return flow.continue_as(&NEAR, &tasks[number + 1..].to_vec()).await,
         }
     }
@@ -316,6 +318,65 @@ fn a_childs_ending_outlasts_the_retention_while_its_evicted_parent_cannot_take_i
     assert_eq!((found_by(&mut cluster, "ada"), children_started(&cluster)), (Some(vec!["go".into()]), 1));
     cluster.run_for(20 * SECOND);
     assert_eq!(Role(FAR, "child").poll(&mut cluster), Response::NotFound, "the ending is kept no longer than that");
+}
+
+#[test]
+fn a_childs_ending_outlasts_the_retention_while_the_run_that_spawned_it_sleeps() {
+    let mut cluster = start(Settings { retention: 4 * SECOND, is_retention_given: true, ..Settings::default() });
+    let (run, child) = (Role(NEAR, "ada"), String::from("child"));
+    run.start(&mut cluster, &vec![Spawn(child.clone(), vec![Mail]), Listen, Await(child, vec![Mail])]);
+    await_evictions(&mut cluster, 1);
+    cluster.run_for(90 * SECOND);
+    tell(&mut cluster, NEAR, "ada", "go");
+    run.result(&mut cluster).unwrap();
+    assert_eq!(children_started(&cluster), 1);
+    cluster.run_for(20 * SECOND);
+    assert_eq!(Role(FAR, "child").poll(&mut cluster), Response::NotFound, "the ending is kept no longer than that");
+}
+
+#[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
+fn endings_outlast_the_retention_and_a_split_while_runs_that_joined_them_sleep() {
+    const CHILDREN: usize = 6;
+    let mut cluster = start(Settings { retention: 4 * SECOND, is_retention_given: true, ..Settings::default() });
+    let child = |id: usize| format!("child {}", id % CHILDREN);
+    for id in 0..CHILDREN {
+        ask(&mut cluster, |layout| FAR.start(layout, &child(id), &vec![Mail], Until::Ended));
+    }
+    start_many(&mut cluster, 2 * CHILDREN, |id| {
+        vec![Await(child(id), vec![Mail]), Listen, Await(child(id), vec![Mail])]
+    });
+    await_evictions(&mut cluster, 2 * CHILDREN);
+    let growth = Growth { shards: [("home".into(), 2), ("away".into(), 2)].into(), ..Growth::default() };
+    cluster.grow(&growth, NodeId(0)).unwrap();
+    for joiners in [CHILDREN..2 * CHILDREN, 0..CHILDREN] {
+        cluster.run_for(90 * SECOND);
+        cut_power(&mut cluster);
+        for id in joiners {
+            tell(&mut cluster, NEAR, &id.to_string(), "go");
+            cluster.run_for(SECOND);
+            let found = found_by(&mut cluster, id).unwrap();
+            assert_eq!(found[0], found[2], "run {id} was given the keys of two mails");
+        }
+    }
+    cluster.run_for(20 * SECOND);
+    for id in 0..CHILDREN {
+        assert_eq!(cluster.insist(&FAR.look(cluster.layout(), &child(id), Until::Accepted)), Ok(Response::NotFound));
+    }
+}
+
+#[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
+fn a_parents_id_that_is_used_again_does_not_replace_a_child_that_an_evicted_run_has_joined() {
+    let mut cluster = start(Settings { retention: 4 * SECOND, is_retention_given: true, ..Settings::default() });
+    let (parent, joiner, wait) = (Role(NEAR, "parent"), Role(NEAR, "joiner"), Await("child".into(), vec![Mail]));
+    parent.start(&mut cluster, &vec![wait.clone()]);
+    parent.result(&mut cluster).unwrap();
+    joiner.start(&mut cluster, &vec![wait.clone(), Listen]);
+    cluster.run_for(90 * SECOND);
+    assert_eq!((parent.poll(&mut cluster), evicted(&cluster)), (Response::NotFound, 1));
+    parent.start(&mut cluster, &vec![wait]);
+    assert!(parent.result(&mut cluster).unwrap_err().reason().contains("is not free yet"));
 }
 
 #[test]

@@ -7,7 +7,10 @@
 use bytes::Bytes;
 use smallvec::smallvec;
 
-use super::{Workflows, clients::is_same_input, deadlock::report_any_cycle, subscriptions::Publisher};
+use super::{
+    Workflows, clients::is_same_input, deadlock::report_any_cycle, eviction::log, holders::ask_about_last_joiner,
+    subscriptions::Publisher,
+};
 use crate::{
     Action, Failure, Outcome, RunId, ShardId, StepId,
     application::{ChildStep, KEY_BYTES, Occurrence, Purpose},
@@ -20,7 +23,7 @@ use crate::{
         executor::Executor,
     },
     speculation::Tag,
-    state_machine::{DedupRecord, Doubt, EndedRun, EvictedRun, Head, Record, Start, Stored, Write},
+    state_machine::{DedupRecord, Doubt, EndedRun, EvictedRun, Eviction, Head, Holder, Record, Start, Stored, Write},
 };
 
 /// Parents that are told of one child's end. Any others find it when they ask again.
@@ -39,6 +42,10 @@ impl Asker {
     pub fn new(chain: &Handoff, awaited_at: Option<u32>, key: Bytes) -> Asker {
         let position = awaited_at.unwrap_or(chain.step().position);
         Asker { step: StepId { position, ..chain.step() }, original: StepId { position, ..chain.original_step() }, key }
+    }
+
+    fn as_holder(&self) -> Holder {
+        Holder { run: self.original.run, key: self.key.clone() }
     }
 
     /// Whether a child's parent is this step's run. That has had rising ids, and no other run has had its key meanwhile.
@@ -72,6 +79,10 @@ impl ChildRequest {
         context: &mut Context,
     ) -> Option<Failure> {
         let ChildRequest { key, asker, .. } = self;
+        // The ending names only the run that started it, and the record of a join goes when its run is evicted.
+        if !asker.has_started(parent, parent_key) && !has_joined(asker, key, executor.head()) {
+            log(Eviction::Hold { key: key.clone(), holder: asker.as_holder() }, executor, context);
+        }
         // A run that has been reloaded joins its own child, since the low watermark has passed the id that started that.
         if parent.is_none_or(|parent| parent.run != asker.step.run) {
             note_join(chain, asker, key, executor, context);
@@ -195,7 +206,8 @@ impl Workflows {
         let first_run = chain.trail.kin.as_ref().map_or(chain.trail.run, |kin| kin.first_run);
         let is_of_earlier_life = child.parent_key == asker.key
             && child.parent.is_some_and(|parent| parent.run < first_run)
-            && !has_joined(asker, key, executor.head());
+            && !has_joined(asker, key, executor.head())
+            && !executor.state_machine().holders_of(key, &mut context.store).any(|it| it == asker.as_holder());
         if !is_of_earlier_life {
             let outcome = match request.join(&chain, (child.parent, &child.parent_key, &child.input), executor, context)
             {
@@ -204,10 +216,15 @@ impl Workflows {
                 None => Ok(Bytes::new()),
             };
             executor.hand_on(chain, outcome, context);
-        } else if is_joined_by_another(asker, key, executor.head()) {
+        } else if self.retention.holders.contested.remove(key) == Some(true)
+            || is_joined_by_another(asker, key, executor.head())
+        {
             let id = Start::id_in(key);
             let why = format!("the id `{id}` is not free yet: a run that joined its earlier workflow has not ended");
             executor.refuse_step(chain, Failure::retryable(why), context);
+        } else if ask_about_last_joiner(key, executor.state_machine(), context) {
+            // The step's next copy finds the answer.
+            self.retention.holders.contested.insert(key.clone(), false);
         } else {
             self.start_child(chain, request, child.listed.map(Terms::or_bare), executor, context);
         }

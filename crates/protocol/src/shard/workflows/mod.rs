@@ -12,7 +12,8 @@
 //!   In a [`shortage`] of memory, most of them wait.
 //! - A run that sleeps leaves memory, by [`eviction`]. Its [`stored_alarms`] and [`subscriptions`] bring it back.
 //! - A run that continues hands its id on, in a [`succession`].
-//! - [`unsupported`] steps and a [`deadlock`] pause them, [`retention`] forgets them, and [`tracing`] describes them to the simulator.
+//! - [`unsupported`] steps and a [`deadlock`] pause them, [`retention`] forgets them once their [`holders`] have ended,
+//!   and [`tracing`] describes them to the simulator.
 
 mod activations;
 mod alarms;
@@ -22,6 +23,7 @@ mod children;
 mod clients;
 mod deadlock;
 mod eviction;
+mod holders;
 mod inputs;
 mod kill_report;
 mod killing;

@@ -5,16 +5,22 @@
 //! by tick, and no tick counts for much more than its usual length. Nor for more than a peer would say, as a clock
 //! may also run fast.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 
+use super::{
+    eviction::log,
+    holders::{HolderNews, ask_about, ask_about_last_joiner},
+};
 use crate::{
-    MILLISECOND, Micros, SECOND, codec,
+    MILLISECOND, Micros, RunId, SECOND, codec,
     context::{Context, Environment},
     message::LeaderMessage,
     shard::executor::Executor,
-    state_machine::{Aging, DedupRecord, EndedRun, Head, Item, Start, StateMachine, Write, key_after},
+    state_machine::{
+        Aging, DedupRecord, EndedRun, Eviction, Head, Holder, Item, Start, StateMachine, Write, key_after,
+    },
 };
 
 /// The most age that a change of leader loses.
@@ -39,12 +45,21 @@ pub struct Retention {
     runs_started: u64,
     /// With the version of the layout that it was found for, since a manifest may bring a service's first workflow.
     keeps_endings: Option<(u32, bool)>,
+    pub holders: HolderNews,
 }
 
 impl Retention {
     pub fn new(aging: &Aging, env: &Environment) -> Retention {
         let (ticked, next_log) = (env.now, env.now + log_interval(env));
-        Retention { counted: aging.age, ticked, aging: aging.clone(), next_log, runs_started: 0, keeps_endings: None }
+        Retention {
+            counted: aging.age,
+            ticked,
+            aging: aging.clone(),
+            next_log,
+            runs_started: 0,
+            keeps_endings: None,
+            holders: HolderNews::default(),
+        }
     }
 
     /// For a new leader. Its retention goes into the log ahead of any ending that it promises to keep. Even the default
@@ -105,6 +120,9 @@ impl Retention {
             return;
         }
         executor.age = age;
+        if may_log && !self.holders.ended.is_empty() {
+            self.release_endings(age, executor, context);
+        }
         let is_log_due = context.now >= self.next_log;
         if !(horizon.is_some() || is_log_due) || !may_log {
             return;
@@ -115,6 +133,30 @@ impl Retention {
             .map_or(vec![], |horizon| self.find_expired(horizon, rows as usize, executor.state_machine(), context));
         if is_log_due || !expired.is_empty() {
             self.next_log = context.now + log_interval(context);
+            executor.log(Item::Aged { aging: self.aging.clone(), expired }, context);
+        }
+    }
+
+    /// Drops the holders that have ended. Each of their endings expires, or its next holder is asked about.
+    fn release_endings(&mut self, age: Micros, executor: &mut Executor, context: &mut Context) {
+        let (ended, mut old) = (std::mem::take(&mut self.holders.ended), vec![]);
+        let horizon = age.checked_sub(self.aging.retention(&context.settings));
+        for (key, &run) in &ended {
+            if executor.state_machine().holders_of(key, &mut context.store).next().is_some_and(|last| last.run == run) {
+                log(Eviction::Release { key: key.clone() }, executor, context);
+            }
+            let row = executor.state_machine().rows.get_once(key, &mut context.store);
+            match row
+                .filter(|row| Start::try_id_in(key).is_some() && horizon.is_some_and(|horizon| is_old(row, horizon)))
+            {
+                Some(row) => old.push((key.clone(), row)),
+                None => _ = ask_about_last_joiner(key, executor.state_machine(), context),
+            }
+        }
+        let expired = spare_children_of_live_runs(old, &ended, executor.state_machine(), context);
+        if !expired.is_empty() {
+            expired.iter().for_each(|key| _ = self.holders.contested.remove(key));
+            self.aging.age = age;
             executor.log(Item::Aged { aging: self.aging.clone(), expired }, context);
         }
     }
@@ -137,31 +179,44 @@ impl Retention {
                 (aging.cursor, aging.next_pass) = (Bytes::new(), aging.age + aging.retention(&context.settings) / 8)
             }
         }
-        let is_old = |ending: &Bytes| codec::decode::<u32>(ending).is_ok_and(|at| Micros::from(at) * SECOND <= horizon);
+        let is_old = |ending: &Bytes| is_old(ending, horizon);
         // The store lags: the id may have expired already, and have been used again since.
         let mut is_still_old =
             |key: &Bytes| state_machine.rows.get_once(key, &mut context.store).is_some_and(|it| is_old(&it));
         let endings = rows.into_iter().filter_map(|(key, ending)| Some((key, ending?)));
         let old = endings.filter(|(_, ending)| is_old(ending)).filter(|(key, _)| is_still_old(key)).collect();
-        spare_children_of_live_runs(old, state_machine, context)
+        spare_children_of_live_runs(old, &BTreeMap::new(), state_machine, context)
     }
+}
+
+fn is_old(ending: &[u8], horizon: Micros) -> bool {
+    codec::decode::<u32>(ending).is_ok_and(|at| Micros::from(at) * SECOND <= horizon)
 }
 
 fn log_interval(env: &Environment) -> Micros {
     LOG_INTERVAL.min(env.settings.retention / 4)
 }
 
-/// A parent may be paused or cut off for any time, and then send its step again, which would start the child anew.
+/// A parent may be asleep, paused or cut off for any time, and then ask for its child again, which would start it anew.
+/// `ended` has the holders that are known to have ended.
 fn spare_children_of_live_runs(
     old: Vec<(Bytes, Bytes)>,
+    ended: &BTreeMap<Bytes, RunId>,
     state_machine: &StateMachine,
     context: &mut Context,
 ) -> Vec<Bytes> {
     let (mut expired, mut homes) = (vec![], BTreeSet::new());
     let joined = if old.is_empty() { BTreeSet::new() } else { joined_keys(&state_machine.head) };
     for (key, row) in old.into_iter().filter(|(key, _)| !joined.contains(&key[..])) {
-        match codec::decode::<EndedRun>(&row).ok().and_then(|ended| ended.parent) {
+        if ask_about_last_joiner(&key, state_machine, context) {
+            continue;
+        }
+        let child = codec::decode::<EndedRun>(&row).ok();
+        match child.and_then(|child| Some(Holder { run: child.parent?.run, key: child.parent_key })) {
             Some(parent) if !state_machine.head.is_over(parent.run) => drop(homes.insert(parent.run.home)),
+            Some(parent) if ended.get(&key) != Some(&parent.run) => {
+                ask_about(parent, key, state_machine.shard, context)
+            }
             _ => expired.push(key),
         }
     }

@@ -20,7 +20,7 @@ use crate::{
     message::{Handoff, LeaderMessage},
     shard::executor::{Executor, Then},
     speculation::Tag,
-    state_machine::{Eviction, Start, Subscriber},
+    state_machine::{EvictedRun, Eviction, Holder, Start, Subscriber},
 };
 
 /// Of one workflow. Any more parents stay in memory, and go on asking.
@@ -37,11 +37,15 @@ pub enum Subscription {
     ChildEnded { parent: Bytes, step: StepId, child: Bytes, home: ShardId },
     /// Back to the child's home.
     Over { child: Bytes, step: StepId },
+    /// Whether a run that started or joined the child has ended. It goes the same way as `ChildEnded`.
+    AskHolder { holder: Holder, child: Bytes, home: ShardId },
+    /// Back to the child's home, with the holder if it has ended.
+    HolderAnswer { child: Bytes, ended: Option<RunId> },
 }
 
 impl Subscription {
     pub(crate) fn fits(&self, layout: &Layout) -> bool {
-        !matches!(self, Subscription::ChildEnded { home, .. } if !layout.has_shard(*home))
+        !matches!(self, Subscription::ChildEnded { home, .. } | Subscription::AskHolder { home, .. } if !layout.has_shard(*home))
     }
 }
 
@@ -72,7 +76,13 @@ impl Notifications {
     }
 }
 
-fn send_once_saved(to: ShardId, message: Subscription, tag: Tag, executor: &mut Executor, context: &mut Context) {
+pub(super) fn send_once_saved(
+    to: ShardId,
+    message: Subscription,
+    tag: Tag,
+    executor: &mut Executor,
+    context: &mut Context,
+) {
     let message = Message::ForLeader { shard: to, sender: None, message: LeaderMessage::Subscription(message.into()) };
     let tag = tag.with(executor.fresh_point(context));
     executor.wait(tag, false, Then::Send { to: context.leader_of(to), message }, context);
@@ -137,11 +147,15 @@ impl Workflows {
                 let over = Subscription::Over { child: child.clone(), step };
                 match self.hear_of_end(parent, step, open, executor, context) {
                     Parent::MayWait => {}
-                    Parent::IsDone(tag) => send_once_saved(home, over, tag, executor, context),
+                    Parent::IsDone(tag) => send_once_saved(home, over, *tag, executor, context),
                     // The wait proves that this leader is not a replaced one, which might lack the run.
                     Parent::HasMovedTo(heir) => send_once_saved(heir, message, Tag::default(), executor, context),
                 }
             }
+            Subscription::AskHolder { holder, child, home } => {
+                self.answer_about_holder((holder, child, home), open, executor, context)
+            }
+            Subscription::HolderAnswer { child, ended } => self.retention.holders.hear(child, ended),
             Subscription::Over { child, step } => {
                 if executor.head().resident.subscribers_of(&child).iter().any(|it| it.step == step) {
                     log(Eviction::Unsubscribe { key: child, step }, executor, context);
@@ -162,23 +176,35 @@ impl Workflows {
         if let Some(&id) = self.by_key.get(key) {
             return self.hear_of_end_in_memory(id, step, executor, context);
         }
-        let state_machine = executor.state_machine();
-        if !state_machine.is_serving(&context.layout) || !is_open(key, open, executor, context) {
-            return Parent::MayWait;
-        }
-        if !state_machine.rows.has_in(open, key, &mut context.store) {
-            let slot = context.layout.slot_of(self.shard, Start::id_in(key));
-            let heir = context.layout.heir(self.shard, state_machine.head.share.depth, slot);
-            return heir.map_or(Parent::IsDone(Tag::default()), Parent::HasMovedTo);
-        }
-        let evicted = state_machine.evicted(key, &mut context.store);
-        if !evicted.is_some_and(|run| run.original == step.run && run.sleep.children.contains(&step.position)) {
-            return Parent::IsDone(Tag::default());
+        match self.find_evicted(key, open, executor, context) {
+            Ok(run) if run.original == step.run && run.sleep.children.contains(&step.position) => {}
+            Ok(_) => return Parent::IsDone(Box::default()),
+            Err(parent) => return parent,
         }
         if self.has_room_to_reload(context) {
             self.reload(key, executor, context);
         }
         Parent::MayWait
+    }
+
+    /// For a key that no run in memory has.
+    pub(super) fn find_evicted(
+        &self,
+        key: &Bytes,
+        open: Slots,
+        executor: &Executor,
+        context: &mut Context,
+    ) -> Result<Box<EvictedRun>, Parent> {
+        let state_machine = executor.state_machine();
+        if !state_machine.is_serving(&context.layout) || !is_open(key, open, executor, context) {
+            return Err(Parent::MayWait);
+        }
+        if !state_machine.rows.has_in(open, key, &mut context.store) {
+            let slot = context.layout.slot_of(self.shard, Start::id_in(key));
+            let heir = context.layout.heir(self.shard, state_machine.head.share.depth, slot);
+            return Err(heir.map_or(Parent::IsDone(Box::default()), Parent::HasMovedTo));
+        }
+        state_machine.evicted(key, &mut context.store).ok_or(Parent::IsDone(Box::default()))
     }
 
     fn hear_of_end_in_memory(
@@ -200,7 +226,7 @@ impl Workflows {
         let progress = &self.run(id).progress;
         match progress.phase {
             Phase::Paused(_) | Phase::Killing(_) if is_that_run => Parent::MayWait,
-            _ => Parent::IsDone(progress.tag.clone()),
+            _ => Parent::IsDone(progress.tag.clone().into()),
         }
     }
 
@@ -229,9 +255,9 @@ impl Workflows {
 }
 
 /// What a shard can say of a subscriber.
-enum Parent {
+pub(super) enum Parent {
     MayWait,
     /// It no longer waits, unless this tag is lost.
-    IsDone(Tag),
+    IsDone(Box<Tag>),
     HasMovedTo(ShardId),
 }

@@ -9,7 +9,12 @@ use bytes::Bytes;
 use rustc_hash::FxHashSet;
 
 use super::{DecodedPool, Rows, key_after};
-use crate::{Slot, Slots, codec, row_key::flat_name, state_machine::is_past_signal, store_reader::StoreReader};
+use crate::{
+    Slot, Slots, codec,
+    row_key::flat_name,
+    state_machine::{is_holder_row, is_past_signal},
+    store_reader::StoreReader,
+};
 
 /// No application's row ends in this byte: a table's is JSON, and a counter's or a pool's ends with a varint.
 const OWN: u8 = 0xff;
@@ -60,9 +65,11 @@ pub fn is_in(slots: Slots, labelled: &[u8]) -> bool {
 ///
 /// In format 13 a flat row could have any name. It belongs to its label if its table is now nested, and to its name if its
 /// steps are now sent there. Only the code knows which, so a split that parts the two gives the row to both sides.
-/// So it does with the signals of runs that have continued, whose keys do not say which workflow had them.
+/// So it does with the signals of runs that have continued, whose keys do not say which workflow had them, and
+/// with the holders of endings.
 pub fn is_needed_by(slots: Slots, key: &[u8], labelled: &[u8], slot_of: impl Fn(&str) -> Slot) -> bool {
     is_in(slots, labelled)
+        || is_holder_row(key)
         || is_past_signal(key)
         || (!labelled.is_empty() && flat_name(key).is_some_and(|name| slots.contains(slot_of(name))))
 }
@@ -171,7 +178,7 @@ impl Rows {
     pub(super) fn note_change(&mut self, key: &[u8], bytes: usize, slot: Slot) {
         let Some(watch) = &mut self.watch else { return };
         watch.bytes += key.len() + bytes;
-        if watch.slots.contains(slot) || is_past_signal(key) {
+        if watch.slots.contains(slot) || is_past_signal(key) || is_holder_row(key) {
             watch.changed.insert(Bytes::copy_from_slice(key));
         }
     }

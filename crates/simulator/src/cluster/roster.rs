@@ -42,8 +42,8 @@ impl Cluster {
             });
         let &(promotion, learner) = self.promotions.iter().filter(|(it, _)| it.shard == shard).max()?;
         let overwrites = |it: Point| it.incarnation > promotion.incarnation && it.index <= promotion.index;
-        let is_held = saved.clone().any(|it| it.incarnation == promotion.incarnation && it.index >= promotion.index);
+        let is_held = || saved.clone().any(|it| it.incarnation == promotion.incarnation && it.index >= promotion.index);
         let is_pending = promotion.index > *committed && !voters.contains(&learner);
-        (is_pending && is_held && !saved.clone().any(overwrites)).then_some(learner)
+        (is_pending && is_held() && !saved.clone().any(overwrites)).then_some(learner)
     }
 }

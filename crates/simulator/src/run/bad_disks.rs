@@ -17,6 +17,11 @@ pub(super) struct BadDisks {
     unhealed: BTreeSet<(ShardId, NodeId)>,
 }
 
+/// A learner counts once its promotion is on a member's disk, since that member cannot know that it has not committed.
+fn may_vote(cluster: &Cluster, node: NodeId, shard: ShardId) -> bool {
+    cluster.members(shard).contains(&node) || cluster.half_promoted(shard) == Some(node)
+}
+
 impl BadDisks {
     /// Takes a backup of some nodes, to put back later.
     pub fn back_up(&mut self, cluster: &Cluster, dice: &mut Dice) {
@@ -32,7 +37,7 @@ impl BadDisks {
 
     /// Spoils the disk of a node that is down, unless another in one of its groups is still bad.
     pub fn spoil(&mut self, cluster: &mut Cluster, dice: &mut Dice, node: NodeId) {
-        let mut groups = cluster.layout().shard_ids().filter(|&shard| cluster.members(shard).contains(&node));
+        let mut groups = cluster.layout().shard_ids().filter(|&shard| may_vote(cluster, node, shard));
         if groups.any(|shard| self.is_another_bad(cluster, node, shard)) {
             return;
         }
@@ -69,7 +74,7 @@ impl BadDisks {
     }
 
     fn is_another_bad(&self, cluster: &Cluster, node: NodeId, shard: ShardId) -> bool {
-        let is_unhealed = |other| cluster.members(shard).contains(&other) && self.unhealed.contains(&(shard, other));
+        let is_unhealed = |other| self.unhealed.contains(&(shard, other)) && may_vote(cluster, other, shard);
         let mut others = cluster.nodes().into_iter().filter(|&other| other != node);
         others.any(|other| is_unhealed(other) || cluster.has_damaged_table(other, shard))
     }

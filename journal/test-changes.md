@@ -1183,3 +1183,35 @@ Many tests used sleepers to fill a shard's memory, which they no longer do. Thei
 | change | reason |
 |---|---|
 | `a_busy_thread_spins_for_a_usual_wake_up_…` in `runtime/resting.rs` is replaced by `a_thread_polls_only_while_it_is_mostly_at_work_…`. | The estimate of a wake-up's time is gone. The new test still checks that a quiet thread does not spin, and that one late wake-up changes nothing. |
+
+## A reader's verdicts on the changes since `1fcca554`
+
+Each commit's diff was read, so that a test that was added and then eased would show. The first three rows are older changes that had no verdict.
+
+| change | verdict |
+|---|---|
+| `skylark load` uses random ids. | **Stricter.** The store has more to look up, and the checks are the same. |
+| The other shard in `long_merge.rs` is 257. | **As strict.** It kept both shards on one thread. With the pool of threads the number no longer matters. |
+| `blocked_threads.rs` runs `init`. | **As strict.** It is bounded, comes before any fault, and every assertion and limit is the same. |
+| Views and pages give `entries` and `next`. | **As strict.** The checker of pages now demands every row up to `next`, which may be further than the last row. |
+| The store's tests of memory, and random bytes in `long_merge.rs` and the tests of flushes. | **As strict.** Without the lookups and the random bytes they would show nothing. |
+| `a_run_that_goes_first_…` asked for 20 waiting runs in place of 200. | **Weaker, and put back.** It again asserts that over 200 runs are held up, by counting those that have not fetched. |
+| `a_parent_soon_asks_again_…` no longer asserted that the result was dropped. | **Weaker, and put back.** It would have passed with nothing dropped. Notifications are now lost until that is asserted, and the shorter limit stays. |
+| The tests of shortages bound what is held at once, and fill the room with stuck runs or without eviction. | **As strict in their bounds.** `most_held_at_once` takes an eviction for the moment at which a service forgets, so it does not count the lag between them. |
+| `let_all_go_on_and_end` also deploys a build and cuts the power. This was not recorded. | **Weaker, and put back where it can be.** A restart could hide a leader that never lets its waiting runs go. Stuck runs need it, and the test of plain sleepers now does without. |
+| `cancelled_runs_end_in_a_shortage` cancels sooner. | **As strict.** It now asserts the shortage. |
+| The tests of `branch.rs`, `appender.rs`, `queue.rs`, the spacing of flushes and the estimate of a wake-up are gone. | **They went with their mechanisms.** The catalog's two only moved. |
+| Generated scripts sleep more, and the simulator draws evictions, kinds of disk and block sizes. | **Stricter,** though every seed has moved. |
+| The sweeps of carts no longer run in workers. | **Weaker than when they were added, and as strict as in the release.** The cause is [a known issue](bugs/set-in-flattened-variant.md) with an expected failure. They should run in workers again once it is mended. |
+| Three scenarios of the independent check do without io_uring. | **As strict, with a gap.** No test on real processes now holds a write that the ring has, which is the default path. |
+| The checker of validation compares within one life of one node. | **Looser, rightly.** Another node may have the code linked. |
+| The expected `drop`s, the forged backup's checksum, the run that pauses in linked code, and `sdks/check`. | **As strict or stricter.** |
+| The sweep of lasting faults excuses the coordinator by zones. | **Stricter.** Two dead machines of one zone are no longer an excuse. |
+
+## A learner's bad disk
+
+The reader made this change, so it has no verdict yet.
+
+| change | reason |
+|---|---|
+| The budget of bad disks counts a learner whose promotion is on a member's disk. | A seed gave bad disks to the leader of a pair and to the learner whose promotion it had logged. The third replica's log named three voters, of which two were bad and could have committed more. It halted, as the guarantees say. Learners before that point, and former members, are spoiled as before. |

@@ -210,7 +210,8 @@ impl Replica {
         }
         let must_record = self.recovery.overrides().is_unrecorded(self.led, &self.consensus);
         let proposer = Proposer::new(&mut self.consensus, self.leading.as_deref_mut());
-        let step = self.membership.next_step(proposer, self.recovery.boot(), must_record, context);
+        let step =
+            self.membership.next_step(proposer, self.recovery.boot(), must_record, self.handover.failures(), context);
         self.take_step(step, context);
     }
 

@@ -36,6 +36,11 @@ impl Handover {
         }
     }
 
+    /// How many handovers in a row have failed.
+    pub fn failures(&self) -> u32 {
+        self.failures
+    }
+
     pub fn is_under_way(&self) -> bool {
         self.successor.is_some()
     }

@@ -139,6 +139,7 @@ impl Membership {
         mut proposer: Proposer,
         boot: u64,
         must_record: bool,
+        failed_handovers: u32,
         context: &mut Context,
     ) -> Option<Step> {
         let mut members = proposer.consensus.members().clone();
@@ -155,11 +156,11 @@ impl Membership {
                 Some(Step::Propose(members))
             }
             (joining, _) if must_record => Some(Step::Propose(Members { joining, ..members })),
-            (None, Some(leaving)) if leaving == context.id => members
-                .voters
-                .into_iter()
-                .rfind(|&voter| proposer.consensus.keeps_up(voter, context))
-                .map(Step::HandOver),
+            (None, Some(leaving)) if leaving == context.id => {
+                // A voter that keeps up may be cut off from the others, whose votes it needs. So each gets its turn.
+                let successors = members.voters.iter().rev().filter(|&&it| proposer.consensus.keeps_up(it, context));
+                successors.cycle().nth(failed_handovers as usize).copied().map(Step::HandOver)
+            }
             (None, Some(leaving)) => {
                 let is_confirmed = self.confirm(&mut proposer, context.now);
                 let may_remove = is_confirmed && self.register.holds(members.version, boot, context);

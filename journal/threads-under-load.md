@@ -51,6 +51,18 @@ So notices wait for four turns, but not at all while turns are short. We did not
 Polling gives the core to any other thread first. We had meant it never to happen on a crowded host, and 24 nodes on 27 cores showed otherwise. With a threshold of 60% on the default layout, 10,000 a second (11.1 / 15.4) was no better than 30,000, and 44% gave 11.3 / 14.5 for 11.6 / 15.2 at the full rate.
 So a node with eight cores polls from 35%, which is a guess.
 
+## Against the release
+
+All that was kept, with the new store, workers and overlapping flushes (`04848edc`), in turns with `6f4629af` under one generator. The host took 0.4 s a run at most.
+
+| nodes | `6f4629af` | `04848edc` |
+|---|---|---|
+| 12 | 21.2 / 36.4; 20.9 / 28.5; 21.6 / 34.3 | 21.9 / 38.1; 23.8 / 73.8; 22.5 / 46.0 |
+| 24 | 24.4 / 50.9; 22.5 / 41.0; 22.5 / 34.4 | 21.4 / 31.5; 22.6 / 330; 20.7 / 33.0 |
+| 80, at 10,000 a second | 18.2 / 43.9; 17.1 / 25.3; 16.7 / 23.9 | 17.7 / 26.0; 17.2 / 25.0; 18.1 / 26.5 |
+
+So 12 nodes are slower than in the release, and the others about level. These gains have at best paid for what else was added. We do not know what caused the 330.
+
 ## Batched appends
 
 No quorum waits for the second follower, so a busy leader can send it up to eight entries in one append, every 8 ms.

@@ -14,11 +14,13 @@ Only the old leader could gather three votes. It won each election that its hand
 ## Fix
 
 A replica that leads again with nobody having served since its handover knows that the handover failed. It serves for 2 s before it begins another, doubled
-by each failure up to 64 s. That holds whatever the reason for handing over, unless its process is stopping.
+by each failure up to 32 s. That holds whatever the reason for handing over, unless its process is stopping.
+
+The limit was first 64 s. But the pause does not end when the faults do, and a healed cluster has 60 s to catch up. In one of 1,500 seeds the sixth handover failed 2 s before the healing, and four voters stayed for 62 s.
 
 ## Test
 
-`a_leader_that_is_to_leave_serves_although_its_handovers_fail`, in `crates/simulator/tests/scenarios/stalls.rs`.
+`a_leader_that_is_to_leave_serves_although_its_handovers_fail` and `a_move_ends_within_a_minute_of_healing_however_many_handovers_have_failed`, in `crates/simulator/tests/scenarios/stalls.rs`.
 
 ## Cost
 

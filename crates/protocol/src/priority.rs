@@ -35,7 +35,9 @@ impl Message {
             Message::ForLeader { message: Kills(_) | Recall(_), .. } => Class::Log,
             Message::ForLeader { .. } | Message::Response { .. } => Class::Work,
             Message::ForReplica { message, .. } => match message {
-                ReplicaMessage::Raft(raft) if raft.kind == RaftKind::Append => Class::Log,
+                ReplicaMessage::Raft(raft) | ReplicaMessage::Ballot(raft) if raft.kind == RaftKind::Append => {
+                    Class::Log
+                }
                 ReplicaMessage::CatchUp(_) | ReplicaMessage::Chunk(_) => Class::Log,
                 _ => Class::Urgent,
             },

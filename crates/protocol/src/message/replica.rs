@@ -3,11 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{
-    coordinator::Registration,
-    raft::{RaftKind, RaftMessage},
-    testimony::IntentId,
-};
+use super::{coordinator::Registration, raft::RaftMessage, testimony::IntentId};
 use crate::{
     Incarnation, Layout, Micros, NodeId, ShardId,
     log::{EntryId, Members},
@@ -57,7 +53,7 @@ pub enum ReplicaMessage {
     },
     /// From the leader's host: the process is alive, and is busy with this shard's slow code.
     Excuse,
-    /// A request for a vote, or its answer, that may go by a relay.
+    /// A Raft message that may go by a relay: a request for a vote or its answer, or any between a pair that is stuck.
     Ballot(RaftMessage),
     /// To the coordinator's first founder, which may then begin the cluster.
     Init(InitOrder),
@@ -170,16 +166,12 @@ pub struct InitOrder {
 impl ReplicaMessage {
     pub(crate) fn fits(&self, layout: &Layout) -> bool {
         match self {
-            ReplicaMessage::Raft(message) | ReplicaMessage::CatchUp(CatchUp { append: message, .. }) => {
-                message.fits(layout)
-            }
+            ReplicaMessage::Raft(message)
+            | ReplicaMessage::Ballot(message)
+            | ReplicaMessage::CatchUp(CatchUp { append: message, .. }) => message.fits(layout),
             ReplicaMessage::Report(Report { members, term, last, .. })
             | ReplicaMessage::RecoveryElection(RecoveryElection { members, term, last, .. }) => {
                 members.fits(layout) && *term < EntryId::LIMIT && last.is_plausible()
-            }
-            ReplicaMessage::Ballot(message) => {
-                use RaftKind::*;
-                matches!(message.kind, PreVote | PreVoteResponse | Vote | VoteResponse) && message.fits(layout)
             }
             ReplicaMessage::Offer { term, .. } => (1..EntryId::LIMIT).contains(term),
             ReplicaMessage::Granted(grant) => grant.last.is_plausible(),

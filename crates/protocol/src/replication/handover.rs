@@ -9,7 +9,8 @@ use crate::{HealthFault, Incarnation, Micros, NodeId, SECOND, context::Context, 
 /// A handover that fails stops the shard for an election. The leader then serves this long before it tries again, and
 /// twice as long after each further failure.
 const PAUSE_AFTER_FAILED_HANDOVER: Micros = 2 * SECOND;
-const MOST_DOUBLINGS: u32 = 5;
+/// The pause outlasts the fault, and a healed cluster must have finished its moves within a minute.
+const MOST_DOUBLINGS: u32 = 4;
 
 #[derive(Default)]
 pub struct Handover {

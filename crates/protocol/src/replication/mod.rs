@@ -7,7 +7,7 @@
 //! | [`recovery`] | whether the replica may vote, recovery elections, overrides | consensus, membership, checkpoints |
 //! | [`membership`] | a change of members under way, the tombstone, the register's answers | consensus |
 //! | [`snapshot`] | checkpoints, and the copies of them that are sent and received | consensus |
-//! | [`vote_relay`] | which votes go round a cut link | consensus |
+//! | [`vote_relay`] | which Raft messages go round a cut link | consensus |
 //! | [`consensus`] | the log, and Raft. It is the only part that knows the library. | |
 //!
 //! [`Replica`] itself holds the state machine, in a [`follower`] or a leader, and decides when the role changes.
@@ -201,6 +201,7 @@ impl Replica {
         if self.is_dormant() {
             return;
         }
+        self.vote_relay.tick(&self.consensus, context);
         if self.recovery.may_vote() {
             self.mind_health(context);
             self.testify_if_deserted(context);

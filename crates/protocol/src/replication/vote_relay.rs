@@ -4,6 +4,9 @@
 //! win, and not while one of the two has a better log. So that one asks across the cut, by a relay. It cannot commit and
 //! soon steps down, but by then the third has its entries.
 //!
+//! A pair needs more than votes. Until the entry that gives it a third voter is known to have committed, both must acknowledge
+//! everything, and a restart can make them forget that commit. So a pair that is stuck there relays all its Raft messages.
+//!
 //! Only the way that a message takes is changed, so nothing here bears on safety.
 
 use super::consensus::Consensus;
@@ -16,6 +19,8 @@ use crate::{
 
 /// Long enough for an election on slow disks. Afterwards the rival must have its turn, or be refused again.
 const AFTER_A_REFUSAL: Micros = 10 * SECOND;
+/// A working link commits a change of members well within this.
+const STUCK_AFTER: Micros = 2 * SECOND;
 
 #[derive(Default)]
 pub struct VoteRelay {
@@ -23,9 +28,24 @@ pub struct VoteRelay {
     asks_until: Micros,
     /// Whose last request came by a relay. Any other that is out of reach may be unable to hear, and should not win.
     asker: Option<NodeId>,
+    /// Since when a pair has been in force, although the log names a third voter.
+    awaits_third_since: Option<Micros>,
+    /// The other voter of a pair that is stuck so, if it is heard only by a relay.
+    cut_off_partner: Option<NodeId>,
 }
 
 impl VoteRelay {
+    pub fn tick(&mut self, consensus: &Consensus, context: &Context) {
+        let (members, now) = (consensus.members(), context.now);
+        let awaits_third = members.suspended().is_some()
+            && members.voters.contains(&context.id)
+            && consensus.newest_members().suspended().is_none();
+        self.awaits_third_since = awaits_third.then(|| self.awaits_third_since.unwrap_or(now));
+        let is_stuck = self.awaits_third_since.is_some_and(|since| now - since >= STUCK_AFTER);
+        let is_cut_off = |voter| context.health.is_unreachable(voter) && now - context.last_heard(voter) < STUCK_AFTER;
+        self.cut_off_partner = members.voters.iter().copied().find(|&voter| is_stuck && is_cut_off(voter));
+    }
+
     pub fn unwrap(
         &mut self,
         from: NodeId,
@@ -49,6 +69,7 @@ impl VoteRelay {
 
     pub fn wrap_if_needed(&self, to: NodeId, message: ReplicaMessage, context: &Context) -> ReplicaMessage {
         let goes_round = |message: &RaftMessage| match message.kind {
+            _ if self.cut_off_partner == Some(to) => true,
             RaftKind::PreVote | RaftKind::Vote => context.now < self.asks_until && context.health.is_unreachable(to),
             RaftKind::PreVoteResponse | RaftKind::VoteResponse => self.asker == Some(to),
             _ => false,

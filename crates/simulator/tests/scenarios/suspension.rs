@@ -6,7 +6,10 @@ use tidewater_protocol::{
 };
 use tidewater_simulator::{DiskCopy, Flaw, Link, generated::Operation};
 
-use crate::stage::{A_MOMENT, ALPHA, Stage, effect, step};
+use crate::{
+    stage::{A_MOMENT, ALPHA, Stage, effect, step},
+    stalls::serves,
+};
 
 /// Does `harm` to a follower, and waits until the suspension is recorded. Gives the leader, its partner and the third.
 fn suspend(stage: &mut Stage, shard: ShardId, harm: fn(&mut Stage, NodeId)) -> [NodeId; 3] {
@@ -243,4 +246,20 @@ fn a_call_that_a_pairs_leader_never_made_is_made_after_its_restart() {
     assert!(stage.await_end(ticket).0.is_ok());
     assert_eq!((stage.callers(OutsideKind::Call).len(), stage.callers(OutsideKind::Resolve).len()), (1, 0));
     stage.heal_and_check_every_promise();
+}
+
+/// They restart before any disk says that the reinstatement has committed, so the pair is in force again.
+#[test]
+fn three_replicas_that_restart_just_after_a_reinstatement_serve_with_the_pairs_link_cut() {
+    for cuts in [&[(1, 0)][..], &[(0, 1)], &[(0, 1), (1, 0)]] {
+        let mut stage = Stage::new();
+        let nodes @ [.., third] = suspend(&mut stage, ALPHA, pause);
+        stage.resume(third);
+        stage.until(|cluster| cluster.roster(ALPHA).voters.contains(&third));
+        restart_with(&mut stage, &nodes, |stage| {
+            cuts.iter().for_each(|&(from, to)| stage.set_flaw(nodes[from], nodes[to], Some(Flaw::Cut)));
+        });
+        assert!(serves(&mut stage), "the third replica reaches both others, and none serves: {cuts:?}");
+        stage.heal_and_check_every_promise();
+    }
 }

@@ -169,6 +169,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Hang | [Under load, slow code lost its excuse after two seconds, and was begun on one node after another](excuse-without-a-link.md) |
 | Hang | [A leader whose handovers failed did nothing else](failed-handovers.md) |
 | Hang | [A leaving leader always chose a successor that could not be elected](unelectable-successor.md) |
+| Hang | [The winner of every recovery election declined to lead](winner-outside-the-members.md) |
 | Hang | [A shard that restarted just after a reinstatement waited while the former pair's link was cut](forgotten-reinstatement.md) |
 | Hang | [Two replicas that never restarted waited for the caller of an override that had died](failed-override-costs-votes.md) |
 | Hang | [Where machines were far apart, every leader stopped and went, and clients timed out with nothing wrong](far-leader-stops-and-goes.md) |

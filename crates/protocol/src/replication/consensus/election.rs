@@ -134,13 +134,9 @@ impl Consensus {
         }
     }
 
-    /// Whether the members in force include this replica, if only as a learner. The library panics if another takes the lead.
-    pub fn is_among_members(&self) -> bool {
-        self.raw.raft.prs().get(self.raw.raft.id).is_some()
-    }
-
     /// For the winner of a recovery election, which the library knows nothing of.
-    pub fn take_lead(&mut self) {
+    pub fn take_lead(&mut self, context: &Context) {
+        self.join_as_learner_if_absent(context.id, &context.layout);
         self.raw.raft.state = StateRole::Candidate;
         self.raw.raft.become_leader();
         self.raw.raft.bcast_append();

@@ -77,6 +77,14 @@ impl Consensus {
         }
     }
 
+    /// The best log may be that of a replica whose return to the members is not known to have committed. Nobody else can
+    /// win a recovery election, and the library panics if it does not know its leader. A learner counts in no quorum.
+    pub(super) fn join_as_learner_if_absent(&mut self, own: NodeId, layout: &Layout) {
+        if self.raw.raft.prs().get(raft_id(own)).is_none() {
+            self.reconfigure(self.members.clone(), Some(own), layout);
+        }
+    }
+
     pub fn is_quorum_forced(&self) -> bool {
         self.displaced.is_some()
     }
@@ -89,8 +97,12 @@ impl Consensus {
         }
     }
 
-    /// The library takes one step at a time, and is shown only the last: it must commit nothing by those between.
     fn put_in_force(&mut self, members: Members, layout: &Layout) {
+        self.reconfigure(members, None, layout);
+    }
+
+    /// The library takes one step at a time, and is shown only the last: it must commit nothing by those between.
+    fn reconfigure(&mut self, members: Members, extra_learner: Option<NodeId>, layout: &Layout) {
         let (next, mut from, mut to) = (self.last().index, self.members.clone(), members.clone());
         let tracker = self.raw.raft.mut_prs();
         let progress: Vec<_> = tracker.iter().map(|(&id, progress)| (id, progress.clone())).collect();
@@ -102,7 +114,8 @@ impl Consensus {
         if let Some((_, fourth)) = members.swap(layout) {
             to = without(&members, fourth);
         }
-        for change in changes(&from, &to) {
+        let extra = extra_learner.map(|node| change(ConfChangeType::AddLearnerNode, node));
+        for change in changes(&from, &to).into_iter().chain(extra) {
             let (conf, changed) = Changer::new(tracker).simple(&[change]).expect("one voter changes at a time");
             tracker.apply_conf(conf, changed, next);
         }

@@ -259,12 +259,8 @@ impl Recovery {
         if is_override {
             consensus.force_quorum(is_present, &context.layout);
         }
-        if !consensus.is_among_members() {
-            // This replica was removed, and the change that brings it back is not known to have committed. Another must lead.
-            return;
-        }
         self.acknowledgements.note_voters_logs(ends, is_unanimous, is_any_bad, consensus);
-        consensus.take_lead();
+        consensus.take_lead(context);
         self.regain_vote(grant.term, consensus, context);
         if is_override {
             self.overrides.note_win(grant.term);

@@ -63,6 +63,20 @@ All that was kept, with the new store, workers and overlapping flushes (`04848ed
 
 So 12 nodes are slower than in the release, and the others about level. These gains have at best paid for what else was added. We do not know what caused the 330.
 
+The default layout is slower too. These runs lasted 9 s:
+
+| | p50 / p99 | messages a checkout | CPU ms |
+|---|---|--:|--:|
+| `6f4629af` | 11.7 / 14.9; 11.4 / 14.7; 11.3 / 14.5 | 16.4 to 16.7 | 0.59 |
+| `04848edc` | 13.0 / 16.4; 13.3 / 17.5; 13.2 / 17.0 | 12.5 to 13.6 | 0.69 |
+| without io_uring | 13.0 / 17.0; 12.9 / 16.4; 13.2 / 17.2 | 12.7 to 13.7 | 0.69 |
+| with the release's shards and threads | 13.4 / 17.6; 13.1 / 16.8; 13.4 / 18.1 | 10.9 to 11.8 | 0.60 |
+| the same without io_uring | 13.4 / 18.2; 12.0 / 15.7; 12.6 / 15.6 | 11.8; 14.8; 13.4 | 0.60 |
+| the release's threads, with a home on each | 13.7 / 17.4; 13.4 / 19.7; 13.3 / 18.2 | 11.6 to 12.5 | 0.60 |
+
+The fourth shard thread explains the CPU, but not the latency. Fewer messages go with a higher median, so we suspect that flushes are spaced too widely. Before flushes overlapped, this layout had 15.3 messages and 11.6 / 15.2.
+The pacer counts the time to compress and write a larger flush as queueing, which would widen the spacing and make the next flush larger still. That guess is untested, and so are the last thresholds for polling and for shared writes.
+
 ## Batched appends
 
 No quorum waits for the second follower, so a busy leader can send it up to eight entries in one append, every 8 ms.

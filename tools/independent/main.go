@@ -81,7 +81,7 @@ func checkScenario(name string) error {
 	if strings.HasPrefix(name, "gray-nodes") || strings.HasPrefix(name, "suspicion") || name == "stuck-disk" {
 		os.Setenv("TIDEWATER_NO_IO_URING", "1")
 	}
-	flags := fmt.Sprintf("%s --no-restart --flush-ms %d --gateway %s", scenario.flags, scenario.flushMs, gateway.URL)
+	flags := fmt.Sprintf("%s %s --no-restart --flush-ms %d --gateway %s", scenario.flags, os.Getenv("UP_FLAGS"), scenario.flushMs, gateway.URL)
 	cluster, client, err := start("cluster", strings.Fields(flags)...)
 	if err != nil {
 		return err

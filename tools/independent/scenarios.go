@@ -88,6 +88,12 @@ var assorted = []Fault{
 	CutMachine, Afflict("seat-hold", SlowNode), Amnesia(true), WithBadGateway(KillMachine), KillEverything,
 }
 
+var workerFaults = []Fault{
+	DeployWorkers, PauseWorkersInTurn(2 * time.Second), KillWorkersInTurn, KillAllWorkers("checkout"), KillAllWorkers("seat-hold"),
+	WithBadGateway(KillAllWorkers("payment")), PauseWorkersInTurn(12 * time.Second),
+	ThenPlanned(WhileSplitting(2, KillWorkersInTurn), Backup), KillMachine, WhileSplitting(3, KillNodesAndWorkers),
+}
+
 // Most checkouts of a scenario with "sale" in its name go for stock that sells out.
 func demandIn(scenario string) traffic.Demand {
 	if strings.Contains(scenario, "sale") {
@@ -181,6 +187,8 @@ var scenarios = map[string]scenario{
 	"repairs-dedicated": {500, 8, "--shards 1 --nodes 3", repairs},
 	"new-machine":       {500, 8, "--shards 1", []Fault{Operate("grow --machines 4"), KillMachine, KillEverythingAndEmptyMachine}},
 	"backup":            {1000, 8, "--shards 2", []Fault{Backup, KillMachine}},
+	"workers-rust":      {300, 8, "--shards 1 --workers rust", workerFaults},
+	"workers-mixed":     {300, 8, "--shards 1 --workers mixed", workerFaults},
 	// Each of these has one core for its whole cluster.
 	"overload-room":   {200, 8, "--shards 2", []Fault{FindHighest, Surge("burst"), Surge("burst"), Surge("steady"), Surge("burst")}},
 	"overload-alone":  {200, 8, "--shards 2", []Fault{FindHighest, Surge("overload"), Surge("flood"), Surge("siege")}},

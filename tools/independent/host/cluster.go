@@ -21,13 +21,14 @@ type Node struct {
 	Name, Role, Machine, Listen, Data string
 	Pid                               int
 	Command                           []string
+	Services                          []string // only a worker has any
 }
 
 func (n *Node) isIngress() bool { return n.Role == "mixed" || n.Role == "checkout" }
 
 type Cluster struct {
 	traffic.Access
-	Nodes           []*Node
+	Nodes, Workers  []*Node
 	program, folder string
 	core            string // the only one that it may use, if any
 	up              *exec.Cmd
@@ -72,14 +73,17 @@ func (c *Cluster) spawn(name string, command []string) *exec.Cmd {
 	must(os.MkdirAll(c.folder, 0o700))
 	log, err := os.OpenFile(filepath.Join(c.folder, name+".out"), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
 	must(err)
-	defer log.Close()
 	if c.core != "" {
 		command = append([]string{"taskset", "--cpu-list", c.core}, command...)
 	}
 	process := exec.Command(command[0], command[1:]...)
 	process.Stdout, process.Stderr = log, log
 	must(process.Start())
-	go process.Wait()
+	go func() {
+		defer log.Close()
+		process.Wait()
+		fmt.Fprintln(log, time.Now().UTC().Format(time.RFC3339Nano), name, "ended:", process.ProcessState)
+	}()
 	return process
 }
 

@@ -100,6 +100,7 @@ func Backup(s *Saboteur) {
 // Restore kills the cluster and makes a new one from that backup, with the checkouts that called the gateway in doubt.
 func (c *Cluster) Restore(folder string, called []string) error {
 	kill(c.Nodes)
+	kill(c.Workers)
 	list := c.folder + ".called"
 	var lines strings.Builder
 	for _, id := range called {

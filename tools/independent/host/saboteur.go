@@ -58,7 +58,8 @@ func (s *Saboteur) awaitCaughtUp() bool {
 		ailing := slices.DeleteFunc(s.shards, func(shard record.Shard) bool { return !isAiling(shard) })
 		s.Client.Defect("not caught up after 60 s, at %v: %+v", record.Now(), ailing)
 	}
-	if gone := s.where(func(n *Node) bool { return !isAlive(n.Pid) && !slices.Contains(s.excused, n) }); len(gone) > 0 {
+	isAccountedFor := func(n *Node) bool { return isAlive(n.Pid) || slices.Contains(s.excused, n) }
+	if gone := slices.DeleteFunc(slices.Concat(s.Nodes, s.Workers), isAccountedFor); len(gone) > 0 {
 		s.Client.Defect("%v exited unasked, by %v", names(gone), record.Now())
 		return false
 	}

@@ -17,6 +17,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Broken promise | [A stopped cluster on one host cannot resume while a newer one has its ports](stopped-cluster-loses-ports.md) |
 | Broken promise | [With two of its disks emptied at once, a shard waits for an operator](two-empty-disks-wait.md) |
 | Broken promise | [After a power cut the coordinator waits for an operator if two machines are silent](two-silent-machines.md) |
+| Broken promise | [A change of leader delays the suspension of a silent replica](handover-delays-suspension.md) |
 
 ## Partly mended
 

@@ -885,7 +885,7 @@ and no checker or sweep was changed. These had no entry:
 | The story of an earlier life no longer takes silence for a pass | **Stricter.** Whatever failed before still fails. |
 | The stories of a founding share their staging with a restored shard's | **As strict.** The same steps come in the same order. |
 | The new tests of a step that takes much memory go on taking it until the node has noticed | **They step round a quicker death,** which [the page](bugs/poisonous-run.md#what-is-left) lists as left. Only the bare system call has an expected failure. |
-| The new tests of races in a shortage use `flow.race`, with a few rivals | **They step round** a workflow's own combinators, and more than sixteen rivals. [The first](bugs/race-in-a-shortage.md#what-is-left) is now an expected failure, and the older race is as it was. |
+| The new tests of races in a shortage use `flow.race`, with a few rivals | **They step round** a workflow's own combinators, and more than sixteen rivals. [The first](bugs/race-in-a-shortage.md) is now an expected failure, and the older race is as it was. |
 | The new story of an order with a body uses a generated route | **It steps round** a route of the application's own that leaves its body unread. That is [now mended](bugs/hang-up-behind-bytes.md), but for a long body, which is an expected failure. |
 | `a_backlog_of_clients_who_never_give_up…` is unchanged, though `Retry-After` is not | **It hides nothing, but could not show a fix.** Its clients come back in a bunch, so it fails even if refusals are free. Only a model in `retry_after.rs` tests the new rule. |
 
@@ -905,7 +905,7 @@ and no checker or sweep was changed. These had no entry:
 | `workflows.md` | An earlier try of a refused order can act until an ingress has seen its hang-up. | No, but nothing can tell such a try from a new request. [The fix](bugs/hung-up-order-acts.md) does all else. |
 | `workflows.md` | In a route of your own, it can also act if a long body was left unread. | No. It was a known issue, and [is now mended](bugs/hung-up-order-acts.md). |
 | `workflows.md` | A parent may wait 45 s if word of its child's end is lost, at each level. | **No. It is a warning,** though no time was promised. [One cause](bugs/dropped-result-of-a-child.md) is mended. |
-| `operating.md` | Only `flow.race` lets rivals go first together, and only sixteen. Large signals wait in a shortage. | It promises more than before, and the signals' wait was [a recorded cost](bugs/signal-memory.md#cost). Other races can still wait for ever, which is [a known issue](bugs/race-in-a-shortage.md#what-is-left). |
+| `operating.md` | Only `flow.race` lets rivals go first together, and only sixteen. Large signals wait in a shortage. | It promises more than before, and the signals' wait was [a recorded cost](bugs/signal-memory.md#cost). Other races can still wait for ever, which is [a known issue](bugs/race-in-a-shortage.md). |
 | `values.md` | In an input with a flattened struct, a new field that is skipped while empty counts, so a retry that fills it conflicts. | Yes: [a different input joined](bugs/skipped-field-joins.md). |
 | `drivers.md` | One load generator that is away holds up the others' charges. | No. It is [a known issue](bugs/one-gateway-of-several.md). |
 | `design.md` | Only Raft's appends always go directly, and not all replication. | It catches up with [an earlier fix](bugs/cut-link-and-restart.md). What is relayed is now signed. |
@@ -1210,7 +1210,8 @@ Each commit's diff was read, so that a test that was added and then eased would 
 
 ## A learner's bad disk
 
-The reader made this change, so it has no verdict yet.
+The reader made this change, so another judged it. **It demands less, and the old demand could not be met safely.** A replica whose log names three voters, of which two have bad disks,
+cannot rule out that those two committed more. The promise of one bad disk is thereby stated more narrowly than before, and `guarantees.md` says so.
 
 | change | reason |
 |---|---|

@@ -75,7 +75,17 @@ The default layout is slower too. These runs lasted 9 s:
 | the release's threads, with a home on each | 13.7 / 17.4; 13.4 / 19.7; 13.3 / 18.2 | 11.6 to 12.5 | 0.60 |
 
 The fourth shard thread explains the CPU, but not the latency. Fewer messages go with a higher median, so we suspect that flushes are spaced too widely. Before flushes overlapped, this layout had 15.3 messages and 11.6 / 15.2.
-The pacer counts the time to compress and write a larger flush as queueing, which would widen the spacing and make the next flush larger still. That guess is untested, and so are the last thresholds for polling and for shared writes.
+The pacer counts the time to compress and write a larger flush as queueing, which would widen the spacing and make the next flush larger still. The last thresholds for polling and for shared writes are untested.
+
+A trial on `a8440922` then fixed the spacing at 550 µs and the window at the full depth. Runs of 6 s took turns. The first two had 1.4 and 2.0 s stolen:
+
+| p50 / p99 | the pacer | fixed |
+|---|---|---|
+| the default | 13.4 / 37.9; 13.0 / 16.7; 12.9 / 15.8 | 12.4 / 17.7; 11.8 / 15.6; 11.7 / 15.3 |
+| 400 shards on 12 nodes | 27.1 / 111; 24.9 / 48; 28.0 / 145 | 28.3 / 112; 29.6 / 63; 30.6 / 236 |
+
+So the pacer costs the default layout about 1.2 ms at the median, and is not what slows the 12 nodes. A fixed spacing would flood a disk that takes one write at a time, so the next thing to try is
+to time each flush at the disk, apart from the threads on either side of it.
 
 ## Batched appends
 
@@ -114,3 +124,5 @@ A first round of eighteen runs, with pinning and scheduling policies, lost up to
 - **Ten hops in place of twelve.** One needs clients that know the layout, and the other an intent that is logged before its step arrives.
 - **One frame for all of a peer's appends.** They already share a write, and framing is about 2% of the thread. The cost is in visiting each replica, which only one Raft log for a copyset would remove.
 - **Fewer ticks for idle replicas.** A node with 100 of them still wakes 340 times a second.
+
+The batching of appends to the second follower is kept as [a patch of its own](batched-appends.patch).

@@ -100,3 +100,11 @@ At first it halved on slow flushes alone. A disk that had only become slower the
 
 The second had medians of 38, 31 and 22 on 12 nodes, and is worth another trial once nodes are not overloaded. So is this: the pacer times a flush on the main thread, so that thread's lateness counts as queueing, and widens the spacing.
 [The trial's switches](overlapping-flushes.patch) are kept.
+
+## A log that outruns its segments
+
+The story of a disk whose syncs take 500 ms failed on a quiet host, with 918 MB against its peer's 409. It had passed on a crowded one. A new segment took two syncs, so the log got about 5 MB
+a second, which was less than it wrote. Flushes then queued for segments, and grew to 76 MB each. Now, once a flush waits for a segment, all that are wanted are made without zeros, and share one sync.
+
+The same run of the stories ended a node of 2 GiB with requests whose bodies never come. By hand such a node reached 1.67 GB while its ingress counted a third of its memory, so a request now
+counts as 12 KiB where it was 8. We did not find which change made requests dearer.

@@ -19,8 +19,9 @@ use slab::Slab;
 use tokio::sync::Notify;
 
 const BYTES_OF_A_CONNECTION: usize = 16 << 10;
-/// Its task, its future and its stream.
-const BYTES_OF_A_REQUEST: usize = 8 << 10;
+/// Its task, its future and its stream, and a small answer.
+const BYTES_OF_A_REQUEST: usize = 12 << 10;
+const BYTES_OF_A_SMALL_ANSWER: usize = 8 << 10;
 const BYTES_OF_A_HEADER: usize = 128;
 /// As far as hyper lets the buffer for heads grow.
 pub const MOST_BUFFERED: usize = 128 << 10;
@@ -199,7 +200,7 @@ impl Charge {
     /// A small answer takes the place of its request.
     pub fn has_room_for_answer(&self, bytes: usize) -> bool {
         let Budget { memory, held, lingering, .. } = &*self.account.budget;
-        bytes <= BYTES_OF_A_REQUEST || held.load(Relaxed) + lingering.load(Relaxed) <= memory / 3
+        bytes <= BYTES_OF_A_SMALL_ANSWER || held.load(Relaxed) + lingering.load(Relaxed) <= memory / 3
     }
 
     /// A further charge to the same account.

@@ -51,6 +51,8 @@ struct Round {
     surplus: Range<u64>,
     next: u64,
     is_next_wanted: bool,
+    /// The others that are wanted, if a flush is waiting for `next`. Their zeros would take a sync each, so they get none.
+    overdue: Range<u64>,
 }
 
 impl Recycler {
@@ -136,12 +138,14 @@ impl Recycler {
                 state.ready_below -= state.fewest_spares;
                 state.fewest_spares = state.spares();
             }
+            let is_outrun = state.current >= state.ready_below && !state.is_stopped;
             let round = Round {
                 trimmed: state.trimmed.pop_front(),
                 ended: state.ended.take(),
                 surplus: state.ready_below..had_below,
                 next: state.ready_below,
                 is_next_wanted: state.ready_below < state.wanted_below && !state.is_stopped,
+                overdue: if is_outrun { state.ready_below + 1..state.wanted_below } else { 0..0 },
             };
             if round.changes_names() || (state.opened_below < state.wanted_below && !state.is_stopped) {
                 return Some(round);
@@ -158,12 +162,14 @@ impl Recycler {
         let is_recycled = round.trimmed.map_or(Ok(false), |trimmed| self.files.recycle(trimmed, round.next))?;
         round.ended.map_or(Ok(()), |flush| self.files.rename_ended(flush))?;
         if round.is_next_wanted && !is_recycled {
-            self.files.create(round.next, true)?;
+            self.files.create(round.next, round.overdue.is_empty())?;
         }
+        round.overdue.clone().try_for_each(|segment| self.files.create(segment, false))?;
         if round.changes_names() {
             self.files.sync_names()?;
         }
-        self.change(|state| state.ready_below += u64::from(is_recycled || round.is_next_wanted));
+        let made = u64::from(is_recycled || round.is_next_wanted) + round.overdue.count() as u64;
+        self.change(|state| state.ready_below += made);
         Ok(())
     }
 

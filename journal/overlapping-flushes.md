@@ -107,4 +107,6 @@ The story of a disk whose syncs take 500 ms failed on a quiet host, with 918 MB 
 a second, which was less than it wrote. Flushes then queued for segments, and grew to 76 MB each. Now, once a flush waits for a segment, all that are wanted are made without zeros, and share one sync.
 
 The same run of the stories ended a node of 2 GiB with requests whose bodies never come. By hand such a node reached 1.67 GB while its ingress counted a third of its memory, so a request now
-counts as 12 KiB where it was 8. We did not find which change made requests dearer.
+counts as 12 KiB where it was 8. We did not find which change made requests dearer. The ingress's unit tests serve no routes, and still count 8.
+
+The property test of recovery then found that one damaged flush was reported at two starts in a row, if the block size had grown. Recovery kept the rest of the block, with later frames' stamps in it. It now keeps only zeros.

@@ -53,5 +53,5 @@ where
     S: Service<Request<Incoming>, Response = Response<B>, Error = Infallible, Future: Send> + Send + 'static,
     B: Body<Data = Bytes, Error: Into<Box<dyn Error + Send + Sync>>> + Unpin + Send + 'static,
 {
-    connection::serve(stream, service, None, Budget::new(1 << 30), std::future::pending()).await;
+    connection::serve(stream, service, None, Budget::for_routes(1 << 30), std::future::pending()).await;
 }

@@ -19,9 +19,10 @@ use slab::Slab;
 use tokio::sync::Notify;
 
 const BYTES_OF_A_CONNECTION: usize = 16 << 10;
-/// Its task, its future and its stream, and a small answer.
-const BYTES_OF_A_REQUEST: usize = 12 << 10;
-const BYTES_OF_A_SMALL_ANSWER: usize = 8 << 10;
+/// Its task, its future and its stream.
+const BYTES_OF_A_REQUEST: usize = 8 << 10;
+/// What a node's routers and a route's own future hold for it besides.
+const BYTES_OF_A_ROUTE: usize = 4 << 10;
 const BYTES_OF_A_HEADER: usize = 128;
 /// As far as hyper lets the buffer for heads grow.
 pub const MOST_BUFFERED: usize = 128 << 10;
@@ -36,6 +37,7 @@ const FEWEST_REQUESTS: usize = 256;
 
 pub struct Budget {
     memory: usize,
+    request_bytes: usize,
     held: AtomicUsize,
     /// By connections that have been closed, and have yet to let go.
     lingering: AtomicUsize,
@@ -80,9 +82,19 @@ pub struct Charge {
 }
 
 impl Budget {
+    /// For a service that holds nothing of its own for a request.
+    #[cfg(test)]
     pub fn new(memory: usize) -> Arc<Budget> {
+        Budget::with_request_bytes(memory, BYTES_OF_A_REQUEST)
+    }
+
+    pub fn for_routes(memory: usize) -> Arc<Budget> {
+        Budget::with_request_bytes(memory, BYTES_OF_A_REQUEST + BYTES_OF_A_ROUTE)
+    }
+
+    fn with_request_bytes(memory: usize, request_bytes: usize) -> Arc<Budget> {
         let (held, lingering, open, accounts) = Default::default();
-        Arc::new(Budget { memory, held, lingering, open, accounts })
+        Arc::new(Budget { memory, request_bytes, held, lingering, open, accounts })
     }
 
     pub fn open_account(self: Arc<Self>) -> Arc<Account> {
@@ -176,7 +188,7 @@ impl Account {
         let headers =
             request.headers().iter().map(|(name, value)| name.as_str().len() + value.len() + BYTES_OF_A_HEADER);
         let target = request.uri().path_and_query().map_or(0, |it| it.as_str().len());
-        let bytes = BYTES_OF_A_REQUEST + 2 * target + headers.sum::<usize>();
+        let bytes = self.budget.request_bytes + 2 * target + headers.sum::<usize>();
         self.budget.open.fetch_add(1, Relaxed);
         let since = self.update(|books| {
             (books.charges, books.open, books.read_before_request) =
@@ -200,7 +212,7 @@ impl Charge {
     /// A small answer takes the place of its request.
     pub fn has_room_for_answer(&self, bytes: usize) -> bool {
         let Budget { memory, held, lingering, .. } = &*self.account.budget;
-        bytes <= BYTES_OF_A_SMALL_ANSWER || held.load(Relaxed) + lingering.load(Relaxed) <= memory / 3
+        bytes <= BYTES_OF_A_REQUEST || held.load(Relaxed) + lingering.load(Relaxed) <= memory / 3
     }
 
     /// A further charge to the same account.

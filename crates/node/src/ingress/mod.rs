@@ -114,7 +114,7 @@ where
 {
     let files = Arc::new(Semaphore::new(door.most_connections.min(MOST_CONNECTIONS)));
     let tls = door.tls.map(|tls| TlsAcceptor::from(tls.ingress));
-    let budget = Budget::new(door.memory);
+    let budget = Budget::for_routes(door.memory);
     for home in door.runtimes.iter().cycle() {
         let Ok(file) = files.clone().acquire_owned().await else { return };
         room.wait_for_place().await;

@@ -91,7 +91,9 @@ impl Log {
             self.chain = checksum;
             self.next_flush += 1;
         }
-        // Cutting a file within a block would write that block again.
-        Some(end.next_multiple_of(self.geometry.block_bytes).min(content.len()) as u64)
+        // Cutting a file within a block would write that block again, so padding stays. Frames that were written in
+        // smaller blocks must go, or the next start would take their stamps for new damage.
+        let padded = end.next_multiple_of(self.geometry.block_bytes).min(content.len());
+        Some(if content[end..padded].iter().all(|&byte| byte == 0) { padded } else { end } as u64)
     }
 }

@@ -25,12 +25,23 @@ combinator give a signal back, which closed the two gaps that [the protocol's pa
 |---|---|
 | Python: a result moves to the first task that looks at a finished one | Exact, through `await`, `gather`, `shield`, `wait` and `TaskGroup`. `gather` does not ask the loop for its future, so that is found in its callback's closure. It passes under 3.11, 3.12 and 3.13. |
 | TypeScript: a subclass of `Promise` notes its `then` | It finds a call that is never awaited, but cannot tell `await` from `Promise.all`. |
-| TypeScript: V8's promise hooks, or async stack traces | Not built. The first cannot link an early element of `Promise.all` to the whole, and the second differs between versions, which would break replays. |
-| **TypeScript: the subclass, and wrappers round the four combinators** | Exact for a flow's own promises. An abandoned async function still looks like an awaited one. So a run that fails names an effect that a function received while an older wait was open. That can be a needless doubt, but the effect does stand. |
+| TypeScript: async stack traces | Not built. They differ between versions of V8. |
+| TypeScript: the subclass, and wrappers round the four combinators | Exact for a flow's own promises. An abandoned async function looks like an awaited one, so this guessed, by whether an older wait was open. It was in use for a while, and gave a wrong answer: see below. |
+| **TypeScript: those, and V8's promise hooks** | A result passes from a function to whoever awaits it, as in Python. |
 
-A TypeScript run that *succeeded* at first named nothing of that kind. So `Promise.race([timer, pay()])` could return "too late" and hide the charge, though the manual promises to list what only a race's loser received.
-Treating every success like a failure would put a false leftover on each `Promise.all` over functions. Now the wrappers note when a combinator goes on without some function, and only such a run is treated so. That needs
-`AsyncLocalStorage` for every workflow, since a race of two functions has no task to say whose it is. A function that is started and never awaited still counts as having received its result, which the README says.
+**The guess hid charges.** A run that succeeded applied it only after a combinator had left some function behind, since it would put a false leftover on each `Promise.all` over functions. So `void pay()`, never awaited, was not listed.
+It also named the *winner* of a `Promise.race`. I had ruled the hooks out because they cannot link an early element of `Promise.all` to the whole. But the wrappers can, and each needs only the other.
+
+Every promise of a run now has a set of results. A reaction has those of the code that registered it, and of the promise that it reacts to. What is not in the set of the code that ends the run is `lost`.
+Of 25 new tests, nine of abandoned functions and one of an awaited one failed before, and none does now. The hooks also carry the run and the side of a race, so `AsyncLocalStorage` went, with the guess and its count of timeouts.
+
+| which promises get a reaction's results | verdict |
+|---|---|
+| All that it settles | An abandoned charge would count as received by whoever next takes its semaphore. |
+| Only those of async functions | The hooks cannot tell them from one of `new Promise`. |
+| **Its own, and the one that it settles as its last act** | That is how an async function ends. It also covers `pay().then(resolve)`, where the workflow does wait for the function's end. `async () => resolve(await pay())` is listed, needlessly. |
+
+`lost` is sent only when code is given up or ends, and the hooks decide only the latter. So a V8 whose hooks differ cannot break a replay.
 
 A signal that losing code has had stays read, in every language. That is no bug: the code may have acted on it, so giving it back would break "taken once".
 

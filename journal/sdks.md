@@ -45,7 +45,7 @@ A cancelled run must fail `asyncio.sleep`, but a loop's timers cannot fail. The 
 |---|---|
 | Give each side a flow of its own | Using the outer one by mistake compiles, and leaves a wait that takes a later signal |
 | Lay each command to the result that woke the code | Wrong as soon as two sides await one promise |
-| **`AsyncLocalStorage`** | Exact. On Node 20 it slows every promise once it is used: a workflow took 20.3 and 24.7 µs against 19.1 and 17.3, and steps did not change measurably. So at first it began only with a race that had a function as a side. It is now on for every workflow, [to find the losers of `Promise.race`](remote-workflows.md#what-the-node-cannot-see) |
+| **`AsyncLocalStorage`** | Exact. On Node 20 it slows every promise once it is used: a workflow took 20.3 and 24.7 µs against 19.1 and 17.3, and steps did not change measurably. So at first it began only with a race that had a function as a side. V8's promise hooks have since replaced it, [to find functions that are never awaited](remote-workflows.md#what-the-node-cannot-see) |
 
 ## Values
 

@@ -2,6 +2,7 @@
 
 import { createHash } from "node:crypto";
 
+import { runAs, trackPromises } from "./context.js";
 import {
   Abandoned,
   defect,
@@ -15,7 +16,7 @@ import {
   toWire,
 } from "./failure.js";
 import { checkedText, type Json } from "./json.js";
-import { type Branch, branches, currentRun, Run } from "./run.js";
+import { type Branch, Run } from "./run.js";
 import { LossyValue, read, type Schema, write } from "./schema.js";
 import { checkedName, type Definition, positive, type Signal, type Step, type Workflow } from "./service.js";
 import { Task, TASK_OF, wrapCombinators } from "./task.js";
@@ -229,7 +230,7 @@ export class Flow {
   race<const Sides extends readonly [Side<unknown>, ...Side<unknown>[]]>(
     ...sides: Sides
   ): Task<OutputOf<Sides[number]>> {
-    return this.#race(sides, false) as Task<OutputOf<Sides[number]>>;
+    return this.#race(sides) as Task<OutputOf<Sides[number]>>;
   }
 
   /** Races the work against a timer, and throws `TimedOut` if that wins. */
@@ -237,7 +238,7 @@ export class Flow {
     // What the timer limits is cancelled with the run, so the timer need not be.
     const timer = this.shielded().sleep(milliseconds);
     const late = timer.then(() => Promise.reject(new TimedOut("timed out")));
-    return this.#race([work, Task.of(late, timer.giveUp)], true) as Task<T>;
+    return this.#race([work, Task.of(late, timer.giveUp)]) as Task<T>;
   }
 
   /** Ends this code, and starts the workflow afresh under the same id, with the signals that are unread. */
@@ -316,12 +317,12 @@ export class Flow {
     return [this.#flags, workflow.name, checkedText(id), written(workflow.name, workflow.input, input)];
   }
 
-  #race(sides: readonly Side<unknown>[], isTimed: boolean): Task<unknown> {
+  #race(sides: readonly Side<unknown>[]): Task<unknown> {
     const isKnown = (side: unknown): boolean => side instanceof Chain || (side instanceof Task && !!side.giveUp);
     if (!sides.every((side) => typeof side === "function" || isKnown(side))) {
       throw new TypeError("a side of a race must come straight from the flow, or be a function");
     }
-    const tasks = sides.map((side) => this.#begin(side, isTimed));
+    const tasks = sides.map((side) => this.#begin(side));
     const race = new Task();
     let isDecided = false;
     const giveUp = (isAwaitedElsewhere: boolean, winner?: Task<unknown>): void => {
@@ -347,10 +348,10 @@ export class Flow {
     return race;
   }
 
-  #begin(side: Side<unknown>, isTimed: boolean): Task<unknown> {
+  #begin(side: Side<unknown>): Task<unknown> {
     if (typeof side !== "function") return side instanceof Task ? side : side.run();
-    const branch: Branch = { run: this.#run, parent: this.#run.branch, tasks: [], hasLost: false, isTimed };
-    const work = branches.run(branch, async () => side());
+    const branch: Branch = { run: this.#run, parent: this.#run.branch, tasks: [], hasLost: false };
+    const work = runAs(branch, async () => side());
     return Task.of(work, () => {
       branch.hasLost = true;
       for (const task of branch.tasks) task.giveUp?.(false);
@@ -360,10 +361,16 @@ export class Flow {
 
 export type Start = [id: string, seed: string, input: Json, patches: string[]];
 
+let hasBegunAny = false;
+
 /** Makes a run whose code starts at its first activation. */
 export function begin(definition: Definition, [id, seed, sent, journaledPatches]: Start, logger: Logger): Run {
   const { name, input, output, code } = definition;
-  wrapCombinators(currentRun);
+  if (!hasBegunAny) {
+    hasBegunAny = true;
+    trackPromises();
+    wrapCombinators();
+  }
   const main = async (): Promise<void> => {
     const shared = { run, id, seed, input, journaledPatches, draws: 0, hasNamedUndo: false, compensations: 0 };
     let value: unknown;

@@ -1,7 +1,6 @@
 /** One run's suspended code, which is given one result at a time, and comes to rest after each. */
 
-import { AsyncLocalStorage } from "node:async_hooks";
-
+import { addResults, currentOwner, resultsReceived, runAs } from "./context.js";
 import { Abandoned, fromWire, messageOf, shorten, type WireFailure } from "./failure.js";
 import type { Json } from "./json.js";
 import { atRest } from "./rest.js";
@@ -18,8 +17,6 @@ interface Wait {
   task: Task<unknown>;
   /** Whether work may stand after a success, and after a failure. */
   isWork: [boolean, boolean];
-  /** How many timeouts it is inside. */
-  timeouts: number;
   isSignal: boolean;
 }
 
@@ -29,16 +26,6 @@ export interface Branch {
   parent: Branch | undefined;
   tasks: Task<unknown>[];
   hasLost: boolean;
-  /** Its rival is the timer of a timeout. */
-  isTimed: boolean;
-}
-
-/** Whose code is running. This slows promises down, but only from a process's first workflow. */
-export const branches = new AsyncLocalStorage<Branch | Run>();
-
-export function currentRun(): Run | undefined {
-  const owner = branches.getStore();
-  return owner instanceof Run ? owner : owner?.run;
 }
 
 export class Run {
@@ -47,8 +34,6 @@ export class Run {
   isReplaying = false;
   isOver = false;
   unfit: string | undefined;
-  /** A combinator of `Promise` has gone on without waiting for all the async functions that it was given. */
-  mayHaveLosers = false;
   #isActive = false;
   #commands: unknown[] = [];
   #number = 0;
@@ -56,10 +41,8 @@ export class Run {
   readonly #waits = new Map<number, Wait>();
   /** The commands whose results have come, and have not been shown to the code. */
   readonly #unseen = new Set<number>();
-  /** The work whose results some code has had, and whether that is known to be the workflow's main line. */
-  readonly #heard = new Map<number, boolean>();
-  readonly #justHeard: [number: number, timeouts: number][] = [];
-  #numberAtWaking = 0;
+  /** The work whose results some code has had, which may be in a function that nobody awaits. */
+  readonly #heard = new Set<number>();
 
   constructor(
     readonly name: string,
@@ -77,7 +60,6 @@ export class Run {
         [this.time, this.isCancelled] = activation;
         this.isReplaying = decisions.length < activations.length - 1;
         this.#isActive = true;
-        this.#confirmHeard();
         let hasWoken = this.#start();
         for (let result; !hasWoken && !this.isOver && (result = activation[2][next]); next++) {
           hasWoken = this.#deliver(...result);
@@ -99,7 +81,7 @@ export class Run {
   #start(): boolean {
     const begin = this.#begin;
     this.#begin = undefined;
-    if (begin) branches.run(this, begin);
+    if (begin) runAs(this, begin);
     return begin !== undefined;
   }
 
@@ -107,15 +89,14 @@ export class Run {
     const wait = this.#waits.get(number);
     if (!wait) return false;
     this.#waits.delete(number);
-    this.#numberAtWaking = this.#number;
-    if (hasSucceeded ? wait.isSignal || wait.isWork[0] : wait.isWork[1]) this.#unseen.add(number);
+    const isWork = wait.isWork[hasSucceeded ? 0 : 1];
+    if (isWork) addResults(wait.task, 1n << BigInt(number));
+    if (isWork || (hasSucceeded && wait.isSignal)) this.#unseen.add(number);
     try {
       const result = hasSucceeded ? read(wait.schema, value) : fromWire(value as unknown as WireFailure);
       wait.task.settle(hasSucceeded, result, () => {
         this.#unseen.delete(number);
-        if (!wait.isWork[hasSucceeded ? 0 : 1]) return;
-        this.#heard.set(number, false);
-        this.#justHeard.push([number, wait.timeouts]);
+        if (isWork) this.#heard.add(number);
       });
     } catch (error) {
       // A failure would tell the code that nothing was done.
@@ -125,7 +106,7 @@ export class Run {
   }
 
   get branch(): Branch | undefined {
-    const branch = branches.getStore();
+    const branch = currentOwner();
     return branch instanceof Run || branch?.run !== this ? undefined : branch;
   }
 
@@ -154,7 +135,7 @@ export class Run {
     this.command([kind, number, ...details]);
     // A chain may have done something before the step that failed.
     const isWork: Wait["isWork"] = [WORK.has(kind), kind === "chain" && (details[2] as unknown[]).length > 1];
-    const wait = { name, schema, task, isWork, timeouts: 0, isSignal: kind === "signal" };
+    const wait = { name, schema, task, isWork, isSignal: kind === "signal" };
     this.#waits.set(number, wait);
     task.giveUp = (isAwaitedElsewhere) => {
       const abandoned = (): Error => new Abandoned(`the wait for \`${name}\` has lost a race`);
@@ -168,34 +149,17 @@ export class Run {
         this.command(["lost", number]);
       }
     };
-    for (let branch = this.branch; branch; branch = branch.parent) {
-      branch.tasks.push(task);
-      if (branch.isTimed) wait.timeouts++;
-    }
+    for (let branch = this.branch; branch; branch = branch.parent) branch.tasks.push(task);
     return task;
   }
 
-  /** Ends the code, and first gives up every result that has not reached it, or after a failure or a race may not have. */
+  /** Ends the code, and first gives up every result that has not reached the caller. */
   end(command: unknown[]): void {
-    this.#confirmHeard();
-    if (command[0] === "fail" || this.mayHaveLosers) {
-      for (const [number, isConfirmed] of this.#heard) if (!isConfirmed) this.command(["lost", number]);
-    }
+    const received = resultsReceived();
+    for (const number of this.#heard) if (!((received >> BigInt(number)) & 1n)) this.command(["lost", number]);
     for (const number of [...this.#waits.keys(), ...this.#unseen].sort((a, b) => a - b)) this.command(["drop", number]);
     this.command(command);
     this.isOver = true;
-  }
-
-  /**
-   * Nothing tells an async function that the workflow awaits from one that it has abandoned. But if a result is had while
-   * no older wait is open, the workflow can only have been waiting for that.
-   */
-  #confirmHeard(): void {
-    for (const [number, timeouts] of this.#justHeard.splice(0)) {
-      let older = 0;
-      for (const open of this.#waits.keys()) if (open > this.#numberAtWaking || ++older > timeouts) break;
-      if (older <= timeouts && this.#heard.has(number)) this.#heard.set(number, true);
-    }
   }
 
   pause(why: string): void {

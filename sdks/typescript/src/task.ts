@@ -3,6 +3,8 @@
  * reaches the code, or a charge would be hidden and a signal lost.
  */
 
+import { addResults, currentOwner, resultsIn } from "./context.js";
+
 type Settlers = [resolve: (value: never) => void, reject: (reason: unknown) => void];
 type Handler<In, Out> = ((value: In) => Out | PromiseLike<Out>) | null;
 
@@ -20,8 +22,6 @@ export class Task<T> extends Promise<T> {
   isSeen = false;
   /** @internal Set once the node has been told that the code never had the result. */
   withdrawn: Error | undefined;
-  /** @internal It combines promises that are not tasks, such as those of async functions. */
-  hasFunctions = false;
   #isAwaited = false;
   #onSeen: () => void = ignore;
   readonly #settle: Settlers;
@@ -98,35 +98,34 @@ const PASSED_ON = {
   race: (tasks) => settled(tasks).slice(0, 1),
 } satisfies Record<string, Parts>;
 
-let areCombinatorsWrapped = false;
-
-function isFromFlow(value: unknown): value is Task<unknown> | { [TASK_OF](): Task<unknown> } {
-  return value instanceof Task || (typeof value === "object" && value !== null && TASK_OF in value);
+function promiseOf(value: unknown): Promise<unknown> {
+  if (value instanceof Task) return value;
+  const isChain = typeof value === "object" && value !== null && TASK_OF in value;
+  return isChain ? (value[TASK_OF] as () => Task<unknown>)() : Promise.resolve(value);
 }
 
 /**
  * Wraps `Promise.all`, `allSettled`, `any` and `race`, since a task cannot tell those from an `await`. They do as before
  * unless a workflow's code calls them.
  */
-export function wrapCombinators(currentRun: () => { mayHaveLosers: boolean } | undefined): void {
-  if (areCombinatorsWrapped) return;
-  areCombinatorsWrapped = true;
+export function wrapCombinators(): void {
   for (const [name, parts] of Object.entries<Parts>(PASSED_ON)) {
     const native = Reflect.get(Promise, name) as (this: unknown, values: unknown) => Promise<unknown>;
     Reflect.set(Promise, name, function (this: unknown, values: Iterable<unknown>): Promise<unknown> {
-      const run = currentRun();
-      if (!run || !(Symbol.iterator in (Object(values) as object))) return native.call(this, values);
-      const all = Array.from(values, (it) => (isFromFlow(it) && TASK_OF in it ? it[TASK_OF]() : it));
+      if (!currentOwner() || !(Symbol.iterator in (Object(values) as object))) return native.call(this, values);
+      const all = Array.from(values, promiseOf);
       const tasks = all.filter((it): it is Task<unknown> => it instanceof Task);
-      const hasFunctions = all.some((it) => (it instanceof Task ? it.hasFunctions : it instanceof Promise));
       const whole = native.call(
         this,
         all.map((it) => (it instanceof Task ? it.unseen() : it)),
       );
-      return Object.assign(new Task(), { hasFunctions }).follow(whole, (hasSucceeded) => {
+      const combined = new Task();
+      return combined.follow(whole, (hasSucceeded) => {
+        const passedOn = parts(tasks, hasSucceeded);
+        // The hooks see only the element that settled the whole.
         const isEarly = name === "race" || name === (hasSucceeded ? "any" : "all");
-        if (isEarly && hasFunctions) run.mayHaveLosers = true;
-        return parts(tasks, hasSucceeded);
+        for (const part of isEarly ? passedOn : all) addResults(combined, resultsIn(part));
+        return passedOn;
       });
     });
   }

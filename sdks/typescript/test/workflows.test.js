@@ -257,6 +257,99 @@ test("a run that succeeds names no call of the functions in a Promise.all", LIMI
   assert.deepEqual(decisions.at(-1), [["return", null]]);
 });
 
+function semaphore() {
+  let free = Promise.resolve();
+  return async (work) => {
+    const turn = free;
+    let release;
+    free = new Promise((resolve) => (release = resolve));
+    await turn;
+    try {
+      return await work();
+    } finally {
+      release();
+    }
+  };
+}
+
+/** Gives every command its result in turn, and returns the `lost` commands of a run that then succeeds. */
+async function lostBy(t, work) {
+  const link = await connected(
+    t,
+    holding(async (flow) => void (await work(flow))),
+  );
+  const [, [commands]] = await link.ask(1, start("s/w"));
+  for (let number = 1; !["return", "continue-as"].includes(commands.at(-1)[0]); number++) {
+    commands.push(...(await link.ask(1, ["activate", [1000, false, [ok(number)]]]))[1][0]);
+  }
+  return commands.filter(([kind]) => kind === "lost");
+}
+
+const callThenRefusal = (flow) => wrapped(flow).then(() => Promise.reject(new Failure("no")));
+const neverAwaited = {
+  "an async function": (flow) => wrapped(flow) && nap(flow),
+  "a callback of `then`": (flow) => call(flow).then(() => null) && nap(flow),
+  "a function with only a `catch`": (flow) => wrapped(flow).catch(() => null) && nap(flow),
+  "a function that goes on waiting": (flow) => wrapped(flow).then(() => flow.signal(never)) && nap(flow),
+  "a Promise.all of functions": (flow) => Promise.all([wrapped(flow)]) && nap(flow),
+  "a function inside an awaited one": (flow) => Promise.all([(async () => wrapped(flow) && (await nap(flow)))()]),
+  "a function inside a race's winner": (flow) => flow.race(() => wrapped(flow) && nap(flow)),
+  "a function that hands a semaphore on": (flow, limit = semaphore()) =>
+    limit(() => call(flow)) && limit(() => nap(flow)),
+  "a function before continueAs": (flow) => wrapped(flow) && nap(flow).then(() => flow.continueAs()),
+};
+
+for (const [name, work] of Object.entries(neverAwaited)) {
+  test(`a run that succeeds names the call of ${name} if that is never awaited`, LIMIT, async (t) => {
+    assert.deepEqual(await lostBy(t, work), [["lost", 1]]);
+  });
+}
+
+const awaited = {
+  "a function in a function": async (flow) => (async () => [await wrapped(flow), await wrapped(flow)])(),
+  "a function that returns another's promise": async (flow) => (await wrapped(flow)) ?? wrapped(flow),
+  "a function that ended long before": async (flow) => {
+    const early = wrapped(flow);
+    await nap(flow);
+    await early;
+  },
+  "functions in another order than they end": async (flow) => {
+    for (const each of [wrapped(flow), wrapped(flow), wrapped(flow)].reverse()) await each;
+  },
+  "nested combinators of functions": (flow) =>
+    Promise.all([Promise.allSettled([callThenRefusal(flow), two(flow, 3)]), call(flow), wrapped(flow)]),
+  "a Promise.any whose functions all fail": (flow) =>
+    Promise.any([callThenRefusal(flow), callThenRefusal(flow)]).catch(() => null),
+  "the winner of a Promise.race": (flow) => Promise.race([wrapped(flow), flow.signal(never)]),
+  "the winner of flow.race": (flow) => flow.race(() => wrapped(flow), flow.signal(never)),
+  "a function that throws": (flow) => callThenRefusal(flow).catch(() => nap(flow)),
+  "a `finally`": (flow) => wrapped(flow).finally(() => wrapped(flow)),
+  "a promise that a function's `then` resolves": (flow) => new Promise((resolve) => wrapped(flow).then(resolve)),
+  "thenables of a library": (flow) => Promise.all([1, 2].map(() => ({ then: (done) => wrapped(flow).then(done) }))),
+  "a function that a microtask starts": (flow) =>
+    new Promise((resolve) => queueMicrotask(() => resolve(wrapped(flow)))),
+  "functions that share a semaphore": (flow, limit = semaphore()) =>
+    Promise.all([1, 2, 3].map(() => limit(() => call(flow)))),
+  "an async generator": async (flow) => {
+    async function* pages() {
+      yield await call(flow);
+      yield wrapped(flow);
+      await call(flow);
+    }
+    for await (const page of pages()) assert.equal(page, null);
+  },
+  "a function before another calls continueAs": async (flow) => {
+    await wrapped(flow);
+    await nap(flow).then(() => flow.continueAs());
+  },
+};
+
+for (const [name, work] of Object.entries(awaited)) {
+  test(`a run that awaits ${name} names no call as lost`, LIMIT, async (t) => {
+    assert.deepEqual(await lostBy(t, work), []);
+  });
+}
+
 test("a Promise.all that fails gives up the result beside the failure", LIMIT, async (t) => {
   assert.deepEqual(await lastOf(t, (flow) => Promise.all([call(flow), call(flow)]), ok(1), [2, false, NO]), [
     ["drop", 1],

@@ -764,8 +764,63 @@ import tls from "node:tls";
 // ../../../../sdks/typescript/src/flow.ts
 import { createHash } from "node:crypto";
 
-// ../../../../sdks/typescript/src/run.ts
-import { AsyncLocalStorage } from "node:async_hooks";
+// ../../../../sdks/typescript/src/context.ts
+import { promiseHooks } from "node:v8";
+var CONTEXT = /* @__PURE__ */ Symbol("workflow context");
+var current;
+var returnedTo;
+function trackPromises() {
+  promiseHooks.createHook({
+    init(promise, awaited) {
+      if (!current) return;
+      promise[CONTEXT] = { owner: current.owner, results: current.results, awaited: awaited?.[CONTEXT] };
+      returnedTo = void 0;
+    },
+    before(promise) {
+      current = promise[CONTEXT];
+      returnedTo = void 0;
+      if (!current?.awaited) return;
+      add2(current, current.awaited.results);
+      current.awaited = void 0;
+    },
+    settled(promise) {
+      if (current && promise[CONTEXT] !== current) returnedTo = promise[CONTEXT];
+    },
+    after() {
+      if (current) add2(returnedTo, current.results);
+      current = returnedTo = void 0;
+    }
+  });
+  const native = queueMicrotask;
+  globalThis.queueMicrotask = (callback) => {
+    if (current) void Promise.resolve().then(callback);
+    else native(callback);
+  };
+}
+function add2(context, results) {
+  if (context && results !== 0n) context.results |= results;
+}
+function currentOwner() {
+  return current?.owner;
+}
+function runAs(owner, code) {
+  const outer = current;
+  current = { owner, results: resultsReceived(), awaited: void 0 };
+  try {
+    return code();
+  } finally {
+    current = outer;
+  }
+}
+function resultsReceived() {
+  return current?.results ?? 0n;
+}
+function resultsIn(promise) {
+  return promise[CONTEXT]?.results ?? 0n;
+}
+function addResults(promise, results) {
+  add2(promise[CONTEXT], results);
+}
 
 // ../../../../sdks/typescript/src/rest.ts
 var waiting = [];
@@ -792,8 +847,6 @@ var Task = class _Task extends Promise {
   isSeen = false;
   /** @internal Set once the node has been told that the code never had the result. */
   withdrawn;
-  /** @internal It combines promises that are not tasks, such as those of async functions. */
-  hasFunctions = false;
   #isAwaited = false;
   #onSeen = ignore;
   #settle;
@@ -854,29 +907,28 @@ var PASSED_ON = {
   any: (tasks) => [...rejected(tasks), ...tasks.filter((task) => task.state === "fulfilled").slice(0, 1)],
   race: (tasks) => settled(tasks).slice(0, 1)
 };
-var areCombinatorsWrapped = false;
-function isFromFlow(value) {
-  return value instanceof Task || typeof value === "object" && value !== null && TASK_OF in value;
+function promiseOf(value) {
+  if (value instanceof Task) return value;
+  const isChain = typeof value === "object" && value !== null && TASK_OF in value;
+  return isChain ? value[TASK_OF]() : Promise.resolve(value);
 }
-function wrapCombinators(currentRun2) {
-  if (areCombinatorsWrapped) return;
-  areCombinatorsWrapped = true;
+function wrapCombinators() {
   for (const [name, parts] of Object.entries(PASSED_ON)) {
     const native = Reflect.get(Promise, name);
     Reflect.set(Promise, name, function(values2) {
-      const run = currentRun2();
-      if (!run || !(Symbol.iterator in Object(values2))) return native.call(this, values2);
-      const all = Array.from(values2, (it) => isFromFlow(it) && TASK_OF in it ? it[TASK_OF]() : it);
+      if (!currentOwner() || !(Symbol.iterator in Object(values2))) return native.call(this, values2);
+      const all = Array.from(values2, promiseOf);
       const tasks = all.filter((it) => it instanceof Task);
-      const hasFunctions = all.some((it) => it instanceof Task ? it.hasFunctions : it instanceof Promise);
       const whole = native.call(
         this,
         all.map((it) => it instanceof Task ? it.unseen() : it)
       );
-      return Object.assign(new Task(), { hasFunctions }).follow(whole, (hasSucceeded) => {
+      const combined = new Task();
+      return combined.follow(whole, (hasSucceeded) => {
+        const passedOn = parts(tasks, hasSucceeded);
         const isEarly = name === "race" || name === (hasSucceeded ? "any" : "all");
-        if (isEarly && hasFunctions) run.mayHaveLosers = true;
-        return parts(tasks, hasSucceeded);
+        for (const part of isEarly ? passedOn : all) addResults(combined, resultsIn(part));
+        return passedOn;
       });
     });
   }
@@ -884,11 +936,6 @@ function wrapCombinators(currentRun2) {
 
 // ../../../../sdks/typescript/src/run.ts
 var WORK = /* @__PURE__ */ new Set(["chain", "child", "spawn"]);
-var branches = new AsyncLocalStorage();
-function currentRun() {
-  const owner = branches.getStore();
-  return owner instanceof Run ? owner : owner?.run;
-}
 var Run = class _Run {
   constructor(name, begin2) {
     this.name = name;
@@ -900,8 +947,6 @@ var Run = class _Run {
   isReplaying = false;
   isOver = false;
   unfit;
-  /** A combinator of `Promise` has gone on without waiting for all the async functions that it was given. */
-  mayHaveLosers = false;
   #isActive = false;
   #commands = [];
   #number = 0;
@@ -909,10 +954,8 @@ var Run = class _Run {
   #waits = /* @__PURE__ */ new Map();
   /** The commands whose results have come, and have not been shown to the code. */
   #unseen = /* @__PURE__ */ new Set();
-  /** The work whose results some code has had, and whether that is known to be the workflow's main line. */
-  #heard = /* @__PURE__ */ new Map();
-  #justHeard = [];
-  #numberAtWaking = 0;
+  /** The work whose results some code has had, which may be in a function that nobody awaits. */
+  #heard = /* @__PURE__ */ new Set();
   /** Calls back with a list of commands for each activation. All but the last are replayed. */
   activate(activations, done) {
     const decisions = [];
@@ -922,7 +965,6 @@ var Run = class _Run {
         [this.time, this.isCancelled] = activation;
         this.isReplaying = decisions.length < activations.length - 1;
         this.#isActive = true;
-        this.#confirmHeard();
         let hasWoken = this.#start();
         for (let result; !hasWoken && !this.isOver && (result = activation[2][next]); next++) {
           hasWoken = this.#deliver(...result);
@@ -943,22 +985,21 @@ var Run = class _Run {
   #start() {
     const begin2 = this.#begin;
     this.#begin = void 0;
-    if (begin2) branches.run(this, begin2);
+    if (begin2) runAs(this, begin2);
     return begin2 !== void 0;
   }
   #deliver(number, hasSucceeded, value) {
     const wait = this.#waits.get(number);
     if (!wait) return false;
     this.#waits.delete(number);
-    this.#numberAtWaking = this.#number;
-    if (hasSucceeded ? wait.isSignal || wait.isWork[0] : wait.isWork[1]) this.#unseen.add(number);
+    const isWork = wait.isWork[hasSucceeded ? 0 : 1];
+    if (isWork) addResults(wait.task, 1n << BigInt(number));
+    if (isWork || hasSucceeded && wait.isSignal) this.#unseen.add(number);
     try {
       const result = hasSucceeded ? read(wait.schema, value) : fromWire(value);
       wait.task.settle(hasSucceeded, result, () => {
         this.#unseen.delete(number);
-        if (!wait.isWork[hasSucceeded ? 0 : 1]) return;
-        this.#heard.set(number, false);
-        this.#justHeard.push([number, wait.timeouts]);
+        if (isWork) this.#heard.add(number);
       });
     } catch (error) {
       this.pause(`what came from \`${wait.name}\` cannot be read: ${messageOf(error)}`);
@@ -966,7 +1007,7 @@ var Run = class _Run {
     return true;
   }
   get branch() {
-    const branch = branches.getStore();
+    const branch = currentOwner();
     return branch instanceof _Run || branch?.run !== this ? void 0 : branch;
   }
   /** Whether the calling code is on a side of a race that has been lost. */
@@ -990,7 +1031,7 @@ var Run = class _Run {
     const number = ++this.#number;
     this.command([kind, number, ...details]);
     const isWork = [WORK.has(kind), kind === "chain" && details[2].length > 1];
-    const wait = { name, schema, task, isWork, timeouts: 0, isSignal: kind === "signal" };
+    const wait = { name, schema, task, isWork, isSignal: kind === "signal" };
     this.#waits.set(number, wait);
     task.giveUp = (isAwaitedElsewhere) => {
       const abandoned = () => new Abandoned(`the wait for \`${name}\` has lost a race`);
@@ -1004,32 +1045,16 @@ var Run = class _Run {
         this.command(["lost", number]);
       }
     };
-    for (let branch = this.branch; branch; branch = branch.parent) {
-      branch.tasks.push(task);
-      if (branch.isTimed) wait.timeouts++;
-    }
+    for (let branch = this.branch; branch; branch = branch.parent) branch.tasks.push(task);
     return task;
   }
-  /** Ends the code, and first gives up every result that has not reached it, or after a failure or a race may not have. */
+  /** Ends the code, and first gives up every result that has not reached the caller. */
   end(command) {
-    this.#confirmHeard();
-    if (command[0] === "fail" || this.mayHaveLosers) {
-      for (const [number, isConfirmed] of this.#heard) if (!isConfirmed) this.command(["lost", number]);
-    }
+    const received = resultsReceived();
+    for (const number of this.#heard) if (!(received >> BigInt(number) & 1n)) this.command(["lost", number]);
     for (const number of [...this.#waits.keys(), ...this.#unseen].sort((a, b) => a - b)) this.command(["drop", number]);
     this.command(command);
     this.isOver = true;
-  }
-  /**
-   * Nothing tells an async function that the workflow awaits from one that it has abandoned. But if a result is had while
-   * no older wait is open, the workflow can only have been waiting for that.
-   */
-  #confirmHeard() {
-    for (const [number, timeouts] of this.#justHeard.splice(0)) {
-      let older = 0;
-      for (const open of this.#waits.keys()) if (open > this.#numberAtWaking || ++older > timeouts) break;
-      if (older <= timeouts && this.#heard.has(number)) this.#heard.set(number, true);
-    }
   }
   pause(why) {
     if (!this.isOver) this.unfit = shorten(why);
@@ -1160,13 +1185,13 @@ var Flow = class _Flow {
    * cancelled. A chain finishes, and its own undos run. A function that loses is never resumed.
    */
   race(...sides) {
-    return this.#race(sides, false);
+    return this.#race(sides);
   }
   /** Races the work against a timer, and throws `TimedOut` if that wins. */
   timeout(milliseconds, work) {
     const timer = this.shielded().sleep(milliseconds);
     const late = timer.then(() => Promise.reject(new TimedOut("timed out")));
-    return this.#race([work, Task.of(late, timer.giveUp)], true);
+    return this.#race([work, Task.of(late, timer.giveUp)]);
   }
   /** Ends this code, and starts the workflow afresh under the same id, with the signals that are unread. */
   async continueAs(input) {
@@ -1231,12 +1256,12 @@ var Flow = class _Flow {
   #childDetails(workflow, [input, { id }]) {
     return [this.#flags, workflow.name, checkedText(id), written(workflow.name, workflow.input, input)];
   }
-  #race(sides, isTimed) {
+  #race(sides) {
     const isKnown = (side) => side instanceof Chain || side instanceof Task && !!side.giveUp;
     if (!sides.every((side) => typeof side === "function" || isKnown(side))) {
       throw new TypeError("a side of a race must come straight from the flow, or be a function");
     }
-    const tasks = sides.map((side) => this.#begin(side, isTimed));
+    const tasks = sides.map((side) => this.#begin(side));
     const race = new Task();
     let isDecided = false;
     const giveUp = (isAwaitedElsewhere, winner) => {
@@ -1261,19 +1286,24 @@ var Flow = class _Flow {
     };
     return race;
   }
-  #begin(side, isTimed) {
+  #begin(side) {
     if (typeof side !== "function") return side instanceof Task ? side : side.run();
-    const branch = { run: this.#run, parent: this.#run.branch, tasks: [], hasLost: false, isTimed };
-    const work = branches.run(branch, async () => side());
+    const branch = { run: this.#run, parent: this.#run.branch, tasks: [], hasLost: false };
+    const work = runAs(branch, async () => side());
     return Task.of(work, () => {
       branch.hasLost = true;
       for (const task of branch.tasks) task.giveUp?.(false);
     });
   }
 };
+var hasBegunAny = false;
 function begin(definition, [id, seed, sent, journaledPatches], logger) {
   const { name, input, output, code } = definition;
-  wrapCombinators(currentRun);
+  if (!hasBegunAny) {
+    hasBegunAny = true;
+    trackPromises();
+    wrapCombinators();
+  }
   const main = async () => {
     const shared = { run, id, seed, input, journaledPatches, draws: 0, hasNamedUndo: false, compensations: 0 };
     let value;
@@ -2048,16 +2078,16 @@ function declareStock(owner, refusals) {
     return given + 1;
   });
   owner.handler("stock", async (state, [, wanted, turn]) => {
-    const current = await state.get(stock);
-    if (current && current.capacity !== wanted.capacity) throw new Failure("capacity_is_fixed");
+    const current2 = await state.get(stock);
+    if (current2 && current2.capacity !== wanted.capacity) throw new Failure("capacity_is_fixed");
     const { given = 0, used = 0 } = await state.get(turns) ?? {};
     if (turn <= used) return;
     state.set(turns, { given, used: turn });
     state.set(stock, wanted);
   });
   owner.handler("show", { query: true }, async (state) => {
-    const current = await state.get(stock);
-    return current ? { ...current, held: await state.used(held) } : null;
+    const current2 = await state.get(stock);
+    return current2 ? { ...current2, held: await state.used(held) } : null;
   });
   owner.handler("release", async (state, checkout) => {
     const row = records4.at(recordName(state, checkout.id));
@@ -2066,11 +2096,11 @@ function declareStock(owner, refusals) {
     state.delete(row);
   });
   return async (state, checkout) => {
-    const current = await state.get(stock);
-    if (!current) throw new Failure(refusals.unknown);
-    if (!await state.take(held, 1, { of: current.capacity })) throw new Failure(refusals.allHeld);
+    const current2 = await state.get(stock);
+    if (!current2) throw new Failure(refusals.unknown);
+    if (!await state.take(held, 1, { of: current2.capacity })) throw new Failure(refusals.allHeld);
     state.set(records4.at(recordName(state, checkout)), { [owner.name]: state.key });
-    return BigInt(current.price);
+    return BigInt(current2.price);
   };
 }
 var hotel = service("hotel");

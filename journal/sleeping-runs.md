@@ -56,6 +56,8 @@ A reader found that by asking what else had taken "passed" for "ended". The swee
 
 The ending names the run that started it. Those that joined it or were refused its id are a stack of rows beside it, which costs a join one lookup and two small rows.
 A split copies those rows to both sides, and the side without the ending never deletes them. A join that format 13 recorded has no such row, since its record lacks the joiner's key.
+So such a run must stay in memory, and the difficulty was to know it: its journal looks like any other. A mark in the head would not do, since a log of format 13 can be applied to a new, empty head.
+New runs now log one byte before their first child, and a journal with a child before that byte is an old one. That also keeps old parents that joined nothing, which costs no more than it did in the release.
 
 ## Deploys
 

@@ -298,7 +298,7 @@ impl StateMachine {
                     self.retire_predecessor(inheritance.lineage, context);
                     self.head.runs.get_mut(&run()?).ok_or(Nonsense::NoRun)?.journal.extend_from_slice(encoded);
                 }
-                Write::SignalBody { .. } => {
+                Write::SignalBody { .. } | Write::JoinsHeld => {
                     self.head.runs.get_mut(&run()?).into_iter().for_each(|it| it.journal.extend_from_slice(encoded));
                 }
                 Write::Leftovers(encoded) => leftovers = encoded,

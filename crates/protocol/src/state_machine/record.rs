@@ -186,6 +186,8 @@ pub enum Write<B = Bytes> {
         items: Items,
         taken: bool,
     },
+    /// Comes before the first chain in which a run asks for a workflow, unless format 13 wrote that.
+    JoinsHeld,
 }
 
 impl<B> Write<B> {

@@ -120,7 +120,7 @@ impl Workflows {
         let run = self.live.get_mut(&id).expect("a run that leaves is forgotten");
         self.evictions.look_again(id, run, None);
         self.slice.spend(1, context);
-        if !run.is_asleep(context) {
+        if !run.is_asleep(context) || !run.progress.joins.allow_eviction() {
             // Its next action, replay or subscription has it looked at again.
             return true;
         }

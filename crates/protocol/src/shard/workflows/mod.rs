@@ -25,6 +25,7 @@ mod deadlock;
 mod eviction;
 mod holders;
 mod inputs;
+mod joins;
 mod kill_report;
 mod killing;
 mod large_endings;

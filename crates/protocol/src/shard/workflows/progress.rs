@@ -5,6 +5,7 @@ use smallvec::SmallVec;
 
 use super::{
     inputs::Inputs,
+    joins::Joins,
     phase::{Phase, Running},
     quarantined::{Hindrance, begin_code},
     unsupported::Obstacle,
@@ -47,6 +48,7 @@ pub struct Progress {
     pub is_cancelled: bool,
     /// They are known even while it is paused.
     pub signals: Signals,
+    pub joins: Joins,
     /// Of a successor.
     pub lineage: Option<Lineage>,
     /// What the next action logs after its cause: an inheritance, or a signal's body.
@@ -181,7 +183,7 @@ impl Progress {
     }
 
     /// Adds to an action's writes what a replay must know of the code's latest run.
-    pub fn record_digest(&mut self, writes: &mut Writes) {
+    pub fn record_digest(&mut self, writes: &mut Writes, env: &Environment) {
         writes.extend(self.reckoning.as_mut().and_then(|it| it.take_news()).map(Write::Met));
         let mut step_digest = self.journaled_digest;
         if let Phase::Running(running) = &mut self.phase {
@@ -195,6 +197,10 @@ impl Progress {
         if before != step_digest {
             writes.push(Write::Asked(step_digest));
             let fresh = &self.sent[self.sent.partition_point(|sent| sent.position < before.steps)..];
+            if self.joins == Joins::None && fresh.iter().any(|sent| sent.is_child(env)) {
+                self.joins = Joins::Held;
+                writes.push(Write::JoinsHeld);
+            }
             // Past a limit, an input's type is asked what it means.
             let _visit = self.phase.execution().map(|execution| execution.errand.visit());
             writes.extend(fresh.iter().map(|sent| self.inputs.record(&sent.command)));

@@ -146,6 +146,7 @@ impl Replay {
     /// An error says why the code does not fit.
     fn feed(&mut self, write: Write, progress: &mut Progress, catalog: &Catalog) -> Result<(), String> {
         progress.signals.note(&write);
+        progress.joins.note(&write, |handler| catalog.is_workflow(handler));
         match write {
             Write::Asked(step_digest) => {
                 progress.tag_chains_from(std::mem::replace(&mut self.steps, step_digest.steps));

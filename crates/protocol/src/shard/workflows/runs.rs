@@ -197,7 +197,7 @@ impl Workflows {
             writes.push(Write::End(codec::encode(&ending)));
             progress.end(ending);
         } else {
-            progress.record_digest(&mut writes);
+            progress.record_digest(&mut writes, context);
         }
         let after = progress.newest.into_iter().collect();
         let record = Record { tag: progress.tag.clone(), after, origin: Some(origin), writes, slot: 0 };

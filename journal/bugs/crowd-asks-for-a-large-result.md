@@ -25,6 +25,13 @@ Each place has a bound in bytes, past which a large answer becomes a 503. That s
 
 Only read, and not staged: a query's answer waits for the next flush, and those are bounded by how fast their handler runs. An answer that a route streams is counted piece by piece, and never refused.
 
+## It came back as a backlog
+
+Later the story failed one run in five: 20 s after the crowd had left, the result could not be had. We first suspected the ingress's budget, which had just begun to count 12 KiB for a request, but it leaks nothing.
+
+The cause was the check for a cold row, which came before this bound. It read the whole row and dropped it, so each refusal cost a read of 900 KB once a checkpoint had put the ending in the store.
+A request now makes one read, after the bound, and that read says whether the row is cold. Each new start also makes one lookup in place of two. `refused_polls_of_a_large_result…` counts the reads.
+
 ## Test
 
 `checks/stories/run a_crowd_that_asks`, and one for each place: `a_crowd_that_asks_for_a_large_result…` in the simulator's `features/full_queues.rs`,

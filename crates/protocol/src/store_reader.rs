@@ -48,8 +48,10 @@ impl StoreReader {
         self.cold_key.take()
     }
 
-    pub fn is_cold(&self, shard: ShardId, key: &[u8]) -> bool {
-        self.store.try_get(shard, key).is_none()
+    /// `None` if the row is cold.
+    pub fn try_get(&mut self, shard: ShardId, key: &[u8]) -> Option<Option<Bytes>> {
+        let _reading = visit::read_the_store();
+        self.store.try_get(shard, key).map(|read| self.check(read).flatten())
     }
 
     pub fn view(&mut self, shard: ShardId, first: &[u8]) -> StoreView {

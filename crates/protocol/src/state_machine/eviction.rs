@@ -205,7 +205,16 @@ pub enum Stored {
 
 impl StateMachine {
     pub fn stored(&self, key: &[u8], store: &mut StoreReader) -> Stored {
-        let Some(row) = self.rows.get_once(key, store) else { return Stored::Nothing(None) };
+        self.decode_stored(self.rows.get_once(key, store), store)
+    }
+
+    /// `None` if the row is cold.
+    pub fn try_stored(&self, key: &[u8], store: &mut StoreReader) -> Option<Stored> {
+        self.rows.try_get_once(key, store).map(|row| self.decode_stored(row, store))
+    }
+
+    fn decode_stored(&self, row: Option<Bytes>, store: &mut StoreReader) -> Stored {
+        let Some(row) = row else { return Stored::Nothing(None) };
         let decoded = match Ending::doubt_in(&row) {
             Some(terms) => Ok(Stored::Nothing(Some(terms))),
             None if EvictedRun::is_row(&row) => EvictedRun::take(&mut &row[..]).map(Box::new).map(Stored::Evicted),

@@ -91,3 +91,19 @@ fn a_crowd_that_asks_for_a_large_result_in_one_moment_does_not_get_a_copy_each()
     assert!((1..MEMORY / 3).contains(&(LARGE * copies)), "{copies}");
     assert!(matches!(report.poll(&mut cluster), Response::Ended { .. }));
 }
+
+#[test]
+fn refused_polls_of_a_large_result_do_not_read_it_from_the_store() {
+    let (mut cluster, report) = (start(), Role(REPORT, "report"));
+    report.start(&mut cluster, &());
+    report.result(&mut cluster).unwrap();
+    cluster.run_for(11 * SECOND);
+    let poll = REPORT.look(cluster.layout(), "report", Until::Accepted);
+    let Request::Shard(desk, _) = poll else { panic!() };
+    let (leader, before) = (cluster.leader(desk).unwrap(), cluster.store_lookups(desk));
+    let tickets: Vec<_> = (0..400).map(|_| cluster.submit(leader, poll.clone())).collect();
+    cluster.run_for(SECOND);
+    let copies = tickets.into_iter().filter(|&it| matches!(cluster.response(it), Some(Response::Ended { .. }))).count();
+    assert!((1..400).contains(&copies), "{copies}");
+    assert_eq!(cluster.store_lookups(desk) - before, copies);
+}

@@ -7,7 +7,10 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 
 use super::{Executor, Then, remote::Subject};
-use crate::{MILLISECOND, Micros, Output, context::Context, message::ClientId, speculation::Tag};
+use crate::{
+    MILLISECOND, Micros, Output, ShardRequest, context::Context, message::ClientId, speculation::Tag,
+    state_machine::Stored,
+};
 
 /// Past these, the thread waits for the disk. A handler that reads many cold rows would otherwise run once for each.
 const MOST_FETCHES_FOR_A_STEP: u8 = 4;
@@ -43,14 +46,24 @@ impl ColdReads {
 }
 
 impl Executor {
-    /// Whether a client's request, which is about to read the row with this key, should [`fetch`](Self::fetch) it first.
-    pub fn should_fetch(&mut self, key: &[u8], client: ClientId, context: &Context) -> bool {
+    /// What is kept under a workflow's key. If that is cold, the client's `request` is put off instead.
+    pub fn stored_unless_cold(
+        &mut self,
+        key: &Bytes,
+        client: ClientId,
+        request: impl FnOnce() -> ShardRequest,
+        context: &mut Context,
+    ) -> Option<Stored> {
         let subject = Subject::Query(client);
-        let should = self.cold_reads.may_put_off(subject) && context.store.is_cold(self.shard, key);
-        if should {
-            self.cold_reads.count(subject);
+        if !self.cold_reads.may_put_off(subject) {
+            return Some(self.state_machine.stored(key, &mut context.store));
         }
-        should
+        let stored = self.state_machine.try_stored(key, &mut context.store);
+        if stored.is_none() {
+            self.cold_reads.count(subject);
+            self.fetch(key.clone(), Then::Ask { client, request: request() }, context);
+        }
+        stored
     }
 
     pub fn fetch(&mut self, key: Bytes, then: Then, context: &mut Context) {

@@ -51,12 +51,9 @@ impl Workflows {
             self.answer_about_run(client, run, input, until, executor, context);
             return None;
         }
-        if executor.should_fetch(&key, client, context) {
-            let request = request_about((workflow, id), input, until);
-            executor.fetch(key, Then::Ask { client, request }, context);
-            return None;
-        }
-        match (stored_for(client, &key, executor, context)?, input) {
+        let request = || request_about((workflow, id), input.clone(), until);
+        let read = |context: &mut Context| executor.stored_unless_cold(&key, client, request, context);
+        match (stored_for(client, &key, read, context)?, input) {
             (Stored::Evicted(run), input) => {
                 if is_joining(client, (self.shard, run.start()), input, executor, context)
                     && must_wait(client, until, executor, context)

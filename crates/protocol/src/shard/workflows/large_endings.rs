@@ -11,7 +11,6 @@ use crate::{
     MILLISECOND, Micros, Response, Unavailable,
     context::Context,
     message::ClientId,
-    shard::executor::Executor,
     state_machine::{EndedRun, Stored},
 };
 
@@ -27,15 +26,19 @@ pub struct LargeEndings {
     keys: FxHashSet<u64>,
 }
 
-/// What is kept of the id. `None` if the client has been told to try again.
-pub(super) fn stored_for(client: ClientId, key: &[u8], executor: &Executor, context: &mut Context) -> Option<Stored> {
+/// What is kept of the id. `None` if the client has been told to try again, or `read` has put its request off.
+pub(super) fn stored_for(
+    client: ClientId,
+    key: &[u8],
+    read: impl FnOnce(&mut Context) -> Option<Stored>,
+    context: &mut Context,
+) -> Option<Stored> {
     if context.now >= context.large_endings.until {
         context.large_endings = LargeEndings { until: context.now + PERIOD, ..LargeEndings::default() };
     }
-    let read = &mut context.large_endings;
-    let has_room = read.bytes < MOST_BYTES;
-    if has_room || !read.keys.contains(&xxh3_64(key)) {
-        let stored = executor.state_machine().stored(key, &mut context.store);
+    let has_room = context.large_endings.bytes < MOST_BYTES;
+    if has_room || !context.large_endings.keys.contains(&xxh3_64(key)) {
+        let stored = read(context)?;
         let bytes = match &stored {
             Stored::Nothing(_) => 0,
             Stored::Evicted(run) => run.start().input.len(),
@@ -45,8 +48,8 @@ pub(super) fn stored_for(client: ClientId, key: &[u8], executor: &Executor, cont
             }
         };
         if bytes > SMALL_BYTES {
-            read.bytes += bytes;
-            read.keys.insert(xxh3_64(key));
+            context.large_endings.bytes += bytes;
+            context.large_endings.keys.insert(xxh3_64(key));
         }
         if has_room || bytes <= SMALL_BYTES {
             return Some(stored);

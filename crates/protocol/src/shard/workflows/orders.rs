@@ -32,7 +32,8 @@ impl Workflows {
         }
         let key = Start::key(workflow, &id);
         let Some(run) = self.unfinished_run(&key, executor, context) else {
-            return match stored_for(client, &key, executor, context) {
+            let read = |context: &mut Context| Some(executor.state_machine().stored(&key, &mut context.store));
+            return match stored_for(client, &key, read, context) {
                 Some(Stored::Ended(ended)) => context.respond(client, ended.ending.into_response()),
                 Some(Stored::Nothing(_)) => executor.vouch(client, Response::NotFound, context),
                 Some(Stored::Evicted(_)) => {

@@ -64,9 +64,14 @@ impl Rows {
         self.labelled_once(key, store).map(unlabelled)
     }
 
-    /// Format 13 left an empty value in place of each row that a split had given to the other side.
+    /// Like [`get_once`](Self::get_once), but `None` if the row is cold.
+    pub fn try_get_once(&self, key: &[u8], store: &mut StoreReader) -> Option<Option<Bytes>> {
+        let row = self.unsaved(key).or_else(|| store.try_get(self.shard, key))?;
+        Some(row.filter(is_present).map(unlabelled))
+    }
+
     fn labelled_once(&self, key: &[u8], store: &mut StoreReader) -> Option<Bytes> {
-        self.unsaved(key).unwrap_or_else(|| store.get(self.shard, key)).filter(|row| !row.is_empty())
+        self.unsaved(key).unwrap_or_else(|| store.get(self.shard, key)).filter(is_present)
     }
 
     pub fn get(&mut self, key: &[u8], store: &mut StoreReader) -> Option<Bytes> {
@@ -174,6 +179,11 @@ impl Rows {
 /// The least key above this one, from which a walk through the rows goes on.
 pub fn key_after(key: &[u8]) -> Vec<u8> {
     [key, &[0]].concat()
+}
+
+/// Format 13 left an empty value in place of each row that a split had given to the other side.
+fn is_present(row: &Bytes) -> bool {
+    !row.is_empty()
 }
 
 fn owned(value: Option<&[u8]>) -> Option<Bytes> {

@@ -3,7 +3,7 @@
 //! Steps and activations can safely run twice. A call is never sent again from here: its leader is told that the outcome is
 //! unknown.
 
-use super::{ConnectionId, Kind, Reply, Ticket, Workers, connection::Company, request::Address};
+use super::{ConnectionId, Kind, Reply, Ticket, WorkerInfo, Workers, connection::Company, request::Address};
 use crate::{MILLISECOND, Micros};
 
 const CHECK_WHILE_WORKING: Micros = 20 * MILLISECOND;
@@ -50,8 +50,15 @@ impl Workers {
         troubled.sort_unstable_by_key(|&(_, ticket, ..)| ticket);
         for (id, ticket, company, has_overrun) in troubled {
             if has_overrun {
-                self.connections.get_mut(&connection).expect("it is open").abandon(id);
-                self.fail_attempt(ticket, Address { connection, id }, company, Mishap::Overran { is_worker_stalled });
+                let state = self.connections.get_mut(&connection).expect("it is open");
+                let worker = state.worker.clone();
+                state.abandon(id);
+                self.fail_attempt(
+                    ticket,
+                    Address { connection, id },
+                    (&worker, company),
+                    Mishap::Overran { is_worker_stalled },
+                );
             } else if let Company::Others | Company::Line = company {
                 self.hedge(ticket);
             }
@@ -88,7 +95,7 @@ impl Workers {
         let mut open: Vec<_> = lost.open.iter().filter_map(|(&id, it)| Some((it.ticket?, id, it.company))).collect();
         open.sort_unstable_by_key(|&(ticket, ..)| ticket);
         for (ticket, id, company) in open {
-            self.fail_attempt(ticket, Address { connection, id }, company, Mishap::Closed);
+            self.fail_attempt(ticket, Address { connection, id }, (&lost.worker, company), Mishap::Closed);
         }
     }
 
@@ -97,7 +104,13 @@ impl Workers {
         waiting.into_iter().flatten().for_each(|(ticket, _)| self.finish(ticket, Reply::Returned));
     }
 
-    fn fail_attempt(&mut self, ticket: Ticket, address: Address, company: Company, mishap: Mishap) {
+    fn fail_attempt(
+        &mut self,
+        ticket: Ticket,
+        address: Address,
+        (worker, company): (&WorkerInfo, Company),
+        mishap: Mishap,
+    ) {
         let request = self.requests.get_mut(&ticket).expect("it is open");
         request.attempts.retain(|attempt| *attempt != address);
         let origin = request.origin;
@@ -105,18 +118,16 @@ impl Workers {
         let time_limits = self.holders_of(origin.handler).map(|(_, it)| it.worker.time_limits[&origin.handler]);
         let next_verdict = self.now.saturating_add(time_limits.max().unwrap_or(0));
         let history = self.setbacks.entry(ticket, &origin, next_verdict);
-        let is_harmful = match (company, mishap) {
-            (Company::AloneOnceBegun, _) => false,
+        match (company, mishap) {
+            (Company::AloneOnceBegun, _) => {}
+            (Company::Alone, Mishap::Closed) => history.blame("keeps killing or hanging its worker", worker, self.now),
             // A worker that answers its pings has had time for this request.
-            (Company::Alone, _) | (Company::Others, Mishap::Overran { is_worker_stalled: false }) => history.blame(),
-            (Company::Others | Company::Line, _) => {
-                history.suspect(self.now);
-                false
+            (Company::Alone, _) | (Company::Others, Mishap::Overran { is_worker_stalled: false }) => {
+                history.blame("keeps passing its time limit", worker, self.now);
             }
-        };
+            (Company::Others | Company::Line, _) => history.suspect(self.now),
+        }
         let reply = match (origin.kind, mishap) {
-            (_, Mishap::Closed) if is_harmful => Reply::Harmful("keeps killing or hanging its worker".into()),
-            (_, Mishap::Overran { .. }) if is_harmful => Reply::Harmful("keeps passing its time limit".into()),
             (Kind::Call { .. }, Mishap::Closed) => Reply::Unknown("the worker's connection closed".into()),
             (Kind::Call { .. }, Mishap::Overran { .. }) => Reply::Unknown("the worker did not answer in time".into()),
             (Kind::Step | Kind::Run, _) => return self.retry(ticket),

@@ -31,6 +31,7 @@ use rustc_hash::FxHashMap;
 pub use self::counts::RequestCounts;
 pub use self::host::{ConnectionId, WorkerAction, WorkerEvent, WorkerInfo};
 pub use self::request::{Body, Kind, Origin, Reply, Ticket};
+pub use self::setbacks::NEXT_TRY;
 use self::{connection::Connection, queues::Queues, request::Request, setbacks::Setbacks};
 use crate::{HandlerId, Micros, Output, ShardId};
 

@@ -63,7 +63,7 @@ pub enum Reply<'a> {
     Unknown(String),
     /// Every worker that has the code has refused the request.
     Unfit(String),
-    /// The code keeps hanging or killing its worker. If this was a call, it may have been made.
+    /// The request was not sent, since its code has hung or killed workers of every build that is connected.
     Harmful(String),
 }
 

@@ -9,7 +9,7 @@ use super::{
     setbacks::History,
 };
 use crate::{
-    HandlerId, Micros, SECOND, ShardId,
+    HandlerId, Micros, SECOND, ShardId, StepId,
     frames::{self, Hints, LineStep, Text, ToWorker},
 };
 
@@ -140,9 +140,9 @@ impl Workers {
         self.requests.get(&ticket)?.attempts.first().map(|address| (address.connection, address.id))
     }
 
-    /// The build of each worker that has the handler.
-    pub fn builds_with(&self, handler: HandlerId) -> impl Iterator<Item = Arc<str>> {
-        self.holders_of(handler).map(|(_, connection)| connection.worker.build.clone())
+    /// Lets code that has harmed its workers try them once more.
+    pub fn pardon(&mut self, handler: HandlerId, step: StepId) {
+        self.setbacks.pardon(handler, step);
     }
 
     pub fn has_worker(&self, handler: HandlerId) -> bool {
@@ -195,11 +195,11 @@ impl Workers {
         true
     }
 
-    /// Ends a request that every worker has refused, and says so. Otherwise it may be waiting for a sign of life.
+    /// Ends a request that every worker has refused or must be spared, and says so. Otherwise it may be waiting for a sign of life.
     fn give_up_or_ping(&mut self, ticket: Ticket, origin: &Origin) -> bool {
         let history = self.setbacks.entry(ticket, origin, self.now);
-        let Some(holders) = self.ranked.get(&origin.handler) else { return false };
-        let mut has_hope = false;
+        let holders = self.ranked.get(&origin.handler).map_or(&[][..], |holders| holders);
+        let mut has_hope = holders.is_empty() && history.harm().is_none();
         for id in holders {
             let connection = self.connections.get_mut(id).expect("it is ranked");
             has_hope |= history.allows(&connection.worker);
@@ -207,11 +207,15 @@ impl Workers {
                 connection.ping(self.now);
             }
         }
-        let Some(why) = (if has_hope { None } else { history.take_refusal() }) else { return false };
+        if has_hope {
+            return false;
+        }
+        let (harm, refusal) = (history.harm(), history.take_refusal());
+        let Some(reply) = harm.map(|it| Reply::Harmful(it.into())).or(refusal.map(Reply::Unfit)) else { return false };
         if !history.has_strikes() {
             self.setbacks.forget(ticket, origin);
         }
-        self.finish(ticket, Reply::Unfit(why));
+        self.finish(ticket, reply);
         true
     }
 

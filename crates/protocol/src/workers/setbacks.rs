@@ -2,6 +2,8 @@
 //!
 //! It is kept by step rather than by ticket, since a leader may send one step many times.
 
+use std::sync::Arc;
+
 use rustc_hash::FxHashMap;
 
 use super::{Origin, Ticket, WorkerInfo};
@@ -9,6 +11,10 @@ use crate::{HandlerId, Micros, SECOND, StepId};
 
 const SUSPICIONS_BEFORE_ALONE: u8 = 2;
 const STRIKES_BEFORE_PAUSE: u8 = 4;
+/// Mended code may keep its build's label, so harmful code gets another try now and then.
+const HELD_BACK_FOR: Micros = 600 * SECOND;
+/// What a run says of a harmful step or call.
+pub const NEXT_TRY: &str = "it is tried again on another build, and every ten minutes";
 /// Longer than any wait between two attempts. It only frees the memory of steps that never came back.
 const KEPT_FOR: Micros = 600 * SECOND;
 
@@ -31,7 +37,15 @@ pub struct History {
     pub last_suspected: Micros,
     /// Deaths and overruns that it is known to have caused.
     faults: u8,
+    harm: Option<Box<Harm>>,
     forget_at: Micros,
+}
+
+/// What the code has been shown to do to workers of these builds, from which it is therefore kept.
+struct Harm {
+    what: &'static str,
+    builds: Vec<Arc<str>>,
+    until: Micros,
 }
 
 impl Subject {
@@ -59,13 +73,24 @@ impl Setbacks {
     }
 
     pub fn forget_old(&mut self, now: Micros) {
-        self.0.retain(|_, history| now < history.forget_at);
+        self.0.retain(|_, history| {
+            history.harm.take_if(|harm| now >= harm.until);
+            now < history.forget_at
+        });
+    }
+
+    pub fn pardon(&mut self, handler: HandlerId, step: StepId) {
+        self.0.entry(Subject::Step(handler, step)).and_modify(|history| history.harm = None);
     }
 }
 
 impl History {
     pub fn allows(&self, worker: &WorkerInfo) -> bool {
-        !self.refused_by.contains(&worker.id)
+        !self.refused_by.contains(&worker.id) && self.harm.as_ref().is_none_or(|it| !it.builds.contains(&worker.build))
+    }
+
+    pub fn harm(&self) -> Option<&'static str> {
+        self.harm.as_ref().map(|harm| harm.what)
     }
 
     pub fn note_refusal(&mut self, worker: &WorkerInfo, why: &str) {
@@ -81,7 +106,7 @@ impl History {
     }
 
     pub fn has_strikes(&self) -> bool {
-        self.suspicions + self.faults > 0
+        self.suspicions + self.faults > 0 || self.harm.is_some()
     }
 
     pub fn must_run_alone(&self) -> bool {
@@ -92,10 +117,13 @@ impl History {
         (self.suspicions, self.last_suspected) = (SUSPICIONS_BEFORE_ALONE.min(self.suspicions + 1), now);
     }
 
-    /// Says whether the run must pause. Once it is resumed, the next fault pauses it again.
-    pub fn blame(&mut self) -> bool {
+    /// Once the code has been found harmful, one more fault keeps it from another build too, or again after a pardon.
+    pub fn blame(&mut self, what: &'static str, worker: &WorkerInfo, now: Micros) {
         self.faults = STRIKES_BEFORE_PAUSE.min(self.faults + 1);
-        self.suspicions + self.faults >= STRIKES_BEFORE_PAUSE
+        if self.suspicions + self.faults >= STRIKES_BEFORE_PAUSE {
+            let builds = self.harm.take().into_iter().flat_map(|it| it.builds).chain([worker.build.clone()]).collect();
+            self.harm = Some(Box::new(Harm { what, builds, until: now + HELD_BACK_FOR }));
+        }
     }
 
     pub fn acquit(&mut self) {

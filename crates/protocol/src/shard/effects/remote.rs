@@ -16,11 +16,11 @@ use crate::{
     message::Handoff,
     shard::{
         chain::next_hop,
-        executor::{Executor, Job, Then},
+        executor::{Executor, Then},
         workflows::report_refusal,
     },
     wire_uses::owned,
-    workers::{Body, Kind, Origin, Reply},
+    workers::{Body, Kind, NEXT_TRY, Origin, Reply},
 };
 
 /// Before a call that no worker fits is offered to them again, unless another connects.
@@ -62,10 +62,6 @@ impl Effects {
     ) {
         let (call, effect) = (self.open.get_mut(&step).expect("the call is open"), attempt.effect);
         call.kind = attempt.kind;
-        if let Some(why) = executor.reason_to_hold_back(Some(attempt.step), effect, context) {
-            call.obstacle = Some(why);
-            return self.keep_unsent(step, context.now + UNFIT_PAUSE);
-        }
         let is_idempotent = context.catalog.kind_of(effect) == Some(StepKind::Idempotent);
         let idempotency_key = is_idempotent.then(|| frames::Text(attempt.idempotency_key().into()));
         let name = context.catalog.remote(effect).map_or("", |code| &code.name).into();
@@ -174,6 +170,10 @@ impl Effects {
                 }
             },
             Reply::Returned => (None, 0),
+            Reply::Harmful(why) => {
+                call.obstacle = Some(format!("{why}; {NEXT_TRY}"));
+                (None, context.now + UNFIT_PAUSE)
+            }
             Reply::Unfit(why) => {
                 call.obstacle = Some(format!("fits no worker: {why}"));
                 (None, context.now + UNFIT_PAUSE)
@@ -182,10 +182,6 @@ impl Effects {
                 match &reply {
                     Reply::Message { message: ToNode::Unclear { why }, .. } => note_unclear(why),
                     Reply::Unknown(why) => note_unclear(why),
-                    Reply::Harmful(why) => {
-                        let step = Job::step(&call.chain).subject.step()?;
-                        executor.hold_back(step, effect, why.clone(), context);
-                    }
                     _ => call.obstacle = None,
                 }
                 return self.outside_answered(ticket, Ok(answer_in(&reply)), context);

@@ -102,9 +102,10 @@ impl Workflows {
                 self.pause_until_deploy(id, why, context);
             }
             Reply::Unfit(why) => self.pause_until_deploy(id, why, context),
-            // Each worker that it kills is started again, so a new worker is no reason for another try.
             Reply::Harmful(why) => {
-                self.pause_remote(id, format!("its code {why}; kill it, or mend the code and resume it"), context);
+                let name = context.catalog.name_of(origin.handler);
+                let why = format!("`{name}` {why}; it is tried again on another build, or if you resume it");
+                self.pause_until_deploy(id, why, context);
             }
             // A request that found no worker is made anew for the next, which must not be told a time long past.
             _ => drop(at_worker),
@@ -153,6 +154,11 @@ impl Workflows {
     fn pause_until_deploy(&mut self, id: RunId, why: String, context: &mut Context) {
         self.pause_remote(id, why, context);
         self.activations.paused.insert(id);
+    }
+
+    /// An operator has resumed the run.
+    pub(super) fn pardon(&self, run: RunId, context: &mut Context) {
+        context.workers.pardon(self.live[&run].start.workflow(), StepId { run, position: 0 });
     }
 
     /// A worker has connected, or the thread's queue may have room.

@@ -130,6 +130,7 @@ impl Workflows {
     /// Says whether the replay is over.
     fn resume(&mut self, id: RunId, executor: &mut Executor, context: &mut Context) -> bool {
         self.release_from_quarantine(id, context);
+        self.pardon(id, context);
         self.replay_runs(|run| run == id, executor, context);
         self.catch_up(id, executor, context)
     }

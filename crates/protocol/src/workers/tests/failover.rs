@@ -71,6 +71,28 @@ fn a_step_that_kills_its_worker_is_named_after_four_deaths_and_its_neighbour_is_
 }
 
 #[test]
+fn a_harmful_step_is_kept_only_from_the_build_that_it_has_killed() {
+    let mut rig = Rig::with_workers(0);
+    let first = rig.step(1);
+    for number in 1..=4 {
+        rig.connect("old", 256, false);
+        if number > 2 {
+            rig.say(number, 1, json!(["begun"]));
+        }
+        rig.kill(number);
+    }
+    rig.expect_replies(&[(first, "Harmful: keeps killing or hanging its worker")]);
+    rig.take_frames();
+
+    rig.connect("old", 256, false);
+    let second = rig.step(1);
+    rig.expect_replies(&[(second, "Harmful: keeps killing or hanging its worker")]);
+    rig.connect("mended", 256, false);
+    rig.step(1);
+    assert_eq!(rig.take_frames(), [(6, 1, json!(["alone", ["step", 1]]))]);
+}
+
+#[test]
 fn workers_that_die_together_count_as_one_death() {
     let mut rig = Rig::with_workers(2);
     rig.step(1);

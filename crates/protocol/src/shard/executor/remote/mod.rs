@@ -7,9 +7,7 @@
 //! - [`hints`] guess what a handler will read, and [`sending`] sends a step with them.
 //! - [`replies`] gathers its uses and answers its reads, and [`validation`] replays the uses.
 //! - [`lines`] run the steps that keep conflicting over one key in order.
-//! - [`harmful`] holds back a step that hangs or kills workers.
 
-mod harmful;
 mod hints;
 mod lines;
 mod replies;
@@ -26,14 +24,12 @@ use rustc_hash::FxHashMap;
 
 pub use self::validation::Returned;
 use self::{
-    harmful::Harmful,
     hints::{Habits, Offer, Offers, Told},
     lines::Line,
 };
 use super::{Executor, Footprint, Job, Then};
 use crate::{
     HandlerId, MILLISECOND, Micros, Outcome, Response, SECOND, Slot, StepId, Unavailable,
-    code_host::Refusal,
     context::Context,
     message::{ClientId, Handoff},
     shard::{
@@ -69,7 +65,6 @@ pub struct RemoteSteps {
     due_lines: VecDeque<Arc<str>>,
     habits: Habits,
     offers: Offers,
-    harmful: Harmful,
 }
 
 /// Whom a handler is run for.
@@ -220,13 +215,9 @@ impl Executor {
         (input, answer): (&Bytes, &Bytes),
         context: &mut Context,
     ) -> (Outcome, Footprint) {
-        let at_once = match self.reason_to_hold_back(job.subject.step(), job.handler, context) {
-            _ if context.catalog.remote(job.handler).is_some_and(|code| !code.records) => Some(Ok(Ok(answer.clone()))),
-            why => why.map(|why| Err(Refusal { why, is_loss: false })),
-        };
-        if let Some(verdict) = at_once {
+        if context.catalog.remote(job.handler).is_some_and(|code| !code.records) {
             let (outcome, footprint, _) =
-                self.validate(&job, (input, answer), &Returned::new(vec![], verdict), context);
+                self.validate(&job, (input, answer), &Returned::new(vec![], Ok(Ok(answer.clone()))), context);
             return (outcome, footprint);
         }
         let number = self.remote.task_for(&job, (input, answer), context);
@@ -333,6 +324,5 @@ impl Executor {
         }
         unwanted.into_iter().for_each(|number| self.remote.remove(number, context));
         self.remote.tend_lines(context);
-        self.remote.harmful.forget_old(now);
     }
 }

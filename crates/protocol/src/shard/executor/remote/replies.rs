@@ -16,7 +16,7 @@ use crate::{
     row_key,
     shard::executor::transaction::Transaction,
     wire_uses::{self, Owner, RowUse},
-    workers::{Body, Reply, Ticket},
+    workers::{Body, NEXT_TRY, Reply, Ticket},
 };
 
 /// Each read replays the uses before it, so their cost grows with the square of this.
@@ -29,7 +29,6 @@ impl Executor {
         if !matches!(&task.stage, Stage::Away(attempt) if attempt.ticket == ticket) {
             return;
         }
-        let (step, handler) = (task.subject.step(), task.handler);
         let verdict = match reply {
             Reply::Message { message, .. } => match self.take_message(number, message, context) {
                 Ok(()) => return,
@@ -48,10 +47,7 @@ impl Executor {
                 return self.remote.ready.push_back(number);
             }
             Reply::Unfit(why) => Err(Refusal { why: format!("fits no worker: {why}"), is_loss: true }),
-            Reply::Harmful(why) => {
-                step.into_iter().for_each(|step| self.hold_back(step, handler, why.clone(), context));
-                Err(Refusal { why, is_loss: false })
-            }
+            Reply::Harmful(why) => Err(Refusal { why: format!("{why}; {NEXT_TRY}"), is_loss: false }),
         };
         let mut uses = self.remote.give_up_attempt(number, context);
         if verdict.is_err() || check_cost(cost_of(uses.iter())).is_err() {

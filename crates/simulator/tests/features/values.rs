@@ -39,12 +39,16 @@ enum Audience {
 
 /// Each time in another order.
 fn cart(stops: [u32; 2]) -> Cart {
+    cart_for(8, stops)
+}
+
+fn cart_for(users: u32, stops: [u32; 2]) -> Cart {
     let amounts = (0..8).map(|number| (format!("item{number}"), number)).collect();
     Cart {
         amounts,
         coupons: (0..8).collect(),
         stops: stops.into(),
-        audience: Audience::Only { users: (0..8).collect() },
+        audience: Audience::Only { users: (0..users).collect() },
     }
 }
 
@@ -289,11 +293,13 @@ fn a_value_that_cannot_be_encoded_or_decoded_fails_its_run_with_the_reason() {
     assert!(OTHER.try_start(cluster.layout(), "", &Unwritable, Until::Ended).unwrap_err().is_defect());
 }
 
-/// Clients send each cart three times.
-struct Shoppers(usize);
+/// Clients send each cart three times. Workers can take only a set of one user: journal/bugs/set-in-flattened-variant.md.
+struct Shoppers<const USERS: u32 = 8>(usize);
 
-impl Workload for Shoppers {
-    fn new(_: &mut Dice) -> Shoppers {
+impl<const USERS: u32> Workload for Shoppers<USERS> {
+    const RUNS_IN_WORKERS: bool = USERS == 1;
+
+    fn new(_: &mut Dice) -> Self {
         Shoppers(0)
     }
 
@@ -310,7 +316,7 @@ impl Workload for Shoppers {
 
     fn next_request(&mut self, _: &mut Dice, layout: &Layout) -> Request {
         self.0 += 1;
-        BUY.start(layout, &(self.0 / 3).to_string(), &cart([1, 2]), Until::Ended)
+        BUY.start(layout, &(self.0 / 3).to_string(), &cart_for(USERS, [1, 2]), Until::Ended)
     }
 
     fn audit(&self, _: &mut Cluster, endings: &Endings) -> Result<(), Violation> {
@@ -329,10 +335,12 @@ fn workflows_that_pass_maps_and_sets_keep_every_promise() {
 
 /// Every third cart has its stops the other way round. The checkers demand a conflict for just those that differ from the
 /// cart that started the run.
-struct Muddlers(Shoppers);
+struct Muddlers<const USERS: u32 = 8>(Shoppers<USERS>);
 
-impl Workload for Muddlers {
-    fn new(dice: &mut Dice) -> Muddlers {
+impl<const USERS: u32> Workload for Muddlers<USERS> {
+    const RUNS_IN_WORKERS: bool = USERS == 1;
+
+    fn new(dice: &mut Dice) -> Self {
         Muddlers(Shoppers::new(dice))
     }
 
@@ -343,7 +351,7 @@ impl Workload for Muddlers {
     fn next_request(&mut self, _: &mut Dice, layout: &Layout) -> Request {
         self.0.0 += 1;
         let stops = if self.0.0 % 3 == 2 { [2, 1] } else { [1, 2] };
-        BUY.start(layout, &(self.0.0 / 3).to_string(), &cart(stops), Until::Ended)
+        BUY.start(layout, &(self.0.0 / 3).to_string(), &cart_for(USERS, stops), Until::Ended)
     }
 
     fn audit(&self, cluster: &mut Cluster, endings: &Endings) -> Result<(), Violation> {
@@ -354,6 +362,13 @@ impl Workload for Muddlers {
 #[test]
 fn the_checkers_tell_a_list_in_another_order_from_a_set_in_another_order() {
     sweep::<Muddlers>(0..10);
+}
+
+#[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
+fn workflows_that_pass_maps_and_sets_through_workers_keep_every_promise() {
+    sweep::<Shoppers<1>>(0..11);
+    sweep::<Muddlers<1>>(0..11);
 }
 
 #[test]

@@ -3,7 +3,10 @@
 from __future__ import annotations
 
 import asyncio
+import concurrent.futures
+import contextvars
 import inspect
+import threading
 from typing import TYPE_CHECKING
 
 from ._failure import Failure, defect, report, shorten, to_wire
@@ -56,8 +59,23 @@ async def make_call(code: Code, arguments: tuple[object, ...]) -> object:
     """A function that is not async may block, so it runs on a thread."""
     if inspect.iscoroutinefunction(code.function):
         return await code.function(*arguments)
-    answer = await asyncio.to_thread(code.function, *arguments)
+    answer = await _on_own_thread(code, arguments)
     return await answer if inspect.isawaitable(answer) else answer
+
+
+def _on_own_thread(code: Code, arguments: tuple[object, ...]) -> asyncio.Future[object]:
+    """In a pool, a few calls that hang would hold up all others, and the process's exit. The window bounds them."""
+    outcome: concurrent.futures.Future[object] = concurrent.futures.Future()
+
+    def run() -> None:
+        if outcome.set_running_or_notify_cancel():
+            try:
+                outcome.set_result(code.function(*arguments))
+            except BaseException as error:
+                outcome.set_exception(error)
+
+    threading.Thread(target=contextvars.copy_context().run, args=[run], name="tidewater-call", daemon=True).start()
+    return asyncio.wrap_future(outcome)
 
 
 async def _reply(definition: Definition, code: Code, arguments: tuple[object, ...]) -> Json:

@@ -9,11 +9,14 @@ interface Issue {
 
 type Validated<T> = { readonly value: T; readonly issues?: undefined } | { readonly issues: readonly Issue[] };
 
+// Otherwise Zod describes nothing of a schema that has one `bigint` in it.
+const DESCRIBING = { target: "draft-2020-12", libraryOptions: { unrepresentable: "any" } } as const;
+
 /** The part of Standard Schema that is used here. Zod, Valibot and ArkType all fit. It must validate synchronously. */
 export interface Schema<T> {
   readonly "~standard": {
     readonly validate: (value: unknown) => Validated<T> | Promise<Validated<T>>;
-    readonly jsonSchema?: { readonly input: (options: { readonly target: "draft-2020-12" }) => object };
+    readonly jsonSchema?: { readonly input: (options: typeof DESCRIBING) => object };
   };
 }
 
@@ -90,7 +93,7 @@ function compare(
 /** A schema that cannot describe itself allows anything at the ingress, and is still checked in the worker. */
 export function describe(schema: Schema<unknown> | undefined): object {
   try {
-    return schema?.["~standard"].jsonSchema?.input({ target: "draft-2020-12" }) ?? {};
+    return schema?.["~standard"].jsonSchema?.input(DESCRIBING) ?? {};
   } catch {
     return {};
   }

@@ -171,6 +171,7 @@ function copyObject(object, depth) {
 }
 
 // ../../../../sdks/typescript/src/schema.ts
+var DESCRIBING = { target: "draft-2020-12", libraryOptions: { unrepresentable: "any" } };
 var LossyValue = class extends BadValue {
 };
 var retiredFields = /* @__PURE__ */ new WeakMap();
@@ -221,7 +222,7 @@ function compare(before, after, path, retired, isWriting) {
 }
 function describe(schema) {
   try {
-    return schema?.["~standard"].jsonSchema?.input({ target: "draft-2020-12" }) ?? {};
+    return schema?.["~standard"].jsonSchema?.input(DESCRIBING) ?? {};
   } catch {
     return {};
   }

@@ -9,11 +9,13 @@
 //! - [`OperatorCommand`] looks at a running cluster.
 //!
 //! Nodes that run workflows also serve the application's [`http::Routes`], which reach the cluster through a [`Client`].
+//! Other programs use an [`HttpClient`].
 
 #![warn(missing_docs)]
 
 mod client;
 mod cluster;
+mod elsewhere;
 mod error;
 pub mod http;
 mod node;
@@ -31,7 +33,9 @@ mod worker;
 
 pub use client::{Client, ClientError, Delivery, Progress, Scan};
 pub use cluster::{ClusterInfo, Counts, NodeInfo, WorkerInfo};
+pub use elsewhere::Elsewhere;
 pub use error::Error;
+pub use http::client::{HttpClient, HttpError};
 pub use node::{NodeArgs, answerer, run_node};
 pub use operator::OperatorCommand;
 pub use program::Program;

@@ -23,6 +23,7 @@
 //! ```
 
 mod api;
+pub mod client;
 mod deadline;
 pub(crate) mod guarded;
 mod no_body;

@@ -5,7 +5,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{ClusterInfo, Error};
 
@@ -18,6 +18,13 @@ pub(crate) struct Access {
     pub worker_addresses: Vec<String>,
     pub worker_token: String,
     pub authority: Option<PathBuf>,
+}
+
+/// `path` is the file, or the folder that has `cluster.json`.
+pub(crate) fn read_cluster_json<Fields: DeserializeOwned>(path: &Path) -> Result<Fields, Error> {
+    let file = if path.is_dir() { path.join(ClusterInfo::FILE_NAME) } else { path.into() };
+    let read = || Ok(serde_json::from_str(fs::read_to_string(&file)?.trim_start_matches('\u{feff}'))?);
+    read().map_err(Error::file(&file))
 }
 
 impl Access {
@@ -34,14 +41,11 @@ impl Access {
         }
     }
 
-    /// `path` is the file, or the folder that has `cluster.json`.
     pub fn read(path: &Path) -> Result<Access, Error> {
-        let file = if path.is_dir() { path.join(ClusterInfo::FILE_NAME) } else { path.into() };
-        let read = || Ok(serde_json::from_str(fs::read_to_string(&file)?.trim_start_matches('\u{feff}'))?);
-        let access: Access = read().map_err(Error::file(&file))?;
+        let access: Access = read_cluster_json(path)?;
         let is_valid = |address: &String| address.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok());
         if access.worker_addresses.is_empty() || !access.worker_addresses.iter().all(is_valid) {
-            let file = file.display();
+            let file = path.display();
             return Err(Error::Refused(format!(
                 "{file} must list one or more `worker_addresses`, each as `host:port`"
             )));

@@ -1,6 +1,6 @@
 //! Keeps a worker connected: to any one node as its seed, and to each endpoint that the seed lists.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{io, path::Path, sync::Arc, time::Duration};
 
 use tidewater_protocol::frames::Endpoint;
 use tokio::{
@@ -9,7 +9,10 @@ use tokio::{
     sync::{oneshot, watch},
     time::{Instant, sleep, timeout},
 };
-use tokio_rustls::{TlsConnector, rustls::pki_types::ServerName};
+use tokio_rustls::{
+    TlsConnector,
+    rustls::{ClientConfig, pki_types::ServerName},
+};
 
 use super::Access;
 use crate::Error;
@@ -39,10 +42,7 @@ pub struct Dialler {
 impl Dialler {
     pub fn new(access: Access) -> Result<Arc<Dialler>, Error> {
         let tls = match &access.authority {
-            Some(path) => {
-                let trust = || tidewater_node::trusting(&std::fs::read_to_string(path)?).map_err(io::Error::other);
-                Some(trust().map_err(Error::file(path))?.into())
-            }
+            Some(path) => Some(trusting(path)?.into()),
             None if access.has_no_tls() => None,
             None => return Err(Error::Refused("this cluster uses TLS, so its file must name an `authority`".into())),
         };
@@ -54,7 +54,8 @@ impl Dialler {
         let (mut pause, mut complaint) = (FIRST_PAUSE, None);
         for turn in 0.. {
             let address = self.address(endpoint.as_deref(), turn).await;
-            match timeout(DIAL_TIME, self.dial(&address)).await.unwrap_or_else(|late| Err(late.into())) {
+            match timeout(DIAL_TIME, connect(&address, self.tls.as_ref())).await.unwrap_or_else(|late| Err(late.into()))
+            {
                 Ok(stream) => {
                     let (opened, (open, closed)) = (Instant::now(), oneshot::channel());
                     take(Dialled { endpoint: endpoint.clone(), stream, _open: open });
@@ -89,13 +90,18 @@ impl Dialler {
             }
         }
     }
+}
 
-    async fn dial(&self, address: &str) -> io::Result<Box<dyn Stream>> {
-        let stream = TcpStream::connect(address).await?;
-        stream.set_nodelay(true)?;
-        let Some(tls) = &self.tls else { return Ok(Box::new(stream)) };
-        let host = address.rsplit_once(':').map_or(address, |(host, _)| host).trim_matches(['[', ']']);
-        let name = ServerName::try_from(host.to_owned()).map_err(io::Error::other)?;
-        Ok(Box::new(tls.connect(name, stream).await?))
-    }
+pub(crate) fn trusting(authority: &Path) -> Result<Arc<ClientConfig>, Error> {
+    let trust = || tidewater_node::trusting(&std::fs::read_to_string(authority)?).map_err(io::Error::other);
+    trust().map_err(Error::file(authority))
+}
+
+pub(crate) async fn connect(address: &str, tls: Option<&TlsConnector>) -> io::Result<Box<dyn Stream>> {
+    let stream = TcpStream::connect(address).await?;
+    stream.set_nodelay(true)?;
+    let Some(tls) = tls else { return Ok(Box::new(stream)) };
+    let host = address.rsplit_once(':').map_or(address, |(host, _)| host).trim_matches(['[', ']']);
+    let name = ServerName::try_from(host.to_owned()).map_err(io::Error::other)?;
+    Ok(Box::new(tls.connect(name, stream).await?))
 }

@@ -5,9 +5,10 @@ mod dialling;
 mod serving;
 mod watchdog;
 
-use std::{env, path::PathBuf, thread};
+use std::{env, path::PathBuf, thread, time::Duration};
 
-pub(crate) use access::Access;
+pub(crate) use access::{Access, read_cluster_json};
+pub(crate) use dialling::{connect, trusting};
 use signal_hook::{
     consts::{SIGINT, SIGTERM},
     iterator::Signals,
@@ -41,6 +42,9 @@ pub struct WorkerArgs {
     /// How many requests each of a node's threads may have open here
     #[arg(long, default_value_t = 4096, value_parser = clap::value_parser!(u32).range(1..))]
     pub window: u32,
+    /// End the process if code blocks its thread for this long. Give 0, for never, under a debugger
+    #[arg(long, value_name = "SECONDS", default_value_t = 15)]
+    pub longest_block: u32,
 }
 
 /// Runs a worker until SIGTERM or SIGINT, and then finishes its open work. A second signal ends the process at once.
@@ -77,7 +81,9 @@ pub(crate) fn run_described(
     let dialler = dialling::Dialler::new(access)?;
     telemetry::start_logging();
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().map_err(Error::System)?;
-    watchdog::exit_if_blocked(&runtime).map_err(Error::System)?;
+    if args.longest_block > 0 {
+        watchdog::exit_if_blocked(&runtime, Duration::from_secs(args.longest_block.into())).map_err(Error::System)?;
+    }
     let served = runtime.block_on(serving::serve(WorkerCore::new(application, hello, manifest), dialler, on_signal()?));
     // A slow handler that is still running has been given up.
     runtime.shutdown_background();

@@ -1,0 +1,161 @@
+//! Sends a request to one ingress after another until one answers. Each has one HTTP/2 connection, whose pings tell a
+//! silent ingress from one that is rightly waiting for a workflow.
+
+use std::{
+    io,
+    path::{Path, PathBuf},
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use axum::{
+    BoxError,
+    body::{Body, Bytes, to_bytes},
+    http::{
+        HeaderValue, Method, Request, Response, Uri,
+        header::{AUTHORIZATION, CONTENT_TYPE, RETRY_AFTER},
+    },
+};
+use hyper::client::conn::http2::{Builder, SendRequest};
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use serde::Deserialize;
+use tokio::{
+    sync::Mutex,
+    time::{sleep, timeout},
+};
+use tokio_rustls::TlsConnector;
+
+use super::HttpError;
+use crate::{
+    Error,
+    worker::{connect, read_cluster_json, trusting},
+};
+
+const SILENCE: Duration = Duration::from_secs(1);
+/// An ingress answers within about ten seconds, even for a workflow that goes on.
+const LONGEST_ANSWER: Duration = Duration::from_secs(15);
+const PAUSE_AFTER_A_ROUND: Duration = Duration::from_millis(250);
+
+#[derive(Deserialize)]
+struct Listed {
+    ingress: Vec<String>,
+    client_token: String,
+    authority: Option<PathBuf>,
+}
+
+pub struct Ingresses {
+    all: Vec<Ingress>,
+    current: AtomicUsize,
+    authorization: HeaderValue,
+}
+
+struct Ingress {
+    url: String,
+    address: String,
+    tls: Option<TlsConnector>,
+    connection: Mutex<Option<SendRequest<Body>>>,
+}
+
+impl Ingresses {
+    pub fn listed_in(path: &Path) -> Result<Ingresses, Error> {
+        let Listed { ingress, client_token, authority } = read_cluster_json(path)?;
+        let wrong = |what: &str| Error::Refused(format!("{} must have {what}", path.display()));
+        let tls = authority.as_deref().map(trusting).transpose()?.map(|mut config| {
+            Arc::make_mut(&mut config).alpn_protocols = vec![b"h2".into()];
+            TlsConnector::from(config)
+        });
+        let all: Vec<_> = ingress.iter().map(|url| Ingress::new(url, &tls)).collect::<Result<_, _>>().map_err(wrong)?;
+        if all.is_empty() {
+            return Err(wrong("one or more `ingress` URLs"));
+        }
+        let mut authorization = HeaderValue::try_from(format!("Bearer {client_token}"))
+            .map_err(|_| wrong("a `client_token` with no line break in it"))?;
+        authorization.set_sensitive(true);
+        Ok(Ingresses { all, current: AtomicUsize::new(0), authorization })
+    }
+
+    pub async fn send(&self, method: Method, path: &str, body: Bytes, patience: Duration) -> Result<Bytes, HttpError> {
+        let (mut cause, mut tries) = ("no answer".to_owned(), 0);
+        let trying = async {
+            loop {
+                let index = self.current.load(Relaxed);
+                let ingress = &self.all[index];
+                let request = Request::builder().method(&method).uri(format!("{}{path}", ingress.url));
+                let request =
+                    request.header(AUTHORIZATION, &self.authorization).header(CONTENT_TYPE, "application/json");
+                let request = request.body(body.clone().into()).map_err(|why| HttpError::NotSent(why.to_string()))?;
+                tries += 1;
+                let mut pause = if tries % self.all.len() == 0 { PAUSE_AFTER_A_ROUND } else { Duration::ZERO };
+                match timeout(LONGEST_ANSWER, ingress.exchange(request)).await.unwrap_or_else(|late| Err(late.into())) {
+                    Ok(response) if response.status().is_success() => return Ok(response.into_body()),
+                    Ok(response) if !matches!(response.status().as_u16(), 502..=504) => {
+                        return Err(rejection(&response));
+                    }
+                    Ok(response) => {
+                        cause = format!("{}: {}", ingress.url, rejection(&response));
+                        pause = retry_after(&response).unwrap_or(pause);
+                    }
+                    Err(error) => cause = format!("{}: {error}", ingress.url),
+                }
+                // Another request may have moved on already.
+                self.current.compare_exchange(index, (index + 1) % self.all.len(), Relaxed, Relaxed).ok();
+                sleep(pause.mul_f64(1.0 + f64::from(getrandom::u32().unwrap_or(0) % 250) / 1000.0)).await;
+            }
+        };
+        let answer = timeout(patience, trying).await;
+        answer.unwrap_or(Err(HttpError::Unavailable(cause)))
+    }
+}
+
+impl Ingress {
+    /// The error says what the cluster's file lacks.
+    fn new(url: &str, tls: &Option<TlsConnector>) -> Result<Ingress, &'static str> {
+        let uri: Uri = url.parse().unwrap_or_default();
+        let (host, default_port, tls) = match (uri.scheme_str(), uri.host()) {
+            (Some("http"), Some(host)) => (host, 80, None),
+            (Some("https"), Some(host)) => (host, 443, Some(tls.clone().ok_or("an `authority`, since it uses TLS")?)),
+            _ => return Err("`ingress` URLs that begin with http:// or https://"),
+        };
+        let address = format!("{host}:{}", uri.port_u16().unwrap_or(default_port));
+        Ok(Ingress { url: url.trim_end_matches('/').into(), address, tls, connection: Mutex::default() })
+    }
+
+    /// Dropping this resets the stream, so that the ingress stops acting on a try that has been given up.
+    async fn exchange(&self, request: Request<Body>) -> Result<Response<Bytes>, BoxError> {
+        let mut connection = timeout(2 * SILENCE, self.connection()).await??;
+        let (head, body) = connection.send_request(request).await?.into_parts();
+        Ok(Response::from_parts(head, to_bytes(Body::new(body), usize::MAX).await?))
+    }
+
+    async fn connection(&self) -> io::Result<SendRequest<Body>> {
+        let mut kept = self.connection.lock().await;
+        if let Some(open) = kept.as_ref().filter(|it| !it.is_closed()) {
+            return Ok(open.clone());
+        }
+        let stream = TokioIo::new(connect(&self.address, self.tls.as_ref()).await?);
+        let mut builder = Builder::new(TokioExecutor::new());
+        builder.timer(TokioTimer::new()).keep_alive_interval(SILENCE).keep_alive_timeout(SILENCE);
+        let (sender, connection) = builder.handshake(stream).await.map_err(io::Error::other)?;
+        tokio::spawn(connection);
+        Ok(kept.insert(sender).clone())
+    }
+}
+
+fn retry_after(response: &Response<Bytes>) -> Option<Duration> {
+    let seconds: u32 = response.headers().get(RETRY_AFTER)?.to_str().ok()?.parse().ok()?;
+    Some(Duration::from_secs(seconds.into()))
+}
+
+fn rejection(response: &Response<Bytes>) -> HttpError {
+    // A proxy's error page is not JSON.
+    let problem: serde_json::Value = serde_json::from_slice(response.body()).unwrap_or_default();
+    let detail = problem["detail"].as_str().or(response.status().canonical_reason()).unwrap_or_default().into();
+    match response.status().as_u16() {
+        404 => HttpError::NotFound(detail),
+        409 => HttpError::Conflict(detail),
+        status => HttpError::Rejected(status, detail),
+    }
+}

@@ -1,0 +1,199 @@
+//! A client of the generated routes, for programs outside the cluster.
+
+mod ingresses;
+mod status;
+
+use std::{path::Path, sync::Arc, time::Duration};
+
+use axum::{body::Bytes, http::Method};
+use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
+use serde::Deserialize;
+use tidewater_protocol::value;
+
+use self::ingresses::Ingresses;
+pub use self::status::{RunState, Status};
+use crate::{Delivery, Error, Signal, Step, Value, Workflow};
+
+/// Starts, signals and reads [exposed](super::Api) workflows. It needs a tokio runtime, and clones share their connections.
+///
+/// Every request is safe to repeat, so it goes to the next ingress if one fails, answers 503, or is silent for two seconds.
+#[derive(Clone)]
+pub struct HttpClient {
+    ingresses: Arc<Ingresses>,
+    patience: Duration,
+}
+
+/// Why an [`HttpClient`] has no answer to give.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[non_exhaustive]
+pub enum HttpError {
+    /// The run has failed or was cancelled. If it is in doubt, do not just run it again under another id.
+    #[error("{}", .0.state.describe())]
+    RunFailed(Status<()>),
+    /// No ingress answered in time. The text is what the last try met.
+    #[error("the outcome is not known, and the same request may be sent again. The last try met {0}")]
+    Unavailable(String),
+    /// The id has another input, or the signal's id another value.
+    #[error("409: {0}")]
+    Conflict(String),
+    /// No run has this id, or the name is not exposed.
+    #[error("404: {0}")]
+    NotFound(String),
+    /// The cluster refused the request with this other status. After a 4xx nothing has changed.
+    #[error("{0}: {1}")]
+    Rejected(u16, String),
+    /// Nothing was sent, since an id is empty or a value cannot be encoded.
+    #[error("{0}")]
+    NotSent(String),
+    /// The request was carried out, but the declared type cannot hold all of the answer.
+    #[error("the answer is not of the declared type: {0}")]
+    Mismatch(String),
+}
+
+impl HttpClient {
+    /// Reads `ingress`, `client_token` and `authority` from a cluster's `cluster.json`, given that file or its folder.
+    pub fn new(cluster: impl AsRef<Path>) -> Result<HttpClient, Error> {
+        Ok(HttpClient {
+            ingresses: Arc::new(Ingresses::listed_in(cluster.as_ref())?),
+            patience: Duration::from_secs(30),
+        })
+    }
+
+    /// How long a request is tried before it is [`Unavailable`](HttpError::Unavailable). The default is 30 s.
+    #[must_use]
+    pub fn with_patience(self, patience: Duration) -> HttpClient {
+        HttpClient { patience, ..self }
+    }
+
+    /// Starts a run, or joins the one with this id and input, and gives its output, however long that takes.
+    pub async fn run<Input: Value, Output: Value>(
+        &self,
+        workflow: &Workflow<Input, Output>,
+        id: &str,
+        input: &Input,
+    ) -> Result<Output, HttpError> {
+        let status = Status::parse(&self.send(Method::PUT, path_of(workflow, id)?, encode(input)?).await?)?;
+        self.output(workflow, id, status).await
+    }
+
+    /// Like [`run`](Self::run), but returns once the start is durable.
+    pub async fn start<Input: Value, Output: Value>(
+        &self,
+        workflow: &Workflow<Input, Output>,
+        id: &str,
+        input: &Input,
+    ) -> Result<Status<Output>, HttpError> {
+        Status::parse(&self.send(Method::PUT, path_of(workflow, id)? + "?wait=false", encode(input)?).await?)
+    }
+
+    /// Where a run stands now.
+    pub async fn status<Input: Value, Output: Value>(
+        &self,
+        workflow: &Workflow<Input, Output>,
+        id: &str,
+    ) -> Result<Status<Output>, HttpError> {
+        Status::parse(&self.send(Method::GET, path_of(workflow, id)?, Bytes::new()).await?)
+    }
+
+    /// Waits for a run that has been started, however long it takes, and gives its output.
+    pub async fn result<Input: Value, Output: Value>(
+        &self,
+        workflow: &Workflow<Input, Output>,
+        id: &str,
+    ) -> Result<Output, HttpError> {
+        self.output(workflow, id, self.wait(workflow, id).await?).await
+    }
+
+    /// Sends a signal. A run takes one of each kind for each `signal_id`.
+    pub async fn signal<Input: Value, Output: Value, V: Value>(
+        &self,
+        workflow: &Workflow<Input, Output>,
+        id: &str,
+        signal: &Signal<V>,
+        signal_id: &str,
+        value: &V,
+    ) -> Result<Delivery, HttpError> {
+        let path = format!("{}/signals/{}/{}", path_of(workflow, id)?, signal.name(), segment(signal_id)?);
+        delivery(&self.send(Method::PUT, path, encode(value)?).await?)
+    }
+
+    /// Asks a run to stop and undo its steps.
+    pub async fn cancel<Input: Value, Output: Value>(
+        &self,
+        workflow: &Workflow<Input, Output>,
+        id: &str,
+    ) -> Result<Delivery, HttpError> {
+        delivery(&self.send(Method::POST, path_of(workflow, id)? + "/cancel", Bytes::new()).await?)
+    }
+
+    /// Runs a handler as a durable, fresh read. The key is its input too.
+    pub async fn query<Query: Step>(&self, handler: &Query, key: &str) -> Result<Query::Output, HttpError> {
+        let path = format!("/v1/queries/{}/{}/{}", handler.address().0, handler.name_in_service(), segment(key)?);
+        value::decode(&self.send(Method::GET, path, Bytes::new()).await?).map_err(mismatch)
+    }
+
+    async fn wait<Input: Value, Output: Value>(
+        &self,
+        workflow: &Workflow<Input, Output>,
+        id: &str,
+    ) -> Result<Status<Output>, HttpError> {
+        Status::parse(&self.send(Method::GET, path_of(workflow, id)? + "?wait=true", Bytes::new()).await?)
+    }
+
+    async fn output<Input: Value, Output: Value>(
+        &self,
+        workflow: &Workflow<Input, Output>,
+        id: &str,
+        mut status: Status<Output>,
+    ) -> Result<Output, HttpError> {
+        loop {
+            let Status { state, rollbacks, leftovers } = status;
+            let state = match state {
+                RunState::Running => {
+                    status = self.wait(workflow, id).await?;
+                    continue;
+                }
+                RunState::Succeeded(output) => {
+                    if leftovers != Default::default() {
+                        tracing::warn!("`{}` {id:?} has succeeded, and left behind: {leftovers:?}", workflow.name());
+                    }
+                    return Ok(output);
+                }
+                RunState::Failed { reason, in_doubt } => RunState::Failed { reason, in_doubt },
+                RunState::Cancelled => RunState::Cancelled,
+            };
+            return Err(HttpError::RunFailed(Status { state, rollbacks, leftovers }));
+        }
+    }
+
+    async fn send(&self, method: Method, path: String, body: Bytes) -> Result<Bytes, HttpError> {
+        self.ingresses.send(method, &path, body, self.patience).await
+    }
+}
+
+fn path_of<Input: Value, Output: Value>(workflow: &Workflow<Input, Output>, id: &str) -> Result<String, HttpError> {
+    Ok(format!("/v1/workflows/{}/{}/{}", workflow.service(), workflow.name(), segment(id)?))
+}
+
+fn segment(name: &str) -> Result<String, HttpError> {
+    if name.is_empty() {
+        return Err(HttpError::NotSent("an id or a key cannot be empty".into()));
+    }
+    Ok(utf8_percent_encode(name, NON_ALPHANUMERIC).to_string())
+}
+
+fn encode(value: &impl Value) -> Result<Bytes, HttpError> {
+    value::encode_from_client(value).map_err(|why| HttpError::NotSent(why.to_string()))
+}
+
+fn delivery(answer: &[u8]) -> Result<Delivery, HttpError> {
+    #[derive(Deserialize)]
+    struct Receipt {
+        delivery: Delivery,
+    }
+    serde_json::from_slice(answer).map(|Receipt { delivery }| delivery).map_err(mismatch)
+}
+
+fn mismatch(why: impl ToString) -> HttpError {
+    HttpError::Mismatch(why.to_string())
+}

@@ -1,0 +1,68 @@
+//! Makes each request on standard input with the SDK's client, and prints what came of it.
+
+use std::{env, io, process::ExitCode, time::Duration};
+
+use serde_json::{Value, json};
+use tidewater::{
+    HttpClient, HttpError, Workflow,
+    http::client::{RunState, Status},
+};
+
+use crate::{
+    flows::{NOTE, names, step},
+    text,
+};
+
+pub fn obey() -> ExitCode {
+    let patience = env::args().nth(2).and_then(|it| it.parse().ok()).expect("`client` takes its patience in seconds");
+    let cluster = env::var_os("TIDEWATER_CLUSTER").expect("the driver names its cluster");
+    let client = HttpClient::new(cluster).expect("the cluster is up").with_patience(Duration::from_secs(patience));
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().expect("a runtime starts");
+    for line in io::stdin().lines().map_while(Result::ok) {
+        // Spawning shows that the client's futures are `Send`.
+        let request = runtime.spawn(make(client.clone(), serde_json::from_str(&line).expect("a request is JSON")));
+        let answer = match runtime.block_on(request).expect("the request is known") {
+            Ok(value) => json!(["ok", value]),
+            Err(HttpError::RunFailed(status)) => json!(["RunFailed", describe(status)]),
+            Err(HttpError::Unavailable(why)) => json!(["Unavailable", why]),
+            Err(HttpError::Conflict(why)) => json!(["Conflict", why]),
+            Err(HttpError::NotFound(why)) => json!(["NotFound", why]),
+            Err(HttpError::Rejected(_, why)) => json!(["Rejected", why]),
+            Err(other) => panic!("{other}"),
+        };
+        println!("{answer}");
+    }
+    ExitCode::SUCCESS
+}
+
+async fn make(
+    client: HttpClient,
+    (method, name, id, rest): (String, String, String, Vec<Value>),
+) -> Result<Value, HttpError> {
+    let (service, short_name) = names(&name);
+    let workflow = Workflow::<Value, Value>::new(service, short_name);
+    Ok(match (&*method, &*rest) {
+        ("run", [input]) => client.run(&workflow, &id, input).await?,
+        ("start", [input]) => describe(client.start(&workflow, &id, input).await?),
+        ("status", []) => describe(client.status(&workflow, &id).await?),
+        ("result", []) => client.result(&workflow, &id).await?,
+        ("signal", [signal_id, value]) => json!(client.signal(&workflow, &id, &NOTE, text(signal_id), value).await?),
+        ("cancel", []) => json!(client.cancel(&workflow, &id).await?),
+        ("query", []) => client.query(&step::<Value>(&name), &id).await?,
+        _ => panic!("there is no request `{method}`"),
+    })
+}
+
+fn describe(status: Status<impl Into<Value>>) -> Value {
+    let (state, output, reason, in_doubt) = match status.state {
+        RunState::Running => ("running", Value::Null, None, false),
+        RunState::Succeeded(output) => ("succeeded", output.into(), None, false),
+        RunState::Failed { reason, in_doubt } => ("failed", Value::Null, Some(reason), in_doubt),
+        RunState::Cancelled => ("cancelled", Value::Null, None, false),
+    };
+    let unread: Vec<_> = status.leftovers.unread_signals.iter().map(|it| [&it.name, &it.id]).collect();
+    json!({
+        "state": state, "output": output, "reason": reason, "in_doubt": in_doubt, "rollbacks": status.rollbacks,
+        "unread_signals": unread, "leftovers": status.leftovers.notes,
+    })
+}

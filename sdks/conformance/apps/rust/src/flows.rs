@@ -1,0 +1,118 @@
+//! The workflow that interprets a script.
+
+use std::{
+    future::pending,
+    pin::Pin,
+    time::{Duration, UNIX_EPOCH},
+};
+
+use serde_json::{Value, json};
+use tidewater::{Either, Elsewhere, Failure, Flow, Retry, Signal, Workflow};
+
+use crate::{build, misbehave, parts, read, text};
+
+pub static SCRIPT: Workflow<Value, Value> = Workflow::new("flows", "script");
+pub static NOTE: Signal<Value> = Signal::new("note");
+
+type Outcome = Result<Value, Failure>;
+
+pub async fn script(flow: Flow, operation: Value) -> Outcome {
+    run(&flow, &operation).await
+}
+
+fn run<'a>(flow: &'a Flow, operation: &'a Value) -> Pin<Box<dyn Future<Output = Outcome> + 'a>> {
+    Box::pin(interpret(flow, operation))
+}
+
+async fn interpret(flow: &Flow, operation: &Value) -> Outcome {
+    Ok(match parts(operation) {
+        ("quote", [value]) => value.clone(),
+        ("seq", operations) => {
+            let mut results = vec![];
+            for operation in operations {
+                results.push(run(flow, operation).await?);
+            }
+            results.into()
+        }
+        ("all", operations) => {
+            flow.join_all(operations.iter().map(|it| run(flow, it))).await.into_iter().collect::<Outcome>()?
+        }
+        ("race", [left, right]) => match flow.race(run(flow, left), run(flow, right)).await {
+            Either::Left(result) | Either::Right(result) => result?,
+        },
+        ("timeout", [span, work]) => {
+            flow.timeout(Duration::from_millis(read(span)), run(flow, work)).await?.unwrap_or(json!("timed out"))
+        }
+        ("abandon", [abandoned, awaited]) => {
+            let never_ends = async {
+                run(flow, abandoned).await.ok();
+                pending().await
+            };
+            let (Either::Left(result) | Either::Right(result)) = flow.race(never_ends, run(flow, awaited)).await;
+            result?
+        }
+        ("chain", [input, steps, attempts]) => chain(flow, input, read(steps), read(attempts)).await?,
+        ("undo", [name, key, input]) => flow.undo_with(&step::<Value>(text(name)), text(key), input).into(),
+        ("compensate", []) => flow.compensate().await?.into(),
+        ("fail", [reason]) => return Err(Failure::new(text(reason))),
+        ("catch", [work]) => run(flow, work).await.unwrap_or_else(|failure| describe(&failure)),
+        ("sleep", [span]) => flow.sleep(Duration::from_millis(read(span))).await?.into(),
+        ("signal", []) => flow.signal(&NOTE).await?,
+        ("child", [id, script]) => flow.child(&SCRIPT, text(id), script).await?,
+        ("spawn", [id, script]) => flow.spawn(&SCRIPT, text(id), script).await?.into(),
+        ("continue-as", [script]) => flow.continue_as(&SCRIPT, script).await?,
+        ("shielded", [work]) => run(&flow.shielded(), work).await?,
+        ("accounted-for", [work]) => run(&flow.accounted_for(), work).await?,
+        ("id", []) => flow.id().into(),
+        ("now", []) => json!(flow.now().await.duration_since(UNIX_EPOCH).expect("it is after 1970").as_millis()),
+        ("random", []) => flow.random().await.into(),
+        ("tell", [key, work]) => flow.call(&step::<Value>("store/ask"), text(key), &run(flow, work).await?).await?,
+        ("patched", [new, old]) => run(flow, if flow.patched("change") { new } else { old }).await?,
+        ("was-patched", [new, old]) => run(flow, if flow.was_patched("change") { new } else { old }).await?,
+        ("retire-patch", [new]) => {
+            flow.retire_patch("change");
+            run(flow, new).await?
+        }
+        ("by-build", [scripts]) => run(flow, &scripts[build()]).await?,
+        ("stray", []) => pending().await,
+        (other, _) => misbehave(other),
+    })
+}
+
+async fn chain(
+    flow: &Flow,
+    input: &Value,
+    steps: Vec<(String, String, Option<String>)>,
+    tries: Option<u32>,
+) -> Outcome {
+    let build = || {
+        steps.iter().fold(flow.chain(input), |chain, (name, key, undo)| match undo {
+            Some(undo) => chain.then(&step(name), key).undo_with(&step(undo)),
+            None => chain.then(&step(name), key),
+        })
+    };
+    let Some(attempts) = tries else { return build().await };
+    flow.retry(Retry { attempts, first_pause: Duration::from_millis(1), ..Retry::default() }, build).await
+}
+
+/// Real code has its names in statics. A script brings its own, so they are leaked.
+pub fn names(full_name: &str) -> (&'static str, &'static str) {
+    full_name.to_owned().leak().split_once('/').expect("a name has its service")
+}
+
+pub fn step<Output: tidewater::Value>(full_name: &str) -> Elsewhere<Value, Output> {
+    let (service, name) = names(full_name);
+    Elsewhere::new(service, name)
+}
+
+fn describe(failure: &Failure) -> Value {
+    let kinds = [
+        (failure.is_retryable(), "retryable"),
+        (failure.is_defect(), "defect"),
+        (failure.is_cancelled(), "cancelled"),
+        (failure.is_over_limit(), "over-limit"),
+        (failure.is_killed(), "killed"),
+    ];
+    let kind = kinds.into_iter().find_map(|(is, kind)| is.then_some(kind)).unwrap_or("terminal");
+    json!({"kind": kind, "reason": failure.reason(), "in_doubt": failure.is_in_doubt()})
+}

@@ -1,0 +1,305 @@
+"""The conformance suite's application. `sdks/conformance/README.md` says what each part must do."""
+
+import argparse
+import asyncio
+import dataclasses
+import json
+import os
+import socket
+import sys
+import threading
+
+from tidewater import Client, ClientError, Failure, Retry, RunFailed, Service, Signal, serve
+
+BUILD = os.environ.get("TIDEWATER_BUILD")
+OUTSIDE = "127.0.0.1", int(os.environ["OUTSIDE_PORT"])
+
+
+def misbehave(how):
+    if how == "exit":
+        os._exit(70)
+    if how == "block":
+        threading.Event().wait()
+    raise RuntimeError("a bug" if how == "throw" else f"there is no operation `{how}`")
+
+
+def step(full_name):
+    service, name = full_name.split("/")
+    return Service.elsewhere(service).step(name)
+
+
+def accepted(answer, *, keep_writes=False):
+    if answer in ("busy", "declined", "closed"):
+        raise Failure(answer, retryable=answer == "busy", keep_writes=keep_writes)
+    return answer
+
+
+@dataclasses.dataclass
+class OldPerson:
+    name: str
+    serial: int
+
+
+@dataclasses.dataclass
+class NewPerson(OldPerson):
+    nickname: str | None = None
+
+
+Person = NewPerson if BUILD == "new" else OldPerson
+
+store, late = Service("store"), Service("late")
+totals, late_totals = store.value("totals", int), late.value("totals", int)
+rows, ratios, people = store.table("rows"), store.value("ratios", float), store.value("people", Person)
+rooms, seats = store.counter("rooms"), store.pool("seats")
+
+
+async def add_to(state, row, amount):
+    state.set(row, total := (await state.get(row) or 0) + amount)
+    return total
+
+
+@store.handler
+async def add(state, amount: int) -> int:
+    return await add_to(state, totals, amount)
+
+
+@late.handler(name="add")
+async def add_late(state, amount: int) -> int:
+    return await add_to(state, late_totals, amount)
+
+
+@store.handler
+async def subtract(state, amount: int) -> None:
+    await add_to(state, totals, -amount)
+
+
+@store.handler(query=True)
+async def total(state) -> int:
+    return await add_to(state, totals, 1) - 1
+
+
+@store.handler
+async def swap(state, person: Person) -> Person | None:
+    before = await state.get(people)
+    state.set(people, person)
+    return before
+
+
+async def ask(state, detail) -> int:
+    before = await state.get(totals) or 0
+    reader, writer = await asyncio.open_connection(*OUTSIDE)
+    try:
+        writer.write(f"{json.dumps(['ask', state.key, detail])}\n".encode())
+        state.set(totals, total := before + accepted(json.loads(await reader.read())))
+    finally:
+        writer.close()
+    return total
+
+
+store.handler(reads_outside=True)(ask)
+store.handler(name="ask-briefly", time_limit=0.2)(ask)
+
+
+async def act(state, operation):
+    match operation:
+        case ["quote", value]:
+            return value
+        case ["seq", *operations]:
+            return [await act(state, it) for it in operations]
+        case ["key"]:
+            return state.key
+        case ["get", row]:
+            return await state.get(rows[row])
+        case ["set", row, value]:
+            return state.set(rows[row], value)
+        case ["delete", row]:
+            return state.delete(rows[row])
+        case ["set-nan"]:
+            return state.set(ratios, float("nan"))
+        case ["text", length]:
+            return "x" * length
+        case ["take", amount, limit]:
+            return await state.take(rooms, amount, of=limit)
+        case ["give-back", amount]:
+            return state.give_back(rooms, amount)
+        case ["used"]:
+            return await state.used(rooms)
+        case ["take-any", count, capacity]:
+            return await state.take_any(seats, count, of=capacity)
+        case ["take-these", items]:
+            return await state.take_these(seats, items)
+        case ["put-back", items]:
+            return state.put_back(seats, items)
+        case ["taken"]:
+            return await state.taken(seats)
+        case ["fail" | "fail-keeping-writes" as how, reason]:
+            raise Failure(reason, keep_writes=how != "fail")
+        case ["by-build", operations]:
+            return await act(state, operations[BUILD])
+    return misbehave(operation[0])
+
+
+store.handler(act)
+
+bank = Service("bank")
+receipts = bank.value("receipts")
+
+
+def request(*message):
+    """Blocks, as many clients of external systems do."""
+    with socket.create_connection(OUTSIDE) as connection, connection.makefile("rb") as answer:
+        connection.sendall(f"{json.dumps(message)}\n".encode())
+        return json.load(answer)
+
+
+async def record(state, name, answer):
+    state.set(receipts, answer)
+    return accepted(answer, keep_writes=True)
+
+
+@bank.handler(query=True)
+async def receipt(state):
+    return await state.get(receipts)
+
+
+for effect, time_limit in ("charge", None), ("charge-briefly", 0.5):
+    bank.at_most_once(
+        effect,
+        call=lambda name: request("charge", name, None),
+        resolve=lambda name: request("resolve", name, None),
+        record=record,
+        time_limit=time_limit,
+    )
+for effect, most in ("send", 3), ("send-for-ever", None):
+    bank.idempotent(effect, call=lambda name, it: accepted(request("send", name, it.idempotency_key)), attempts=most)
+
+flows = Service("flows")
+note = Signal("note", object)
+
+
+@flows.workflow(expose=True, signals=[note])
+async def script(flow, operation):
+    return await run(flow, operation)
+
+
+@flows.workflow(expose=True, signals=[note])
+async def hold(flow, person: Person) -> Person:
+    await flow.signal(note)
+    return person
+
+
+async def run(flow, operation):
+    match operation:
+        case ["quote", value]:
+            return value
+        case ["seq", *operations]:
+            return [await run(flow, it) for it in operations]
+        case ["all", *operations]:
+            return await asyncio.gather(*(run(flow, it) for it in operations))
+        case ["race", *sides]:
+            tasks = [asyncio.create_task(run(flow, it)) for it in sides]
+            _, losers = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+            for loser in losers:
+                loser.cancel()
+            return next(it for it in tasks if it not in losers).result()
+        case ["timeout", milliseconds, work]:
+            try:
+                async with asyncio.timeout(milliseconds / 1000):
+                    return await run(flow, work)
+            except TimeoutError:
+                return "timed out"
+        case ["abandon", abandoned, awaited]:
+            asyncio.create_task(run(flow, abandoned))  # noqa: RUF006
+            return await run(flow, awaited)
+        case ["chain", input, steps, attempts]:
+            chain = flow.chain(input, retry=attempts and Retry(attempts, first_pause=0.001))
+            for name, key, undo in steps:
+                chain = chain.step(step(name), key=key, undo=undo and step(undo))
+            return await chain
+        case ["undo", name, key, input]:
+            return flow.undo_with(step(name), input, key=key)
+        case ["compensate"]:
+            return await flow.compensate()
+        case ["fail", reason]:
+            raise Failure(reason)
+        case ["catch", work]:
+            try:
+                return await run(flow, work)
+            except Failure as failure:
+                return {"kind": failure.kind, "reason": failure.reason, "in_doubt": failure.in_doubt}
+        case ["sleep", milliseconds]:
+            return await flow.sleep(milliseconds / 1000)
+        case ["signal"]:
+            return await flow.signal(note)
+        case ["child", id, input]:
+            return await flow.child(script, input, id=id)
+        case ["spawn", id, input]:
+            return await flow.spawn(script, input, id=id)
+        case ["continue-as", input]:
+            return await flow.continue_as(input)
+        case ["shielded", work]:
+            return await run(flow.shielded(), work)
+        case ["accounted-for", work]:
+            return await run(flow.accounted_for(), work)
+        case ["id"]:
+            return flow.id
+        case ["now"]:
+            return round(flow.now().timestamp() * 1000)
+        case ["random"]:
+            return flow.random()
+        case ["tell", key, work]:
+            return await flow.call(step("store/ask"), await run(flow, work), key=key)
+        case ["patched", new, old]:
+            return await run(flow, new if flow.patched("change") else old)
+        case ["was-patched", new, old]:
+            return await run(flow, new if flow.was_patched("change") else old)
+        case ["retire-patch", new]:
+            flow.retire_patch("change")
+            return await run(flow, new)
+        case ["by-build", scripts]:
+            return await run(flow, scripts[BUILD])
+        case ["stray"]:
+            return await asyncio.Event().wait()
+    return misbehave(operation[0])
+
+
+def describe(status):
+    return dataclasses.asdict(status) | {"leftovers": status.leftovers or ""}
+
+
+def make(client, method, name, id, rest):
+    service, short_name = name.split("/")
+    workflow = Service.elsewhere(service).workflow(short_name)
+    match method:
+        case "run" | "result" | "cancel":
+            return getattr(client, method)(workflow, *rest, id=id)
+        case "start" | "status":
+            return describe(getattr(client, method)(workflow, *rest, id=id))
+        case "signal":
+            return client.signal(workflow, note, rest[1], id=id, signal_id=rest[0])
+        case "query":
+            return client.query(step(name), key=id)
+    raise ValueError(f"there is no request `{method}`")
+
+
+def obey(patience):
+    with Client(patience=patience) as client:
+        for line in sys.stdin:
+            try:
+                answer = "ok", make(client, *json.loads(line))
+            except RunFailed as error:
+                answer = "RunFailed", describe(error.status)
+            except ClientError as error:
+                answer = type(error).__name__, str(error)
+            print(json.dumps(answer), flush=True)
+
+
+if sys.argv[1] == "client":
+    obey(int(sys.argv[2]))
+else:
+    parser = argparse.ArgumentParser()
+    parser.add_argument("--longest-block", type=int)
+    parser.add_argument("services", nargs="+")
+    options = parser.parse_args(sys.argv[2:])
+    chosen = [it for it in (flows, store, bank, late) if it.name in options.services]
+    serve(*chosen, longest_block=options.longest_block)

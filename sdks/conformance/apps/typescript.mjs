@@ -1,0 +1,205 @@
+/** The conformance suite's application. `sdks/conformance/README.md` says what each part must do. */
+
+import net from "node:net";
+import process from "node:process";
+import { createInterface } from "node:readline";
+import { text } from "node:stream/consumers";
+import { parseArgs } from "node:util";
+
+import * as tidewater from "../../typescript/dist/index.js";
+// `JSON` would round the driver's largest integers.
+import { parse, stringify } from "../../typescript/dist/json.js";
+import * as z from "../../typescript/node_modules/zod/index.js";
+
+const { Client, ClientError, elsewhere, Failure, RunFailed, serve, service, signal, TimedOut } = tidewater;
+const BUILD = process.env.TIDEWATER_BUILD;
+
+function misbehave(how) {
+  if (how === "exit") process.exit(70);
+  if (how === "block") Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0);
+  throw new Error(how === "throw" ? "a bug" : `there is no operation \`${how}\``);
+}
+
+function interpreter(operations) {
+  const run = async (context, [name, ...rest]) => (all[name] ? all[name](context, ...rest) : misbehave(name));
+  const all = {
+    ...operations,
+    quote: (_, value) => value,
+    async seq(context, ...list) {
+      const results = [];
+      for (const operation of list) results.push(await run(context, operation));
+      return results;
+    },
+    fail: (_, reason) => Promise.reject(new Failure(reason)),
+    "by-build": (context, choices) => run(context, choices[BUILD]),
+  };
+  return run;
+}
+
+function step(fullName) {
+  const [owner, name] = fullName.split("/");
+  return elsewhere(owner).step(name);
+}
+
+async function request(message, signal) {
+  const socket = net.connect({ host: "127.0.0.1", port: process.env.OUTSIDE_PORT, signal });
+  socket.write(`${stringify(message)}\n`);
+  return parse(await text(socket));
+}
+
+function accepted(answer, keepWrites = false) {
+  if (!["busy", "declined", "closed"].includes(answer)) return answer;
+  throw new Failure(answer, { retryable: answer === "busy", keepWrites });
+}
+
+const Person = z.object({
+  name: z.string(),
+  serial: z.union([z.int(), z.bigint()]),
+  ...(BUILD === "new" && { nickname: z.string().nullable().default(null) }),
+});
+
+const [store, late] = [service("store"), service("late")];
+const [totals, lateTotals] = [store.value("totals"), late.value("totals")];
+const [rows, ratios, people] = [store.table("rows"), store.value("ratios"), store.value("people", Person)];
+const [rooms, seats] = [store.counter("rooms"), store.pool("seats")];
+
+async function addTo(state, row, amount) {
+  const total = ((await state.get(row)) ?? 0) + amount;
+  state.set(row, total);
+  return total;
+}
+
+async function ask(state, detail) {
+  const before = (await state.get(totals)) ?? 0;
+  const total = before + accepted(await request(["ask", state.key, detail], state.signal));
+  state.set(totals, total);
+  return total;
+}
+
+late.handler("add", { input: z.int() }, (state, amount) => addTo(state, lateTotals, amount));
+store.handler("add", { input: z.int() }, (state, amount) => addTo(state, totals, amount));
+store.handler("subtract", { input: z.int() }, async (state, amount) => void (await addTo(state, totals, -amount)));
+store.handler("total", { query: true }, async (state) => (await addTo(state, totals, 1)) - 1);
+store.handler("ask", { readsOutside: true }, ask);
+store.handler("ask-briefly", { timeLimitMs: 200 }, ask);
+store.handler("swap", { input: Person, output: Person.nullable() }, async (state, person) => {
+  const before = await state.get(people);
+  state.set(people, person);
+  return before ?? null;
+});
+store.handler(
+  "act",
+  interpreter({
+    key: (state) => state.key,
+    get: async (state, row) => (await state.get(rows.at(row))) ?? null,
+    set: (state, row, value) => state.set(rows.at(row), value) ?? null,
+    delete: (state, row) => state.delete(rows.at(row)) ?? null,
+    "set-nan": (state) => state.set(ratios, NaN),
+    text: (_, length) => "x".repeat(length),
+    take: (state, amount, of) => state.take(rooms, amount, { of }),
+    "give-back": (state, amount) => state.giveBack(rooms, amount) ?? null,
+    used: (state) => state.used(rooms),
+    "take-any": async (state, count, of) => (await state.takeAny(seats, count, { of })) ?? null,
+    "take-these": (state, items) => state.takeThese(seats, items),
+    "put-back": (state, items) => state.putBack(seats, items) ?? null,
+    taken: (state) => state.taken(seats),
+    "fail-keeping-writes": (_, reason) => Promise.reject(new Failure(reason, { keepWrites: true })),
+  }),
+);
+
+const bank = service("bank");
+const receipts = bank.value("receipts");
+const send = async (name, { idempotencyKey, signal }) =>
+  accepted(await request(["send", name, idempotencyKey], signal));
+const charge = {
+  call: (name, { signal }) => request(["charge", name, null], signal),
+  resolve: (name, { signal }) => request(["resolve", name, null], signal),
+  record(state, _, answer) {
+    state.set(receipts, answer);
+    return accepted(answer, true);
+  },
+};
+
+bank.handler("receipt", { query: true }, (state) => state.get(receipts));
+bank.atMostOnce("charge", charge);
+bank.atMostOnce("charge-briefly", { ...charge, timeLimitMs: 500 });
+bank.idempotent("send", { call: send, attempts: 3 });
+bank.idempotent("send-for-ever", { call: send });
+
+const flows = service("flows");
+const note = signal("note");
+
+/** Gives a handler for `catch` that passes other errors on. */
+const only = (kind, handle) => (error) => (error instanceof kind ? handle(error) : Promise.reject(error));
+
+const run = interpreter({
+  all: (flow, ...list) => Promise.all(list.map((it) => run(flow, it))),
+  race: (flow, ...sides) => flow.race(...sides.map((it) => () => run(flow, it))),
+  timeout: (flow, span, work) => flow.timeout(span, () => run(flow, work)).catch(only(TimedOut, () => "timed out")),
+  abandon(flow, abandoned, awaited) {
+    void run(flow, abandoned);
+    return run(flow, awaited);
+  },
+  chain: (flow, input, steps, attempts) =>
+    steps.reduce(
+      (chain, [name, key, undo]) => chain.step(step(name), { key, undo: undo ? step(undo) : undefined }),
+      flow.chain(input, { retry: attempts ? { attempts, firstPauseMs: 1 } : undefined }),
+    ),
+  undo: (flow, name, key, input) => flow.undoWith(step(name), input, { key }) ?? null,
+  compensate: (flow) => flow.compensate(),
+  catch: (flow, work) =>
+    run(flow, work).catch(only(Failure, ({ kind, reason, inDoubt }) => ({ kind, reason, in_doubt: inDoubt }))),
+  sleep: (flow, span) => flow.sleep(span),
+  signal: (flow) => flow.signal(note),
+  child: (flow, id, input) => flow.child(script, input, { id }),
+  spawn: (flow, id, input) => flow.spawn(script, input, { id }),
+  "continue-as": (flow, input) => flow.continueAs(input),
+  shielded: (flow, work) => run(flow.shielded(), work),
+  "accounted-for": (flow, work) => run(flow.accountedFor(), work),
+  id: (flow) => flow.id,
+  now: (flow) => flow.now().getTime(),
+  random: (flow) => flow.random(),
+  tell: async (flow, key, work) => flow.call(step("store/ask"), await run(flow, work), { key }),
+  patched: (flow, newer, older) => run(flow, flow.patched("change") ? newer : older),
+  "was-patched": (flow, newer, older) => run(flow, flow.wasPatched("change") ? newer : older),
+  "retire-patch": (flow, newer) => flow.retirePatch("change") ?? run(flow, newer),
+  stray: () => new Promise(() => {}),
+});
+
+const script = flows.workflow("script", { expose: true, signals: [note] }, run);
+flows.workflow("hold", { expose: true, signals: [note], input: Person, output: Person }, async (flow, person) => {
+  await flow.signal(note);
+  return person;
+});
+
+function describe({ state, output = null, reason, inDoubt = false, unreadSignals = [], leftovers, rollbacks = 0 }) {
+  const left = { unread_signals: unreadSignals.map(({ name, id }) => [name, id]), leftovers: leftovers ?? "" };
+  return { state, output, reason: state === "failed" ? reason : null, in_doubt: inDoubt, rollbacks, ...left };
+}
+
+async function obey(patienceMs) {
+  const client = new Client(undefined, { patienceMs });
+  for await (const line of createInterface({ input: process.stdin })) {
+    const [method, name, id, [first, second]] = parse(line);
+    const workflow = elsewhere(name.split("/")[0]).workflow(name.split("/")[1]);
+    const requests = {
+      run: () => client.run(workflow, first, { id }),
+      start: () => client.start(workflow, first, { id }).then(describe),
+      status: () => client.status(workflow, { id }).then(describe),
+      result: () => client.result(workflow, { id }),
+      signal: () => client.signal(workflow, note, second, { id, signalId: first }),
+      cancel: () => client.cancel(workflow, { id }),
+      query: () => client.query(step(name), { key: id }),
+    };
+    const answer = await requests[method]().then(
+      (value) => ["ok", value],
+      only(ClientError, (error) => [error.name, error instanceof RunFailed ? describe(error.status) : error.message]),
+    );
+    process.stdout.write(`${stringify(answer)}\n`);
+  }
+}
+
+const { values, positionals } = parseArgs({ options: { "longest-block": { type: "string" } }, allowPositionals: true });
+const [mode, ...rest] = positionals;
+const chosen = [flows, store, bank, late].filter(({ name }) => rest.includes(name));
+await (mode === "client" ? obey(rest[0] * 1000) : serve(chosen, { longestBlockMs: values["longest-block"] * 1000 }));

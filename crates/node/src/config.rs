@@ -2,8 +2,10 @@
 
 use std::{
     io,
+    net::IpAddr,
     path::PathBuf,
     sync::{Arc, atomic::AtomicBool},
+    time::Duration,
 };
 
 use tidewater_protocol::{Application, NodeId, Settings};
@@ -16,14 +18,25 @@ pub struct NodeConfig {
     pub id: NodeId,
     pub key: ClusterKey,
     pub membership: Membership,
-    /// Once this is set, the node hands its work over and stops.
-    pub stop: Arc<AtomicBool>,
+    pub stop: Stop,
+    /// The IP address to listen on, if it is not that of the node's place.
+    pub listen_on: Option<IpAddr>,
     pub data: PathBuf,
     /// Its `flush` is also the delay that the disk adds to every flush.
     pub settings: Settings,
     /// How many threads run shards. `None` suits them to the cores that the node has.
     pub threads: Option<usize>,
     pub application: Arc<Application>,
+}
+
+/// How a node is told to stop.
+#[derive(Clone, Default)]
+pub struct Stop {
+    /// Once this is set, the node hands its work over and stops.
+    pub is_asked: Arc<AtomicBool>,
+    /// For how long it then still takes requests, so that a load balancer can see that it is not ready. Likewise for a restart.
+    pub notice: Duration,
+    pub is_without_notice: Arc<AtomicBool>,
 }
 
 /// What a node learns of its cluster outside any shard's log, and must still know at its next start.

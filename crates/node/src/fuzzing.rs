@@ -25,8 +25,14 @@ use crate::{
 pub fn greet(mut bytes: &[u8]) {
     let key = ClusterKey { cluster: "fuzzed".into(), secret: [1; 32], tls: None };
     let addresses = [([127, 0, 0, 1], 0).into(); 3].into();
-    let identity =
-        Identity { node: NodeId(0), key, addresses, layout_version: Default::default(), tenancies: Default::default() };
+    let identity = Identity {
+        node: NodeId(0),
+        key,
+        addresses,
+        names: vec![],
+        layout_version: Default::default(),
+        tenancies: Default::default(),
+    };
     assert!(!matches!(Handshake::new(&identity, None).advance(&identity, &mut bytes, |_| {}), Ok(Some(_))));
 }
 

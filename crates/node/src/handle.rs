@@ -1,7 +1,10 @@
 //! The way into a running node, from any thread.
 
 use std::{
-    sync::{Arc, OnceLock, atomic::Ordering::Relaxed},
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::{Duration, Instant},
 };
 
@@ -61,6 +64,8 @@ pub(crate) struct Shared {
     pub route_posts: Mutex<Vec<Post>>,
     pub founded_cluster: OnceLock<String>,
     pub workers: Directory,
+    node: NodeId,
+    pub is_leaving: AtomicBool,
 }
 
 impl Handle {
@@ -83,6 +88,8 @@ impl Handle {
             route_posts,
             founded_cluster: OnceLock::new(),
             workers: Directory::default(),
+            node,
+            is_leaving: AtomicBool::new(false),
         }))
     }
 
@@ -207,6 +214,16 @@ impl Handle {
             self.0.route_posts.lock().push(Post::of_this_thread());
         }
         errand.visit()
+    }
+
+    /// This node's place in the layout.
+    pub fn id(&self) -> NodeId {
+        self.0.node
+    }
+
+    /// Whether the node has been told to stop or restart.
+    pub fn is_leaving(&self) -> bool {
+        self.0.is_leaving.load(Relaxed)
     }
 
     /// The newest that this node knows.

@@ -75,6 +75,8 @@ pub struct Host {
     pub(crate) is_restarting: bool,
     pub(crate) restart: Option<Restart>,
     serving: Option<Ingress>,
+    /// Keeps the ingress's port open through a restart, so that connections wait there and none is refused.
+    kept_port: Option<TcpListener>,
     pub(crate) async_side: AsyncSide,
     pub(crate) files: Arc<Files>,
     // Claimed by `start`, and held until they are first used.
@@ -96,9 +98,12 @@ impl Host {
         let files = Files::new(file_limit, config.application.catalog());
         let handle = Handle::new(config.id, shape.clone(), cores.shard_threads, memory);
         handle.0.announcer.own.get_or_init(|| (config.id, config.application.catalog().clone()));
+        let listener = Some(listen(place.listen, &config)?);
+        let kept_port = place.ingress.map(|address| listen(address, &config)).transpose()?;
         let mut host = Host {
-            listener: Some(listen(place.listen)?),
-            ingress: place.ingress.map(listen).transpose()?,
+            listener,
+            ingress: kept_port.as_ref().map(TcpListener::try_clone).transpose()?,
+            kept_port,
             clock: handle.0.clock,
             handle,
             async_side: AsyncSide::start(cores.async_threads, memory, config.application.code(), &files)?,
@@ -170,7 +175,7 @@ impl Host {
     /// Returns only when the node has been told to leave. The process must then end, or start anew, at once.
     pub fn run(&mut self) -> Departure {
         let mut backoff = FIRST_BACKOFF;
-        while !self.is_restarting && !self.config.stop.load(Relaxed) {
+        while !self.is_restarting && !self.config.stop.is_asked.load(Relaxed) {
             let born = Instant::now();
             // Nothing that a panic could leave half changed outlives it: the next boot starts from the disk.
             let Err(cause) = catch_unwind(AssertUnwindSafe(|| self.live())).unwrap_or(Err(Fault::Panic)) else { break };
@@ -183,7 +188,13 @@ impl Host {
             thread::sleep(backoff);
             backoff = (2 * backoff).min(LONGEST_BACKOFF);
         }
-        if self.config.stop.load(Relaxed) { Departure::Stop } else { Departure::Restart }
+        if self.config.stop.is_asked.load(Relaxed) {
+            return Departure::Stop;
+        }
+        if let Some(Err(error)) = self.kept_port.as_ref().map(socket::bequeath) {
+            tracing::warn!("the ingress's port closes for the restart: {error}");
+        }
+        Departure::Restart
     }
 
     /// For any thread: a number that changes unless the main thread is stuck. Slow code that has time left is not.
@@ -201,7 +212,7 @@ impl Host {
         let (mut disk, recovered) = self.disk.take().map_or_else(|| self.open_disk(), Ok)?;
         disk.inspect_tables()?;
         let address = self.place().listen;
-        let listener = listener.map_or_else(|| listen(address), Ok)?;
+        let listener = listener.map_or_else(|| listen(address, &self.config), Ok)?;
         tracing::info!(%address, flushes = recovered.flushes.len(), saved_shards = recovered.heads.len(), "booting");
         Driver::boot(self, listener, disk, recovered)?.run()
     }
@@ -212,6 +223,7 @@ impl Host {
 
     pub(crate) fn close_ingress(&mut self) {
         self.serving.iter_mut().for_each(Ingress::close);
+        self.kept_port.take_if(|_| !self.is_restarting);
     }
 
     pub(crate) fn is_ingress_closed(&self) -> bool {
@@ -271,7 +283,11 @@ pub(crate) fn check_file_limit(limit: usize, node: NodeId, layout: &Layout) -> R
     if limit < needed { Err(StartError::TooFewFiles { replicas, needed, limit }) } else { Ok(limit) }
 }
 
-fn listen(address: SocketAddr) -> Result<TcpListener, StartError> {
+fn listen(listed: SocketAddr, config: &NodeConfig) -> Result<TcpListener, StartError> {
+    let address = SocketAddr::new(config.listen_on.unwrap_or(listed.ip()), listed.port());
+    if let Some(listener) = socket::inherited(address) {
+        return Ok(listener);
+    }
     let is_in_use = |error: &io::Error| error.kind() == io::ErrorKind::AddrInUse;
     outwait_predecessor(|| socket::listen(address), is_in_use).map_err(|source| {
         if is_in_use(&source) { StartError::PortInUse(address) } else { StartError::Listen { address, source } }

@@ -30,7 +30,7 @@ pub use cluster::{
     generation::Generations,
     topology::{Place, Topology},
 };
-pub use config::{ClusterKey, Membership, NodeConfig};
+pub use config::{ClusterKey, Membership, NodeConfig, Stop};
 pub use driver::Departure;
 pub use handle::Handle;
 pub use host::{Host, StartError};
@@ -42,8 +42,9 @@ pub use memory::{
 pub use metrics::{answers::Answers, counters::Counters, refusals::Refused};
 pub use net::{
     expiry::Expiry,
+    names::resolve,
     socket::make_room_for_files,
-    tls::{Tls, TlsError, cryptography, trusting},
+    tls::{HostName, Tls, TlsError, cryptography, trusting},
     workers::{
         directory::{ConnectedWorker, EndpointCounters},
         token::WorkerKey,

@@ -4,20 +4,17 @@ use std::{
     convert::Infallible,
     net::IpAddr,
     path::PathBuf,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
+    sync::{Arc, atomic::Ordering::Relaxed},
     thread,
     time::Duration,
 };
 
 use hyper::service::{Service, service_fn};
-use tidewater_node::{ClusterKey, Departure, Host, NodeConfig, Tls};
+use tidewater_node::{ClusterKey, Departure, Host, NodeConfig, Stop};
 
 use crate::{
     Application, Client, Error, Layout, NodeId, ShardId,
-    cluster::{Certificates, Folder, PidFile, Place, Plan, Stage, check_services, membership, peers},
+    cluster::{Folder, PidFile, Place, Plan, Renewal, Stage, check_services, membership, peers},
     http::{Ingress, Request, Routes, Token, WithWorkers, guarded, operator},
     own_path::own_path,
     remote::Remote,
@@ -44,7 +41,8 @@ pub struct NodeArgs {
 impl NodeArgs {
     /// The address of the node's machine, for an application that connects from it as the node itself does.
     pub fn machine_address(&self) -> Result<IpAddr, Error> {
-        Ok(self.find_in(&Folder::at(&self.dir)?.plan()?)?.1.listen.ip())
+        let plan = Folder::at(&self.dir)?.plan()?;
+        Ok(plan.as_bound(self.find_in(&plan)?.1.listen).ip())
     }
 
     fn find_in<'a>(&self, plan: &'a Plan) -> Result<(NodeId, &'a Place), Error> {
@@ -69,7 +67,7 @@ pub fn run_node<R: Routes>(
     let folder = Folder::at(&args.dir)?;
     let (plan, secret) = (plan_with_services(&folder, &args.name, &application)?, folder.secret()?);
     let (id, place) = args.find_in(&plan)?;
-    let tls = plan.tls.then(|| load_certificates(&folder, &plan, place)).transpose()?;
+    let tls = plan.tls.then(|| Renewal::new(&folder, &plan, place).load_and_watch()).transpose()?;
     folder.keep_up("run")?;
     let running = PidFile::claim(&folder.pid_file(&args.name), &args.name, PREDECESSOR_GONE)?;
     running.sign(std::process::id());
@@ -82,7 +80,7 @@ pub fn run_node<R: Routes>(
         tidewater_storage::take_for_lost_if_empty(&data).map_err(Error::file(&data))?;
     }
 
-    let (stop, shape) = (Arc::new(AtomicBool::new(false)), plan.shape());
+    let (stop, shape) = (Stop { notice: plan.stop_notice(), ..Stop::default() }, plan.shape());
     // Asked now, because the answer is another once a new build has taken the path.
     let program = own_path()?;
     let config = NodeConfig {
@@ -94,6 +92,7 @@ pub fn run_node<R: Routes>(
         threads: plan.tuning.threads.map(|count| count as usize),
         application: Arc::new(application),
         stop: stop.clone(),
+        listen_on: plan.tuning.listen,
     };
     let mut host = Host::start(config, shape)?;
     if !has_had_data {
@@ -101,12 +100,12 @@ pub fn run_node<R: Routes>(
     }
     // The process keeps its id, so whatever looks after it need not know.
     let rerun = Arc::new(Rerun::prepare(program));
-    let (in_an_emergency, is_stopping) = (rerun.clone(), stop.clone());
+    let (in_an_emergency, is_stopping) = (rerun.clone(), stop.is_asked.clone());
     host.restart_with(&note_from_last_life(), move |note| {
         _ = if is_stopping.load(Relaxed) { stopping::end() } else { in_an_emergency.with_note(note) };
         std::process::abort()
     });
-    stopping::on_signal(stop, host.signs_of_life()).map_err(Error::System)?;
+    stopping::on_signal(&stop, host.signs_of_life()).map_err(Error::System)?;
     let token = Token::new(&secret.operator_token(), &secret.client_token());
     let checker = token.clone();
     host.serve_http(move |headers| checker.caller(headers).is_ok(), |handle| answerer(handle, token, routes))?;
@@ -126,19 +125,6 @@ fn plan_with_services(folder: &Folder, node: &str, application: &Application) ->
     let found = peers::ask(&Remote::new(&plan, folder)?, is_enough).ok_or(lacking)?;
     folder.save_founded(&found.shape.keeping(&plan.places))?;
     folder.plan()
-}
-
-/// A node takes up renewed certificates whenever it starts, so that `restart` brings them in. If they cannot be used it
-/// does not start, and a rolling restart stops there.
-fn load_certificates(folder: &Folder, plan: &Plan, place: &Place) -> Result<Tls, Error> {
-    let (own, machine, address) = (folder.certificates(), plan.certified_machine(), place.listen.ip());
-    let Some(issued) = plan.issued_certificates.clone().map(Certificates) else { return own.load(machine, address) };
-    // Another of the machine's nodes may be halfway through the copy.
-    let _held = folder.lock()?;
-    if issued.has_news_for(&own, machine) || own.load(machine, address).is_err() {
-        issued.copy_to(&own, machine, address)?;
-    }
-    own.load(machine, address)
 }
 
 /// A disk that fails at the first start is tried again while the process runs, so its data may come later.

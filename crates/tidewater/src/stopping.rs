@@ -1,25 +1,22 @@
 //! The signals that stop a node.
 
-use std::{
-    io,
-    sync::{Arc, atomic::AtomicBool},
-    thread,
-    time::Duration,
-};
+use std::{io, thread, time::Duration};
 
 use signal_hook::{
     consts::{SIGINT, SIGTERM},
     iterator::Signals,
 };
+use tidewater_node::Stop;
 
 /// A stop may rightly take minutes, so whoever waits for it cannot tell that the node is stuck. The node can.
 const LONGEST_TURN: Duration = Duration::from_secs(5);
 
-/// Ctrl-C reaches a node as well as its `up`, so SIGINT counts too. The `signs_of_life` are those of the thread that reads `stop`.
-pub fn on_signal(stop: Arc<AtomicBool>, signs_of_life: impl Fn() -> u64 + Send + 'static) -> io::Result<()> {
+/// SIGINT stops a node too, and gives no notice, since whoever presses Ctrl-C is waiting. The `signs_of_life` are those of the thread that reads `stop`.
+pub fn on_signal(stop: &Stop, signs_of_life: impl Fn() -> u64 + Send + 'static) -> io::Result<()> {
     let mut signals = Signals::new([SIGINT, SIGTERM])?;
+    signal_hook::flag::register(SIGINT, stop.is_without_notice.clone())?;
     for signal in [SIGINT, SIGTERM] {
-        signal_hook::flag::register(signal, stop.clone())?;
+        signal_hook::flag::register(signal, stop.is_asked.clone())?;
     }
     let watch = move || {
         signals.forever().next();

@@ -46,8 +46,12 @@ static SERVER: LazyLock<Server> = LazyLock::new(|| {
     let mut services = skylark::layout::plan_for_this_host();
     services.push(ServicePlan { name: "desk".into(), shards: 1, nodes: 3, beside: None });
     let layout = Layout::plan(&["a", "b", "c"].map(String::from), &services).expect("the layout is sound");
-    let place =
-        |machine: &String| Place { machine: machine.clone(), listen: ([127, 0, 0, 1], 1).into(), ingress: None };
+    let place = |machine: &String| Place {
+        machine: machine.clone(),
+        listen: ([127, 0, 0, 1], 1).into(),
+        ingress: None,
+        host_name: None,
+    };
     let places = layout.nodes.iter().map(|node| place(&layout.machines[node.machine])).collect();
     let node = fuzzing::node_that_is_down(Topology { layout, places });
     let routes = |it: Ingress| Both(skylark::api::Api(it.clone()), Api::default().workflow(&ERRAND).routes(it));

@@ -17,6 +17,8 @@ use std::{
 use serde::{Deserialize, Serialize};
 use tidewater_protocol::{Layout, LayoutError, LayoutV1, NodeId, codec};
 
+use crate::HostName;
+
 /// One that is read, be it from a peer, a backup or over HTTP, has passed [`Topology::check`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "Unchecked")]
@@ -45,12 +47,30 @@ impl TryFrom<Unchecked> for Topology {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Place {
     pub machine: String,
+    /// With a `host_name`, the IP address is only the last that the name had, and is unspecified if it never had one.
     pub listen: SocketAddr,
     /// Where it serves HTTP, if it does.
     pub ingress: Option<SocketAddr>,
+    #[serde(default)]
+    pub host_name: Option<String>,
 }
 
 impl Place {
+    /// What others dial, and what its machine's certificate must be for.
+    pub fn host(&self) -> HostName {
+        self.host_name.clone().and_then(|name| name.try_into().ok()).unwrap_or(self.listen.ip().into())
+    }
+
+    /// One of its addresses as `host:port`, which stays true if it is known by a name and moves.
+    pub fn authority_of(&self, address: SocketAddr) -> String {
+        self.host_name.as_ref().map_or_else(|| address.to_string(), |name| format!("{name}:{}", address.port()))
+    }
+
+    /// Where other nodes and workers dial it.
+    pub fn link_authority(&self) -> String {
+        self.authority_of(self.listen)
+    }
+
     /// Every address that the node listens on.
     pub fn addresses(&self) -> impl Iterator<Item = SocketAddr> + use<> {
         [self.listen].into_iter().chain(self.ingress)
@@ -65,7 +85,10 @@ impl Topology {
     /// The form that the coordinator stores and a backup's checksum covers. Like [`Layout::frozen_bytes`], it never changes.
     pub fn frozen_bytes(&self) -> Vec<u8> {
         let mut bytes = codec::encode(&LayoutV1::from(self.layout.clone())).to_vec();
-        let place = |Place { machine, listen, ingress }| (machine, listen, ingress);
+        // A machine's name has no slash, so the host's name can follow one.
+        let place = |Place { machine, listen, ingress, host_name }| {
+            (host_name.into_iter().fold(machine, |machine, host| format!("{machine}/{host}")), listen, ingress)
+        };
         codec::append(&Vec::from_iter(self.places.iter().cloned().map(place)), &mut bytes);
         self.layout.append_later_fields(&mut bytes);
         bytes
@@ -74,7 +97,10 @@ impl Topology {
     pub fn from_frozen_bytes(mut bytes: &[u8]) -> Result<Topology, LayoutError> {
         let (layout, places): (LayoutV1, Vec<_>) = codec::take(&mut bytes).map_err(|_| LayoutError::Unsound)?;
         let layout = Layout::from(layout).with_later_fields(bytes).map_err(|_| LayoutError::Unsound)?;
-        let place = |(machine, listen, ingress)| Place { machine, listen, ingress };
+        let place = |(names, listen, ingress): (String, _, _)| match names.split_once('/') {
+            Some((machine, host)) => Place { machine: machine.into(), listen, ingress, host_name: Some(host.into()) },
+            None => Place { machine: names, listen, ingress, host_name: None },
+        };
         Unchecked { layout, places: places.into_iter().map(place).collect() }.try_into()
     }
 
@@ -146,7 +172,7 @@ mod tests {
     use super::*;
 
     fn three_nodes() -> Topology {
-        let place = Place { machine: "a".into(), listen: ([127, 0, 0, 1], 1).into(), ingress: None };
+        let place = Place { machine: "a".into(), listen: ([127, 0, 0, 1], 1).into(), ingress: None, host_name: None };
         let layout = Layout::plan(&["a", "b", "c"].map(String::from), &[]).unwrap();
         Topology { layout, places: vec![place; 3] }
     }
@@ -161,6 +187,13 @@ mod tests {
         assert!(is_read(|_| {}));
         assert!(!is_read(|shape| shape.places.truncate(2)));
         assert!(!is_read(|shape| shape.layout.nodes[2].name = "..".into()));
+    }
+
+    #[test]
+    fn host_names_survive_freezing() {
+        let mut shape = three_nodes();
+        shape.places[1].host_name = Some("pod-1.test".into());
+        assert_eq!(Topology::from_frozen_bytes(&shape.frozen_bytes()), Ok(shape));
     }
 
     #[test]

@@ -1,6 +1,6 @@
 //! Stopping without loss: the node hands over what it leads, and answers the clients that it has taken in.
 
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
 use tidewater_protocol::{Input, MILLISECOND, Micros, NodeId, SECOND};
 
@@ -22,7 +22,8 @@ pub enum Departure {
 }
 
 pub struct Leaving {
-    since: Micros,
+    notice_ends: Micros,
+    has_closed_ingress: bool,
     /// When it last led something.
     led: Micros,
 }
@@ -41,14 +42,17 @@ impl Driver<'_> {
     fn begin_leaving(&mut self, now: Micros) {
         if self.leaving.is_none() {
             tracing::info!("handing over, in order to stop");
-            self.leaving = Some(Leaving { since: now, led: now });
-            self.host.close_ingress();
+            let stop = &self.host.config.stop;
+            let gives_notice = !stop.is_without_notice.load(SeqCst) && !self.host.is_ingress_closed();
+            let notice_ends = now + if gives_notice { stop.notice.as_micros() as Micros } else { 0 };
+            self.leaving = Some(Leaving { notice_ends, has_closed_ingress: false, led: now });
+            self.host.handle.0.is_leaving.store(true, Relaxed);
             self.give(now, Input::Leave);
         }
     }
 
     pub(super) fn has_left(&mut self) -> bool {
-        if self.leaving.is_none() && !self.host.config.stop.load(Relaxed) {
+        if self.leaving.is_none() && !self.host.config.stop.is_asked.load(SeqCst) {
             return false;
         }
         let now = self.host.clock.now();
@@ -58,8 +62,13 @@ impl Driver<'_> {
             leaving.led = now;
         }
         let calling = self.host.mailboxes().iter().map(|it| it.progress.last_calling.load(Relaxed));
-        if now >= calling.fold(leaving.since, Micros::max) + TIMEOUT + TIMEOUT_FLUSHES * self.host.config.settings.flush
-        {
+        let busy_until = calling.fold(leaving.notice_ends, Micros::max);
+        // In a restart, new connections wait for the next process. So they are served for as long as calls hold this one up.
+        let closes = if self.host.is_restarting { busy_until + LINGER } else { leaving.notice_ends };
+        if now >= closes && !std::mem::replace(&mut leaving.has_closed_ingress, true) {
+            self.host.close_ingress();
+        }
+        if now >= busy_until + TIMEOUT + TIMEOUT_FLUSHES * self.host.config.settings.flush {
             tracing::warn!(still_leads = leaving.led == now, "stopping, though the handover is not complete");
             return true;
         }

@@ -138,8 +138,9 @@ impl<'host> Driver<'host> {
             keep_memory_small();
         }
         let addresses = shape.places.iter().map(|place| place.listen).collect();
-        let links =
+        let mut links =
             Links::new(config.id, config.key.clone(), addresses, listener, host.poller.registry()?, host.waker())?;
+        links.learn_names(&shape.places);
         links.accept_workers(WorkerPort {
             node: config.id,
             handle: host.handle.clone(),
@@ -178,8 +179,7 @@ impl<'host> Driver<'host> {
             )?;
         }
         let handle = host.handle.clone();
-        let seals =
-            seals_for(&config.key, move |node| Some(handle.shape().places.get(usize::from(node.0))?.listen.ip()));
+        let seals = seals_for(&config.key, move |node| Some(handle.shape().places.get(usize::from(node.0))?.host()));
         Ok(Driver {
             shards: Shards::start(
                 part,

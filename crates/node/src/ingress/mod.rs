@@ -41,6 +41,7 @@ use crate::{
 const MOST_CONNECTIONS: usize = 65_536;
 const MOST_STRANGERS: usize = 1_024;
 const TLS_HANDSHAKE_TIME: Duration = Duration::from_secs(10);
+const TIME_FOR_A_FIRST_REQUEST: Duration = Duration::from_millis(250);
 
 /// A server that is running.
 pub struct Ingress {
@@ -113,7 +114,6 @@ where
     B: Body<Data = Bytes, Error: Into<Box<dyn Error + Send + Sync>>> + Unpin + Send + 'static,
 {
     let files = Arc::new(Semaphore::new(door.most_connections.min(MOST_CONNECTIONS)));
-    let tls = door.tls.map(|tls| TlsAcceptor::from(tls.ingress));
     let budget = Budget::for_routes(door.memory);
     for home in door.runtimes.iter().cycle() {
         let Ok(file) = files.clone().acquire_owned().await else { return };
@@ -121,7 +121,8 @@ where
         let file = (file, door.files.room_for_client().await);
         let (stream, _) = preauth::accept(&listener).await;
         let guest = Guest::new(room.enter(), door.credentials.clone(), home.clone());
-        let serving = serve(stream, tls.clone(), service.clone(), guest.clone(), budget.clone(), closed.clone());
+        let tls = door.tls.as_ref().map(|tls| TlsAcceptor::from(tls.current().ingress));
+        let serving = serve(stream, tls, service.clone(), guest.clone(), budget.clone(), closed.clone());
         guest.spawn(futures_util::FutureExt::map(serving, |()| drop(file)));
     }
 }
@@ -139,7 +140,12 @@ async fn serve<S, B>(
 {
     // One that was reset while it waited has no peer, though its greeting can still be read, and would be answered.
     let Ok(_) = socket::tune_client((&stream).into()).and_then(|()| stream.peer_addr()) else { return };
-    let closing = async { _ = closed.changed().await };
+    // A proxy that has just connected takes a hang-up before its first request for a failure of the server.
+    let spared_until = tokio::time::Instant::now() + TIME_FOR_A_FIRST_REQUEST;
+    let closing = async {
+        _ = closed.changed().await;
+        Box::pin(tokio::time::sleep_until(spared_until)).await;
+    };
     let Some(tls) = tls else {
         let stream = Rationed::new(stream, |stream| stream, guest.clone());
         return connection::serve(stream, service, Some(guest), budget, closing).await;

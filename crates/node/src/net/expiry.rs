@@ -1,10 +1,6 @@
 //! When certificates expire: those in a file, and those that another node shows.
 
-use std::{
-    fmt,
-    net::{SocketAddr, TcpStream},
-    time::Duration,
-};
+use std::{fmt, net::TcpStream, time::Duration};
 
 use rustls::{
     CertificateError, ClientConnection,
@@ -12,7 +8,7 @@ use rustls::{
 };
 use x509_parser::{parse_x509_certificate, time::ASN1Time};
 
-use crate::Tls;
+use crate::{Place, Tls};
 
 const SOON_SECONDS: i64 = 30 * 24 * 3_600;
 const TIMEOUT: Duration = Duration::from_secs(1);
@@ -27,10 +23,11 @@ impl Expiry {
     }
 
     /// Begins a link and drops it. `None` if the node does not answer, or is refused for another reason.
-    pub fn of_node(address: SocketAddr, tls: &Tls) -> Option<Expiry> {
+    pub fn of_node(place: &Place, tls: &Tls) -> Option<Expiry> {
+        let address = (crate::resolve(&place.host().to_str())?, place.listen.port()).into();
         let mut stream = TcpStream::connect_timeout(&address, TIMEOUT).ok()?;
         stream.set_read_timeout(Some(TIMEOUT)).ok()?;
-        let mut connection = ClientConnection::new(tls.dialling.clone(), address.ip().into()).ok()?;
+        let mut connection = ClientConnection::new(tls.current().dialling, place.host()).ok()?;
         let Err(error) = connection.complete_io(&mut stream) else {
             return Expiry::of(connection.peer_certificates()?);
         };

@@ -2,6 +2,7 @@
 
 pub mod expiry;
 pub mod links;
+pub mod names;
 pub mod open_files;
 pub mod preauth;
 pub mod short_chains;

@@ -1,6 +1,6 @@
 //! Signing what goes by a relay with the machine's key, so that the relay cannot make it up.
 
-use std::{net::IpAddr, sync::Arc};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_protocol::{NodeId, Signatures, codec};
 use x509_parser::parse_x509_certificate;
 
-use crate::{ClusterKey, TlsError};
+use crate::{ClusterKey, HostName, Tls, TlsError};
 
 /// Nothing that TLS signs with the same key begins so.
 const PURPOSE: &[u8] = b"Tidewater parcel";
@@ -48,35 +48,34 @@ impl Signet {
         Ok(Signet { signer, chain: chain.iter().map(|it| Bytes::copy_from_slice(it)).collect(), verifier, algorithms })
     }
 
-    /// The public key, if the authority has certified it for that address.
-    fn key_for(&self, address: IpAddr, chain: &[Bytes]) -> Option<Vec<u8>> {
+    /// The public key, if the authority has certified it for that host.
+    fn key_for(&self, host: &HostName, chain: &[Bytes]) -> Option<Vec<u8>> {
         let chain: Vec<_> = chain.iter().map(|it| CertificateDer::from(&it[..])).collect();
         let (own, intermediates) = chain.split_first()?;
-        self.verifier.verify_server_cert(own, intermediates, &address.into(), &[], UnixTime::now()).ok()?;
+        self.verifier.verify_server_cert(own, intermediates, host, &[], UnixTime::now()).ok()?;
         Some(parse_x509_certificate(own).ok()?.1.public_key().subject_public_key.data.to_vec())
     }
 }
 
 struct MachineSeals<AddressOf> {
-    signet: Arc<Signet>,
+    tls: Tls,
     /// A seal holds in no other cluster, though the two share their certificates.
     cluster_key: [u8; 32],
     address_of: AddressOf,
     /// The last good chain from each address, with its key. It is checked once, as a link's is.
-    known: FxHashMap<IpAddr, (Vec<Bytes>, Vec<u8>)>,
+    known: FxHashMap<HostName, (Vec<Bytes>, Vec<u8>)>,
 }
 
 /// Without TLS a machine has no key of its own, and can link as any node anyway.
 pub fn seals_for(
     key: &ClusterKey,
-    address_of: impl Fn(NodeId) -> Option<IpAddr> + 'static,
+    address_of: impl Fn(NodeId) -> Option<HostName> + 'static,
 ) -> Option<Box<dyn Signatures>> {
-    let (signet, cluster_key) =
-        (key.tls.as_ref()?.signet.clone(), blake3::keyed_hash(&key.secret, key.cluster.as_bytes()));
-    Some(Box::new(MachineSeals { signet, cluster_key: cluster_key.into(), address_of, known: FxHashMap::default() }))
+    let (tls, cluster_key) = (key.tls.clone()?, blake3::keyed_hash(&key.secret, key.cluster.as_bytes()));
+    Some(Box::new(MachineSeals { tls, cluster_key: cluster_key.into(), address_of, known: FxHashMap::default() }))
 }
 
-impl<AddressOf: Fn(NodeId) -> Option<IpAddr>> MachineSeals<AddressOf> {
+impl<AddressOf: Fn(NodeId) -> Option<HostName>> MachineSeals<AddressOf> {
     fn text(&self, (from, to): (NodeId, NodeId), content: &[u8]) -> Vec<u8> {
         let mut digest = blake3::Hasher::new_keyed(&self.cluster_key);
         digest.update(&from.0.to_le_bytes()).update(&to.0.to_le_bytes()).update(content);
@@ -86,18 +85,19 @@ impl<AddressOf: Fn(NodeId) -> Option<IpAddr>> MachineSeals<AddressOf> {
     fn check(&mut self, ends: (NodeId, NodeId), content: &[u8], seal: &[u8]) -> Option<()> {
         let (Seal { chain, scheme, signature }, address) = (codec::decode(seal).ok()?, (self.address_of)(ends.0)?);
         if self.known.get(&address).is_none_or(|(known, _)| *known != chain) {
-            let key = self.signet.key_for(address, &chain)?;
-            self.known.insert(address, (chain, key));
+            let key = self.tls.current().signet.key_for(&address, &chain)?;
+            self.known.insert(address.clone(), (chain, key));
         }
         let (key, text) = (&self.known[&address].1, self.text(ends, content));
-        let (_, algorithms) = self.signet.algorithms.mapping.iter().find(|it| it.0 == SignatureScheme::from(scheme))?;
+        let (_, algorithms) =
+            self.tls.current().signet.algorithms.mapping.iter().find(|it| it.0 == SignatureScheme::from(scheme))?;
         algorithms.iter().find_map(|algorithm| algorithm.verify_signature(key, &text, &signature).ok())
     }
 }
 
-impl<AddressOf: Fn(NodeId) -> Option<IpAddr>> Signatures for MachineSeals<AddressOf> {
+impl<AddressOf: Fn(NodeId) -> Option<HostName>> Signatures for MachineSeals<AddressOf> {
     fn seal(&self, ends: (NodeId, NodeId), content: &[u8]) -> Bytes {
-        let Signet { signer, chain, .. } = &*self.signet;
+        let Signet { signer, chain, .. } = &*self.tls.current().signet;
         let signature = signer.sign(&self.text(ends, content)).expect("the system supplies randomness").into();
         codec::encode(&Seal { chain: chain.clone(), scheme: signer.scheme().into(), signature })
     }
@@ -113,7 +113,6 @@ mod tests {
     use tidewater_protocol::{Detours, Input, Message, Settings, ShardId, message::ReplicaMessage};
 
     use super::*;
-    use crate::Tls;
 
     const VOTER: NodeId = NodeId(1);
     const RELAY: NodeId = NodeId(2);
@@ -127,15 +126,15 @@ mod tests {
         CertifiedIssuer::self_signed(params, KeyPair::generate().unwrap()).unwrap()
     }
 
-    fn address_of(node: NodeId) -> Option<IpAddr> {
-        (node.0 <= 3).then(|| [10, 0, 0, node.0 as u8].into())
+    fn address_of(node: NodeId) -> Option<HostName> {
+        (node.0 <= 3).then(|| std::net::IpAddr::from([10, 0, 0, node.0 as u8]).into())
     }
 
     fn machine_with(private: KeyPair, node: NodeId, authority: &Authority, cluster: &str) -> Box<dyn Signatures> {
         let address = address_of(node).unwrap();
         let certificate =
-            CertificateParams::new([address.to_string()]).unwrap().signed_by(&private, authority).unwrap();
-        let tls = Tls::new(&authority.pem(), &certificate.pem(), &private.serialize_pem(), address).unwrap();
+            CertificateParams::new([address.to_str().into()]).unwrap().signed_by(&private, authority).unwrap();
+        let tls = Tls::new(&authority.pem(), &certificate.pem(), &private.serialize_pem(), &address).unwrap();
         seals_for(&ClusterKey { cluster: cluster.into(), secret: [1; 32], tls: Some(tls) }, address_of).unwrap()
     }
 

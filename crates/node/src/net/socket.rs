@@ -3,7 +3,7 @@
 use std::{
     io,
     net::{IpAddr, SocketAddr, TcpListener, TcpStream},
-    os::fd::AsRawFd,
+    os::fd::{AsRawFd, BorrowedFd, FromRawFd, RawFd},
     time::Duration,
 };
 
@@ -16,6 +16,8 @@ use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
 
 /// The kernel lowers this to its own limit.
 const BACKLOG: i32 = 16_384;
+/// A node opens its ports before it has this many files.
+const MOST_EARLY_FILES: RawFd = 1_024;
 /// What is already on its way does not count, so a distant client or peer is no slower for it.
 #[cfg(target_os = "linux")]
 const UNSENT_BYTES: u32 = 64 << 10;
@@ -27,6 +29,25 @@ pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     socket.bind(&address.into())?;
     socket.listen(BACKLOG)?;
     Ok(socket.into())
+}
+
+/// A socket that listens on this address, and that the process's last program has [bequeathed](bequeath) to it.
+pub fn inherited(address: SocketAddr) -> Option<TcpListener> {
+    let is_it = |&descriptor: &RawFd| {
+        // SAFETY: it only asks for the flags, and fails if the descriptor is not open.
+        let has_survived_exec = unsafe { nix::libc::fcntl(descriptor, nix::libc::F_GETFD) } == 0;
+        // SAFETY: it is open, and nothing in this process owns it, so nothing closes it.
+        let bound_to = || SockRef::from(&unsafe { BorrowedFd::borrow_raw(descriptor) }).local_addr().ok()?.as_socket();
+        has_survived_exec && bound_to() == Some(address)
+    };
+    // SAFETY: the descriptors that this process has opened or taken over all close on exec, so this one has no owner.
+    let socket = unsafe { Socket::from_raw_fd((3..MOST_EARLY_FILES).find(is_it)?) };
+    socket.set_cloexec(true).ok().map(|()| socket.into())
+}
+
+/// Keeps the socket open through the process's next `exec`.
+pub fn bequeath(listener: &TcpListener) -> io::Result<()> {
+    SockRef::from(listener).set_cloexec(false)
 }
 
 /// Begins to connect. The source is this machine's own address, so that a packet filter can tell machines apart.

@@ -1,13 +1,14 @@
 //! A machine's certificates, made ready for its links and its ingress.
 
-use std::{net::IpAddr, sync::Arc};
+use std::sync::Arc;
 
+use parking_lot::Mutex;
 use rustls::{
     ClientConfig, RootCertStore, ServerConfig,
     client::{Resumption, WebPkiServerVerifier, verify_server_name},
     crypto::{CryptoProvider, ring},
     pki_types::{
-        CertificateDer, PrivateKeyDer,
+        CertificateDer, PrivateKeyDer, ServerName,
         pem::{self, PemObject},
     },
     server::{ParsedCertificate, VerifierBuilderError, WebPkiClientVerifier},
@@ -20,13 +21,16 @@ use crate::net::{
     signatures::Signet,
 };
 
+/// A DNS name or an IP address.
+pub type HostName = ServerName<'static>;
+
 #[derive(Debug, thiserror::Error)]
 pub enum TlsError {
     /// Without the parser's own words, which may quote the key.
     #[error("a file holds no certificate or key in PEM form")]
     NotPem,
-    #[error("the machine's certificate is not for its address, {0}")]
-    WrongAddress(IpAddr),
+    #[error("the machine's certificate is not for its address, {}", .0.to_str())]
+    WrongAddress(HostName),
     #[error(transparent)]
     Authority(#[from] VerifierBuilderError),
     #[error(transparent)]
@@ -39,26 +43,29 @@ impl From<pem::Error> for TlsError {
     }
 }
 
-/// It has no `Debug`, so that it cannot end up in a log.
+/// Clones share their certificates. It has no `Debug`, so that it cannot end up in a log.
 #[derive(Clone)]
-pub struct Tls {
-    pub(crate) dialling: Arc<ClientConfig>,
+pub struct Tls(pub(crate) Arc<Mutex<Configs>>);
+
+#[derive(Clone)]
+pub(crate) struct Configs {
+    pub dialling: Arc<ClientConfig>,
     /// Demands a certificate of the peer.
-    pub(crate) accepting: Arc<ServerConfig>,
+    pub accepting: Arc<ServerConfig>,
     /// Demands none: clients show a token instead.
-    pub(crate) ingress: Arc<ServerConfig>,
+    pub ingress: Arc<ServerConfig>,
     /// Workers do likewise.
-    pub(crate) workers: Arc<ServerConfig>,
-    pub(crate) signet: Arc<Signet>,
+    pub workers: Arc<ServerConfig>,
+    pub signet: Arc<Signet>,
 }
 
 impl Tls {
-    /// Takes PEM. The certificate must be for `address`, because that is what peers check.
-    pub fn new(authority: &str, certificate: &str, key: &str, address: IpAddr) -> Result<Tls, TlsError> {
+    /// Takes PEM. The certificate must be for `host`, because that is what peers check.
+    pub fn new(authority: &str, certificate: &str, key: &str, host: &HostName) -> Result<Tls, TlsError> {
         let provider = cryptography();
         let (chain, key) = (certificates(certificate)?, PrivateKeyDer::from_pem_slice(key.as_bytes())?);
-        if !is_for(&chain[0], address) {
-            return Err(TlsError::WrongAddress(address));
+        if !is_for(&chain[0], host) {
+            return Err(TlsError::WrongAddress(host.clone()));
         }
         check_length(&chain[1..])?;
         let roots = roots(authority)?;
@@ -82,13 +89,19 @@ impl Tls {
         let mut workers = ingress.clone();
         (workers.alpn_protocols, workers.send_tls13_tickets) = (vec![frames::ALPN.into()], 0);
         ingress.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
-        Ok(Tls {
-            dialling: dialling.into(),
-            accepting: accepting.into(),
-            ingress: ingress.into(),
-            workers: workers.into(),
-            signet,
-        })
+        let (dialling, accepting) = (dialling.into(), accepting.into());
+        let configs = Configs { dialling, accepting, ingress: ingress.into(), workers: workers.into(), signet };
+        Ok(Tls(Arc::new(Mutex::new(configs))))
+    }
+
+    /// Connections that are open keep the certificates that they began with.
+    pub fn replace_with(&self, renewed: &Tls) {
+        let configs = renewed.current();
+        *self.0.lock() = configs;
+    }
+
+    pub(crate) fn current(&self) -> Configs {
+        self.0.lock().clone()
     }
 }
 
@@ -111,8 +124,8 @@ pub fn cryptography() -> Arc<CryptoProvider> {
     Arc::new(ring::default_provider())
 }
 
-pub(crate) fn is_for(certificate: &CertificateDer, address: IpAddr) -> bool {
-    ParsedCertificate::try_from(certificate).is_ok_and(|parsed| verify_server_name(&parsed, &address.into()).is_ok())
+pub(crate) fn is_for(certificate: &CertificateDer, host: &HostName) -> bool {
+    ParsedCertificate::try_from(certificate).is_ok_and(|parsed| verify_server_name(&parsed, host).is_ok())
 }
 
 /// At least one.

@@ -44,7 +44,7 @@ impl Cores {
 }
 
 pub fn nodes_on_host_of(node: NodeId, shape: &Topology) -> usize {
-    let host = |place: &crate::Place| Some(place.listen.ip()).filter(|address| !address.is_loopback());
+    let host = |place: &crate::Place| (!place.listen.ip().is_loopback()).then(|| place.host());
     let own = host(&shape.places[usize::from(node.0)]);
     shape.places.iter().filter(|place| host(place) == own).count()
 }

@@ -9,7 +9,6 @@
 
 use std::{
     fs,
-    net::IpAddr,
     os::unix::fs::DirBuilderExt,
     path::{Path, PathBuf},
 };
@@ -18,7 +17,7 @@ use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair, KeyUsagePurpose,
     PKCS_ECDSA_P256_SHA256,
 };
-use tidewater_node::{Expiry, Tls};
+use tidewater_node::{Expiry, HostName, Tls};
 
 use super::private_file;
 use crate::Error;
@@ -64,9 +63,9 @@ impl Certificates {
         self.issue(Certificates::LOOPBACK, addresses.chain(["localhost".into()]).collect())
     }
 
-    /// Copies what one machine needs, and no other key. It copies nothing that the machine could not use at its `address`.
-    pub fn copy_to(&self, other: &Certificates, machine: &str, address: IpAddr) -> Result<(), Error> {
-        self.load(machine, address)?;
+    /// Copies what one machine needs, and no other key. It copies nothing that the machine could not use at its `host`.
+    pub fn copy_to(&self, other: &Certificates, machine: &str, host: &HostName) -> Result<(), Error> {
+        self.load(machine, host)?;
         if let Some(expiry) = self.expiry(machine).filter(Expiry::is_past) {
             return Err(self.error(format!("the certificate of machine {machine} {expiry}")));
         }
@@ -82,9 +81,15 @@ impl Certificates {
         differs(&certificate) || differs(AUTHORITY)
     }
 
-    pub fn load(&self, machine: &str, address: IpAddr) -> Result<Tls, Error> {
+    /// What a machine's files hold now, for noticing a change.
+    pub fn texts(&self, machine: &str) -> [Option<String>; 3] {
+        let [certificate, key] = machine_files(machine);
+        [AUTHORITY, &certificate, &key].map(|name| self.read(name).ok())
+    }
+
+    pub fn load(&self, machine: &str, host: &HostName) -> Result<Tls, Error> {
         let ([certificate, key], authority) = (machine_files(machine), self.authority()?);
-        Tls::new(&authority, &self.read(&certificate)?, &self.read(&key)?, address).map_err(|error| self.error(error))
+        Tls::new(&authority, &self.read(&certificate)?, &self.read(&key)?, host).map_err(|error| self.error(error))
     }
 
     pub fn expiry(&self, machine: &str) -> Option<Expiry> {

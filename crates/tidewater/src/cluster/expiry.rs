@@ -20,12 +20,12 @@ pub fn all_warnings(plan: &Plan, folder: &Folder) -> Vec<String> {
     }
     let (certificates, machine) = (folder.certificates(), plan.certified_machine());
     let mut warnings = own_warnings(&certificates, machine);
-    let tls = plan.local_nodes().next().and_then(|(_, place)| certificates.load(machine, place.listen.ip()).ok());
+    let tls = plan.local_nodes().next().and_then(|(_, place)| certificates.load(machine, &place.host()).ok());
     let Some(tls) = &tls else { return warnings };
     let others = plan.places.iter().filter(|place| !plan.is_local(place));
-    let others: BTreeMap<_, _> = others.map(|place| (&place.machine, place.listen)).collect();
+    let others: BTreeMap<_, _> = others.map(|place| (&place.machine, place)).collect();
     thread::scope(|scope| {
-        let ask = |(machine, address): (&String, _)| machine_warning(machine, Expiry::of_node(address, tls));
+        let ask = |(machine, place): (&String, _)| machine_warning(machine, Expiry::of_node(place, tls));
         let asked: Vec<_> = others.into_iter().map(|other| scope.spawn(move || ask(other))).collect();
         warnings.extend(asked.into_iter().filter_map(|answer| answer.join().ok()?));
     });
@@ -38,5 +38,5 @@ fn machine_warning(machine: &str, expiry: Option<Expiry>) -> Option<String> {
 
 fn warning(holder: &str, expiry: Option<Expiry>) -> Option<String> {
     let expiry = expiry.filter(Expiry::is_past_or_soon)?;
-    Some(format!("warning: the certificate of {holder} {expiry}; replace it, and run `restart --rolling`"))
+    Some(format!("warning: the certificate of {holder} {expiry}; replace it"))
 }

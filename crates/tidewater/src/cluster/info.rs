@@ -20,9 +20,9 @@ pub struct ClusterInfo {
     /// The bearer token for clients. It reaches no route of the operator's.
     #[serde(default)]
     pub client_token: String,
-    /// Where workers dial first: the address of every node.
+    /// Where workers dial first: `host:port` of every node.
     #[serde(default)]
-    pub worker_addresses: Vec<SocketAddr>,
+    pub worker_addresses: Vec<String>,
     /// A worker's token for all services.
     #[serde(default)]
     pub worker_token: String,

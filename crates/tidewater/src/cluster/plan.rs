@@ -1,7 +1,14 @@
 //! `plan.json`: the cluster's shape, addresses and settings. Once the cluster is founded, this is where its layout is
 //! kept, and neither a cluster file nor a new build changes it.
 
-use std::{collections::BTreeMap, io, net::SocketAddr, ops::RangeInclusive, path::PathBuf};
+use std::{
+    collections::BTreeMap,
+    io,
+    net::{IpAddr, SocketAddr},
+    ops::RangeInclusive,
+    path::PathBuf,
+    time::Duration,
+};
 
 use serde::{Deserialize, Serialize};
 use tidewater_protocol::{
@@ -56,6 +63,8 @@ pub struct Tuning {
     #[serde(default)]
     pub is_retention_inherited: bool,
     pub threads: Option<u64>,
+    pub stop_notice_s: Option<u64>,
+    pub listen: Option<IpAddr>,
     pub no_speculation: bool,
     #[serde(default)]
     pub no_timelines: bool,
@@ -134,11 +143,26 @@ impl Plan {
 
     /// Every address that those nodes listen on.
     pub fn local_addresses(&self) -> impl Iterator<Item = SocketAddr> {
-        self.local_nodes().flat_map(|(_, place)| place.addresses())
+        self.local_nodes().flat_map(|(_, place)| place.addresses()).map(|address| self.as_bound(address))
+    }
+
+    pub fn as_bound(&self, address: SocketAddr) -> SocketAddr {
+        SocketAddr::new(self.tuning.listen.unwrap_or(address.ip()), address.port())
+    }
+
+    /// Whether other hosts may be able to reach some node.
+    pub fn is_exposed(&self) -> bool {
+        let known = self.places.iter().map(|place| place.listen.ip()).filter(|address| !address.is_unspecified());
+        known.chain(self.tuning.listen).any(|address| !address.is_loopback())
+    }
+
+    pub fn stop_notice(&self) -> Duration {
+        Duration::from_secs(self.tuning.stop_notice_s.unwrap_or(if self.is_exposed() { 5 } else { 1 }))
     }
 
     pub fn ingress_url(&self, place: &Place) -> Option<String> {
-        place.ingress.map(|address| format!("{}://{address}", if self.tls { "https" } else { "http" }))
+        let scheme = if self.tls { "https" } else { "http" };
+        place.ingress.map(|address| format!("{scheme}://{}", place.authority_of(address)))
     }
 
     pub fn ingress_urls(&self) -> Vec<String> {
@@ -146,9 +170,9 @@ impl Plan {
     }
 
     /// This machine's come first, so that its workers have a seed close by.
-    pub fn worker_addresses(&self) -> Vec<SocketAddr> {
+    pub fn worker_addresses(&self) -> Vec<String> {
         let (local, others): (Vec<_>, Vec<_>) = self.places.iter().partition(|place| self.is_local(place));
-        local.into_iter().chain(others).map(|place| place.listen).collect()
+        local.into_iter().chain(others).map(Place::link_authority).collect()
     }
 
     pub fn is_local(&self, place: &Place) -> bool {
@@ -162,6 +186,7 @@ impl Tuning {
     pub const ELECTION_MS: RangeInclusive<u64> = 30..=60_000;
     pub const REPLACE_AFTER_S: RangeInclusive<u64> = 1..=31_536_000;
     pub const RETENTION_HOURS: RangeInclusive<u64> = 1..=876_000;
+    pub const STOP_NOTICE_S: RangeInclusive<u64> = 0..=60;
     pub const THREADS: RangeInclusive<u64> = 1..=ThreadId::LIMIT as u64;
 
     pub fn or(self, fallback: Tuning) -> Tuning {
@@ -175,6 +200,8 @@ impl Tuning {
                 .retention_hours
                 .map_or(fallback.is_retention_inherited, |_| self.is_retention_inherited),
             threads: self.threads.or(fallback.threads),
+            stop_notice_s: self.stop_notice_s.or(fallback.stop_notice_s),
+            listen: self.listen.or(fallback.listen),
             no_speculation: self.no_speculation || fallback.no_speculation,
             no_timelines: self.no_timelines || fallback.no_timelines,
         }
@@ -247,7 +274,8 @@ mod tests {
     #[test]
     fn a_plan_in_format_4_keeps_its_id_and_layout_and_gets_a_stage() {
         let layout = Layout::plan(&["a", "b", "c"].map(String::from), &[]).unwrap();
-        let places = vec![Place { machine: "a".into(), listen: ([127, 0, 0, 1], 1).into(), ingress: None }; 3];
+        let places =
+            vec![Place { machine: "a".into(), listen: ([127, 0, 0, 1], 1).into(), ingress: None, host_name: None }; 3];
         for (cluster, is_unconfirmed, stage) in [
             ("shop-0a1b2c3d", false, Stage::Founded),
             ("shop-0a1b2c3d", true, Stage::Draft),

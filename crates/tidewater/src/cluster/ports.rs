@@ -48,6 +48,7 @@ impl Ports {
             machine: layout.machines[machine].clone(),
             listen: self.allot(loopback_of(machine))?,
             ingress: is_ingress.then(|| self.allot(Ipv4Addr::LOCALHOST.into())).transpose()?,
+            host_name: None,
         })
     }
 

@@ -11,7 +11,7 @@ use crate::Error;
 
 /// Refuses a file that is open to everyone.
 pub fn read(path: &Path) -> Result<String, Error> {
-    if fs::metadata(path).map_err(Error::file(path))?.permissions().mode() & 0o007 != 0 {
+    if !is_closed_to_others(path).map_err(Error::file(path))? {
         let remedy = "every user of this machine can get at it; run `chmod 600` on it";
         return Err(Error::Secret { path: path.into(), remedy });
     }
@@ -24,7 +24,16 @@ pub fn create_folder(path: &Path) -> Result<(), Error> {
         return Ok(());
     }
     let created = fs::DirBuilder::new().recursive(true).mode(0o700).create(path);
-    created.and_then(|()| fs::set_permissions(path, Permissions::from_mode(0o700))).map_err(Error::file(path))
+    let close = || match fs::set_permissions(path, Permissions::from_mode(0o700)) {
+        // Only the owner may do that, and a container may get another user id and write by way of its group.
+        Err(error) if error.kind() == io::ErrorKind::PermissionDenied && is_closed_to_others(path)? => Ok(()),
+        closed => closed,
+    };
+    created.and_then(|()| close()).map_err(Error::file(path))
+}
+
+fn is_closed_to_others(path: &Path) -> io::Result<bool> {
+    Ok(fs::metadata(path)?.permissions().mode() & 0o007 == 0)
 }
 
 /// A file to lock. Whoever could read it could lock it too.

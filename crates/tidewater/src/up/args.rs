@@ -1,6 +1,6 @@
 //! The flags of `up`.
 
-use std::path::PathBuf;
+use std::{net::IpAddr, path::PathBuf};
 
 use clap::value_parser;
 
@@ -47,6 +47,9 @@ pub struct UpArgs {
     /// Threads that run a node's shards [default: what suits its share of the host's cores]
     #[arg(long, value_parser = value_parser!(u64).range(Tuning::THREADS))]
     pub threads: Option<u64>,
+    /// How long `/readyz` fails before a node stops or restarts [default: 5, or 1 on loopback]
+    #[arg(long, value_parser = value_parser!(u64).range(Tuning::STOP_NOTICE_S))]
+    pub stop_notice_s: Option<u64>,
     /// Make each step wait for its own flush before its result moves on
     #[arg(long)]
     pub no_speculation: bool,
@@ -68,6 +71,9 @@ pub struct UpArgs {
     /// Which machine of --config this is
     #[arg(long, requires = "config")]
     pub machine: Option<String>,
+    /// The IP address to listen on, such as 0.0.0.0 for all [default: that of the machine's `host`]
+    #[arg(long, requires = "config")]
+    pub listen: Option<IpAddr>,
 }
 
 impl UpArgs {
@@ -80,6 +86,8 @@ impl UpArgs {
             retention_hours: self.retention_hours,
             is_retention_inherited: false,
             threads: self.threads,
+            stop_notice_s: self.stop_notice_s,
+            listen: self.listen,
             no_speculation: self.no_speculation,
             no_timelines: self.no_timelines,
         }

@@ -6,12 +6,14 @@ mod child;
 mod disk_core;
 mod encryption;
 mod joining;
+mod own_address;
 mod planning;
 mod readiness;
 mod roster;
 mod supervisor;
 
 use std::{
+    collections::BTreeSet,
     fmt,
     io::Write,
     net::{Ipv4Addr, SocketAddr},
@@ -171,6 +173,10 @@ impl Up {
             self.folder.path().display()
         ));
         zones::warnings(&self.plan.layout, &[]).iter().for_each(|warning| say(format_args!("{warning}")));
+        let unresolved = self.plan.places.iter().filter(|place| place.listen.ip().is_unspecified());
+        for name in BTreeSet::from_iter(unresolved.filter_map(|place| place.host_name.as_ref())) {
+            say(format_args!("warning: `{name}` does not resolve; the nodes will keep trying it"));
+        }
         if let Some(reason) = readiness::why_not_joined(&self.plan, &self.folder) {
             say(format_args!("{reason}"));
         }

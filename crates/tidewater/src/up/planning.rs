@@ -2,7 +2,7 @@
 
 use tidewater_protocol::{Application, Growth, Layout, REPLICAS, Redundancy, ServicePlan};
 
-use super::{UpArgs, encryption, joining, say};
+use super::{UpArgs, encryption, joining, own_address, say};
 use crate::{
     Error,
     cluster::{
@@ -44,6 +44,7 @@ impl<'a> Requested<'a> {
                 if !folder.path().exists() {
                     file.draft(machine, application, &requested.services)?;
                 }
+                own_address::find(file, machine, args.listen)?;
             }
         }
         Ok(requested)

@@ -57,7 +57,7 @@ impl Supervisor {
         self.children.iter_mut().rev().try_for_each(|child| child.start(&self.folder))?;
         let (folder, plans) = (self.folder.clone(), sender.clone());
         thread::spawn(move || watch_plan(&folder, |plan| plans.send(Event::Planned(Box::new(plan))).is_ok()));
-        if let Some(file) = self.cluster_file.take() {
+        if let Some(file) = self.cluster_file.clone() {
             let (folder, sender) = (self.folder.clone(), sender.clone());
             let take = move |found: Result<Plan, Error>| sender.send(Event::Found(found.map(Box::new))).is_ok();
             thread::spawn(move || joining::keep_looking(&file, &folder, take));
@@ -220,7 +220,9 @@ impl Drop for Supervisor {
         self.folder.unpublish().unwrap_or_else(|error| say(format_args!("{error}")));
         // Companions go last, since nodes may be calling them.
         let (nodes, all) = (self.info.nodes.len(), self.children.len());
-        if !self.end_children(nodes, Signal::SIGTERM) && !self.await_slow_nodes() {
+        // When a whole cluster stops, a load balancer has nowhere to go, and so needs no notice.
+        let signal = if self.cluster_file.is_some() { Signal::SIGTERM } else { Signal::SIGINT };
+        if !self.end_children(nodes, signal) && !self.await_slow_nodes() {
             self.end_children(nodes, Signal::SIGKILL);
         }
         if !self.end_children(all, Signal::SIGTERM) && !self.end_children(all, Signal::SIGKILL) {

@@ -35,7 +35,7 @@ impl Access {
         Access {
             ingress: info.ingress.clone(),
             client_token: info.client_token.clone(),
-            worker_addresses: info.worker_addresses.iter().map(ToString::to_string).collect(),
+            worker_addresses: info.worker_addresses.clone(),
             worker_token: info.worker_token.clone(),
             authority: info.authority.clone(),
         }

@@ -99,7 +99,8 @@ pub fn with_tls_a_worker_needs_the_authority_and_one_without_is_told_so() {
     let site = Site::new();
     let (_up, info) = site.up("--tls");
     let mut worker = start_worker(&site, "secure");
-    Stranger::greet(info.worker_addresses[0], &info.worker_token, None).expect_refusal("uses TLS", true);
+    Stranger::greet(info.worker_addresses[0].parse().unwrap(), &info.worker_token, None)
+        .expect_refusal("uses TLS", true);
     // It ends well only if `drain` and `bye` have passed on every connection.
     signal(worker.pid(), Signal::SIGTERM);
     assert!(worker.wait().success() && !worker.output().contains("WARN"), "{}", worker.output());
@@ -108,7 +109,7 @@ pub fn with_tls_a_worker_needs_the_authority_and_one_without_is_told_so() {
 pub fn wrong_tokens_and_frames_are_refused_with_their_reason_and_harm_no_node() {
     let site = Site::new();
     let (_up, info) = site.up("");
-    let (seed, mut made) = (info.worker_addresses[0], site.run("worker-token notes,stock"));
+    let (seed, mut made) = (info.worker_addresses[0].parse().unwrap(), site.run("worker-token notes,stock"));
     assert!(made.wait().success());
     site.run("worker-token *").ends_with(2, "a service is named by");
     let token = made.output();

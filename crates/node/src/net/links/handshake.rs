@@ -7,14 +7,11 @@
 //! Some objections need what only one end knows. That end sends the hash of its proof and its objection in place of the
 //! proof, so neither end gets a link, and both can say why.
 
-use std::{
-    net::{IpAddr, SocketAddr},
-    sync::Arc,
-};
+use std::{net::SocketAddr, sync::Arc};
 
 use tidewater_protocol::{Layout, NodeId};
 
-use crate::{ClusterKey, Generations, cluster::generation::Claim};
+use crate::{ClusterKey, Generations, HostName, cluster::generation::Claim, net::names::Name};
 
 /// Raise it whenever the handshake, the frames or any message changes its encoding.
 const WIRE_VERSION: u16 = 22;
@@ -52,8 +49,8 @@ pub enum Refusal {
     Replaced,
     #[error("it says that it is node {}, which does not belong at that address; check the cluster file", .0.0)]
     WrongNode(NodeId),
-    #[error("it says that it is node {}, and its certificate is not for that node's address, {}; give every machine the same cluster file, and its own certificate", .0.0, .1)]
-    WrongCertificate(NodeId, IpAddr),
+    #[error("it says that it is node {}, and its certificate is not for that node's address, {}; give every machine the same cluster file, and its own certificate", .0.0, .1.to_str())]
+    WrongCertificate(NodeId, HostName),
     #[error("it does not hold this cluster's secret; copy the same secret file to every machine")]
     WrongSecret,
     #[error("TLS failed ({0}); check that all machines agree on TLS, and have certificates from one authority")]
@@ -66,6 +63,8 @@ pub struct Identity {
     pub key: ClusterKey,
     /// Where each node of the cluster listens.
     pub addresses: Arc<[SocketAddr]>,
+    /// By node, for those that are known by a host name. It overrides the IP address above.
+    pub names: Vec<Option<Arc<Name>>>,
     pub layout_version: LayoutVersion,
     pub tenancies: Generations,
 }
@@ -125,7 +124,16 @@ impl Objection {
 
 impl Identity {
     pub fn address_of(&self, node: NodeId) -> SocketAddr {
-        self.addresses[usize::from(node.0)]
+        let listed = self.addresses[usize::from(node.0)];
+        self.name_of(node).map_or(listed, |name| SocketAddr::new(name.address(), listed.port()))
+    }
+
+    pub fn name_of(&self, node: NodeId) -> Option<&Arc<Name>> {
+        self.names.get(usize::from(node.0))?.as_ref()
+    }
+
+    pub fn host_of(&self, node: NodeId) -> HostName {
+        self.name_of(node).map_or_else(|| self.address_of(node).ip().into(), |name| name.host.clone())
     }
 
     pub fn knows(&self, node: NodeId) -> bool {

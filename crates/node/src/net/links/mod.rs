@@ -15,7 +15,11 @@ pub mod session;
 #[cfg(test)]
 mod tests;
 
-use std::{io, net::SocketAddr, sync::Arc};
+use std::{
+    io,
+    net::{IpAddr, SocketAddr},
+    sync::Arc,
+};
 
 use broken::Broken;
 use handshake::{Identity, LayoutVersion, Refusal};
@@ -33,8 +37,8 @@ use tidewater_protocol::{
 use tidewater_storage::Wake;
 
 use crate::{
-    ClusterKey, Counters, Generations, Topology,
-    net::{socket, workers::handshake::WorkerPort},
+    ClusterKey, Counters, Generations, Place, Topology,
+    net::{names::Name, socket, workers::handshake::WorkerPort},
     runtime::poller::Ready,
 };
 
@@ -56,6 +60,8 @@ pub enum Heard<T> {
 
 pub struct Links<T> {
     identity: Identity,
+    /// The node dials from the address that it listens on.
+    source: IpAddr,
     /// The frame that brings a peer up to this version of the layout.
     preface: Vec<u8>,
     /// Likewise for the tenancies.
@@ -91,9 +97,11 @@ impl<T: Serialize + DeserializeOwned + Send + 'static> Links<T> {
             node,
             key,
             addresses,
+            names: vec![],
             layout_version: LayoutVersion::default(),
             tenancies: Generations::default(),
         };
+        let source = listener.local_addr()?.ip();
         let reception = Reception::new(listener, &identity, wake)?;
         reception.expect(&identity);
         Ok(Links {
@@ -101,6 +109,7 @@ impl<T: Serialize + DeserializeOwned + Send + 'static> Links<T> {
             tenancies_preface: vec![],
             peers: identity.addresses.iter().map(|_| Peer::default()).collect(),
             identity,
+            source,
             registry,
             reception,
             links: Slab::new(),
@@ -119,12 +128,19 @@ impl<T: Serialize + DeserializeOwned + Send + 'static> Links<T> {
         self.reception.accept_workers(port);
     }
 
+    /// Takes up the host names of the nodes that are new among these.
+    pub fn learn_names(&mut self, places: &[Place]) {
+        let known = self.identity.names.len();
+        self.identity.names.extend(places.iter().skip(known).map(Name::of));
+        self.reception.expect(&self.identity);
+    }
+
     /// From now on, a peer that is not known to have this shape is sent `preface` ahead of anything else.
     pub fn grow(&mut self, shape: &Topology, preface: &T) {
         self.identity.addresses = shape.places.iter().map(|place| place.listen).collect();
         self.peers.resize_with(self.identity.addresses.len(), Peer::default);
         self.identity.layout_version = LayoutVersion::of(&shape.layout);
-        self.reception.expect(&self.identity);
+        self.learn_names(&shape.places);
         self.preface.clear();
         assert!(frame::append(preface, &mut self.preface), "the largest layout fits a frame");
     }
@@ -183,17 +199,17 @@ impl<T: Serialize + DeserializeOwned + Send + 'static> Links<T> {
     pub fn send_by(&mut self, lull: Micros, class: Class, to: NodeId, value: &T, counters: &mut Counters) {
         let Some(peer) = self.peers.get_mut(usize::from(to.0)) else { return };
         let (was_empty, queued) = (peer.outbox.is_empty(), peer.outbox.bytes(class));
-        let address = self.identity.address_of(to);
+        let address = || self.identity.address_of(to);
         peer.is_knocked_at = false;
         if queued >= BACKLOG_BYTES {
             if !std::mem::replace(&mut peer.is_backlogged, true) {
-                tracing::warn!(peer = %address, "dropping messages, since {BACKLOG_BYTES} bytes already wait for this peer");
+                tracing::warn!(peer = %address(), "dropping messages, since {BACKLOG_BYTES} bytes already wait for this peer");
             }
             counters.messages_dropped += 1;
             return;
         } else if !peer.outbox.add(class, value) {
             let bytes = codec::size(value);
-            tracing::error!(peer = %address, bytes, "dropped a message of over {MAX_MESSAGE_BYTES} bytes; please report this bug");
+            tracing::error!(peer = %address(), bytes, "dropped a message of over {MAX_MESSAGE_BYTES} bytes; please report this bug");
             counters.messages_dropped += 1;
             return;
         }
@@ -308,7 +324,12 @@ impl<T: Serialize + DeserializeOwned + Send + 'static> Links<T> {
     }
 
     fn dial(&mut self, now: Micros, node: NodeId) {
-        match socket::dial(self.identity.address_of(self.identity.node).ip(), self.identity.address_of(node)) {
+        let address = self.identity.address_of(node);
+        if address.ip().is_unspecified() {
+            let why = format!("`{}` does not resolve", self.identity.host_of(node).to_str());
+            return self.dial_failed(now, node, io::Error::other(why).into());
+        }
+        match socket::dial(self.source, address) {
             Ok(stream) => {
                 self.reception.call(node, stream);
                 (self.peers[usize::from(node.0)].is_dialling, self.dials) = (true, self.dials + 1);
@@ -318,6 +339,7 @@ impl<T: Serialize + DeserializeOwned + Send + 'static> Links<T> {
     }
 
     fn dial_failed(&mut self, now: Micros, node: NodeId, why: Broken) {
+        self.identity.name_of(node).into_iter().for_each(Name::refresh);
         let (peer, address) = (&mut self.peers[usize::from(node.0)], self.identity.address_of(node));
         let is_needed = !peer.is_knocked_at;
         if peer.sending_on.is_none() {

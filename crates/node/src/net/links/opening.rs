@@ -33,8 +33,8 @@ pub struct Opening {
 impl Opening {
     pub fn new(identity: &Identity, dialled: Option<NodeId>) -> Opening {
         let (handshake, mut unsent) = (Handshake::new(identity, dialled), BytesMut::new());
-        let address = dialled.map(|node| identity.address_of(node).ip());
-        let mut session = identity.key.tls.as_ref().map(|tls| Box::new(Session::new(tls, address)));
+        let host = dialled.map(|node| identity.host_of(node));
+        let mut session = identity.key.tls.as_ref().map(|tls| Box::new(Session::new(tls, host)));
         queue(&mut session, handshake.greeting(), &mut unsent);
         Opening { handshake, session, was_dialled: dialled.is_some(), proved: None, received: vec![], unsent }
     }

@@ -195,6 +195,8 @@ impl<T: DeserializeOwned + Send + 'static> Desk<T> {
             stream.writable().await?;
             stream.take_error()?.map_or(Ok(()), Err)?;
             let machine = self.identity.lock().address_of(node).ip();
+            // The peer's name may have moved to this address.
+            self.machines.lock().entry(machine).or_insert_with(|| Room::new(PLACES));
             // There is one dial at most for each peer, so places need no limit.
             let visit = self.dials.lock().entry(machine).or_insert_with(|| Room::new(usize::MAX)).enter();
             let shaking = self.shake_hands((stream, vec![]), Some(node), &visit, &mut bytes_received);

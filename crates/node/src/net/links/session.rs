@@ -1,9 +1,6 @@
 //! TLS for one link. It works on buffers alone, so a link reads and writes its socket just as it does without.
 
-use std::{
-    io::{BufRead, Write},
-    net::IpAddr,
-};
+use std::io::{BufRead, Write};
 
 use bytes::{BufMut, BytesMut};
 use rustls::{ClientConnection, Connection, ServerConnection};
@@ -13,21 +10,21 @@ use super::{
     Broken,
     handshake::{Binding, Identity, Refusal},
 };
-use crate::{Tls, net::tls::is_for};
+use crate::{HostName, Tls, net::tls::is_for};
 
 pub struct Session(Connection);
 
 impl Session {
-    /// The end that dialled checks that the peer's certificate is for that address.
-    pub fn new(tls: &Tls, dialled: Option<IpAddr>) -> Session {
+    /// The end that dialled checks that the peer's certificate is for that host.
+    pub fn new(tls: &Tls, dialled: Option<HostName>) -> Session {
         Session::of(match dialled {
-            Some(address) => ClientConnection::new(tls.dialling.clone(), address.into()).map(Connection::from),
-            None => ServerConnection::new(tls.accepting.clone()).map(Connection::from),
+            Some(host) => ClientConnection::new(tls.current().dialling, host).map(Connection::from),
+            None => ServerConnection::new(tls.current().accepting).map(Connection::from),
         })
     }
 
     pub fn with_worker(tls: &Tls) -> Session {
-        Session::of(ServerConnection::new(tls.workers.clone()).map(Connection::from))
+        Session::of(ServerConnection::new(tls.current().workers).map(Connection::from))
     }
 
     fn of(connection: Result<Connection, rustls::Error>) -> Session {
@@ -39,8 +36,8 @@ impl Session {
 
     /// Every machine has the secret, so only its certificate shows that a peer is the node that it says it is.
     pub fn check_peer_is(&self, node: NodeId, identity: &Identity) -> Result<(), Refusal> {
-        let (address, shown) = (identity.address_of(node).ip(), self.0.peer_certificates().and_then(<[_]>::first));
-        if shown.is_some_and(|it| is_for(it, address)) { Ok(()) } else { Err(Refusal::WrongCertificate(node, address)) }
+        let (host, shown) = (identity.host_of(node), self.0.peer_certificates().and_then(<[_]>::first));
+        if shown.is_some_and(|it| is_for(it, &host)) { Ok(()) } else { Err(Refusal::WrongCertificate(node, host)) }
     }
 
     /// `None` until the TLS handshake is over.

@@ -122,7 +122,7 @@ impl Directory {
         }
         let endpoint = |(node, thread): (NodeId, ThreadId)| Endpoint {
             name: endpoint_name(layout, node, thread),
-            address: shape.places[usize::from(node.0)].listen.to_string(),
+            address: shape.places[usize::from(node.0)].link_authority(),
         };
         threads.into_iter().map(endpoint).collect()
     }

@@ -15,7 +15,7 @@ impl ClusterFile {
     pub fn issue_certificates(&self) -> Result<usize, Error> {
         let machines = self.machines_after(self.sections());
         for Machine { name, host, .. } in &machines {
-            // A name may resolve only on the machines themselves. If so, `up` says that the address is lacking.
+            // A name may resolve only on the machines themselves. Its addresses are only for clients that dial those.
             let addresses = (host.get_ref().as_str(), 0).to_socket_addrs().into_iter().flatten();
             let mut hosts: Vec<_> = addresses.map(|at| at.ip().to_string()).chain([host.to_string()]).collect();
             hosts.sort();

@@ -1,10 +1,10 @@
 //! The cluster that `init` would found from a cluster file, be it new or restored.
 
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::SocketAddr;
 
 use tidewater_protocol::{Application, Layout, LayoutError, Redundancy, ServicePlan};
 
-use super::{ClusterFile, Contents, Machine};
+use super::{ClusterFile, Contents, Machine, addresses::UNRESOLVED};
 use crate::{
     Error,
     cluster::{Place, Plan, Proposal, Stage, Topology, is_ingress, new_services},
@@ -85,13 +85,14 @@ impl ClusterFile {
 
     /// Deals each domain's nodes out to its machines in turn. The addresses are yet to be filled in.
     fn deal_nodes(&self, layout: &Layout, application: &Application) -> Vec<Place> {
-        const UNSET: SocketAddr = SocketAddr::new(std::net::IpAddr::V4(Ipv4Addr::UNSPECIFIED), 0);
+        const UNSET: SocketAddr = SocketAddr::new(UNRESOLVED, 0);
         let in_domain = |domain| self.machines().iter().filter(move |machine| machine.domain() == domain).cycle();
         let mut turns: Vec<_> = layout.machines.iter().map(in_domain).collect();
         let places = layout.nodes.iter().map(|node| Place {
             machine: turns[node.machine].next().expect("every domain has a machine").name.to_string(),
             listen: UNSET,
             ingress: is_ingress(node, layout, application).then_some(UNSET),
+            host_name: None,
         });
         places.collect()
     }

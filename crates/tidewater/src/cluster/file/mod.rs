@@ -30,6 +30,7 @@ pub struct ClusterFile {
     path: PathBuf,
     text: String,
     contents: Contents,
+    lookups: addresses::Lookups,
 }
 
 #[derive(Clone, Deserialize)]
@@ -49,6 +50,7 @@ struct Contents {
     replace_after_s: Option<Spanned<u64>>,
     retention_hours: Option<Spanned<u64>>,
     threads: Option<Spanned<u64>>,
+    stop_notice_s: Option<Spanned<u64>>,
     leader_zone: Option<Spanned<String>>,
     #[serde(default = "no_shards")]
     shards: Spanned<PerService>,
@@ -99,7 +101,7 @@ impl ClusterFile {
     fn parse(path: &Path, text: String) -> Result<ClusterFile, Error> {
         let contents = toml::from_str(&text)
             .map_err(|error| located(path, &text, error.span().unwrap_or_default(), error.message().into()))?;
-        let file = ClusterFile { path: path.into(), text, contents };
+        let file = ClusterFile { path: path.into(), text, contents, lookups: Default::default() };
         for Machine { name, .. } in file.machines_after(file.sections()) {
             check_file_name(name.get_ref()).map_err(|error| file.error(name.span(), error.to_string()))?;
         }
@@ -174,6 +176,7 @@ impl ClusterFile {
             replace_after_s: check(&self.contents.replace_after_s, Tuning::REPLACE_AFTER_S)?,
             retention_hours: check(&self.contents.retention_hours, Tuning::RETENTION_HOURS)?,
             threads: check(&self.contents.threads, Tuning::THREADS)?,
+            stop_notice_s: check(&self.contents.stop_notice_s, Tuning::STOP_NOTICE_S)?,
             ..Tuning::default()
         })
     }

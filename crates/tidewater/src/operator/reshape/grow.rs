@@ -102,6 +102,10 @@ impl Session {
         }
         for section in file.pending_sections(&self.shape)? {
             let proposal = file.proposal(section, &self.shape, build)?;
+            if let Some(place) = proposal.places.iter().find(|place| place.listen.ip().is_unspecified()) {
+                let host = place.host();
+                return Err(Error::Refused(format!("`{}` does not resolve; check its spelling", host.to_str())));
+            }
             if self.drained()?.iter().any(|node| !proposal.growth.without.contains(node)) {
                 return Err(Error::CannotGrow("a machine is drained; undrain it, or name it in `without = [...]`"));
             }

@@ -19,7 +19,12 @@ impl Authority {
     fn certify(&self, address: &str, trusted: &Authority) -> ClusterKey {
         let private = KeyPair::generate().unwrap();
         let certificate = CertificateParams::new([address.into()]).unwrap().signed_by(&private, &self.0).unwrap();
-        let tls = Tls::new(&trusted.0.pem(), &certificate.pem(), &private.serialize_pem(), address.parse().unwrap());
+        let tls = Tls::new(
+            &trusted.0.pem(),
+            &certificate.pem(),
+            &private.serialize_pem(),
+            &address.to_owned().try_into().unwrap(),
+        );
         ClusterKey { tls: Some(tls.unwrap()), ..key("ours", 1) }
     }
 
@@ -79,7 +84,7 @@ fn a_certificate_is_not_enough_and_serves_only_at_its_own_address() {
 /// Ends the TLS of whoever dials it, opens a session of its own to `to`, and passes on all that either says.
 fn stand_between(listener: TcpListener, to: SocketAddr, tls: Tls) {
     let mut streams = [listener.accept().unwrap().0, TcpStream::connect(to).unwrap()];
-    let mut sessions = [None, Some(to.ip())].map(|dialled| session::Session::new(&tls, dialled));
+    let mut sessions = [None, Some(to.ip().into())].map(|dialled| session::Session::new(&tls, dialled));
     let (mut unsent, mut slice) = ([bytes::BytesMut::new(), bytes::BytesMut::new()], [0; 4_096]);
     for (near, far) in [(0, 1), (1, 0)].into_iter().cycle() {
         let mut plain = vec![];
@@ -142,10 +147,11 @@ fn a_long_chain_is_refused_at_either_end_even_if_a_path_through_it_is_good() {
         let own = CertificateParams::new(["127.0.0.1".into()]).unwrap().signed_by(&private, &ours.0).unwrap();
         let chain = [vec![own.der().clone()], vec![Authority::new().0.der().clone(); intermediates]].concat();
         let shown = CertifiedKey::from_der(chain, private.serialize_der().try_into().unwrap(), &crate::cryptography());
-        let (shown, mut key) = (Arc::new(SingleCertAndKey::from(shown.unwrap())), ours.member());
-        let tls = key.tls.as_mut().unwrap();
+        let (shown, key) = (Arc::new(SingleCertAndKey::from(shown.unwrap())), ours.member());
+        let mut tls = key.tls.as_ref().unwrap().0.lock();
         Arc::make_mut(&mut tls.dialling).client_auth_cert_resolver = shown.clone();
         Arc::make_mut(&mut tls.accepting).cert_resolver = shown;
+        drop(tls);
         key
     };
     assert_never_heard(with_chain_of(5), ours.member());

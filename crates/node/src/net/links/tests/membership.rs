@@ -8,7 +8,12 @@ fn grow_by(end: &mut End, new_machines: &[&str]) {
     let grow =
         |layout: Layout, name: &&str| layout.grown(&Growth { machines: vec![name.to_string()], ..Growth::default() });
     let layout = new_machines.iter().try_fold(first, grow).unwrap();
-    let places = end.links.identity.addresses.iter().map(|&listen| Place { machine: "".into(), listen, ingress: None });
+    let places = end.links.identity.addresses.iter().map(|&listen| Place {
+        machine: "".into(),
+        listen,
+        ingress: None,
+        host_name: None,
+    });
     end.links.grow(&Topology { layout, places: places.collect() }, &"the new shape".into());
 }
 

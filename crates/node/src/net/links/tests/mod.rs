@@ -312,7 +312,8 @@ fn grow(end: &mut End, new_machine: &str) {
 fn grow_to(end: &mut End, new_machine: &str, addresses: &[SocketAddr]) {
     let first = Layout::plan(&["a", "b", "c"].map(String::from), &[]).unwrap();
     let layout = first.grown(&Growth { machines: vec![new_machine.into()], ..Growth::default() }).unwrap();
-    let places = addresses.iter().map(|&listen| Place { machine: String::new(), listen, ingress: None });
+    let places =
+        addresses.iter().map(|&listen| Place { machine: String::new(), listen, ingress: None, host_name: None });
     end.links.grow(&Topology { layout, places: places.collect() }, &"the new shape".into());
 }
 

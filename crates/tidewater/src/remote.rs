@@ -10,7 +10,7 @@ use ureq::{
 
 use crate::{
     Error,
-    cluster::{Folder, Plan, Secret},
+    cluster::{Certificates, Folder, Plan, Secret},
 };
 
 pub struct Remote {
@@ -22,11 +22,11 @@ pub struct Remote {
 
 impl Remote {
     pub fn new(plan: &Plan, folder: &Folder) -> Result<Remote, Error> {
-        Remote::with_secret(plan, folder, &folder.secret()?)
+        Remote::with_secret(plan, &folder.certificates(), &folder.secret()?)
     }
 
     /// For a folder in which the plan and the secret have not been saved yet.
-    pub fn with_secret(plan: &Plan, folder: &Folder, secret: &Secret) -> Result<Remote, Error> {
+    pub fn with_secret(plan: &Plan, certificates: &Certificates, secret: &Secret) -> Result<Remote, Error> {
         let mut places: Vec<_> = plan.places.iter().collect();
         places.sort_by_key(|place| !plan.is_local(place));
         let answered_within = Duration::from_micros(plan.tuning.settings().request_timeout()) + Duration::from_secs(1);
@@ -35,7 +35,7 @@ impl Remote {
             .http_status_as_error(false)
             .timeout_connect(Some(Duration::from_secs(1)))
             .timeout_global(Some(answered_within));
-        let config = if plan.tls { config.tls_config(trusting(&folder.certificates().authority()?)) } else { config };
+        let config = if plan.tls { config.tls_config(trusting(&certificates.authority()?)) } else { config };
         Ok(Remote {
             agent: config.build().into(),
             ingresses: places.iter().filter_map(|place| plan.ingress_url(place)).collect(),

@@ -2,14 +2,15 @@
 
 use std::{
     fs::File,
+    path::{Path, PathBuf},
     thread,
     time::{Duration, Instant},
 };
 
-use super::Target;
+use super::print;
 use crate::{
-    ClusterInfo, Error,
-    cluster::{Folder, Plan, Stage, restored},
+    Application, ClusterInfo, Error, ServicePlan,
+    cluster::{ClusterFile, Folder, Plan, Stage, restored},
     http::{operator::reshaping::INIT, reports::ClusterReport},
     remote::Remote,
 };
@@ -26,41 +27,85 @@ enum Progress {
     FoundedEarlier,
 }
 
-impl Target {
-    pub(super) fn init(&self) -> Result<(), Error> {
-        let (folder, mut first_anchor, mut has_ordered) = (Folder::at(&self.dir)?, None, false);
-        let (mut answered, mut explained) = (Instant::now(), Instant::now());
-        let (status, words) = loop {
-            let obstacle = match order(&folder, &mut first_anchor, &mut has_ordered) {
-                Ok(Progress::Serving) => break ("founded", "The cluster is founded, and serves."),
-                Ok(Progress::FoundedEarlier) => break ("exists", "The cluster exists already. Nothing was changed."),
-                Ok(Progress::Waiting(obstacle)) => {
-                    answered = Instant::now();
-                    obstacle
-                }
-                Err(error @ (Error::NoCluster(_) | Error::Unreachable(_))) if answered.elapsed() < PATIENCE_WITH_UP => {
-                    error.to_string()
-                }
-                Err(error) => return Err(error),
-            };
-            if explained.elapsed() >= EXPLAIN_EVERY {
-                eprintln!("still waiting: {obstacle}");
-                explained = Instant::now();
-            }
-            thread::sleep(ORDER_EVERY);
+#[derive(Clone, Debug, clap::Args)]
+pub struct InitArgs {
+    /// The folder that `up` was given, on any of the cluster's machines
+    #[arg(long, required_unless_present = "config")]
+    dir: Option<PathBuf>,
+    /// The cluster file, for beginning a new cluster from a host that is none of its machines
+    #[arg(long, conflicts_with = "dir")]
+    config: Option<PathBuf>,
+    /// Print JSON instead of text
+    #[arg(long)]
+    json: bool,
+}
+
+impl InitArgs {
+    pub(super) fn run(&self, services: &[ServicePlan]) -> Result<(), Error> {
+        let (status, words) = match (&self.dir, &self.config) {
+            (_, Some(file)) => init_by_file(&ClusterFile::read(file)?, services)?,
+            (dir, None) => init_in(dir.as_deref().expect("clap requires one of the two"))?,
         };
-        // A script goes on to read it. `up` writes it within moments, unless the nodes were started by hand.
-        let served = Instant::now();
-        while has_ordered && ClusterInfo::read(folder.path()).is_err() && served.elapsed() < EXPLAIN_EVERY {
-            thread::sleep(ORDER_EVERY);
-        }
-        self.print(&serde_json::json!({"status": status}), |_| words.into());
+        print(&if self.json { format!("{:#}", serde_json::json!({"status": status})) } else { words.into() });
         Ok(())
     }
 }
 
+/// The status for JSON, and the same in words.
+type Verdict = (&'static str, &'static str);
+
+fn init_in(dir: &Path) -> Result<Verdict, Error> {
+    let (folder, mut first_anchor, mut has_ordered) = (Folder::at(dir)?, None, false);
+    let verdict = keep_ordering(|| order_in(&folder, &mut first_anchor, &mut has_ordered))?;
+    // A script goes on to read it. `up` writes it within moments, unless the nodes were started by hand.
+    let served = Instant::now();
+    while has_ordered && ClusterInfo::read(folder.path()).is_err() && served.elapsed() < EXPLAIN_EVERY {
+        thread::sleep(ORDER_EVERY);
+    }
+    Ok(verdict)
+}
+
+fn init_by_file(file: &ClusterFile, services: &[ServicePlan]) -> Result<Verdict, Error> {
+    let mut plan = file.draft(file.first_machine(), &Application::new(), services)?;
+    plan.tls = plan.is_exposed();
+    let remote = Remote::with_secret(&plan, &file.certificates(), &file.secret()?)?;
+    let (mut has_ordered, mut has_begun) = (false, false);
+    keep_ordering(|| {
+        // Once a cluster has been seen, the same command must not begin another in empty folders.
+        let report: ClusterReport = if has_begun { remote.get("/v1/cluster") } else { remote.post(INIT) }?;
+        has_begun |= report.shards.first().is_some_and(|coordinator| coordinator.leader.is_some());
+        match judge(&report, &plan, &mut has_ordered)? {
+            Progress::FoundedEarlier if !has_begun => Ok(Progress::Waiting("its coordinator has no leader yet".into())),
+            progress => Ok(progress),
+        }
+    })
+}
+
+fn keep_ordering(mut order: impl FnMut() -> Result<Progress, Error>) -> Result<Verdict, Error> {
+    let (mut answered, mut explained) = (Instant::now(), Instant::now());
+    loop {
+        let obstacle = match order() {
+            Ok(Progress::Serving) => return Ok(("founded", "The cluster is founded, and serves.")),
+            Ok(Progress::FoundedEarlier) => return Ok(("exists", "The cluster exists already. Nothing was changed.")),
+            Ok(Progress::Waiting(obstacle)) => {
+                answered = Instant::now();
+                obstacle
+            }
+            Err(error @ (Error::NoCluster(_) | Error::Unreachable(_))) if answered.elapsed() < PATIENCE_WITH_UP => {
+                error.to_string()
+            }
+            Err(error) => return Err(error),
+        };
+        if explained.elapsed() >= EXPLAIN_EVERY {
+            eprintln!("still waiting: {obstacle}");
+            explained = Instant::now();
+        }
+        thread::sleep(ORDER_EVERY);
+    }
+}
+
 /// The plan is read each time, since `up` gives up a draft if it finds a cluster.
-fn order(
+fn order_in(
     folder: &Folder,
     first_anchor: &mut Option<(File, (u64, u64))>,
     has_ordered: &mut bool,
@@ -75,7 +120,10 @@ fn order(
                 .into(),
         ));
     }
-    let report: ClusterReport = Remote::new(&plan, folder)?.post(INIT)?;
+    judge(&Remote::new(&plan, folder)?.post(INIT)?, &plan, has_ordered)
+}
+
+fn judge(report: &ClusterReport, plan: &Plan, has_ordered: &mut bool) -> Result<Progress, Error> {
     let coordinator = report.shards.first().ok_or_else(|| Error::Unreachable("its report has no shards".into()))?;
     if let Some(why) = &coordinator.halted {
         return Err(Error::Refused(format!(
@@ -84,13 +132,13 @@ fn order(
         )));
     } else if coordinator.incarnation == 0 {
         *has_ordered = true;
-        return Ok(Progress::Waiting(awaited(&plan, &coordinator.waiting_for)));
+        return Ok(Progress::Waiting(awaited(plan, &coordinator.waiting_for)));
     } else if !*has_ordered && plan.stage != Stage::Restored {
         return Ok(Progress::FoundedEarlier);
     }
     Ok(match report.unhealthy().count() {
         0 => Progress::Serving,
-        count => Progress::Waiting(restored::advice(&plan, &report).unwrap_or(format!("{count} shards are starting"))),
+        count => Progress::Waiting(restored::advice(plan, report).unwrap_or(format!("{count} shards are starting"))),
     })
 }
 

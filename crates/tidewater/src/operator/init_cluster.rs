@@ -22,6 +22,9 @@ pub struct InitClusterArgs {
     /// Lead every shard from this zone while it is well, so that only replication crosses between zones
     #[arg(long)]
     leader_zone: Option<String>,
+    /// Another name under which clients reach any machine, such as that of a load balancer. Every certificate gets it
+    #[arg(long = "ingress-name", value_name = "NAME")]
+    ingress_names: Vec<String>,
     /// The file to write. The secret and the certificates go beside it
     #[arg(long, default_value = "cluster.toml")]
     out: PathBuf,
@@ -121,6 +124,7 @@ impl InitClusterArgs {
             id = random_hex::<6>(),
             secret_file = quoted(secret_name),
             certificates = quoted(&Path::new(secret_name).with_extension("certificates").to_string_lossy()),
+            ingress_names = toml::Value::from(self.ingress_names.clone()),
             base_port = self.base_port,
             machines = self.machines().map(machine).collect::<String>(),
             leader_zone =

@@ -14,6 +14,7 @@ mod workflows;
 use std::{io::Write, path::PathBuf};
 
 use backup::{BackupArgs, RestoreArgs};
+use init::InitArgs;
 use init_cluster::InitClusterArgs;
 use overriding::OverrideArgs;
 use reshape::ReshapeCommand;
@@ -64,7 +65,7 @@ pub enum OperatorCommand {
     /// Write a cluster file, a secret and certificates for a list of hosts
     InitCluster(InitClusterArgs),
     /// Begin a new or restored cluster. Run it once, on any one machine, beside its `up`. It waits for the others
-    Init(Target),
+    Init(InitArgs),
     /// Give every machine of a cluster file a new certificate: after adding a machine, or changing a host
     Certificates {
         /// The cluster file. Its authority is kept if there is one, so old certificates stay valid
@@ -100,7 +101,7 @@ impl OperatorCommand {
             Self::Backup(args) => args.run(),
             Self::Restore(args) => args.run(services),
             Self::InitCluster(args) => args.write(services).map(|advice| print(&advice)),
-            Self::Init(target) => target.init(),
+            Self::Init(args) => args.run(services),
             Self::Certificates { config } => init_cluster::certify(&config).map(|advice| print(&advice)),
         }
     }

@@ -59,6 +59,9 @@ pub struct UpArgs {
     /// Leave a dead node dead, until someone runs its `command` from cluster.json
     #[arg(long)]
     pub no_restart: bool,
+    /// Have the nodes log to standard error, and not to files in the folder
+    #[arg(long)]
+    pub no_log_files: bool,
     /// Use TLS between nodes and at the ingress even on loopback. Elsewhere it is the default
     #[arg(long)]
     pub tls: bool,

@@ -21,6 +21,13 @@ use crate::{
 const FIRST_BACKOFF: Duration = Duration::from_millis(50);
 const LONGEST_BACKOFF: Duration = Duration::from_secs(5);
 
+/// Where the children's output goes.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Logs {
+    Files,
+    StandardError,
+}
+
 pub struct Child {
     pub name: String,
     pub command: Vec<String>,
@@ -43,7 +50,7 @@ impl Child {
         Child { is_companion: true, ..Child::node(name, command) }
     }
 
-    pub fn start(&mut self, folder: &Folder) -> Result<(), Error> {
+    pub fn start(&mut self, folder: &Folder, logs: Logs) -> Result<(), Error> {
         (self.start_at, self.started) = (None, Instant::now());
         folder.keep_up("logs")?;
         folder.keep_up("run")?;
@@ -55,7 +62,10 @@ impl Child {
         let stdin = pid_file.as_ref().map(PidFile::share).transpose()?.map_or(Stdio::null(), Stdio::from);
 
         let mut command = Command::new(&self.command[0]);
-        command.args(&self.command[1..]).stdin(stdin).stdout(log()?).stderr(log()?);
+        command.args(&self.command[1..]).stdin(stdin);
+        if logs == Logs::Files {
+            command.stdout(log()?).stderr(log()?);
+        }
         if self.is_companion {
             // Ctrl-C reaches the whole group, and the nodes may be calling it until they have stopped.
             let ignore = || {
@@ -98,7 +108,10 @@ impl Child {
         }
     }
 
-    pub fn failure(&self, folder: &Folder, status: ExitStatus) -> Error {
+    pub fn failure(&self, folder: &Folder, logs: Logs, status: ExitStatus) -> Error {
+        if logs == Logs::StandardError {
+            return Error::Refused(format!("{} could not start ({status}); its own words are above", self.name));
+        }
         let log = folder.log(&self.name);
         let text = fs::read_to_string(&log).unwrap_or_default();
         let last_error = text.lines().rev().take(10).find_map(|line| line.strip_prefix("error: "));

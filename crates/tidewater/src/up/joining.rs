@@ -45,7 +45,9 @@ fn look(plan: &Plan, file: &ClusterFile, folder: &Folder, secret: &Secret) -> Re
     }
     let is_news =
         |it: &peers::Founded| if plan.stage == Stage::Draft { file.is_for(&it.cluster) } else { it.extends(plan) };
-    let Some(found) = peers::ask(&Remote::with_secret(plan, folder, secret)?, is_news) else { return Ok(None) };
+    let Some(found) = peers::ask(&Remote::with_secret(plan, &folder.certificates(), secret)?, is_news) else {
+        return Ok(None);
+    };
     let mut joined = plan.clone();
     (joined.cluster, joined.stage) = (found.cluster, Stage::Founded);
     joined.reshape(file.with_addresses(found.shape)?);

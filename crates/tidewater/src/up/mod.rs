@@ -22,7 +22,7 @@ use std::{
 };
 
 pub use args::UpArgs;
-use child::Child;
+use child::{Child, Logs};
 use planning::Requested;
 pub(crate) use planning::with_every_service;
 use roster::Roster;
@@ -43,6 +43,7 @@ pub struct Up {
     secret: Secret,
     program: String,
     restarts: bool,
+    logs: Logs,
     node_arguments: Vec<String>,
     companions: Vec<Child>,
     workers: Vec<WorkerInfo>,
@@ -83,6 +84,7 @@ impl Up {
             secret,
             program: own_path()?.display().to_string(),
             restarts: !args.no_restart,
+            logs: if args.no_log_files { Logs::StandardError } else { Logs::Files },
             node_arguments: vec![],
             companions: vec![],
             workers: vec![],
@@ -189,6 +191,7 @@ impl Up {
             children,
             info,
             restarts: self.restarts,
+            logs: self.logs,
         };
         #[cfg(target_os = "linux")]
         disk_core::guard();

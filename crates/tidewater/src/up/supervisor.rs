@@ -13,7 +13,7 @@ use signal_hook::{
 };
 
 use super::{
-    child::Child,
+    child::{Child, Logs},
     joining,
     roster::{Roster, watch_plan},
     say,
@@ -48,13 +48,14 @@ pub struct Supervisor {
     pub children: Vec<Child>,
     pub info: ClusterInfo,
     pub restarts: bool,
+    pub logs: Logs,
 }
 
 impl Supervisor {
     pub fn run(mut self, wait_until_ready: impl FnOnce() + Send + 'static) -> Result<(), Error> {
         let (sender, events) = mpsc::sync_channel(16);
         forward_signals(sender.clone())?;
-        self.children.iter_mut().rev().try_for_each(|child| child.start(&self.folder))?;
+        self.children.iter_mut().rev().try_for_each(|child| child.start(&self.folder, self.logs))?;
         let (folder, plans) = (self.folder.clone(), sender.clone());
         thread::spawn(move || watch_plan(&folder, |plan| plans.send(Event::Planned(Box::new(plan))).is_ok()));
         if let Some(file) = self.cluster_file.clone() {
@@ -154,7 +155,7 @@ impl Supervisor {
         for child in &mut self.children {
             let Some(status) = child.reap() else { continue };
             if !is_ready && status.code().is_some() {
-                return Err(child.failure(&self.folder, status));
+                return Err(child.failure(&self.folder, self.logs, status));
             }
             let next = if self.restarts { "starting it again" } else { "leaving it down" };
             say(format_args!("{} ended ({status}); {next}", child.name));
@@ -169,7 +170,7 @@ impl Supervisor {
     fn restart_due(&mut self) -> bool {
         let (now, mut any) = (Instant::now(), false);
         for child in self.children.iter_mut().filter(|child| child.start_at.is_some_and(|due| due <= now)) {
-            match child.start(&self.folder) {
+            match child.start(&self.folder, self.logs) {
                 Ok(()) => any = true,
                 Err(error) => {
                     say(format_args!("cannot start {} again yet: {error}", child.name));

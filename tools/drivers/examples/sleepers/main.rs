@@ -40,7 +40,7 @@ enum Command {
     /// Time checkouts and a failover with no sleepers, and again with many
     Measure(Arguments),
     #[command(hide = true)]
-    Up(commands::up::Arguments),
+    Up(Box<commands::up::Arguments>),
     #[command(hide = true)]
     Gateway(commands::gateway::Arguments),
     #[command(hide = true)]
@@ -77,7 +77,7 @@ fn main() -> Result<()> {
     tidewater::make_room_for_files().ok();
     match Command::parse() {
         Command::Measure(arguments) => tokio::runtime::Runtime::new()?.block_on(measure(arguments)),
-        Command::Up(arguments) => Ok(commands::up::run(arguments)?),
+        Command::Up(arguments) => Ok(commands::up::run(*arguments)?),
         Command::Gateway(arguments) => commands::gateway::run(arguments),
         Command::Node { node, gateway } => {
             let application = skylark::application(Gateways::new(vec![gateway], Some(node.machine_address()?)));

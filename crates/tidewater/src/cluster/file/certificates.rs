@@ -18,6 +18,7 @@ impl ClusterFile {
             // A name may resolve only on the machines themselves. Its addresses are only for clients that dial those.
             let addresses = (host.get_ref().as_str(), 0).to_socket_addrs().into_iter().flatten();
             let mut hosts: Vec<_> = addresses.map(|at| at.ip().to_string()).chain([host.to_string()]).collect();
+            hosts.extend_from_slice(&self.contents.ingress_names);
             hosts.sort();
             hosts.dedup();
             self.certificates().issue(name.get_ref(), hosts)?;

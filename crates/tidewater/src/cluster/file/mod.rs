@@ -40,6 +40,9 @@ struct Contents {
     secret_file: PathBuf,
     #[serde(default = "certificates::default_folder")]
     certificates: PathBuf,
+    /// More names for every certificate, such as that of a load balancer.
+    #[serde(default)]
+    ingress_names: Vec<String>,
     base_port: Spanned<u16>,
     /// Older files have it, and it means nothing now.
     #[serde(default, rename = "first_start_by")]
@@ -161,6 +164,11 @@ impl ClusterFile {
             ),
             None => self.check_zones_against(shape),
         }
+    }
+
+    /// Empty if it has none.
+    pub fn first_machine(&self) -> &str {
+        self.machines().first().map_or("", |machine| machine.name.get_ref())
     }
 
     fn machines(&self) -> &[Machine] {

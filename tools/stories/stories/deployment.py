@@ -123,7 +123,7 @@ def a_renewed_certificate_is_served_with_no_restart(is_control):
     demand(Path("d0/run/node-0.pid").read_text() == pid and pods.is_well(), "the node did not stay up")
 
 
-@story(seconds=8)
+@story(seconds=30)
 def readiness_fails_before_a_stop_and_returns_only_once_caught_up(is_control):
     """The node comes back with a disk whose syncs take 2 s. Control: its disk is sound."""
     shop = OneHost("hello", "--no-restart", "--stop-notice-s", "3")

@@ -1216,3 +1216,8 @@ cannot rule out that those two committed more. The promise of one bad disk is th
 | change | reason |
 |---|---|
 | The budget of bad disks counts a learner whose promotion is on a member's disk. | A seed gave bad disks to the leader of a pair and to the learner whose promotion it had logged. The third replica's log named three voters, of which two were bad and could have committed more. It halted, as the guarantees say. Learners before that point, and former members, are spoiled as before. |
+
+## Renewing certificates
+
+`a_rolling_restart_brings_in_new_certificates…` asserted that a node shows its old certificate until it restarts, and used that to see that the last machine was spared. Nodes now take up new ones while they run.
+The test asserts that instead, and counts each machine's restarts in its log.

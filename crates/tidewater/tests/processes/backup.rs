@@ -117,7 +117,8 @@ fn forge(manifest: &Path, change: impl FnOnce(&mut Value)) {
     let backup = &mut sealed["backup"];
     change(backup);
     let layout = tidewater_protocol::LayoutV1::from(read::<Layout>(&backup["shape"]["layout"]));
-    let shape: (_, Vec<Place>) = (layout, read(&backup["shape"]["places"]));
+    let places: Vec<Place> = read(&backup["shape"]["places"]);
+    let shape = (layout, Vec::from_iter(places.into_iter().map(|it| (it.machine, it.listen, it.ingress))));
     let shard =
         |it: &Value| -> (Capture, u64, String) { (read(&it["capture"]), read(&it["bytes"]), read(&it["checksum"])) };
     let shards: Vec<_> = backup["shards"].as_array().unwrap().iter().map(shard).collect();

@@ -137,7 +137,7 @@ pub fn a_rolling_restart_brings_in_new_certificates_and_stops_at_a_machine_that_
     };
 
     shop(["certificates", "--config", file]).ends_with(0, "Certificates for 3 machines");
-    assert_eq!([0, 1, 2].map(shows_the_newest), [false; 3]);
+    eventually("the running nodes take them up", || (0..3).all(shows_the_newest).then_some(()));
     sites[0].run("restart --rolling").ends_with(0, "restarting m2: 1 of 1");
     assert_eq!([0, 1, 2].map(shows_the_newest), [true; 3]);
 
@@ -145,7 +145,9 @@ pub fn a_rolling_restart_brings_in_new_certificates_and_stops_at_a_machine_that_
     fs::copy(issued("m2.key"), issued("m1.key")).unwrap();
     sites[0].run("restart --rolling --patience-s 10").ends_with(3, "restarting m1: 0 of 1; node-1 is down");
     machines.wait_for_log(1, "cannot use the certificates");
-    assert_eq!([0, 2].map(shows_the_newest), [true, false]);
+    let log = |number: usize| fs::read_to_string(sites[number].dir().join(format!("logs/node-{number}.log"))).unwrap();
+    assert_eq!([0, 2].map(|number| log(number).matches("handing over, in order to stop").count()), [2, 1]);
+    assert!(shows_the_newest(0));
 }
 
 /// What the ingress of this machine's node shows a client.

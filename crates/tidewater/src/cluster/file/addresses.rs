@@ -74,7 +74,7 @@ impl ClusterFile {
         Ok(Topology { layout, places })
     }
 
-    /// Ports follow the host as it is written, since machines need not agree on what a name resolves to.
+    /// Off loopback, ports follow the host as it is written, since machines need not agree on what a name resolves to.
     pub(super) fn next_place(
         &self,
         (machine, found_at): (&Machine, IpAddr),
@@ -82,7 +82,9 @@ impl ClusterFile {
         taken: &[Place],
     ) -> Result<Place, Error> {
         let (host, base_port) = (self.parse_host(machine)?, &self.contents.base_port);
-        let used = taken.iter().filter(|place| place.host() == host).flat_map(Place::addresses);
+        let is_there =
+            |place: &&Place| place.host() == host || (found_at.is_loopback() && place.listen.ip() == found_at);
+        let used = taken.iter().filter(is_there).flat_map(Place::addresses);
         let last = used.map(|address| u32::from(address.port())).max();
         let first = last.map_or((*base_port.get_ref()).into(), |last| last + 1);
         let address = |port: u32| match u16::try_from(port) {

@@ -180,6 +180,8 @@ class _WorkflowDecorator(Protocol):
 
 
 Outside: TypeAlias = Callable[[In], Awaitable[Answer] | Answer] | Callable[[In, Call], Awaitable[Answer] | Answer]
+AsyncOutside: TypeAlias = Callable[[In], Awaitable[Answer]] | Callable[[In, Call], Awaitable[Answer]]
+"""With no `record` to go by, mypy cannot tell from `Outside` whether a coroutine is itself the answer."""
 Record: TypeAlias = Callable[[State, In, Answer], Awaitable[Out]]
 
 
@@ -316,6 +318,16 @@ class Service:
         self,
         name: str,
         *,
+        call: AsyncOutside[In, Answer],
+        resolve: AsyncOutside[In, Answer],
+        time_limit: Span | None = ...,
+        small_results: bool = ...,
+    ) -> Step[In, Answer]: ...
+    @overload
+    def at_most_once(
+        self,
+        name: str,
+        *,
         call: Outside[In, Answer],
         resolve: Outside[In, Answer],
         time_limit: Span | None = ...,
@@ -353,6 +365,18 @@ class Service:
         small_results: bool = ...,
         may_repeat_after_restore: bool = ...,
     ) -> Step[In, Out]: ...
+    @overload
+    def idempotent(
+        self,
+        name: str,
+        *,
+        call: AsyncOutside[In, Answer],
+        attempts: int | None = ...,
+        deadline: Span | None = ...,
+        time_limit: Span | None = ...,
+        small_results: bool = ...,
+        may_repeat_after_restore: bool = ...,
+    ) -> Step[In, Answer]: ...
     @overload
     def idempotent(
         self,

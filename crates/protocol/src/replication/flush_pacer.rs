@@ -1,10 +1,12 @@
 //! How many flushes may be in flight, and how far apart they start: delay-based congestion control for the disk.
 //!
 //! Flushes start evenly spaced, because started greedily they bunch, and a record waits for nearly two flushes. The base
-//! latency is that of a flush that began with none in flight, and any time beyond it is queueing, as in TCP Vegas. A little
-//! queueing widens the spacing. When a long queue seems to stand, the flushes drain and one goes alone, as in BBR. If that is
-//! quick, the window halves: on a disk that takes one write at a time, records then share the next flush instead of waiting
-//! behind sixteen. If it is as slow, the disk itself has become slower, and overlap still pays.
+//! latency is that of a flush that began with none in flight, and any time beyond it is queueing, as in TCP Vegas. Only the
+//! least of several flushes counts, as in CoDel: a queue delays them all, and a late thread or a jittery disk only some.
+//!
+//! A little queueing widens the spacing. When a long queue seems to stand, the flushes drain and one goes alone, as in BBR. If
+//! that is quick, the window halves: on a disk that takes one write at a time, records then share the next flush instead of
+//! waiting behind sixteen. If it is as slow, the disk itself has become slower, and overlap still pays.
 
 use crate::{Micros, Settings};
 
@@ -14,6 +16,9 @@ const LEAST_SPACING: Micros = 150;
 const MOST_SPACING_FOR_QUEUEING: Micros = 1_500;
 /// After this many flushes in a row with no long queue, the window doubles.
 const FLUSHES_BEFORE_GROWTH: usize = 32;
+
+/// A queue is believed once it has delayed this many flushes in a row.
+const FLUSHES_COMPARED: usize = 6;
 
 /// A check of whether flushes that took this long were queueing.
 #[derive(Clone, Copy)]
@@ -29,6 +34,8 @@ pub struct FlushPacer {
     duration: Micros,
     base_latency: Micros,
     queueing: Micros,
+    /// How long the last few flushes took, newest first.
+    latest: [Micros; FLUSHES_COMPARED],
     /// Whether the last flush met a long queue, and how many in a row have fared alike.
     streak: (bool, usize),
     probe: Option<Probe>,
@@ -43,6 +50,7 @@ impl FlushPacer {
             duration: expected,
             base_latency: expected,
             queueing: 0,
+            latest: [0; FLUSHES_COMPARED],
             streak: (false, 0),
             probe: None,
         }
@@ -80,7 +88,10 @@ impl FlushPacer {
             self.base_latency = took.max((self.base_latency * 3 + took) / 4);
         }
         self.base_latency = self.base_latency.min(self.duration.max(took));
-        self.queueing = (self.queueing * 31 + took.saturating_sub(self.base_latency).min(2 * self.queueing + 50)) / 32;
+        self.latest.rotate_right(1);
+        self.latest[0] = took;
+        let standing = self.latest.into_iter().fold(took, Micros::min).saturating_sub(self.base_latency);
+        self.queueing = (self.queueing * 31 + standing.min(2 * self.queueing + 400)) / 32;
         match self.probe {
             None => self.extend_streak(took),
             Some(Probe::Draining(_)) => {}

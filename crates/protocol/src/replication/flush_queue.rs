@@ -243,6 +243,14 @@ mod tests {
     }
 
     #[test]
+    fn jitter_is_not_taken_for_a_queue() {
+        let mut random = fastrand::Rng::with_seed(1);
+        let disk = |start| start + 8 * MILLISECOND + if start < SECOND / 2 { 0 } else { random.u64(..MILLISECOND) };
+        let (wait, _) = mean_wait_and_flushes(SECOND, disk);
+        assert!(wait < 8_900, "{wait} µs, where pacing by the mean delay gives 9.1 ms");
+    }
+
+    #[test]
     fn records_share_flushes_on_a_disk_that_takes_one_write_at_a_time() {
         let mut free_at = 0;
         let (wait, _) = mean_wait_and_flushes(SECOND, |start| {

@@ -1221,3 +1221,10 @@ cannot rule out that those two committed more. The promise of one bad disk is th
 
 `a_rolling_restart_brings_in_new_certificates…` asserted that a node shows its old certificate until it restarts, and used that to see that the last machine was spared. Nodes now take up new ones while they run.
 The test asserts that instead, and counts each machine's restarts in its log.
+
+## Seniority is withdrawn
+
+| change | reason |
+|---|---|
+| `scenarios/seniority.rs`, the two `…lets_in_a_client_that_has_been_trying…` in `bottlenecks.rs`, the tests of `turned_away.rs`, and the story `clients_that_have_tried_for_three_seconds_get_in_first` are gone. | They went with the promise that long-retrying clients go first. |
+| `a_saturated_home_is_asked_whom_it_wants_…` and `a_stuck_thread_holds_up_no_other_threads_refusals` became `a_start_for_a_saturated_home_is_refused_…`. | An ingress no longer asks a home about the starts that it sheds, so a refusal waits for no other task or thread. |

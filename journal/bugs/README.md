@@ -35,7 +35,6 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Broken promise | [In an overload, an outage of the outside of about 3 s let a flood in afterwards](flood-after-outage.md) |
 | Broken promise | [An outside that takes only so many calls a second is flooded in an overload](narrow-outside.md) |
 | Broken promise | [Near its highest rate, a cluster goes on refusing after an overload has ended](refusals-outlast-cause.md) |
-| Broken promise | [In an overload, a client that had been trying for long got in no sooner than a new one](seniority.md) |
 
 ## Mended
 
@@ -268,3 +267,9 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Unsteady test | [Three tests of links and of the ingress failed on a crowded host](unsteady-lobby-tests.md) |
 | Unsteady test | [A test failed now and then because another had taken its stopped cluster's ports](unsteady-ports.md) |
 | Unsteady test | [The sweep of splits failed after one protocol change in seven](unsteady-split-sweep.md) |
+
+## Withdrawn with their promises
+
+| kind | bug |
+|---|---|
+| Broken promise | [In an overload, a client that had been trying for long got in no sooner than a new one](seniority.md) |

@@ -1,6 +1,6 @@
 # In an overload, a client that had been trying for long got in no sooner than a new one
 
-**Partly mended.** Broken promise.
+**Withdrawn.** Broken promise. The promise is no longer made, and the fix and the tests below were removed with it.
 
 ## How it showed
 

@@ -10,11 +10,10 @@ use std::{
 
 use parking_lot::Mutex;
 use tidewater_protocol::{
-    HandlerId, IdDigest, NodeId, Offence, Quarantine, Request, Response, Router, ShardId, ShardRequest, Slot, ThreadId,
-    Unavailable,
+    NodeId, Offence, Quarantine, Request, Response, Router, ShardId, ShardRequest, ThreadId, Unavailable,
     visit::{Doorway, Errand},
 };
-use tokio::{runtime, sync::oneshot};
+use tokio::sync::oneshot;
 
 use crate::{
     Counters, Topology,
@@ -22,13 +21,9 @@ use crate::{
     memory::transit::Transit,
     metrics::refusals::Refusals,
     net::workers::directory::Directory,
-    overload::{
-        Shedding, crowd,
-        porch::{self, AdmissionBatch, Door},
-        run_queue,
-    },
+    overload::{Shedding, crowd, run_queue},
     runtime::{
-        async_side::{Reply, look_for_a_hang_up, this_thread},
+        async_side::{Reply, look_for_a_hang_up},
         clock::Clock,
         mailbox::{Envelope, ForMain, Mailboxes},
         reply,
@@ -53,10 +48,7 @@ pub(crate) struct Shared {
     pub announcer: Announcer,
     pub refusals: Refusals,
     shedding: Shedding,
-    porch: AdmissionBatch,
     requests: Arc<Transit>,
-    /// The HTTP threads', which have timers and outlast any request.
-    pub runtimes: OnceLock<Vec<runtime::Handle>>,
     pub clock: Clock,
     /// The ingress needs it before the first boot, or a client's retry could bring the node down again.
     pub quarantine: Arc<Quarantine>,
@@ -72,7 +64,7 @@ impl Handle {
     pub(crate) fn new(node: NodeId, shape: Topology, threads: usize, memory: usize) -> Handle {
         let router = Arc::new(Router::new(&shape.layout, node, threads));
         let mailboxes = Mailboxes::new(router.threads().len());
-        let (refusals, shedding, porch, runtimes, quarantine, route_posts) = Default::default();
+        let (refusals, shedding, quarantine, route_posts) = Default::default();
         Handle(Arc::new(Shared {
             router,
             mailboxes,
@@ -80,9 +72,7 @@ impl Handle {
             announcer: Announcer::default(),
             refusals,
             shedding,
-            porch,
             requests: Transit::of_requests(memory),
-            runtimes,
             clock: Clock::start(),
             quarantine,
             route_posts,
@@ -98,20 +88,14 @@ impl Handle {
         if matches!(request, Request::Shard(_, ShardRequest::Order { .. })) {
             return self.counted(Box::pin(self.give_order(request)).await);
         }
-        let Request::Shard(root, ShardRequest::Start { workflow, ref id, .. }) = request else {
+        let Request::Shard(root, ShardRequest::Start { ref id, .. }) = request else {
             return self.counted(self.pass_on(request).await);
         };
         let (came, home) = (Instant::now(), self.home_of(root, id));
         let mut response = Response::Unavailable(Unavailable::Saturated);
-        if !run_queue::is_behind() {
-            let is_shed = self.0.shedding.sheds(home, came);
-            if !is_shed || self.is_invited((root, home), workflow, id).await {
-                response = self.pass_on(request).await;
-                // The invited come on top of those that answers pay for, so theirs pay for none.
-                if !is_shed || response == Response::Unavailable(Unavailable::Saturated) {
-                    self.0.shedding.note(home, &response, Instant::now);
-                }
-            }
+        if !run_queue::is_behind() && !self.0.shedding.sheds(home, came) {
+            response = self.pass_on(request).await;
+            self.0.shedding.note(home, &response, Instant::now);
         }
         // Before it is held, since its client may not wait.
         let response = self.counted(response);
@@ -145,25 +129,6 @@ impl Handle {
         let layout = &self.shape().layout;
         let service = layout.has_shard(root).then(|| &layout.services[layout.shard(root).service]);
         service.and_then(|service| layout.shard_of(&service.name, id)).unwrap_or(root)
-    }
-
-    async fn is_invited(&self, (root, home): (ShardId, ShardId), workflow: HandlerId, id: &str) -> bool {
-        let Some(runtimes) = self.0.runtimes.get() else { return false };
-        let door = Door { home, thread: this_thread() % runtimes.len() };
-        let (invitation, is_first) = self.0.porch.enter(door, IdDigest::of(workflow, id));
-        if is_first {
-            runtimes[door.thread].spawn(self.clone().knock(root, door, self.shape().layout.slot_of(root, id)));
-        }
-        invitation.await.is_ok()
-    }
-
-    async fn knock(self, root: ShardId, door: Door, slot: Slot) {
-        tokio::time::sleep(porch::GATHERS_FOR).await;
-        let mut batch = self.0.porch.take(door);
-        let knock = Request::Shard(root, ShardRequest::Knock { slot, ids: std::mem::take(&mut batch.ids) });
-        if let Ok(response) = tokio::time::timeout(porch::ANSWERED_WITHIN, self.pass_on(knock)).await {
-            batch.hear(response);
-        }
     }
 
     async fn pass_on(&self, request: Request) -> Response {
@@ -295,22 +260,11 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_saturated_home_is_asked_whom_it_wants_and_if_it_does_not_say_all_are_refused() {
-        const REFUSED: Response = Response::Unavailable(Unavailable::Saturated);
+    async fn a_start_for_a_saturated_home_is_refused_without_reaching_a_shard_thread() {
         let handle = ingress_of_a_saturated_home();
-        handle.0.runtimes.get_or_init(|| vec![runtime::Handle::current()]);
         handle.0.mailboxes.open_for(Some(1));
-        let home = async {
-            let (ShardRequest::Knock { ids, .. }, reply) = next_request(&handle).await else { panic!("no knock") };
-            let senior = IdDigest::of(HandlerId::of("shop", "buy"), "senior");
-            reply.send(Response::Invited((0..).zip(ids).filter(|it| it.1 == senior).map(|it| it.0).collect()));
-            next_request(&handle).await.1.send(Response::Running);
-        };
-        let home = tokio::time::timeout(Duration::from_secs(5), home);
-        let (newcomer, senior, _) = tokio::join!(buy(&handle, "newcomer"), buy(&handle, "senior"), home);
-        assert_eq!([newcomer, senior], [REFUSED, Response::Running]);
-
-        assert_eq!(buy(&handle, "unheard").await, REFUSED);
+        assert_eq!(buy(&handle, "newcomer").await, Response::Unavailable(Unavailable::Saturated));
+        assert!(!handle.0.mailboxes.of(ThreadId::MAIN).is_filled());
     }
 
     #[tokio::test(start_paused = true)]
@@ -373,16 +327,6 @@ mod tests {
 
         assert!(handle.0.mailboxes.of(ThreadId::MAIN).collect(1, [], &mut Mail::default()));
         assert_eq!(send_and_hang_up(64 << 10), None);
-    }
-
-    #[test]
-    fn a_stuck_thread_holds_up_no_other_threads_refusals() {
-        let handle = ingress_of_a_saturated_home();
-        let stuck = runtime::Builder::new_current_thread().enable_all().build().unwrap();
-        let (sound, (told, heard)) = (start_thread("async", 1).unwrap(), std::sync::mpsc::channel());
-        handle.0.runtimes.get_or_init(|| vec![stuck.handle().clone(), sound.clone()]);
-        sound.spawn(async move { told.send(buy(&handle, "newcomer").await) });
-        assert_eq!(heard.recv_timeout(Duration::from_secs(10)), Ok(Response::Unavailable(Unavailable::Saturated)));
     }
 
     #[tokio::test(start_paused = true)]

@@ -119,7 +119,6 @@ impl Host {
             disk: None,
             has_had_disk: false,
         };
-        host.handle.0.runtimes.get_or_init(|| host.async_side.for_http());
         host.disk = match host.open_disk() {
             Err(StartError::Folder(error)) if error.is_retryable() => None,
             opened => Some(opened?),

@@ -2,7 +2,6 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{
     BackupStep, Beat, Failure, HandlerId, HealthFault, Incarnation, Layout, Leftovers, Loss, Micros, NodeId,
@@ -65,9 +64,6 @@ pub enum ShardRequest {
     Grow { layout_version: u32, proposal: Bytes },
     /// For any shard but the coordinator. Answers `Answer`.
     Backup(BackupStep),
-    /// From an ingress, about starts that it is minded to refuse. Answers `Invited`. They are all for the shard that
-    /// owns the `slot`.
-    Knock { slot: Slot, ids: Vec<IdDigest> },
     /// For the coordinator. Its `Answer` is the proposal that won the newest version of the layout, if that is later than
     /// this one. Otherwise it answers `Done`.
     LayoutAfter(u32),
@@ -79,16 +75,6 @@ pub struct Scan {
     pub table: String,
     pub is_nested: bool,
     pub after: Option<RowName>,
-}
-
-/// Stands for a workflow's id where a mistake costs only a place in a line.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct IdDigest(u64);
-
-impl IdDigest {
-    pub fn of(workflow: HandlerId, id: &str) -> IdDigest {
-        IdDigest(xxh3_64_with_seed(id.as_bytes(), workflow.0.into()))
-    }
 }
 
 impl Request {
@@ -119,7 +105,6 @@ impl ShardRequest {
             | ShardRequest::LayoutAfter(_)
             | ShardRequest::Decommission { .. }
             | ShardRequest::Backup(_)
-            | ShardRequest::Knock { .. }
             | ShardRequest::Grow { .. } => None,
         }
     }
@@ -141,7 +126,7 @@ impl ShardRequest {
     /// `None` if it is for the shard as a whole. Otherwise it follows its slot through any splits.
     pub(crate) fn slot(&self, shard: ShardId, layout: &Layout) -> Option<Slot> {
         match self {
-            ShardRequest::Query { slot, .. } | ShardRequest::Knock { slot, .. } => Some(*slot),
+            ShardRequest::Query { slot, .. } => Some(*slot),
             _ => self.subject().map(|(_, id)| layout.slot_of(shard, id)),
         }
     }
@@ -275,8 +260,6 @@ pub enum Response {
     /// Only for the ingress: a conflict with a run that ended so long ago that the id may soon be free.
     PassingConflict,
     NotOverridden(NotOverridden),
-    /// Only for the ingress: the starts that the home has room for, by their positions in a `Knock`, in rising order.
-    Invited(Vec<u32>),
     /// The run has had a signal with this name and id, whose value was these other bytes. Only the sender has the type
     /// that tells whether the two values are equal all the same.
     SignalIdTaken(Bytes),

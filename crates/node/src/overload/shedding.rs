@@ -2,7 +2,7 @@
 //!
 //! In an overload most requests are refused, some several times. Taken to their homes and back, they would use up the
 //! processor that the admitted need. So a saturated home is sent a request only for each one that it answers, and a few
-//! more. About the rest it is asked in batches, from the [`porch`](super::porch). The home still decides who gets in.
+//! more.
 
 use std::{
     sync::atomic::{AtomicBool, Ordering::Relaxed},
@@ -32,7 +32,7 @@ struct Home {
 }
 
 impl Shedding {
-    /// Whether a request that would start a workflow at this home must be invited first.
+    /// Whether a request that would start a workflow at this home is refused here.
     pub fn sheds(&self, home: ShardId, now: Instant) -> bool {
         if !self.is_any_saturated.load(Relaxed) {
             return false;

@@ -100,10 +100,6 @@ impl Lane {
         is_full
     }
 
-    pub fn free_in_window(&self) -> usize {
-        self.window.as_ref().map_or(usize::MAX, |window| window.free_beside(self.under_way))
-    }
-
     /// In an outage every run is stranded, and so leaves the window. But the crowd that it kept back has not gone.
     pub fn note_stranded(&mut self, runs: usize, now: Micros) {
         if self.window.as_ref().is_some_and(|window| window.is_filled_by(runs)) {

@@ -3,15 +3,12 @@
 //!
 //! A home has a [`bound`] on its runs under way. Each run also takes a place in a [`lane`] for the home, and in one for
 //! each shard on its first chains, and a lane that shows one long queue gets a narrower [`window`]. A request that finds
-//! no place is not refused, but put in the [`waitlist`], where those who were [`turned_away`] before go first. So a
-//! bound that is wrong costs a wait, and only a wait that does not end costs a refusal. An ingress that is
-//! about to refuse for a home asks it first, and gets [`invitations`].
+//! no place is not refused, but put in the [`waitlist`]. So a bound that is wrong costs a wait, and only a wait that does
+//! not end costs a refusal.
 
 mod bound;
-mod invitations;
 mod lane;
 mod silence;
-mod turned_away;
 mod waitlist;
 mod window;
 
@@ -21,15 +18,13 @@ use smallvec::SmallVec;
 
 use self::{
     bound::Bound,
-    invitations::Invitations,
     lane::{Home, Lane, Sample},
     silence::Silence,
-    turned_away::TurnedAway,
     waitlist::Waitlist,
 };
 pub use self::{bound::Trip, waitlist::Waiter};
 use crate::{
-    HandlerId, IdDigest, Micros, Response, SECOND, ShardId, Unavailable,
+    HandlerId, Micros, Response, SECOND, ShardId, Unavailable,
     context::{Context, Environment},
     message::Hop,
 };
@@ -87,8 +82,6 @@ pub struct Admission {
     places: usize,
     stranded: usize,
     waitlist: Waitlist,
-    turned_away: TurnedAway,
-    invitations: Invitations,
     next_sweep: Micros,
 }
 
@@ -117,7 +110,7 @@ impl Lanes {
 
 impl Admission {
     pub fn new(home: ShardId, context: &Context) -> Admission {
-        let (lanes, outsides, limited, waitlist, turned_away, invitations) = Default::default();
+        let (lanes, outsides, limited, waitlist) = Default::default();
         let bound = Bound::new(home, context);
         let homes = context.layout.services[context.layout.shard(home).service].shards.len();
         Admission {
@@ -131,8 +124,6 @@ impl Admission {
             places: 0,
             stranded: 0,
             waitlist,
-            turned_away,
-            invitations,
             next_sweep: 0,
         }
     }
@@ -174,12 +165,12 @@ impl Admission {
     }
 
     /// If the line is too long, each who comes pushes out the last two.
-    pub fn wait(&mut self, shard: ShardId, id: IdDigest, waiter: Waiter, context: &mut Context) {
+    pub fn wait(&mut self, shard: ShardId, waiter: Waiter, context: &mut Context) {
         // Its ingress has sent it again, which is not a new attempt.
         if self.waitlist.holds(waiter.client) {
             return;
         }
-        self.waitlist.add(shard, self.turned_away.note(id, context.now), waiter);
+        self.waitlist.add(shard, waiter);
         self.lanes.of(shard).dry_spell = 0;
         let most = self.lanes.of(shard).longest_line(context.now);
         for _ in 0..2 {
@@ -187,19 +178,6 @@ impl Admission {
                 self.refuse(shard, last, context);
             }
         }
-    }
-
-    /// Counts a try of each of these, and gives the positions of those that would find a place or keep one in the line.
-    pub fn invite(&mut self, ids: &[IdDigest], env: &Environment) -> Vec<u32> {
-        let (home, lane) = (self.home, self.lanes.of(self.home));
-        let free = self.bound.size().saturating_sub(self.places).min(lane.free_in_window());
-        let room = free.saturating_add(lane.longest_line(env.now));
-        let tries = ids.iter().map(|&id| (id, self.turned_away.note(id, env.now)));
-        self.invitations.issue(tries, room, |seniority| self.waitlist.as_senior_as(seniority, home), env)
-    }
-
-    pub fn note_arrival(&mut self, workflow: HandlerId, id: &str) {
-        self.invitations.redeem(|| IdDigest::of(workflow, id));
     }
 
     /// Someone for whom there is room now.
@@ -345,8 +323,6 @@ impl Admission {
 
     pub fn tick(&mut self, context: &mut Context) {
         self.is_busy = context.is_busy();
-        self.turned_away.tick(context.now);
-        self.invitations.tick(context.now);
         let left = self.bound.tick(context.now);
         for lane in &mut self.lanes.0 {
             lane.travelling *= left;

@@ -3,21 +3,19 @@
 //! While the list shrinks, all will get in, so the oldest goes first. While it grows, the newest does: then those who
 //! get in have hardly waited, and those who have waited are the ones refused. It is Maurer's adaptive LIFO (2015).
 
-use std::{collections::BTreeMap, ops::RangeInclusive};
+use std::{collections::BTreeMap, ops::Bound};
 
 use rustc_hash::FxHashSet;
 
 use super::Route;
 use crate::{
-    MILLISECOND, Micros, SECOND, ShardId, ShardRequest,
+    MILLISECOND, Micros, ShardId, ShardRequest,
     message::ClientId,
     shard::queue::{MOST_BYTES, MOST_WAITING},
 };
 
 /// Enough for a backlog that takes about a second to work off, and less than a client is likely to wait.
 pub const PATIENCE: Micros = 1_500 * MILLISECOND;
-/// A client that has been trying for this much longer than another goes ahead of it.
-const SENIOR_AFTER: Micros = 3 * SECOND;
 
 pub struct Waiter {
     pub client: ClientId,
@@ -28,45 +26,30 @@ pub struct Waiter {
     pub since: Micros,
 }
 
-pub type Seniority = u64;
-
-pub fn seniority(has_tried_for: Micros) -> Seniority {
-    has_tried_for / SENIOR_AFTER
-}
-
-/// However short a line must be, there is room for one who has been trying for long.
-pub fn room_for(seniority: Seniority, room: usize) -> usize {
-    room.max(usize::from(seniority > 0))
-}
-
-/// Its client's seniority, and its own number. The highest goes first.
-pub type Rank = (Seniority, u64);
+/// A waiter's number, in the order of arrival.
+pub type Rank = u64;
 
 #[derive(Default)]
 pub struct Waitlist {
-    /// By the shard whose lane is full.
-    waiters: BTreeMap<(ShardId, Rank), Waiter>,
+    /// By the shard whose lane is full. No line is empty.
+    lines: BTreeMap<ShardId, BTreeMap<Rank, Box<Waiter>>>,
     clients: FxHashSet<ClientId>,
     bytes: usize,
-    added: u64,
+    added: Rank,
     /// Its mean over the last few ticks. A list that is longer than that is growing.
     recent_length: f32,
 }
 
-fn all_for(shard: ShardId) -> RangeInclusive<(ShardId, Rank)> {
-    (shard, (0, 0))..=(shard, (u64::MAX, u64::MAX))
-}
-
 impl Waitlist {
-    pub fn add(&mut self, shard: ShardId, has_tried_for: Micros, waiter: Waiter) {
+    pub fn add(&mut self, shard: ShardId, waiter: Waiter) {
         self.added += 1;
-        self.put_back(shard, (seniority(has_tried_for), self.added), waiter);
+        self.put_back(shard, self.added, waiter);
     }
 
     pub fn put_back(&mut self, shard: ShardId, rank: Rank, waiter: Waiter) {
         self.bytes += waiter.bytes;
         self.clients.insert(waiter.client);
-        self.waiters.insert((shard, rank), waiter);
+        self.lines.entry(shard).or_default().insert(rank, Box::new(waiter));
     }
 
     pub fn holds(&self, client: ClientId) -> bool {
@@ -74,49 +57,49 @@ impl Waitlist {
     }
 
     pub fn has_any_for(&self, shard: ShardId) -> bool {
-        self.waiters.range(all_for(shard)).next().is_some()
-    }
-
-    /// How many wait for this shard who have at least this seniority.
-    pub fn as_senior_as(&self, seniority: Seniority, shard: ShardId) -> usize {
-        self.waiters.range((shard, (seniority, 0))..=*all_for(shard).end()).count()
+        self.lines.contains_key(&shard)
     }
 
     /// The next shard that someone waits for.
     pub fn next_shard(&self, after: Option<ShardId>) -> Option<ShardId> {
-        let from = after.map_or((ShardId(0), (0, 0)), |shard| *all_for(shard).end());
-        self.waiters.range(from..).next().map(|(&(shard, _), _)| shard)
+        let from = after.map_or(Bound::Unbounded, Bound::Excluded);
+        self.lines.range((from, Bound::Unbounded)).next().map(|(&shard, _)| shard)
     }
 
     pub fn take_first(&mut self, shard: ShardId, is_refusing: bool) -> (Rank, Waiter) {
-        let (&newest, _) = self.waiters.range(all_for(shard)).next_back().expect("someone waits for it");
-        let (_, (seniority, _)) = newest;
-        let (&oldest, _) = self.waiters.range((shard, (seniority, 0))..).next().expect("there is the newest");
-        let key = if is_refusing || self.waiters.len() as f32 > self.recent_length { newest } else { oldest };
-        (key.1, self.take(key))
+        let mut ranks = self.lines[&shard].keys();
+        let is_growing = self.clients.len() as f32 > self.recent_length;
+        let rank = *if is_refusing || is_growing { ranks.next_back() } else { ranks.next() }.expect("no line is empty");
+        (rank, self.take(shard, rank))
     }
 
     /// The last in line, if more than so many wait for this shard or the whole list is too long.
     pub fn take_last_beyond(&mut self, most: usize, shard: ShardId) -> Option<Waiter> {
-        let mut line = self.waiters.range(all_for(shard));
-        let is_overfull = self.waiters.len() > MOST_WAITING || self.bytes > MOST_BYTES;
-        let last @ (_, (seniority, _)) = *line.clone().next()?.0;
-        let most = room_for(seniority, most);
-        (is_overfull || (self.waiters.len() > most && line.nth(most).is_some())).then(|| self.take(last))
+        let line = self.lines.get(&shard)?;
+        let is_too_long = line.len() > most || self.clients.len() > MOST_WAITING || self.bytes > MOST_BYTES;
+        let oldest = *line.keys().next().filter(|_| is_too_long)?;
+        Some(self.take(shard, oldest))
     }
 
     /// Gives those who have waited too long.
     pub fn tick(&mut self, now: Micros) -> Vec<(ShardId, Waiter)> {
-        self.recent_length += (self.waiters.len() as f32 - self.recent_length) / 4.0;
-        let expired = self.waiters.iter().filter(|(_, waiter)| now - waiter.since >= PATIENCE);
-        let keys: Vec<_> = expired.map(|(&key, _)| key).collect();
-        keys.into_iter().map(|key| (key.0, self.take(key))).collect()
+        self.recent_length += (self.clients.len() as f32 - self.recent_length) / 4.0;
+        let expired = self.lines.iter().flat_map(|(&shard, line)| {
+            line.iter()
+                .take_while(move |(_, waiter)| now - waiter.since >= PATIENCE)
+                .map(move |(&rank, _)| (shard, rank))
+        });
+        Vec::from_iter(expired).into_iter().map(|(shard, rank)| (shard, self.take(shard, rank))).collect()
     }
 
-    fn take(&mut self, key: (ShardId, Rank)) -> Waiter {
-        let waiter = self.waiters.remove(&key).expect("it is listed");
+    fn take(&mut self, shard: ShardId, rank: Rank) -> Waiter {
+        let line = self.lines.get_mut(&shard).expect("someone waits for it");
+        let waiter = line.remove(&rank).expect("it is listed");
+        if line.is_empty() {
+            self.lines.remove(&shard);
+        }
         self.bytes -= waiter.bytes;
         self.clients.remove(&waiter.client);
-        waiter
+        *waiter
     }
 }

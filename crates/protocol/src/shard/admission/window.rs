@@ -77,10 +77,6 @@ impl Window {
         under_way as f32 >= self.size
     }
 
-    pub fn free_beside(&self, under_way: usize) -> usize {
-        (self.size.ceil() as usize).saturating_sub(under_way)
-    }
-
     /// Whether it gets less done than no window did. Then what it took for a queue was something else.
     pub fn is_harmful(&self) -> bool {
         self.shortfall > self.full_rate * LEEWAY + LEEWAY_IN_RUNS

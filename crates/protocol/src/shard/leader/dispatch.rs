@@ -106,7 +106,6 @@ impl Leader {
             ShardRequest::Order { workflow, id, order, aim } => {
                 workflows.take_order(client, (workflow, id), (order, aim), executor, context)
             }
-            ShardRequest::Knock { ids, .. } => workflows.answer_knock(client, &ids, context),
             ShardRequest::Timeline(of) => context.respond(client, executor.timeline.answer(of, context)),
             ShardRequest::List(from) => workflows.list_runs(client, from, split.open_slots(), executor, context),
             ShardRequest::Query { handler, ref key, slot, ref input } => {

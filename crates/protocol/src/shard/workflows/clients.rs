@@ -4,7 +4,7 @@ use bytes::Bytes;
 
 use super::{Clients, Workflows, large_endings::stored_for, progress::Progress, trials::Trials};
 use crate::{
-    HandlerId, IdDigest, Micros, Response, RunId, ShardId, ShardRequest, StartInput, Unavailable, Until,
+    HandlerId, Micros, Response, RunId, ShardId, ShardRequest, StartInput, Unavailable, Until,
     application::KEY_BYTES,
     code_host::Site,
     context::{Context, Environment},
@@ -45,7 +45,6 @@ impl Workflows {
             context.respond(client, Response::NotFound);
             return None;
         }
-        self.admission.note_arrival(workflow, id);
         let key = Start::key(workflow, id);
         if let Some(run) = self.unfinished_run(&key, executor, context) {
             self.answer_about_run(client, run, input, until, executor, context);
@@ -127,17 +126,9 @@ impl Workflows {
                 }
                 self.join(client, run, until, executor, context);
             }
-            Decision::Wait(shard, route) => {
-                let digest = IdDigest::of(start.workflow(), start.id());
-                self.admission.wait(shard, digest, waiter(start, route), context);
-            }
+            Decision::Wait(shard, route) => self.admission.wait(shard, waiter(start, route), context),
             Decision::Refuse(why) => context.respond(client, Response::Unavailable(why)),
         }
-    }
-
-    pub fn answer_knock(&mut self, client: ClientId, ids: &[IdDigest], context: &mut Context) {
-        let invited = self.admission.invite(ids, context);
-        context.respond(client, Response::Invited(invited));
     }
 
     fn answer_about_run(

@@ -71,7 +71,7 @@ impl ChangedRows {
     }
 
     pub fn get(&self, key: &[u8]) -> Option<Option<&[u8]>> {
-        let hash = hash_of(key);
+        let hash = (!self.is_empty()).then(|| hash_of(key))?;
         let is_it = |place: &Place| place.hash == hash && row_at(&self.blocks, *place).0 == key;
         self.index.find(widened(hash), is_it).map(|&place| row_at(&self.blocks, place).1)
     }

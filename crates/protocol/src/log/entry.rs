@@ -45,6 +45,12 @@ pub enum Payload {
 }
 
 impl Entry {
+    pub(crate) fn prefetch(&self) {
+        if let Payload::Items(items) = &self.payload {
+            items.chunks(512).take(8).for_each(crate::prefetch);
+        }
+    }
+
     pub fn size(&self) -> usize {
         size_of::<Entry>() + if let Payload::Items(items) = &self.payload { items.len() } else { 0 }
     }

@@ -77,7 +77,11 @@ impl Work {
     fn finish(&mut self, store: &mut StoreReader) {
         let Some(state_machine) = &mut self.state_machine else { return };
         let mut context = ApplyContext { now: self.now, layout: &self.layout, store };
-        self.entries.drain(..).for_each(|entry| state_machine.apply_entry(&entry, &mut context));
+        let mut entries = self.entries.drain(..);
+        while let Some(entry) = entries.next() {
+            entries.as_slice().first().into_iter().for_each(Entry::prefetch);
+            state_machine.apply_entry(&entry, &mut context);
+        }
     }
 }
 

@@ -226,6 +226,7 @@ impl StateMachine {
         match item {
             Item::Action(record) => self.hold(Bytes::copy_from_slice(record), point, context.now),
             Item::Settled(numbers) => {
+                numbers.iter().filter_map(|&number| self.head.undecided.get(number)).for_each(Undecided::prefetch);
                 for number in numbers {
                     let action = self.decide(number)?;
                     self.settle(&action.try_view()?, |_| {}, context)?;
@@ -253,7 +254,8 @@ impl StateMachine {
         Ok(self.label_for(Start::try_id_in(key).ok_or(Nonsense::BadKey)?, context.layout))
     }
 
-    fn hold(&mut self, encoded: Bytes, point: Point, now: Micros) {
+    /// Applies an [`Item::Action`].
+    pub fn hold(&mut self, encoded: Bytes, point: Point, now: Micros) {
         self.head.undecided.push(self.head.next_number, Undecided { point, encoded, since: now });
         self.head.next_number += 1;
     }

@@ -8,6 +8,7 @@ use super::{Origin, Record, Write};
 use crate::{
     Micros, Point, Slot,
     codec::{self, DecodeError},
+    prefetch,
     speculation::Tag,
 };
 
@@ -41,6 +42,15 @@ impl Undecided {
         let mut rest = &self.encoded[..];
         let (_tag, origin, after, slot): (&[u8], _, _, _) = codec::take(&mut rest)?;
         Ok(RecordView { origin, after, slot, writes: rest })
+    }
+
+    pub fn prefetch(&self) {
+        prefetch(&self.encoded);
+    }
+
+    /// A part of its [`view`](Self::view), without a copy.
+    pub fn share(&self, part: &[u8]) -> Bytes {
+        self.encoded.slice_ref(part)
     }
 
     pub fn size(&self) -> usize {

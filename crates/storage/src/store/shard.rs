@@ -3,7 +3,7 @@
 use std::{fs, io, path::Path, sync::Arc};
 
 use bytes::Bytes;
-use tidewater_protocol::{ChangedRows, ShardId};
+use tidewater_protocol::{ChangedRows, ShardId, prefetch};
 
 use super::{
     block::Entry,
@@ -25,6 +25,8 @@ const MOST_RUNS: usize = 96;
 /// A merge can last for minutes, and the runs that are added meanwhile must not pile up.
 const MOST_MERGES: usize = 3;
 
+/// Sorted rows lie all over memory, so each is fetched this many rows before its turn.
+const ROWS_AHEAD: usize = 12;
 /// In a folder that was set aside: the entries that follow its head.
 const LOG: &str = "log";
 
@@ -164,7 +166,14 @@ pub fn sorted(rows: &ChangedRows) -> impl Iterator<Item = Entry<'_>> {
     };
     let mut sorted: Vec<_> = rows.iter().map(|(key, value)| (prefix(key), key, value)).collect();
     sorted.sort_unstable_by_key(|&(prefix, key, _)| (prefix, key));
-    sorted.into_iter().map(|(_, key, value)| Entry { key, value })
+    (0..sorted.len()).map(move |place| {
+        if let Some(&(_, key, value)) = sorted.get(place + ROWS_AHEAD) {
+            prefetch(key);
+            prefetch(value.unwrap_or_default());
+        }
+        let (_, key, value) = sorted[place];
+        Entry { key, value }
+    })
 }
 
 #[cfg(test)]

@@ -48,6 +48,7 @@ use crate::{
     context::{Context, Environment},
     log::EntryId,
     message::{ActionCount, IntentId},
+    packer::Packer,
     speculation::Barrier,
     state_machine::{Head, Item, Record, StateMachine, Write},
 };
@@ -59,6 +60,7 @@ pub struct Executor {
     open: OpenEntry,
     /// Kept for its capacity.
     scratch: Vec<u8>,
+    held: Packer,
     versions: Versions,
     barrier: Barrier<Then>,
     parked: Parked,
@@ -78,7 +80,7 @@ impl Executor {
     /// The state machine must reflect the whole log, which must end in a committed entry of this incarnation.
     pub fn new(state_machine: StateMachine, context: &mut Context) -> Executor {
         let (last, mut versions) = (state_machine.head.last, Versions::default());
-        state_machine.head.undecided.iter().for_each(|(number, action)| versions.insert(number, action.record()));
+        state_machine.head.undecided.iter().for_each(|(number, action)| versions.insert(number, action));
         let mut executor = Executor {
             shard: state_machine.shard,
             incarnation: last.term,
@@ -86,6 +88,7 @@ impl Executor {
             state_machine,
             open: OpenEntry::default(),
             scratch: vec![],
+            held: Packer::default(),
             versions,
             barrier: Barrier::default(),
             parked: Parked::default(),
@@ -178,12 +181,11 @@ impl Executor {
         let (point, number) = (self.fresh_point(context), self.state_machine.head.next_number);
         record.tag.retain(|other| !other.shares_incarnation_with(&point));
         self.timeline.acted(number, point.index, &record, context);
-        let mut encoded = std::mem::take(&mut self.scratch);
-        encoded.clear();
-        record.append_to(&mut encoded);
-        self.versions.insert(number, record);
-        self.log(Item::Action(&encoded), context);
-        self.scratch = encoded;
+        self.scratch.clear();
+        record.append_to(&mut self.scratch);
+        self.open.append(&Item::Action(&self.scratch), context.now);
+        self.state_machine.hold(self.held.copy(&self.scratch), point, context.now);
+        self.versions.insert(number, &self.state_machine.head.undecided[number]);
         context.trace(|| Trace::Acted { point, number, action: Box::new(action()) });
         number
     }

@@ -21,9 +21,10 @@ const SWEEP_BYTES: usize = 256 << 10;
 const QUESTION_INTERVAL: Micros = 15 * MILLISECOND;
 
 /// Young actions are left for later: most runs are then over before their steps settle, and those steps need never be
-/// remembered.
+/// remembered. On a node with no time to spare runs take longer, and that saving matters most.
 pub(super) fn ripe_age(env: &Environment) -> Micros {
-    2 * env.settings.flush + 20 * MILLISECOND
+    let queueing = if env.is_busy() { 250 * MILLISECOND } else { 20 * MILLISECOND };
+    2 * env.settings.flush + queueing
 }
 
 #[derive(Default)]
@@ -63,6 +64,7 @@ impl Executor {
         let ripe = context.now.saturating_sub(ripe_age(context));
         let most = self.sweeps.most_to_settle(self.state_machine.head.next_number);
         let candidates = self.state_machine.head.undecided.iter().take_while(|(_, action)| action.since <= ripe);
+        candidates.clone().take(most).for_each(|(_, action)| action.prefetch());
         let is_durable = |action: &Undecided| context.fates.of(&action.full_tag()) == Fate::Durable;
         let (least, mut settled, mut bytes) = (self.sweeps.to_keep_up(self.head().next_number), vec![], 0);
         let is_behind = candidates.filter(|(_, action)| is_durable(action)).any(|(number, action)| {

@@ -9,8 +9,10 @@ use smallvec::SmallVec;
 use super::touched::{MOST_INDEXED, TouchedItems};
 use crate::{
     StepId,
-    state_machine::{Origin, Record, Write},
+    state_machine::{Origin, Undecided, Write},
 };
+
+const MOST_KEPT_BYTES: usize = 1 << 10;
 
 #[derive(Default)]
 pub struct Versions {
@@ -46,24 +48,24 @@ impl Versions {
         self.steps.get(&step).copied()
     }
 
-    pub fn insert(&mut self, number: u64, Record { origin, writes, .. }: Record) {
-        let marked = writes.iter().map(|write| {
+    pub fn insert(&mut self, number: u64, action: &Undecided) {
+        let record = action.view();
+        let marked = |(write, _): (Write<&[u8]>, _)| {
             if let Write::Mark { items, .. } | Write::MarkOwn { items, .. } = write { items.len() } else { 0 }
-        });
-        let is_large = marked.sum::<usize>() > MOST_INDEXED;
-        for write in writes {
-            let amount = escrow_amount(&write);
-            match write {
-                Write::Set { key, .. }
-                | Write::SetOwn { key, .. }
-                | Write::Add { key, .. }
-                | Write::AddOwn { key, .. } => self.keys.entry(key).or_default().add(number, amount),
-                Write::Mark { key, items, taken } | Write::MarkOwn { key, items, taken } => {
-                    let writers = self.keys.entry(key).or_default();
-                    writers.add(number, amount);
-                    writers.items.get_or_insert_default().insert(number, &items, taken, is_large);
-                }
-                write => self.steps.extend(remembered_step(origin, &write).map(|step| (step, number))),
+        };
+        // An item takes a byte at least.
+        let is_large = action.size() > MOST_INDEXED && record.writes().map(marked).sum::<usize>() > MOST_INDEXED;
+        for (write, _) in record.writes() {
+            let Some(key) = written_key(&write) else {
+                self.steps.extend(remembered_step(record.origin, &write).map(|step| (step, number)));
+                continue;
+            };
+            // The action is in the cache when its key is next compared. But a hot key outlasts it, and must not keep a large one.
+            let key = if action.size() <= MOST_KEPT_BYTES { action.share(key) } else { Bytes::copy_from_slice(key) };
+            let writers = self.keys.entry(key).or_default();
+            writers.add(number, escrow_amount(&write));
+            if let Write::Mark { items, taken, .. } | Write::MarkOwn { items, taken, .. } = &write {
+                writers.items.get_or_insert_default().insert(number, items, *taken, is_large);
             }
         }
     }
@@ -113,7 +115,7 @@ pub fn written_key(write: &Write<impl AsRef<[u8]>>) -> Option<&[u8]> {
 }
 
 /// How much a write takes; negative if it gives back.
-pub fn escrow_amount(write: &Write) -> i64 {
+pub fn escrow_amount<B>(write: &Write<B>) -> i64 {
     match write {
         Write::Add { amount, .. } | Write::AddOwn { amount, .. } => *amount,
         Write::Mark { items, taken, .. } | Write::MarkOwn { items, taken, .. } => {

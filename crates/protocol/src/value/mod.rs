@@ -10,6 +10,7 @@ mod dropped;
 mod excerpts;
 mod json;
 mod loss;
+mod serializer;
 mod sorted_sets;
 #[cfg(test)]
 mod tests;

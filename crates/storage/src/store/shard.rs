@@ -87,6 +87,7 @@ impl ShardStore {
         while let Some(ended) = self.merges.iter().position(Merge::has_ended) {
             self.finish_merge(ended)?;
         }
+        self.merges.iter().for_each(|merge| merge.hurry_if_behind(self.snapshot.runs.len()));
         let first = self.merges.last().map_or(0, |merge| merge.inputs.end);
         let sizes: Vec<u64> = self.snapshot.runs[first..].iter().map(|run| run.entry_bytes()).collect();
         let whole =

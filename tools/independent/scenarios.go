@@ -21,6 +21,11 @@ const dedicated = "--shards 2 --nodes 3,checkout=6,seat-hold=6,hotel=6,payment=6
 
 const six = "--machines 6"
 
+// For faults that kill or replace so many machines that a coordinator of five would have too few left.
+const smallCoordinator = " --coordinator-replicas 3"
+
+const zones = six + " --shards 2 --zones 3"
+
 // 400 shards, in four copysets.
 const large = "--machines 12 --shards 40"
 
@@ -109,11 +114,21 @@ var scenarios = map[string]scenario{
 		Afflict("seat-hold", SlowNode), Afflict("payment", LossyLinks), EmptyMachine, Amnesia(true), WithBadGateway(KillEverything),
 		KillEverythingAndAgeMachine,
 	}},
+	"short-five": {300, 8, "--replicas 5 --shards 1 --zones 3 --leader-zone z0", []Fault{Backup, KillZone, KillEverythingAndLoseMachine}},
+	"five": {1000, 8, six + " --shards 2 --replicas 5", []Fault{
+		KillTwoMachines, AmnesiaOfFive, KillEverythingAndLoseMachine, WithBadGateway(KillTwoMachines), PauseFollowers("payment"),
+		CutMachine, EmptyMachine, WhileSplitting(3, KillMachine),
+	}},
+	"five-planned": {500, 8, zones + " --replicas 5", []Fault{
+		Operate("restart --rolling"), Operate("grow --machines 7 --shards 3"), Operate("drain m1"), Operate("undrain m1"), KillZone,
+	}},
+	"zones":          {1000, 8, zones, []Fault{Backup, KillZone, PauseZone, WithBadGateway(KillZone)}},
+	"leader-zone":    {1000, 8, zones + " --leader-zone z0", []Fault{KillZone, PauseZone, KillMachine, KillEverything}},
 	"exact-rollback": {500, slowFlushMs, large + " --threads 2" + slowElections, []Fault{CrashMachine("hotel"), CrashCopyset("seat-hold")}},
-	"exact-rollback-six": {1000, slowFlushMs, "--machines 6 --shards 6 --threads 1" + slowElections, []Fault{
+	"exact-rollback-six": {1000, slowFlushMs, "--machines 6 --shards 6 --threads 1" + slowElections + smallCoordinator, []Fault{
 		CrashMachine("seat-hold"), CrashCopyset("hotel"), CrashMachine("checkout"), CrashCopyset("coordinator"),
 	}},
-	"crashes":            {1000, 8, "--machines 6 --shards 6 --threads 3", crashes},
+	"crashes":            {1000, 8, "--machines 6 --shards 6 --threads 3" + smallCoordinator, crashes},
 	"crashes-large":      {1000, 8, large + " --threads 1", crashes},
 	"crashes-dedicated":  {1000, 8, dedicated, crashes},
 	"disks":              {1000, 8, "--shards 2 --threads 4", disks},
@@ -154,9 +169,9 @@ var scenarios = map[string]scenario{
 	"no-speculation": {300, 8, "--machines 6 --shards 2 --no-speculation", []Fault{
 		KillShard("seat-hold"), PauseLeader("payment", 2*time.Second), CutMachine, KillEverythingAndEmptyMachine,
 	}},
-	"former-members":           {500, 8, "--machines 6 --shards 1 --replace-after-s 2", formerMembers},
-	"former-members-dedicated": {500, 8, "--machines 5 --shards 1 --nodes 5 --replace-after-s 2", formerMembers},
-	"founders":                 {500, 8, "--machines 6 --shards 1", []Fault{WithoutFounders}},
+	"former-members":           {500, 8, "--machines 6 --shards 1 --replace-after-s 2" + smallCoordinator, formerMembers},
+	"former-members-dedicated": {500, 8, "--machines 5 --shards 1 --nodes 5 --replace-after-s 2" + smallCoordinator, formerMembers},
+	"founders":                 {500, 8, "--machines 6 --shards 1" + smallCoordinator, []Fault{WithoutFounders}},
 	"planned": {500, 8, "--machines 4 --shards 2", []Fault{
 		StopLeader("payment"), StopLeader("checkout"), Operate("rebalance"), Operate("drain m1"), Operate("undrain m1"),
 		Operate("restart --rolling"), Operate("grow --shards 3"),
@@ -176,7 +191,7 @@ var scenarios = map[string]scenario{
 		ThenPlanned(KillEverythingAndEmptyMachine, Operate("grow --machines 7 --shards 3")),
 		ThenPlanned(KillShard("coordinator"), Operate("restart --rolling")),
 	}},
-	"founders-after-crashes": {500, 8, "--machines 6 --shards 1", []Fault{ThenPlanned(KillEverything, WithoutFounders)}},
+	"founders-after-crashes": {500, 8, "--machines 6 --shards 1" + smallCoordinator, []Fault{ThenPlanned(KillEverything, WithoutFounders)}},
 	"splits": {500, 8, "--shards 1", []Fault{
 		KillMachine, WhileSplitting(2, KillEverything), WhileSplitting(3, KillMachine), WhileSplitting(4, CutMachine),
 		KillEverythingAndEmptyMachine,

@@ -25,6 +25,9 @@ pub trait Workload {
     /// Set by [`Zoned`](crate::Zoned).
     const HAS_ZONES: bool = false;
 
+    /// Set by [`FiveReplicas`](crate::FiveReplicas).
+    const HAS_FIVE_REPLICAS: bool = false;
+
     /// Set by [`Moving`](crate::Moving).
     const IS_MOVING: bool = false;
 

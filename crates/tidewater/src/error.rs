@@ -93,8 +93,8 @@ pub enum Error {
     #[error("the cluster cannot grow like that: {0}")]
     CannotGrow(&'static str),
     /// Too few failure domains would be left without this machine.
-    #[error("without {0}, a shard's three replicas would have fewer than three failure domains; `grow` first")]
-    NoRoomToDrain(String),
+    #[error("without {0}, a shard's {1} replicas would have fewer than {1} failure domains; `grow` first")]
+    NoRoomToDrain(String, &'static str),
     /// A growth, drain or restart has stopped moving.
     #[error("nothing has changed for a long time ({0}); see those nodes' logs, and then run the command again")]
     Stalled(String),

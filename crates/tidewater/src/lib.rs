@@ -32,7 +32,7 @@ mod up;
 mod worker;
 
 pub use client::{Client, ClientError, Delivery, Progress, Scan};
-pub use cluster::{ClusterInfo, Counts, NodeInfo, WorkerInfo};
+pub use cluster::{ClusterInfo, Counts, NodeInfo, ReplicaArgs, WorkerInfo};
 pub use elsewhere::Elsewhere;
 pub use error::Error;
 pub use http::client::{HttpClient, HttpError};

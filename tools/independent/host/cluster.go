@@ -19,6 +19,7 @@ import (
 
 type Node struct {
 	Name, Role, Machine, Listen, Data string
+	Zone                              string
 	Pid                               int
 	Command                           []string
 	Services                          []string // only a worker has any
@@ -31,12 +32,13 @@ type Cluster struct {
 	Nodes, Workers  []*Node
 	program, folder string
 	core            string // the only one that it may use, if any
+	flags           []string
 	up              *exec.Cmd
 }
 
 // Up starts or resumes the cluster in a folder.
 func Up(program, folder, core string, flags ...string) (*Cluster, error) {
-	c := &Cluster{program: program, folder: folder, core: core}
+	c := &Cluster{program: program, folder: folder, core: core, flags: flags}
 	os.Remove(c.manifest())
 	c.up = c.spawn("up", append([]string{program, "up", "--dir", folder}, flags...))
 	if !within(time.Minute, func() bool { return c.read() == nil }) {

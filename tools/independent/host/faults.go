@@ -21,7 +21,7 @@ func KillLeader(role string) Fault {
 	}
 }
 
-// KillShard kills the nodes of all three replicas, and so every other shard that they host.
+// KillShard kills the nodes of all its replicas, and so every other shard that they host.
 func KillShard(role string) Fault {
 	return func(s *Saboteur) {
 		shard := s.anyShard(role)

@@ -29,14 +29,20 @@ func (s *Saboteur) AwaitRest() bool {
 // Evenly means that no machine leads more shards than another by over one, and a tenth of an equal share.
 func (s *Saboteur) placementFlaw() string {
 	led := map[string]int{}
-	for _, machine := range machinesOf(s.Nodes) {
+	mayLead := func(n *Node) bool { return s.flag("--leader-zone") == "" || n.Zone == s.flag("--leader-zone") }
+	for _, machine := range machinesOf(s.where(mayLead)) {
 		if !slices.Contains(s.drained, machine) {
 			led[machine] = 0
 		}
 	}
 	for _, shard := range s.shards {
-		if len(shard.Replicas) != 3 || len(machinesOf(s.named(shard.Replicas...))) != 3 {
-			return fmt.Sprintf("%s is not on three machines: %v", shard.Name, shard.Replicas)
+		replicas, count := s.named(shard.Replicas...), s.replicasOf(shard.Name)
+		if len(shard.Replicas) != count || len(machinesOf(replicas)) != count {
+			return fmt.Sprintf("%s is not on %d machines: %v", shard.Name, count, shard.Replicas)
+		} else if hasMajorityInOneZone(replicas) {
+			return fmt.Sprintf("%s has most of its replicas in one zone: %v", shard.Name, shard.Replicas)
+		} else if !mayLead(s.named(shard.Leader)[0]) {
+			return fmt.Sprintf("%s is led by %s, outside the leader zone", shard.Name, shard.Leader)
 		}
 		led[s.named(shard.Leader)[0].Machine]++
 	}

@@ -105,7 +105,7 @@ func (s *Saboteur) crash(name string, nodes []*Node, isTolerated bool, span time
 func (s *Saboteur) withoutQuorum(absent []*Node) (shards []string) {
 	for _, shard := range s.shards {
 		left := slices.DeleteFunc(slices.Clone(shard.Replicas), func(name string) bool { return slices.Contains(names(absent), name) })
-		if len(left) < 2 {
+		if len(left) <= len(shard.Replicas)/2 {
 			shards = append(shards, shard.Name)
 		}
 	}
@@ -150,7 +150,7 @@ func (s *Saboteur) machineOf(name string) []*Node {
 // leadingMachine gives the nodes of a machine that leads a shard of the role.
 func (s *Saboteur) leadingMachine(role string) []*Node { return s.machineOf(s.anyShard(role).Leader) }
 
-// copyset gives the three machines of a shard, its leader's first.
+// copyset gives the machines of a shard, its leader's first.
 func (s *Saboteur) copyset(shard record.Shard) [][]*Node {
 	machines := [][]*Node{s.machineOf(shard.Leader)}
 	for _, replica := range shard.Replicas {

@@ -2,14 +2,13 @@
 //!
 //! `init` begins a cluster on founders that are empty and hear nobody else. If there was one already, the two must never
 //! meet: they use the same ids and terms for different things. So a cluster is known by the folders that its coordinator's
-//! three founders had when it began. That spreads with the [tenancies](crate::cluster::generation), ahead of any message.
+//! first three founders had when it began. That spreads with the [tenancies](crate::cluster::generation), ahead of any message.
 
 use serde::{Deserialize, Serialize};
-use tidewater_protocol::REPLICAS;
 
 /// A mark of each founder's folder. All are zero for a node that has not been in any cluster yet.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Founding(pub [u32; REPLICAS]);
+pub struct Founding(pub [u32; 3]);
 
 impl Founding {
     pub fn is_known(self) -> bool {

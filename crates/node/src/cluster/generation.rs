@@ -4,9 +4,10 @@
 //! process that starts at an address for the first time *claims* its node, and the latest claim ousts those of other
 //! addresses for good. Claims spread like shapes: ahead of anything else on a link, and saved before they are acted on.
 //!
-//! A new host gets its vote only from an entry that both other replicas have acknowledged, or from an election in which
-//! both vote. Its claim reaches each of them before that does. So by then the old host is as good as dead, which is all
-//! that rejoining assumes of earlier boots. Clocks only pick the winner: with wrong ones, there is still just one.
+//! A new host gets its vote only from an entry that a quorum of others has acknowledged, or from a recovery election. Its
+//! claim reaches each of them before that does, and any other node before their next message does. So the old host is
+//! heard only where its messages could be an earlier boot's late ones, which is all that rejoining assumes. Clocks only
+//! pick the winner: with wrong ones, there is still just one.
 
 use std::{collections::BTreeMap, net::SocketAddr};
 

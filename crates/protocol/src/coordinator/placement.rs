@@ -11,7 +11,7 @@ use super::reporter::STATUS_INTERVAL;
 use crate::{
     Micros, NodeId, SECOND, ShardId,
     context::Context,
-    log::{Members, QUORUMS},
+    log::Members,
     message::{Order, Status},
     speculation::ShardDescriptor,
 };
@@ -162,19 +162,17 @@ impl Health {
         let (layout, members) = (&context.layout, &descriptor.members);
         let suspended = members.suspended();
         let may_leave = |node: &NodeId| suspended.is_none_or(|suspended| *node == suspended);
-        if QUORUMS.has_extra_voter(members)
+        if members.extra_voter().is_some()
             || members.being_suspended().is_some()
             || members.newcomer().is_some_and(|node| self.is_welcome(node))
         {
             return None;
         }
         let shard = layout.shard(descriptor.shard);
-        let domain = |node| layout.domain_for(descriptor.shard, node);
-        let can_replace = |leaving: NodeId, node: NodeId| {
-            let mut staying = members.voters.iter().filter(|&&voter| voter != leaving);
-            !members.includes(node) && staying.all(|&voter| domain(voter) != domain(node))
-        };
         let staying = |leaving: NodeId| members.voters.iter().copied().filter(move |&voter| voter != leaving);
+        let can_replace = |leaving: NodeId, node: NodeId| {
+            !members.includes(node) && layout.is_apart(descriptor.shard, node, staying(leaving))
+        };
         let crowding = |leaving: NodeId, node: NodeId| layout.count_in_zone_of(node, staying(leaving));
         let minority = layout.replicas_of(descriptor.shard) / 2;
         let must_go = members.replicas().filter(may_leave).find(|&voter| self.must_go(voter, context));

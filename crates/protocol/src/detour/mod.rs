@@ -85,7 +85,7 @@ impl Detours {
         }
         let route = self.routes.entry(to).or_insert_with(|| Route::new(self.patience));
         let before = route.via();
-        let probe = route.carry(now);
+        let probe = route.carry(is_sign_of_trouble(&message), now);
         let via = route.via();
         if via != before {
             self.outputs.push_back(Output::Event(Event::Detour { to, via }));
@@ -194,6 +194,11 @@ impl Detours {
 fn may_go_round(message: &Message) -> bool {
     let is_raft = matches!(message, Message::ForReplica { message: ReplicaMessage::Raft(_), .. });
     !is_raft && !matches!(message, Message::Ping(_) | Message::Pong(_) | Message::Parcel(_))
+}
+
+/// These are few, and are sent only while a replica misses another. So they do not wait for enough company to earn a probe.
+fn is_sign_of_trouble(message: &Message) -> bool {
+    matches!(message, Message::ForReplica { message: ReplicaMessage::Report(_) | ReplicaMessage::AskReport, .. })
 }
 
 /// Votes, grants and the entries for a replica that rejoins are among these. Work is too plentiful to be signed.

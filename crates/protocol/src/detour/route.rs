@@ -77,7 +77,7 @@ impl Route {
     }
 
     /// Settles the way for a message that is about to be sent. Gives a probe, if one should go with it.
-    pub fn carry(&mut self, now: Micros) -> Option<Probe> {
+    pub fn carry(&mut self, is_sign_of_trouble: bool, now: Micros) -> Option<Probe> {
         if let Some((via, _)) = self.rival.filter(|&(_, wins)| now >= wins) {
             self.count_lost_race(now);
             self.switch(via);
@@ -90,7 +90,7 @@ impl Route {
         // Races grow rarer as the wait goes on, since the node is probably down.
         let longest = 5 * PROBE_INTERVAL * self.patience;
         let pause = if self.asked.is_some() { (self.wait(now) / 2).clamp(self.patience, longest) } else { interval };
-        let is_in_order = self.via.is_none() && self.asked.is_none();
+        let is_in_order = self.via.is_none() && self.asked.is_none() && !is_sign_of_trouble;
         if now < self.probed + pause || (is_in_order && self.messages < MESSAGES_FOR_A_PROBE) {
             return None;
         }

@@ -163,6 +163,7 @@ impl Detector {
         let known = self.peers.iter().filter(|(_, peer)| peer.answered.is_some() || peer.ailment.is_some());
         let health = |peer: &Peer| PeerHealth {
             ailment: peer.ailment,
+            unreachable_since: peer.unreachable_since,
             has_quicker_disk: peer.own_disk_lost >= DISK_PATIENCE,
             memory: peer.memory,
             retention: peer.retention,

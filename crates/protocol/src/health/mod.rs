@@ -10,7 +10,7 @@
 //! - [`pace`] compares their clocks, and [`own_disk`] times this node's flushes apart from its slow code.
 //! - [`view`] is the verdict, which the replicas on every thread act on.
 //!
-//! One node's opinion moves nothing: an election needs both followers, and so does a leader before it gives way.
+//! One node's opinion moves nothing: an election needs a quorum of followers, and so does a leader before it gives way.
 //! Nothing here bears on safety. A wrong verdict costs a change of leader.
 
 mod detector;

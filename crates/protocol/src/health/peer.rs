@@ -20,6 +20,7 @@ const TOLERATED_SHARE: u64 = 8;
 #[derive(Default)]
 pub struct Peer {
     pub ailment: Option<HealthFault>,
+    pub unreachable_since: Option<Micros>,
     /// What it finds wrong with this node.
     pub complaint: Option<HealthFault>,
     pub singles_us_out: bool,
@@ -153,6 +154,7 @@ impl Peer {
         }
         let is_catching_up = self.is_behind && self.ailment == Some(HealthFault::Recovering);
         self.ailment = ailment.or((is_on_probation || is_catching_up).then_some(HealthFault::Recovering));
+        self.unreachable_since = self.is_unreachable().then(|| self.unreachable_since.unwrap_or(now));
     }
 }
 

@@ -12,6 +12,7 @@ pub struct Health(pub(super) BTreeMap<NodeId, PeerHealth>);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct PeerHealth {
     pub ailment: Option<HealthFault>,
+    pub unreachable_since: Option<Micros>,
     pub complaint: Option<HealthFault>,
     pub has_quicker_disk: bool,
     pub memory: Option<usize>,
@@ -57,6 +58,10 @@ impl Health {
 
     pub fn is_unreachable(&self, node: NodeId) -> bool {
         self.ailment(node).is_some_and(HealthFault::is_unreachable)
+    }
+
+    pub(crate) fn unreachable_since(&self, node: NodeId) -> Option<Micros> {
+        self.0.get(&node)?.unreachable_since
     }
 
     pub fn is_isolated(&self) -> bool {

@@ -10,10 +10,7 @@ mod spreading;
 mod v1;
 mod zones;
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::{collections::BTreeMap, sync::Arc};
 
 pub use growth::Growth;
 use serde::{Deserialize, Serialize};
@@ -74,7 +71,7 @@ pub struct Layout {
     /// The zone that leads every shard while it is well.
     #[serde(default)]
     pub leader_zone: Option<String>,
-    /// Whether no two of the coordinator's replicas have ever shared a zone. If so, none ever will.
+    /// Whether no zone has ever held most of the coordinator's replicas. If so, none ever will.
     #[serde(default)]
     pub is_coordinator_zoned: bool,
 }
@@ -132,9 +129,7 @@ pub enum LayoutError {
     ReplicaCount(usize),
     #[error("{zones} zones need {zones} machines at least; got {domains}")]
     TooManyZones { zones: usize, domains: usize },
-    #[error(
-        "each of the coordinator's replicas needs a zone of its own, and too few would be left; add machines in another zone first"
-    )]
+    #[error("one zone would hold most of the coordinator's replicas; add machines in another zone first")]
     TooFewZones,
     #[error("`{0}` has no zone; give a zone to every machine, or to none")]
     NoZone(String),
@@ -198,8 +193,7 @@ impl Layout {
         if !layout.has_zones() {
             layout.even_out_dedicated_leaders();
         }
-        let zones = BTreeSet::from_iter(layout.shards[0].founders.iter().map(|&node| layout.zone_of(node))).len();
-        layout.is_coordinator_zoned = zones == layout.replicas.coordinator;
+        layout.is_coordinator_zoned = layout.has_zones() && layout.vital_zone(&layout.shards[0].founders).is_none();
         layout.check().map(|()| layout)
     }
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use super::{Layout, LayoutError, NodeLayout, REPLICAS, ServiceLayout};
+use super::{Layout, LayoutError, NodeLayout, REPLICAS, ReplicaCounts, ServiceLayout};
 use crate::{NodeId, ShardId};
 
 /// Refuses a name that, joined to a folder, could lead anywhere but to an entry of that folder.
@@ -45,19 +45,18 @@ impl Layout {
 
     /// Fails unless so many failure domains can keep each shard's replicas apart.
     pub fn check_room(&self, domains: usize) -> Result<(), LayoutError> {
-        let (counts, replicas) = ([self.replicas.shards, self.replicas.coordinator], self.replicas.most());
-        match counts.into_iter().find(|count| !matches!(count, 3 | 5)) {
-            Some(count) => Err(LayoutError::ReplicaCount(count)),
-            None if domains >= replicas => Ok(()),
-            None if replicas == REPLICAS => Err(LayoutError::TooFewMachines(domains)),
-            None => Err(LayoutError::TooFewForReplicas { replicas, domains }),
+        ReplicaCounts::check(self.replicas.shards).and(ReplicaCounts::check(self.replicas.coordinator))?;
+        match self.replicas.most() {
+            replicas if domains >= replicas => Ok(()),
+            REPLICAS => Err(LayoutError::TooFewMachines(domains)),
+            replicas => Err(LayoutError::TooFewForReplicas { replicas, domains }),
         }
     }
 
-    /// Fails if the coordinator's replicas are kept in different zones, and these nodes are in too few.
+    /// Fails if no zone may hold most of the coordinator's replicas, and on these nodes one would have to.
     pub fn check_room_for_coordinator(&self, nodes: impl Iterator<Item = NodeId>) -> Result<(), LayoutError> {
-        let zones = BTreeSet::from_iter(nodes.map(|node| self.zone_of(node))).len();
-        if self.is_coordinator_zoned && zones < self.replicas.coordinator {
+        let replicas = self.replicas.coordinator;
+        if self.is_coordinator_zoned && self.most_replicas_on(ShardId::COORDINATOR, nodes) < replicas {
             Err(LayoutError::TooFewZones)
         } else {
             Ok(())

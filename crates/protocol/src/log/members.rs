@@ -2,13 +2,14 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{EntryId, QUORUMS};
+use super::EntryId;
 use crate::{Incarnation, Layout, NodeId, ShardId};
 
-/// A replica is replaced in three changes: the new one joins as a learner, becomes a fourth voter, and the old one
-/// leaves. Any three of four voters are a quorum. In a swap, so are two.
+/// A replica is replaced in three changes: the new one joins as a learner, becomes an extra voter, and the old one
+/// leaves.
 ///
-/// A voter that has long been silent is *suspended*, which leaves a pair. The record is stored, and so can gain no field:
+/// A voter that has long been silent is *suspended*, which leaves two of three, or four of five. The record is stored, and
+/// so can gain no field:
 ///
 /// | `voters` | `joining` | `leaving` | |
 /// |---|---|---|---|
@@ -48,7 +49,7 @@ impl Members {
 
     /// The replica whose vote has been taken away.
     pub(crate) fn suspended(&self) -> Option<NodeId> {
-        self.leaving.or(self.joining).filter(|_| QUORUMS.lacks_a_voter(self))
+        self.leaving.or(self.joining).filter(|_| self.lacks_a_voter())
     }
 
     /// The same, until the suspension is recorded.
@@ -66,7 +67,7 @@ impl Members {
         self.voters.iter().copied().chain(self.suspended())
     }
 
-    /// Those whom a recovery election asks. They include all who can help to commit the entries that follow this change.
+    /// Those whom a recovery election may ask. They include all who can help to commit the entries that follow this change.
     pub(crate) fn recovery_voters(&self) -> impl Iterator<Item = NodeId> + Clone {
         self.voters.iter().copied().chain(self.being_suspended())
     }
@@ -97,28 +98,9 @@ impl Members {
         self.all().any(|member| member == node)
     }
 
-    pub(crate) fn majority(&self) -> usize {
-        QUORUMS.majority(self)
-    }
-
-    /// The voter that leaves and the fourth, if they are on one machine. So that the shard can lose that machine, the
-    /// other two are then a quorum, as in Raft's joint consensus: they are a majority of the old three and of the new.
-    pub(crate) fn swap(&self, layout: &Layout) -> Option<(NodeId, NodeId)> {
-        let (leaving, fourth) = (self.leaving?, QUORUMS.extra_voter(self)?);
-        let is_last_step = self.joining.is_none() && leaving != fourth && self.voters.contains(&leaving);
-        (is_last_step && layout.node(leaving).machine == layout.node(fourth).machine).then_some((leaving, fourth))
-    }
-
-    pub(crate) fn is_quorum(&self, layout: &Layout, is_in: impl Fn(NodeId) -> bool) -> bool {
-        let voters = self.voters.iter().copied();
-        let stay = |(leaving, fourth)| voters.clone().all(|it| it == leaving || it == fourth || is_in(it));
-        voters.clone().filter(|&voter| is_in(voter)).count() >= self.majority() || self.swap(layout).is_some_and(stay)
-    }
-
     pub(crate) fn fits(&self, layout: &Layout) -> bool {
         let is_repeated = |(place, node)| self.all().take(place).any(|earlier| earlier == node);
-        QUORUMS.allows(self.voters.len())
-            && (!QUORUMS.lacks_a_voter(self) || self.joining.is_some())
+        [layout.replicas.shards, layout.replicas.coordinator].contains(&self.replica_count())
             && self.suspended().is_none_or(|suspended| !self.voters.contains(&suspended))
             && self
                 .all()

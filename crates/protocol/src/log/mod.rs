@@ -14,7 +14,6 @@ pub use disk_record::DiskRecord;
 pub use entry::{Entry, EntryId, Payload};
 pub use lineage::Lineage;
 pub use members::Members;
-pub use quorums::QUORUMS;
 
 /// Small entries are packed in blocks of this size. They stay for seconds, and would otherwise scatter the heap.
 const BLOCK_BYTES: usize = 16 << 10;

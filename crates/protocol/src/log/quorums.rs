@@ -1,61 +1,60 @@
 //! Every count that follows from the number of replicas.
 //!
-//! With `n` voters, commits by `w` of them and `b` bad disks, any `n - w + b + 1` voters include a good disk with every
-//! commit. That is all of three, both of a pair, and four of five.
+//! With `n` voters, commits by `w` of them and one bad disk, any `n - w + 2` voters include a good disk with every commit.
+//!
+//! | replicas | voters | a commit takes | a recovery election takes |
+//! |---|---|---|---|
+//! | three | 3 | 2 | 3 |
+//! | three, with one suspended | 2 | 2 | 2 |
+//! | three, during a move | 4 | 3 | 4, since the old three may still be in force |
+//! | five | 5 | 3 | 4 |
+//! | five, with one suspended | 4 | 3 | 3 |
+//! | five, during a move | 6 | 4 | 5, likewise |
+//!
+//! A shard at rest has an odd number of voters. A suspended replica takes the learner's place, and a move empties that
+//! place as it adds its voter. So the members alone say which row applies.
 
 use super::Members;
-use crate::{NodeId, REPLICAS};
+use crate::{Layout, NodeId};
 
-/// The quorums of every shard.
-pub const QUORUMS: Quorums = Quorums { replicas: REPLICAS };
-
-/// How many of a group's disks may be old, empty or damaged at once.
-const BAD_DISKS: usize = 1;
-
-#[derive(Clone, Copy)]
-pub struct Quorums {
-    /// How many voters a shard has at rest.
-    replicas: usize,
-}
-
-impl Quorums {
-    /// How many voters must hold an entry to commit it, or must agree to elect a leader.
-    pub fn majority(self, members: &Members) -> usize {
-        members.voters.len() / 2 + 1
-    }
-
-    /// How many voters must take part in a recovery election. During a replacement that is more than the formula
-    /// gives for a majority, because two of four can commit in a [swap](Members::swap).
-    pub fn recovery(self, members: &Members) -> usize {
-        members.recovery_voters().count()
+impl Members {
+    /// How many replicas the shard has when none is being moved.
+    pub(crate) fn replica_count(&self) -> usize {
+        self.voters.len() + usize::from(self.lacks_a_voter()) - usize::from(self.extra_voter().is_some())
     }
 
     /// Whether a voter is [suspended](Members::suspended).
-    pub fn lacks_a_voter(self, members: &Members) -> bool {
-        members.voters.len() < self.replicas
+    pub(super) fn lacks_a_voter(&self) -> bool {
+        self.voters.len().is_multiple_of(2) && self.joining.is_some()
     }
 
     /// The learner that a replacement has promoted, until the voter that it replaces has been removed.
-    pub fn extra_voter(self, members: &Members) -> Option<NodeId> {
-        members.voters.get(self.replicas).copied()
+    pub(crate) fn extra_voter(&self) -> Option<NodeId> {
+        self.voters.last().copied().filter(|_| self.voters.len().is_multiple_of(2) && self.joining.is_none())
     }
 
-    pub fn has_extra_voter(self, members: &Members) -> bool {
-        self.extra_voter(members).is_some()
+    /// How many voters must hold an entry to commit it, or must agree to elect a leader.
+    pub(crate) fn majority(&self) -> usize {
+        self.voters.len() / 2 + 1
     }
 
-    /// Whether a shard can ever have this many voters.
-    pub fn allows(self, voters: usize) -> bool {
-        (self.replicas - 1..=self.replicas + 1).contains(&voters)
+    /// How many [recovery voters](Members::recovery_voters) may be left out, so that the rest still share two with every
+    /// quorum: none of three replicas, and one of five. Of those two, one may be a bad disk or the leader.
+    pub(crate) fn skippable(&self) -> usize {
+        (self.replica_count() / 2).saturating_sub(1)
     }
 
-    /// How many failure domains may be silent, so that a good disk still tells of an entry that every replica holds.
-    pub fn most_silent_domains(self) -> usize {
-        self.replicas - BAD_DISKS - 1
+    /// The voter that leaves and the extra one, if they are on one machine. So that the shard can lose that machine, a
+    /// quorum is then a majority of the old voters and one of the new, as in Raft's joint consensus.
+    pub(crate) fn swap(&self, layout: &Layout) -> Option<(NodeId, NodeId)> {
+        let (leaving, extra) = (self.leaving?, self.extra_voter()?);
+        let is_last_step = leaving != extra && self.voters.contains(&leaving);
+        (is_last_step && layout.node(leaving).machine == layout.node(extra).machine).then_some((leaving, extra))
     }
 
-    /// Whether all of a shard's replicas could be in this many failure domains.
-    pub fn fit_in(self, domains: usize) -> bool {
-        domains >= self.replicas
+    pub(crate) fn is_quorum(&self, layout: &Layout, is_in: impl Fn(NodeId) -> bool) -> bool {
+        let present = self.voters.iter().filter(|&&voter| is_in(voter)).count();
+        let all_stay = |(leaving, extra)| !is_in(leaving) && !is_in(extra);
+        present + usize::from(self.swap(layout).is_some_and(all_stay)) >= self.majority()
     }
 }

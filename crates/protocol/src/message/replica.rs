@@ -101,6 +101,8 @@ pub struct RecoveryElection {
     pub term: Incarnation,
     pub last: EntryId,
     pub members: Members,
+    /// The recovery voter that is not asked, in a shard of five.
+    pub skipped: Option<NodeId>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -8,10 +8,13 @@ use std::collections::BTreeSet;
 
 use crate::{
     Incarnation, Layout, NodeId, NotOverridden, ShardId,
-    log::{EntryId, Members, QUORUMS},
+    log::{EntryId, Members},
     message::{Holdings, OverrideOrder, ReplicaStatus},
     speculation::ShardDescriptor,
 };
+
+/// So many failure domains could hold all of three replicas, or a quorum of five.
+const DOMAINS_THAT_HIDE_A_SHARD: usize = 3;
 
 /// What one inspection found of one shard.
 pub struct Survey<'a> {
@@ -72,7 +75,8 @@ impl Survey<'_> {
             let is_free = holdings(self.replicas).any(|(it, held)| it == node && held.removal <= Some(newest.version));
             is_free && !is_stopped && (node == caller || asked.voters.contains(&node))
         };
-        // It wins by the newest members in its log, and commits by those in force. In a pair, any quorum of the former will do.
+        // It wins by the newest members in its log, and commits by those in force. With one suspended, any quorum of the
+        // former will do.
         demand_quorum(&asked, layout, may_vote)?;
         if in_force.suspended().is_none() || !asked.voters.contains(&caller) {
             demand_quorum(in_force, layout, may_vote)?;
@@ -116,7 +120,7 @@ impl Survey<'_> {
     fn rule_out_a_move(&self, layout: &Layout) -> Result<(), NotOverridden> {
         let silent: Vec<NodeId> = self.silent.iter().copied().filter(|it| !self.decommissioned.contains(it)).collect();
         let machines: BTreeSet<usize> = silent.iter().map(|&node| layout.node(node).machine).collect();
-        if !QUORUMS.fit_in(machines.len()) || self.is_register_read {
+        if machines.len() < DOMAINS_THAT_HIDE_A_SHARD || self.is_register_read {
             Ok(())
         } else if self.shard != ShardId::COORDINATOR {
             Err(NotOverridden::NoRegister)

@@ -7,8 +7,7 @@
 
 use super::Replica;
 use crate::{
-    Layout, MILLISECOND, Micros, NodeId, SECOND, ShardId, context::Context, health::HealthFault, log::QUORUMS,
-    message::Report,
+    Layout, MILLISECOND, Micros, NodeId, SECOND, ShardId, context::Context, health::HealthFault, message::Report,
 };
 
 /// The probation that slow code has earned its node outlasts it by about this long.
@@ -102,7 +101,7 @@ impl Replica {
         }
     }
 
-    /// A voter whose disk hangs still answers heartbeats, so the library sees a quorum. Among four, another may reach
+    /// A voter whose disk hangs still answers heartbeats, so the library sees a quorum. Among four or more, another may reach
     /// the voter that this leader cannot, and so have a real one.
     ///
     /// Only that voter's report, which comes by a relay, shows that it is alive and may vote. Without it no other
@@ -110,7 +109,7 @@ impl Replica {
     pub(super) fn give_way_if_short_of(&mut self, voter: NodeId, report: &Report, context: &Context) {
         let (voters, stuck_for) =
             (&self.consensus.members().voters, self.commit_history.stuck_for(context.now, self.consensus.commit()));
-        if QUORUMS.has_extra_voter(self.consensus.members())
+        if self.consensus.members().majority() > 2
             && self.consensus.is_leader()
             && stuck_for > LONGEST_COMMIT + context.settings.election_span()
             && voters.contains(&voter)
@@ -121,7 +120,7 @@ impl Replica {
         }
     }
 
-    /// Both followers must say so. If only one link is bad, the shard commits over the other.
+    /// A quorum of followers must say so. If only one link is bad, the shard commits over the others.
     pub(super) fn is_unfit_to_lead(&self, context: &Context) -> bool {
         let members = self.consensus.members();
         let is_earned_by_code = |voter, complaint| match complaint {

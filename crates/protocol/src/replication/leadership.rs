@@ -63,7 +63,7 @@ impl Replica {
         self.led = self.consensus.term();
         self.recovery.acknowledgements().lead(self.led);
         self.commit_history = Default::default();
-        self.membership.begin_leading();
+        self.membership.begin_leading(context.now);
         self.handover.begin_leading(&state_machine.head, context.fates.descriptor(self.shard).incarnation, context.now);
         context.report(Event::Leading { shard: self.shard, incarnation: self.led });
         self.tally_recovery(&state_machine.head, context);

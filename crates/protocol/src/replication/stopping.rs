@@ -2,7 +2,7 @@
 //!
 //! What a leader knows of its calls dies with its process, and when every machine stops there is nobody to tell. So one
 //! that sees a stop coming, its own or its quorum's, withdraws the calls that it has not made, and says so in its log.
-//! So does one whose followers have all fallen silent: it may crash before it has a successor.
+//! So does one whose quorum has fallen silent: it may crash before it has a successor.
 
 use super::Replica;
 use crate::{HealthFault, NodeId, context::Context};
@@ -19,7 +19,8 @@ impl Replica {
     fn is_deserted(&self, context: &Context) -> bool {
         let lately = context.now.saturating_sub(context.settings.election_span());
         let is_silent = |it| context.health.is_unreachable(it) && !self.consensus.has_answered_since(it, lately);
-        self.other_voters(context).map(|voter| is_stopping(voter, context) || is_silent(voter)).min() == Some(true)
+        let stays = |voter| voter == context.id || !(is_stopping(voter, context) || is_silent(voter));
+        !self.consensus.members().is_quorum(&context.layout, stays)
     }
 
     /// A leader that cannot hear will learn of no successor, and be asked nothing. But it may be heard.

@@ -1,7 +1,7 @@
 //! Carrying one election's votes round a cut link.
 //!
-//! Of four voters with one dead, all three others must agree. If a link between two of them is cut, only the third can
-//! win, and not while one of the two has a better log. So that one asks across the cut, by a relay. It cannot commit and
+//! Of four voters with one dead, or five with two, all three others must agree. If a link between two of them is cut, only
+//! the third can win, and not while one of the two has a better log. So that one asks across the cut, by a relay. It cannot commit and
 //! soon steps down, but by then the third has its entries.
 //!
 //! A pair needs more than votes. Until the entry that gives it a third voter is known to have committed, both must acknowledge
@@ -13,7 +13,6 @@ use super::consensus::Consensus;
 use crate::{
     Micros, NodeId, SECOND,
     context::Context,
-    log::QUORUMS,
     message::{RaftKind, RaftMessage, ReplicaMessage},
 };
 
@@ -60,7 +59,7 @@ impl VoteRelay {
         };
         if matches!(message.kind, RaftKind::PreVote | RaftKind::Vote) {
             self.asker = if is_relayed { Some(from) } else { self.asker.filter(|&it| it != from) };
-            if message.at < consensus.last() && QUORUMS.has_extra_voter(consensus.members()) {
+            if message.at < consensus.last() && consensus.members().majority() > 2 {
                 self.asks_until = now + AFTER_A_REFUSAL;
             }
         }

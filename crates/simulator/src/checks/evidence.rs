@@ -77,7 +77,7 @@ impl<'a> Evidence<'a> {
         application: &Application,
         has_mixed_builds: bool,
     ) -> Evidence<'a> {
-        let logs = Logs::gather(history);
+        let logs = Logs::gather(history, layout);
         let mut acts = gather_acts(history, layout, &logs);
         trace_lineages(&mut acts, &logs, application);
         let exchanges = gather_exchanges(history);

@@ -3,18 +3,17 @@
 use std::collections::BTreeMap;
 
 use rustc_hash::FxHashMap;
-use tidewater_protocol::{Event, Incarnation, NodeId, Point, ShardId, Trace};
+use tidewater_protocol::{Event, Incarnation, Layout, NodeId, Point, ShardId, Trace};
 
 use crate::{History, Moment, Observation};
-
-/// The least that any quorum can be.
-const QUORUM: usize = 2;
 
 /// Each moment at which one disk came to hold a higher index of one incarnation.
 type Landings = Vec<(u64, Moment)>;
 
 #[derive(Default)]
 pub(super) struct Logs {
+    /// By shard, the least that any of its quorums can be.
+    quorums: Vec<usize>,
     /// Whose entry the first replica to commit each index had there.
     committed: BTreeMap<(ShardId, u64), Incarnation>,
     on_disk: FxHashMap<(ShardId, Incarnation), BTreeMap<NodeId, Landings>>,
@@ -23,8 +22,9 @@ pub(super) struct Logs {
 }
 
 impl Logs {
-    pub fn gather(history: &History) -> Logs {
-        let mut logs = Logs::default();
+    pub fn gather(history: &History, layout: &Layout) -> Logs {
+        let quorums = layout.shard_ids().map(|shard| layout.replicas_of(shard) / 2 + 1).collect();
+        let mut logs = Logs { quorums, ..Logs::default() };
         for (moment, sighting) in history.iter().enumerate() {
             match sighting.observation {
                 Observation::OnDisk(Point { shard, incarnation, index }) => {
@@ -60,7 +60,7 @@ impl Logs {
         let reached = disks.filter_map(|held| held.get(held.partition_point(|&(index, _)| index < point.index)));
         let mut moments: Vec<Moment> = reached.map(|&(_, moment)| moment).collect();
         moments.sort_unstable();
-        moments.get(QUORUM - 1).copied()
+        moments.get(self.quorums[usize::from(point.shard.0)] - 1).copied()
     }
 
     /// When a later incarnation than the point's first served.

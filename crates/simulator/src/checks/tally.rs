@@ -28,7 +28,9 @@ pub(super) fn tally(evidence: &Evidence) -> Coverage {
             },
             Observation::Reported(Event::Leading { shard, .. }) if !has_served.insert(*shard) => "failover",
             Observation::Reported(Event::SnapshotInstalled { .. }) => "snapshot installed",
-            Observation::Reported(Event::MembersChanged { voters, .. }) if voters.len() > 3 => "replica added",
+            Observation::Reported(Event::MembersChanged { voters, suspended: None, .. }) if voters.len() % 2 == 0 => {
+                "replica added"
+            }
             Observation::Reported(Event::Retired { .. }) => "replica retired",
             Observation::Reported(Event::RolledBack { .. }) => "rollback",
             Observation::Reported(Event::Trace(Trace::Reloaded { run, original })) if run.home != original.home => {

@@ -27,6 +27,13 @@ impl Cluster {
         }
     }
 
+    /// Lets so many of the oldest held flushes land, and goes on holding the rest.
+    pub fn land_held_flushes(&mut self, node: NodeId, count: usize) {
+        let held = self.host_mut(node).disk.held.as_mut().expect("flushes are being held");
+        held.sort_unstable();
+        Vec::from_iter(held.drain(..count)).into_iter().for_each(|number| self.land_flush(node, number));
+    }
+
     /// Lets every held flush land except the oldest, which leaves a hole in the log. Says how many landed.
     pub fn land_held_flushes_but_the_first(&mut self, node: NodeId) -> usize {
         let held = self.host_mut(node).disk.held.as_mut().expect("flushes are being held");

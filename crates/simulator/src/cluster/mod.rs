@@ -85,8 +85,9 @@ pub struct Cluster {
     pub conditions: Conditions,
     /// The rare things that have happened so far.
     pub coverage: Coverage,
-    /// The last node that was sent a vote, and the last that a shard was told to take in.
-    pub(crate) last_voted_for: Option<NodeId>,
+    /// The last node that was sent a vote.
+    pub last_voted_for: Option<NodeId>,
+    /// The last that a shard was told to take in.
     pub(crate) last_invited: Option<NodeId>,
     /// The highest number of any chunk of a snapshot that has been asked for, since this was last cleared.
     pub(crate) furthest_pull: u64,

@@ -108,13 +108,16 @@ impl Cluster {
         }
         match message {
             Message::ForReplica { message: ReplicaMessage::Override(_), .. } => self.coverage.mark("override ordered"),
+            Message::ForReplica { message: ReplicaMessage::RecoveryElection(it), .. } if it.skipped.is_some() => {
+                self.coverage.mark("recovery election without a voter")
+            }
             Message::ForReplica { message: ReplicaMessage::Granted(_), .. } => {
                 self.coverage.mark("vote in a recovery election")
             }
             Message::ForReplica { message: ReplicaMessage::Raft(raft), .. } if raft.is_handover => {
                 self.coverage.mark("vote asked for in a handover");
             }
-            Message::ForReplica { message: ReplicaMessage::Raft(raft), .. }
+            Message::ForReplica { message: ReplicaMessage::Raft(raft) | ReplicaMessage::Ballot(raft), .. }
                 if raft.kind == RaftKind::VoteResponse && raft.rejection.is_none() =>
             {
                 self.coverage.mark("vote in an election");

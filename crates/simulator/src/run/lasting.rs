@@ -96,6 +96,12 @@ impl<W: Workload> Run<W> {
         let leader = self.cluster.leader(shard).expect("every shard has served");
         let [one, other, third] = [(); 3].map(|()| members.swap_remove(self.dice.below(members.len())));
         let any = self.dice.pick(&self.cluster.nodes());
+        // Five replicas shrug off what follows, unless some are gone already.
+        for spare in members.into_iter().filter(|_| W::HAS_FIVE_REPLICAS) {
+            if self.dice.chance(0.6) {
+                self.set_harm(spare, Some(Harm::Dead));
+            }
+        }
         match self.dice.below(12) {
             0 => self.harm(any),
             1 => self.cut(one, any),
@@ -264,8 +270,8 @@ impl<W: Workload> Run<W> {
                 let can_promote = |voter: &&NodeId| {
                     !is_cut_from(voter) && !is_faulty(**voter) && self.lasting.are_linked(**voter, leader)
                 };
-                let has_no_way =
-                    shard.replicas.contains(&node) || shard.replicas.iter().filter(can_promote).count() < 2;
+                let has_no_way = shard.replicas.contains(&node)
+                    || shard.replicas.iter().filter(can_promote).count() < shard.replicas.len().div_ceil(2);
                 let is_cut_off = !self.lasting.is_dead(node) && is_cut_from(&leader) && has_no_way;
                 // A move to a node that saves nothing must be given up.
                 let may_stay = shard.replicas.contains(&node) || self.lasting.can_save(node);

@@ -20,9 +20,9 @@ use std::{
     panic::{AssertUnwindSafe, catch_unwind},
 };
 
-use tidewater_protocol::{Event, MILLISECOND, Micros, NodeId, Request, SECOND, ShardId};
+use tidewater_protocol::{Event, MILLISECOND, Micros, NodeId, ReplicaCounts, Request, SECOND, ShardId};
 
-pub use self::variants::{Moving, NeverMended, Overridden, Reshaped, ShortTurns, Zoned};
+pub use self::variants::{FiveReplicas, Moving, NeverMended, Overridden, Reshaped, ShortTurns, Zoned};
 use self::{
     bad_disks::BadDisks,
     faults::{Fault, Sequel},
@@ -136,11 +136,16 @@ impl<W: Workload> Run<W> {
         if W::IS_OVERRIDDEN {
             blueprint.settings.replace_after = blueprint.settings.replace_after.min(2 * SECOND);
         }
+        let mut replicas = ReplicaCounts::default();
+        if W::HAS_FIVE_REPLICAS {
+            replicas = ReplicaCounts { shards: dice.pick(&[3, 5, 5, 5]), coordinator: 5 };
+            blueprint.layout = shape::draw_layout(&mut dice, &blueprint.application, replicas).into();
+        }
         if W::IS_MOVING {
-            blueprint.layout = moving::draw_crowded_layout(&mut dice, &blueprint.application).into();
+            blueprint.layout = moving::draw_crowded_layout(&mut dice, &blueprint.application, replicas).into();
         }
         if W::HAS_ZONES {
-            blueprint.layout = shape::draw_zoned_layout(&mut dice, &blueprint.application).into();
+            blueprint.layout = shape::draw_zoned_layout(&mut dice, &blueprint.application, replicas).into();
             blueprint.conditions.zone_latency = dice.magnitude(100..=15 * MILLISECOND);
         }
         let workers =

@@ -1,7 +1,9 @@
 //! A shard that is always on the move. A step of a move lasts a few flushes, so the common storm seldom meets one, and
 //! hardly ever one in which two of four voters share a machine.
 
-use tidewater_protocol::{Application, Event, Layout, MILLISECOND, NodeId, SECOND, ServicePlan, ShardId};
+use tidewater_protocol::{
+    Application, Event, Layout, MILLISECOND, NodeId, Redundancy, ReplicaCounts, SECOND, ServicePlan, ShardId,
+};
 
 use super::{Fault, Plan, Run, Sequel, faults::drain};
 use crate::{Dice, Workload};
@@ -11,13 +13,14 @@ pub(super) enum Meddling {
     Strike,
 }
 
-/// Two nodes on each machine. With three machines, a replica can move only within its own.
-pub(super) fn draw_crowded_layout(dice: &mut Dice, application: &Application) -> Layout {
-    let machines = dice.pick(&[3, 3, 3, 4]);
+/// Two nodes on each machine. With no machine to spare, a replica can move only within its own.
+pub(super) fn draw_crowded_layout(dice: &mut Dice, application: &Application, replicas: ReplicaCounts) -> Layout {
+    let machines = replicas.most() + dice.pick(&[0, 0, 0, 1]);
     let domains: Vec<String> = (0..2 * machines).map(|number| format!("m{}", number % machines)).collect();
     let plan = |name: &&str| ServicePlan { name: name.to_string(), shards: 1, nodes: 0, beside: None };
     let services: Vec<ServicePlan> = application.services().iter().map(plan).collect();
-    Layout::plan(&domains, &services).expect("the plan is within the limits")
+    Layout::plan_with(&domains, &services, &Redundancy { replicas, ..Redundancy::default() })
+        .expect("the plan is within the limits")
 }
 
 pub(super) fn is_step_of(of: ShardId, event: &Event) -> bool {
@@ -74,7 +77,7 @@ impl<W: Workload> Run<W> {
     fn strike_voters(&mut self, voters: Vec<NodeId>) {
         self.bad_disks.back_up(&self.cluster, &mut self.dice);
         let machine = |node: &NodeId| self.cluster.layout().node(*node).machine;
-        if voters.len() == 4 && voters[..3].iter().any(|it| machine(it) == machine(&voters[3])) {
+        if voters.split_last().is_some_and(|(last, others)| others.iter().any(|it| machine(it) == machine(last))) {
             self.cluster.coverage.mark("fault with two voters on one machine");
         }
         let (these, those): (Vec<NodeId>, Vec<NodeId>) = voters.into_iter().partition(|_| self.dice.chance(0.5));

@@ -17,7 +17,7 @@ impl<W: Workload> Run<W> {
         }
     }
 
-    /// Members die and are replaced. Then the power fails, one member stays dead, and the former ones come up with the rest.
+    /// Members die and are replaced. Then the power fails, a minority stays dead, and the former ones come up with the rest.
     pub(super) fn override_after_an_outage(&mut self) -> Result<(), Violation> {
         self.mend()?;
         self.cluster.await_calm()?;
@@ -26,7 +26,8 @@ impl<W: Workload> Run<W> {
         self.work_for(SECOND);
 
         let moving = self.shards_in_mid_move();
-        let dead = self.dice.pick(&self.cluster.members(shard));
+        let (mut members, minority) = (self.cluster.members(shard), self.cluster.layout().replicas.shards / 2);
+        let dead = Vec::from_iter((0..minority).map(|_| members.swap_remove(self.dice.below(members.len()))));
         let nodes = self.cluster.nodes();
         nodes.iter().for_each(|&node| self.cluster.crash(node));
         for (node, old_disk) in replaced {
@@ -37,8 +38,8 @@ impl<W: Workload> Run<W> {
                 _ => {}
             }
         }
-        nodes.iter().filter(|&&node| node != dead).for_each(|&node| self.cluster.restart(node));
-        self.override_until_all_serve(dead, &moving)
+        nodes.iter().filter(|node| !dead.contains(node)).for_each(|&node| self.cluster.restart(node));
+        self.override_until_all_serve(&dead, &moving)
     }
 
     /// Gives those that are left with no replica, each with its disk of a while before it died.
@@ -80,8 +81,8 @@ impl<W: Workload> Run<W> {
         changed.collect()
     }
 
-    /// Two of four voters are no quorum. So a shard that is `moving` may be refused, and must then heal with the rest.
-    fn override_until_all_serve(&mut self, dead: NodeId, moving: &[ShardId]) -> Result<(), Violation> {
+    /// Half of the voters are no quorum. So a shard that is `moving` may be refused, and must then heal with the rest.
+    fn override_until_all_serve(&mut self, dead: &[NodeId], moving: &[ShardId]) -> Result<(), Violation> {
         let (mut stalled, mut answers) = (vec![], vec![]);
         for _ in 0..30 {
             let wait = self.dice.magnitude(10 * MILLISECOND..=2 * SECOND);
@@ -100,8 +101,8 @@ impl<W: Workload> Run<W> {
                 }
             }
         }
-        let lacks_two = |answer: &Option<Response>| matches!(answer, Some(Response::NotOverridden(NotOverridden::TooFew(missing))) if missing.len() == 2);
-        if stalled.iter().all(|it| moving.contains(&it.shard)) && answers.iter().all(lacks_two) {
+        let lacks_half = |answer: &Option<Response>| matches!(answer, Some(Response::NotOverridden(NotOverridden::TooFew(missing))) if missing.len() == dead.len() + 1);
+        if stalled.iter().all(|it| moving.contains(&it.shard)) && answers.iter().all(lacks_half) {
             return Ok(());
         }
         Err(Promise::OnlyTimeIsLost

@@ -28,31 +28,37 @@ impl<W: Workload> Run<W> {
         let (lasting, roster) = (&self.lasting, self.cluster.roster(shard));
         let voters = roster.voters.clone();
         let machine = |node: &NodeId| self.cluster.layout().node(*node).machine;
-        // Where two of four are on one machine, the other two are enough.
+        // Where two voters are on one machine, half of all are enough if neither is among them.
         let is_alone = |node: &&NodeId| voters.iter().filter(|it| machine(it) == machine(node)).count() == 1;
         let apart: Vec<&NodeId> = voters.iter().filter(is_alone).collect();
         let can_elect = |voters_left: &[NodeId]| {
-            voters_left.iter().any(|&leader| {
+            voters_left.iter().filter(|it| voters.contains(it)).any(|&leader| {
                 let follows = |node: &NodeId| voters_left.contains(node) && lasting.are_linked(leader, *node);
                 voters.iter().filter(|it| follows(it)).count() > voters.len() / 2
-                    || (apart.len() == 2 && apart.iter().all(|it| follows(it)))
+                    || (apart.len() + 2 == voters.len()
+                        && apart.iter().filter(|it| follows(it)).count() >= voters.len() / 2)
             })
         };
         let may_vote = |node: &NodeId| lasting.can_save(*node) && lasting.trusted.contains(&(shard, *node));
         if can_elect(&voters.iter().copied().filter(may_vote).collect::<Vec<_>>()) {
             return None;
-        } else if !voters.iter().all(|&voter| lasting.can_save(voter)) || !can_elect(&voters) {
-            return Some(voters);
         }
-        // A recovery election asks every voter that the best log names, since a bad disk could hide a commit.
+        // A recovery election asks every voter that the best log names, since a bad disk could hide a commit. Of five
+        // replicas it does without one that is dead, but not without one that answers.
+        let minority = self.cluster.layout().replicas_of(shard) / 2;
         let half_suspended = roster.suspended.filter(|_| !roster.is_recorded);
-        if let Some(other) = half_suspended.or(self.cluster.half_promoted(shard)).filter(|&it| !lasting.can_save(it)) {
-            return Some(vec![other]);
+        let named = voters.iter().copied().chain(half_suspended.or(self.cluster.half_promoted(shard)));
+        let (able, unable): (Vec<NodeId>, Vec<NodeId>) = named.partition(|&voter| lasting.can_save(voter));
+        let is_held_up = unable.len() >= minority || unable.iter().any(|&voter| !lasting.is_dead(voter));
+        if !can_elect(&able) || (is_held_up && unable.iter().any(|it| voters.contains(it))) {
+            return Some(voters);
+        } else if is_held_up {
+            return Some(unable);
         }
-        // The coordinator restarts only once all machines, or zones, but one have answered.
-        let domain = |node: &NodeId| self.cluster.layout().domain_for(shard, *node);
+        // The coordinator restarts only if the dead could not hold most of its replicas.
         let dead: Vec<NodeId> = self.cluster.nodes().into_iter().filter(|&node| lasting.is_dead(node)).collect();
-        (shard == ShardId::COORDINATOR && dead.iter().any(|it| domain(it) != domain(&dead[0]))).then_some(dead)
+        let may_hide_it = self.cluster.layout().most_replicas_on(shard, dead.iter().copied()) > minority;
+        (shard == ShardId::COORDINATOR && may_hide_it).then_some(dead)
     }
 
     /// A detour takes one hop, by a third machine.

@@ -2,14 +2,16 @@
 
 use std::sync::Arc;
 
-use tidewater_protocol::{Application, Layout, MILLISECOND, Micros, Redundancy, SECOND, ServicePlan, Settings};
+use tidewater_protocol::{
+    Application, Layout, MILLISECOND, Micros, Redundancy, ReplicaCounts, SECOND, ServicePlan, Settings,
+};
 
 use crate::{Blueprint, Conditions, Dice, DiskKind, Narration};
 
 pub(super) fn draw_blueprint(dice: &mut Dice, application: Application, narration: Narration) -> Blueprint {
     Blueprint {
         seed: dice.seed(),
-        layout: Arc::new(draw_layout(dice, &application)),
+        layout: Arc::new(draw_layout(dice, &application, ReplicaCounts::default())),
         application: Arc::new(application),
         settings: draw_settings(dice),
         conditions: draw_speeds(dice),
@@ -17,17 +19,22 @@ pub(super) fn draw_blueprint(dice: &mut Dice, application: Application, narratio
     }
 }
 
-fn draw_layout(dice: &mut Dice, application: &Application) -> Layout {
-    let machines: Vec<String> = (0..dice.within(3..=5)).map(|number| format!("m{number}")).collect();
-    Layout::plan(&machines, &draw_services(dice, application)).expect("the plan is within the limits")
+fn draw_machines(dice: &mut Dice, least: usize, most: usize) -> Vec<String> {
+    (0..dice.within(least as u64..=most as u64)).map(|number| format!("m{number}")).collect()
 }
 
-pub(super) fn draw_zoned_layout(dice: &mut Dice, application: &Application) -> Layout {
-    let machines: Vec<String> = (0..dice.within(4..=7)).map(|number| format!("m{number}")).collect();
+pub(super) fn draw_layout(dice: &mut Dice, application: &Application, replicas: ReplicaCounts) -> Layout {
+    let machines = draw_machines(dice, replicas.most(), replicas.most() + 2);
+    let redundancy = Redundancy { replicas, ..Redundancy::default() };
+    Layout::plan_with(&machines, &draw_services(dice, application), &redundancy).expect("the plan is within the limits")
+}
+
+pub(super) fn draw_zoned_layout(dice: &mut Dice, application: &Application, replicas: ReplicaCounts) -> Layout {
+    let machines = draw_machines(dice, replicas.most() + 1, replicas.most() + 4);
     let redundancy = Redundancy {
         zones: Redundancy::deal_zones(&machines, dice.pick(&[2, 3, 3, 3, 4])).expect("each zone has a machine"),
         leader_zone: dice.pick(&[None, Some("z0"), Some("z1")]).map(Into::into),
-        ..Redundancy::default()
+        replicas,
     };
     Layout::plan_with(&machines, &draw_services(dice, application), &redundancy).expect("the plan is within the limits")
 }

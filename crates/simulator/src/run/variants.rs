@@ -24,6 +24,9 @@ pub type Moving<W> = Variant<W, false, false, false, false, true>;
 /// The workload, on machines in zones that are some way apart and fail as a whole.
 pub type Zoned<W> = Variant<W, false, false, false, false, false, true>;
 
+/// The workload, with five replicas of the coordinator and mostly of every shard.
+pub type FiveReplicas<W> = Variant<W, false, false, false, false, false, false, true>;
+
 /// Adds to the conditions that `W` asks for.
 pub struct Variant<
     W,
@@ -33,6 +36,7 @@ pub struct Variant<
     const LASTS: bool = false,
     const MOVES: bool = false,
     const ZONES: bool = false,
+    const FIVE: bool = false,
 >(W);
 
 impl<
@@ -43,12 +47,14 @@ impl<
     const LASTS: bool,
     const MOVES: bool,
     const ZONES: bool,
-> Workload for Variant<W, RESHAPES, SHORTENS, OVERRIDES, LASTS, MOVES, ZONES>
+    const FIVE: bool,
+> Workload for Variant<W, RESHAPES, SHORTENS, OVERRIDES, LASTS, MOVES, ZONES, FIVE>
 {
     const IS_OVERRIDDEN: bool = OVERRIDES || W::IS_OVERRIDDEN;
     const HAS_LASTING_FAULTS: bool = LASTS || W::HAS_LASTING_FAULTS;
     const RUNS_IN_WORKERS: bool = W::RUNS_IN_WORKERS;
     const HAS_ZONES: bool = ZONES || W::HAS_ZONES;
+    const HAS_FIVE_REPLICAS: bool = FIVE || W::HAS_FIVE_REPLICAS;
     const IS_MOVING: bool = MOVES || W::IS_MOVING;
     const IS_RESHAPED: bool = RESHAPES || W::IS_RESHAPED;
     const HAS_SHORT_TURNS: bool = SHORTENS || W::HAS_SHORT_TURNS;

@@ -1,7 +1,7 @@
 //! One replica is down for long, so the other two take its vote away, and can then restart without it.
 
 use tidewater_protocol::{
-    Event, MILLISECOND, Message, Micros, NodeId, NotOverridden, OutsideKind, SECOND, Settings, ShardId,
+    Event, MILLISECOND, Message, Micros, NodeId, NotOverridden, OutsideKind, Request, SECOND, Settings, ShardId,
     message::{Payload, ReplicaMessage},
 };
 use tidewater_simulator::{DiskCopy, Flaw, Link, generated::Operation};
@@ -154,6 +154,43 @@ fn a_voter_that_only_its_leader_cannot_reach_keeps_its_vote() {
     assert_eq!((stage.roster(ALPHA).suspended, stage.reigns_of(ALPHA)), (None, 1));
     stage.crash(leader);
     do_work(&mut stage, "after");
+    stage.heal_and_check_every_promise();
+}
+
+/// Gives the lead away from the preferred node, which comes first in what this gives. `Request::Rebalance` hands it back.
+fn displace_the_leader(stage: &mut Stage) -> [NodeId; 3] {
+    let preferred = stage.leader_of(ALPHA);
+    stage.kill(preferred);
+    stage.await_new_leader(ALPHA);
+    stage.restart(preferred);
+    stage.run_for(SECOND / 2);
+    let third = stage.followers(ALPHA).into_iter().find(|&node| node != preferred).unwrap();
+    [preferred, stage.leader_of(ALPHA), third]
+}
+
+#[test]
+fn a_change_of_leader_does_not_begin_the_wait_for_a_suspension_again() {
+    let mut stage = Stage::on_three_machines();
+    let [preferred, partner, third] = displace_the_leader(&mut stage);
+    stage.kill(third);
+    stage.run_for(4 * SECOND);
+    stage.ask(Request::Rebalance);
+    stage.run_for(2 * SECOND);
+    assert_eq!((stage.leader_of(ALPHA), stage.roster(ALPHA).suspended), (preferred, Some(third)));
+    restart_with(&mut stage, &[partner], |_| {});
+    do_work(&mut stage, "after");
+    stage.heal_and_check_every_promise();
+}
+
+#[test]
+fn a_voter_that_only_a_new_leader_has_long_been_unable_to_reach_keeps_its_vote() {
+    let mut stage = Stage::on_three_machines();
+    let [preferred, _, third] = displace_the_leader(&mut stage);
+    stage.set_flaw_between(preferred, third, Some(Flaw::Cut));
+    stage.run_for(4 * SECOND);
+    stage.ask(Request::Rebalance);
+    stage.run_for(10 * SECOND);
+    assert_eq!((stage.leader_of(ALPHA), stage.coverage.count("voter suspended")), (preferred, 0));
     stage.heal_and_check_every_promise();
 }
 

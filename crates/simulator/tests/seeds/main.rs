@@ -1,5 +1,7 @@
 //! Random applications through random faults.
 
+#[cfg(feature = "slow")]
+mod five_replicas;
 mod new_fields;
 mod releases;
 

@@ -14,6 +14,7 @@ mod ports;
 pub(crate) mod private_file;
 mod proposal;
 mod renewal;
+mod replicas;
 pub(crate) mod restored;
 mod secret;
 pub mod zones;
@@ -29,5 +30,6 @@ pub(crate) use plan::{Plan, Stage, Tuning, check_services, digest, is_ingress, n
 pub(crate) use ports::Ports;
 pub(crate) use proposal::{Newcomer, Proposal};
 pub(crate) use renewal::Renewal;
+pub use replicas::ReplicaArgs;
 pub(crate) use secret::{Secret, random_hex};
 pub(crate) use tidewater_node::{Place, Topology};

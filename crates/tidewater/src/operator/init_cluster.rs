@@ -6,11 +6,11 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use tidewater_protocol::{Layout, LayoutError, Redundancy, ServicePlan};
+use tidewater_protocol::{Layout, LayoutError, Redundancy, ReplicaCounts, ServicePlan};
 
 use crate::{
     Counts, Error,
-    cluster::{ClusterFile, Secret, random_hex, resize, zones},
+    cluster::{ClusterFile, ReplicaArgs, Secret, random_hex, resize, zones},
 };
 
 #[derive(Clone, Debug, clap::Args)]
@@ -19,6 +19,8 @@ pub struct InitClusterArgs {
     /// ZONE/HOST or ZONE/HOST@DOMAIN if they stand in several zones
     #[arg(required = true, value_delimiter = ',')]
     hosts: Vec<String>,
+    #[command(flatten)]
+    replicas: ReplicaArgs,
     /// Lead every shard from this zone while it is well, so that only replication crosses between zones
     #[arg(long)]
     leader_zone: Option<String>,
@@ -69,7 +71,7 @@ impl InitClusterArgs {
             return Err(Error::file(taken)(std::io::Error::other("it exists; remove it, or choose another --out")));
         }
         Secret::generate().write_new(&secret_file)?;
-        let text = self.text(&secret_name, &services);
+        let text = self.text(&secret_name, &services, layout.replicas);
         File::create_new(&self.out)
             .and_then(|mut file| file.write_all(text.as_bytes()))
             .map_err(Error::file(&self.out))?;
@@ -87,7 +89,9 @@ impl InitClusterArgs {
     }
 
     fn layout(&self, services: &[ServicePlan]) -> Result<Layout, LayoutError> {
-        let mut redundancy = Redundancy { leader_zone: self.leader_zone.clone(), ..Redundancy::default() };
+        let domains = Vec::from_iter(self.machines().map(|machine| machine.domain()));
+        let replicas = self.replicas.counts(&domains);
+        let mut redundancy = Redundancy { replicas, leader_zone: self.leader_zone.clone(), ..Redundancy::default() };
         let has_zones = self.machines().any(|machine| machine.zone.is_some());
         for machine in self.machines().filter(|_| has_zones) {
             let asked = machine.zone.ok_or_else(|| LayoutError::NoZone(machine.host.into()))?;
@@ -95,7 +99,7 @@ impl InitClusterArgs {
                 return Err(LayoutError::OtherZone { domain: machine.domain(), zone });
             }
         }
-        Layout::plan_with(&Vec::from_iter(self.machines().map(|machine| machine.domain())), services, &redundancy)
+        Layout::plan_with(&domains, services, &redundancy)
     }
 
     fn machines(&self) -> impl Iterator<Item = Machine<'_>> {
@@ -107,7 +111,7 @@ impl InitClusterArgs {
         })
     }
 
-    fn text(&self, secret_name: &str, services: &[ServicePlan]) -> String {
+    fn text(&self, secret_name: &str, services: &[ServicePlan], replicas: ReplicaCounts) -> String {
         let quoted = |text: &str| toml::Value::from(text).to_string();
         let field =
             |key: &str, value: Option<&str>| value.map(|it| format!(", {key} = {}", quoted(it))).unwrap_or_default();
@@ -126,6 +130,8 @@ impl InitClusterArgs {
             certificates = quoted(&Path::new(secret_name).with_extension("certificates").to_string_lossy()),
             ingress_names = toml::Value::from(self.ingress_names.clone()),
             base_port = self.base_port,
+            replicas = replicas.shards,
+            coordinator_replicas = replicas.coordinator,
             machines = self.machines().map(machine).collect::<String>(),
             leader_zone =
                 self.leader_zone.as_ref().map(|it| format!("leader_zone = {}\n", quoted(it))).unwrap_or_default(),

@@ -4,7 +4,7 @@ use std::{net::IpAddr, path::PathBuf};
 
 use clap::value_parser;
 
-use crate::cluster::{Counts, Tuning};
+use crate::cluster::{Counts, ReplicaArgs, Tuning};
 
 /// Flatten this into the application's `up` subcommand.
 #[derive(Clone, Debug, clap::Args)]
@@ -12,9 +12,12 @@ pub struct UpArgs {
     /// The cluster's folder. If it holds a cluster already, that one resumes
     #[arg(long)]
     pub dir: PathBuf,
-    /// Failure domains, each with a node and a loopback address of its own [default: 3]
+    /// Failure domains, each with a node and a loopback address of its own [default: one for each replica]
     #[arg(long, value_parser = value_parser!(u8).range(3..=250))]
     pub machines: Option<u8>,
+    #[command(flatten)]
+    #[allow(missing_docs, reason = "clap would take a comment here for the command's description")]
+    pub replicas: ReplicaArgs,
     /// Deal the machines in turn to this many zones, z0, z1 and so on, and spread each shard's replicas over them
     #[arg(long, value_parser = value_parser!(u8).range(1..=250), conflicts_with = "config")]
     pub zones: Option<u8>,
@@ -69,7 +72,7 @@ pub struct UpArgs {
     #[arg(long, conflicts_with = "tls")]
     pub no_tls: bool,
     /// Run one machine of the cluster in this file, as written by `init-cluster`
-    #[arg(long, requires = "machine", conflicts_with_all = ["machines", "shards", "nodes"])]
+    #[arg(long, requires = "machine", conflicts_with_all = ["machines", "shards", "nodes", "replicas", "coordinator_replicas"])]
     pub config: Option<PathBuf>,
     /// Which machine of --config this is
     #[arg(long, requires = "config")]

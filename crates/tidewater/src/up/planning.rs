@@ -1,6 +1,6 @@
 //! Works out the plan to run, from what the operator asks for and what the folder holds.
 
-use tidewater_protocol::{Application, Growth, Layout, REPLICAS, Redundancy, ServicePlan};
+use tidewater_protocol::{Application, Growth, Layout, Redundancy, ServicePlan};
 
 use super::{UpArgs, encryption, joining, own_address, say};
 use crate::{
@@ -52,12 +52,12 @@ impl<'a> Requested<'a> {
 
     fn local_layout(&self) -> Result<Layout, Error> {
         let zones = self.args.zones.map_or(0, usize::from);
-        let machines = self.args.machines.map_or(REPLICAS.max(zones), usize::from);
+        let machines = self.args.machines.map_or(self.args.replicas.counts(&[]).most().max(zones), usize::from);
         let machines: Vec<_> = (0..machines).map(|number| format!("m{number}")).collect();
         let redundancy = Redundancy {
             zones: Redundancy::deal_zones(&machines, zones)?,
             leader_zone: self.args.leader_zone.clone(),
-            ..Redundancy::default()
+            replicas: self.args.replicas.counts(&machines),
         };
         Ok(Layout::plan_with(&machines, &self.services, &redundancy)?)
     }
@@ -180,6 +180,12 @@ fn local_differences(saved: &Layout, wished: &Layout, args: &UpArgs) -> Vec<[Str
     let mut figures = vec![];
     if args.machines.is_some() {
         figures.push(figure("--machines ".into(), &|layout| layout.machines.len()));
+    }
+    if args.replicas.replicas.is_some() {
+        figures.push(both(&|layout| format!("--replicas {}", layout.replicas.shards)));
+    }
+    if args.replicas.coordinator_replicas.is_some() {
+        figures.push(both(&|layout| format!("--coordinator-replicas {}", layout.replicas.coordinator)));
     }
     if args.zones.is_some() {
         figures.push(both(&|layout| match layout.zone_names().len() {

@@ -170,6 +170,7 @@ fn main() -> ExitCode {
         poison::an_abort_that_another_thread_sends_to_the_whole_process_blames_no_step,
         poison::a_node_that_must_restart_and_has_lost_its_program_ends,
         zones::leaders_stay_in_their_zone_and_gather_in_one_other_while_it_is_lost,
+        zones::five_replicas_restart_without_one_machine_and_serve_without_two,
         zones::two_zones_get_a_warning_and_flags_that_do_not_fit_are_refused,
         reshaping::shards_split_under_load_and_the_first_flags_still_resume_the_cluster,
         reshaping::a_step_that_uses_another_keys_row_pauses_its_run_and_holds_up_no_split,

@@ -188,7 +188,7 @@ pub fn a_new_shard_whose_founder_has_only_just_died_is_started_as_the_command_ad
     let (_up, info) = site.up("--machines 4 --no-restart");
     ask(&info, "PUT", "/orders/first");
     signal(info.nodes[3].pid, Signal::SIGKILL);
-    site.run("grow --shards stock=4 --patience-s 3").ends_with(3, "`override` starts it on the other two");
+    site.run("grow --shards stock=4 --patience-s 3").ends_with(3, "`override` starts it on the others");
 
     let ClusterReport { shards, .. } = serde_json::from_str(&ask(&info, "GET", "/v1/cluster")).unwrap();
     for shard in shards.iter().filter(|shard| shard.incarnation == 0 && shard.replicas.contains(&"node-3".into())) {

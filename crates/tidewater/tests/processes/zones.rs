@@ -59,3 +59,30 @@ pub fn two_zones_get_a_warning_and_flags_that_do_not_fit_are_refused() {
     up.stop(Signal::SIGTERM);
     site.run("up --zones 3").ends_with(1, "--zones 2");
 }
+
+pub fn five_replicas_restart_without_one_machine_and_serve_without_two() {
+    let site = Site::new();
+    site.run("up --replicas 4").ends_with(2, "three replicas or five, not 4");
+    site.run("up --replicas 5 --machines 4").ends_with(1, "5 replicas need 5 machines");
+    let (up, info) = site.up("--replicas 5 --no-restart");
+    site.run("drain m0").ends_with(1, "fewer than five failure domains");
+    let order = |number: usize| insist(&info, &info.nodes[4], "PUT", &format!("/orders/{number}"));
+    assert_eq!(order(0), "sent");
+
+    info.nodes.iter().for_each(kill);
+    let mut restarted = Vec::from_iter(info.nodes[1..].iter().map(|node| Process::start(&node.command)));
+    eventually("the node is back", || listens(&info.nodes[4]).then_some(()));
+    eventually("the other four have caught up", || {
+        let ClusterReport { shards, .. } =
+            serde_json::from_str(&insist(&info, &info.nodes[4], "GET", "/v1/cluster")).unwrap();
+        shards
+            .iter()
+            .all(|it| it.leader.is_some() && it.replicas.len() == 5 && it.waiting_for == ["node-0"])
+            .then_some(())
+    });
+    drop(restarted.remove(0));
+    assert_eq!(order(1), "sent");
+    drop(restarted);
+    up.stop(Signal::SIGTERM);
+    site.run("up --replicas 3").ends_with(1, "created with --replicas 5");
+}

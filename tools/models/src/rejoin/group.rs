@@ -8,7 +8,7 @@ use super::{
     members::{Members, Quorums},
 };
 
-pub const MOST_REPLICAS: usize = 5;
+pub const MOST_REPLICAS: usize = 6;
 const MOST_TERMS: usize = 4;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -18,7 +18,9 @@ pub struct Group {
     pub quorums: Quorums,
     /// Nor does this: a new leader asks only the voters whether they acknowledged an entry, and not the recovery voters.
     pub asks_only_voters: bool,
-    reigns: [Option<Reign>; MOST_TERMS],
+    /// Nor this: how many of those it does without.
+    pub unasked: u8,
+    pub(super) reigns: [Option<Reign>; MOST_TERMS],
     /// Sorted, so that equal states are seen to be equal.
     pub campaigns: Vec<Campaign>,
     /// Those that have lost their disks' contents and have not been trusted since.
@@ -84,7 +86,8 @@ pub struct Reign {
     /// The untrusted ones whose present boot granted the recovery election that made this leader.
     pub recovery_voters: Set,
     pub is_override: bool,
-    /// One of a pair and the suspended replica, who alone commit until they have reinstated it.
+    /// Those that took part in an override which needed the suspended replica. Until that is reinstated, a commit takes a
+    /// majority of all replicas, with two of these.
     pub forced_quorum: Option<Set>,
 }
 
@@ -170,18 +173,22 @@ impl Group {
     pub fn count_acknowledgements(&mut self, term: Term) {
         let leader = self.replicas.iter().position(|it| it.role == Role::Leader && it.term == term);
         let (quorums, asks_only_voters, mut is_deniable) = (self.quorums, self.asks_only_voters, false);
+        let unasked = usize::from(self.unasked);
         let reign = self.reign_mut(term);
         for index in reign.first.max(reign.commit + 1)..=reign.log.length() {
             let holders = (0..MOST_REPLICAS).filter(|&id| reign.acknowledged[id] >= index);
             let holders = holders.fold(Set::default(), Set::with);
             let forced = reign.forced_quorum.filter(|_| !reign.members.is_forced());
-            if forced.map_or(quorums.include(holders, reign.members), |quorum| holders.includes(quorum)) {
+            let is_majority = holders.is_majority_of(reign.members.founders());
+            let is_forced_quorum = |present: Set| is_majority && holders.within(present).length() >= 2;
+            if forced.map_or(quorums.include(holders, reign.members), is_forced_quorum) {
                 reign.commit = index;
                 let log = reign.log.prefix(index);
                 let members = log.newest_members();
                 let asked = if asks_only_voters { members.voters() } else { members.recovery_voters() };
                 let is_write = index > reign.first && !log.ends_in_a_change();
-                is_deniable |= is_write && holders.within(asked).ids().all(|id| Some(id) == leader);
+                let followers = holders.within(asked).ids().filter(|&id| Some(id) != leader);
+                is_deniable |= is_write && followers.count() <= unasked;
             }
         }
         let commit = reign.commit;

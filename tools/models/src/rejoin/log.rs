@@ -7,7 +7,7 @@ pub type Id = usize;
 
 /// Four bits an entry: its term, and whether it changes the members. The top byte has the newest members, from which
 /// the earlier ones follow.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Log(u64);
 
 const TERM: u64 = 0b111;
@@ -125,6 +125,10 @@ impl Set {
 
     pub fn outside(self, other: Set) -> Set {
         Set(self.0 & !other.0)
+    }
+
+    pub fn swapping(self, one: Id, other: Id) -> Set {
+        if self.has(one) == self.has(other) { self } else { Set(self.0 ^ (1 << one | 1 << other)) }
     }
 
     pub fn length(self) -> u32 {

@@ -36,8 +36,9 @@ impl Configuration {
 
 const THREE: &[Id] = &[0, 1, 2];
 const FIVE: &[Id] = &[0, 1, 2, 3, 4];
+const SIX: &[Id] = &[0, 1, 2, 3, 4, 5];
 
-static CONFIGURATIONS: [Configuration; 21] = [
+static CONFIGURATIONS: [Configuration; 25] = [
     after(0, THREE),
     // 1 to 3: replica 3 becomes a fourth voter, that is confirmed, and replica 2 leaves.
     after(0, &[0, 1, 2, 3]),
@@ -66,9 +67,15 @@ static CONFIGURATIONS: [Configuration; 21] = [
     after(17, &[0, 1, 2, 3]).recovering_with(FIVE),
     after(18, &[0, 1, 2, 3]),
     after(19, FIVE),
+    // 21: replica 5 takes the suspended one's place, in one step.
+    after(19, &[0, 1, 2, 3, 5]).having_removed(4),
+    // 22 to 24: replica 5 becomes a sixth voter, that is confirmed, and replica 4 leaves.
+    after(16, SIX),
+    after(22, SIX),
+    after(23, &[0, 1, 2, 3, 5]).having_removed(4),
 ];
 
-/// Marks the entry by which one of a pair and the suspended replica reinstate it, without the pair's other voter.
+/// Marks the entry that reinstates a suspended replica with its own help, and without a majority of the voters.
 const FORCED: u8 = 0x80;
 
 impl Members {
@@ -86,6 +93,10 @@ impl Members {
     pub const FIFTH_SUSPENDED: Members = Members(17);
     pub const FOUR_OF_FIVE: Members = Members(19);
     pub const FIFTH_REINSTATED: Members = Members(20);
+    pub const SUSPENDED_FIFTH_REPLACED: Members = Members(21);
+    pub const SIXTH_PROMOTED: Members = Members(22);
+    pub const SIXTH_CONFIRMED: Members = Members(23);
+    pub const FIFTH_REPLACED: Members = Members(24);
     pub const LEAVING: Id = 2;
     pub const JOINING: Id = 3;
     pub const JOINING_NEXT: Id = 4;
@@ -99,7 +110,8 @@ impl Members {
     }
 
     fn configuration(self) -> &'static Configuration {
-        &CONFIGURATIONS[usize::from(if self.is_forced() { Members::REINSTATED.0 } else { self.0 })]
+        let reinstated = if self.is_of_five() { Members::FIFTH_REINSTATED } else { Members::REINSTATED };
+        &CONFIGURATIONS[usize::from(if self.is_forced() { reinstated.0 } else { self.0 })]
     }
 
     pub(super) fn voters(self) -> Set {
@@ -136,18 +148,29 @@ impl Members {
         self.0 & FORCED != 0
     }
 
-    pub(super) fn is_pair(self) -> bool {
-        self.voters().length() == 2
+    pub(super) fn lacks_a_voter(self) -> bool {
+        self.voters().length() < self.founders().length()
     }
 
     pub(super) fn is_of_five(self) -> bool {
-        (Members::FIVE..=Members::FIFTH_REINSTATED).contains(&self)
+        self.0 & !FORCED >= Members::FIVE.0
     }
 
-    /// Of four voters: the three before their move, and the three after it.
+    pub(super) fn founders(self) -> Set {
+        Set::of(if self.is_of_five() { FIVE } else { THREE })
+    }
+
+    /// During a move: the members before it, and those after it.
     fn ends_of_move(self) -> [Members; 2] {
         let before = self.0 - self.0 % 3;
-        [Members(before), Members(before + 3)]
+        match self.is_of_five() {
+            true => [Members::FIVE, Members::FIFTH_REPLACED],
+            false => [Members(before), Members(before + 3)],
+        }
+    }
+
+    pub(super) fn is_confirmation_of_move(self) -> bool {
+        [Members::CONFIRMED, Members::SIXTH_CONFIRMED].contains(&self)
     }
 
     pub(super) fn has_removed(self, id: Id) -> bool {
@@ -169,7 +192,7 @@ impl Members {
 pub enum Quorums {
     #[default]
     Majorities,
-    /// Of four voters, a majority of the old three and one of the new three.
+    /// During a move, a majority of the old voters and one of the new.
     Joint,
     AnyTwoMachines,
 }
@@ -178,7 +201,7 @@ impl Quorums {
     pub fn include(self, set: Set, members: Members) -> bool {
         let is_majority_of = |members: Members| set.is_majority_of(members.voters());
         match self {
-            _ if members.voters().length() != 4 => is_majority_of(members),
+            _ if members.voters().length() <= members.founders().length() => is_majority_of(members),
             Quorums::Majorities => is_majority_of(members),
             Quorums::Joint => members.ends_of_move().into_iter().all(is_majority_of),
             Quorums::AnyTwoMachines => members.ends_of_move().into_iter().any(is_majority_of),

@@ -9,6 +9,7 @@ mod log;
 mod members;
 mod steps;
 mod suspension;
+mod symmetry;
 
 pub use self::{members::Members, steps::Step, suspension::Suspension};
 use stateright::{Model, Property};
@@ -71,8 +72,8 @@ pub enum Witness {
     /// probe may miss one machine, and the worst one to miss is the newcomer's. So here it tells nothing that the
     /// voters do not.
     Survivors,
-    /// The same with the probe itself, which hears from all replicas but one. A former pair needs it, since that asks
-    /// only one of the three that stay.
+    /// The same with the probe itself, which hears from all replicas but one of three, or two of five. A former pair
+    /// needs it, since that asks only one of the three that stay.
     Probe,
 }
 
@@ -126,6 +127,8 @@ pub enum Flaw {
     OnlyVotersAreAsked,
     /// A recovery election in a group of five does without two of its recovery voters.
     TwoSkipped,
+    /// A new leader of five does without two of the followers, when it asks what they acknowledged.
+    TwoUnasked,
 }
 
 impl Rejoin {
@@ -204,6 +207,7 @@ impl Model for Rejoin {
     fn init_states(&self) -> Vec<Group> {
         let mut group = Group::founded(self.replicas(), self.first_members());
         group.asks_only_voters = self.has(Flaw::OnlyVotersAreAsked);
+        group.unasked = u8::from(self.first_members().is_of_five()) + u8::from(self.has(Flaw::TwoUnasked));
         group.quorums = match self.is_joint {
             true if self.has(Flaw::AnyTwoMachines) => Quorums::AnyTwoMachines,
             true => Quorums::Joint,
@@ -226,6 +230,9 @@ impl Model for Rejoin {
         let mut group = before.clone();
         self.take(&mut group, id, step);
         group.forget_the_irrelevant();
+        if self.first_members().is_of_five() {
+            group.sort_alike_replicas();
+        }
         (group != *before).then_some(group)
     }
 

@@ -13,7 +13,7 @@ pub enum Step {
     Restart,
     /// Only with [`Flaw::Receipts`].
     RestartWithReceipt,
-    /// A candidate asks for votes before its new term is on disk.
+    /// A candidate asks for votes before its new term is on disk, and the end of its log.
     RestartBeforeTermIsSaved,
     /// On a copy of its disk. The host that it leaves sees none of the boots that follow.
     RestartElsewhere,
@@ -92,9 +92,12 @@ impl Rejoin {
         if (is_voter || is_learner) && replica.log.length() > 0 && group.candidacies_left != Some(0) {
             for term in replica.term + 1..=self.terms {
                 (is_voter && replica.is_trusted).then(|| offer(Step::Stand(term)));
+                let may_call =
+                    |&skipped: &Set| self.accepts(group, id, newest) && self.witness_allows(group, id, skipped);
                 if newest.is_of_five() {
-                    self.skippable(newest, id).for_each(|it| offer(Step::CallRecoveryElectionWithout(term, it)));
-                } else if self.accepts(group, id, newest) && self.witness_allows(group, id) {
+                    let choices = self.skippable(newest, id).filter(may_call);
+                    choices.for_each(|skipped| offer(Step::CallRecoveryElectionWithout(term, skipped)));
+                } else if may_call(&Set::default()) {
                     offer(Step::CallRecoveryElection(term));
                 }
             }
@@ -116,7 +119,11 @@ impl Rejoin {
         let logs = |set: Set| (0..self.replicas()).filter(move |&it| set.has(it)).map(|it| group.replicas[it].log);
         let compared =
             if self.has(Flaw::OverrideAmongOwnVoters) { up.within(own.log.newest_members().voters()) } else { up };
+        // Among five, what a bad disk has acknowledged may still commit after the replicas were looked at. To lose
+        // that is the risk which the operator accepts.
+        let may_commit_later = self.first_members().is_of_five() && up.within(group.bad_disks) != Set::default();
         up.has(id)
+            && !may_commit_later
             && logs(up).any(|log| log.extends(group.committed))
             && logs(compared).all(|log| log.last() <= own.log.last())
             && self.accepts(group, id, own.log.newest_members())
@@ -125,8 +132,8 @@ impl Rejoin {
     fn may_go_bad(&self, group: &Group, id: Id) -> bool {
         let others = group.bad_disks.without(id);
         let machine = Set::default().with(Members::LEAVING).with(Members::JOINING);
-        if let Some(missing) = self.overridden_voter(group) {
-            return id == missing && others == Set::default();
+        if let Some(missing) = self.overridden_voters(group) {
+            return missing == Set::default().with(id) && others == Set::default();
         } else if let Some(suspended) = self.ignored_disk(group) {
             return id == suspended || others.without(suspended) == Set::default();
         } else if self.machine_goes_bad && machine.includes(others.with(id)) {
@@ -139,7 +146,7 @@ impl Rejoin {
 
     /// The worst case stands for all: the witness learns of the move at the last moment, and everyone asked just
     /// before.
-    fn witness_allows(&self, group: &Group, id: Id) -> bool {
+    fn witness_allows(&self, group: &Group, id: Id, skipped: Set) -> bool {
         let (members, Some(restarted)) = (group.replicas[id].log.newest_members(), group.restarted_since_witnessed)
         else {
             return true;
@@ -148,21 +155,23 @@ impl Rejoin {
             _ if !self.is_known_to_be_former(group, members) => true,
             Some(Flaw::WitnessUnheard) => true,
             Some(Flaw::AnswerForAnyBoot) => !restarted.has(id),
-            _ => restarted.within(members.recovery_voters()) == Set::default(),
+            _ => restarted.within(members.recovery_voters()).outside(skipped) == Set::default(),
         }
     }
 
-    /// Before a removal the register is told of the fourth voter's promotion, or of the pair.
+    /// Before a removal the register is told of the extra voter's promotion, or of the suspension.
     fn is_known_to_be_former(&self, group: &Group, members: Members) -> bool {
         let registered = match self.suspension {
             None => Members::CONFIRMED.previous(),
             Some(_) if self.has(Flaw::SuspendedReplicaVotes) => return !members.is_forced(),
-            Some(_) => Members::SECOND_PAIR,
+            Some(it) if it.to == Members::FIFTH_REPLACED => Members::SIXTH_PROMOTED,
+            Some(it) => it.to.previous(),
         };
-        // A replica knows that all its changes but the newest have committed, and one replica may be silent.
+        // A replica knows that all its changes but the newest have committed, and a minority may be silent.
+        let silent = members.founders().length() as usize / 2;
         let knows_better = |it: &&Replica| members.precedes(it.log.newest_members().previous());
         match self.witness {
-            Some(Witness::Probe) => group.replicas.iter().filter(knows_better).count() > 1,
+            Some(Witness::Probe) => group.replicas.iter().filter(knows_better).count() > silent,
             _ => members.precedes(registered),
         }
     }
@@ -177,7 +186,7 @@ impl Rejoin {
         matches!(self.witness, Some(Witness::Survivors | Witness::Probe))
             && ending.is_removal()
             && !self.has(Flaw::SurvivorLeftBehind)
-            && !(0..self.replicas()).filter(|&id| ending.voters().has(id)).all(has_held)
+            && ending.voters().ids().filter(|&id| !has_held(id)).count() > usize::from(ending.is_of_five())
     }
 
     fn is_admitted(&self, group: &Group, id: Id) -> bool {
@@ -282,6 +291,9 @@ impl Rejoin {
                 self.restart(group, id);
                 self.has(Flaw::Receipts).then(|| group.trust(id));
                 group.replicas[id].term -= 1;
+                // It may have claimed entries that it has now lost. The worst claim is one that every voter accepts.
+                let own = group.campaigns.iter_mut().filter(|it| (it.term, usize::from(it.candidate)) == (term, id));
+                own.filter(|it| it.is_abandoned).for_each(|it| it.last = (Term::MAX, 0));
             }
             Step::RestartElsewhere => {
                 let has_receipt = self.has(Flaw::Receipts) && group.replicas[id].is_trusted;
@@ -318,8 +330,8 @@ impl Rejoin {
             Step::ProposeChange => {
                 let next = log.newest_members().next_towards(self.last_members()).expect("the step was offered");
                 self.propose(group, id, next);
-                if self.has(Flaw::RemovalUnconfirmed) && next == Members::CONFIRMED {
-                    self.propose(group, id, Members::REPLACED);
+                if self.has(Flaw::RemovalUnconfirmed) && next.is_confirmation_of_move() {
+                    self.propose(group, id, next.next_towards(self.last_members()).expect("the move has an end"));
                 }
             }
             Step::ProposeMoveBack => self.propose(group, id, Members::MOVED_BACK),

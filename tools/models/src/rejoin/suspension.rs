@@ -17,15 +17,11 @@ pub struct Suspension {
     /// The members with which every replica begins, and the last that a leader proposes.
     pub from: Members,
     pub to: Members,
-    /// In a group of five, the replicas of which a recovery election may do without one.
-    pub skips: &'static [Id],
 }
-
-const FOUNDERS: Set = Set::of(&[0, 1, 2]);
 
 impl Suspension {
     pub(super) fn replicas(self) -> usize {
-        self.to.recovery_voters().ids().max().map_or(0, |last| last + 1).max(if self.to.is_of_five() { 5 } else { 3 })
+        self.to.recovery_voters().ids().chain(self.to.founders().ids()).max().map_or(0, |last| last + 1)
     }
 }
 
@@ -42,37 +38,44 @@ impl Rejoin {
 
     /// Whom a caller in a group of five may leave out.
     pub(super) fn skippable(&self, members: Members, caller: Id) -> impl Iterator<Item = Set> {
-        let skips = Set::of(self.suspension.map_or(&[], |it| it.skips));
-        let skips = skips.within(self.recovery_voters(members)).without(caller);
+        let skips = self.recovery_voters(members).without(caller);
         let count = 1 + u32::from(self.has(Flaw::TwoSkipped));
         Set::all(self.replicas()).filter(move |&set| skips.includes(set) && set.length() == count)
     }
 
     /// An override also asks a suspended replica.
     pub(super) fn override_voters(&self, log: Log) -> Set {
-        if log.newest_members().is_pair() { FOUNDERS } else { log.newest_members().voters() }
+        let members = log.newest_members();
+        if members.lacks_a_voter() { members.founders() } else { members.voters() }
     }
 
-    /// Whether these two replicas can commit only if the suspended one among them stands in for one of the pair.
+    /// Whether these replicas can commit only if the suspended one among them stands in for a voter.
     pub(super) fn needs_forcing(&self, newest: Members, present: Set) -> bool {
-        let lacks_a_voter = |members: Members| members.is_pair() && !present.includes(members.voters());
-        present.length() == 2
-            && FOUNDERS.includes(present)
-            && [newest, newest.previous()].into_iter().any(lacks_a_voter)
+        let is_stuck = |members: Members| members.lacks_a_voter() && !present.is_majority_of(members.voters());
+        present.is_majority_of(newest.founders())
+            && newest.founders().includes(present)
+            && [newest, newest.previous()].into_iter().any(is_stuck)
     }
 
-    /// The voter of a pair that an override has done without. Its disk counts as the bad one until it holds the override's
-    /// record, since it and an old copy of its partner's would still look like the pair.
-    pub(super) fn overridden_voter(&self, group: &Group) -> Option<Id> {
+    /// The voters that such an override has done without. Their disks count as bad until they hold the override's
+    /// record, since they and an old copy of another voter's would still look like a recovery quorum.
+    pub(super) fn overridden_voters(&self, group: &Group) -> Option<Set> {
         let overrides = group.reigns().filter(|(_, it)| it.is_override && !self.has(Flaw::OverriddenVoterIgnored));
-        let quorum = overrides.filter_map(|(_, reign)| reign.forced_quorum).last()?;
-        FOUNDERS.outside(quorum).ids().find(|&id| !group.replicas[id].log.newest_members().is_forced())
+        let present = overrides.filter_map(|(_, reign)| reign.forced_quorum).last()?;
+        let missing = self.first_members().founders().outside(present).ids();
+        let unaware = missing.filter(|&id| !group.replicas[id].log.newest_members().is_forced());
+        Some(unaware.fold(Set::default(), Set::with)).filter(|unaware| unaware.length() > 0)
     }
 
     pub(super) fn ignored_disk(&self, group: &Group) -> Option<Id> {
         let members = group.committed.newest_members();
         let is_recorded = members.recovery_voters() == members.voters();
-        FOUNDERS.outside(members.voters()).ids().next().filter(|_| is_recorded && self.has(Flaw::SuspendedDiskIgnored))
+        members
+            .founders()
+            .outside(members.voters())
+            .ids()
+            .next()
+            .filter(|_| is_recorded && self.has(Flaw::SuspendedDiskIgnored))
     }
 
     /// States that must occur, or the search has missed what it is for.

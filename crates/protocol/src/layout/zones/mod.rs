@@ -13,9 +13,9 @@ use crate::{NodeId, ShardId};
 #[cfg(test)]
 mod tests;
 
+const MOST_REPLICAS: usize = 5;
+
 /// How many replicas the shards have: three or five. It is fixed when the cluster is planned.
-///
-/// Five can be laid out but not run, since replication's quorums are those of three.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReplicaCounts {
     /// Of each service's shards.
@@ -25,6 +25,19 @@ pub struct ReplicaCounts {
 }
 
 impl ReplicaCounts {
+    /// Fills in what the operator of a new cluster, with the failure domain of each machine in `domains`, has left open.
+    ///
+    /// Every shard's restart waits for the coordinator, which costs next to nothing. So it gets five replicas if they fit.
+    pub fn chosen(shards: Option<usize>, coordinator: Option<usize>, domains: &[String]) -> ReplicaCounts {
+        let fitting = if BTreeSet::from_iter(domains).len() >= MOST_REPLICAS { MOST_REPLICAS } else { REPLICAS };
+        ReplicaCounts { shards: shards.unwrap_or(REPLICAS), coordinator: coordinator.unwrap_or(fitting) }
+    }
+
+    /// Fails unless a shard can have this many replicas.
+    pub fn check(count: usize) -> Result<usize, LayoutError> {
+        if matches!(count, REPLICAS | MOST_REPLICAS) { Ok(count) } else { Err(LayoutError::ReplicaCount(count)) }
+    }
+
     /// The cluster needs this many failure domains.
     pub fn most(self) -> usize {
         self.shards.max(self.coordinator)
@@ -82,15 +95,26 @@ impl Layout {
         self.zones.iter().map(String::as_str).collect()
     }
 
-    /// Numbers the node's failure domain as this shard counts them: no two of its replicas ever share one.
-    ///
-    /// For the coordinator of a cluster that began in enough zones, that is the node's zone. Its commit probe can then
-    /// do without a whole zone, by the argument that otherwise lets it do without one machine.
-    pub fn domain_for(&self, shard: ShardId, node: NodeId) -> usize {
+    /// The most replicas of the shard that these nodes could ever hold at once.
+    pub fn most_replicas_on(&self, shard: ShardId, nodes: impl Iterator<Item = NodeId>) -> usize {
+        let mut domains: BTreeMap<&str, BTreeSet<usize>> = BTreeMap::new();
+        nodes.for_each(|node| _ = domains.entry(self.zone_of(node)).or_default().insert(self.node(node).machine));
+        domains.values().map(|in_zone| in_zone.len().min(self.most_in_a_zone(shard))).sum()
+    }
+
+    /// Whether the node may hold a replica of the shard beside those on the `others`.
+    pub(crate) fn is_apart(&self, shard: ShardId, node: NodeId, others: impl Iterator<Item = NodeId> + Clone) -> bool {
+        others.clone().all(|other| self.node(other).machine != self.node(node).machine)
+            && self.count_in_zone_of(node, others) < self.most_in_a_zone(shard)
+    }
+
+    /// The coordinator of a cluster that began in enough zones never has a majority in one. Its commit probe can then
+    /// do without a whole zone, by the argument that otherwise lets it do without a minority's worth of machines.
+    fn most_in_a_zone(&self, shard: ShardId) -> usize {
         if shard == ShardId::COORDINATOR && self.is_coordinator_zoned {
-            self.zones.iter().take_while(|&zone| zone != self.zone_of(node)).count()
+            self.replicas.coordinator / 2
         } else {
-            self.node(node).machine
+            usize::MAX
         }
     }
 

@@ -155,13 +155,21 @@ fn only_a_cluster_that_began_in_three_zones_counts_them_as_the_coordinators_doma
     let third = Growth { machines: domains(4..5), zones: zones(4, "c"), ..Growth::default() };
     assert!(!plans("abab", 3, None)[0].grown(&third).unwrap().is_coordinator_zoned);
     for layout in plans("abcabc", 3, None) {
-        let counted = BTreeSet::from_iter(layout.node_ids().map(|node| layout.domain_for(ShardId::COORDINATOR, node)));
-        assert_eq!(counted.len(), 3);
+        assert_eq!(layout.most_replicas_on(ShardId::COORDINATOR, layout.node_ids()), 3);
         let without = layout.node_ids().filter(|&node| layout.zone_of(node) == "c").collect();
         let growth = Growth { without, ..Growth::default() };
         assert_eq!(layout.grown(&growth), Err(LayoutError::TooFewZones));
         assert_survives_any_zone(
             &layout.grown(&Growth { machines: domains(6..7), zones: zones(6, "d"), ..growth }).unwrap(),
         );
+    }
+}
+
+#[test]
+fn a_coordinator_of_five_that_began_in_three_zones_never_has_more_than_two_replicas_in_one() {
+    for layout in plans("abcabcabc", 5, None) {
+        let in_zone = |zone| BTreeSet::from_iter(layout.node_ids().filter(|&node| layout.zone_of(node) == zone));
+        assert_eq!(layout.most_replicas_on(ShardId::COORDINATOR, in_zone("a").into_iter()), 2);
+        assert_eq!(layout.grown(&Growth { without: in_zone("c"), ..Growth::default() }), Err(LayoutError::TooFewZones));
     }
 }

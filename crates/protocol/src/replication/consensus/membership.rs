@@ -11,9 +11,9 @@ use crate::{Layout, NodeId, log::Members};
 pub fn conf_state(members: &Members, layout: &Layout) -> ConfState {
     let ids = |members: Members| members.voters.into_iter().map(raft_id).collect::<Vec<_>>();
     match members.swap(layout) {
-        Some((leaving, fourth)) => ConfState {
+        Some((leaving, newcomer)) => ConfState {
             voters: ids(without(members, leaving)),
-            voters_outgoing: ids(without(members, fourth)),
+            voters_outgoing: ids(without(members, newcomer)),
             ..ConfState::default()
         },
         None => ConfState::from((ids(members.clone()), members.joining.map(raft_id))),
@@ -59,16 +59,19 @@ impl Consensus {
         }
     }
 
-    /// For the winner of an override that lacks one of a pair, and so could commit nothing. The suspended replica stands
-    /// in for that voter until a change of this term has committed, so that both who took part hold the change.
+    /// For the winner of an override that has a majority only with the suspended replica, and so could commit nothing.
+    /// That replica stands in for one missing voter until a change of this term has committed, so that two who took part
+    /// hold the change.
     pub fn force_quorum(&mut self, is_present: impl Fn(NodeId) -> bool, layout: &Layout) {
         let newest = self.newest_members();
         let is_stuck = |members: &Members| members.suspended().is_some() && !members.is_quorum(layout, &is_present);
-        let (voters, missing): (Vec<NodeId>, Vec<NodeId>) = newest.replicas().partition(|&node| is_present(node));
-        if let [missing] = missing[..]
+        let missing = newest.replicas().find(|&node| !is_present(node));
+        if let Some(missing) = missing
             && (is_stuck(&newest) || is_stuck(&self.members))
-            && voters.iter().any(|&voter| raft_id(voter) == self.raw.raft.id)
+            && newest.reinstated().is_quorum(layout, &is_present)
+            && newest.replicas().any(|replica| raft_id(replica) == self.raw.raft.id)
         {
+            let voters = newest.replicas().filter(|&replica| replica != missing).collect();
             let committed = self.members.clone();
             let forced =
                 Members { voters, joining: Some(missing), leaving: None, version: committed.version, ..newest };
@@ -111,16 +114,16 @@ impl Consensus {
             tracker.apply_conf(conf, changed, next);
             from = without(&from, leaving);
         }
-        if let Some((_, fourth)) = members.swap(layout) {
-            to = without(&members, fourth);
+        if let Some((_, newcomer)) = members.swap(layout) {
+            to = without(&members, newcomer);
         }
         let extra = extra_learner.map(|node| change(ConfChangeType::AddLearnerNode, node));
         for change in changes(&from, &to).into_iter().chain(extra) {
             let (conf, changed) = Changer::new(tracker).simple(&[change]).expect("one voter changes at a time");
             tracker.apply_conf(conf, changed, next);
         }
-        if let Some((leaving, fourth)) = members.swap(layout) {
-            let swap = [change(ConfChangeType::AddNode, fourth), change(ConfChangeType::RemoveNode, leaving)];
+        if let Some((leaving, newcomer)) = members.swap(layout) {
+            let swap = [change(ConfChangeType::AddNode, newcomer), change(ConfChangeType::RemoveNode, leaving)];
             let (conf, changed) = Changer::new(tracker).enter_joint(false, &swap).expect("it is not joint yet");
             tracker.apply_conf(conf, changed, next);
         }

@@ -281,7 +281,7 @@ impl Consensus {
             // A heartbeat's commit index is one that we acknowledged.
             RaftKind::Heartbeat => message.commit.index <= last,
             RaftKind::AppendResponse => message.term > self.term() || message.at.index <= last,
-            // Votes are asked for only once the log is on disk. An earlier boot may have stood in this very term, and
+            // Votes are counted only once the log is on disk. An earlier boot may have stood in this very term, and
             // its voter have lost its disk, rejoined and voted again since.
             RaftKind::VoteResponse => {
                 message.term > self.term() || (self.flushed_index() == last && message.candidate_boot == self.boot)

@@ -118,11 +118,15 @@ impl Consensus {
         raft_log.stable_entries(last.id.index, last.id.term);
         self.unwritten = Some(self.unwritten.map_or(first.id.index, |index| index.min(first.id.index)));
         self.is_write_urgent = true;
+        // A later leader may put the replaced entries back. An earlier flush of them must not then count, since the flush
+        // that replaces them comes between. That is etcd's ABA race, which takes five voters.
+        let kept = raft_log.store.log.id_at(first.id.index - 1).expect("a log has no gaps");
+        self.unflushed.iter_mut().filter(|it| it.last.index > kept.index).for_each(|it| it.last = kept);
         entries.into_iter().for_each(|entry| raft_log.store.log.append(entry));
     }
 
     fn take_messages(&mut self, now: &mut FollowUps) {
-        let (is_leader, is_log_flushed) = (self.is_leader(), self.flushed_index() == self.last().index);
+        let is_leader = self.is_leader();
         for (to, mut message) in self.raw.raft.msgs.drain(..).filter_map(from_raft_message) {
             if message.kind == RaftKind::Vote {
                 message.candidate_boot = self.boot;
@@ -130,8 +134,8 @@ impl Consensus {
             // These promise nothing, and held behind a slow disk they would make a live replica look dead.
             let is_free =
                 matches!(message.kind, RaftKind::HeartbeatResponse | RaftKind::PreVote | RaftKind::PreVoteResponse);
-            // A candidate saves its term while the voters save theirs, which makes every election a flush shorter.
-            let is_free = is_free || (message.kind == RaftKind::Vote && is_log_flushed);
+            // A candidate saves its term and its log while the voters save theirs, which makes every election a flush shorter.
+            let is_free = is_free || message.kind == RaftKind::Vote;
             let item = AfterFlush::Send(to, ReplicaMessage::Raft(message));
             if is_leader || is_free { now.push(item) } else { self.deferred.push(item) }
         }

@@ -7,12 +7,11 @@ mod register;
 mod suspension;
 
 pub use self::register::Register;
-use self::suspension::SilenceWatch;
 use super::{consensus::Consensus, proposer::Proposer};
 use crate::{
     Micros, NodeId, SECOND, ShardId,
     context::Context,
-    log::{EntryId, Members, QUORUMS},
+    log::{EntryId, Members},
     message::Order,
     state_machine::Presence,
 };
@@ -28,7 +27,7 @@ pub struct Membership {
     confirmation: Option<(EntryId, Micros)>,
     /// The learner that this leader cannot reach, and since when.
     lost_learner: Option<(NodeId, Micros)>,
-    silence: SilenceWatch,
+    leading_since: Micros,
     register: Register,
 }
 
@@ -43,9 +42,9 @@ pub fn step_for(order: Order, members: &Members, context: &Context) -> Option<St
     let mut members = members.clone();
     match order {
         Order::Replace { version, leaving, joining } => {
-            let is_apt = members.version == version && !QUORUMS.has_extra_voter(&members);
+            let is_apt = members.version == version && members.extra_voter().is_none();
             let may_join = !members.includes(joining) && !members.decommissioned.contains(&joining);
-            // A pair has no place for a second learner, so the suspended replica is replaced first.
+            // There is no place for a second learner, so the suspended replica is replaced first.
             let may_leave = match members.suspended() {
                 Some(suspended) => leaving == suspended && joining != suspended && members.being_suspended().is_none(),
                 None => members.voters.contains(&leaving),
@@ -78,7 +77,7 @@ impl Membership {
             presence,
             confirmation: None,
             lost_learner: None,
-            silence: SilenceWatch::default(),
+            leading_since: 0,
             register: Register::new(shard),
         }
     }
@@ -88,8 +87,8 @@ impl Membership {
         (self.presence, self.confirmation, self.lost_learner) = (presence, None, None);
     }
 
-    pub fn begin_leading(&mut self) {
-        (self.lost_learner, self.silence) = (None, SilenceWatch::default());
+    pub fn begin_leading(&mut self, now: Micros) {
+        (self.lost_learner, self.leading_since) = (None, now);
     }
 
     pub fn register(&self) -> &Register {
@@ -146,7 +145,8 @@ impl Membership {
         if proposer.consensus.is_quorum_forced() {
             return Some(Step::Propose(members.reinstated()));
         } else if members.suspended().is_some() {
-            let next = if must_record { Some(members) } else { self.next_for_pair(&mut proposer, boot, context) };
+            let next =
+                if must_record { Some(members) } else { self.next_after_suspension(&mut proposer, boot, context) };
             return next.map(Step::Propose);
         }
         match (members.joining.take(), members.leaving) {
@@ -168,14 +168,14 @@ impl Membership {
                 members.voters.retain(|&voter| voter != removed);
                 Some(Step::Propose(Members { leaving: None, ..members }))
             }
-            (None, None) => self.silence.suspend_if_due(proposer.consensus, context).map(Step::Propose),
+            (None, None) => self.suspend_if_due(proposer.consensus, context).map(Step::Propose),
             (Some(_), _) => None,
         }
     }
 
     /// Says whether an entry appended under the members in force has committed, and appends one if there is none.
     ///
-    /// Until then, two of the old three may not know of the change, and can elect a leader alone. One of them may be
+    /// Until then, a majority of the old voters may not know of the change, and can elect a leader alone. One of them may be
     /// the replica that is leaving or suspended, which a recovery election would not ask after the next change.
     fn confirm(&mut self, proposer: &mut Proposer, now: Micros) -> bool {
         let (term, change) = (proposer.consensus.term(), proposer.consensus.members().version);
@@ -185,26 +185,27 @@ impl Membership {
         entry.index <= proposer.consensus.commit()
     }
 
-    /// Which of four voters may go, once the promotion is confirmed.
+    /// Which voter may go, once the extra one's promotion is confirmed.
     ///
-    /// The [`CommitProbe`](super::CommitProbe) needs all three of the coordinator's that stay to hold the
+    /// The [`CommitProbe`](super::CommitProbe) needs the coordinator's voters that stay, but for one of five, to hold the
     /// confirmation, which tells them that the promotion has committed. If one of them seems dead for good, it goes
     /// instead.
     fn voter_to_remove(&self, leaving: NodeId, consensus: &Consensus, context: &Context) -> Option<NodeId> {
-        let staying = consensus.members().voters.iter().copied().filter(|&voter| voter != leaving);
-        if self.shard == ShardId::COORDINATOR
-            && let Some((confirmation, appended)) = self.confirmation
-            && let Some(absent) = staying.clone().find(|&voter| consensus.matched(voter) < confirmation.index)
-        {
-            // The three that would be left must all hold it, and be in different failure domains.
-            let holds = |&voter: &NodeId| voter == absent || consensus.matched(voter) >= confirmation.index;
-            let do_all_hold = consensus.members().voters.iter().all(holds);
-            let domain = |node| context.layout.domain_for(self.shard, node);
-            let are_apart = staying.filter(|&it| it != absent).all(|it| domain(it) != domain(leaving));
-            let is_dead = absent != context.id && context.now - appended >= context.settings.replace_after;
-            return (do_all_hold && are_apart && is_dead).then_some(absent);
+        let Some((confirmation, appended)) = self.confirmation.filter(|_| self.shard == ShardId::COORDINATOR) else {
+            return Some(leaving);
+        };
+        let members = consensus.members();
+        let all_but = |removed: NodeId| members.voters.iter().copied().filter(move |&voter| voter != removed);
+        let lacks_it = |voter: &NodeId| consensus.matched(*voter) < confirmation.index;
+        let may_go = |voter| all_but(voter).filter(lacks_it).count() <= members.skippable();
+        if may_go(leaving) {
+            return Some(leaving);
         }
-        Some(leaving)
+        all_but(leaving).filter(lacks_it).find(|&absent| {
+            let is_dead = absent != context.id && context.now - appended >= context.settings.replace_after;
+            let others = all_but(leaving).filter(|&voter| voter != absent);
+            is_dead && may_go(absent) && context.layout.is_apart(self.shard, leaving, others)
+        })
     }
 }
 

@@ -7,6 +7,8 @@
 //! If the leader died together with a follower, only their disks can speak for them, in the recovery election that
 //! follows. A commit takes two replicas, and at most one disk is bad. So it was never made either if the winner had not
 //! acknowledged it, and no voter's log holds it.
+//!
+//! With five replicas a commit takes one more, so both arguments can [do without one](crate::log::Members::skippable).
 
 use std::{collections::BTreeMap, ops::Range};
 
@@ -119,19 +121,19 @@ impl Acknowledgements {
         Some((leader, RaftMessage::new(RaftKind::AppendResponse, term, EntryId { term: 0, index })))
     }
 
-    /// Only of the term in which this log ends, and only if every replica that could commit in that term has voted.
+    /// Only of the term in which this log ends, and only if two of each of that term's quorums have voted.
     ///
     /// A voter that was down throughout the term lacks its entries like any other. But one disk must know of the term,
     /// and one that is known to be bad is not taken for such a voter.
     pub(super) fn note_voters_logs(
         &mut self,
         ends: Vec<EntryId>,
-        is_unanimous: bool,
+        is_complete: bool,
         is_any_bad: bool,
         consensus: &Consensus,
     ) {
         let (members, term) = (consensus.newest_members(), consensus.last().term);
-        let are_all = members.version.term < term && is_unanimous;
+        let are_all = members.version.term < term && is_complete;
         let may_speak = |end: &EntryId| end.term == term || (end.index > 0 && !is_any_bad);
         let furthest = ends.iter().max().filter(|end| are_all && end.term == term && ends.iter().all(may_speak));
         self.lacked_by_voters =

@@ -45,7 +45,15 @@ impl Admissions {
                 it.is_current(consensus, context) && !it.has_voted && it.entry.index > consensus.commit()
             })
         };
-        !consensus.members().is_quorum(&context.layout, |voter| !is_waiting(voter))
+        let members = consensus.members();
+        // One that is heard by a relay may be able to follow another leader, and must get this one's entries first.
+        let is_silent = |voter: NodeId| {
+            context.health.is_unreachable(voter)
+                && context.now - context.last_heard(voter) > context.settings.election_span()
+        };
+        // A silent voter may return. That is the only hope, unless the election can do without it.
+        let can_skip = members.recovery_voters().filter(|&voter| is_silent(voter)).count() <= members.skippable();
+        !members.is_quorum(&context.layout, |voter| !(is_waiting(voter) || (can_skip && is_silent(voter))))
     }
 }
 

@@ -5,10 +5,7 @@
 
 use super::Recovery;
 use crate::{
-    Incarnation, Loss, NodeId, ShardId,
-    context::Context,
-    log::{Members, QUORUMS},
-    message::Report,
+    Incarnation, Loss, NodeId, ShardId, context::Context, log::Members, message::Report,
     replication::consensus::Consensus,
 };
 
@@ -16,6 +13,16 @@ use crate::{
 /// The first is enough for syncs of some seconds.
 const SPANS_FOR_A_QUORUM: u64 = 64;
 const SPANS_FOR_A_SPLIT_QUORUM: u64 = 4;
+
+/// The recovery voters that an election among the caller and these `others` leaves out.
+pub(super) fn skipped(members: &Members, others: &[NodeId], caller: NodeId) -> impl Iterator<Item = NodeId> {
+    members.recovery_voters().filter(move |voter| *voter != caller && !others.contains(voter))
+}
+
+/// A bootstrap asks every voter: they all seem empty, and the one that is silent may be the last that is not.
+pub(super) fn most_skipped(members: &Members, consensus: &Consensus) -> usize {
+    if consensus.last().index == 0 { 0 } else { members.skippable() }
+}
 
 impl Recovery {
     pub fn awaits_bootstrap(&self, consensus: &Consensus) -> bool {
@@ -80,7 +87,8 @@ impl Recovery {
         let others = asked.recovery_voters().filter(|&voter| voter != context.id);
         let reports: Vec<(NodeId, &Report)> = others.filter_map(|voter| heard(&voter)).collect();
         let is_voter = asked.is_recovery_voter(context.id);
-        let is_complete = reports.len() + usize::from(is_voter) >= QUORUMS.recovery(&asked);
+        let silent = asked.recovery_voters().count() - reports.len() - usize::from(is_voter);
+        let is_complete = silent <= most_skipped(&asked, consensus);
         let report_of = |voter| if voter == context.id { Some(own) } else { heard(&voter).map(|(_, report)| report) };
         if !is_complete && (!is_overridden || !asked.is_quorum(&context.layout, |voter| report_of(voter).is_some())) {
             return None;
@@ -98,12 +106,13 @@ impl Recovery {
         // A pair stays in force until the third replica's reinstatement has committed.
         let is_pair_short = consensus.members().suspended().is_some() && !can_elect(consensus.members());
         let is_needed = !can_elect(&own.members) || is_pair_short || election_has_failed;
-        // A voter counts until its removal has committed, and no election among the other three admits it. So it must
+        // A voter counts until its removal has committed, and no election among the others admits it. So it must
         // win one itself. If its log is too short for that, another winner first brings it up to date.
         let in_force = consensus.members().voters.iter().copied();
         let leaver =
             in_force.filter(|&it| !own.members.is_recovery_voter(it)).find_map(|it| Some((it, report_of(it)?)));
-        let do_others_all_vote = own.members.voters.iter().all(|&voter| may_vote(voter));
+        let do_others_all_vote =
+            own.members.voters.iter().all(|&voter| may_vote(voter) || (is_complete && report_of(voter).is_none()));
         let stands = match leaver.filter(|(_, report)| !report.may_vote && do_others_all_vote) {
             None => is_needed && is_best,
             Some(_) if !self.is_election_overdue(context) => false,
@@ -150,8 +159,10 @@ impl Recovery {
         // Every voter saved a term before the first entry that followed a restore.
         let has_had_more = |empty: &Report| if empty.last.index == 0 { has_begun } else { empty.last < own.last };
         let bad = present.filter(|(_, it)| it.is_damaged || (it.is_empty && has_had_more(it)));
+        // A commit may be on these disks alone.
+        let unread = || bad.clone().map(|(node, _)| node).chain(skipped(&own.members, voters, context.id));
         let is_quorum_bad =
-            |members: &Members| members.is_quorum(&context.layout, |voter| bad.clone().any(|(node, _)| node == voter));
+            |members: &Members| members.is_quorum(&context.layout, |voter| unread().any(|node| node == voter));
         (is_quorum_bad(&own.members) || is_quorum_bad(consensus.members())).then_some(Loss::BadDisks)
     }
 }

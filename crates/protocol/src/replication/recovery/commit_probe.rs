@@ -1,11 +1,11 @@
 //! What stands in for the register in the coordinator's own shard: before a recovery election, its caller asks every
 //! node.
 //!
-//! A voter of that shard is removed only once the three that stay all hold a commit that the former members lack. Those
-//! three are on different machines, and only one of their disks may be bad. So if the coordinator has moved on, and
-//! every machine but one answers, some answer shows it. With more machines silent the caller waits, however long.
-//! Nodes that an operator has decommissioned can never be among the three, and are not asked.
-//! Where the three are always [in different zones](Layout::domain_for), the same holds with a whole zone silent.
+//! A voter of that shard is removed only once those that stay hold a commit that the former members lack: all of three, or
+//! four of five. They are on different machines, and only one of their disks may be bad. So if the coordinator has moved
+//! on, and the silent nodes [could hold](Layout::most_replicas_on) only a minority of its replicas, some answer shows it.
+//! That allows one silent machine or two, or a whole zone where no zone may hold a majority. With more silent the caller
+//! waits, however long. Nodes that an operator has decommissioned can never be members, and are not asked.
 //!
 //! A bootstrap waits for every node. All its voters' disks are empty, so that argument is of no use, and any node may be
 //! the last that knows of an earlier cluster. A node that has ever had a coordinator knows of one, though it never held that shard.
@@ -13,13 +13,10 @@
 //! One bad disk at a time could still be two among answers given at different times. So a node counts only if it
 //! answers in a boot that began before the present round of questions: all that count were alive at one moment.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use crate::{
-    Layout, Message, Micros, NodeId, ShardId,
-    context::Context,
-    log::{EntryId, QUORUMS},
-    replication::consensus::Consensus,
+    Layout, Message, Micros, NodeId, ShardId, context::Context, log::EntryId, replication::consensus::Consensus,
 };
 
 /// Less than any real entry, and more than none.
@@ -81,8 +78,8 @@ impl CommitProbe {
     }
 
     fn can_do_without(&self, nodes: impl Iterator<Item = NodeId>, layout: &Layout) -> bool {
-        let domains: BTreeSet<usize> = nodes.map(|node| layout.domain_for(ShardId::COORDINATOR, node)).collect();
-        domains.len() <= if self.is_bootstrap { 0 } else { QUORUMS.most_silent_domains() }
+        let minority = if self.is_bootstrap { 0 } else { layout.replicas.coordinator / 2 };
+        layout.most_replicas_on(ShardId::COORDINATOR, nodes) <= minority
     }
 
     /// The nodes whose silence holds up a recovery election.

@@ -1,22 +1,22 @@
 //! Restarting a group in which too few replicas may vote to elect a leader, as after a power loss or at its bootstrap.
 //!
-//! A recovery election is an election that must be unanimous. Whatever was committed is on two disks, so with one bad
-//! disk it is still on a good one, and that replica votes for no log that lacks it. Likewise, some good disk knows the
-//! last term that had a leader, and a recovery election's term is above every voter's.
+//! A recovery election asks all of three voters, or at least four of five, and must be unanimous. Whatever was committed
+//! is on two of their disks, so with one bad disk it is still on a good one, and that replica votes for no log that lacks
+//! it. Likewise, some good disk knows the last term that had a leader, and a recovery election's term is above every voter's.
 //!
 //! That holds of one moment, and grants are given at different ones. So a recovery election asks only boots that had
 //! reported before it was called: otherwise two disks that were never bad together could both be bad when they answer.
 //!
 //! The winner admits the restarted voters without waiting for a commit, though an earlier boot of one may have voted in
 //! a later term. That vote must never count. If its candidate has granted too, it has restarted since, and a vote names
-//! its candidate's boot. Any other candidate needs a second of these voters, and they [refuse it](Pledge). So a replica
-//! that may vote keeps that right when it grants, and a quorum of those can do without a caller that dies.
+//! its candidate's boot. Any other candidate needs a second of these voters, and they [refuse it](Pledge), which is why
+//! the caller says beforehand whom it skips. So a replica that may vote keeps that right when it grants, and a quorum of those can do without a caller that dies.
 //!
 //! With two bad disks nothing holds. Wherever that shows, as a [`Loss`], the shard waits for an operator.
 
 use std::{collections::BTreeMap, ops::Range};
 
-use super::{Recovery, overrides::OVERRIDE_TERMS};
+use super::{Recovery, candidacy::skipped, overrides::OVERRIDE_TERMS};
 use crate::{
     Incarnation, Loss, Micros, NodeId, ShardId,
     context::Context,
@@ -53,7 +53,7 @@ pub(super) struct Elections {
     pledges: Vec<Pledge>,
 }
 
-/// A replica that has granted a recovery election votes only for that election's voters, or for a log that has reached its
+/// A replica that has granted a recovery election votes only for those whom it asked, or for a log that has reached its
 /// term. Such a log is newer than the election, so no earlier boot can have voted for it.
 struct Pledge {
     term: Incarnation,
@@ -196,9 +196,11 @@ impl Recovery {
         };
         self.is_empty = false;
         consensus.vote_in(term, context.id);
+        // An override's term leaps over any in which a missing replica can have stood, so it needs no pledge against one.
+        let skipped = skipped(&own.members, &voters, context.id).next().filter(|_| order.is_none());
         for (&voter, voter_boot) in voters.iter().zip(boots) {
             let members = own.members.clone();
-            let request = RecoveryElection { boot: self.boot, voter_boot, term, last: own.last, members };
+            let request = RecoveryElection { boot: self.boot, voter_boot, term, last: own.last, members, skipped };
             consensus.once_flushed(AfterFlush::Send(voter, ReplicaMessage::RecoveryElection(request)));
         }
         // Replicas that disagree on the members may both stand, and must not keep spoiling each other's recovery
@@ -217,7 +219,7 @@ impl Recovery {
         consensus: &mut Consensus,
         membership: &Membership,
     ) {
-        let RecoveryElection { boot: candidate_boot, voter_boot, term, last, members } = election;
+        let RecoveryElection { boot: candidate_boot, voter_boot, term, last, members, skipped } = election;
         if voter_boot != self.boot
             || term <= consensus.term()
             || last < consensus.last()
@@ -226,7 +228,8 @@ impl Recovery {
             return;
         }
         consensus.vote_in(term, from);
-        let (voters, reached) = (Vec::from_iter(members.recovery_voters()), consensus.last_committed().term);
+        let voters = Vec::from_iter(members.recovery_voters().filter(|&voter| Some(voter) != skipped));
+        let reached = consensus.last_committed().term;
         self.elections.pledges.retain(|pledge| pledge.voters != voters && pledge.term > reached);
         self.elections.pledges.push(Pledge { term, voters });
         self.is_empty &= last > consensus.last();
@@ -255,11 +258,12 @@ impl Recovery {
         let ends = voters.values().flatten().map(|grant| grant.last).collect();
         let is_present = |node| node == context.id || voters.contains_key(&node);
         let members = consensus.newest_members();
-        let is_unanimous = members.is_recovery_voter(context.id) && members.recovery_voters().all(is_present);
+        let absent = members.recovery_voters().filter(|&voter| !is_present(voter)).count();
+        let is_complete = members.is_recovery_voter(context.id) && absent <= members.skippable();
         if is_override {
             consensus.force_quorum(is_present, &context.layout);
         }
-        self.acknowledgements.note_voters_logs(ends, is_unanimous, is_any_bad, consensus);
+        self.acknowledgements.note_voters_logs(ends, is_complete, is_any_bad, consensus);
         consensus.take_lead(context);
         self.regain_vote(grant.term, consensus, context);
         if is_override {

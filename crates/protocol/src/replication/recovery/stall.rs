@@ -1,6 +1,6 @@
 //! Telling an operator why a shard has no leader.
 
-use super::Recovery;
+use super::{Recovery, candidacy::most_skipped};
 use crate::{Event, Loss, Micros, NodeId, SECOND, context::Context, replication::consensus::Consensus};
 
 const WARNING_INTERVAL: Micros = 5 * SECOND;
@@ -11,9 +11,10 @@ impl Recovery {
         if self.has_leader(consensus, context) {
             return vec![];
         }
-        let mut missing: Vec<NodeId> = consensus.newest_members().recovery_voters().collect();
+        let members = consensus.newest_members();
+        let mut missing: Vec<NodeId> = members.recovery_voters().collect();
         missing.retain(|&voter| voter != context.id && self.recent_reporters(context).all(|it| it != voter));
-        if missing.is_empty() {
+        if missing.len() <= most_skipped(&members, consensus) {
             missing = self.commit_probe.awaited(&context.layout);
         }
         if missing.is_empty() { self.elections.unsaved_grants(consensus, context) } else { missing }

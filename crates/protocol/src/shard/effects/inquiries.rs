@@ -31,8 +31,10 @@ pub struct Inquiry {
     pub intent: IntentId,
     /// The node that logged the intent, until it has nothing to add.
     caller: Option<NodeId>,
-    /// Its followers, less those that never acknowledged the intent. `None` once any of them may have.
-    followers: Option<Vec<NodeId>>,
+    /// Its followers that have yet to say whether they acknowledged the intent.
+    followers: Vec<NodeId>,
+    /// How many more of them must deny it, so that the rest and the caller are no quorum. `None` once too few are left.
+    denials_needed: Option<usize>,
     next_question: Micros,
     given_up: Micros,
 }
@@ -49,7 +51,10 @@ impl Inquiry {
             Testimony::NeverCalled => return Some(Finding::NeverCalled),
             Testimony::Answered(answer) => return Some(Finding::Answered(answer)),
             Testimony::UnderWay => self.given_up = context.now + context.settings.testimony_timeout(),
-            Testimony::NeverAcknowledged => self.followers.iter_mut().for_each(|all| all.retain(|&it| it != from)),
+            Testimony::NeverAcknowledged => {
+                let denials = self.followers.extract_if(.., |follower| *follower == from).count();
+                self.denials_needed = self.denials_needed.map(|needed| needed - denials);
+            }
             Testimony::Unknown => self.expect_nothing_of(|node| node == from),
         }
         self.finding(context)
@@ -57,16 +62,20 @@ impl Inquiry {
 
     fn expect_nothing_of(&mut self, is_spent: impl Fn(NodeId) -> bool) {
         self.caller.take_if(|caller| is_spent(*caller));
-        self.followers.take_if(|followers| followers.iter().any(|&it| is_spent(it)));
+        self.followers.retain(|&follower| !is_spent(follower));
+        self.denials_needed.take_if(|needed| *needed > self.followers.len());
+        if self.denials_needed.is_none() {
+            self.followers.clear();
+        }
     }
 
     fn finding(&mut self, context: &Context) -> Option<Finding> {
-        // A leader calls only once a follower has acknowledged the intent.
-        if self.followers.as_ref().is_some_and(Vec::is_empty) {
+        // A leader calls only once the intent has committed.
+        if self.denials_needed == Some(0) {
             return Some(Finding::NeverCalled);
         }
         self.expect_nothing_of(|node| !context.layout.has_node(node) || context.is_gone(node));
-        let is_hopeless = self.caller.is_none() && self.followers.is_none();
+        let is_hopeless = self.caller.is_none() && self.denials_needed.is_none();
         (is_hopeless || context.now >= self.given_up).then_some(Finding::InDoubt)
     }
 
@@ -75,7 +84,7 @@ impl Inquiry {
             // Each answer of a caller earns its call only one more timeout, and no answer waits for a flush.
             let pause = context.settings.resend_after().min(context.settings.testimony_timeout() / 4);
             self.next_question = context.now + pause;
-            for &node in self.caller.iter().chain(self.followers.iter().flatten()) {
+            for &node in self.caller.iter().chain(&self.followers) {
                 let message = ReplicaMessage::Inquire { intent: self.intent, asker };
                 context.send(node, Message::ForReplica { shard: self.intent.point.shard, message });
             }
@@ -107,7 +116,7 @@ impl Inquiries {
     ) -> Option<(Inquiry, Finding)> {
         let members = &head.members;
         // After a later change, the intent may have committed with none of these followers. The members before this change
-        // may still have been in force, but each of their quorums has one of these.
+        // may still have been in force, but each of their quorums has more of these than may be skipped.
         let are_the_same =
             point.shard == shard && members.version < EntryId { term: point.incarnation, index: point.index };
         let followers = members.recovery_voters().filter(|&voter| voter != node).collect::<Vec<_>>();
@@ -118,7 +127,8 @@ impl Inquiries {
             since: context.now,
             intent,
             caller: Some(node),
-            followers: (are_the_same && members.majority() > 1).then_some(followers),
+            denials_needed: (are_the_same && members.majority() > 1).then(|| followers.len() - members.skippable()),
+            followers,
             next_question: context.now,
             given_up: context.now + context.settings.testimony_timeout(),
         };

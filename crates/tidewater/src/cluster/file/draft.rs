@@ -2,7 +2,8 @@
 
 use std::net::SocketAddr;
 
-use tidewater_protocol::{Application, Layout, LayoutError, Redundancy, ServicePlan};
+use tidewater_protocol::{Application, Layout, LayoutError, Redundancy, ReplicaCounts, ServicePlan};
+use toml::Spanned;
 
 use super::{ClusterFile, Contents, Machine, addresses::UNRESOLVED};
 use crate::{
@@ -55,16 +56,22 @@ impl ClusterFile {
     fn layout(&self, defaults: &[ServicePlan]) -> Result<Layout, Error> {
         let domains: Vec<String> = self.machines().iter().map(Machine::domain).cloned().collect();
         let leader_zone = self.contents.leader_zone.as_ref();
+        let check = |count: &Spanned<usize>| {
+            ReplicaCounts::check(*count.get_ref()).map_err(|error| self.error(count.span(), error.to_string()))
+        };
+        let [shards, coordinator] =
+            [&self.contents.replicas, &self.contents.coordinator_replicas].map(|it| it.as_ref().map(check).transpose());
         let redundancy = Redundancy {
             zones: self.zones_of(self.machines())?,
             leader_zone: leader_zone.map(ToString::to_string),
-            ..Redundancy::default()
+            replicas: ReplicaCounts::chosen(shards?, coordinator?, &domains),
         };
         Layout::plan_with(&domains, &self.services(defaults)?, &redundancy).map_err(|error| match error {
             LayoutError::TooFewMachines(count) => self.error(
                 self.contents.machines.span(),
                 format!("a shard's three replicas need three failure domains, and these machines are in {count}"),
             ),
+            LayoutError::TooFewForReplicas { .. } => self.error(self.contents.machines.span(), error.to_string()),
             LayoutError::NoSuchZone(_) => {
                 self.error(leader_zone.map(|it| it.span()).unwrap_or_default(), error.to_string())
             }

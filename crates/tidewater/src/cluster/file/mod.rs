@@ -54,6 +54,8 @@ struct Contents {
     retention_hours: Option<Spanned<u64>>,
     threads: Option<Spanned<u64>>,
     stop_notice_s: Option<Spanned<u64>>,
+    replicas: Option<Spanned<usize>>,
+    coordinator_replicas: Option<Spanned<usize>>,
     leader_zone: Option<Spanned<String>>,
     #[serde(default = "no_shards")]
     shards: Spanned<PerService>,
@@ -144,6 +146,15 @@ impl ClusterFile {
             Err(self
                 .error(span, format!("{fact}; leave this part as it was, and make changes in `[[growth]]` sections")))
         };
+        let Contents { replicas, coordinator_replicas, .. } = &self.contents;
+        for (asked, count) in [(replicas, layout.replicas.shards), (coordinator_replicas, layout.replicas.coordinator)]
+        {
+            if let Some(asked) = asked.as_ref().filter(|asked| *asked.get_ref() != count) {
+                return Err(
+                    self.error(asked.span(), format!("the cluster began with {count} here, which cannot change"))
+                );
+            }
+        }
         for (name, count) in shards.get_ref() {
             match layout.service(name) {
                 None => return refuse(count.span(), format!("the cluster did not begin with a service `{name}`")),

@@ -37,6 +37,18 @@ fn machines_in_one_domain_share_its_nodes_but_never_a_shard() {
 }
 
 #[test]
+fn five_domains_give_a_new_coordinator_five_replicas_and_the_counts_cannot_be_edited_later() {
+    let five = FILE.replace(", domain = \"left\"", "").replace("\n]", "\n  { name = \"e\", host = \"10.0.0.5\" },\n]");
+    for (line, counts) in [("", [5, 3]), ("replicas = 5", [5, 5]), ("coordinator_replicas = 3", [3, 3])] {
+        let text = five.replace("flush_ms = 5", line);
+        assert_eq!([0, 1].map(|shard| plan(&text).unwrap().layout.shards[shard].founders.len()), counts);
+        let edited = ClusterFile::parse(Path::new("cluster.toml"), text).unwrap();
+        let refusal = edited.check_against(&plan(&five).unwrap().shape()).err().map(|error| error.to_string());
+        assert_eq!(refusal.is_some_and(|it| it.contains("line 4: the cluster began with")), !line.is_empty());
+    }
+}
+
+#[test]
 fn another_layout_is_another_cluster() {
     assert_ne!(plan(FILE).unwrap().cluster, plan(&FILE.replace("orders = 6", "orders = 7")).unwrap().cluster);
 }
@@ -66,6 +78,8 @@ fn a_machine_that_joins_an_old_domain_gets_a_node_and_its_share_of_leaders() {
 fn each_mistake_is_reported_with_its_line() {
     for (right, wrong, expected) in [
         ("flush_ms = 5", "flush_ms = 5000", "line 4: this must be from 0 to 1000"),
+        ("flush_ms = 5", "replicas = 4", "line 4: a shard has three replicas or five, not 4"),
+        ("flush_ms = 5", "coordinator_replicas = 5", "line 5: 5 replicas need 5 machines"),
         ("flush_ms = 5", "flush = 5", "line 4: unknown field `flush`"),
         ("flush_ms = 5", "flush_ms = ", "line 4: "),
         ("7000", "65535", "line 3: the nodes' ports"),

@@ -10,7 +10,10 @@ impl Session {
         let (layout, nodes, drained) = (&self.shape.layout, self.nodes_on(machine)?, self.drained()?);
         let staying = || layout.node_ids().filter(|node| !nodes.contains(node) && !drained.contains(node));
         if staying().map(|node| layout.node(node).machine).collect::<BTreeSet<_>>().len() < layout.replicas.most() {
-            return Err(Error::NoRoomToDrain(machine.into()));
+            return Err(Error::NoRoomToDrain(
+                machine.into(),
+                if layout.replicas.most() == 3 { "three" } else { "five" },
+            ));
         }
         layout.check_room_for_coordinator(staying())?;
         let names: BTreeSet<_> = nodes.iter().map(|&node| &layout.node(node).name).collect();

@@ -132,7 +132,7 @@ impl Session {
         Ok(outcome)
     }
 
-    /// A new shard waits for all three of its founders. A dead machine whose replicas have been rebuilt elsewhere is
+    /// A new shard waits for all of its founders. A dead machine whose replicas have been rebuilt elsewhere is
     /// easily forgotten, since nothing else waits for it.
     fn check_founders(&self, wanted: &Topology) -> Result<(), Error> {
         let (layout, shards) = (&self.shape.layout, self.shards()?);

@@ -153,7 +153,7 @@ impl Session {
             .filter(is_unfounded)
             .map(|shard| shard.name)
             .collect();
-        let way_out = "if one of a new shard's three nodes is gone for good, `override` starts it on the other two";
+        let way_out = "if one of a new shard's nodes is gone for good, `override` starts it on the others";
         let unfounded = (!names.is_empty()).then(|| format!("never started: {}; {way_out}", names.join(", ")));
         let unwell = unwell.iter().map(|it| format!("{} is unwell, and so leads nothing: {}", it.node, it.why));
         unwell.chain(unfounded).collect()

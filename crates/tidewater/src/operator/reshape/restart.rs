@@ -1,6 +1,6 @@
 //! `restart`. No shard has two replicas on one machine, so with one machine away at a time each keeps its quorum.
 
-use tidewater_protocol::{NodeId, REPLICAS, ServicePlan};
+use tidewater_protocol::{NodeId, ServicePlan};
 
 use super::{Session, unreadiness};
 use crate::{
@@ -77,7 +77,8 @@ impl Session {
 /// only a restart will mend it.
 fn need_of(nodes: &[&str], shard: &ShardReport) -> Option<String> {
     let lags_only_there = !shard.waiting_for.is_empty() && shard.waiting_for.iter().all(|it| nodes.contains(&&**it));
-    let is_steady = shard.diverged.is_empty() && shard.replicas.len() == REPLICAS;
+    // Only a move makes the number even.
+    let is_steady = shard.diverged.is_empty() && shard.replicas.len() % 2 == 1;
     let need = match lags_only_there && is_steady {
         true => unreadiness(&ShardReport { caught_up: true, waiting_for: vec![], ..shard.clone() }),
         false => unreadiness(shard),

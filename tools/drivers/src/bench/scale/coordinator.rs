@@ -50,7 +50,7 @@ async fn work_at(bench: &mut Bench<'_>, size: Size, rate: f64) -> Result<Report>
     let (report, ()) = run(bench, format!("coordinator at {rate}/s"), started, plan, async |_| Ok(())).await?;
     let cores = report.usage.node_seconds.get(COORDINATOR).map(|seconds| seconds / report.seconds);
     let messages = report.usage.coordinator_messages as f64 / report.seconds;
-    bench.results.add(format!("coordinator at {rate}/s: CPU of its three nodes"), cores, "cores", Limit::Under(0.1));
+    bench.results.add(format!("coordinator at {rate}/s: CPU of its nodes"), cores, "cores", Limit::Under(0.1));
     bench.results.add(format!("coordinator at {rate}/s: messages in and out"), messages, "/s", Limit::None);
     Ok(report)
 }

@@ -64,6 +64,10 @@ pub enum Schedule {
     ReplaceMachine,
     /// Leave one machine of three dead for ten seconds, then restart a second, and then both the others at once
     SecondRestart,
+    /// The same with six machines in three zones, of which the leader zone is dead
+    LoseZone,
+    /// With five replicas: the same with two machines dead at once. Then a power cut, after which one stays away
+    FiveReplicas,
 }
 
 impl Schedule {
@@ -97,6 +101,8 @@ impl Schedule {
             Schedule::CutLeader => "--shards 1,checkout=2,seat-hold=2 --nodes 3,seat-hold=6 --machines 36",
             // Two copysets, so that there are links which carry no pings.
             Schedule::CutLink => "--shards 2 --machines 6 --threads 2",
+            Schedule::LoseZone => "--shards 1,checkout=2,seat-hold=2 --machines 6 --zones 3 --leader-zone z0",
+            Schedule::FiveReplicas => "--shards 1,checkout=2,seat-hold=2 --replicas 5",
             _ => "--shards 1,checkout=2,seat-hold=2 --threads 2",
         }
     }
@@ -117,6 +123,8 @@ impl Schedule {
             Schedule::PauseCheckout => processes::pause_leader(stage, "checkout/0").await,
             Schedule::ReplaceMachine => processes::replace_machine(stage).await,
             Schedule::SecondRestart => processes::restart_beside_a_dead_machine(stage).await,
+            Schedule::LoseZone => processes::restart_beside_a_dead_zone(stage).await,
+            Schedule::FiveReplicas => processes::lose_two_of_five(stage).await,
             Schedule::CutMachine => cuts::cut_machine(stage, sandbox()?).await,
             Schedule::CutLeader => cuts::cut_leader(stage, sandbox()?).await,
             Schedule::CutLink => cuts::cut_link(stage, sandbox()?).await,

@@ -96,7 +96,26 @@ pub async fn replace_machine(stage: &mut Stage) -> Result<()> {
 
 pub async fn restart_beside_a_dead_machine(stage: &mut Stage) -> Result<()> {
     let dead = stage.leaders_machine(HOT).await?;
-    stage.kill(&dead).await;
+    restart_beside(stage, &dead).await
+}
+
+pub async fn restart_beside_a_dead_zone(stage: &mut Stage) -> Result<()> {
+    let zone = &stage.cluster.node(&stage.leader(HOT).await?).zone;
+    restart_beside(stage, &stage.nodes(|node| node.zone == *zone)).await
+}
+
+pub async fn lose_two_of_five(stage: &mut Stage) -> Result<()> {
+    let replicas = stage.cluster.replicas(HOT).await?;
+    restart_beside(stage, &replicas[..2]).await?;
+    stage.expect_recovery().await;
+    stage.kill(&replicas).await;
+    stage.restart(&replicas[1..])?;
+    stage.trial.expect_service().await;
+    stage.restart(&replicas[..1])
+}
+
+async fn restart_beside(stage: &mut Stage, dead: &[String]) -> Result<()> {
+    stage.kill(dead).await;
     tokio::join!(stage.trial.expect_service(), stage.wait(10.0));
     let second = stage.leaders_machine(HOT).await?;
     for restarted in [second, stage.nodes(|node| !dead.contains(&node.name))] {
@@ -104,7 +123,7 @@ pub async fn restart_beside_a_dead_machine(stage: &mut Stage) -> Result<()> {
         stage.restart(&restarted)?;
         stage.trial.expect_service().await;
     }
-    stage.restart(&dead)
+    stage.restart(dead)
 }
 
 /// The cluster must go on serving while these nodes are dead.

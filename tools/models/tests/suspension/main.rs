@@ -1,15 +1,11 @@
 //! A group that has suspended a silent voter restarts without it, though one disk may be old or empty.
 
-use tidewater_models::rejoin::{
-    COMMITS_LAST, Flaw, Members, ONE_LEADER, Rejoin, Step, Suspension, UNDENIABLE, Witness,
-};
+mod five;
+
+use tidewater_models::rejoin::{COMMITS_LAST, Flaw, Members, Rejoin, Step, Suspension, UNDENIABLE, Witness};
 
 const fn between(from: Members, to: Members) -> Rejoin {
-    skipping(&[], from, to)
-}
-
-const fn skipping(skips: &'static [usize], from: Members, to: Members) -> Rejoin {
-    let suspension = Some(Suspension { from, to, skips });
+    let suspension = Some(Suspension { from, to });
     Rejoin { suspension, terms: 3, candidacies: Some(2), writes: 0, ..Rejoin::SMALL }
 }
 
@@ -28,10 +24,6 @@ const THERE_AND_BACK: Rejoin = between(Members::FOUNDERS, Members::REINSTATED);
 const REPLACING: Rejoin = between(Members::SECOND_PAIR, Members::SUSPENDED_REPLACED);
 /// The first pair is now one present member and one former one, and both may have bad disks.
 const FORMER_PAIR: Rejoin = Rejoin { bad_disks: 2, ..with_one_election(REPLACING) };
-/// Replica 0 leads, and the others are alike, so two replicas stand for all.
-const FIVE: Rejoin = skipping(&[0, 4], Members::FIVE, Members::FIVE);
-const FOUR_OF_FIVE: Rejoin = skipping(&[0, 3], Members::FOUR_OF_FIVE, Members::FOUR_OF_FIVE);
-const SUSPENDING_THE_FIFTH: Rejoin = with_two_terms(skipping(&[3], Members::FIVE, Members::FOUR_OF_FIVE));
 
 #[test]
 fn a_suspension_survives_a_bad_disk_at_any_step() {
@@ -119,25 +111,6 @@ fn the_coordinators_former_pair_is_stopped_by_a_probe_that_misses_one_replica() 
 }
 
 #[test]
-fn five_voters_recover_with_four_but_not_with_three() {
-    with_two_terms(FIVE).verify();
-    with_two_terms(FIVE).refute(Flaw::TwoSkipped, ONE_LEADER);
-}
-
-#[test]
-fn five_voters_that_have_suspended_one_recover_with_three_but_not_with_two() {
-    with_two_terms(FOUR_OF_FIVE).verify();
-    with_two_terms(FOUR_OF_FIVE).refute(Flaw::TwoSkipped, ONE_LEADER);
-}
-
-#[test]
-fn suspending_and_reinstating_the_fifth_voter_survives_a_bad_disk() {
-    with_one_election(SUSPENDING_THE_FIFTH).verify();
-    with_one_election(skipping(&[3], Members::FOUR_OF_FIVE, Members::FIFTH_REINSTATED)).verify();
-    SUSPENDING_THE_FIFTH.refute(Flaw::SuspensionUnconfirmed, ONE_LEADER);
-}
-
-#[test]
 #[ignore = "takes minutes and gigabytes"]
 fn a_suspension_survives_any_restarts_late_flushes_and_overrides() {
     Rejoin { good_restarts: true, ..SUSPENDING }.verify();
@@ -154,20 +127,4 @@ fn replacing_a_suspended_replica_survives_three_terms_and_may_follow_the_suspens
     for witness in [Witness::Register, Witness::Probe] {
         Rejoin { witness: Some(witness), bad_disks: 2, ..at_once }.verify();
     }
-}
-
-#[test]
-#[ignore = "takes minutes and gigabytes"]
-fn five_voters_survive_three_terms_only_if_a_pledge_shuts_out_the_one_that_was_skipped() {
-    FIVE.verify();
-    FOUR_OF_FIVE.verify();
-    FIVE.refute(Flaw::NoPledge, COMMITS_LAST);
-}
-
-#[test]
-#[ignore = "takes minutes and gigabytes"]
-fn suspending_the_fifth_voter_takes_all_three_entries() {
-    with_two_terms(skipping(&[3], Members::FIFTH_SUSPENDED, Members::FOUR_OF_FIVE)).verify();
-    with_one_election(skipping(&[3, 4], Members::FIVE, Members::FOUR_OF_FIVE)).verify();
-    SUSPENDING_THE_FIFTH.refute(Flaw::SuspensionUnrecorded, ONE_LEADER);
 }

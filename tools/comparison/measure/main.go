@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"runtime/debug"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -31,7 +32,7 @@ func parseOptions() (options options) {
 	flag.IntVar(&options.FirstRate, "first-rate", 500, "checkouts a second at which the search starts")
 	flag.IntVar(&options.MaxRate, "max-rate", 256_000, "checkouts a second at which the search stops")
 	flag.IntVar(&options.Halvings, "halvings", 3, "trials that narrow down the highest rate")
-	flag.StringVar(&options.only, "only", "", "run only the systems whose name contains this")
+	flag.StringVar(&options.only, "only", "", "run only the systems whose name contains this, or one of these with commas between")
 	flag.StringVar(&options.dataRoot, "data", "/dev/shm", "where the systems keep their data")
 	flag.StringVar(&options.out, "out", "", "folder for results and logs (default tools/comparison/results)")
 	flag.StringVar(&options.home, "home", "", "the comparison folder (set by run)")
@@ -86,7 +87,7 @@ func main() {
 	report := report{time.Now().UTC().Format(time.RFC3339), runtime.NumCPU(), versions(options), options, nil}
 	status := 0
 	for _, system := range systems {
-		if !strings.Contains(system.name, options.only) {
+		if !slices.ContainsFunc(strings.Split(options.only, ","), func(part string) bool { return strings.Contains(system.name, part) }) {
 			continue
 		}
 		result := result{System: system.name, LimitMs: system.limitMs}

@@ -19,6 +19,10 @@ var systems = []system{
 	{name: "restate-favourable", start: startRestate("Bare", "favourable.toml"), flushes: 8, idleRate: 5, limitMs: 1000},
 	{name: "dbos-recommended", start: startDBOS("transactions", "recommended.conf", 500), flushes: 8, idleRate: 5, limitMs: 1000},
 	{name: "dbos-favourable", start: startDBOS("bare", "favourable.conf", 1000), flushes: 8, idleRate: 5, limitMs: 1000},
-	{name: "tidewater", start: startTidewater, flushes: 1, idleRate: 5, limitMs: 50},
+	{name: "restate-python", start: startRestatePython, flushes: 8, idleRate: 5, limitMs: 1000},
+	{name: "dbos-python", start: startDBOSPython, flushes: 8, idleRate: 5, limitMs: 1000},
+	{name: "tidewater", start: startTidewater(), flushes: 1, idleRate: 5, limitMs: 50},
+	{name: "tidewater-rust-workers", start: startTidewater("--workers", "rust"), flushes: 1, idleRate: 5, limitMs: 50},
+	{name: "tidewater-mixed-workers", start: startTidewater("--workers", "mixed"), flushes: 1, idleRate: 5, limitMs: 50},
 	{name: "tidewater-own-load", limitMs: 50, ownLoad: true},
 }

@@ -33,16 +33,18 @@ func startCluster(site *site, flags ...string) (cluster cluster, err error) {
 	return cluster, err
 }
 
-func startTidewater(site *site) (endpoint, error) {
-	cluster, err := startCluster(site, "--gateway", "http://"+checkout.GatewayAddress)
-	if err != nil {
-		return endpoint{}, err
+func startTidewater(flags ...string) func(*site) (endpoint, error) {
+	return func(site *site) (endpoint, error) {
+		cluster, err := startCluster(site, append(flags, "--gateway", "http://"+checkout.GatewayAddress)...)
+		if err != nil {
+			return endpoint{}, err
+		}
+		found := endpoint{method: "PUT", token: cluster.Token}
+		for _, ingress := range cluster.Ingress {
+			found.urls = append(found.urls, ingress+"/v1/checkouts/%s")
+		}
+		return found, stockInventory(cluster.Ingress[0], cluster.Token)
 	}
-	found := endpoint{method: "PUT", token: cluster.Token}
-	for _, ingress := range cluster.Ingress {
-		found.urls = append(found.urls, ingress+"/v1/checkouts/%s")
-	}
-	return found, stockInventory(cluster.Ingress[0], cluster.Token)
 }
 
 func stockInventory(ingress, token string) error {

@@ -293,3 +293,29 @@ def test_mistakes_in_declarations_are_refused_at_once():
         Service("a/b")
     with pytest.raises(TypeError, match="must be an async function"):
         service.handler(lambda state: None)
+
+
+@pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")
+async def test_a_take_that_is_not_awaited_fails_its_step_and_does_not_pass_for_a_success():
+    service = Service("s")
+    rooms = service.counter("rooms")
+
+    @service.handler
+    async def book(state):
+        return "booked" if state.take(rooms, of=0) else "sold out"
+
+    async with connected(service) as link:
+        kind, _, failure = await link.ask(1, ["step", "s/book", "k", "r/0", {}, None])
+    assert (kind, failure["kind"]) == ("failed", "defect")
+    assert "`s/book` did not await" in failure["reason"]
+
+
+@pytest.mark.parametrize("where", ["http://127.0.0.1:7100", "nowhere", "."])
+def test_a_place_that_is_no_cluster_is_named_with_what_was_expected(where):
+    with pytest.raises(FileNotFoundError, match=f"'{where}' is neither the folder of a running cluster"):
+        Worker(shop, cluster=where)
+
+
+def test_a_list_of_services_is_refused_with_the_right_form():
+    with pytest.raises(TypeError, match="pass each service by itself"):
+        Worker([shop])

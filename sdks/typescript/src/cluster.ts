@@ -34,7 +34,9 @@ interface Listed {
 
 /** Reads `cluster.json`, given that file or the folder of `up --dir`. */
 export function loadCluster(path: string): Cluster {
-  const file = statSync(path).isDirectory() ? join(path, "cluster.json") : path;
+  const file = statSync(path, { throwIfNoEntry: false })?.isDirectory() ? join(path, "cluster.json") : path;
+  if (!existsSync(file))
+    throw new Error(`"${path}" is neither the folder of a running cluster nor its \`cluster.json\``);
   const text = new TextDecoder().decode(readFileSync(file));
   try {
     const listed = JSON.parse(text) as Listed;

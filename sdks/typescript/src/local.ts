@@ -2,7 +2,7 @@
 
 import { type ChildProcess, spawn } from "node:child_process";
 import { once } from "node:events";
-import { existsSync } from "node:fs";
+import { existsSync, writeFileSync } from "node:fs";
 import { createRequire } from "node:module";
 import net from "node:net";
 import { join, resolve } from "node:path";
@@ -25,7 +25,10 @@ export async function withLocalCluster<T>(use: (cluster: Cluster) => Promise<T>,
   await once(up, "spawn");
   const ended = once(up, "exit");
   try {
-    return await use(await startedBy(up, path));
+    const started = await startedBy(up, path);
+    // The folder is often inside a project, and holds the cluster's secret.
+    if (!existsSync(join(path, ".gitignore"))) writeFileSync(join(path, ".gitignore"), "*\n");
+    return await use(started);
   } finally {
     up.kill();
     await ended;

@@ -3,6 +3,7 @@
 import { Abandoned, defect, messageOf, shorten, type WireFailure } from "./failure.js";
 import { checkedText, copy, type Integer, type Json, narrowed } from "./json.js";
 import { LossyValue, read, type Schema, write } from "./schema.js";
+import type { Handler } from "./task.js";
 
 const LARGEST_AMOUNT = 2n ** 63n - 1n;
 const LARGEST_ITEM = 2 ** 32 - 1;
@@ -95,6 +96,33 @@ function add(one: Integer, other: Integer): Integer {
   return isExact ? one + other : narrowed(BigInt(one) + BigInt(other));
 }
 
+/** A promise that says when it is first awaited. */
+class Watched<T> implements Promise<T> {
+  declare readonly [Symbol.toStringTag]: string;
+  readonly #promise: Promise<T>;
+  #state: State | undefined;
+
+  constructor(promise: Promise<T>, state: State) {
+    this.#promise = promise;
+    this.#state = state;
+    state.unawaited++;
+  }
+
+  then<A = T, B = never>(succeeded?: Handler<T, A>, failed?: Handler<unknown, B>): Promise<A | B> {
+    if (this.#state) this.#state.unawaited--;
+    this.#state = undefined;
+    return this.#promise.then(succeeded, failed);
+  }
+
+  catch<B = never>(failed?: Handler<unknown, B>): Promise<T | B> {
+    return this.then(undefined, failed);
+  }
+
+  finally(settled?: (() => void) | null): Promise<T> {
+    return this.then().finally(settled);
+  }
+}
+
 /** What a handler reads and writes through. All that it does here is atomic, and belongs to its step's key. */
 export class State {
   /** @internal */
@@ -103,6 +131,8 @@ export class State {
   uses: unknown[] = [];
   /** @internal The reply that a value which cannot be read forces, even if the code catches the exception. */
   verdict: Reply | undefined;
+  /** @internal How many reads have not been awaited. A promise is truthy, so `if (state.take(…))` would always pass. */
+  unawaited = 0;
   readonly #service: string;
   readonly #hints: Hints;
   readonly #send: (message: unknown) => void;
@@ -141,16 +171,18 @@ export class State {
   }
 
   /** Reads a copy of a row, or gives `undefined` if there is none. */
-  async get<T>(row: Row<T>): Promise<T | undefined> {
-    const own = this.#own(row);
-    let found = this.#written?.get(own.id) ?? this.#read?.get(own.id);
-    if (!found) {
-      found = this.#hints.left?.get(own.id) ?? hinted(own, this.#hints.sent.rows);
-      if (found) this.uses.push(["get", own.name, own.row]);
-      else found = (await this.#ask(["get", own.name, own.row])) as Found;
-      (this.#read ??= new Map()).set(own.id, found);
-    }
-    return found.length ? this.decode("a row", own.name, row.schema, copy(found[0])) : undefined;
+  get<T>(row: Row<T>): Promise<T | undefined> {
+    return this.#counted(async () => {
+      const own = this.#own(row);
+      let found = this.#written?.get(own.id) ?? this.#read?.get(own.id);
+      if (!found) {
+        found = this.#hints.left?.get(own.id) ?? hinted(own, this.#hints.sent.rows);
+        if (found) this.uses.push(["get", own.name, own.row]);
+        else found = (await this.#ask(["get", own.name, own.row])) as Found;
+        (this.#read ??= new Map()).set(own.id, found);
+      }
+      return found.length ? this.decode("a row", own.name, row.schema, copy(found[0])) : undefined;
+    });
   }
 
   /** Writes a copy of the value. */
@@ -169,15 +201,17 @@ export class State {
   }
 
   /** Adds `amount` to what is in use, unless that would pass the limit `of`. */
-  async take(counter: Counter, amount: Integer, { of }: { of: Integer }): Promise<boolean> {
-    const own = this.#own(counter);
-    const use = ["take", own.name, own.row, within(amount, LARGEST_AMOUNT), within(of, LARGEST_AMOUNT)];
-    const total = this.#total(own);
-    if (total === undefined) return (await this.#ask(use)) as boolean;
-    const fits = add(total, amount) <= of;
-    if (fits) this.#change(own, amount);
-    this.uses.push([...use, fits]);
-    return fits;
+  take(counter: Counter, amount: Integer, { of }: { of: Integer }): Promise<boolean> {
+    return this.#counted(async () => {
+      const own = this.#own(counter);
+      const use = ["take", own.name, own.row, within(amount, LARGEST_AMOUNT), within(of, LARGEST_AMOUNT)];
+      const total = this.#total(own);
+      if (total === undefined) return (await this.#ask(use)) as boolean;
+      const fits = add(total, amount) <= of;
+      if (fits) this.#change(own, amount);
+      this.uses.push([...use, fits]);
+      return fits;
+    });
   }
 
   /** Subtracts `amount` from what is in use, which may go below zero. */
@@ -188,36 +222,43 @@ export class State {
   }
 
   /** The exact amount in use. This depends on every unsaved take, so it suits queries best. */
-  async used(counter: Counter): Promise<Integer> {
-    const own = this.#own(counter);
-    const total = this.#total(own);
-    if (total === undefined) return (await this.#ask(["used", own.name, own.row])) as Integer;
-    this.uses.push(["used", own.name, own.row, total]);
-    return total;
+  used(counter: Counter): Promise<Integer> {
+    return this.#counted(async () => {
+      const own = this.#own(counter);
+      const total = this.#total(own);
+      if (total === undefined) return (await this.#ask(["used", own.name, own.row])) as Integer;
+      this.uses.push(["used", own.name, own.row, total]);
+      return total;
+    });
   }
 
   /** Takes `count` free items from 1 to `of`, all or none. They need not be the lowest. */
-  async takeAny(pool: Pool, count: number, { of }: { of: number }): Promise<number[] | undefined> {
-    const own = this.#own(pool);
-    const use = ["take-any", own.name, own.row, within(count, LARGEST_ITEM), within(of, LARGEST_ITEM)];
-    const offer = hinted(own, this.#hints.sent.pools) ?? [];
-    const items = offer.filter((item) => item >= 1 && item <= of).slice(0, count);
-    if (items.length < count) return ((await this.#ask(use)) as number[] | null) ?? undefined;
-    for (const item of items) offer.splice(offer.indexOf(item), 1);
-    this.uses.push([...use, [...items]]);
-    return items;
+  takeAny(pool: Pool, count: number, { of }: { of: number }): Promise<number[] | undefined> {
+    return this.#counted(async () => {
+      const own = this.#own(pool);
+      const use = ["take-any", own.name, own.row, within(count, LARGEST_ITEM), within(of, LARGEST_ITEM)];
+      const offer = hinted(own, this.#hints.sent.pools) ?? [];
+      const items = offer.filter((item) => item >= 1 && item <= of).slice(0, count);
+      if (items.length < count) return ((await this.#ask(use)) as number[] | null) ?? undefined;
+      for (const item of items) offer.splice(offer.indexOf(item), 1);
+      this.uses.push([...use, [...items]]);
+      return items;
+    });
   }
 
   /** Takes exactly these items, all or none. */
-  async takeThese(pool: Pool, items: Iterable<number>): Promise<boolean> {
-    const own = this.#own(pool);
-    const wanted = Array.from(items, (item) => within(item, LARGEST_ITEM));
-    const use = ["take-these", own.name, own.row, wanted];
-    const offer = hinted(own, this.#hints.sent.pools) ?? [];
-    if (offer.filter((item) => wanted.includes(item)).length < wanted.length) return (await this.#ask(use)) as boolean;
-    for (const item of wanted) offer.splice(offer.indexOf(item), 1);
-    this.uses.push([...use, true]);
-    return true;
+  takeThese(pool: Pool, items: Iterable<number>): Promise<boolean> {
+    return this.#counted(async () => {
+      const own = this.#own(pool);
+      const wanted = Array.from(items, (item) => within(item, LARGEST_ITEM));
+      const use = ["take-these", own.name, own.row, wanted];
+      const offer = hinted(own, this.#hints.sent.pools) ?? [];
+      if (offer.filter((item) => wanted.includes(item)).length < wanted.length)
+        return (await this.#ask(use)) as boolean;
+      for (const item of wanted) offer.splice(offer.indexOf(item), 1);
+      this.uses.push([...use, true]);
+      return true;
+    });
   }
 
   /** Frees those of the items that are taken. */
@@ -227,9 +268,11 @@ export class State {
   }
 
   /** How many items are taken. This depends on every unsaved take, so it suits queries best. */
-  async taken(pool: Pool): Promise<number> {
-    const own = this.#own(pool);
-    return (await this.#ask(["taken", own.name, own.row])) as number;
+  taken(pool: Pool): Promise<number> {
+    return this.#counted(async () => {
+      const own = this.#own(pool);
+      return (await this.#ask(["taken", own.name, own.row])) as number;
+    });
   }
 
   /** @internal */
@@ -272,10 +315,16 @@ export class State {
     });
   }
 
+  #counted<T>(read: () => Promise<T>): Promise<T> {
+    return new Watched(read(), this);
+  }
+
   /** Checks that the step may use the part. One that the key names gets a single spelling, for the caches. */
   #own(part: Part): Part {
     if (!this.isOpen) throw new Abandoned("this step is over, and its state cannot be used");
     if (part.service !== this.#service) {
+      if (!(part instanceof Part))
+        throw new TypeError("pass what `value`, `counter`, `pool` or a table's `at` returned");
       throw new Error(`\`${part.name}\` belongs to \`${part.service}\`, and this step to \`${this.#service}\``);
     }
     return part.row === this.key ? new Part(part.service, part.name, null) : part;

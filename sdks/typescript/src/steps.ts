@@ -70,6 +70,9 @@ export class Line {
         reply = state.verdict ?? replyTo(error, definition, logger);
       }
       if (!state.isOpen) return;
+      if (state.unawaited && reply[0] !== "again") {
+        reply = ["failed", defect(`\`${name}\` did not await one of its reads or takes of the state`)];
+      }
       const [kind, outcome] = (reply = state.verdict ?? reply);
       state.close(false);
       this.#running = undefined;

@@ -6,7 +6,7 @@
 import { addResults, currentOwner, resultsIn } from "./context.js";
 
 type Settlers = [resolve: (value: never) => void, reject: (reason: unknown) => void];
-type Handler<In, Out> = ((value: In) => Out | PromiseLike<Out>) | null;
+export type Handler<In, Out> = ((value: In) => Out | PromiseLike<Out>) | null;
 
 function ignore(): void {
   // A task may fail long before the code awaits it, which Node would otherwise take for an unhandled rejection.

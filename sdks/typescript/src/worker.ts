@@ -221,6 +221,7 @@ export class Worker {
  * `TIDEWATER_CLUSTER` names a cluster, it also runs a local one.
  */
 export async function serve(services: Service | readonly Service[], options: ServeOptions = {}): Promise<void> {
+  if (options instanceof Service) throw new TypeError("pass several services as a list, as in `serve([shop, mail])`");
   if (!named(options.cluster)) return withLocalCluster((cluster) => serve(services, { ...options, cluster }));
   const { longestBlockMs, ...forWorker } = options;
   const worker = new Worker(services, forWorker);

@@ -7,7 +7,7 @@ import { join } from "node:path";
 import { test } from "node:test";
 import { fileURLToPath } from "node:url";
 
-import { Refused, service, Worker } from "tidewater";
+import { Refused, serve, service, Worker } from "tidewater";
 
 import { balances, shop } from "../build/examples/shop.js";
 import { needsTls } from "../dist/cluster.js";
@@ -228,4 +228,24 @@ test("mistakes in declarations are refused at once", () => {
   assert.throws(() => it.pool("beds"), /already has state/);
   assert.throws(() => service("a/b"), /is no name/);
   assert.throws(() => it.atMostOnce("charge", { call() {} }), /`resolve` needs a function/);
+});
+
+test("a take that is not awaited fails its step, and does not pass for a success", LIMIT, async (t) => {
+  const it = service("s");
+  const rooms = it.counter("rooms");
+  it.handler("book", (state) => (state.take(rooms, 1, { of: 0 }) ? "booked" : "sold out"));
+  const step = ["step", "s/book", "k", "r/0", { counters: { rooms: 0 } }, null];
+  const [kind, , failure] = await (await connected(t, it)).ask(1, step);
+  assert.deepEqual([kind, failure.kind], ["failed", "defect"]);
+  assert.match(failure.reason, /`s\/book` did not await/);
+});
+
+test("a place that is no cluster is named, with what was expected", () => {
+  for (const cluster of ["http://127.0.0.1:7100", "nowhere", "."]) {
+    assert.throws(() => new Worker(shop, { cluster }), /is neither the folder of a running cluster/);
+  }
+});
+
+test("serve refuses a second service in the place of its options", async () => {
+  await assert.rejects(serve(shop, service("mail")), /pass several services as a list/);
 });

@@ -30,7 +30,10 @@ class Cluster:
     @classmethod
     def load(cls, path: str | os.PathLike[str]) -> Self:
         """Reads `cluster.json`, given that file or the folder of `up --dir`."""
-        file = Path(path, "cluster.json") if Path(path).is_dir() else Path(path)
+        given = Path(path).expanduser()
+        file = given / "cluster.json" if given.is_dir() else given
+        if not file.exists():
+            raise FileNotFoundError(f"{str(path)!r} is neither the folder of a running cluster nor its `cluster.json`")
         try:
             listed = json.loads(file.read_bytes())
             return cls(

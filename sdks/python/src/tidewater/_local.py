@@ -24,7 +24,11 @@ def local_cluster(folder: str | os.PathLike[str] = LOCAL_FOLDER) -> Iterator[Clu
         return
     with subprocess.Popen([find_server(), "up", "--dir", path], stdin=subprocess.DEVNULL) as up:
         try:
-            yield started_by(up, path)
+            cluster = started_by(up, path)
+            if not (ignored := path / ".gitignore").exists():
+                # The folder is often inside a project, and holds the cluster's secret.
+                ignored.write_text("*\n")
+            yield cluster
         finally:
             up.terminate()
 

@@ -1,6 +1,7 @@
 """A handler's view of its key's state. It answers from hints, and notes each use for the node to validate."""
 
 import asyncio
+import functools
 from collections import deque
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, replace
@@ -84,6 +85,21 @@ def _within(number: int, largest: int) -> int:
     return number
 
 
+_Read = TypeVar("_Read", bound=Callable[..., Any])
+
+
+def _must_be_awaited(read: _Read) -> _Read:
+    """Counts a read from its call until it runs. A coroutine is true, so `if state.take(…)` would always pass."""
+
+    @functools.wraps(read)
+    def counted(state: "State", *arguments: Any, **options: Any) -> Any:
+        coroutine = read(state, *arguments, **options)
+        state._unawaited += 1
+        return coroutine
+
+    return counted  # type: ignore[return-value]
+
+
 class State:
     """What a handler reads and writes through. All that it does here is atomic, and belongs to its step's key."""
 
@@ -96,6 +112,7 @@ class State:
         "_read",
         "_send",
         "_service",
+        "_unawaited",
         "_uses",
         "_verdict",
         "_written",
@@ -112,6 +129,7 @@ class State:
         """No other step in the cluster's life has this id. It is `None` in a query."""
         self._send, self._id, self._service, self._hints = send, request, service, hints
         self._is_open = True
+        self._unawaited = 0
         self._uses: list[Json] = []
         # A row is `[value]` or `[]`, as on the wire.
         self._read: dict[_RowName, Json] = {}
@@ -128,8 +146,10 @@ class State:
             raise RuntimeError("a query belongs to no run")
         return self.step_id.rpartition("/")[0]
 
+    @_must_be_awaited
     async def get(self, row: Row[T]) -> T | None:
         """Reads a row, or gives `None` if there is none."""
+        self._unawaited -= 1
         row = self._own(row)
         name = row.name, row.row
         found = self._written.get(name)
@@ -159,8 +179,10 @@ class State:
         self._written[row.name, row.row] = []
         self._uses.append(("delete", row.name, row.row))
 
+    @_must_be_awaited
     async def take(self, counter: Counter, amount: int = 1, *, of: int) -> bool:
         """Adds `amount` to what is in use, unless that would pass the limit `of`."""
+        self._unawaited -= 1
         counter = self._own(counter)
         use = "take", counter.name, counter.row, _within(amount, _LARGEST_AMOUNT), _within(of, _LARGEST_AMOUNT)
         total = self._total(counter)
@@ -178,8 +200,10 @@ class State:
         self._uses.append(("give-back", counter.name, counter.row, _within(amount, _LARGEST_AMOUNT)))
         self._change(counter, -amount)
 
+    @_must_be_awaited
     async def used(self, counter: Counter) -> int:
         """The exact amount in use. This depends on every unsaved take, so it suits queries best."""
+        self._unawaited -= 1
         counter = self._own(counter)
         total = self._total(counter)
         if total is None:
@@ -187,8 +211,10 @@ class State:
         self._uses.append(("used", counter.name, counter.row, total))
         return total
 
+    @_must_be_awaited
     async def take_any(self, pool: Pool, count: int = 1, *, of: int) -> list[int] | None:
         """Takes `count` free items from 1 to `of`, all or none. They need not be the lowest."""
+        self._unawaited -= 1
         pool = self._own(pool)
         use = "take-any", pool.name, pool.row, _within(count, _LARGEST_ITEM), _within(of, _LARGEST_ITEM)
         offer = self._offer(pool)
@@ -200,8 +226,10 @@ class State:
         self._uses.append((*use, tuple(items)))
         return items
 
+    @_must_be_awaited
     async def take_these(self, pool: Pool, items: Iterable[int]) -> bool:
         """Takes exactly these items, all or none."""
+        self._unawaited -= 1
         pool = self._own(pool)
         wanted, offer = [_within(item, _LARGEST_ITEM) for item in items], self._offer(pool)
         if len(frozenset(wanted).intersection(offer)) < len(wanted):
@@ -216,8 +244,10 @@ class State:
         pool = self._own(pool)
         self._uses.append(("put-back", pool.name, pool.row, [_within(item, _LARGEST_ITEM) for item in items]))
 
+    @_must_be_awaited
     async def taken(self, pool: Pool) -> int:
         """How many items are taken. This depends on every unsaved take, so it suits queries best."""
+        self._unawaited -= 1
         pool = self._own(pool)
         return int(await self._ask("taken", pool.name, pool.row))
 

@@ -66,6 +66,8 @@ class Line:
                 reply = state._verdict or _reply_to(error, name, definition.settings.get("reads_outside", False))
             if not state._is_open:
                 return
+            if state._unawaited and reply[0] != "again":
+                reply = "failed", to_wire(defect(f"`{name}` did not await one of its reads or takes of the state"))
             kind, outcome = state._verdict or reply
             state._close()
             self._state = None

@@ -68,6 +68,8 @@ class Worker:
         cached_runs: int = 10_000,
         grace: float = 30,
     ) -> None:
+        if not all(isinstance(it, Service) for it in services):
+            raise TypeError("pass each service by itself, as in `serve(shop, mail)`")
         if not services or len({service.name for service in services}) < len(services):
             raise ValueError("a worker needs one or more services, with different names")
         if window < 1 or cached_runs < 0:

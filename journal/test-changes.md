@@ -1222,6 +1222,10 @@ cannot rule out that those two committed more. The promise of one bad disk is th
 `a_rolling_restart_brings_in_new_certificates…` asserted that a node shows its old certificate until it restarts, and used that to see that the last machine was spared. Nodes now take up new ones while they run.
 The test asserts that instead, and counts each machine's restarts in its log.
 
+## A schema with a `bigint`
+
+TypeScript's `a schema describes itself if it can` took `z.bigint()` as its schema that cannot. Such a part is now described as any value, and the rest of its schema is kept. The test asserts that, and still that a schema whose description throws allows anything.
+
 ## Seniority is withdrawn
 
 | change | reason |

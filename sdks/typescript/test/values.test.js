@@ -99,5 +99,7 @@ test("an async schema is refused", () => {
 
 test("a schema describes itself if it can", () => {
   assert.equal(describe(z.string()).type, "string");
-  assert.deepEqual(describe(z.bigint()), {});
+  const { properties } = describe(z.object({ name: z.string(), serial: z.bigint() }));
+  assert.deepEqual(properties, { name: { type: "string" }, serial: {} });
+  assert.deepEqual(describe({ "~standard": { jsonSchema: { input: assert.fail } } }), {});
 });

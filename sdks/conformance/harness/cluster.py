@@ -6,6 +6,7 @@ import os
 import signal
 import ssl
 import subprocess
+import time
 from pathlib import Path
 
 import httpx
@@ -64,6 +65,8 @@ class Cluster:
         return [it for it in shards if not services or it["name"].partition("/")[0] in services]
 
     def wait_until_healthy(self):
+        # For a second after a fault, a shard may still report the health that it had before.
+        time.sleep(1)
         eventually(lambda: not self.ask("/v1/workers")["silent"])
         eventually(self.shards, lambda shards: all(it["leader"] and it["caught_up"] for it in shards))
 

@@ -291,7 +291,9 @@ import { isIPv4 } from "node:net";
 import { join } from "node:path";
 var LOCAL_FOLDER = ".tidewater";
 function loadCluster(path) {
-  const file = statSync(path).isDirectory() ? join(path, "cluster.json") : path;
+  const file = statSync(path, { throwIfNoEntry: false })?.isDirectory() ? join(path, "cluster.json") : path;
+  if (!existsSync(file))
+    throw new Error(`"${path}" is neither the folder of a running cluster nor its \`cluster.json\``);
   const text = new TextDecoder().decode(readFileSync(file));
   try {
     const listed = JSON.parse(text);
@@ -383,6 +385,26 @@ function add(one, other) {
   const isExact = typeof one === "number" && typeof other === "number" && Number.isSafeInteger(one + other);
   return isExact ? one + other : narrowed(BigInt(one) + BigInt(other));
 }
+var Watched = class {
+  #promise;
+  #state;
+  constructor(promise, state) {
+    this.#promise = promise;
+    this.#state = state;
+    state.unawaited++;
+  }
+  then(succeeded, failed) {
+    if (this.#state) this.#state.unawaited--;
+    this.#state = void 0;
+    return this.#promise.then(succeeded, failed);
+  }
+  catch(failed) {
+    return this.then(void 0, failed);
+  }
+  finally(settled2) {
+    return this.then().finally(settled2);
+  }
+};
 var State = class {
   /** @internal */
   isOpen = true;
@@ -390,6 +412,8 @@ var State = class {
   uses = [];
   /** @internal The reply that a value which cannot be read forces, even if the code catches the exception. */
   verdict;
+  /** @internal How many reads have not been awaited. A promise is truthy, so `if (state.take(…))` would always pass. */
+  unawaited = 0;
   #service;
   #hints;
   #send;
@@ -423,16 +447,18 @@ var State = class {
     return this.#aborter.signal;
   }
   /** Reads a copy of a row, or gives `undefined` if there is none. */
-  async get(row) {
-    const own = this.#own(row);
-    let found = this.#written?.get(own.id) ?? this.#read?.get(own.id);
-    if (!found) {
-      found = this.#hints.left?.get(own.id) ?? hinted(own, this.#hints.sent.rows);
-      if (found) this.uses.push(["get", own.name, own.row]);
-      else found = await this.#ask(["get", own.name, own.row]);
-      (this.#read ??= /* @__PURE__ */ new Map()).set(own.id, found);
-    }
-    return found.length ? this.decode("a row", own.name, row.schema, copy(found[0])) : void 0;
+  get(row) {
+    return this.#counted(async () => {
+      const own = this.#own(row);
+      let found = this.#written?.get(own.id) ?? this.#read?.get(own.id);
+      if (!found) {
+        found = this.#hints.left?.get(own.id) ?? hinted(own, this.#hints.sent.rows);
+        if (found) this.uses.push(["get", own.name, own.row]);
+        else found = await this.#ask(["get", own.name, own.row]);
+        (this.#read ??= /* @__PURE__ */ new Map()).set(own.id, found);
+      }
+      return found.length ? this.decode("a row", own.name, row.schema, copy(found[0])) : void 0;
+    });
   }
   /** Writes a copy of the value. */
   set(row, value) {
@@ -448,15 +474,17 @@ var State = class {
     this.uses.push(["delete", own.name, own.row]);
   }
   /** Adds `amount` to what is in use, unless that would pass the limit `of`. */
-  async take(counter, amount, { of }) {
-    const own = this.#own(counter);
-    const use = ["take", own.name, own.row, within(amount, LARGEST_AMOUNT), within(of, LARGEST_AMOUNT)];
-    const total = this.#total(own);
-    if (total === void 0) return await this.#ask(use);
-    const fits = add(total, amount) <= of;
-    if (fits) this.#change(own, amount);
-    this.uses.push([...use, fits]);
-    return fits;
+  take(counter, amount, { of }) {
+    return this.#counted(async () => {
+      const own = this.#own(counter);
+      const use = ["take", own.name, own.row, within(amount, LARGEST_AMOUNT), within(of, LARGEST_AMOUNT)];
+      const total = this.#total(own);
+      if (total === void 0) return await this.#ask(use);
+      const fits = add(total, amount) <= of;
+      if (fits) this.#change(own, amount);
+      this.uses.push([...use, fits]);
+      return fits;
+    });
   }
   /** Subtracts `amount` from what is in use, which may go below zero. */
   giveBack(counter, amount) {
@@ -465,34 +493,41 @@ var State = class {
     this.#change(own, -BigInt(amount));
   }
   /** The exact amount in use. This depends on every unsaved take, so it suits queries best. */
-  async used(counter) {
-    const own = this.#own(counter);
-    const total = this.#total(own);
-    if (total === void 0) return await this.#ask(["used", own.name, own.row]);
-    this.uses.push(["used", own.name, own.row, total]);
-    return total;
+  used(counter) {
+    return this.#counted(async () => {
+      const own = this.#own(counter);
+      const total = this.#total(own);
+      if (total === void 0) return await this.#ask(["used", own.name, own.row]);
+      this.uses.push(["used", own.name, own.row, total]);
+      return total;
+    });
   }
   /** Takes `count` free items from 1 to `of`, all or none. They need not be the lowest. */
-  async takeAny(pool, count, { of }) {
-    const own = this.#own(pool);
-    const use = ["take-any", own.name, own.row, within(count, LARGEST_ITEM), within(of, LARGEST_ITEM)];
-    const offer = hinted(own, this.#hints.sent.pools) ?? [];
-    const items = offer.filter((item) => item >= 1 && item <= of).slice(0, count);
-    if (items.length < count) return await this.#ask(use) ?? void 0;
-    for (const item of items) offer.splice(offer.indexOf(item), 1);
-    this.uses.push([...use, [...items]]);
-    return items;
+  takeAny(pool, count, { of }) {
+    return this.#counted(async () => {
+      const own = this.#own(pool);
+      const use = ["take-any", own.name, own.row, within(count, LARGEST_ITEM), within(of, LARGEST_ITEM)];
+      const offer = hinted(own, this.#hints.sent.pools) ?? [];
+      const items = offer.filter((item) => item >= 1 && item <= of).slice(0, count);
+      if (items.length < count) return await this.#ask(use) ?? void 0;
+      for (const item of items) offer.splice(offer.indexOf(item), 1);
+      this.uses.push([...use, [...items]]);
+      return items;
+    });
   }
   /** Takes exactly these items, all or none. */
-  async takeThese(pool, items) {
-    const own = this.#own(pool);
-    const wanted = Array.from(items, (item) => within(item, LARGEST_ITEM));
-    const use = ["take-these", own.name, own.row, wanted];
-    const offer = hinted(own, this.#hints.sent.pools) ?? [];
-    if (offer.filter((item) => wanted.includes(item)).length < wanted.length) return await this.#ask(use);
-    for (const item of wanted) offer.splice(offer.indexOf(item), 1);
-    this.uses.push([...use, true]);
-    return true;
+  takeThese(pool, items) {
+    return this.#counted(async () => {
+      const own = this.#own(pool);
+      const wanted = Array.from(items, (item) => within(item, LARGEST_ITEM));
+      const use = ["take-these", own.name, own.row, wanted];
+      const offer = hinted(own, this.#hints.sent.pools) ?? [];
+      if (offer.filter((item) => wanted.includes(item)).length < wanted.length)
+        return await this.#ask(use);
+      for (const item of wanted) offer.splice(offer.indexOf(item), 1);
+      this.uses.push([...use, true]);
+      return true;
+    });
   }
   /** Frees those of the items that are taken. */
   putBack(pool, items) {
@@ -500,9 +535,11 @@ var State = class {
     this.uses.push(["put-back", own.name, own.row, Array.from(items, (item) => within(item, LARGEST_ITEM))]);
   }
   /** How many items are taken. This depends on every unsaved take, so it suits queries best. */
-  async taken(pool) {
-    const own = this.#own(pool);
-    return await this.#ask(["taken", own.name, own.row]);
+  taken(pool) {
+    return this.#counted(async () => {
+      const own = this.#own(pool);
+      return await this.#ask(["taken", own.name, own.row]);
+    });
   }
   /** @internal */
   decode(what, owner, schema, value) {
@@ -540,10 +577,15 @@ var State = class {
       if (Object.hasOwn(counters, name)) counters[name] = add(counters[name] ?? 0, change);
     });
   }
+  #counted(read2) {
+    return new Watched(read2(), this);
+  }
   /** Checks that the step may use the part. One that the key names gets a single spelling, for the caches. */
   #own(part) {
     if (!this.isOpen) throw new Abandoned("this step is over, and its state cannot be used");
     if (part.service !== this.#service) {
+      if (!(part instanceof Part))
+        throw new TypeError("pass what `value`, `counter`, `pool` or a table's `at` returned");
       throw new Error(`\`${part.name}\` belongs to \`${part.service}\`, and this step to \`${this.#service}\``);
     }
     return part.row === this.key ? new Part(part.service, part.name, null) : part;
@@ -703,7 +745,7 @@ function service(name, options2 = {}) {
 // ../../../../sdks/typescript/src/local.ts
 import { spawn } from "node:child_process";
 import { once } from "node:events";
-import { existsSync as existsSync2 } from "node:fs";
+import { existsSync as existsSync2, writeFileSync } from "node:fs";
 import { createRequire } from "node:module";
 import net from "node:net";
 import { join as join2, resolve } from "node:path";
@@ -719,7 +761,9 @@ async function withLocalCluster(use, folder = LOCAL_FOLDER) {
   await once(up, "spawn");
   const ended = once(up, "exit");
   try {
-    return await use(await startedBy(up, path));
+    const started = await startedBy(up, path);
+    if (!existsSync2(join2(path, ".gitignore"))) writeFileSync(join2(path, ".gitignore"), "*\n");
+    return await use(started);
   } finally {
     up.kill();
     await ended;
@@ -1452,6 +1496,9 @@ var Line = class {
         reply = state.verdict ?? replyTo(error, definition, logger);
       }
       if (!state.isOpen) return;
+      if (state.unawaited && reply[0] !== "again") {
+        reply = ["failed", defect(`\`${name}\` did not await one of its reads or takes of the state`)];
+      }
       const [kind, outcome] = reply = state.verdict ?? reply;
       state.close(false);
       this.#running = void 0;
@@ -1894,6 +1941,7 @@ var Worker2 = class {
   }
 };
 async function serve(services2, options2 = {}) {
+  if (options2 instanceof Service) throw new TypeError("pass several services as a list, as in `serve([shop, mail])`");
   if (!named(options2.cluster)) return withLocalCluster((cluster) => serve(services2, { ...options2, cluster }));
   const { longestBlockMs, ...forWorker } = options2;
   const worker = new Worker2(services2, forWorker);

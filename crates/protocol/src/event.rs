@@ -109,6 +109,20 @@ pub enum Event {
         id: String,
         why: String,
     },
+    /// So many of a home's runs have long waited for a step or a worker. It repeats.
+    Stuck {
+        shard: ShardId,
+        runs: usize,
+        oldest: String,
+        why: String,
+    },
+    /// So many attempts of an effect have been unclear since it was last said, the latest for this reason.
+    CallsUnclear {
+        shard: ShardId,
+        effect: String,
+        attempts: u64,
+        why: String,
+    },
     /// Only with [`Settings::trace`](crate::Settings::trace).
     Trace(Trace),
 }

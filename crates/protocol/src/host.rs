@@ -10,7 +10,7 @@ use bytes::Bytes;
 
 use crate::{
     ChangedRows, ConnectionId, Event, Failure, HandlerId, Layout, Message, Micros, NodeId, Request, Response, RunId,
-    ShardId, StepId, ThreadId, WallTime, WorkerAction, WorkerEvent, health::Health, visit::Errand,
+    ShardId, StepId, ThreadId, Unclear, WallTime, WorkerAction, WorkerEvent, health::Health, visit::Errand,
 };
 
 #[derive(Debug)]
@@ -45,8 +45,8 @@ pub enum Input {
     /// How far the wall clock is ahead of the node's own, wrapping around. Unlike a time, that stays true while it waits
     /// for a busy thread. Give it at the start, and again now and then, since the clock may be set.
     WallClock { ahead: WallTime },
-    /// Without bytes, the outside call's outcome is unclear. A failure is that of the application's own code.
-    OutsideAnswered { ticket: u64, answer: Result<Option<Bytes>, Failure> },
+    /// A failure is that of the application's own code.
+    OutsideAnswered { ticket: u64, answer: CallAnswer },
     /// The host keeps the order of one connection's events.
     Worker { connection: ConnectionId, event: WorkerEvent },
     /// A later version of the layout. The host must give it ahead of any message from a node that has it, and must
@@ -55,6 +55,9 @@ pub enum Input {
     /// The process is about to stop, so the node hands over what it leads. It goes on working as a follower.
     Leave,
 }
+
+/// What came of one attempt of an outside call.
+pub type CallAnswer = Result<Result<Bytes, Unclear>, Failure>;
 
 pub enum Output {
     /// Best effort: the host may drop it.

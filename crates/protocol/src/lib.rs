@@ -21,7 +21,7 @@
 //! through the [`door`]. The node can see each [`visit`], and puts those that never come back in `quarantine`.
 //! Code that runs in other processes is reached through [`workers`], in [`frames`]. The [`worker_core`] is the other end,
 //! and both ends turn a step's uses of its rows into frames by `wire_uses`.
-//! Beside them, `itinerary` leads a scan through the shards, `backup` copies them all, `tallies` and `timeline` keep
+//! Beside them, `itinerary` leads a scan through the shards, `backup` copies them all, `history`, `tallies` and `timeline` keep
 //! figures for operators, and `trace` tells the simulator what happened.
 //!
 //! `docs/tour.md` follows one checkout through them.
@@ -40,6 +40,7 @@ mod detour;
 pub mod door;
 mod event;
 mod health;
+pub mod history;
 mod host;
 mod itinerary;
 #[warn(missing_docs)]

@@ -5,8 +5,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     BackupStep, Beat, Failure, HandlerId, HealthFault, Incarnation, Layout, Leftovers, Loss, Micros, NodeId,
-    NotOverridden, RowName, RunId, SentStep, ShardId, Slot, TimelineOf, WallTime, application::check_size, codec,
-    row_key::KEY_BYTES, value::BodyDigest,
+    NotOverridden, RowName, SentStep, ShardId, Slot, TimelineOf, WallTime,
+    application::check_size,
+    codec,
+    history::{Activity, Labels, Position, RunHistory, Search, Standing},
+    row_key::KEY_BYTES,
+    value::BodyDigest,
 };
 
 /// The encoded result of a handler or a workflow.
@@ -41,8 +45,8 @@ pub enum ShardRequest {
     /// Answers `Done` once the order is durable, or else `Ended`, `NotFound`, `SignalIdTaken`, or an `Answer` that refuses it.
     /// A client leaves the `aim` out.
     Order { workflow: HandlerId, id: String, order: RunOrder, aim: Option<Aim> },
-    /// Answers `Runs`, without their journals.
-    List(Cursor),
+    /// Answers `Runs`, without their histories.
+    List(Box<Search>),
     /// Answers `Timeline` or `SentSteps`.
     Timeline(TimelineOf),
     /// Runs a handler and drops its writes. Answers `Answer`.
@@ -67,6 +71,8 @@ pub enum ShardRequest {
     /// For the coordinator. Its `Answer` is the proposal that won the newest version of the layout, if that is later than
     /// this one. Otherwise it answers `Done`.
     LayoutAfter(u32),
+    /// Answers `Activity`, at once.
+    Activity,
 }
 
 /// Asks for a table's rows that come `after` this one.
@@ -96,6 +102,7 @@ impl ShardRequest {
             | ShardRequest::Timeline(TimelineOf::Workflow { workflow, id } | TimelineOf::Coming { workflow, id })
             | ShardRequest::Order { workflow, id, .. } => Some((*workflow, id)),
             ShardRequest::List(_)
+            | ShardRequest::Activity
             | ShardRequest::Timeline(TimelineOf::Runs(_) | TimelineOf::StepsOf(_) | TimelineOf::Latest { .. })
             | ShardRequest::Query { .. }
             | ShardRequest::Scan(_)
@@ -157,8 +164,11 @@ pub enum RunOrder {
     Kill,
     /// Kills it and ends it at once, though a step under way may still happen. Answers `Ended`.
     Abandon,
-    /// Answers `Runs`, with this one and its journal.
+    /// Answers `Runs`, with this one and its history, even if it has ended.
     Describe,
+    /// Changes nothing. It is refused unless the run has had a signal with this name and id, or waits for one with this
+    /// name and can read the value. It is for a sender that does not know the signal's type.
+    CheckSignal { name: String, id: String, value: Bytes },
 }
 
 /// One execution of one run under one leader: the only one that an order with this aim may change.
@@ -172,25 +182,42 @@ pub struct Aim {
     pub(crate) execution: u64,
 }
 
-/// Where a page of a shard's workflows begins.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Cursor {
-    /// Among those that have not ended, oldest first. `None` is the beginning.
-    Live(Option<RunId>),
-    /// Among those that have, by key. The empty key is the beginning.
-    Ended(Bytes),
-}
-
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RunReport {
     /// Such as `checkout/put-stock`.
     pub workflow: String,
     pub id: String,
+    pub position: Position,
     pub state: RunState,
+    pub is_sleeping: bool,
+    pub why_stuck: Option<String>,
+    pub awaited_signals: Vec<String>,
+    pub started: Option<WallTime>,
+    pub ended: Option<WallTime>,
+    pub labels: Labels,
     pub rollbacks: u32,
     pub journal: Vec<JournalLine>,
+    /// `None` in a list, and for a run that ended in folder format 13.
+    pub history: Option<RunHistory>,
     /// Empty until it has ended.
     pub leftovers: Leftovers,
+}
+
+impl RunReport {
+    pub fn standing(&self) -> Standing {
+        match &self.state {
+            RunState::Running { is_cancelled: false, .. } => Standing::Running,
+            RunState::Running { is_cancelled: true, .. } => Standing::Cancelling,
+            RunState::Paused { .. } => Standing::Paused,
+            RunState::Killing { .. } => Standing::Killing,
+            RunState::Ended { failure } => Standing::of_end(failure.as_ref()),
+        }
+    }
+
+    /// Says whether it is sleeping or stuck.
+    pub fn detail(&self) -> Option<Standing> {
+        self.why_stuck.as_ref().map(|_| Standing::Stuck).or(self.is_sleeping.then_some(Standing::Sleeping))
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -242,7 +269,10 @@ pub enum Response {
     },
     Runs {
         runs: Vec<RunReport>,
-        next: Option<Cursor>,
+        /// What to search `after`, unless this is the last page.
+        next: Option<Box<Position>>,
+        /// The shards split from this one, which have the rest of its runs.
+        children: Vec<ShardId>,
     },
     /// Each with a name for what was done.
     Timeline(Vec<(String, Beat)>),
@@ -263,6 +293,7 @@ pub enum Response {
     /// The run has had a signal with this name and id, whose value was these other bytes. Only the sender has the type
     /// that tells whether the two values are equal all the same.
     SignalIdTaken(Bytes),
+    Activity(Box<Activity>),
 }
 
 /// Why a request got no answer. It may be sent again.

@@ -36,6 +36,7 @@ pub use cluster::{ClusterInfo, Counts, NodeInfo, ReplicaArgs, WorkerInfo};
 pub use elsewhere::Elsewhere;
 pub use error::Error;
 pub use http::client::{HttpClient, HttpError};
+pub use http::operator::search::RunFilter;
 pub use node::{NodeArgs, answerer, run_node};
 pub use operator::OperatorCommand;
 pub use program::Program;
@@ -46,7 +47,7 @@ pub use tidewater_protocol::{
     Application, Chain, Counter, Effect, Either, Failure, Flow, Handler, Idempotent, Incarnation, Layout, Leftovers,
     NodeId, NodeLayout, Outside, Pool, Recovery, Removed, Retry, RowName, RunId, ServiceLayout, ServicePlan, ShardId,
     ShardLayout, ShardStatus, Signal, SignalId, State, Step, StepId, Table, Unavailable, Unclear, Until, Value,
-    Workflow, grown_shard_number, queued, shard_number,
+    Workflow, grown_shard_number, history::Standing, queued, shard_number,
 };
 pub use up::{Up, UpArgs};
 pub use worker::{WorkerArgs, run_worker};
@@ -70,3 +71,7 @@ struct OutsideCalls;
 #[cfg(doctest)]
 #[doc = include_str!("../../../docs/http.md")]
 struct Http;
+
+#[cfg(doctest)]
+#[doc = include_str!("../../../docs/history.md")]
+struct Histories;

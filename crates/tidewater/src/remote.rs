@@ -65,6 +65,10 @@ impl Remote {
         self.call(http::Method::POST, path, &serde_json::to_string(body).expect("an order is plain data"))
     }
 
+    pub fn put_json<T: DeserializeOwned>(&self, path: &str, body: &impl Serialize) -> Result<T, Error> {
+        self.call(http::Method::PUT, path, &serde_json::to_string(body).expect("an order is plain data"))
+    }
+
     pub fn get_bytes(&self, path: &str) -> Result<Vec<u8>, Error> {
         self.fetch(http::Method::GET, path, "")
     }
@@ -82,7 +86,10 @@ impl Remote {
             failure = match self.send(&method, &format!("{ingress}{path}"), body) {
                 Ok((status, body)) if status.is_success() => return Ok(body),
                 Ok((
-                    http::StatusCode::NOT_FOUND | http::StatusCode::CONFLICT | http::StatusCode::UNPROCESSABLE_ENTITY,
+                    http::StatusCode::BAD_REQUEST
+                    | http::StatusCode::NOT_FOUND
+                    | http::StatusCode::CONFLICT
+                    | http::StatusCode::UNPROCESSABLE_ENTITY,
                     body,
                 )) => {
                     let body = String::from_utf8_lossy(&body);

@@ -17,7 +17,7 @@ use skylark::gateway::{
     GatewayClient,
     fake::{self, Call, CallKind, FakeGateway, Fault, FaultRule},
 };
-use tidewater::{Outside, Unclear};
+use tidewater::Outside;
 
 fn charge(checkout: &str, card: &str) -> Charge {
     Charge { checkout: checkout.into(), card: card.into(), amount: 5, flight: "f".into(), seats: [1][..].into() }
@@ -98,7 +98,8 @@ async fn a_charge_that_meets_a_fault_on_a_reused_connection_is_unclear_and_is_no
         let id = format!("{fault:?}");
         join_all((0..3).map(|_| client.resolve(charge("warm-up", "c")))).await;
         gateway.set_faults(vec![FaultRule { fault, probability: 1.0 }]);
-        assert_eq!(client.call(charge(&id, "c")).await, Err(Unclear));
+        let cause = client.call(charge(&id, "c")).await.unwrap_err().to_string();
+        assert!(cause.contains(if id.starts_with("Fail") { "answered 5" } else { "connection" }), "{cause}");
         gateway.set_faults(vec![]);
         assert_eq!(client.resolve(charge(&id, "c")).await, Ok(truth));
         let kinds: Vec<_> = calls(log.path()).iter().filter(|call| call.checkout == id).map(|call| call.kind).collect();

@@ -82,6 +82,12 @@ pub fn record(event: Event, layout: &Layout, counters: &mut Counters) {
             warn!(shard = name(shard), runs, ?first, "runs wait for memory; cancel some, or give the nodes more");
         }
         Event::Paused { run, id, why } => error!(shard = name(run.home), workflow = id, "a workflow is paused: {why}"),
+        Event::Stuck { shard, runs, oldest, why } => {
+            warn!(shard = name(shard), runs, oldest, why, "runs are stuck; see `workflows list --state stuck`");
+        }
+        Event::CallsUnclear { shard, effect, attempts, why } => {
+            warn!(shard = name(shard), effect, attempts, why, "outside calls get no clear answer");
+        }
         Event::Trace(step) => trace!(?step),
     }
 }

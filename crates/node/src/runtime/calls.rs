@@ -16,11 +16,10 @@ use std::{
     time::{Duration, Instant},
 };
 
-use bytes::Bytes;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tidewater_protocol::{
-    Failure, Input, LinkedCode, Offence, OutsideCall, ThreadId,
+    CallAnswer as Answer, Input, LinkedCode, Offence, OutsideCall, ThreadId, Unclear,
     visit::{Errand, Glimpse},
 };
 use tokio::{runtime, time::timeout};
@@ -42,8 +41,6 @@ const LOOKS_BETWEEN_PROBES: u32 = 10;
 const MOST_THREADS: usize = 64;
 /// A call that has been moved may never be woken.
 const POLL_MOVED_EVERY: Duration = Duration::from_millis(250);
-
-type Answer = Result<Option<Bytes>, Failure>;
 
 pub struct Calls {
     code: Arc<LinkedCode>,
@@ -147,9 +144,13 @@ impl Calls {
         let calling = async {
             let _room = queue.during(self.files.room_for_call()).await;
             let is_late = call.begin_within.is_some_and(|left| queued.elapsed() > left);
-            if is_late { Ok(None) } else { self.code.call_outside(call).await }
+            if is_late {
+                Ok(Err(Unclear::because("its deadline passed while it waited behind other calls")))
+            } else {
+                self.code.call_outside(call).await
+            }
         };
-        timeout(time_limit, calling).await.unwrap_or(Ok(None))
+        timeout(time_limit, calling).await.unwrap_or_else(|_| Ok(Err(Unclear::after(time_limit))))
     }
 
     /// They cross together, since waking a task from another thread costs a system call.
@@ -177,7 +178,11 @@ impl Calls {
                 }
             }
             let is_over = call.deadline.get().is_some_and(|&deadline| is_moved && Instant::now() >= deadline);
-            if is_over { Poll::Ready(Some(Ok(None))) } else { Poll::Pending }
+            if is_over {
+                Poll::Ready(Some(Ok(Err(Unclear::because("a call blocked the thread that this one was on")))))
+            } else {
+                Poll::Pending
+            }
         });
         let answer = loop {
             if !is_moved {
@@ -236,13 +241,14 @@ pub struct OwedAnswer {
 
 impl OwedAnswer {
     pub fn new(mailboxes: Mailboxes, thread: ThreadId, boot_id: u64, ticket: u64) -> OwedAnswer {
-        OwedAnswer { mailboxes, thread, boot_id, ticket, answer: Ok(None) }
+        OwedAnswer { mailboxes, thread, boot_id, ticket, answer: Ok(Err(Unclear)) }
     }
 }
 
 impl Drop for OwedAnswer {
     fn drop(&mut self) {
-        let answer = Input::OutsideAnswered { ticket: self.ticket, answer: mem::replace(&mut self.answer, Ok(None)) };
+        let answer =
+            Input::OutsideAnswered { ticket: self.ticket, answer: mem::replace(&mut self.answer, Ok(Err(Unclear))) };
         self.mailboxes.of(self.thread).post(self.boot_id, [Envelope::Input(answer)]);
     }
 }

@@ -216,7 +216,7 @@ mod tests {
     }
 
     fn answer(ticket: u64) -> [Envelope; 1] {
-        [Envelope::Input(Input::OutsideAnswered { ticket, answer: Ok(None) })]
+        [Envelope::Input(Input::OutsideAnswered { ticket, answer: Ok(Err(tidewater_protocol::Unclear)) })]
     }
 
     #[test]

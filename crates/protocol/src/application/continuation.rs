@@ -9,7 +9,7 @@ use super::{
     Failure, Flow, Value, Workflow, check_size, failure::encode, flow::Exchange, inbox::UnreadSignal,
     leftovers::of_earlier_runs,
 };
-use crate::{Outcome, WallTime};
+use crate::{Outcome, WallTime, history::Labels};
 
 /// What a run's code hands to its successor's.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -21,6 +21,7 @@ pub struct Handover {
     pub(crate) is_cancelled: bool,
     /// The lists of what earlier runs have left behind, which the last one's ending must still show.
     leftovers: String,
+    labels: Labels,
 }
 
 impl Handover {
@@ -69,7 +70,14 @@ impl Exchange {
     pub(super) fn hand_over_run(&mut self, leftovers: String) -> Option<Handover> {
         let (input, inbox) = (self.next_input.take()?, &mut self.inbox);
         let unread = inbox.unread().cloned().collect();
-        Some(Handover { input, unread, latest_time: inbox.latest, is_cancelled: inbox.is_cancelled, leftovers })
+        Some(Handover {
+            input,
+            unread,
+            latest_time: inbox.latest,
+            is_cancelled: inbox.is_cancelled,
+            leftovers,
+            labels: self.labels.clone(),
+        })
     }
 
     /// Before the successor's code first runs. What it inherits counts against its journal's limits.
@@ -81,6 +89,7 @@ impl Exchange {
         }
         (self.inbox.latest, self.inbox.is_cancelled) = (handover.latest_time, handover.is_cancelled);
         self.history.iter_mut().for_each(|history| history.inherit(handover.is_cancelled));
+        (self.labels, self.has_new_labels) = (handover.labels.clone(), true);
         self.ledger.inherited = handover.leftovers.clone();
     }
 }

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use super::{Failure, State, Value};
-use crate::HandlerId;
+use super::{Failure, State, Value, shorten};
+use crate::{HandlerId, history::TEXT_BYTES};
 
 /// A step that calls outside, only when everything it depends on is durable: at most once with an [`Outside`], or
 /// until it is answered with an [`Idempotent`] one.
@@ -41,9 +41,30 @@ impl<Input: Value, Answer: Value, Output: Value> Effect<Input, Answer, Output> {
     }
 }
 
-/// It is not known whether the outside acted.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Unclear;
+/// It is not known whether the outside acted. Make one with [`Unclear::because`].
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{}", cause.as_deref().unwrap_or("the external system gave no clear answer"))]
+pub struct Unclear {
+    cause: Option<String>,
+}
+
+/// An [`Unclear`](struct@Unclear) that gives no cause.
+#[expect(non_upper_case_globals, reason = "it is written as `Err(Unclear)`")]
+pub const Unclear: Unclear = Unclear { cause: None };
+
+impl Unclear {
+    /// Operators see the first 200 bytes of the cause in the log, in `status` and in the run's history, so it must hold no
+    /// secret.
+    pub fn because(cause: impl ToString) -> Unclear {
+        Unclear { cause: Some(shorten(cause.to_string(), TEXT_BYTES)) }
+    }
+
+    /// For a host that has dropped a call.
+    #[doc(hidden)]
+    pub fn after(time_limit: Duration) -> Unclear {
+        Unclear::because(format_args!("the call passed its time limit of {time_limit:?}"))
+    }
+}
 
 /// The outside half of an [`Effect`]. It must not block its thread, which all of a node's calls share.
 pub trait Outside<Input, Answer>: Send + Sync + 'static {

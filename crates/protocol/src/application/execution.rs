@@ -14,11 +14,19 @@ use bytes::Bytes;
 use smallvec::SmallVec;
 
 use super::{
-    Awaitable, Command, Failure, Flow, Handover, Leftovers, Occurrence, SignalId, flow::KeptWaker, proxy::History,
+    Awaitable, Command, Failure, Flow, Handover, Leftovers, Occurrence, SignalId,
+    flow::KeptWaker,
+    proxy::{History, Names, Terms},
     route::InputType,
 };
 use crate::{
-    Catalog, Layout, Outcome, WallTime, door::Guarded, message::ChainResult, state_machine::UndosLeft, visit::Errand,
+    Catalog, Layout, Outcome, WallTime,
+    door::{self, Guarded},
+    frames,
+    history::Labels,
+    message::ChainResult,
+    state_machine::UndosLeft,
+    visit::Errand,
 };
 
 pub(super) type WorkflowFuture = Pin<Box<dyn Future<Output = Outcome>>>;
@@ -127,6 +135,17 @@ impl Execution {
         RefMut::filter_map(self.flow.exchange(), |exchange| exchange.history.as_deref_mut()).ok()
     }
 
+    /// Checks a worker's reply, as [`History::accept`] does.
+    pub fn accept_decision(
+        &self,
+        commands: Vec<Vec<frames::Command>>,
+        asked: (Terms, &Arc<str>),
+        names: Names,
+    ) -> Result<(), String> {
+        let exchange = &mut *self.flow.exchange();
+        exchange.history.as_mut().expect("its code is in workers").accept(commands, asked, (names, &exchange.labels))
+    }
+
     /// The latest that the code has seen.
     pub fn latest_time(&self) -> WallTime {
         self.flow.exchange().inbox.latest
@@ -182,6 +201,20 @@ impl Execution {
     /// The patches that the code has met and the journal lacks.
     pub fn take_fresh_patches(&mut self) -> Vec<Occurrence> {
         self.flow.exchange().patches.take_fresh()
+    }
+
+    /// All of the code's labels, if it has changed any since this was last called.
+    pub fn take_labels(&self) -> Option<RefMut<'_, Labels>> {
+        let mut exchange = self.flow.exchange();
+        std::mem::take(&mut exchange.has_new_labels).then(|| RefMut::map(exchange, |exchange| &mut exchange.labels))
+    }
+
+    /// Says why the code could not take this signal now, if it could not. Only linked code has a type to check the value by.
+    pub fn check_signal(&self, name: &str, value: &[u8]) -> Result<(), String> {
+        let read = self.flow.exchange().inbox.reader_of_awaited(name)?;
+        let _visit = self.errand.visit();
+        let checked = door::enter(|| read(value)).unwrap_or_else(|panic| Err(panic.to_string()));
+        checked.map_err(|why| format!("the value does not fit signal `{name}`: {why}"))
     }
 
     /// Runs the code as far as it can go, and gives its outcome if it returned just now. An error is a panic.

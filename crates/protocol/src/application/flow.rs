@@ -32,6 +32,7 @@ use super::{
 use crate::{
     HandlerId, Layout, ShardId, codec,
     door::Guarded,
+    history::Labels,
     message::{ChainResult, Hop, Hops, Keys},
     value::Reader,
 };
@@ -83,6 +84,9 @@ pub(super) struct Exchange {
     pub inbox: Inbox,
     pub ledger: Ledger,
     pub patches: Patches,
+    pub labels: Labels,
+    /// Since the home last took them.
+    pub has_new_labels: bool,
     pub usage: Usage,
     /// Only in a node, for a run whose code is in workers.
     pub history: Option<Box<History>>,
@@ -129,8 +133,12 @@ impl Command {
 
     /// If it cancels a child, the position at which that child is awaited.
     pub fn cancels(&self) -> Option<u32> {
+        self.child_step()?.awaited_at
+    }
+
+    pub fn child_step(&self) -> Option<ChildStep> {
         let InputType::Child(_) = self.input_type else { return None };
-        codec::decode::<ChildStep>(&self.input).ok()?.awaited_at
+        codec::decode(&self.input).ok()
     }
 
     /// Whether the result names the step that it would have come from.

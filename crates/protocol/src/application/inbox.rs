@@ -85,7 +85,11 @@ pub(super) struct Inbox {
     /// The latest time that the code has seen.
     pub latest: WallTime,
     pub is_cancelled: bool,
+    /// Of the signals that linked code has waited for.
+    readers: Vec<(&'static str, ReadSignal)>,
 }
+
+type ReadSignal = fn(&[u8]) -> Result<(), String>;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct UnreadSignal {
@@ -171,6 +175,19 @@ impl Inbox {
     pub fn lacks(&self, sought: &str) -> bool {
         self.open_awaitables().any(|(_, awaitable)| matches!(awaitable, Awaitable::Signal(name) if name == sought))
             && self.unread.iter().all(|signal| signal.name != sought)
+    }
+
+    pub fn note_reader(&mut self, name: &'static str, read: ReadSignal) {
+        self.readers.retain(|(other, _)| *other != name);
+        self.readers.push((name, read));
+    }
+
+    pub fn reader_of_awaited(&self, sought: &str) -> Result<ReadSignal, String> {
+        if !self.open_awaitables().any(|(_, awaitable)| matches!(awaitable, Awaitable::Signal(name) if name == sought))
+        {
+            return Err(format!("the workflow is not waiting for a signal `{sought}`"));
+        }
+        Ok(self.readers.iter().find(|(name, _)| *name == sought).map_or(|_| Ok(()), |(_, read)| *read))
     }
 
     pub fn unread(&self) -> impl ExactSizeIterator<Item = &UnreadSignal> {

@@ -15,7 +15,7 @@ use rustc_hash::FxHashMap;
 
 use super::{CallQueue, Execution, Failure, Flow, Pace, State, execution::WorkflowFuture};
 use crate::{
-    HandlerId, Layout, Micros, Outcome, OutsideCall, SECOND,
+    CallAnswer, HandlerId, Layout, Micros, Outcome, OutsideCall, SECOND,
     code_host::{Access, CodeHost, InputFault, Refusal, Site, StepCall, Withheld},
     context::Environment,
     door::Guarded,
@@ -30,7 +30,7 @@ const CALL_QUARANTINED_FOR: Micros = 600 * SECOND;
 pub(super) type RunStep = Box<dyn Fn(&mut State, &[u8], &[u8]) -> Outcome + Send + Sync>;
 pub(super) type CallOutside = Box<dyn Fn(OutsideCall) -> OutsideFuture + Send + Sync>;
 pub(super) type BeginWorkflow = Box<dyn Fn(Flow, Bytes) -> WorkflowFuture + Send + Sync>;
-type OutsideFuture = Pin<Box<dyn Future<Output = Result<Option<Bytes>, Failure>> + Send>>;
+type OutsideFuture = Pin<Box<dyn Future<Output = CallAnswer> + Send>>;
 
 /// A step's code, with its types erased.
 pub(super) enum Code {
@@ -70,10 +70,7 @@ impl LinkedCode {
 
     /// Makes the outside call that a node asked for. Without an answer its outcome is unclear, even if the code failed:
     /// this call may have left by then, or an earlier one.
-    pub fn call_outside(
-        &self,
-        call: OutsideCall,
-    ) -> impl Future<Output = Result<Option<Bytes>, Failure>> + Send + use<> {
+    pub fn call_outside(&self, call: OutsideCall) -> impl Future<Output = CallAnswer> + Send + use<> {
         let (errand, queue, _visit) = (call.errand, self.call_queue(call.effect), call.errand.visit());
         let calling = self.enter_effect(call.effect, |effect| Guarded::new((effect.call)(call)));
         async move {

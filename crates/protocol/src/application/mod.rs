@@ -14,6 +14,7 @@ mod flow;
 mod handler;
 mod in_worker;
 mod inbox;
+mod label;
 mod leftovers;
 mod limits;
 mod linked;

@@ -108,7 +108,7 @@ impl Application {
                 Ok(input) => outside(call, input),
                 Err(why) => return Box::pin(ready(Err(why))),
             };
-            Box::pin(async move { Ok(calling.await.ok().map(encode_answer)) })
+            Box::pin(async move { Ok(calling.await.map(encode_answer)) })
         });
         let code = EffectCode {
             record: run,

@@ -38,6 +38,8 @@ impl Flow {
             let sent = if self.is_in_worker() {
                 Box::pin(self.ask_for_signal(name)).await?
             } else {
+                let read = |sent: &[u8]| value::decode::<V>(sent).map(drop).map_err(|error| error.to_string());
+                self.exchange().inbox.note_reader(name, read);
                 self.awaitable(Awaitable::Signal(name.into()), |inbox, _| inbox.take_signal(name, join)).await?
             };
             Ok(value::decode(&sent)

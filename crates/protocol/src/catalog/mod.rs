@@ -170,8 +170,12 @@ impl Catalog {
     }
 
     pub(crate) fn names_in(&self, service: &str, is_wanted: fn(&Self, HandlerId) -> bool) -> Vec<String> {
-        let own = self.declarations.iter().filter(|&(&id, found)| found.service == service && is_wanted(self, id));
-        own.map(|(_, found)| found.full_name()).collect()
+        self.ids_in(service).filter(|&id| is_wanted(self, id)).map(|id| self.name_of(id)).collect()
+    }
+
+    /// In no order.
+    pub(crate) fn ids_in(&self, service: &str) -> impl Iterator<Item = HandlerId> {
+        self.declarations.iter().filter(move |(_, found)| found.service == service).map(|(&id, _)| id)
     }
 
     /// `None` if this build lacks the step.

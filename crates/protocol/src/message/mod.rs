@@ -24,6 +24,7 @@ use crate::{
     Failure, HandlerId, Layout, Micros, NodeId, Point, Response, RunId, ShardId, ShardRequest, Slot, StepId, ThreadId,
     backup::{Ancestors, Doubt, Terms},
     codec,
+    history::CallAttempts,
 };
 pub use crate::{
     detour::Parcel,
@@ -295,7 +296,7 @@ pub struct Trail {
     pub doubt: Doubt,
     /// The calls that are listed for the run, with marks on those that it has met.
     pub terms: Terms,
-    /// Only if the step is a child, or the run has been reloaded.
+    /// Only if the step is a child, the run has been reloaded, or a call has needed several attempts.
     pub kin: Option<Box<Kin>>,
     /// Goes up whenever the workflow hears of a cut that may have touched it.
     pub attempt: u8,
@@ -308,7 +309,7 @@ pub struct Trail {
     pub outside: u32,
 }
 
-/// What a step tells of its run's earlier ids and, if it is a workflow, of the runs above it.
+/// What few chains need: their run's earlier ids, the runs above it, and their calls that went badly.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Kin {
     /// The id that the step's run was started under.
@@ -321,15 +322,19 @@ pub struct Kin {
     pub waiters: Vec<RunId>,
     /// Whether the step asks to be notified of the child's end, so that its run can be evicted.
     pub wants_to_subscribe: bool,
+    /// For the run's history.
+    pub calls: Vec<CallAttempts>,
 }
 
 impl Kin {
     /// For a step that starts no workflow.
     pub(crate) fn of_plain_step(run: RunId, original: RunId) -> Option<Box<Kin>> {
-        (run != original).then(|| {
-            let (ancestors, waiters, wants_to_subscribe) = Default::default();
-            Box::new(Kin { original, first_run: original, ancestors, waiters, wants_to_subscribe })
-        })
+        (run != original).then(|| Kin::of_run(original))
+    }
+
+    pub(crate) fn of_run(original: RunId) -> Box<Kin> {
+        let (ancestors, waiters, wants_to_subscribe, calls) = Default::default();
+        Box::new(Kin { original, first_run: original, ancestors, waiters, wants_to_subscribe, calls })
     }
 }
 

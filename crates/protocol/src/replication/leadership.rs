@@ -1,11 +1,9 @@
 //! The beginning and the end of an incarnation: the state machine passes to a [`Leader`], the cuts are proclaimed, and
 //! at last the state machine comes back.
 
-use bytes::Bytes;
-
 use super::{Follower, Replica};
 use crate::{
-    Event, Failure, Incarnation, Micros, NodeId, Point, ShardId, context::Context, log::EntryId,
+    CallAnswer, Event, Incarnation, Micros, NodeId, Point, ShardId, context::Context, log::EntryId,
     speculation::ShardDescriptor, state_machine::Head,
 };
 
@@ -82,8 +80,8 @@ impl Replica {
         self.mind_stops(context);
     }
 
-    pub fn outside_answered(&mut self, ticket: u64, answer: Result<Option<Bytes>, Failure>, context: &mut Context) {
-        self.past_calls.outside_answered(ticket, answer.as_ref().ok().and_then(Option::as_ref));
+    pub fn outside_answered(&mut self, ticket: u64, answer: CallAnswer, context: &mut Context) {
+        self.past_calls.outside_answered(ticket, answer.as_ref().ok().and_then(|it| it.as_ref().ok()));
         self.with_leader(context, |leader, context| leader.outside_answered(ticket, answer, context));
     }
 

@@ -103,7 +103,9 @@ pub fn close_step(
                 }
                 return;
             }
-            Some(DedupRecord::Joined { .. }) | None => return fence(recall, executor, context),
+            Some(DedupRecord::Joined { .. } | DedupRecord::Attempts(_)) | None => {
+                return fence(recall, executor, context);
+            }
         }
     };
     // A child leaves no dedup record when it starts, so the fence says only that it cannot start from now on.

@@ -4,10 +4,9 @@
 //! its ending's key                       the run                  the lookup that every start makes anyway finds it
 //! 1, 'a', workflow, alarm, original id   its key                  if it has a timer
 //! 1, 'j', original id, number            a piece of its journal   if that is too long for the first row
-//! 1, 'l', original id                    its key                  for listings, oldest first
 //! ```
 //!
-//! All have the slot of the run's id, so a split moves them like any rows.
+//! It is also in [the index](super::run_index). All have the slot of the run's id, so a split moves them like any rows.
 //!
 //! Low watermarks pass an evicted run, so that services forget its steps. It is therefore reloaded under a new [`RunId`].
 //! The one that it started under is its *original id*, and is all that applications and external systems see.
@@ -17,8 +16,14 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use super::{ApplyContext, EndedRun, Ending, Holder, Nonsense, SavedRun, Start, StateMachine};
-use crate::{HandlerId, RunId, ShardId, Slot, StepId, WallTime, backup::Terms, codec, store_reader::StoreReader};
+use super::{ApplyContext, EndedRun, Ending, Holder, Nonsense, SavedRun, Start, StateMachine, run_index::IndexState};
+use crate::{
+    HandlerId, RunId, Slot, StepId, WallTime,
+    backup::Terms,
+    codec,
+    history::{Standing, Summary},
+    store_reader::StoreReader,
+};
 
 /// A client's poll reads the first row, so that holds only a short journal.
 const INLINE_JOURNAL_BYTES: usize = 4 << 10;
@@ -63,6 +68,14 @@ pub struct Sleep {
     pub children: Vec<u32>,
     /// One bit for each attempt of which work was discarded.
     pub discarded: u64,
+    pub is_cancelled: bool,
+    pub summary: Summary,
+}
+
+impl Sleep {
+    fn as_indexed(&self) -> (Standing, &Summary) {
+        (if self.is_cancelled { Standing::Cancelling } else { Standing::Running }, &self.summary)
+    }
 }
 
 /// A step that must be told when a workflow has ended, since its run may be evicted and then asks no more.
@@ -83,6 +96,7 @@ pub struct Resident {
     pub originals: BTreeMap<RunId, RunId>,
     /// By the key of a workflow that is in the head or has ended. An ending is kept as long as it has any.
     pub subscribers: BTreeMap<Bytes, Vec<Subscriber>>,
+    pub index: IndexState,
 }
 
 impl Resident {
@@ -93,7 +107,11 @@ impl Resident {
 
     /// A head of format 13 ends before this part.
     pub(super) fn read<'a, D: Deserializer<'a>>(deserializer: D) -> Result<Resident, D::Error> {
-        let Ok(encoded) = <&[u8]>::deserialize(deserializer) else { return Ok(Resident::default()) };
+        let Ok(encoded) = <&[u8]>::deserialize(deserializer) else {
+            let mut resident = Resident::default();
+            resident.index.note_unindexed_ending();
+            return Ok(resident);
+        };
         codec::decode(encoded).map_err(serde::de::Error::custom)
     }
 
@@ -125,7 +143,6 @@ pub struct EvictedRun {
 
 impl EvictedRun {
     pub const ALARMS: &[u8] = &[1, b'a'];
-    pub const LISTING: &[u8] = &[1, b'l'];
     const JOURNALS: &[u8] = &[1, b'j'];
 
     /// Where an ending has its stamp and the number of its outcome's variant. No shard gets old enough to expire this.
@@ -167,27 +184,12 @@ impl EvictedRun {
         Some((HandlerId(u32::from_be_bytes(*workflow)), WallTime::from_be_bytes(*rest.first_chunk()?)))
     }
 
-    pub fn listing_key(original: RunId) -> Vec<u8> {
-        [Self::LISTING, &sortable(original)].concat()
-    }
-
-    pub fn listed_under(key: &[u8]) -> Option<RunId> {
-        let (home, rest) = key.strip_prefix(Self::LISTING)?.split_first_chunk()?;
-        let (incarnation, serial) = rest.split_first_chunk()?;
-        Some(RunId {
-            home: ShardId(u16::from_be_bytes(*home)),
-            incarnation: u64::from_be_bytes(*incarnation),
-            serial: u64::from_be_bytes(*serial.first_chunk()?),
-        })
-    }
-
     fn journal_keys(&self) -> impl Iterator<Item = Vec<u8>> {
         (0..self.journal_pieces).map(|piece| [Self::JOURNALS, &sortable(self.original), &piece.to_be_bytes()].concat())
     }
 
-    fn index_keys(&self) -> impl Iterator<Item = Bytes> {
-        let alarm = self.sleep.alarm.map(|alarm| Self::alarm_key(self.start().workflow(), alarm, self.original));
-        alarm.into_iter().chain([Self::listing_key(self.original).into()])
+    fn alarm_row(&self) -> Option<Bytes> {
+        self.sleep.alarm.map(|alarm| Self::alarm_key(self.start().workflow(), alarm, self.original))
     }
 }
 
@@ -200,7 +202,7 @@ pub enum Stored {
     /// With what a restore has listed, if it put the id in doubt.
     Nothing(Option<Terms>),
     Evicted(Box<EvictedRun>),
-    Ended(EndedRun),
+    Ended(Box<EndedRun>),
 }
 
 impl StateMachine {
@@ -218,7 +220,7 @@ impl StateMachine {
         let decoded = match Ending::doubt_in(&row) {
             Some(terms) => Ok(Stored::Nothing(Some(terms))),
             None if EvictedRun::is_row(&row) => EvictedRun::take(&mut &row[..]).map(Box::new).map(Stored::Evicted),
-            None => EndedRun::decode(&row).map(Stored::Ended),
+            None => EndedRun::decode(&row).map(Box::new).map(Stored::Ended),
         };
         store.decoded(self.shard, decoded).unwrap_or(Stored::Nothing(None))
     }
@@ -284,7 +286,9 @@ impl StateMachine {
             journal_pieces: pieces.len() as u32,
         };
         run.journal_keys().zip(pieces).for_each(|(row, piece)| self.rows.set(&row, Some(piece), slot));
-        run.index_keys().for_each(|row| self.rows.set(&row, Some(&key), slot));
+        run.alarm_row().into_iter().for_each(|row| self.rows.set(&row, Some(&key), slot));
+        self.rows.index(&key, run.sleep.as_indexed(), Some(EvictedRun::MARK.0), slot);
+        *self.head.resident.index.evicted.entry((run.start().workflow(), slot)).or_default() += 1;
         self.rows.set(&key, Some(&run.row()), slot);
         Ok(())
     }
@@ -293,7 +297,10 @@ impl StateMachine {
         let run = self.evicted(key, store)?;
         self.head.runs.insert(id, self.read_whole(&run, store)?);
         run.journal_keys().for_each(|row| self.rows.set(&row, None, slot));
-        run.index_keys().for_each(|row| self.rows.set(&row, None, slot));
+        run.alarm_row().into_iter().for_each(|row| self.rows.set(&row, None, slot));
+        self.rows.index(key, run.sleep.as_indexed(), None, slot);
+        let counts = &mut self.head.resident.index.evicted;
+        counts.entry((run.start().workflow(), slot)).and_modify(|count| *count = count.saturating_sub(1));
         self.rows.set(key, None, slot);
         self.head.resident.originals.insert(id, run.original);
         self.head.discarded.extend((run.sleep.discarded != 0).then_some((id, run.sleep.discarded)));

@@ -11,6 +11,7 @@
 //! - A [`succession`] passes a workflow's id from one run to the next.
 //! - An [`eviction`] moves a sleeping run from the head to the rows.
 //! - An ending's [`holders`] keep it from expiring.
+//! - The [`run_index`] finds runs that are rows.
 //! - [`share`] says which keys are this shard's.
 
 mod eviction;
@@ -19,6 +20,7 @@ mod kill;
 mod numbered;
 mod record;
 mod rows;
+pub(crate) mod run_index;
 mod share;
 mod step_digest;
 mod succession;
@@ -35,6 +37,7 @@ pub use record::{
     Aging, Caller, DedupRecord, EndedRun, Ending, GivenInput, Item, Items, Origin, Record, Start, Write, Writes,
 };
 pub use rows::{Label, Rows, Taken, Walk, is_needed_by, key_after, labelled};
+pub use run_index::{Candidates, INDEX};
 use serde::{Deserialize, Serialize};
 pub use share::{Attempt, Piece, Share, ShareChange};
 pub use step_digest::StepDigest;
@@ -42,7 +45,8 @@ pub use succession::{Inheritance, Lineage, SentSignal, Signals, is_past_signal};
 pub use undecided::{RecordView, Undecided};
 
 use crate::{
-    Incarnation, Layout, Micros, Point, RunId, ShardId, Slot, StepId, codec, door,
+    Failure, Incarnation, Layout, Micros, Point, RunId, ShardId, Slot, StepId, codec, door,
+    history::{Standing, Summary, append_lines_of},
     log::{Entry, EntryId, Members, Payload},
     message::IntentId,
     store_reader::StoreReader,
@@ -235,8 +239,15 @@ impl StateMachine {
             Item::Discarded(numbers) => numbers.into_iter().try_for_each(|number| self.discard(number))?,
             Item::LowWatermark(watermark) => self.raise_watermark(watermark),
             Item::Aged { aging, expired } => {
+                self.head.resident.index.unindexed_through.iter_mut().for_each(|age| *age = aging.age.min(*age));
                 self.head.aging = aging;
                 for key in expired {
+                    if key.starts_with(INDEX) {
+                        // The child of a split need not hear of this, since it lets its copy of the row expire too.
+                        self.rows.set(&key, None, self.slots(context.layout).anchor());
+                        self.head.resident.index.last_expired = key;
+                        continue;
+                    }
                     let slot = self.label_of_key(&key, context)?;
                     self.rows.set(&key, None, slot);
                 }
@@ -300,7 +311,7 @@ impl StateMachine {
                     self.retire_predecessor(inheritance.lineage, context);
                     self.head.runs.get_mut(&run()?).ok_or(Nonsense::NoRun)?.journal.extend_from_slice(encoded);
                 }
-                Write::SignalBody { .. } | Write::JoinsHeld => {
+                Write::History(_) | Write::SignalBody { .. } | Write::JoinsHeld => {
                     self.head.runs.get_mut(&run()?).into_iter().for_each(|it| it.journal.extend_from_slice(encoded));
                 }
                 Write::Leftovers(encoded) => leftovers = encoded,
@@ -319,14 +330,37 @@ impl StateMachine {
                 Write::Asked(step_digest) => self.saved_run(run()?).step_digest = step_digest,
                 Write::End(ending) => {
                     let ended = self.head.remove_run(run()?).expect("a start settles first");
-                    let slot = self.label_for(ended.start.id(), context.layout);
-                    // Nobody could see the ending until now, however long ago it was logged.
-                    let ending = Ending::stamped_from(ending, self.head.aging.age.saturating_add(Aging::MOST_UNLOGGED));
-                    let row = EndedRun::row(&ending, &ended.start, leftovers);
-                    self.rows.set(&ended.start.key, Some(&row), slot);
+                    self.store_ending(&ended, ending, leftovers, context)?;
                 }
             }
         }
+        Ok(())
+    }
+
+    fn store_ending(
+        &mut self,
+        SavedRun { start, journal, .. }: &SavedRun,
+        ending: &[u8],
+        leftovers: &[u8],
+        context: &ApplyContext,
+    ) -> Result<(), Nonsense> {
+        // Nobody could see the ending until now, however long ago it was logged.
+        let ending = Ending::stamped_from(ending, self.head.aging.age.saturating_add(Aging::MOST_UNLOGGED));
+        let (mut row, slot) = (EndedRun::row(&ending, start, leftovers), self.label_for(start.id(), context.layout));
+        let history_at = row.len();
+        for write in codec::decode_all::<Write<&[u8]>>(journal) {
+            append_lines_of(&write?, &mut row);
+        }
+        let summary = Summary::of(&row[history_at..]);
+        if summary.latest.is_some() {
+            let (stamp, outcome): (u32, Result<&[u8], Failure>) = codec::take(&mut &ending[..])?;
+            self.rows.index(&start.key, (Standing::of_end(outcome.as_ref().err()), &summary), Some(stamp), slot);
+        } else {
+            // The end was logged in format 13, which left the run's last result out.
+            row.truncate(history_at);
+            self.head.resident.index.note_unindexed_ending();
+        }
+        self.rows.set(&start.key, Some(&row), slot);
         Ok(())
     }
 

@@ -4,13 +4,14 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use super::{Eviction, Inheritance, Kill, LowWatermark, ShareChange, StepDigest};
+use super::{EvictedRun, Eviction, Inheritance, Kill, LowWatermark, ShareChange, StepDigest, is_past_signal};
 use crate::{
     Failure, HandlerId, Leftovers, Micros, NodeId, Occurrence, Outcome, Point, Response, RunId, SECOND, Settings,
     ShardId, Slot, StepId,
     backup::{Ancestors, Doubt, Met, Terms},
     catalog::StepKind,
     codec,
+    history::CallAttempts,
     message::{ChainResult, IntentId},
     speculation::Tag,
     value::BodyDigest,
@@ -24,7 +25,7 @@ pub enum Item<'a> {
     Settled(Vec<u64>),
     Discarded(Vec<u64>),
     LowWatermark(LowWatermark),
-    /// The endings with these keys are forgotten.
+    /// The endings, or the index's rows, with these keys are forgotten.
     Aged {
         aging: Aging,
         expired: Vec<Bytes>,
@@ -95,6 +96,7 @@ impl Record {
                     | Write::Killed(_)
                     | Write::Leftovers(_)
                     | Write::End(_)
+                    | Write::History(_)
             )
         )
     }
@@ -155,7 +157,7 @@ pub enum Write<B = Bytes> {
     Asked(StepDigest),
     /// One for each chain that the `Asked` before it has added, in order.
     Chain {
-        steps: SmallVec<[HandlerId; 4]>,
+        steps: SmallVec<[HandlerId; 10]>,
         input: GivenInput<B>,
     },
     /// Follows the result of a chain that has come upon calls that a restore had listed.
@@ -188,6 +190,8 @@ pub enum Write<B = Bytes> {
     },
     /// Comes before the first chain in which a run asks for a workflow, unless format 13 wrote that.
     JoinsHeld,
+    /// Encoded lines of the run's [history](crate::history). Each of a run's actions has this first, or just after its start.
+    History(B),
 }
 
 impl<B> Write<B> {
@@ -255,6 +259,8 @@ pub enum DedupRecord<B = Bytes> {
         handler: HandlerId,
         key: B,
     },
+    /// Beside the outcome of a call that needed several attempts, under a position of its own.
+    Attempts(Box<CallAttempts>),
 }
 
 /// Who logged an intent, and where. Nobody else may make its call.
@@ -276,6 +282,7 @@ impl DedupRecord<&[u8]> {
                 DedupRecord::Done { handler, outcome: outcome.map(Bytes::copy_from_slice) }
             }
             Self::Joined { handler, key } => DedupRecord::Joined { handler, key: key.to_vec().into() },
+            Self::Attempts(attempts) => DedupRecord::Attempts(attempts),
         }
     }
 }
@@ -310,7 +317,11 @@ impl Start {
     }
 
     pub fn workflow(&self) -> HandlerId {
-        HandlerId(u32::from_le_bytes(self.key[1..5].try_into().expect("four bytes")))
+        Self::workflow_in(&self.key)
+    }
+
+    pub fn workflow_in(key: &[u8]) -> HandlerId {
+        HandlerId(u32::from_le_bytes(key[1..5].try_into().expect("four bytes")))
     }
 
     pub fn id(&self) -> &str {
@@ -333,7 +344,7 @@ pub struct Ending {
     pub ended_at: u32,
     pub outcome: Outcome,
     pub rollbacks: u32,
-    /// They are logged apart, and come last in the row, where an older row has nothing.
+    /// They are logged apart, and follow all that a row of format 13 has.
     #[serde(skip)]
     pub leftovers: Option<Box<Leftovers>>,
 }
@@ -388,22 +399,42 @@ pub struct EndedRun {
     pub parent_key: Bytes,
     /// What a restore has listed for its id. It holds for a child that takes this one's place before it has expired.
     pub listed: Option<Terms>,
+    /// Its encoded lines, which fill the rest of the row. Empty if the run ended in format 13.
+    #[serde(skip)]
+    pub history: Bytes,
 }
 
 impl EndedRun {
     pub fn decode(mut row: &[u8]) -> Result<EndedRun, codec::DecodeError> {
         let mut ended: EndedRun = codec::take(&mut row)?;
-        ended.ending.leftovers = (!row.is_empty()).then(|| codec::decode(row)).transpose()?;
+        let leftovers: &[u8] = if row.is_empty() { &[] } else { codec::take(&mut row)? };
+        ended.ending.leftovers = (!leftovers.is_empty()).then(|| codec::decode(leftovers)).transpose()?;
+        ended.history = Bytes::copy_from_slice(row);
         Ok(ended)
     }
 
-    /// From the encoded ending, and the start that the log has already, so that no input is logged twice.
+    /// Whether any row, without its label, is an ending of format 13.
+    pub fn is_without_history(key: &[u8], row: &[u8]) -> bool {
+        key.starts_with(Start::KEYS)
+            && !is_past_signal(key)
+            && !EvictedRun::is_row(row)
+            && EndedRun::decode(row).is_ok_and(|ended| ended.history.is_empty())
+    }
+
+    /// About how many bytes its row has.
+    pub fn size(&self) -> usize {
+        let leftovers = self.ending.leftovers.as_ref().map_or(0, |it| it.size());
+        self.input.len() + self.ending.outcome.as_ref().map_or(0, Bytes::len) + leftovers + self.history.len()
+    }
+
+    /// From the encoded ending, and the start that the log has already, so that no input is logged twice. The history
+    /// is to be appended, and there is room for a short one.
     pub fn row(ending: &[u8], start: &Start, leftovers: &[u8]) -> Vec<u8> {
         let rest = (&start.input, start.body, start.parent, &start.parent_key, start.is_listed.then_some(&start.terms));
-        let mut row = Vec::with_capacity(ending.len() + codec::size(&rest) + leftovers.len());
+        let mut row = Vec::with_capacity(ending.len() + codec::size(&rest) + leftovers.len() + 160);
         row.extend_from_slice(ending);
         codec::append(&rest, &mut row);
-        row.extend_from_slice(leftovers);
+        codec::append(serde_bytes::Bytes::new(leftovers), &mut row);
         row
     }
 }

@@ -5,8 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{ApplyContext, DedupRecord, LowWatermark, StateMachine, Subscriber};
-use crate::{Depth, Incarnation, Layout, Micros, RunId, ShardId, Slot, Slots, StepId, codec, message::IntentId};
+use super::{ApplyContext, DedupRecord, EndedRun, LowWatermark, StateMachine, Subscriber};
+use crate::{
+    Depth, HandlerId, Incarnation, Layout, Micros, RunId, ShardId, Slot, Slots, StepId, codec, message::IntentId,
+};
 
 /// One try at filling a new shard: its parent's incarnation, and a count. A later one starts the new shard over.
 pub type Attempt = (Incarnation, u64);
@@ -43,6 +45,8 @@ pub enum Piece {
     },
     /// Of the ended workflow with this key.
     Subscriber(Bytes, Subscriber),
+    /// How many of the runs that it is given are evicted.
+    Evicted(BTreeMap<(HandlerId, Slot), u64>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -81,6 +85,7 @@ impl Piece {
             Piece::DedupRecord(_, DedupRecord::Done { outcome: Err(failure), .. }) => failure.reason().len(),
             Piece::NeverCalled(_) => size_of::<IntentId>(),
             Piece::Subscriber(key, subscriber) => key.len() + codec::size(subscriber),
+            Piece::DedupRecord(_, DedupRecord::Attempts(_)) | Piece::Evicted(_) => codec::size(self),
             Piece::Discarded(..) | Piece::Age { .. } => 0,
         }
     }
@@ -119,6 +124,7 @@ impl StateMachine {
             ShareChange::Release { kept } => {
                 (share.depth, share.has_strays) = (share.depth.saturating_add(1), true);
                 let slots = self.slots(context.layout);
+                self.head.resident.index.evicted.retain(|&(_, slot), _| slots.contains(slot));
                 for key in kept {
                     let ending = self.rows.get_once(&key, context.store);
                     self.rows.set(&key, ending.as_deref(), slots.anchor());
@@ -139,6 +145,11 @@ impl StateMachine {
                 head.share.rows += 1;
                 // A workflow that has ended since it was delegated comes here after all.
                 head.share.delegated.remove(&key);
+                if let Some([row @ .., _label]) = value.as_deref()
+                    && EndedRun::is_without_history(&key, row)
+                {
+                    head.resident.index.note_unindexed_ending();
+                }
                 self.rows.set_labelled(key, value);
             }
             Piece::DedupRecord(StepId { run, .. }, _) | Piece::Discarded(run, _) if head.is_over(run) => {}
@@ -146,8 +157,10 @@ impl StateMachine {
             Piece::Discarded(run, attempts) => *head.discarded.entry(run).or_default() |= attempts,
             Piece::NeverCalled(intent) => head.note_never_called(intent),
             Piece::Age { age, given_retention } => {
-                (head.aging.age, head.aging.given_retention) = (age, given_retention)
+                (head.aging.age, head.aging.given_retention) = (age, given_retention);
+                head.resident.index.unindexed_through.iter_mut().for_each(|through| *through = age);
             }
+            Piece::Evicted(counts) => head.resident.index.evicted = counts,
             Piece::LowWatermark(watermark) => self.raise_watermark(watermark),
             Piece::Subscriber(key, subscriber) => head.resident.subscribe(key, subscriber),
             Piece::Delegated(key, shard) => drop(head.share.delegated.insert(key, shard)),

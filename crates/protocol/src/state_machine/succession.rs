@@ -11,7 +11,8 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use super::{Aging, ApplyContext, Start, StateMachine, Write};
 use crate::{
-    HandlerId, Occurrence, RunId, SECOND, application::Handover, codec, store_reader::StoreReader, value::BodyDigest,
+    HandlerId, Occurrence, RunId, SECOND, WallTime, application::Handover, codec, store_reader::StoreReader,
+    value::BodyDigest,
 };
 
 /// The first line of a successor's journal. It is logged with the start, and takes the predecessor's place when that settles.
@@ -26,6 +27,8 @@ pub struct Lineage {
     /// The run that a client or a parent started. It tells these runs from those of a later use of the id.
     pub first: RunId,
     pub predecessor: RunId,
+    /// When the first began, unless that was in format 13.
+    pub started: Option<WallTime>,
 }
 
 /// The signals that one run has been sent, by name and id.

@@ -10,7 +10,7 @@ use super::{
     connection::{Connection, Open, write_failure, write_reply},
 };
 use crate::{
-    Failure, LinkedCode, OutsideCall, OutsideKind, RunId, ShardId, StepId,
+    Failure, LinkedCode, OutsideCall, OutsideKind, RunId, ShardId, StepId, Unclear,
     application::written_answer,
     catalog::StepKind,
     code_host::InputFault,
@@ -40,9 +40,9 @@ impl CallJob {
     pub async fn run(self, timer: impl Future) -> Progress {
         let CallJob { time_limit, connection, id, code, call } = self;
         let answer = match select(pin!(code.call_outside(call)), pin!(timer)).await {
-            Either::Left((Ok(answer), _)) => answer.ok_or_else(|| "the external system gave no clear answer".into()),
+            Either::Left((Ok(answer), _)) => answer.map_err(|unclear| unclear.to_string()),
             Either::Left((Err(panic), _)) => Err(panic.to_string()),
-            Either::Right(_) => Err(format!("the call passed its time limit of {time_limit:?}")),
+            Either::Right(_) => Err(Unclear::after(time_limit).to_string()),
         };
         let mut frame = vec![];
         match answer.as_deref().map(as_value) {

@@ -17,6 +17,7 @@ mod refusals;
 mod replay;
 mod saved_stays_saved;
 mod tally;
+mod true_histories;
 mod true_kills;
 mod validation;
 
@@ -75,8 +76,9 @@ impl fmt::Display for Violation {
 /// An error describes the first breach found.
 type Checker = fn(&Evidence) -> Result<(), String>;
 
-const CHECKERS: [(Promise, Checker); 11] = [
+const CHECKERS: [(Promise, Checker); 12] = [
     (Promise::NeverUndone, never_undone::check),
+    (Promise::NeverUndone, true_histories::check),
     (Promise::FinishesOnce, finishes_once::check),
     (Promise::FinishesOnce, true_kills::check),
     (Promise::NoOrphanSurvives, no_orphan_survives::check),

@@ -5,7 +5,7 @@ use std::{
     task::{Context, Poll, Waker},
 };
 
-use tidewater_protocol::{Input, MILLISECOND, Micros, NodeId, OutsideCall, SECOND};
+use tidewater_protocol::{Input, MILLISECOND, Micros, NodeId, OutsideCall, SECOND, Unclear};
 
 use super::{BootId, Cluster, Due};
 use crate::Observation;
@@ -68,7 +68,11 @@ impl Cluster {
             held.push(awaited);
         } else if self.dice.chance(self.conditions.outside_trouble) {
             let timeout = self.draw_timeout_of_call();
-            self.give_after(timeout, boot_id.node, Input::OutsideAnswered { ticket, answer: Ok(None) });
+            self.give_after(
+                timeout,
+                boot_id.node,
+                Input::OutsideAnswered { ticket, answer: Ok(Err(Unclear::because("timed out"))) },
+            );
             self.lose_or_delay(awaited);
         } else {
             let at = self.now + self.dice.within(1..=self.conditions.outside_time);
@@ -95,11 +99,15 @@ impl Cluster {
 
     pub(super) fn arrive_outside(&mut self, arrived: CallUnderWay) {
         self.note_arrival(&arrived);
-        let (dropped_at, caller) = (arrived.dropped_at(), arrived.caller);
+        let (dropped_at, caller, time_limit) = (arrived.dropped_at(), arrived.caller, arrived.call.time_limit);
         let answer = answer_at_once(self.application.code().call_outside(arrived.call));
         if let Some((boot_id, ticket)) = caller {
             let at = self.outside_done_at() + self.dice.within(1..=self.conditions.outside_time);
-            let (at, answer) = if at <= dropped_at { (at, answer) } else { (dropped_at.max(self.now), Ok(None)) };
+            let (at, answer) = if at <= dropped_at {
+                (at, answer)
+            } else {
+                (dropped_at.max(self.now), Ok(Err(Unclear::after(time_limit))))
+            };
             self.agenda.add(at, Due::Input(boot_id, Input::OutsideAnswered { ticket, answer }));
         }
     }

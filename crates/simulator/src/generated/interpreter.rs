@@ -65,8 +65,16 @@ fn effect(service: usize) -> Effect<Baton, bool, Baton> {
     Effect::new(SERVICES[service], "effect", |state, baton, _| run_task(state, baton))
 }
 
+/// A label that follows each result, so that a rollback must take it back.
+pub const REMAINDER: &str = "remainder";
+
+pub fn remainder_of(digest: u64) -> String {
+    (digest % 5).to_string()
+}
+
 async fn run_workflow(flow: Flow, mut script: Script) -> Result<u64, Failure> {
     let (mut digest, mut chains) = (0, 0);
+    flow.label(REMAINDER, &remainder_of(digest));
     let mut begin = |tasks, digest| {
         chains += 1;
         chain(&flow, Baton { chain: format!("{}/{chains}", flow.id()), digest, tasks }).into_future()
@@ -80,6 +88,7 @@ async fn run_workflow(flow: Flow, mut script: Script) -> Result<u64, Failure> {
             Stage::Compensate => flow.compensate().await?,
             Stage::Sleep(millis) => flow.sleep(Duration::from_millis(millis)).await?,
         }
+        flow.label(REMAINDER, &remainder_of(digest));
     }
     Ok(digest)
 }

@@ -9,7 +9,11 @@ mod outside;
 mod sagas;
 mod script;
 
-use tidewater_protocol::{Application, Layout, Request, RunOrder, ShardRequest, Until};
+use tidewater_protocol::{
+    Application, Layout, Request, RunOrder, ShardRequest, Until,
+    history::{Search, Standing},
+    value,
+};
 
 pub use self::{
     accounts::GeneratedAccounts,
@@ -20,9 +24,9 @@ pub use self::{
 };
 use self::{
     author::{Author, ROUTES},
-    interpreter::OWN_VALUES,
+    interpreter::{OWN_VALUES, REMAINDER, remainder_of},
 };
-use crate::{Cluster, Dice, Endings, Violation, Workload};
+use crate::{Cluster, Dice, Endings, Promise, Violation, Workload};
 
 pub struct Generated {
     author: Author,
@@ -71,9 +75,16 @@ impl Workload for Generated {
         WORKFLOW.start(layout, &format!("w{}", self.started), &script, until)
     }
 
-    fn audit(&self, cluster: &mut Cluster, _: &Endings) -> Result<(), Violation> {
+    fn audit(&self, cluster: &mut Cluster, endings: &Endings) -> Result<(), Violation> {
         let reads: Vec<Request> = self.author.escrow_reads().map(|task| query(cluster.layout(), task)).collect();
         cluster.ask_all(&reads);
-        self.witness.audit(cluster.history())
+        self.witness.audit(cluster.history())?;
+        for run in cluster.search(&Search { standing: Some(Standing::Succeeded), ..Search::default() })? {
+            let digest = endings.get(&run.id).and_then(|outcome| value::decode(outcome.as_ref().ok()?).ok());
+            if digest.is_none_or(|digest| run.labels.get(REMAINDER) != Some(&remainder_of(digest))) {
+                return Err(Promise::ApplicationRule.broken(format!("{run:?} has returned {digest:?}")));
+            }
+        }
+        Ok(())
     }
 }

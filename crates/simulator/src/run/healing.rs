@@ -35,7 +35,8 @@ impl<W: Workload> Run<W> {
         let endings = self.cluster.come_to_rest()?;
         self.workload.audit(&mut self.cluster, &endings)?;
         // For the checkers to compare with the history.
-        self.cluster.insist(&Request::Shard(ShardId::COORDINATOR, ShardRequest::Recoveries)).map(drop)
+        self.cluster.insist(&Request::Shard(ShardId::COORDINATOR, ShardRequest::Recoveries))?;
+        self.cluster.read_runs_back(&endings)
     }
 }
 

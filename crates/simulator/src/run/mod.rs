@@ -9,6 +9,7 @@ mod moving;
 mod overriding;
 mod quorums;
 mod reshaping;
+mod searching;
 mod shape;
 mod upgrading;
 mod variants;

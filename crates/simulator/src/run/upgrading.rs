@@ -1,6 +1,8 @@
 //! Two builds of the application side by side: every node or worker that starts may come up in either.
 
-use tidewater_protocol::{Cursor, Micros, Request, Response, RunReport, RunState, SECOND, ShardId, ShardRequest};
+use tidewater_protocol::{
+    Micros, Request, Response, RunReport, RunState, SECOND, ShardId, ShardRequest, history::Search,
+};
 
 use super::{Plan, Run, WorkerFault};
 use crate::{Promise, Violation, Workload};
@@ -75,7 +77,7 @@ impl<W: Workload> Run<W> {
     fn live_runs(&mut self) -> Result<Vec<RunReport>, Violation> {
         let mut live = vec![];
         for shard in self.cluster.layout().clone().shard_ids().skip(1) {
-            let list = Request::Shard(shard, ShardRequest::List(Cursor::Live(None)));
+            let list = Request::Shard(shard, ShardRequest::List(Search::unfinished().into()));
             if let Response::Runs { runs, .. } = self.cluster.insist(&list)? {
                 live.extend(runs);
             }

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use tidewater_protocol::{
-    Application, Cursor, Failure, Flow, Handler, Leftovers, Request, Response, RunOrder, SECOND, Settings, ShardId,
-    ShardRequest, Signal, SignalId, Table, Until, Workflow,
+    Application, Failure, Flow, Handler, Leftovers, Request, Response, RunOrder, SECOND, Settings, ShardId,
+    ShardRequest, Signal, SignalId, Table, Until, Workflow, history::Search,
 };
 use tidewater_simulator::{Cluster, Dice, value};
 
@@ -71,8 +71,8 @@ fn leftovers(cluster: &mut Cluster) -> Leftovers {
     }
 }
 
-fn list(cluster: &mut Cluster, from: Cursor) -> Vec<String> {
-    let answer = cluster.insist(&Request::Shard(home(cluster), ShardRequest::List(from))).unwrap();
+fn list(cluster: &mut Cluster, from: Search) -> Vec<String> {
+    let answer = cluster.insist(&Request::Shard(home(cluster), ShardRequest::List(from.into()))).unwrap();
     let Response::Runs { runs, .. } = answer else { panic!("{answer:?}") };
     runs.into_iter().map(|run| run.id).collect()
 }
@@ -140,8 +140,8 @@ fn a_workflow_that_has_continued_is_listed_once_and_joined_by_its_first_input() 
     (0..4).for_each(|number| drop(deposit(&mut cluster, &number.to_string(), 1)));
     assert_eq!(saved(&mut cluster), 4);
     assert_eq!((ADA.start(&mut cluster, &0), ADA.start(&mut cluster, &4)), (Response::Running, Response::Conflict));
-    assert_eq!(list(&mut cluster, Cursor::Live(None)), ["ada"]);
-    assert_eq!(list(&mut cluster, Cursor::Ended(Default::default())), [""; 0]);
+    assert_eq!(list(&mut cluster, Search::unfinished()), ["ada"]);
+    assert_eq!(list(&mut cluster, Search::ended()), [""; 0]);
     assert_eq!(ADA.describe(&mut cluster).journal.len(), 1);
 }
 

@@ -203,7 +203,7 @@ struct Mailer {
 impl<Input: Value + Send> Idempotent<Input, ()> for Mailer {
     async fn call(&self, key: String, input: Input) -> Result<(), Unclear> {
         self.calls.lock().unwrap().push((key, String::from_utf8(value::encode(&input).unwrap().into()).unwrap()));
-        self.answer
+        self.answer.clone()
     }
 
     fn attempts(&self) -> Option<u32> {

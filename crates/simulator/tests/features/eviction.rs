@@ -4,9 +4,10 @@ use std::{collections::BTreeSet, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use tidewater_protocol::{
-    Action, Application, Cause, Cursor, Effect, Event, Failure, Flow, Growth, Handler, HandlerId, Idempotent, Layout,
+    Action, Application, Cause, Effect, Event, Failure, Flow, Growth, Handler, HandlerId, Idempotent, Layout,
     MILLISECOND, Message, NodeId, Request, Response, Restoration, RunOrder, RunReport, RunState, SECOND, Settings,
-    ShardId, ShardRequest, Signal, TimelineOf, Trace, Unclear, Until, Workflow, message::LeaderMessage, value,
+    ShardId, ShardRequest, Signal, TimelineOf, Trace, Unclear, Until, Workflow, history::Search,
+    message::LeaderMessage, value,
 };
 use tidewater_simulator::{Blueprint, Cluster, Conditions, check, narration};
 
@@ -149,13 +150,13 @@ fn found_by(cluster: &mut Cluster, id: impl ToString) -> Option<Vec<String>> {
     }
 }
 
-fn list(cluster: &mut Cluster, first: Cursor, mut between_pages: impl FnMut(&mut Cluster)) -> Vec<RunReport> {
-    let (mut all, mut cursor) = (vec![], Some(first));
+fn list(cluster: &mut Cluster, first: Search, mut between_pages: impl FnMut(&mut Cluster)) -> Vec<RunReport> {
+    let (mut all, mut cursor) = (vec![], Some(first.clone()));
     while let Some(from) = cursor {
-        let page = cluster.insist(&Request::Shard(HOME, ShardRequest::List(from)));
-        let Ok(Response::Runs { runs, next }) = page else { panic!("{page:?}") };
+        let page = cluster.insist(&Request::Shard(HOME, ShardRequest::List(from.into())));
+        let Ok(Response::Runs { runs, next, .. }) = page else { panic!("{page:?}") };
         all.extend(runs);
-        cursor = next;
+        cursor = next.map(|next| Search { after: Some(*next), ..first.clone() });
         between_pages(cluster);
     }
     all
@@ -261,7 +262,7 @@ fn an_evicted_run_keeps_its_id_and_its_waiting_client_without_being_reloaded() {
     let waiting = cluster.submit(NodeId(0), NEAR.look(cluster.layout(), "ada", Until::Ended));
     assert_eq!(run.start(&mut cluster, &tasks), Response::Running);
     assert_eq!(run.start(&mut cluster, &vec![]), Response::Conflict);
-    assert_eq!((list(&mut cluster, Cursor::Ended(Default::default()), |_| ()).len(), evicted(&cluster)), (0, 1));
+    assert_eq!((list(&mut cluster, Search::ended(), |_| ()).len(), evicted(&cluster)), (0, 1));
     cluster.run_for(3 * SECOND);
     assert!(matches!(cluster.response(waiting), Some(Response::Ended { .. })));
 }
@@ -429,19 +430,19 @@ fn a_ring_of_runs_that_closes_while_the_others_are_evicted_is_reported() {
 }
 
 #[test]
-fn a_listing_has_each_run_once_and_oldest_first_though_runs_come_and_go_between_its_pages() {
+fn a_listing_has_each_run_once_and_newest_first_though_runs_come_and_go_between_its_pages() {
     const RUNS: usize = 40;
     let mut cluster = start(Settings { slice_units: 300, ..Settings::default() });
     start_many(&mut cluster, RUNS, |_| vec![Listen; 20]);
     await_evictions(&mut cluster, RUNS);
     let mut pages = 0;
-    let listed = list(&mut cluster, Cursor::Live(None), |cluster| {
+    let listed = list(&mut cluster, Search::unfinished(), |cluster| {
         pages += 1;
         cluster.run_for(700 * MILLISECOND);
         (pages % 7..RUNS).step_by(7).for_each(|id| tell(cluster, NEAR, &id.to_string(), &pages.to_string()));
     });
     assert!(pages > 3);
-    assert!(listed.iter().map(|run| run.id.parse::<usize>().unwrap()).eq(0..RUNS));
+    assert!(listed.iter().map(|run| run.id.parse::<usize>().unwrap()).eq((0..RUNS).rev()));
     let waiting = RunState::Running { waiting_for: vec!["signal `word`".into()], is_cancelled: false };
     assert!(listed.iter().all(|run| run.state == waiting));
 }
@@ -451,7 +452,7 @@ fn a_listing_reloads_a_run_whose_replay_is_too_long_for_one_turn() {
     let mut cluster = start(Settings { slice_units: 10, ..Settings::default() });
     start_many(&mut cluster, 2, |_| [vec![NameRun; 30], vec![Listen]].concat());
     await_evictions(&mut cluster, 2);
-    assert_eq!((list(&mut cluster, Cursor::Live(None), |_| ()).len(), evicted(&cluster)), (2, 0));
+    assert_eq!((list(&mut cluster, Search::unfinished(), |_| ()).len(), evicted(&cluster)), (2, 0));
 }
 
 #[test]
@@ -463,8 +464,8 @@ fn after_a_deploy_a_listing_finds_the_evicted_runs_that_no_longer_fit_and_sets_c
     cluster.deploy(with_services(Application::new().workflow(&NEAR, changed)));
     cut_power(&mut cluster);
 
-    let listed = list(&mut cluster, Cursor::Live(None), |_| ());
-    assert!(matches!([&listed[0].state, &listed[1].state], [RunState::Paused { .. }, RunState::Running { .. }]));
+    let listed = list(&mut cluster, Search::unfinished(), |_| ());
+    assert!(matches!([&listed[1].state, &listed[0].state], [RunState::Paused { .. }, RunState::Running { .. }]));
     cluster.run_for(20 * SECOND);
     assert_eq!([0, 1].map(|id| found_by(&mut cluster, id)), [None, Some(vec![])]);
 }

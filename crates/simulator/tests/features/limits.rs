@@ -3,8 +3,8 @@
 use std::{future::poll_fn, task::Poll, time::Duration};
 
 use tidewater_protocol::{
-    Application, Cursor, Effect, Failure, Flow, Handler, Idempotent, MILLISECOND, Request, Response, Retry, RunOrder,
-    SECOND, Settings, ShardId, ShardRequest, Signal, Unclear, Until, Workflow, codec,
+    Application, Effect, Failure, Flow, Handler, Idempotent, MILLISECOND, Request, Response, Retry, RunOrder, SECOND,
+    Settings, ShardId, ShardRequest, Signal, Unclear, Until, Workflow, codec, history::Search,
 };
 use tidewater_simulator::{Cluster, check};
 
@@ -295,6 +295,6 @@ fn a_page_of_a_listing_is_short_however_long_its_lines_are() {
         let start = GREEDY.start(cluster.layout(), &format!("{number:01000}"), &"fetch".into(), Until::Accepted);
         cluster.insist(&start).unwrap();
     }
-    let page = cluster.insist(&Request::Shard(HOME, ShardRequest::List(Cursor::Live(None)))).unwrap();
+    let page = cluster.insist(&Request::Shard(HOME, ShardRequest::List(Search::unfinished().into()))).unwrap();
     assert!(matches!(page, Response::Runs { next: Some(_), .. }) && codec::size(&page) < 70_000);
 }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidewater_protocol::{Application, Cursor, Layout, RunOrder, ShardRequest, Until};
+use tidewater_protocol::{Application, Layout, RunOrder, ShardRequest, Until, history::Search};
 use tidewater_simulator::{Cluster, Dice, Endings, Promise, Request, Violation, Workload, value};
 
 use crate::errands::{self, Entry, Errand, HOLDS, NEAR, NOISE, NOTES, Post, STUCK, WORD};
@@ -78,7 +78,7 @@ impl Workload for Errands {
             }
             3 => NEAR.order(layout, &recent, RunOrder::Cancel),
             4 if dice.chance(0.5) => NEAR.order(layout, &recent, RunOrder::Describe),
-            4 => Request::Shard(dice.pick(&layout.services[1].shards), ShardRequest::List(Cursor::Live(None))),
+            4 => Request::Shard(dice.pick(&layout.services[1].shards), ShardRequest::List(Search::unfinished().into())),
             _ => {
                 self.started += 1;
                 let until = dice.pick(&[Until::Ended, Until::Accepted]);

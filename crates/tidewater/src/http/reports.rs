@@ -4,12 +4,14 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use tidewater_node::Counters;
-pub use tidewater_protocol::{HealthFault, JournalLine};
+pub use tidewater_protocol::{HealthFault, JournalLine, history::StepOutcome};
 use tidewater_protocol::{Layout, Recovery, ShardStatus};
 
 pub use super::operator::{
-    runs::{OrderReport, WorkflowReport, WorkflowsReport},
+    run_reports::{ChildReport, EventReport, HistoryReport, JsonText, StepReport, WorkflowReport, WorkflowsReport},
+    runs::OrderReport,
     services::{ServiceReport, ServicesReport},
+    trouble::{CallCounts, FailingEffect, TroubleReport, TroubledRunReport},
     watching::{
         graph::{Dependency, GraphReport, TouchedShard},
         stages::{CourseReport, StageReport, StagesReport},

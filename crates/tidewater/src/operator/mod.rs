@@ -6,6 +6,7 @@ mod init;
 mod init_cluster;
 mod overriding;
 mod reshape;
+mod run_tables;
 mod tables;
 mod watching;
 mod workers;
@@ -26,7 +27,7 @@ use workflows::WorkflowCommand;
 use crate::{
     Error, ServicePlan,
     cluster::{Folder, expiry, zones},
-    http::reports::{ClusterReport, CountersReport, RecoveriesReport, WorkersReport},
+    http::reports::{ClusterReport, CountersReport, RecoveriesReport, TroubleReport, WorkersReport},
     printable::printable,
     remote::Remote,
 };
@@ -34,7 +35,7 @@ use crate::{
 /// Flatten this into the application's subcommands.
 #[derive(Clone, Debug, clap::Subcommand)]
 pub enum OperatorCommand {
-    /// Show each shard's leader and health. Exits with 3 if any is unhealthy, and with 4 if the cluster does not answer
+    /// Show each shard's health, failing calls, and paused or stuck runs. Exits with 3 if any shard is unhealthy, and with 4 if the cluster does not answer
     Status(Target),
     /// Show what each change of leader lost, discarded and rewound
     Recoveries(Target),
@@ -49,7 +50,7 @@ pub enum OperatorCommand {
     /// The commands that explain a recovery or a latency
     #[command(flatten)]
     Watch(WatchCommand),
-    /// List, show, cancel, resume or kill workflows
+    /// Find, show, signal, cancel, resume or kill workflows
     #[command(subcommand)]
     Workflows(WorkflowCommand),
     /// Restart a stalled shard without its missing replica, at the risk of losing acknowledged work
@@ -133,6 +134,11 @@ impl Target {
             }
             tables::refusals(&counters).iter().for_each(|line| eprintln!("{line}"));
             tables::set_aside(&counters).for_each(|line| eprintln!("{line}"));
+        }
+        if report.is_ok()
+            && let Ok(trouble) = self.remote()?.get::<TroubleReport>("/v1/trouble")
+        {
+            run_tables::trouble(&trouble).for_each(|line| eprintln!("{}", printable(&line)));
         }
         report
             .iter()

@@ -6,7 +6,7 @@ use comfy_table::{Table, presets};
 
 use crate::{
     Refused,
-    http::reports::{ClusterReport, CountersReport, RecoveriesReport, ServicesReport, TimelineReport, WorkflowReport},
+    http::reports::{ClusterReport, CountersReport, RecoveriesReport, ServicesReport, TimelineReport},
 };
 
 pub fn status(report: &ClusterReport) -> String {
@@ -115,36 +115,6 @@ pub fn counters(report: &CountersReport) -> String {
         })
     });
     table(["node", "cpu ms", "peak MiB", "turns", "messages sent", "flushes", "links", "elections"], rows)
-}
-
-pub fn workflows(reports: &[WorkflowReport]) -> String {
-    if reports.is_empty() {
-        return "No workflow is in that state. Those that have ended are listed with --ended.".into();
-    }
-    let rows = reports.iter().map(|it| {
-        let detail = it.reason.clone().unwrap_or_else(|| it.waiting_for.join("\n"));
-        let unread = (!it.unread_signals.is_empty()).then(|| format!("Unread signals: {}", it.unread_signals.len()));
-        let lines = [detail, it.leftovers.clone(), unread.unwrap_or_default()];
-        let detail = lines.into_iter().filter(|line| !line.is_empty()).collect::<Vec<_>>().join("\n");
-        [it.workflow.clone(), it.id.escape_debug().to_string(), it.state.clone(), it.rollbacks.to_string(), detail]
-    });
-    table(["workflow", "id", "state", "rollbacks", "waiting for, or reason"], rows)
-}
-
-pub fn workflow(report: &WorkflowReport) -> String {
-    let summary = workflows(std::slice::from_ref(report));
-    if !report.unread_signals.is_empty() {
-        let rows =
-            report.unread_signals.iter().map(|it| [&it.name, &it.id].map(|text| text.escape_debug().to_string()));
-        return format!("{summary}\n\n{}", table(["unread signal", "id"], rows));
-    } else if report.journal.is_empty() {
-        return summary;
-    }
-    let rows = report.journal.iter().map(|line| {
-        let step = line.step.map_or("-".into(), |step| step.to_string());
-        [step, line.what.escape_debug().to_string(), line.failure.clone().unwrap_or_default()]
-    });
-    format!("{summary}\n\n{}", table(["step", "journal", "failure"], rows))
 }
 
 pub fn timeline(report: &TimelineReport) -> String {

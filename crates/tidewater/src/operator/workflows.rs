@@ -1,8 +1,12 @@
 //! The `workflows` commands.
 
-use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
+use std::collections::BTreeSet;
 
-use super::{Target, tables};
+use percent_encoding::{NON_ALPHANUMERIC, PercentEncode, utf8_percent_encode};
+use serde_json::value::RawValue;
+use tidewater_protocol::history::Search;
+
+use super::{Target, run_tables, tables};
 use crate::{
     Delivery, Error,
     http::reports::{OrderReport, WorkflowReport, WorkflowsReport},
@@ -11,14 +15,19 @@ use crate::{
 const NOT_ENDED: &str = "it has not ended yet, and does so by itself once those shards and their outsides answer. Run this \
                          again to see its ending; or, if they are gone for good, add --abandon";
 
+const STATES: [&str; 10] =
+    ["running", "sleeping", "stuck", "cancelling", "paused", "killing", "succeeded", "failed", "cancelled", "any"];
+
 #[derive(Clone, Debug, clap::Subcommand)]
 pub enum WorkflowCommand {
-    /// List the workflows that have not ended
+    /// Find runs, newest first. With no filter, lists those that have not ended
     List(ListArgs),
-    /// Show a workflow's state, what it waits for, and its journal
+    /// Show a workflow's state, what it waits for, and its history
     Show(One),
     /// Show when each step of a recent workflow ran, turned durable and passed the barrier
     Timeline(One),
+    /// Send a workflow a signal that it is waiting for
+    Signal(SignalArgs),
     /// Make a workflow stop waiting, undo its steps and end. Steps that are under way finish first
     Cancel(One),
     /// Replay a paused workflow. Starting a mended build does this by itself
@@ -29,12 +38,30 @@ pub enum WorkflowCommand {
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct ListArgs {
-    /// List those that have ended instead
+    /// Only those with this id, in any workflow
+    #[arg(long)]
+    id: Option<String>,
+    /// Only those of this workflow, such as `orders/place`
+    #[arg(long)]
+    workflow: Option<String>,
+    /// Only those that have ended
     #[arg(long)]
     ended: bool,
-    /// List only those in this state
-    #[arg(long, value_parser = ["running", "cancelling", "paused", "killing", "succeeded", "failed", "cancelled"])]
+    /// Only those in this state. `paused` also replays every sleeping run, to see if it still fits the code
+    #[arg(long, value_parser = STATES)]
     state: Option<String>,
+    /// With `--state paused`, leave the sleeping runs out, which is quick however many there are
+    #[arg(long, requires = "state")]
+    skip_sleepers: bool,
+    /// Only those with this label. It may be given several times, and is then quickest with the rarest first
+    #[arg(long, value_name = "NAME:VALUE")]
+    label: Vec<String>,
+    /// Only those that ended, or else started, at this time or later: `2027-01-08T19:00Z`, a date in UTC, or an age such as `90m`
+    #[arg(long, value_name = "TIME")]
+    since: Option<String>,
+    /// Only those from before this time
+    #[arg(long, value_name = "TIME")]
+    until: Option<String>,
     /// The most to list
     #[arg(long, default_value_t = 100)]
     limit: usize,
@@ -62,6 +89,28 @@ pub struct KillArgs {
     abandon: bool,
 }
 
+#[derive(Clone, Debug, clap::Args)]
+pub struct SignalArgs {
+    #[command(flatten)]
+    one: One,
+    /// The signal's name
+    signal: String,
+    /// Its value, as JSON
+    #[arg(default_value = "null", value_parser = parse_json, allow_negative_numbers = true)]
+    value: Box<RawValue>,
+    /// A workflow takes one signal with each name and id, so this command is safe to repeat
+    #[arg(long)]
+    signal_id: String,
+}
+
+fn parse_json(text: &str) -> Result<Box<RawValue>, String> {
+    serde_json::from_str(text).map_err(|why| format!("it is not JSON, in which a text needs quotes: {why}"))
+}
+
+fn encode(text: &str) -> PercentEncode<'_> {
+    utf8_percent_encode(text, NON_ALPHANUMERIC)
+}
+
 fn parse_workflow(text: &str) -> Result<(String, String), &'static str> {
     text.split_once('/').map(|(service, name)| (service.into(), name.into())).ok_or("write it as SERVICE/NAME")
 }
@@ -70,8 +119,9 @@ impl WorkflowCommand {
     pub(super) fn run(self) -> Result<(), Error> {
         match self {
             Self::List(args) => args.list(),
-            Self::Show(one) => one.target.show::<WorkflowReport>(&one.path(), tables::workflow).map(drop),
+            Self::Show(one) => one.target.show::<WorkflowReport>(&one.path(), run_tables::workflow).map(drop),
             Self::Timeline(one) => one.target.show(&format!("{}/timeline", one.path()), tables::timeline).map(drop),
+            Self::Signal(args) => args.send(),
             Self::Cancel(one) => one.order("cancel", "It is cancelled, and ends once its steps are undone."),
             Self::Resume(one) => one.order("resume", "It is running."),
             Self::Kill(KillArgs { one, abandon }) => one.kill(abandon),
@@ -79,19 +129,44 @@ impl WorkflowCommand {
     }
 }
 
+impl SignalArgs {
+    fn send(&self) -> Result<(), Error> {
+        let path = format!("{}/signals/{}/{}", self.one.path(), encode(&self.signal), encode(&self.signal_id));
+        self.one.print_delivery(self.one.target.remote()?.put_json(&path, &self.value)?, "It has the signal.");
+        Ok(())
+    }
+}
+
 impl ListArgs {
+    fn path(&self) -> String {
+        let texts = [
+            ("id", &self.id),
+            ("workflow", &self.workflow),
+            ("state", &self.state),
+            ("since", &self.since),
+            ("until", &self.until),
+        ];
+        let texts = texts.into_iter().filter_map(|(name, value)| Some((name, value.as_deref()?)));
+        let checks_sleepers = self.state.as_deref() == Some("paused") && !self.skip_sleepers;
+        let flags = [("ended", self.ended), ("check_sleepers", checks_sleepers)];
+        let flags = flags.into_iter().filter_map(|(name, is_set)| is_set.then_some((name, "true")));
+        let filters = texts.chain(flags).chain(self.label.iter().map(|label| ("label", label.as_str())));
+        let limit = self.limit.saturating_add(1).min(Search::MOST.into());
+        filters
+            .fold(format!("/v1/runs?limit={limit}"), |path, (name, value)| format!("{path}&{name}={}", encode(value)))
+    }
+
     fn list(&self) -> Result<(), Error> {
-        let remote = self.target.remote()?;
-        let ended = self.ended || matches!(self.state.as_deref(), Some("succeeded" | "failed" | "cancelled"));
-        let (mut found, mut from) = (vec![], Some(String::new()));
+        let (remote, path) = (self.target.remote()?, self.path());
+        let (mut found, mut from, mut silent) = (vec![], Some(String::new()), BTreeSet::new());
         while let Some(query) = from.take().filter(|_| found.len() <= self.limit) {
-            let page: WorkflowsReport = remote.get(&format!("/v1/runs?ended={ended}{query}"))?;
-            found.extend(
-                page.workflows.into_iter().filter(|it| self.state.as_ref().is_none_or(|state| *state == it.state)),
-            );
+            let page: WorkflowsReport = remote.get(&format!("{path}{query}"))?;
+            found.extend(page.workflows);
+            silent.extend(page.silent);
             from = page.next.map(|next| format!("&from={next}"));
         }
-        self.target.print(&&found[..found.len().min(self.limit)], |found| tables::workflows(found));
+        self.target.print(&&found[..found.len().min(self.limit)], |found| run_tables::workflows(found));
+        silent.iter().for_each(|shard| eprintln!("{shard} did not answer, and may have runs of an earlier build."));
         if found.len() > self.limit {
             eprintln!("There are more than {}; raise --limit to see them.", self.limit);
         }
@@ -101,8 +176,7 @@ impl ListArgs {
 
 impl One {
     fn path(&self) -> String {
-        let [service, name, id] = [&self.workflow.0, &self.workflow.1, &self.id]
-            .map(|segment| utf8_percent_encode(segment, NON_ALPHANUMERIC));
+        let [service, name, id] = [&self.workflow.0, &self.workflow.1, &self.id].map(|segment| encode(segment));
         format!("/v1/runs/{service}/{name}/{id}")
     }
 
@@ -120,10 +194,14 @@ impl One {
 
     fn order(&self, order: &str, done: &str) -> Result<(), Error> {
         let report: OrderReport = self.target.remote()?.post(&format!("{}/{order}", self.path()))?;
+        self.print_delivery(report, done);
+        Ok(())
+    }
+
+    fn print_delivery(&self, report: OrderReport, done: &str) {
         self.target.print(&report, |report| match report.delivery {
             Delivery::Durable => done.into(),
             Delivery::Ended => "It had already ended.".into(),
         });
-        Ok(())
     }
 }

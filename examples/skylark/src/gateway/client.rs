@@ -82,25 +82,28 @@ impl GatewayClient {
     /// that it never saw.
     async fn post(&self, target: Uri, body: Bytes, answer_time: Duration) -> Result<(StatusCode, Bytes), Unclear> {
         let start_by = Instant::now() + START_TIME;
-        let _turn = timeout_at(start_by, queued(self.turns.acquire())).await.map_err(|_| Unclear)?;
+        let _turn = timeout_at(start_by, queued(self.turns.acquire()))
+            .await
+            .map_err(|_| late("had no room for the call", START_TIME))?;
         let mut request = self.request(target, body);
         while Instant::now() < start_by {
-            let mut connection = timeout_at(start_by, self.connection()).await.map_err(|_| Unclear)?;
+            let mut connection = self.connection(start_by).await?;
             let answer_by = Instant::now() + answer_time;
-            match timeout_at(answer_by, connection.try_send_request(request)).await.map_err(|_| Unclear)? {
+            let silent = |_| late("gave no answer", answer_time);
+            match timeout_at(answer_by, connection.try_send_request(request)).await.map_err(silent)? {
                 Ok(response) => {
-                    let answer = timeout_at(answer_by, read(response)).await.map_err(|_| Unclear)??;
+                    let answer = timeout_at(answer_by, read(response)).await.map_err(silent)??;
                     self.connections.put_back(connection);
                     return Ok(answer);
                 }
                 // hyper gives a request back only if it never began to write it.
-                Err(mut error) => request = error.take_message().ok_or(Unclear)?,
+                Err(mut error) => request = error.take_message().ok_or_else(|| broken(error.into_error()))?,
             }
         }
-        Err(Unclear)
+        Err(late("kept no connection open", START_TIME))
     }
 
-    async fn connection(&self) -> Connection {
+    async fn connection(&self, start_by: Instant) -> Result<Connection, Unclear> {
         let insist = async {
             loop {
                 sleep(RECONNECT_AFTER).await;
@@ -109,9 +112,9 @@ impl GatewayClient {
                 }
             }
         };
-        match self.connections.take().await {
-            Ok(connection) => connection,
-            Err(_) => queued(insist).await,
+        match timeout_at(start_by, self.connections.take()).await.map_err(|_| late("took no connection", START_TIME))? {
+            Ok(connection) => Ok(connection),
+            Err(error) => timeout_at(start_by, queued(insist)).await.map_err(|_| broken(error)),
         }
     }
 
@@ -140,7 +143,7 @@ fn path_segment(id: &str) -> &str {
 
 async fn read(response: Response<Incoming>) -> Result<(StatusCode, Bytes), Unclear> {
     let status = response.status();
-    let body = Limited::new(response.into_body(), ANSWER_BYTES).collect().await.map_err(|_| Unclear)?;
+    let body = Limited::new(response.into_body(), ANSWER_BYTES).collect().await.map_err(broken)?;
     Ok((status, body.to_bytes()))
 }
 
@@ -149,5 +152,17 @@ fn status_in(answer: (StatusCode, Bytes)) -> Result<ChargeStatus, Unclear> {
 }
 
 fn reply_in((status, body): (StatusCode, Bytes)) -> Result<ChargeReply, Unclear> {
-    serde_json::from_slice(&body).ok().filter(|_| status.is_success()).ok_or(Unclear)
+    if !status.is_success() {
+        return Err(Unclear::because(format_args!("the gateway answered {status}")));
+    }
+    serde_json::from_slice(&body)
+        .map_err(|why| Unclear::because(format_args!("the gateway's answer is malformed: {why}")))
+}
+
+fn late(what: &str, limit: Duration) -> Unclear {
+    Unclear::because(format_args!("the gateway {what} in {limit:?}"))
+}
+
+fn broken(error: impl std::fmt::Display) -> Unclear {
+    Unclear::because(format_args!("the connection to the gateway failed: {error}"))
 }

@@ -121,6 +121,23 @@ pub enum Reason {
 }
 
 impl Reason {
+    /// The checkout's status, as an operator reads it.
+    pub fn in_words(self) -> &'static str {
+        match self {
+            Reason::UnknownFlight => "unknown flight",
+            Reason::SoldOut => "flight sold out",
+            Reason::SeatTaken => "seat taken",
+            Reason::Fraud => "refused at fraud check",
+            Reason::NotEnoughPoints => "not enough points",
+            Reason::UnknownHotel => "unknown hotel",
+            Reason::NoRoom => "no room left",
+            Reason::UnknownCar => "unknown car",
+            Reason::NoCar => "no car left",
+            Reason::Declined => "declined at payment",
+            Reason::PaymentUnresolved => "unresolved at payment",
+        }
+    }
+
     /// The number, from 1, of the step that gives this reason.
     pub fn step(self) -> usize {
         match self {

@@ -44,19 +44,21 @@ pub(crate) async fn run_awaited(flow: Flow, order: Order) -> Result<Ending, Fail
 }
 
 async fn run(flow: Flow, order: Order, steps: Steps) -> Result<Ending, Failure> {
+    flow.label("traveler", &order.traveler);
     let checkout = Checkout { id: flow.id().into(), order };
     let booked = match steps {
         Steps::Chained => book_by_chain(&flow, &checkout).await,
         // Boxed, so that a chained checkout does not carry the room for it.
         Steps::Awaited => Box::pin(book_by_calls(&flow, &checkout)).await,
     };
-    let result = match booked {
+    let result: Result<Booking, Reason> = match booked {
         Ok(booking) => Ok(booking),
         Err(failure) => {
             flow.compensate().await?;
             Err(failure.reason().parse().map_err(|_| failure)?)
         }
     };
+    flow.label("status", result.as_ref().map_or_else(|reason| reason.in_words(), |_| "confirmed"));
     Ok(Ending { order: checkout.order, result })
 }
 

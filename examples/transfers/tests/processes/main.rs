@@ -105,7 +105,7 @@ fn a_workflow_is_started_polled_attached_to_and_cancelled_under_one_id() {
 }
 
 #[test]
-fn an_operator_finds_a_waiting_workflow_and_cancels_it() {
+fn an_operator_finds_a_waiting_workflow_and_cancels_or_signals_it() {
     let bank = bank_with_accounts("--shards 2");
     bank.ask("PUT", &format!("{TRANSFERS}/may%2Frent?wait=false"), pay(2_000));
     let shown = eventually("it waits for approval", || {
@@ -120,6 +120,14 @@ fn an_operator_finds_a_waiting_workflow_and_cancels_it() {
     eventually("it has ended", || bank.operate("workflows list --state cancelled").1.get(0).cloned());
     assert_eq!(bank.operate("workflows list --ended").1.as_array().unwrap().len(), 3);
     assert_eq!(moved(&bank), (0, 0));
+
+    bank.ask("PUT", &format!("{TRANSFERS}/june?wait=false"), pay(2_000));
+    let show = || bank.operate("workflows show bank/transfer june").1;
+    eventually("it waits for approval", || (show()["awaited_signals"][0] == "approval").then_some(()));
+    assert_eq!(bank.operate("workflows signal bank/transfer june approval 7").0, 1, "it takes a flag");
+    assert_eq!(bank.operate("workflows signal bank/transfer june approval true"), (0, json!({"delivery": "durable"})));
+    eventually("it has succeeded", || (show()["state"] == "succeeded").then_some(()));
+    assert_eq!(moved(&bank), (2_000, 2_000));
 }
 
 #[test]

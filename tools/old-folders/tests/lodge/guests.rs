@@ -32,6 +32,26 @@ pub fn check_that_none_is_lost(cluster: &Cluster, runs: &Runs) {
     }
 }
 
+/// Every ended run is found once. Only those that had ended under the release may lack a history, and they say so.
+pub fn check_histories(cluster: &Cluster, runs: &Runs, outcomes: &Outcomes) {
+    let (mut found, mut from) = (vec![], Some(String::new()));
+    while let Some(query) = from {
+        let page = cluster.get(&format!("/v1/runs?workflow=desk/stay&ended=true&limit=7{query}"));
+        found.extend(page["workflows"].as_array().unwrap().iter().map(|run| run["id"].clone()));
+        from = page["next"].as_str().map(|next| format!("&from={next}"));
+    }
+    for id in outcomes.keys() {
+        assert_eq!(found.iter().filter(|it| *it == id).count(), 1, "{id}");
+        let shown = cluster.get(&format!("/v1/runs/desk/stay/{id}"));
+        assert_ne!(shown["history"].is_object(), shown["no_history"].is_string(), "{shown}");
+        match runs.get(id) {
+            Some(run) if run.outcome().is_some() => assert!(shown["no_history"].is_string(), "{shown}"),
+            Some(_) if name_in(id) != "signal" => {}
+            _ => assert!(shown["history"]["steps"][0].is_object(), "{shown}"),
+        }
+    }
+}
+
 /// Sends every request again, and one for a newcomer. Gives each run what it waits for, and waits for its end.
 pub fn finish(cluster: &Cluster, runs: &Runs) -> Outcomes {
     let signal = |id: &str, name: &str| {

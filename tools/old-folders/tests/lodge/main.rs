@@ -20,6 +20,7 @@ fn finish(archive: &str) {
     let cluster = site.up("");
     let outcomes = guests::finish(&cluster, &runs);
     guests::check_outcomes(&runs, &outcomes);
+    guests::check_histories(&cluster, &runs, &outcomes);
     audit::check_rooms(&cluster, &outcomes);
     audit::check_calls(&runs, &outcomes, &old_calls, &site.outside().calls());
 }
@@ -101,6 +102,7 @@ fn a_released_cluster_whose_keys_shared_a_row_pauses_those_steps_and_loses_nothi
     let cluster = site.up("");
     let outcomes = guests::finish(&cluster, &runs);
     guests::check_outcomes(&runs, &outcomes);
+    guests::check_histories(&cluster, &runs, &outcomes);
     audit::check_rooms(&cluster, &outcomes);
     audit::check_calls(&runs, &outcomes, &old_calls, &site.outside().calls());
 }
@@ -113,6 +115,7 @@ fn a_released_cluster_can_be_split_by_this_build_with_its_runs_in_flight() {
     guests::check_that_none_is_lost(&cluster, &runs);
     let outcomes = guests::finish(&cluster, &runs);
     guests::check_outcomes(&runs, &outcomes);
+    guests::check_histories(&cluster, &runs, &outcomes);
     audit::check_rooms(&cluster, &outcomes);
     audit::check_calls(&runs, &outcomes, &old_calls, &site.outside().calls());
 }

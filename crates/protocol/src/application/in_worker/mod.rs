@@ -50,7 +50,7 @@ struct Open {
 }
 
 impl Commands {
-    fn push(&mut self, command: &Command) {
+    pub fn push(&mut self, command: &Command) {
         self.fresh.push(to_raw_value(command).expect("any command can be written"));
     }
 

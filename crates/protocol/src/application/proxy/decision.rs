@@ -11,6 +11,7 @@ use smallvec::SmallVec;
 
 use crate::{
     Catalog, Failure, HandlerId, Layout, Purpose, Retry, frames,
+    history::Labels,
     message::{Hop, Hops, Keys},
     step_keys::{KeysBuilder, carried_part},
     value::is_same_value,
@@ -51,6 +52,10 @@ pub(super) enum Command {
     ContinueAs(Bytes),
     /// Stands for all the commands of a decision that no journal could hold.
     TooLarge,
+    Label {
+        name: String,
+        value: String,
+    },
 }
 
 /// A command that has a result.
@@ -190,6 +195,10 @@ impl<'a> Names<'a> {
             Sent::Drop { number } => return Ok(Command::Drop(number)),
             Sent::Lost { number } => return Ok(Command::Lost(number)),
             Sent::Patch { name, is_required } => return Ok(Command::Patch { name: name.0.into(), is_required }),
+            Sent::Label { name, value } => {
+                Labels::check_name(&name)?;
+                return Ok(Command::Label { name: name.0.into(), value: Labels::kept_part(&value).into() });
+            }
             Sent::Return { output } => return Ok(Command::Return(copy(output))),
             Sent::Fail { failure } => return Ok(Command::Fail(failure.into())),
             Sent::ContinueAs { input, .. } => return Ok(Command::ContinueAs(copy(input))),

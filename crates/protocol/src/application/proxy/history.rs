@@ -10,7 +10,7 @@ use bytes::Bytes;
 use smallvec::SmallVec;
 
 use super::decision::{Command, Decision, Misfit, Names, Seed, Wait};
-use crate::{Outcome, application::limits::JOURNAL_BYTES, codec, frames};
+use crate::{Outcome, application::limits::JOURNAL_BYTES, codec, frames, history::Labels};
 
 /// By the numbers of their commands.
 pub(super) type Results = SmallVec<[(u32, Outcome); 1]>;
@@ -111,7 +111,7 @@ impl History {
         &mut self,
         mut lists: Vec<Vec<frames::Command>>,
         (terms, build): (Terms, &Arc<str>),
-        names: Names,
+        (names, labels): (Names, &Labels),
     ) -> Result<(), Misfit> {
         let (given, replayed) = (lists.len(), if terms.is_start { self.decided.len() } else { 0 });
         let Some(fresh) = lists.pop().filter(|_| given == replayed + 1) else {
@@ -124,6 +124,7 @@ impl History {
         let commands = fresh.into_iter().map(|command| names.resolve(command, &mut asked));
         let mut commands: Vec<_> = commands.collect::<Result<_, _>>()?;
         self.check_ending(&commands, asked)?;
+        check_labels(labels, &commands)?;
         if codec::size(&commands) > JOURNAL_BYTES {
             commands = vec![Command::TooLarge];
         }
@@ -146,11 +147,14 @@ impl History {
     fn check_replay(&self, lists: Vec<Vec<frames::Command>>, names: Names) -> Result<(), Misfit> {
         let (mut asked, mut patches) = (0, BTreeSet::new());
         for (number, (list, (_, decision))) in (1..).zip(lists.into_iter().zip(&self.decided)) {
-            let mut journaled = decision.commands.iter().filter(|it| !matches!(it, Command::Patch { .. }));
+            let mut journaled =
+                decision.commands.iter().filter(|it| !matches!(it, Command::Patch { .. } | Command::Label { .. }));
             for command in list {
                 let replayed = names.resolve(command, &mut asked)?;
                 if let Command::Patch { name, .. } = replayed {
                     patches.insert(name);
+                    continue;
+                } else if let Command::Label { .. } = replayed {
                     continue;
                 }
                 let expected = journaled.next();
@@ -202,6 +206,20 @@ impl History {
             _ => None,
         })
     }
+}
+
+/// Were a decision with too many journaled, no mended code could take the run on.
+fn check_labels(before: &Labels, commands: &[Command]) -> Result<(), Misfit> {
+    let mut names: SmallVec<[&str; Labels::MOST]> = before.iter().map(|(name, _)| name).collect();
+    for command in commands {
+        if let Command::Label { name, .. } = command
+            && !names.contains(&name.as_str())
+        {
+            Labels::check_room(names.len(), name)?;
+            names.push(name);
+        }
+    }
+    Ok(())
 }
 
 fn dropped_by(commands: &[Command]) -> impl Iterator<Item = u32> {

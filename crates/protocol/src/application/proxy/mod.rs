@@ -160,6 +160,7 @@ impl<'a> Proxy<'a> {
                     self.give_up(*number);
                     given_back.extend(self.signals_given.remove(number));
                 }
+                Command::Label { name, value } => self.flow.label(name, value),
                 Command::Lost(number) => self.hear(*number, &Branch::lost()),
                 // What the decision gave up is not known, so no result counts as received.
                 Command::TooLarge => {

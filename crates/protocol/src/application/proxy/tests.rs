@@ -12,7 +12,11 @@ fn accept(decision: &str) -> Result<(), String> {
     let layout = Layout::plan(&["a", "b", "c"].map(String::from), &services).unwrap();
     let terms = Terms { time_ms: 0, seed: [0; 16], is_start: true };
     let names = Names { catalog: application.catalog(), layout: &layout };
-    History::new("null".into()).accept(serde_json::from_str(decision).unwrap(), (terms, &"".into()), names)
+    History::new("null".into()).accept(
+        serde_json::from_str(decision).unwrap(),
+        (terms, &"".into()),
+        (names, &Default::default()),
+    )
 }
 
 #[test]

@@ -5,7 +5,9 @@
 //! if [`Testimony`] shows that the call was never made. A leader that sees its end coming logs that testimony beforehand.
 //! Every other path leads to `resolve`, and so does a call that a
 //! restore has [`listed`]. A kill closes a call by [`recalling`] it. A worker makes the calls that are [`remote`].
+//! Operators hear of [`attempts`] that fail.
 
+mod attempts;
 mod inquiries;
 mod listed;
 mod past;
@@ -14,19 +16,20 @@ mod remote;
 mod rooms;
 mod takeover;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use smallvec::smallvec;
 
-pub use self::past::PastCalls;
 use self::{
+    attempts::Tally,
     inquiries::Inquiries,
     recalling::{reason_not_to_repeat, unrecorded},
     remote::{Unsent, check_input},
     rooms::Rooms,
 };
+pub use self::{attempts::repeat_attempts, past::PastCalls};
 use super::{
     chain::{listener, next_hop, origin},
     executor::{Executor, Footprint, Job, Then},
@@ -34,8 +37,8 @@ use super::{
 };
 pub use crate::message::{IntentId, Testimony};
 use crate::{
-    Action, Failure, HandlerId, Input, MILLISECOND, Micros, Outcome, Output, OutsideCall, OutsideKind, Point, RunId,
-    ShardId, Slots, StepId,
+    Action, CallAnswer, Failure, HandlerId, Input, MILLISECOND, Micros, Outcome, Output, OutsideCall, OutsideKind,
+    Point, RunId, ShardId, Slots, StepId,
     backup::Listing,
     catalog::StepKind,
     code_host::{InputFault, Withheld},
@@ -56,6 +59,7 @@ pub struct Effects {
     unsent: Vec<Unsent>,
     rooms: Rooms,
     inquiries: Inquiries,
+    tallies: BTreeMap<HandlerId, Tally>,
     /// The longest that a call has taken to be answered at its first attempt, since a split last began.
     longest: Micros,
     /// The leader or its quorum is about to stop, so a step that needs an intent is dropped. It will be sent again.
@@ -83,6 +87,10 @@ struct Call {
     /// When the outside was first called.
     called: Option<Micros>,
     unclear_answers: u32,
+    /// The cause of the latest of those.
+    last_error: Option<String>,
+    /// An attempt may have been made before this call was opened.
+    is_inherited: bool,
     /// A clear answer has come, and waits to be recorded.
     is_answered: bool,
     /// How the application's code failed in the latest attempt. The first is let off, since `resolve` may yet work.
@@ -149,6 +157,8 @@ impl Effects {
             digest,
             called: None,
             unclear_answers: 0,
+            last_error: None,
+            is_inherited: false,
             is_answered: false,
             defect: None,
             attempted: 0,
@@ -354,18 +364,20 @@ impl Effects {
     /// Gives a clear answer back, as work that is ready to be recorded. Does nothing if the ticket is not this
     /// leader's.
     #[must_use]
-    pub fn outside_answered(
-        &mut self,
-        ticket: u64,
-        answer: Result<Option<Bytes>, Failure>,
-        context: &mut Context,
-    ) -> Option<Then> {
+    pub fn outside_answered(&mut self, ticket: u64, answer: CallAnswer, context: &mut Context) -> Option<Then> {
         let step = self.tickets.remove(&ticket)?;
         let call = self.open.get_mut(&step).expect("a call stays open until its answer is logged");
-        if let Ok(Some(answer)) = answer {
-            call.is_answered = true;
-            return Some(Then::Record { step, answer });
-        }
+        let tally = self.tallies.entry(next_hop(&call.chain).handler).or_default();
+        let cause = match answer {
+            Ok(Ok(answer)) => {
+                tally.count_answer();
+                call.is_answered = true;
+                return Some(Then::Record { step, answer });
+            }
+            Ok(Err(ref unclear)) => unclear.to_string(),
+            Err(ref defect) => defect.to_string(),
+        };
+        call.last_error = Some(tally.count_unclear(cause, context));
         self.rooms.got_no_answer(next_hop(&call.chain).handler);
         call.defect = answer.err().filter(|_| call.unclear_answers > 0);
         let pause = (20 * MILLISECOND) << call.unclear_answers.min(6);
@@ -427,12 +439,14 @@ impl Effects {
 
     fn conclude(
         &mut self,
-        Call { mut chain, called, unclear_answers, .. }: Call,
+        mut call: Call,
         outcome: Outcome,
-        made: Footprint,
+        mut made: Footprint,
         executor: &mut Executor,
         context: &mut Context,
     ) {
+        made.writes.extend(call.conclude_attempts());
+        let Call { mut chain, called, unclear_answers, .. } = call;
         // The outcome belongs to the settled intent, not to whichever message came asking for it.
         let asker = std::mem::take(&mut chain.trail.tag);
         let outside = called.map_or(0, |called| context.now - called);

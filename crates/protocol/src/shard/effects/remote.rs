@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 
 use super::{Effects, lateness};
 use crate::{
-    Failure, HandlerId, Micros, OutsideCall, OutsideKind, SECOND, StepId, Trace,
+    Failure, HandlerId, Micros, OutsideCall, OutsideKind, SECOND, StepId, Trace, Unclear,
     catalog::StepKind,
     code_host::{InputFault, Site},
     context::Context,
@@ -156,8 +156,9 @@ impl Effects {
         let effect = next_hop(&call.chain).handler;
         let mut note_unclear = |why: &str| {
             let attempts = call.unclear_answers + 1;
-            let why = || format!("has had no clear answer in {attempts} attempts: {}", Failure::new(why));
-            call.obstacle = (attempts >= ATTEMPTS_BEFORE_REPORT).then(why);
+            let obstacle = || format!("has had no clear answer in {attempts} attempts: {}", Failure::new(why));
+            call.obstacle = (attempts >= ATTEMPTS_BEFORE_REPORT).then(obstacle);
+            Unclear::because(why)
         };
         let (failure, not_before) = match reply {
             Reply::Message { message: ToNode::Failed { failure, .. }, .. } => {
@@ -179,12 +180,15 @@ impl Effects {
                 (None, context.now + UNFIT_PAUSE)
             }
             reply => {
-                match &reply {
+                let unclear = match &reply {
                     Reply::Message { message: ToNode::Unclear { why }, .. } => note_unclear(why),
                     Reply::Unknown(why) => note_unclear(why),
-                    _ => call.obstacle = None,
-                }
-                return self.outside_answered(ticket, Ok(answer_in(&reply)), context);
+                    _ => {
+                        call.obstacle = None;
+                        Unclear
+                    }
+                };
+                return self.outside_answered(ticket, Ok(answer_in(&reply).ok_or(unclear)), context);
             }
         };
         self.tickets.remove(&ticket);

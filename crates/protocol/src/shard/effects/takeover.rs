@@ -17,7 +17,7 @@ use crate::{
     shard::{
         chain::next_hop,
         executor::{Executor, Then},
-        workflows::{report_defect, report_refusal},
+        workflows::{report_attempts, report_defect, report_refusal},
     },
     speculation::Tag,
     state_machine::Caller,
@@ -78,6 +78,7 @@ impl Effects {
         let step = chain.step();
         if let Some(call) = self.open.get(&step) {
             self.report_obstacle(&chain, executor, context);
+            call.news(context).into_iter().for_each(|news| report_attempts(executor.shard(), &chain, news, context));
             return call.defect.iter().for_each(|defect| report_defect(executor.shard(), &chain, defect, context));
         } else if self.inquiries.is_open(step) {
             return;
@@ -101,7 +102,7 @@ impl Effects {
             chain.arrived = context.now;
             let refusal = reason_not_to_repeat(&chain, context);
             self.begin(chain, None, digest, context);
-            self.open.entry(step).and_modify(|call| call.is_restored = caller.is_restored);
+            self.open.entry(step).and_modify(|call| (call.is_restored, call.is_inherited) = (caller.is_restored, true));
             return match refusal {
                 Some(failure) => self.give_up(step, failure, executor, context),
                 None => self.call_outside(step, OutsideKind::Resolve, executor, context),
@@ -168,6 +169,7 @@ impl Effects {
             // Another build's answer may be of another type. Its call has ended, so asking again closes nothing.
             Finding::Answered(_) | Finding::InDoubt => {
                 self.begin(chain, None, digest, context);
+                self.open.entry(step).and_modify(|call| call.is_inherited = true);
                 self.call_outside(step, OutsideKind::Resolve, executor, context);
             }
         }

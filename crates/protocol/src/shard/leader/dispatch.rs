@@ -8,6 +8,7 @@ use crate::{
     message::{ClientId, Handoff, LeaderMessage},
     shard::{
         chain::{next_hop, trail_of, without_tag},
+        effects::repeat_attempts,
         executor::Then,
         recall::close_step,
         workflows::{refuse_unsupported, report_refusal},
@@ -63,6 +64,7 @@ impl Leader {
         chain.meet_listed_call(dedup);
         match (dedup.cloned(), context.catalog.kind_of(handler)) {
             (Some(DedupRecord::Done { handler: remembered, outcome }), _) if remembered == handler => {
+                repeat_attempts(&mut chain, executor.head());
                 executor.hand_on(chain, outcome, context);
             }
             (Some(DedupRecord::Intent { handler: remembered, kind: began, input, digest, caller }), Some(kind))
@@ -107,7 +109,7 @@ impl Leader {
                 workflows.take_order(client, (workflow, id), (order, aim), executor, context)
             }
             ShardRequest::Timeline(of) => context.respond(client, executor.timeline.answer(of, context)),
-            ShardRequest::List(from) => workflows.list_runs(client, from, split.open_slots(), executor, context),
+            ShardRequest::List(search) => workflows.search(client, search, split.open_slots(), executor, context),
             ShardRequest::Query { handler, ref key, slot, ref input } => {
                 executor.query(client, (handler, key, slot), input, request.clone(), context)
             }
@@ -117,6 +119,7 @@ impl Leader {
             | ShardRequest::Drained
             | ShardRequest::Decommission { .. }
             | ShardRequest::Backup(_)
+            | ShardRequest::Activity
             | ShardRequest::LayoutAfter(_)
             | ShardRequest::Grow { .. } => context.respond(client, Response::NotFound),
         }

@@ -8,8 +8,6 @@ mod queues;
 mod replica;
 mod workers;
 
-use bytes::Bytes;
-
 use super::{
     backup::Backup,
     effects::Effects,
@@ -22,8 +20,9 @@ use super::{
     workflows::Workflows,
 };
 use crate::{
-    Failure, NodeId, Response, ShardId, ShardRequest, Unavailable,
+    CallAnswer, NodeId, Response, ShardId, ShardRequest, Unavailable,
     context::{Context, Environment},
+    history::Activity,
     message::LeaderMessage,
     speculation::Fate,
     state_machine::StateMachine,
@@ -102,6 +101,12 @@ impl Leader {
             LeaderMessage::Request { client, request: ShardRequest::Backup(step) } => {
                 backup.answer(client, step, executor, context);
             }
+            LeaderMessage::Request { client, request: ShardRequest::Activity } => {
+                let runs = workflows.activity(executor.state_machine(), context);
+                let mut activity = Activity { effects: effects.activity(context), ..runs };
+                activity.add_zeros(&context.layout.service_of(executor.shard()).name, &context.catalog);
+                context.respond(client, Response::Activity(Box::new(activity)));
+            }
             work if held.is_empty() && takes_work => self.work_on(work, context),
             work if held.has_room_for(work.size(), context) => held.push(work.size(), work),
             LeaderMessage::Request { client, .. } => {
@@ -147,7 +152,7 @@ impl Leader {
         self.workflows.learn_cuts(shards, &mut self.executor, context);
     }
 
-    pub fn outside_answered(&mut self, ticket: u64, answer: Result<Option<Bytes>, Failure>, context: &mut Context) {
+    pub fn outside_answered(&mut self, ticket: u64, answer: CallAnswer, context: &mut Context) {
         if let Some(record) = self.effects.outside_answered(ticket, answer, context) {
             self.pass_barrier(record, true, context);
         }
@@ -166,6 +171,7 @@ impl Leader {
         self.kills.tell_if_due(&self.workflows, &self.executor, context);
         self.workflows.expire_endings(self.takes_work(context), &mut self.executor, context);
         self.effects.resolve_unclear_calls(&mut self.executor, context);
+        self.effects.warn_of_failing_calls(self.executor.shard(), context);
         self.effects.tend_unsent(&mut self.executor, context);
         self.executor.tend_remote_steps(context);
         self.effects.tend_inquiries(&mut self.executor, context);

@@ -42,10 +42,7 @@ impl Split {
         context: &mut Context,
     ) -> Option<ShardRequest> {
         let slot = request.slot(self.shard, &context.layout).unwrap_or(self.open.anchor());
-        if !self.is_open_for(slot) && matches!(request, ShardRequest::List(_)) {
-            // A new shard's workflows are still its parent's.
-            context.respond(client, Response::Runs { runs: vec![], next: None });
-        } else if !self.is_open_for(slot) {
+        if !self.is_open_for(slot) {
             let request = LeaderMessage::Request { client, request };
             match self.heir(slot, executor, context) {
                 Some(heir) => context.send_to_leader(heir, request),

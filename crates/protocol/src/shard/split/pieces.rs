@@ -49,6 +49,8 @@ pub fn last_pieces(
     let mut pieces = VecDeque::from(next_rows(&mut changed, moving, usize::MAX, executor, context));
     let head = executor.head();
     pieces.push_back(Piece::Age { age: workflows.age(context), given_retention: head.aging.given_retention });
+    let evicted = head.resident.index.evicted.iter().filter(|((_, slot), _)| moving.contains(*slot));
+    pieces.push_back(Piece::Evicted(evicted.map(|(&place, &count)| (place, count)).collect()));
     pieces.extend(head.watermarks.values().cloned().map(Piece::LowWatermark));
     pieces.extend(head.dedup_records.iter().map(|(&step, dedup)| Piece::DedupRecord(step, dedup.clone())));
     pieces.extend(head.never_called.iter().copied().map(Piece::NeverCalled));

@@ -125,10 +125,7 @@ impl Workflows {
             return;
         };
         let names = Names { catalog: &context.catalog, layout: &context.layout };
-        let mut history = running.execution.history().expect("its code is in workers");
-        let accepted = history.accept(commands, (terms, &worker.build), names);
-        drop(history);
-        match accepted {
+        match running.execution.accept_decision(commands, (terms, &worker.build), names) {
             Ok(()) => {
                 running.at_worker = Some(at_worker);
                 self.set_alarm(id);

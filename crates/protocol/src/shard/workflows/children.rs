@@ -125,7 +125,7 @@ impl Workflows {
         match executor.state_machine().stored(&request.key, &mut context.store) {
             Stored::Nothing(listed) => self.start_child(chain, request, listed, executor, context),
             Stored::Evicted(child) => self.meet_evicted_child(&child, chain, &request, executor, context),
-            Stored::Ended(child) => self.meet_ended_child(child, chain, request, executor, context),
+            Stored::Ended(child) => self.meet_ended_child(*child, chain, request, executor, context),
         }
     }
 

@@ -60,7 +60,8 @@ impl Workflows {
                     add_waiter(self.evictions.clients_of(key), client, context.now, context.settings.request_timeout());
                 }
             }
-            (Stored::Ended(EndedRun { input: first, body, ending, .. }), input) => {
+            (Stored::Ended(run), input) => {
+                let EndedRun { input: first, body, ending, .. } = *run;
                 let response = match is_retry((self.shard, workflow), input, &first, body, context) {
                     Some(true) => ending.into_response(),
                     Some(false) if self.retention.keeps_for_long(ending.ended_at, context) => Response::Conflict,

@@ -33,7 +33,7 @@ pub struct Evictions {
     /// When to look at each run that sleeps in memory.
     due: BTreeSet<(Micros, RunId)>,
     /// The live runs that have been reloaded, by their original ids.
-    pub reloaded: BTreeMap<RunId, RunId>,
+    reloaded: BTreeMap<RunId, RunId>,
     /// How many of those each workflow has.
     counts: BTreeMap<HandlerId, usize>,
     /// Those that wait for the ends of evicted runs.
@@ -149,7 +149,9 @@ impl Workflows {
     fn evict(&mut self, id: RunId, executor: &mut Executor, context: &mut Context) {
         let run = self.live.get_mut(&id).expect("the run is live");
         let children = run.progress.sent.iter().map(|sent| sent.position).collect();
-        let (key, sleep) = (run.start.key.clone(), Sleep { alarm: run.alarm, children, discarded: run.discarded });
+        let (key, is_cancelled, summary) =
+            (run.start.key.clone(), run.progress.is_cancelled, std::mem::take(&mut run.summary));
+        let sleep = Sleep { alarm: run.alarm, children, discarded: run.discarded, is_cancelled, summary };
         run.alarm.into_iter().for_each(|alarm| self.stored_alarms.add(alarm, run.original, &run.start));
         self.slice.spend(run.progress.work, context);
         run.progress = Progress { phase: Phase::Evicted, ..Progress::default() };

@@ -7,6 +7,7 @@ use crate::{
     Catalog, HandlerId, Occurrence, RunId,
     application::{VALUE_BYTES, list, shorten},
     catalog::StepKind,
+    history::{Line, StepOutcome},
     shard::recall::Finding,
     state_machine::{Head, Kill, Start, Write},
 };
@@ -78,11 +79,22 @@ impl Steps {
         })
     }
 
-    /// `found` has the answers to the recalls. A step of an open chain that has none was abandoned.
-    pub fn report(&self, start: &Start, kill: &Kill, found: &BTreeMap<u32, Finding>, catalog: &Catalog) -> String {
+    /// `found` has the answers to the recalls. A step of an open chain that has none was abandoned. What became of
+    /// such steps is also added to the `history`.
+    pub fn report(
+        &self,
+        start: &Start,
+        kill: &Kill,
+        found: &BTreeMap<u32, Finding>,
+        catalog: &Catalog,
+        history: &mut Vec<u8>,
+    ) -> String {
         let findings = self.findings(start, kill, found, catalog);
         let mut lists = Lists::default();
         for (&position, (handler, finding)) in &findings {
+            if finding.is_none() || self.returned.get(&position) != finding.as_ref() {
+                line_of(position, finding.as_ref()).append_to(history);
+            }
             if self.receipts.contains(&position) && catalog.is_workflow(*handler) {
                 lists
                     .happened
@@ -141,6 +153,18 @@ impl Steps {
         }
         findings
     }
+}
+
+fn line_of(position: u32, finding: Option<&Finding>) -> Line<'_> {
+    let (outcome, reason) = match finding {
+        None => (StepOutcome::InDoubt, Some("it was abandoned, and may still happen")),
+        Some(Finding::InDoubt(why)) => (StepOutcome::InDoubt, Some(why.as_str())),
+        Some(Finding::Failed(why)) => (StepOutcome::Failed, Some(why.as_str())),
+        Some(Finding::ChildRunning) => (StepOutcome::LeftRunning, None),
+        Some(Finding::Succeeded) => (StepOutcome::Succeeded, None),
+        Some(Finding::NotDone) => (StepOutcome::NotRun, None),
+    };
+    Line::Closed { position, outcome, reason }
 }
 
 /// Whether a cluster that was lost may have made a call for the run's step at this position.

@@ -14,6 +14,7 @@ use super::{Workflows, children::Asker, kill_report::Steps, phase::Phase, progre
 use crate::{
     Failure, HandlerId, Micros, RunId, ShardId, SignalId, Slot,
     context::{Context, Environment},
+    history::Line,
     message::{Handoff, Hop, Keys, Kin, LeaderMessage, Trail},
     shard::{
         chain::next_hop,
@@ -102,11 +103,12 @@ impl Workflows {
         let kill = progress.phase.killing().map_or_else(|| progress.describe_kill(), |killing| killing.kill.clone());
         let is_any_open = steps.open_chains(&kill).next().is_some();
         let line = (is_any_open && !is_abandoned).then(|| Write::Killed(Box::new(kill.clone())));
-        if progress.phase.killing().is_none() {
-            progress.stop_code(Phase::Killing(Killing::new(kill)));
-        }
         // The report covers the calls that a restore has listed, and alike under every leader.
         progress.reckoning = None;
+        if progress.phase.killing().is_none() {
+            progress.stop_code(Phase::Killing(Killing::new(kill)));
+            Line::Killed.append_to(&mut self.history_lines);
+        }
         if line.is_some() {
             let origin = self.own_origin(id);
             return self.advance(origin, line, executor, context);
@@ -125,9 +127,9 @@ impl Workflows {
     /// What is left goes in the run's ending, so that it is as durable as the kill, and a retry finds it.
     fn end_killed_run(&mut self, id: RunId, steps: &Steps, executor: &mut Executor, context: &mut Context) {
         self.recalling.remove(&id);
-        let run = self.run(id);
+        let run = &self.live[&id];
         let killing = run.progress.phase.killing().expect("it has been killed");
-        let reason = steps.report(&run.start, &killing.kill, &killing.found, &context.catalog);
+        let reason = steps.report(&run.start, &killing.kill, &killing.found, &context.catalog, &mut self.history_lines);
         self.end_with(id, Err(Failure::killed(reason)), executor, context);
     }
 

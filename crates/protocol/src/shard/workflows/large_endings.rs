@@ -3,16 +3,10 @@
 //! A few bytes ask for a copy of one, and one turn can bring any number of such requests, as when they are all sent again.
 //! Past the limit they are refused, which is quick, so that a crowd leaves no backlog. Small endings are never refused.
 
-use bytes::Bytes;
 use rustc_hash::FxHashSet;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{
-    MILLISECOND, Micros, Response, Unavailable,
-    context::Context,
-    message::ClientId,
-    state_machine::{EndedRun, Stored},
-};
+use crate::{MILLISECOND, Micros, Response, Unavailable, context::Context, message::ClientId, state_machine::Stored};
 
 const SMALL_BYTES: usize = 4 << 10;
 const MOST_BYTES: usize = 64 << 20;
@@ -42,10 +36,7 @@ pub(super) fn stored_for(
         let bytes = match &stored {
             Stored::Nothing(_) => 0,
             Stored::Evicted(run) => run.start().input.len(),
-            Stored::Ended(EndedRun { input, ending, .. }) => {
-                let leftovers = ending.leftovers.as_ref().map_or(0, |it| it.size());
-                input.len() + ending.outcome.as_ref().map_or(0, Bytes::len) + leftovers
-            }
+            Stored::Ended(run) => run.size(),
         };
         if bytes > SMALL_BYTES {
             context.large_endings.bytes += bytes;

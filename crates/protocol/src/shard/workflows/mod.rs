@@ -8,8 +8,8 @@
 //! - [`alarms`], [`children`] and [`orders`] bring them time, other workflows, and signals. [`killing`] ends them by
 //!   force, with a [`kill_report`].
 //! - [`activations`] go to the workers of a run whose code is not linked, and [`trials`] ask them about a new one.
-//! - [`clients`] start and await them, while there is [`room`], and [`listing`] shows them to operators.
-//!   In a [`shortage`] of memory, most of them wait.
+//! - [`clients`] start and await them, while there is [`room`]. In a [`shortage`] of memory, most of them wait.
+//! - Operators [`search`] for them, and read a [`listing`] of each with its [`history`]. A [`census`] counts them.
 //! - A run that sleeps leaves memory, by [`eviction`]. Its [`stored_alarms`] and [`subscriptions`] bring it back.
 //! - A run that continues hands its id on, in a [`succession`].
 //! - [`unsupported`] steps and a [`deadlock`] pause them, [`retention`] forgets them once their [`holders`] have ended,
@@ -18,11 +18,13 @@
 mod activations;
 mod alarms;
 mod backlog;
+mod census;
 mod child_room;
 mod children;
 mod clients;
 mod deadlock;
 mod eviction;
+mod history;
 mod holders;
 mod inputs;
 mod joins;
@@ -39,6 +41,7 @@ mod retention;
 mod rollback;
 mod room;
 mod runs;
+mod search;
 mod sending;
 mod shortage;
 mod slice;
@@ -57,9 +60,10 @@ use smallvec::SmallVec;
 
 pub use self::large_endings::LargeEndings;
 pub use self::subscriptions::Subscription;
-pub use self::unsupported::{Unsupported, refuse_unsupported, report_defect, report_refusal};
+pub use self::unsupported::{Unsupported, refuse_unsupported, report_attempts, report_defect, report_refusal};
 use self::{
     activations::Activations,
+    census::Census,
     child_room::ChildRoom,
     eviction::Evictions,
     progress::Progress,
@@ -78,8 +82,9 @@ use super::{
     watermarks::LONG,
 };
 use crate::{
-    Incarnation, Micros, Point, RunId, ShardId, StepId, WallTime,
+    Incarnation, Micros, RunId, ShardId, StepId, WallTime,
     context::{Context, Environment},
+    history::{Rollback, Summary},
     message::{ClientId, Handoff, LeaderMessage},
     state_machine::{Aging, LowWatermark, Start},
     visit,
@@ -124,6 +129,9 @@ pub struct Workflows {
     resending: Resending,
     /// The killed runs whose steps are being recalled.
     recalling: BTreeSet<RunId>,
+    census: Census,
+    /// Encoded lines of history, for the action that is about to be logged.
+    history_lines: Vec<u8>,
 }
 
 /// Who waits for a run's end, and since when.
@@ -134,7 +142,7 @@ pub struct Run {
     /// The id that it was started under. It gets another whenever it is reloaded.
     original: RunId,
     since: Micros,
-    /// When it last had an action or a replay, and until when a request needs it in memory.
+    /// Since when it has been idle, and until when a request needs it in memory.
     idle_since: Micros,
     pinned_until: Micros,
     /// Its place among the runs that may be evicted.
@@ -158,8 +166,13 @@ pub struct Run {
     attempt: u8,
     /// One bit for each attempt of which work was discarded.
     discarded: u64,
-    /// A lost point for each cut that has been counted among those.
-    losses: Vec<Point>,
+    /// One for each cut that has been counted among those.
+    losses: Vec<Rollback>,
+    /// Those bits that its history has.
+    logged_rollbacks: u64,
+    summary: Summary,
+    /// When it last had an action or a replay.
+    last_progress: Micros,
     /// A shard changed its leader under one of its chains, so orphans may be reported late. They count only under this id.
     has_met_cut: bool,
     pub progress: Progress,
@@ -198,6 +211,9 @@ impl Run {
             attempt: 0,
             discarded: 0,
             losses: vec![],
+            logged_rollbacks: 0,
+            summary: Summary::default(),
+            last_progress: since,
             has_met_cut: false,
             progress,
         })
@@ -234,6 +250,8 @@ impl Workflows {
             admission: Admission::new(executor.shard(), context),
             resending: Resending::default(),
             recalling: BTreeSet::new(),
+            census: Census::default(),
+            history_lines: vec![],
         };
         // Replaying the rewound runs ahead of the rest would send chains whose low watermark passes runs not yet
         // listed.
@@ -263,6 +281,7 @@ impl Workflows {
         self.stored_alarms.forget_the_latest(context);
         self.evictions.forget_clients_that_gave_up(context);
         self.child_room.warn_if_due(self.shard, context);
+        self.warn_of_stuck_runs(context);
     }
 
     pub fn begin_turn(&mut self, env: &Environment) {

@@ -3,7 +3,9 @@
 //! An order that would change the run first fetches an [`Aim`], so that no copy of one that was refused can act.
 //! The answer waits at the barrier. If a rollback takes the order with it, the order is carried out again.
 
-use super::{BYTES_OF_A_PLACE, Workflows, large_endings::stored_for, phase::Phase, progress::Progress};
+use super::{
+    BYTES_OF_A_PLACE, Workflows, large_endings::stored_for, listing::describe_ended, phase::Phase, progress::Progress,
+};
 use crate::{
     Aim, Failure, HandlerId, Response, RunId, RunOrder, ShardRequest, Unavailable,
     application::Execution,
@@ -34,6 +36,10 @@ impl Workflows {
         let Some(run) = self.unfinished_run(&key, executor, context) else {
             let read = |context: &mut Context| Some(executor.state_machine().stored(&key, &mut context.store));
             return match stored_for(client, &key, read, context) {
+                Some(Stored::Ended(ended)) if order == RunOrder::Describe => {
+                    let runs = vec![describe_ended(&key, *ended, context)];
+                    context.respond(client, Response::Runs { runs, next: None, children: vec![] })
+                }
                 Some(Stored::Ended(ended)) => context.respond(client, ended.ending.into_response()),
                 Some(Stored::Nothing(_)) => executor.vouch(client, Response::NotFound, context),
                 Some(Stored::Evicted(_)) => {
@@ -156,10 +162,21 @@ impl Workflows {
                     return ending.into_response();
                 }
             }
+            RunOrder::CheckSignal { name, id: signal_id, value } => {
+                let is_repeat = self.earlier_signal(id, (&name, &signal_id), executor, context).is_some();
+                let checked = match self.run(id).progress.phase.execution() {
+                    _ if is_repeat => Ok(()),
+                    Some(execution) => execution.check_signal(&name, &value),
+                    None => Err("the workflow is paused or killed, and takes no signal".into()),
+                };
+                if let Err(why) = checked {
+                    return refuse(&why);
+                }
+            }
             RunOrder::Describe => {
                 let report = self.describe_run(id, executor.head(), context);
                 self.slice.spend(report.journal.len(), context);
-                return Response::Runs { runs: vec![report], next: None };
+                return Response::Runs { runs: vec![report], next: None, children: vec![] };
             }
         }
         Response::Done

@@ -15,6 +15,7 @@ use crate::{
     application::{Command, Execution, Occurrence},
     backup::Reckoning,
     context::{Context, Environment},
+    history::CallAttempts,
     message::ChainResult,
     message::Hop,
     shard::admission::Trip,
@@ -66,6 +67,8 @@ pub struct Sent {
     pub due: Micros,
     pub first_sent: Micros,
     pub obstacle: Option<Box<Obstacle>>,
+    /// What was last heard of a slow or failing call in it, and when.
+    pub call: Option<Box<(CallAttempts, Micros)>>,
     /// It awaits a child, whose home has promised to tell of the end.
     pub is_subscribed: bool,
     /// It waits for memory, and is not sent again meanwhile.
@@ -156,6 +159,7 @@ impl Progress {
                 due: 0,
                 first_sent: 0,
                 obstacle: None,
+                call: None,
                 is_subscribed: false,
                 is_put_off: false,
                 went_first: false,

@@ -19,6 +19,7 @@ use crate::{
 
 impl Workflows {
     pub(super) fn begin_replay(&mut self, id: RunId, journal: Vec<Line>, context: &mut Context) -> Box<Replay> {
+        self.run(id).recall_history(&journal);
         let lines = || journal.iter().map(|(write, _)| write);
         let inheritance = inheritance_in(&journal);
         match lines().find_map(|it| if let Write::Killed(kill) = it { Some(Kill::clone(kill)) } else { None }) {

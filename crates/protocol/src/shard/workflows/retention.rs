@@ -19,7 +19,7 @@ use crate::{
     message::LeaderMessage,
     shard::executor::Executor,
     state_machine::{
-        Aging, DedupRecord, EndedRun, Eviction, Head, Holder, Item, Start, StateMachine, Write, key_after,
+        Aging, DedupRecord, EndedRun, Eviction, Head, Holder, INDEX, Item, Start, StateMachine, Write, key_after,
     },
 };
 
@@ -46,6 +46,51 @@ pub struct Retention {
     /// With the version of the layout that it was found for, since a manifest may bring a service's first workflow.
     keeps_endings: Option<(u32, bool)>,
     pub holders: HolderNews,
+    pub index: IndexPass,
+}
+
+/// The pass through the index's rows, which goes beside that through the endings. Deleting each ending's rows with it would
+/// cost every replica a read of the store for each.
+#[derive(Default)]
+pub struct IndexPass {
+    /// `None` until this leader has read any.
+    cursor: Option<Bytes>,
+    next_pass: Micros,
+    /// About how many have been written since the last tick.
+    pub new_rows: u64,
+}
+
+impl IndexPass {
+    /// `horizon` is the latest stamp that has expired at this `age`.
+    fn find_expired(
+        &mut self,
+        (age, horizon): (Micros, Micros),
+        most: usize,
+        state_machine: &StateMachine,
+        context: &mut Context,
+    ) -> Vec<Bytes> {
+        let cursor = self.cursor.get_or_insert_with(|| state_machine.head.resident.index.last_expired.clone());
+        let old = read_on(INDEX, cursor, (most, horizon), state_machine, context);
+        if cursor.is_empty() {
+            self.next_pass = age + (age - horizon) / 8;
+        }
+        old.into_iter().map(|(key, _)| key).filter(|key| state_machine.rows.unsaved(key).is_none()).collect()
+    }
+}
+
+/// The old ones among the next `most` stored rows with this prefix. The cursor is left empty at the end of a pass.
+fn read_on(
+    prefix: &[u8],
+    cursor: &mut Bytes,
+    (most, horizon): (usize, Micros),
+    state_machine: &StateMachine,
+    context: &mut Context,
+) -> Vec<(Bytes, Bytes)> {
+    let stored = context.store.view(state_machine.shard, (&cursor[..]).max(prefix)).entries;
+    let rows = stored.map_while(|row| context.store.check(row)).take_while(|(key, _)| key.starts_with(prefix));
+    let rows: Vec<_> = rows.take(most).collect();
+    *cursor = rows.last().filter(|_| rows.len() == most).map_or_else(Bytes::new, |(last, _)| key_after(last).into());
+    rows.into_iter().filter_map(|(key, row)| Some((key, row.filter(|row| is_old(row, horizon))?))).collect()
 }
 
 impl Retention {
@@ -59,6 +104,7 @@ impl Retention {
             runs_started: 0,
             keeps_endings: None,
             holders: HolderNews::default(),
+            index: IndexPass::default(),
         }
     }
 
@@ -106,13 +152,15 @@ impl Retention {
     /// The age is counted whether or not it `may_log`. `started` is the serial of the next run.
     pub fn expire_endings(&mut self, started: u64, may_log: bool, executor: &mut Executor, context: &mut Context) {
         let new_runs = started - std::mem::replace(&mut self.runs_started, started);
-        let age = self.tick(context);
+        let (age, new_index_rows) = (self.tick(context), std::mem::take(&mut self.index.new_rows));
         let may_log = may_log && executor.state_machine().is_serving(&context.layout);
         if let Some(retention) = self.agreed_change(executor.head(), context).filter(|_| may_log) {
             self.aging.given_retention = retention;
             executor.log(Item::Aged { aging: self.aging.clone(), expired: vec![] }, context);
         }
-        let horizon = age.checked_sub(self.aging.retention(&context.settings)).filter(|_| age >= self.aging.next_pass);
+        let horizon = age.checked_sub(self.aging.retention(&context.settings));
+        let [horizon, index_horizon] =
+            [self.aging.next_pass, self.index.next_pass].map(|due| horizon.filter(|_| age >= due));
         let service = context.layout.service_of(executor.shard());
         let version = context.layout.version;
         self.keeps_endings.take_if(|(found_for, _)| *found_for != version);
@@ -124,13 +172,17 @@ impl Retention {
             self.release_endings(age, executor, context);
         }
         let is_log_due = context.now >= self.next_log;
-        if !(horizon.is_some() || is_log_due) || !may_log {
+        if !(horizon.or(index_horizon).is_some() || is_log_due) || !may_log {
             return;
         }
         self.aging.age = age;
         let rows = LEAST_ROWS + ROWS_FOR_A_RUN * new_runs;
-        let expired = horizon
+        let mut expired = horizon
             .map_or(vec![], |horizon| self.find_expired(horizon, rows as usize, executor.state_machine(), context));
+        if let Some(horizon) = index_horizon {
+            let rows = ROWS_FOR_A_RUN * (LEAST_ROWS + new_index_rows);
+            expired.extend(self.index.find_expired((age, horizon), rows as usize, executor.state_machine(), context));
+        }
         if is_log_due || !expired.is_empty() {
             self.next_log = context.now + log_interval(context);
             executor.log(Item::Aged { aging: self.aging.clone(), expired }, context);
@@ -170,21 +222,14 @@ impl Retention {
         context: &mut Context,
     ) -> Vec<Bytes> {
         let aging = &mut self.aging;
-        let stored = context.store.view(state_machine.shard, (&aging.cursor[..]).max(Start::KEYS)).entries;
-        let rows = stored.map_while(|row| context.store.check(row)).take_while(|(key, _)| key.starts_with(Start::KEYS));
-        let rows: Vec<_> = rows.take(most).collect();
-        match rows.last().filter(|_| rows.len() == most) {
-            Some((last, _)) => aging.cursor = key_after(last).into(),
-            None => {
-                (aging.cursor, aging.next_pass) = (Bytes::new(), aging.age + aging.retention(&context.settings) / 8)
-            }
+        let mut old = read_on(Start::KEYS, &mut aging.cursor, (most, horizon), state_machine, context);
+        if aging.cursor.is_empty() {
+            aging.next_pass = aging.age + aging.retention(&context.settings) / 8;
         }
-        let is_old = |ending: &Bytes| is_old(ending, horizon);
         // The store lags: the id may have expired already, and have been used again since.
-        let mut is_still_old =
-            |key: &Bytes| state_machine.rows.get_once(key, &mut context.store).is_some_and(|it| is_old(&it));
-        let endings = rows.into_iter().filter_map(|(key, ending)| Some((key, ending?)));
-        let old = endings.filter(|(_, ending)| is_old(ending)).filter(|(key, _)| is_still_old(key)).collect();
+        old.retain(|(key, _)| {
+            state_machine.rows.get_once(key, &mut context.store).is_some_and(|it| is_old(&it, horizon))
+        });
         spare_children_of_live_runs(old, &BTreeMap::new(), state_machine, context)
     }
 }

@@ -6,6 +6,7 @@ use super::{Run, Workflows};
 use crate::{
     Point, RunId, ShardId,
     context::Context,
+    history::Rollback,
     message::{LeaderMessage, Trail},
     shard::{chain::origin, executor::Executor},
     speculation::Tag,
@@ -73,9 +74,11 @@ impl Workflows {
 
     /// One cut counts once, though copies of a chain from several attempts may each come back as its orphan.
     fn count_rollback(&mut self, id: RunId, attempt: u8, lost: Point, context: &mut Context) {
-        let is_new = |run: &Run| !run.losses.iter().any(|counted| counted.shares_incarnation_with(&lost));
+        let is_new = |run: &Run| {
+            !run.losses.iter().filter_map(|it| it.lost).any(|counted| counted.shares_incarnation_with(&lost))
+        };
         let Some(run) = self.live.get_mut(&id).filter(|run| is_new(run)) else { return };
-        run.losses.push(lost);
+        run.losses.push(Rollback { attempt, at: context.wall_time(), lost: Some(lost) });
         let bit = Origin::attempt_bit(attempt);
         if run.discarded & bit == 0 {
             run.discarded |= bit;

@@ -11,6 +11,7 @@ use crate::{
     application::Execution,
     codec,
     context::Context,
+    history::{Line, Standing, append_lines_of},
     message::{Handoff, Return},
     shard::{
         admission::{Trip, route_of},
@@ -117,6 +118,9 @@ impl Workflows {
             }
             self.resending.chain_returned(&sent, trail.sent_at, context.now);
         }
+        for call in trail.kin.take().into_iter().flat_map(|kin| kin.calls) {
+            Line::Attempts(call).append_to(&mut self.history_lines);
+        }
         let origin = Origin { attempt: trail.attempt, listener: self.shard, ..origin(&trail) };
         self.advance(origin, Some(Write::Journal { position: trail.position, result }), executor, context);
     }
@@ -134,7 +138,10 @@ impl Workflows {
         let drops_values = progress.phase.execution().is_some_and(Execution::drops_values);
         if cause.is_none() {
             progress.tag_chains_from(progress.journaled_digest.steps);
-        } else if let Err(why) = progress.advance(&context.catalog) {
+        }
+        let advanced = if cause.is_some() { progress.advance(&context.catalog) } else { Ok(()) };
+        self.note_labels(id);
+        if let Err(why) = advanced {
             self.pause(id, why, context);
         }
         let outcome = self.run(id).progress.take_outcome();
@@ -166,7 +173,17 @@ impl Workflows {
         context: &mut Context,
     ) {
         let (id, ended, ended_at) = (origin.run, outcome.is_some(), self.retention.stamp(context));
-        let Run { start, started_by, discarded, progress, .. } = self.run(id);
+        let run = self.live.get_mut(&id).expect("the run is live");
+        // An ended run is never replayed, so of its last action only the history's lines are kept.
+        if let (true, Phase::Running(running)) = (ended, &mut run.progress.phase) {
+            cause.iter().for_each(|cause| append_lines_of(cause, &mut self.history_lines));
+            for patch in running.execution.take_fresh_patches() {
+                append_lines_of(&<Write>::Occurred(Box::new(patch)), &mut self.history_lines);
+            }
+        }
+        let is_first = matches!(cause, Some(Write::Start(_)));
+        let history = run.history_write(is_first, &mut self.history_lines, context);
+        let Run { start, started_by, discarded, progress, .. } = &mut **run;
         let action = context
             .settings
             .trace
@@ -181,11 +198,11 @@ impl Workflows {
             Some(Write::Journal { position, result }) => Some((*position, result.succeeded)),
             _ => None,
         };
-        // An ended run is never replayed, so its last result need not be kept.
         let lines = cause.into_iter().chain(progress.rider.take().map(|it| *it));
         let mut writes: Writes =
             lines.filter(|it| !ended || matches!(it, Write::Start(_) | Write::Inherit(_))).collect();
         writes.iter().for_each(|line| progress.signals.note(line));
+        writes.insert(is_first.into(), history);
         if let Some(outcome) = outcome {
             let outcome = match &progress.reckoning {
                 Some(reckoning) => reckoning.check(outcome, &start.terms, &context.catalog),
@@ -217,6 +234,7 @@ impl Workflows {
         if self.shortages.waiting() > 0 && !run.progress.sent.iter().any(|sent| sent.is_put_off) {
             self.shortages.leave_lines(id);
         }
+        run.last_progress = context.now;
         let is_busy = run.is_busy(context);
         if !is_busy {
             run.idle_since = context.now;
@@ -258,6 +276,8 @@ impl Workflows {
             return;
         };
         let ending = run.progress.phase.ending().expect("a settled end is never rolled back");
+        self.census.count_end(run.start.workflow(), Standing::of_end(ending.outcome.as_ref().err()));
+        self.retention.index.new_rows += 1 + run.summary.labels.iter().count() as u64;
         for (client, _) in run.clients {
             context.respond(client, ending.clone().into_response());
         }

@@ -96,6 +96,7 @@ impl Workflows {
                     ancestors: Ancestors::of_children_of(start),
                     waiters: waiters.clone(),
                     wants_to_subscribe: is_long && !sent.is_subscribed,
+                    calls: vec![],
                 }))
             } else {
                 Kin::of_plain_step(id, original)

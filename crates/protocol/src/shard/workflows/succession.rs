@@ -36,7 +36,8 @@ impl Workflows {
         self.set_alarm(id);
         self.shortages.forget(id);
 
-        let lineage = Lineage { first: lineage.map_or(self.run(id).original, |it| it.first), predecessor: id };
+        let (first, started) = (lineage.map_or(self.run(id).original, |it| it.first), self.run(id).summary.started);
+        let lineage = Lineage { first, predecessor: id, started };
         let inheritance = Box::new(Inheritance { lineage, handover });
         let (successor, first_action) = (self.enter_run(&start, executor, context), executor.head().next_number);
         self.begin(successor, Some(&inheritance), context);

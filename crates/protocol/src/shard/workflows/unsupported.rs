@@ -10,6 +10,7 @@ use super::Workflows;
 use crate::{
     Event, Failure, HandlerId, RunId, ShardId,
     context::Context,
+    history::CallAttempts,
     message::{Handoff, LeaderMessage},
     shard::chain::next_hop,
 };
@@ -31,6 +32,8 @@ enum Cause {
     CannotResolve(String),
     /// The handler began, and its [`State`](crate::State) stopped it. Or the step is a child that waits for its parent.
     Refused(String),
+    /// Its call is slow or failing. That is no obstacle, and pauses nothing.
+    Calling(CallAttempts),
 }
 
 /// Why a chain is getting nowhere.
@@ -62,6 +65,10 @@ pub fn report_refusal(by: ShardId, chain: &Handoff, why: String, context: &mut C
     tell_home(by, chain, Cause::Refused(why), context);
 }
 
+pub fn report_attempts(by: ShardId, chain: &Handoff, attempts: CallAttempts, context: &mut Context) {
+    tell_home(by, chain, Cause::Calling(attempts), context);
+}
+
 fn tell_home(by: ShardId, chain: &Handoff, cause: Cause, context: &mut Context) {
     let (run, position, handler) = (chain.trail.run, chain.trail.position, next_hop(chain).handler);
     let refusal = Unsupported { run, position, handler, by, cause };
@@ -74,6 +81,7 @@ impl Workflows {
         let Some(sent) = run.progress.sent.iter_mut().find(|sent| sent.position == refusal.position) else { return };
         let (shard, step) = (&context.layout.shard(refusal.by).name, context.catalog.name_of(refusal.handler));
         let why = match refusal.cause {
+            Cause::Calling(attempts) => return sent.call = Some(Box::new((attempts, context.now))),
             Cause::Refused(why) => format!("on {shard}, `{step}` {why}"),
             Cause::CannotResolve(defect) => {
                 format!("the build that leads {shard} cannot learn what came of `{step}`: {defect}")

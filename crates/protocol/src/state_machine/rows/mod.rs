@@ -50,12 +50,17 @@ impl Rows {
         Rows { shard, changed, frozen, cache, pools, changed_pools, watch }
     }
 
-    fn unsaved(&self, key: &[u8]) -> Option<Option<Bytes>> {
+    pub(super) fn shard(&self) -> ShardId {
+        self.shard
+    }
+
+    /// With its label, if it has changed since the last checkpoint that is in the store.
+    pub fn unsaved(&self, key: &[u8]) -> Option<Option<Bytes>> {
         self.changed.get(key).or_else(|| self.frozen.as_ref()?.get(key)).map(owned)
     }
 
     /// Older first.
-    fn all_unsaved(&self) -> impl Iterator<Item = (&[u8], Option<&[u8]>)> {
+    pub(super) fn all_unsaved(&self) -> impl Iterator<Item = (&[u8], Option<&[u8]>)> {
         self.frozen.iter().flat_map(|frozen| frozen.iter()).chain(self.changed.iter())
     }
 

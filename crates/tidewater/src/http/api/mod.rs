@@ -20,6 +20,10 @@ use schemars::JsonSchema;
 use tidewater_protocol::frames::{Manifest, WorkflowManifest};
 
 pub(crate) use self::of_workers::WithWorkers;
+pub(super) use self::{
+    answers::checked,
+    body::{Body, Sent},
+};
 use self::{
     of_workers::Exposed,
     openapi::{Document, schema_of},
@@ -27,7 +31,7 @@ use self::{
 use super::{Ingress, Problem, parameters::NoParameters};
 use crate::{Client, Handler, Signal, Value, Workflow};
 
-const LARGEST_BODY_BYTES: usize = 64 << 10;
+pub(super) const LARGEST_BODY_BYTES: usize = 64 << 10;
 
 /// A [`Value`] that can describe itself in the OpenAPI document. Derive `schemars::JsonSchema` beside serde's traits.
 pub trait Json: Value + JsonSchema + Send + Sync {}

@@ -2,8 +2,11 @@
 
 pub mod backup;
 pub mod reshaping;
+pub(super) mod run_reports;
 pub(super) mod runs;
+pub(crate) mod search;
 pub(super) mod services;
+pub(super) mod trouble;
 pub(super) mod watching;
 pub(super) mod workers;
 
@@ -26,7 +29,13 @@ pub fn owns(path: &str) -> bool {
     watching::owns(path)
         || matches!(
             path,
-            "/v1/cluster" | "/v1/recoveries" | "/v1/counters" | "/v1/runs" | "/v1/services" | "/v1/workers"
+            "/v1/cluster"
+                | "/v1/recoveries"
+                | "/v1/counters"
+                | "/v1/runs"
+                | "/v1/services"
+                | "/v1/trouble"
+                | "/v1/workers"
         )
         || ["/v1/cluster/", "/v1/shards/", "/v1/runs/", "/v1/machines/"].iter().any(|prefix| path.starts_with(prefix))
 }
@@ -37,6 +46,7 @@ pub fn routes(ingress: Ingress) -> Router {
         .route("/v1/recoveries", get(recoveries))
         .route("/v1/counters", get(counters))
         .route("/v1/services", get(services::list))
+        .route("/v1/trouble", get(trouble::trouble))
         .route("/v1/workers", get(workers::workers))
         .route("/v1/shards/{service}/{number}/override", post(override_shard))
         .merge(backup::routes())

@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_protocol::frames::ServiceManifest;
 
 use super::Operator;
+use crate::{ClientError, http::Problem};
 
 /// `GET /v1/services`
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,7 +31,8 @@ pub struct ServiceReport {
     pub effects: Vec<String>,
 }
 
-pub(super) async fn list(Operator(client): Operator) -> Json<ServicesReport> {
+pub(super) async fn list(Operator(client): Operator) -> Result<Json<ServicesReport>, Problem> {
+    client.node().catch_up().await.map_err(ClientError::from)?;
     let catalog = client.node().catalog();
     let services = client.layout().services[1..].iter().map(|service| {
         let ServiceManifest { workflows, handlers, effects, .. } = catalog.manifest_of(&service.name);
@@ -48,5 +50,5 @@ pub(super) async fn list(Operator(client): Operator) -> Json<ServicesReport> {
             effects: effects.into_keys().collect(),
         }
     });
-    Json(ServicesReport { services: services.collect() })
+    Ok(Json(ServicesReport { services: services.collect() }))
 }

@@ -12,7 +12,7 @@ use prometheus_client::{
 };
 use tidewater_protocol::{HealthFault, Layout, NodeId, ShardStatus};
 
-use super::Operator;
+use super::{Operator, work_metrics::Work};
 use crate::{Answers, Counters, http::Problem};
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
@@ -70,9 +70,10 @@ struct Scrape {
 
 pub(super) async fn metrics(Operator(client): Operator) -> Result<impl IntoResponse, Problem> {
     let (nodes, shards) = try_join(client.counters(), client.inspect()).await?;
+    let work = Work::gather(&client, &shards).await;
     let scrape = Scrape::new(client.layout(), nodes, shards);
     // At hundreds of nodes this takes milliseconds, which the requests on this thread must not wait for.
-    let body = tokio::task::spawn_blocking(|| scrape.text()).await.expect("writing metrics does not panic");
+    let body = tokio::task::spawn_blocking(|| scrape.text(work)).await.expect("writing metrics does not panic");
     Ok(([(header::CONTENT_TYPE, OPEN_METRICS)], body))
 }
 
@@ -94,9 +95,10 @@ impl Scrape {
         Scrape { nodes: labels.zip(nodes).collect(), unwell, shards: shards.into_iter().map(labelled).collect() }
     }
 
-    fn text(self) -> String {
+    fn text(self, work: Work) -> String {
         let (mut registry, mut body) = (Registry::with_prefix("tidewater"), String::new());
         registry.register_collector(Box::new(self));
+        registry.register_collector(Box::new(work));
         text::encode(&mut body, &registry).expect("a string takes whatever is written to it");
         body
     }

@@ -6,6 +6,7 @@ mod health;
 mod metrics;
 pub mod stages;
 pub mod timeline;
+mod work_metrics;
 
 use axum::{Json, Router, routing::get};
 use serde_json::{Value, json};

@@ -68,7 +68,9 @@ pub(super) async fn timeline(
     Operator(client): Operator,
     path: Result<Path<(String, String, String)>, PathRejection>,
 ) -> Result<Json<TimelineReport>, Problem> {
-    let (Path((service, name, id)), layout) = (path?, client.layout());
+    let Path((service, name, id)) = path?;
+    client.learn_of(&service).await?;
+    let layout = client.layout();
     let home = layout.shard_of(&service, &id).ok_or(ClientError::NotFound)?;
     let at_home = beats(&client, home, TimelineOf::Workflow { workflow: HandlerId::of(&service, &name), id }).await?;
     let (_, start) = at_home.first().ok_or_else(|| Problem::not_found(NO_TIMELINE))?;

@@ -1,0 +1,146 @@
+//! The stored form of a history. It has no values but the run's input and output, which its ending has anyway.
+
+use std::borrow::Cow;
+
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use super::{Labels, StepOutcome};
+use crate::{
+    Awaitable, HandlerId, Occurrence, Point, Purpose, WallTime, application::shorten, codec, state_machine::Write,
+};
+
+/// Of a label's value, a reason or an id. A history may have ten thousand of them.
+pub const TEXT_BYTES: usize = 200;
+
+pub(super) fn short(text: &str) -> Cow<'_, str> {
+    if text.len() <= TEXT_BYTES { text.into() } else { shorten(text.into(), TEXT_BYTES).into() }
+}
+
+/// Logs and rows store it, so variants may only be appended.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Line<'a> {
+    /// When the workflow's first run began. For that run, it also stands for a `Time`.
+    Started(WallTime),
+    /// Of the lines that follow, by the clock of the home's leader.
+    Time(WallTime),
+    Label(&'a str, &'a str),
+    /// A chain, whose steps take the next positions.
+    Sent(SmallVec<[HandlerId; 10]>),
+    /// The chain at this position came back. `failure` is that of the step after those that succeeded.
+    Returned {
+        position: u32,
+        succeeded: u32,
+        failure: Option<(StepOutcome, Cow<'a, str>)>,
+    },
+    /// The step at this position is a workflow. One that cancels it names the step that waited for it.
+    Child {
+        position: u32,
+        id: &'a str,
+        purpose: Purpose,
+        awaited_at: Option<u32>,
+    },
+    Attempts(CallAttempts),
+    /// What a kill found had become of a step.
+    Closed {
+        position: u32,
+        outcome: StepOutcome,
+        reason: Option<&'a str>,
+    },
+    Signal {
+        name: Cow<'a, str>,
+        id: Cow<'a, str>,
+    },
+    Timer,
+    Patched(Cow<'a, str>),
+    Cancelled {
+        by_parent: bool,
+    },
+    Killed,
+    Continued,
+    RolledBack(Rollback),
+}
+
+/// How an outside call has gone, if that is not simply one attempt with a quick answer.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CallAttempts {
+    /// Of its step.
+    pub position: u32,
+    /// A `resolve` counts too.
+    pub attempts: u32,
+    pub last_error: Option<String>,
+}
+
+/// One time that a run's work was discarded.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Rollback {
+    pub attempt: u8,
+    pub at: WallTime,
+    /// `None` if the home heard only that some work of the attempt was discarded.
+    pub lost: Option<Point>,
+}
+
+impl Line<'_> {
+    pub fn append_to(&self, lines: &mut Vec<u8>) {
+        codec::append(self, lines);
+    }
+
+    /// Up to the first that cannot be decoded. [`RunHistory::read`](super::RunHistory::read) reports such a line.
+    pub fn all_in(lines: &[u8]) -> impl Iterator<Item = Line<'_>> {
+        codec::decode_all(lines).map_while(Result::ok)
+    }
+}
+
+/// Appends what a history keeps of one write of a journal, which may be nothing.
+pub fn append_lines_of<B: AsRef<[u8]>>(write: &Write<B>, lines: &mut Vec<u8>) {
+    let line = match write {
+        Write::History(logged) => return lines.extend_from_slice(logged.as_ref()),
+        Write::Chain { steps, .. } => Line::Sent(SmallVec::from_slice(steps)),
+        Write::Journal { position, result } => {
+            let failure = result.outcome.as_ref().err().map(|it| (StepOutcome::of_failure(it), short(it.reason())));
+            Line::Returned { position: *position, succeeded: result.succeeded, failure }
+        }
+        Write::Occurred(occurrence) => match &**occurrence {
+            Occurrence::Signal { name, id, .. } => Line::Signal { name: short(name), id: short(id) },
+            Occurrence::Granted { awaitable: Awaitable::Alarm(_), .. } => Line::Timer,
+            Occurrence::Patched { name, .. } => Line::Patched(short(name)),
+            Occurrence::Cancelled { by } => Line::Cancelled { by_parent: by.is_some() },
+            _ => return,
+        },
+        Write::Inherit(_) => Line::Continued,
+        _ => return,
+    };
+    line.append_to(lines);
+}
+
+/// What a search goes by.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Summary {
+    /// `None` for a run that began in folder format 13.
+    pub started: Option<WallTime>,
+    /// The time of its last action.
+    pub latest: Option<WallTime>,
+    pub labels: Labels,
+}
+
+impl Summary {
+    pub fn of(lines: &[u8]) -> Summary {
+        let mut summary = Summary::default();
+        Line::all_in(lines).for_each(|line| summary.note(&line));
+        summary
+    }
+
+    pub fn note(&mut self, line: &Line) {
+        match *line {
+            Line::Started(time) => (self.started, self.latest) = (Some(time), Some(time)),
+            Line::Time(time) => self.latest = Some(time),
+            Line::Label(name, value) => _ = self.labels.set(name, value),
+            _ => {}
+        }
+    }
+
+    /// Where the run stands in a search: at its end if it has one, and until then at its start.
+    pub fn time(&self, has_ended: bool) -> WallTime {
+        if has_ended { self.latest } else { self.started }.unwrap_or(0)
+    }
+}

@@ -1,0 +1,84 @@
+//! The lines of a run's [history](crate::history) that do not follow from its journal, which its home logs with each action.
+
+use bytes::Bytes;
+
+use super::{Run, Workflows, backlog};
+use crate::{
+    RunId,
+    application::shorten,
+    context::Environment,
+    history::{Line, Rollback, RunHistory, Summary, TEXT_BYTES, append_lines_of},
+    state_machine::{Head, Origin, Write},
+};
+
+impl Workflows {
+    /// After the run's code has run, and before that action is logged.
+    pub(super) fn note_labels(&mut self, id: RunId) {
+        let Run { progress, summary, .. } = &mut **self.live.get_mut(&id).expect("the run is live");
+        let Some(labels) = progress.phase.execution().and_then(|execution| execution.take_labels()) else { return };
+        for (name, value) in labels.iter().filter(|(name, value)| summary.labels.set(name, value)) {
+            Line::Label(name, value).append_to(&mut self.history_lines);
+        }
+    }
+}
+
+impl Run {
+    /// The write for the action that is being logged, with the `lines` that have been noted for it.
+    pub(super) fn history_write(&mut self, is_first: bool, lines: &mut Vec<u8>, env: &Environment) -> Write {
+        let (now, noted) = (env.wall_time(), lines.len());
+        let mut stamp = |line: Line| {
+            self.summary.note(&line);
+            line.append_to(lines);
+        };
+        match self.progress.lineage {
+            None if is_first => stamp(Line::Started(now)),
+            Some(lineage) if is_first && let Some(started) = lineage.started => {
+                stamp(Line::Started(started));
+                stamp(Line::Time(now));
+            }
+            _ => stamp(Line::Time(now)),
+        }
+        lines.rotate_left(noted);
+        while let unlogged @ 1.. = self.discarded & !self.logged_rollbacks {
+            let attempt = unlogged.trailing_zeros() as u8;
+            let bit = Origin::attempt_bit(attempt);
+            let known = self.losses.iter().find(|it| Origin::attempt_bit(it.attempt) == bit);
+            Line::RolledBack(known.copied().unwrap_or(Rollback { attempt, at: now, lost: None })).append_to(lines);
+            self.logged_rollbacks |= bit;
+        }
+        let journaled = self.progress.journaled_digest.steps;
+        for sent in self.progress.sent.iter().rev().take_while(|sent| sent.position >= journaled) {
+            if let Some(child) = sent.command.child_step() {
+                let (position, id) = (sent.position, &shorten(child.id, TEXT_BYTES));
+                Line::Child { position, id, purpose: child.purpose, awaited_at: child.awaited_at }.append_to(lines);
+            }
+        }
+        let write = Write::History(Bytes::copy_from_slice(lines));
+        lines.clear();
+        write
+    }
+
+    /// Before a replay. A rollback that was in a discarded action is thereby logged again with the next.
+    pub(super) fn recall_history(&mut self, journal: &[backlog::Line]) {
+        (self.summary, self.logged_rollbacks) = (Summary::default(), 0);
+        let logged =
+            journal.iter().filter_map(|(write, _)| if let Write::History(it) = write { Some(it) } else { None });
+        for line in logged.flat_map(|lines| Line::all_in(lines)) {
+            self.summary.note(&line);
+            if let Line::RolledBack(rollback) = line {
+                self.logged_rollbacks |= Origin::attempt_bit(rollback.attempt);
+                self.losses.extend(self.losses.iter().all(|known| known.lost != rollback.lost).then_some(rollback));
+            }
+        }
+        self.discarded |= self.logged_rollbacks;
+    }
+
+    /// For a run that is in memory.
+    pub(super) fn history(&self, id: RunId, head: &Head) -> RunHistory {
+        let mut lines = vec![];
+        backlog::journal_of(head, id).iter().for_each(|(write, _)| append_lines_of(write, &mut lines));
+        let calls = self.progress.sent.iter().filter_map(|sent| sent.call.as_deref());
+        calls.for_each(|(call, _)| Line::Attempts(call.clone()).append_to(&mut lines));
+        RunHistory { input: self.start.input.clone(), output: None, lines: lines.into() }
+    }
+}

@@ -1,0 +1,198 @@
+//! One shard's page of a search. Like any answer, it shows only what is durable.
+//!
+//! Runs in memory are looked through, and the others are found by [the index](crate::state_machine::run_index). Each source
+//! gives a bounded number of candidates, and the page ends where the first of them was cut short.
+
+use std::{cmp::Reverse, collections::BTreeMap};
+
+use bytes::Bytes;
+
+use super::{
+    Workflows,
+    eviction::is_open,
+    listing::{report_ended, summarise_evicted},
+};
+use crate::{
+    Response, RunId, ShardRequest, Slots, Unavailable,
+    application::KEY_BYTES,
+    codec,
+    context::{Context, Environment},
+    history::{Position, Search, Standing, Summary},
+    message::ClientId,
+    shard::executor::{Executor, Then},
+    speculation::Tag,
+    state_machine::{Aging, Candidates, EndedRun, Start, StateMachine, Stored, is_past_signal, key_after},
+};
+
+const PAGE_BYTES: usize = 64 << 10;
+/// Beyond a page's limit, for those that turn out not to be wanted.
+const SPARE_CANDIDATES: usize = 400;
+/// What reading an ending counts for in a slice, besides one for each so many of its bytes.
+const UNITS_OF_A_READ: usize = 15;
+const BYTES_OF_A_UNIT: usize = 512;
+
+/// The evicted run with this key can be listed only from memory.
+struct MustReload(Bytes);
+
+impl Workflows {
+    pub fn search(
+        &mut self,
+        client: ClientId,
+        search: Box<Search>,
+        open: Slots,
+        executor: &mut Executor,
+        context: &mut Context,
+    ) {
+        // Only its replay tells whether a run is paused.
+        if search.wants_any(false) && !self.backlog.is_empty() {
+            return executor.ask_again_soon(client, ShardRequest::List(search), context);
+        }
+        let mut tag = Tag::from(executor.fresh_point(context));
+        let response = match self.page(&search, &mut tag, executor.state_machine(), context) {
+            Ok(page) => page,
+            Err(_) if !self.has_room_to_reload(context) => Response::Unavailable(Unavailable::Full),
+            Err(MustReload(key)) => {
+                if is_open(&key, open, executor, context) {
+                    self.reload(&key, executor, context).into_iter().for_each(|id| self.run(id).pin(context));
+                }
+                return executor.ask_again_soon(client, ShardRequest::List(search), context);
+            }
+        };
+        let request = Some(ShardRequest::List(search));
+        executor.wait(tag, false, Then::Respond { client, response, request }, context);
+    }
+
+    fn page(
+        &mut self,
+        search: &Search,
+        tag: &mut Tag,
+        state_machine: &StateMachine,
+        context: &mut Context,
+    ) -> Result<Response, MustReload> {
+        let limit = usize::from(search.limit.clamp(1, Search::MOST));
+        let mut candidates = self.stored_candidates(search, limit + SPARE_CANDIDATES, state_machine, context);
+        let in_memory = self.found_in_memory(search, limit + 1, context);
+        let stored = std::mem::take(&mut candidates.found).into_iter().map(|position| (position, None));
+        // A run whose end has just settled is in both places.
+        let all: BTreeMap<Position, Option<RunId>> = stored.chain(in_memory).collect();
+
+        let (mut runs, mut bytes, mut units) = (vec![], 0, 0);
+        let (mut next, mut passed) = (candidates.complete_through.clone(), None);
+        for (position, live) in all {
+            if candidates.complete_through.as_ref().is_some_and(|last| position > *last) {
+                break;
+            } else if passed.is_some()
+                && (runs.len() == limit || bytes >= PAGE_BYTES || units >= context.settings.slice_units)
+            {
+                next = passed;
+                break;
+            }
+            let report = match live.ok_or_else(|| state_machine.stored(&position.key, &mut context.store)) {
+                Ok(id) => {
+                    tag.merge(&self.live[&id].progress.tag);
+                    Some(self.summarise(id, context))
+                }
+                Err(Stored::Evicted(run)) => match summarise_evicted(&run, &mut units, state_machine, context) {
+                    None if passed.is_none() => return Err(MustReload(position.key)),
+                    None => {
+                        next = passed;
+                        break;
+                    }
+                    report => report,
+                },
+                Err(Stored::Ended(run)) => {
+                    units += UNITS_OF_A_READ + run.size() / BYTES_OF_A_UNIT;
+                    Some(report_ended(&position.key, &run, context))
+                }
+                Err(Stored::Nothing(_)) => {
+                    units += UNITS_OF_A_READ;
+                    None
+                }
+            };
+            let report = report.filter(|run| {
+                run.position == position
+                    && search.wants_standing(run.standing(), run.detail())
+                    && search.wants_run(position.time.0, &position.key, &run.labels)
+            });
+            bytes += report.as_ref().map_or(0, codec::size);
+            runs.extend(report);
+            passed = Some(position);
+        }
+        self.slice.spend(units, context);
+        let children = context.layout.children(self.shard, state_machine.head.share.depth).collect();
+        Ok(Response::Runs { runs, next: next.map(Box::new), children })
+    }
+
+    /// The first `most`, in no order.
+    fn found_in_memory(&self, search: &Search, most: usize, env: &Environment) -> Vec<(Position, Option<RunId>)> {
+        let found = self.live.iter().filter(|(_, run)| !run.progress.phase.has_left()).filter_map(|(&id, run)| {
+            let (time, key) = (run.summary.time(run.progress.phase.has_ended()), &run.start.key);
+            let is_wanted = search.wants_run(time, key, &run.summary.labels)
+                && search.wants_standing(run.progress.standing(), search.standing.and_then(|_| run.detail(env)));
+            is_wanted.then_some((Reverse(time), key, id))
+        });
+        let mut found: Vec<_> = found.collect();
+        if found.len() > most {
+            found.select_nth_unstable(most);
+        }
+        found.into_iter().take(most).map(|(time, key, id)| (Position::new(time.0, key.clone()), Some(id))).collect()
+    }
+
+    fn stored_candidates(
+        &self,
+        search: &Search,
+        most: usize,
+        state_machine: &StateMachine,
+        context: &mut Context,
+    ) -> Candidates {
+        if let Some(id) = &search.id {
+            return Candidates { found: with_id(id, search, state_machine, context), complete_through: None };
+        }
+        let may_be_paused = search.checks_sleepers && search.wants_standing(Standing::Paused, None);
+        let is_wanted = |kind: Standing| match kind.has_ended() {
+            true => search.wants_standing(kind, None),
+            false => search.wants_standing(kind, Some(Standing::Sleeping)) || may_be_paused,
+        };
+        let (head, slots) = (&state_machine.head, state_machine.slots(&context.layout));
+        let mut candidates = state_machine.rows.search_index((search, slots), is_wanted, most, &mut context.store);
+        let kept_for = head.aging.retention(&context.settings).saturating_add(2 * Aging::MOST_UNLOGGED);
+        let has_unindexed =
+            head.resident.index.unindexed_through.is_some_and(|age| self.age(context) <= age.saturating_add(kept_for));
+        if has_unindexed && search.wants_any(true) && search.labels.is_empty() && search.since == 0 {
+            add_unindexed(&mut candidates, search, state_machine, context);
+        }
+        candidates
+    }
+}
+
+fn with_id(id: &str, search: &Search, state_machine: &StateMachine, context: &mut Context) -> Vec<Position> {
+    let (slots, store) = (state_machine.slots(&context.layout), &mut context.store);
+    let workflows = search.workflow.map_or_else(|| state_machine.rows.workflows(store), |workflow| vec![workflow]);
+    let keys = workflows.into_iter().filter(|_| id.len() <= KEY_BYTES).map(|workflow| Start::key(workflow, id));
+    let position = |key: Bytes| {
+        let is_own = !is_past_signal(&key) && state_machine.rows.has_in(slots, &key, store);
+        let (summary, has_ended) = match is_own.then(|| state_machine.stored(&key, store))? {
+            Stored::Nothing(_) => return None,
+            Stored::Evicted(run) => (run.sleep.summary, false),
+            Stored::Ended(run) => (Summary::of(&run.history), true),
+        };
+        let time = summary.time(has_ended);
+        search.wants_run(time, &key, &summary.labels).then(|| Position::new(time, key))
+    };
+    keys.filter_map(position).collect()
+}
+
+/// Endings of format 13 have no time. So they come last, in the order of their keys, which is how they are stored.
+fn add_unindexed(candidates: &mut Candidates, search: &Search, state_machine: &StateMachine, context: &mut Context) {
+    if candidates.complete_through.as_ref().is_some_and(|last| last.time.0 > 0) {
+        return;
+    }
+    let prefix = search.workflow.map_or(Start::KEYS.into(), |workflow| Start::key(workflow, ""));
+    let after = search.after.as_ref().filter(|after| after.time.0 == 0).map(|after| key_after(&after.key));
+    let (first, slots) = (after.unwrap_or_default().max(prefix.to_vec()), state_machine.slots(&context.layout));
+    let (rows, unread) = state_machine.rows.page(slots, &prefix, &first, 8 * PAGE_BYTES, &mut context.store);
+    let unindexed = rows.into_iter().filter(|(key, row)| EndedRun::is_without_history(key, row));
+    candidates.found.extend(unindexed.map(|(key, _)| Position::new(0, key)));
+    // The key to go on from is the last one read, and one more byte.
+    unread.into_iter().for_each(|key| candidates.stop_at(Position::new(0, key.slice(..key.len() - 1))));
+}

@@ -1,0 +1,122 @@
+//! Finding runs, wherever they are kept.
+
+use tidewater_protocol::{
+    Growth, HandlerId, NodeId, Part, codec,
+    history::{Position, Standing},
+};
+
+use super::*;
+
+const RUNS: usize = 36;
+
+/// By its remainder of three, each run succeeds, fails or sleeps. They are started in the order of their ids.
+fn fill(cluster: &mut Cluster, runs: std::ops::Range<usize>) {
+    for number in runs {
+        let last = [Sleep(0), Fail, Listen][number % 3].clone();
+        begin(cluster, &number.to_string(), vec![label("half", number % 2), label("fifth", number % 5), last]);
+    }
+}
+
+#[track_caller]
+fn finds(cluster: &mut Cluster, search: Search, is_wanted: impl Fn(&usize) -> bool) {
+    let wanted: Vec<_> = (0..RUNS).rev().filter(is_wanted).map(|number| number.to_string()).collect();
+    assert_eq!(found(cluster, Search { limit: 4, ..search }), wanted);
+}
+
+fn in_state(standing: Standing) -> Search {
+    Search { standing: Some(standing), ..Search::default() }
+}
+
+#[test]
+fn every_filter_finds_its_runs_newest_first_whether_they_are_stored_unsaved_or_in_memory() {
+    let (mut cluster, _) = start(Settings::default());
+    fill(&mut cluster, 0..RUNS / 2);
+    cluster.run_for(12 * SECOND);
+    fill(&mut cluster, RUNS / 2..RUNS);
+    let cluster = &mut cluster;
+
+    finds(cluster, in_state(Standing::Sleeping), |number| number % 3 == 2);
+    finds(cluster, Search::default(), |_| true);
+    finds(cluster, in_state(Standing::Failed), |number| number % 3 == 1);
+    finds(cluster, in_state(Standing::Paused), |_| false);
+    finds(cluster, labelled("half", "1"), |number| number % 2 == 1);
+    finds(cluster, Search { has_ended: Some(true), ..labelled("fifth", "0") }, |number| {
+        number % 5 == 0 && number % 3 < 2
+    });
+    let both = vec![("half".into(), "0".into()), ("fifth".into(), "2".into())];
+    finds(cluster, Search { labels: both, ..Search::default() }, |number| number % 10 == 2);
+    let [since, until] = ["7", "25"].map(|id| read(cluster, id).0.position.time.0);
+    finds(cluster, Search { since, after: Some(Position::end_of(until)), ..Search::default() }, |number| {
+        (7..25).contains(number)
+    });
+    for id in [0, 2, RUNS - 2, RUNS - 1, RUNS] {
+        finds(cluster, Search { id: Some(id.to_string()), ..Search::default() }, |number| *number == id);
+    }
+
+    Role(OTHER, "3").start(cluster, &vec![]);
+    assert_eq!(found(cluster, Search { id: Some("3".into()), ..Search::default() }), ["3", "3"]);
+    finds(cluster, Search { workflow: Some(HandlerId::of("home", "other")), ..Search::default() }, |number| {
+        *number == 3
+    });
+}
+
+#[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
+fn pages_have_each_of_thousands_of_runs_once_and_a_rare_one_is_found_with_few_reads() {
+    let (mut cluster, _) = start(Settings::default());
+    begin(&mut cluster, "rare", vec![label("who", "ada"), Fail]);
+    for batch in 0..2 {
+        cluster.run_for(12 * SECOND);
+        let start = |number: usize| {
+            [PLAN, OTHER][number % 2].start(cluster.layout(), &format!("{batch}-{number}"), &vec![], Until::Ended)
+        };
+        cluster.ask_all(&(0..1_500).map(start).collect::<Vec<_>>());
+    }
+    let mut all = found(&mut cluster, Search { limit: 70, ..in_state(Standing::Succeeded) });
+    all.sort();
+    assert!(all.len() == 3_000 && all.is_sorted_by(|one, next| one < next), "{} runs", all.len());
+
+    let before = cluster.store_lookups(HOME);
+    for search in
+        [labelled("who", "ada"), in_state(Standing::Failed), Search { id: Some("rare".into()), ..Search::default() }]
+    {
+        assert_eq!(found(&mut cluster, search), ["rare"]);
+    }
+    assert!(cluster.store_lookups(HOME) - before < 10);
+}
+
+#[test]
+fn sleepers_are_found_and_counted_once_through_a_split_and_a_power_cut() {
+    let (mut cluster, _) = start(Settings::default());
+    fill(&mut cluster, 0..RUNS);
+    cluster.run_for(2 * SECOND);
+    cluster.grow(&Growth { shards: [("home".into(), 4)].into(), ..Growth::default() }, NodeId(0)).unwrap();
+    let began = cluster.now();
+    while cluster.now() < began + 6 * SECOND {
+        finds(&mut cluster, Search::default(), |_| true);
+    }
+    stage::cut_power(&mut cluster);
+    cluster.insist(&PLAN.signal(cluster.layout(), "2", &WORD, "first", &"go".into())).unwrap();
+    cluster.run_for(SECOND);
+
+    let homes = cluster.layout().service("home").unwrap().shards.clone();
+    let sleeping = (HandlerId::of("home", "plan"), Standing::Sleeping);
+    let counts: Vec<_> = homes.into_iter().map(|home| activity(&mut cluster, home).runs[&sleeping]).collect();
+    assert!(counts.iter().sum::<u64>() == RUNS as u64 / 3 - 1 && counts[1..] != [0; 3], "{counts:?}");
+    finds(&mut cluster, in_state(Standing::Sleeping), |number| number % 3 == 2 && *number > 2);
+}
+
+#[test]
+fn a_history_and_its_rows_of_the_index_expire_with_the_outcome() {
+    let (mut cluster, _) = start(Settings { retention: 10 * SECOND, ..Settings::default() });
+    begin(&mut cluster, "one", vec![label("who", "ada"), Sleep(3), Buy(true)]);
+    let rows = |cluster: &mut Cluster| -> usize {
+        let (_, parts) =
+            cluster.back_up(|_| ()).unwrap().into_iter().find(|(capture, _)| capture.shard == HOME).unwrap();
+        parts.iter().map(|part| if let Ok(Part::Stored(rows)) = codec::decode(part) { rows.len() } else { 0 }).sum()
+    };
+    cluster.run_for(12 * SECOND);
+    assert_eq!((found(&mut cluster, labelled("who", "ada")).len(), rows(&mut cluster)), (1, 3));
+    cluster.run_for(15 * SECOND);
+    assert_eq!((found(&mut cluster, Search::default()).len(), rows(&mut cluster)), (0, 0));
+}

@@ -1,0 +1,265 @@
+//! `GET /v1/runs`: asks each shard for its page of a search, and merges the pages.
+
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use axum::Json;
+use futures_util::future::join_all;
+use jiff::{Span, SpanRelativeTo, Timestamp, civil, tz::TimeZone};
+use serde::{Deserialize, de::value::StrDeserializer};
+use tidewater_protocol::{
+    HandlerId, Request, Response, ServiceLayout, ShardId, ShardRequest, WallTime, codec,
+    history::{Labels, Position, Search, Standing},
+};
+use tokio::time::timeout;
+
+use super::{OperatorWith, run_reports::WorkflowsReport};
+use crate::{Client, ClientError, Failure, http::Problem};
+
+const USUAL_LIMIT: u16 = 100;
+/// For a shard whose service has no workflow in this build. It seldom has runs, so a search goes on without it.
+const SHORT_WAIT: Duration = Duration::from_millis(500);
+
+/// Which runs to find. A run must pass every filter that is given.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct RunFilter {
+    /// The id that it was started under, in any workflow.
+    pub id: Option<String>,
+    /// Its service and name, such as `orders/place`.
+    pub workflow: Option<String>,
+    /// Its state.
+    pub state: Option<Standing>,
+    /// Whether it has ended.
+    pub ended: Option<bool>,
+    /// Names and values. The search is quickest if the first is the rarest.
+    pub labels: Vec<(String, String)>,
+    /// The earliest time of its end or, if it has none, of its start.
+    pub since: Option<SystemTime>,
+    /// That time must be before this one.
+    pub until: Option<SystemTime>,
+    /// The most runs on a page: 100 by default, and at most 1,000.
+    pub limit: Option<u16>,
+    /// The `next` of the page before.
+    pub from: Option<String>,
+    /// Whether a search for paused runs also replays every sleeping run, to see if it still fits the code.
+    pub check_sleepers: bool,
+}
+
+fn refusal(why: impl Into<String>) -> ClientError {
+    ClientError::Refused(Failure::new(why))
+}
+
+fn no_such_workflow(name: &str) -> ClientError {
+    refusal(format!("no workflow is named `{name}`; write it as SERVICE/NAME, as `services` lists them"))
+}
+
+fn unix_micros(time: SystemTime) -> WallTime {
+    time.duration_since(UNIX_EPOCH).unwrap_or_default().as_micros().try_into().unwrap_or(WallTime::MAX)
+}
+
+impl RunFilter {
+    fn to_search(&self) -> Result<Search, ClientError> {
+        let from = self.from.as_ref().map(|text| {
+            let position = hex::decode(text).ok().and_then(|bytes| codec::decode::<Position>(&bytes).ok());
+            position.ok_or_else(|| refusal("`from` must be the `next` of an earlier page"))
+        });
+        let workflow = self.workflow.as_ref().and_then(|name| name.split_once('/'));
+        Ok(Search {
+            workflow: workflow.map(|(service, name)| HandlerId::of(service, name)),
+            id: self.id.clone(),
+            has_ended: self.ended,
+            standing: self.state,
+            labels: self.labels.clone(),
+            // A run whose time is not known has the time zero, and passes no filter by time.
+            since: self.since.map_or(0, unix_micros).max(self.since.or(self.until).is_some().into()),
+            after: from.transpose()?.max(self.until.map(|until| Position::end_of(unix_micros(until)))),
+            limit: self.limit.unwrap_or(USUAL_LIMIT).clamp(1, Search::MOST),
+            checks_sleepers: self.check_sleepers,
+        })
+    }
+
+    /// The shards to ask first. Each names those that have been split from it.
+    fn roots(&self, client: &Client) -> Result<Vec<ShardId>, ClientError> {
+        let layout = client.layout();
+        let services = match &self.workflow {
+            None => &layout.services[1..],
+            Some(name) => {
+                let service = name.split_once('/').and_then(|(service, _)| layout.service(service));
+                let service = service.filter(|it| it.shards[0] != ShardId::COORDINATOR);
+                std::slice::from_ref(service.ok_or_else(|| no_such_workflow(name))?)
+            }
+        };
+        let roots = |service: &ServiceLayout| match &self.id {
+            Some(id) => Vec::from_iter(layout.address_of(&service.name, id).map(|(root, _)| root)),
+            None => service.shards[..service.roots].to_vec(),
+        };
+        Ok(services.iter().flat_map(roots).collect())
+    }
+}
+
+impl Client {
+    /// One page of the runs that pass the filter, newest first. Each comes once, even while shards split. But a run that ends
+    /// moves to the front, so pages that are being read may miss it.
+    pub async fn runs(&self, filter: &RunFilter) -> Result<WorkflowsReport, ClientError> {
+        match filter.workflow.as_ref().and_then(|name| name.split_once('/')) {
+            Some((service, _)) => self.learn_of(service).await?,
+            None => self.node().catch_up().await?,
+        }
+        let (search, catalog, mut shards) = (filter.to_search()?, self.node().catalog(), filter.roots(self)?);
+        let (mut runs, mut ends, mut silent) = (vec![], vec![], vec![]);
+        // A child is asked only after its parent has named it. Asked at once, both could answer without the runs that move.
+        while !shards.is_empty() {
+            let (search, catalog) = (&search, &catalog);
+            let ask = |shard| async move {
+                let page = self.ask(Request::Shard(shard, ShardRequest::List(search.clone().into())));
+                let is_home =
+                    !self.layout().has_shard(shard) || catalog.runs_workflows(&self.layout().service_of(shard).name);
+                (
+                    shard,
+                    if is_home { Some(page.await) } else { timeout(SHORT_WAIT, page).await.ok().filter(Result::is_ok) },
+                )
+            };
+            for (shard, page) in join_all(std::mem::take(&mut shards).into_iter().map(ask)).await {
+                match page.transpose()? {
+                    Some(Response::Runs { runs: found, next, children }) => {
+                        runs.extend(found);
+                        ends.extend(next.map(|next| *next));
+                        shards.extend(children);
+                    }
+                    Some(Response::Answer(Err(failure))) => return Err(ClientError::Refused(failure)),
+                    Some(_) => return Err(ClientError::Mismatch),
+                    None => silent.push(self.layout().shard(shard).name.clone()),
+                }
+            }
+        }
+        runs.sort_unstable_by(|one, other| one.position.cmp(&other.position));
+        let limit = usize::from(search.limit);
+        let next = ends.into_iter().chain((runs.len() > limit).then(|| runs[limit - 1].position.clone())).min();
+        runs.retain(|run| next.as_ref().is_none_or(|last| run.position <= *last));
+        // A workflow that this build lacks may still have runs.
+        let found_nothing = runs.is_empty() && next.is_none() && filter.from.is_none();
+        if let Some(name) = filter.workflow.as_ref().filter(|name| found_nothing && catalog.id_of(name).is_none()) {
+            return Err(no_such_workflow(name));
+        }
+        let next = next.map(|next| hex::encode(codec::encode(&next)));
+        Ok(WorkflowsReport { workflows: runs.into_iter().map(Into::into).collect(), next, silent })
+    }
+}
+
+pub(super) async fn list(
+    OperatorWith(client, parameters): OperatorWith<Vec<(String, String)>>,
+) -> Result<Json<WorkflowsReport>, Problem> {
+    match client.runs(&read_filter(&parameters).map_err(Problem::bad_request)?).await {
+        Err(ClientError::Refused(why)) => Err(Problem::bad_request(why.to_string())),
+        page => Ok(Json(page?)),
+    }
+}
+
+fn read_filter(parameters: &[(String, String)]) -> Result<RunFilter, String> {
+    let is_unfiltered = parameters.iter().all(|(name, _)| name == "limit" || name == "from");
+    let mut filter = RunFilter { ended: is_unfiltered.then_some(false), ..RunFilter::default() };
+    for (place, (name, value)) in parameters.iter().enumerate() {
+        if name != "label" && parameters[..place].iter().any(|(earlier, _)| earlier == name) {
+            return Err(format!("the query parameter `{name}` is given twice"));
+        }
+        read_parameter(&mut filter, name, value).map_err(|why| format!("the query parameter `{name}` {why}"))?;
+    }
+    match (filter.state, filter.ended) {
+        (Some(state), Some(ended)) if state.has_ended() != ended => {
+            Err(format!("no run is `{state}` with `ended={ended}`"))
+        }
+        _ => Ok(filter),
+    }
+}
+
+fn read_parameter(filter: &mut RunFilter, name: &str, value: &str) -> Result<(), String> {
+    let flag = || value.parse().map_err(|_| "must be `true` or `false`");
+    match name {
+        "id" => filter.id = Some(value.into()),
+        "workflow" => filter.workflow = Some(value.into()),
+        "state" if value == "any" => {}
+        "state" => {
+            let state = Standing::deserialize(StrDeserializer::<serde::de::value::Error>::new(value));
+            filter.state = Some(state.map_err(|why| format!("has an {why}, or `any`"))?);
+        }
+        "ended" => filter.ended = Some(flag()?),
+        "label" => {
+            let (name, value) = value.split_once([':', '=']).ok_or("must be written as NAME:VALUE")?;
+            Labels::check_name(name).map_err(|why| format!("is wrong: {why}"))?;
+            filter.labels.push((name.into(), value.into()));
+        }
+        "since" => filter.since = Some(read_time(value)?),
+        "until" => filter.until = Some(read_time(value)?),
+        "limit" => {
+            let limit = value.parse().ok().filter(|limit| (1..=Search::MOST).contains(limit));
+            filter.limit = Some(limit.ok_or_else(|| format!("must be from 1 to {}", Search::MOST))?);
+        }
+        "from" => filter.from = Some(value.into()),
+        "check_sleepers" => filter.check_sleepers = flag()?,
+        _ => {
+            return Err(
+                "is unknown; there are id, workflow, state, ended, label, since, until, limit, from and check_sleepers"
+                    .into(),
+            );
+        }
+    }
+    Ok(())
+}
+
+fn read_time(text: &str) -> Result<SystemTime, &'static str> {
+    // A smaller number is a time before 1974, and so was meant as seconds or milliseconds.
+    const LEAST_MICROS: i64 = 100_000_000_000_000;
+    let time = if let Ok(micros) = text.parse() {
+        Timestamp::from_microsecond(micros).ok().filter(|_| micros >= LEAST_MICROS)
+    } else if let Ok(age) = text.parse::<Span>() {
+        age.abs()
+            .to_duration(SpanRelativeTo::days_are_24_hours())
+            .and_then(|age| Timestamp::now().checked_sub(age))
+            .ok()
+    } else {
+        text.parse().or_else(|_| TimeZone::UTC.to_timestamp(text.parse::<civil::DateTime>()?)).ok()
+    };
+    time.map(SystemTime::from).ok_or(
+        "must be a time such as `2027-01-08T19:00:00Z`, a date in UTC, an age such as `90m`, or Unix microseconds",
+    )
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn read(query: &str) -> Result<RunFilter, String> {
+        let pairs = query.split('&').filter_map(|pair| pair.split_once('='));
+        read_filter(&pairs.map(|(name, value)| (name.into(), value.into())).collect::<Vec<_>>())
+    }
+
+    #[test]
+    fn a_list_has_unfinished_runs_and_a_search_has_all() {
+        let ended = ["", "limit=5", "id=k1", "state=any", "ended=true"].map(|query| read(query).unwrap().ended);
+        assert_eq!(ended, [Some(false), Some(false), None, None, Some(true)]);
+    }
+
+    #[test]
+    fn a_time_may_be_written_in_any_usual_way() {
+        for text in ["2027-01-08", "2027-01-08T00:00:00Z", "2027-01-08 01:00+01:00", "1799366400000000"] {
+            assert_eq!(read_time(text).map(unix_micros), Ok(1_799_366_400_000_000), "{text}");
+        }
+        let age = read_time("2d").unwrap().elapsed().unwrap();
+        assert_eq!((age.as_secs() + 1_800) / 3_600, 48);
+    }
+
+    #[test]
+    fn a_filter_that_would_mislead_is_refused_by_name() {
+        for (query, words) in [
+            ("status=failed", "`status` is unknown"),
+            ("state=done", "expected one of `running`"),
+            ("state=failed&state=paused", "given twice"),
+            ("state=failed&ended=false", "no run is `failed`"),
+            ("label=t81", "NAME:VALUE"),
+            ("since=1799366400", "Unix microseconds"),
+            ("until=yesterday", "`until` must be a time"),
+            ("limit=0", "from 1 to 1000"),
+        ] {
+            assert!(read(query).is_err_and(|why| why.contains(words)), "{query}: {:?}", read(query));
+        }
+    }
+}

@@ -53,6 +53,7 @@ the [first](promise-check-1.md), [second](promise-check-2.md), [third](promise-c
 | [replication-library](replication-library.md) | Which Raft, and how much of it |
 | [rejoining](rejoining.md) | Coming back with an old or an empty disk |
 | [suspending-a-voter](suspending-a-voter.md) | Restarting with one replica down |
+| [disk-space](disk-space.md) | Warning of full disks, and refusing new work before they are |
 | [names-and-restarts](names-and-restarts.md) | Machines that move, readiness, restarts behind a load balancer, and the Helm chart |
 | [zones](zones.md) | Spreading replicas over zones, and gathering leaders in one |
 | [replica-owners](replica-owners.md) | Splitting `Replica` into parts with private state |

@@ -22,7 +22,10 @@ use tidewater_storage::{Disk, DiskConfig, OpenError, Wake};
 
 use crate::{
     Counters, Departure, Handle, NodeConfig, Place, Topology,
-    driver::{Driver, Fault},
+    driver::{
+        Driver, Fault,
+        space::{self, Gauge},
+    },
     ingress::{Door, Ingress},
     injected_faults, memory,
     net::{open_files::Files, socket},
@@ -72,6 +75,7 @@ pub struct Host {
     /// In bytes.
     pub(crate) memory: usize,
     pub(crate) counters: Counters,
+    pub(crate) gauge: Gauge,
     pub(crate) is_restarting: bool,
     pub(crate) restart: Option<Restart>,
     serving: Option<Ingress>,
@@ -113,6 +117,7 @@ impl Host {
             is_restarting: false,
             restart: None,
             serving: None,
+            gauge: space::start_gauge(config.data.clone())?,
             config,
             poller: Poller::new()?,
             counters: Counters { started_micros: clock::wall_time(), ..Counters::default() },

@@ -54,6 +54,8 @@ pub enum Input {
     Grow(Arc<Layout>),
     /// The process is about to stop, so the node hands over what it leads. It goes on working as a follower.
     Leave,
+    /// Whether the cluster has too little disk space for new workflows.
+    DisksAreShort(bool),
 }
 
 /// What came of one attempt of an outside call.

@@ -326,6 +326,8 @@ pub enum Unavailable {
         "a value has a filled field that this build would drop; try again under a build that has the field, or declares it `Removed`"
     )]
     UnknownField,
+    #[error("the cluster's disks are nearly full, so it starts no new workflow; try again once they have room")]
+    DisksFull,
 }
 
 /// How one shard stands, as its replicas tell it.

@@ -27,7 +27,7 @@ const OLDEST_FORMAT: u32 = 13;
 const IDENTITY: &str = "identity";
 // These two may be moved, so they have names that no folder given by mistake would hold.
 const LOG: &str = "flush-log";
-const STORE: &str = "settled-store";
+pub const STORE: &str = "settled-store";
 const SET_ASIDE: &str = "set-aside";
 
 /// A locked folder, known to be this node's.

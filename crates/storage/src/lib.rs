@@ -18,6 +18,7 @@ pub mod log;
 mod sealed_file;
 mod set_aside;
 mod slow_syncs;
+mod space;
 mod store;
 mod system;
 
@@ -26,6 +27,7 @@ pub use error::{DiskError, OpenError};
 pub use folder::{belongs_to, has_data, take_for_lost_if_empty};
 pub use set_aside::SetAside;
 pub use slow_syncs::slow_syncs_by;
+pub use space::Space;
 
 /// Tells the host, from any thread, that [`Disk::take_done`] has something for it.
 pub type Wake = std::sync::Arc<dyn Fn() + Send + Sync>;

@@ -59,7 +59,7 @@ class Pods:
             self.ups.pop(it).wait()
 
     def succeeds(self, *words):
-        return subprocess.run([program("hello"), *words, "--dir", "d0"], capture_output=True).returncode == 0
+        return subprocess.run([program("hello"), *words, "--dir", "d0"], capture_output=True, check=False).returncode == 0
 
     def is_well(self):
         return all(Path(f"d{it}/cluster.json").exists() for it in self.ups) and self.succeeds("status")

@@ -4,6 +4,7 @@ mod growing;
 mod holdings;
 mod knocking;
 mod leaving;
+pub mod space;
 
 use std::{io, sync::Arc};
 
@@ -16,7 +17,7 @@ use tidewater_protocol::{
 use tidewater_storage::{Disk, DiskError};
 
 pub use self::leaving::Departure;
-use self::{holdings::Subscriptions, knocking::Knocking, leaving::Leaving};
+use self::{holdings::Subscriptions, knocking::Knocking, leaving::Leaving, space::ShortNodes};
 use crate::{
     Counters, Generations, Host, StartError, Topology,
     injected_faults::DelayLine,
@@ -92,6 +93,7 @@ pub struct Driver<'host> {
     logged_bytes: u64,
     thrift: MallocTrim,
     knocking: Knocking,
+    short_nodes: ShortNodes,
     subscriptions: Subscriptions,
     leaving: Option<Leaving>,
     node: Node,
@@ -199,6 +201,7 @@ impl<'host> Driver<'host> {
             logged_bytes: 0,
             thrift: MallocTrim::default(),
             leaving: None,
+            short_nodes: ShortNodes::default(),
             subscriptions: Subscriptions::default(),
             node,
             disk,
@@ -253,6 +256,7 @@ impl<'host> Driver<'host> {
             self.carry_out(now, output)?;
         }
         self.exchange_holdings(now);
+        self.mind_disk_space(now);
         let knock_due = self.knock_if_due(now);
 
         while let Some((to, message)) = self.delayed.take_due(now) {
@@ -318,6 +322,7 @@ impl<'host> Driver<'host> {
                 Heard::From(from, Frame::Holdings(holdings)) => self.take_holdings(from, holdings),
                 Heard::From(from, Frame::AskCounters) => self.send(from, &Frame::Counters(Box::new(self.counters()))),
                 Heard::From(from, Frame::Counters(counters)) => {
+                    self.short_nodes.hear(from, &counters.disk);
                     if let Some(census) = &mut self.census {
                         census.record(from, *counters);
                     }
@@ -357,7 +362,13 @@ impl<'host> Driver<'host> {
         let catalog = handle.catalog();
         let is_remote = |service: &str| catalog.is_remote_service(service);
         let endpoints = handle.0.workers.report(config.id, &handle.shape().layout, is_remote);
-        Counters { detours, set_aside, endpoints, ..self.host.counters.snapshot(&self.host.handle.0) }
+        Counters {
+            disk: *self.host.gauge.lock(),
+            detours,
+            set_aside,
+            endpoints,
+            ..self.host.counters.snapshot(&self.host.handle.0)
+        }
     }
 
     fn join_census(&mut self, now: Micros, reply: reply::Sender<Tally>) {

@@ -12,7 +12,7 @@ use nix::sys::{
 };
 use serde::{Deserialize, Serialize};
 use tidewater_protocol::{Unavailable, workers::RequestCounts};
-use tidewater_storage::SetAside;
+use tidewater_storage::{SetAside, Space};
 
 use crate::{Answers, EndpointCounters, Refused, handle::Shared, runtime::mailbox::Progress};
 
@@ -48,6 +48,7 @@ pub struct Counters {
     pub reboots: u64,
     /// What its replicas have taken out of use, and an operator has not removed.
     pub set_aside: Option<SetAside>,
+    pub disk: Space,
     /// For all of the process's threads.
     pub cpu_micros: u64,
     pub context_switches: u64,

@@ -40,6 +40,8 @@ pub struct Environment {
     pub has_time_to_spare: bool,
     /// The process is about to stop.
     pub is_leaving: bool,
+    /// The cluster has too little disk space for new workflows.
+    pub are_disks_short: bool,
 }
 
 impl Environment {
@@ -68,6 +70,7 @@ impl Environment {
             busy_until: 0,
             has_time_to_spare,
             is_leaving,
+            are_disks_short: false,
         }
     }
 

@@ -83,6 +83,10 @@ impl Context {
         self.env.is_leaving = true;
     }
 
+    pub fn note_disks_are_short(&mut self, are_short: bool) {
+        self.env.are_disks_short = are_short;
+    }
+
     pub fn with_time_to_spare(&mut self, chore: impl FnOnce(&mut Context)) {
         self.env.has_time_to_spare = true;
         chore(self);

@@ -106,6 +106,7 @@ impl ShardThread {
             }
             Input::Worker { connection, event } => self.take_worker_event(connection, event),
             Input::Grow(layout) => self.grow(layout),
+            Input::DisksAreShort(are) => context.note_disks_are_short(are),
             Input::Leave => {
                 context.begin_leaving();
                 self.replicas.for_each(|replica| replica.hand_over_if_leaving(context));

@@ -17,6 +17,7 @@ use super::{
 use crate::{
     error::Fault,
     sealed_file,
+    space::Room,
     system::{copy_durably, create_subfolder, numbered_entries, sync_folder, unless_missing},
 };
 
@@ -82,7 +83,7 @@ impl ShardStore {
         Ok(self.put_back.take().map_or(Ok(()), |_| unless_missing(fs::remove_file(self.folder.path.join(LOG))))?)
     }
 
-    /// Takes in the merges that have ended, and starts the next if one is due.
+    /// Takes in the merges that have ended, and starts the next if one is due and the disk has room for it.
     pub fn keep_merging(&mut self, on_end: impl FnOnce() + Send + 'static) -> Result<(), Fault> {
         while let Some(ended) = self.merges.iter().position(Merge::has_ended) {
             self.finish_merge(ended)?;
@@ -92,9 +93,22 @@ impl ShardStore {
         let sizes: Vec<u64> = self.snapshot.runs[first..].iter().map(|run| run.entry_bytes()).collect();
         let whole =
             (self.merges.is_empty() && self.waste.calls_for_a_merge(&self.snapshot.runs)?).then_some(0..sizes.len());
-        if let Some(chosen) = whole.or_else(|| merge::choose(&sizes)).filter(|_| self.merges.len() < MOST_MERGES) {
+        for chosen in whole.into_iter().chain(merge::choose(&sizes)) {
             let inputs = first + chosen.start..first + chosen.end;
-            self.merges.push(Merge::start(self.folder.clone(), &self.snapshot.runs, inputs, on_end)?);
+            let bytes = self.snapshot.runs[inputs.clone()].iter().map(|run| run.bytes()).sum();
+            if self.merges.len() < MOST_MERGES
+                && let Some(room) = Room::claim(&self.folder.path, bytes)
+            {
+                let on_end = move || {
+                    drop(room);
+                    on_end();
+                };
+                self.merges.push(Merge::start(self.folder.clone(), &self.snapshot.runs, inputs, on_end)?);
+                break;
+            } else if self.merges.is_empty() {
+                // The next checkpoint looks at the waste again, however little it changes.
+                self.waste = Waste::unknown();
+            }
         }
         Ok(())
     }

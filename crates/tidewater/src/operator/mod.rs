@@ -133,6 +133,7 @@ impl Target {
                 eprintln!("\n{}", printable(&workers::describe(&workers)));
             }
             tables::refusals(&counters).iter().for_each(|line| eprintln!("{line}"));
+            tables::disk_warnings(&counters).for_each(|line| eprintln!("{line}"));
             tables::set_aside(&counters).for_each(|line| eprintln!("{line}"));
         }
         if report.is_ok()

@@ -84,6 +84,11 @@ pub fn set_aside(report: &CountersReport) -> impl Iterator<Item = String> {
     })
 }
 
+/// A line for each node whose disk is filling.
+pub fn disk_warnings(report: &CountersReport) -> impl Iterator<Item = String> {
+    report.nodes.iter().filter_map(|(node, counters)| Some(format!("{node} {}.", counters.as_ref()?.disk.warning()?)))
+}
+
 pub fn recoveries(report: &RecoveriesReport) -> String {
     if report.recoveries.is_empty() {
         return "No recovery has been reported. A report takes a second or so.".into();

@@ -98,6 +98,9 @@ impl Workflows {
         executor: &mut Executor,
         context: &mut Context,
     ) {
+        if context.are_disks_short {
+            return context.respond(client, Response::Unavailable(Unavailable::DisksFull));
+        }
         let (mut needs_trial, since) = (false, context.now);
         let hops = || {
             if !context.catalog.is_remote(start.workflow()) {

@@ -38,9 +38,14 @@ const NODE_COUNTERS: [Metric<Counters>; 15] = [
     ("reboots", "Fresh starts after a disk error or a panic", |it| it.reboots as f64),
 ];
 
-const NODE_GAUGES: [Metric<Counters>; 7] = [
+const NODE_GAUGES: [Metric<Counters>; 10] = [
     ("start_time_seconds", "When the process started", |it| seconds(it.started_micros)),
     ("peak_memory_bytes", "The most memory that the process has held", |it| it.peak_memory_bytes as f64),
+    ("disk_size_bytes", "The size of the file system that has its data", |it| it.disk.size_bytes as f64),
+    ("disk_free_bytes", "The free space there", |it| it.disk.free_bytes as f64),
+    ("disk_reserve_bytes", "The free space below which the node wants no new workflows", |it| {
+        it.disk.reserve_bytes as f64
+    }),
     ("open_links", "Connections with other nodes", |it| it.open_links as f64),
     ("open_worker_requests", "Requests that workers have", |it| it.worker_requests.open as f64),
     ("queued_worker_requests", "Requests that wait for a worker", |it| it.worker_requests.queued as f64),

@@ -45,6 +45,7 @@ the [first](promise-check-1.md), [second](promise-check-2.md), [third](promise-c
 | [remote-steps](remote-steps.md) | Steps and effects in workers: three ways of guarding a key, measured, and checkers that were blind |
 | [Skylark in workers](skylark-in-workers.md) | How `--workers mixed` runs with nothing installed |
 | [sdks](sdks.md) | The Python and TypeScript SDKs: their speed, determinism and values |
+| [conformance](conformance.md) | One suite for all three SDKs, what it found, and a new user's first mistakes |
 
 ## Replication and disks
 

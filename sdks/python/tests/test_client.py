@@ -68,6 +68,12 @@ def client_of(*urls, **options):
     return Client(Cluster(ingress=urls, token="t"), **options)
 
 
+def test_a_workflow_with_no_input_is_run_with_none():
+    with ingress(SUCCEEDED) as (url, requests), client_of(url) as client:
+        client.run(Service.elsewhere("s").workflow("w", None, int), id="1")
+    assert requests == ["PUT /v1/workflows/s/w/1 null"]
+
+
 def test_run_attaches_to_a_workflow_that_outlasts_a_request():
     with ingress(*[(202, {"status": "running"})] * 2, SUCCEEDED) as (url, requests), client_of(url) as client:
         assert client.run(order, 2, id="a/b") == 2**64 + 1

@@ -32,6 +32,18 @@ def test_asyncio_combinators_give_the_same_commands_in_every_process():
     assert [len(output.splitlines()) for output in outputs] == [7]
 
 
+@pytest.mark.parametrize(
+    ("called", "key", "advice"), [(print, "k", "is no handler or effect"), (step, 7, "must be a str, and is 7")]
+)
+async def test_a_function_or_a_number_in_the_wrong_place_pauses_the_run_and_says_what_to_pass(called, key, advice):
+    async def code(flow):
+        await flow.call(called, key=key)
+
+    kind, why = await decide(code)
+    assert kind == "unfit"
+    assert advice in why
+
+
 async def test_a_task_group_fails_its_run_with_the_failure_of_its_task():
     async def code(flow):
         await flow.call(step, key="before")

@@ -125,6 +125,7 @@ interface WireStatus {
 }
 
 function segment(name: string): string {
+  if (typeof name !== "string") throw new TypeError("an id or a key must be a string, in `{ id }` or `{ key }`");
   if (checkedText(name) === "") throw new TypeError("an id or a key cannot be empty");
   // A proxy would take a segment of dots as a step up the path.
   return encodeURIComponent(name).replaceAll(".", "%2E");

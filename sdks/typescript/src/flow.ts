@@ -80,8 +80,17 @@ function written(name: string, schema: Schema<unknown> | undefined, input: unkno
   }
 }
 
-function split<Options>(rest: [Options] | [unknown, Options]): [unknown, Options] {
-  return rest.length === 1 ? [null, rest[0]] : rest;
+function split<Options>(rest: readonly unknown[]): [input: unknown, options: Options] {
+  return [rest.length > 1 ? rest[0] : null, (rest.at(-1) ?? {}) as Options];
+}
+
+/** For callers whom no compiler checks. */
+function checkStep(step: { kind?: string; name?: string } | undefined, key: unknown): void {
+  if (step?.kind !== "step") {
+    throw new TypeError("this is no handler or effect. Declare it in a service, or for a workflow use `child`");
+  }
+  if (typeof key !== "string")
+    throw new TypeError(`\`${String(step.name)}\` needs a string as its key, in \`{ key }\``);
 }
 
 type Send = (input: Json, steps: unknown[], last: Step<never, unknown>) => Task<unknown>;
@@ -104,6 +113,7 @@ export class Chain<First, Last> implements PromiseLike<Last> {
 
   /** Adds a step, whose input is the output of the one before. */
   step<Next>(step: Step<Last, Next>, { key, undo }: StepOptions<NoInfer<First>>): Chain<First, Next> {
+    checkStep(step, key);
     if (undo && undo.service !== step.service) {
       throw new TypeError(`\`${undo.name}\` must be in the service of \`${step.name}\`, which it undoes`);
     }

@@ -123,6 +123,12 @@ export class Run {
 
   command(command: unknown[]): void {
     this.checkActive();
+    // The node would close the connection, which other runs share.
+    if (command.includes(undefined)) {
+      this.pause(
+        `\`${this.name}\` must pass a signal or a workflow as it was declared, and not its name or its function`,
+      );
+    }
     if (!this.isOver) this.#commands.push(command);
   }
 

@@ -106,6 +106,17 @@ test("a race refuses a promise whose waits it could not withdraw", LIMIT, async 
   assert.match((await decide(t, (flow) => flow.timeout(1, two(flow, 0))))[1], /straight from the flow/);
 });
 
+test("a name, a function or a number in the wrong place pauses the run, and says what to pass", LIMIT, async (t) => {
+  const mistakes = [
+    [(flow) => flow.signal("approve"), /as it was declared/],
+    [(flow) => flow.child("s/w", { id: "1" }), /as it was declared/],
+    [(flow) => flow.call(two, { key: "k" }), /no handler or effect/],
+    [(flow) => flow.call(step), /`other\/step` needs a string as its key/],
+    [(flow) => flow.call(step, { key: 7 }), /needs a string as its key/],
+  ];
+  for (const [code, advice] of mistakes) assert.match((await decide(t, code))[1], advice);
+});
+
 test("a failure wins a race", LIMIT, async (t) => {
   const code = (flow) => flow.timeout(5, flow.chain(1).step(step, { key: "k" }));
   const [, decisions] = await decide(t, code, [2, false, NO]);

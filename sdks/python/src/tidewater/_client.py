@@ -25,6 +25,8 @@ In = TypeVar("In")
 Out = TypeVar("Out")
 T = TypeVar("T")
 
+_NO_INPUT: Any = None
+
 Delivery = Literal["durable", "ended"]
 """`ended` means that the run is over. An earlier try of the same request may have reached it."""
 
@@ -81,6 +83,8 @@ class RunFailed(ClientError):
 
 
 def _segment(name: str) -> str:
+    if type(name) is not str:
+        raise TypeError(f"an id or a key must be a str, and is {name!r}")
     if text(name) == "":
         raise ValueError("an id or a key cannot be empty")
     # A segment of dots would be taken as a step up the path.
@@ -149,12 +153,12 @@ class AsyncClient:
         await asyncio.gather(*self._probes.values(), return_exceptions=True)
         await self._http.aclose()
 
-    async def run(self, workflow: Workflow[In, Out], input: In, *, id: str) -> Out:
+    async def run(self, workflow: Workflow[In, Out], input: In = _NO_INPUT, *, id: str) -> Out:
         """Starts a run, or joins the one with this id and input, and gives its output. Raises `RunFailed`."""
         answer = await self._request("PUT", _path(workflow, id), dumps(workflow._input.write(input, 0)))
         return await self._output(workflow, id, _status(workflow, answer))
 
-    async def start(self, workflow: Workflow[In, Out], input: In, *, id: str) -> Status[Out]:
+    async def start(self, workflow: Workflow[In, Out], input: In = _NO_INPUT, *, id: str) -> Status[Out]:
         """Like `run`, but returns once the start is durable."""
         body = dumps(workflow._input.write(input, 0))
         return _status(workflow, await self._request("PUT", f"{_path(workflow, id)}?wait=false", body))
@@ -284,11 +288,11 @@ class Client:
             self._thread.join()
             self._loop.close()
 
-    def run(self, workflow: Workflow[In, Out], input: In, *, id: str) -> Out:
+    def run(self, workflow: Workflow[In, Out], input: In = _NO_INPUT, *, id: str) -> Out:
         """See `AsyncClient.run`."""
         return self._wait(self._inner.run(workflow, input, id=id))
 
-    def start(self, workflow: Workflow[In, Out], input: In, *, id: str) -> Status[Out]:
+    def start(self, workflow: Workflow[In, Out], input: In = _NO_INPUT, *, id: str) -> Status[Out]:
         """See `AsyncClient.start`."""
         return self._wait(self._inner.start(workflow, input, id=id))
 

@@ -79,6 +79,10 @@ class Chain(Generic[First, Last]):
 
     def step(self, step: Step[Last, Next], *, key: str, undo: Step[First, Any] | None = None) -> Chain[First, Next]:
         """Adds a step. If that succeeds, `undo` is owed: it runs on the same key, with the chain's first input."""
+        if not isinstance(step, Step):
+            raise TypeError(f"{step!r} is no handler or effect. Declare it in a service, or for a workflow use `child`")
+        if type(key) is not str:
+            raise TypeError(f"the key of `{step.name}` must be a str, and is {key!r}")
         if undo and undo.service != step.service:
             raise ValueError(f"`{undo.name}` must be in the service of `{step.name}`, which it undoes")
         input = self._input

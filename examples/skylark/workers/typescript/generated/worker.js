@@ -1066,6 +1066,11 @@ var Run = class _Run {
   }
   command(command) {
     this.checkActive();
+    if (command.includes(void 0)) {
+      this.pause(
+        `\`${this.name}\` must pass a signal or a workflow as it was declared, and not its name or its function`
+      );
+    }
     if (!this.isOver) this.#commands.push(command);
   }
   /** Sends a command that has a result. `name` says what the result comes from. */
@@ -1122,7 +1127,14 @@ function written(name, schema, input) {
   }
 }
 function split(rest) {
-  return rest.length === 1 ? [null, rest[0]] : rest;
+  return [rest.length > 1 ? rest[0] : null, rest.at(-1) ?? {}];
+}
+function checkStep(step, key) {
+  if (step?.kind !== "step") {
+    throw new TypeError("this is no handler or effect. Declare it in a service, or for a workflow use `child`");
+  }
+  if (typeof key !== "string")
+    throw new TypeError(`\`${String(step.name)}\` needs a string as its key, in \`{ key }\``);
 }
 var Chain = class _Chain {
   #send;
@@ -1139,6 +1151,7 @@ var Chain = class _Chain {
   }
   /** Adds a step, whose input is the output of the one before. */
   step(step, { key, undo }) {
+    checkStep(step, key);
     if (undo && undo.service !== step.service) {
       throw new TypeError(`\`${undo.name}\` must be in the service of \`${step.name}\`, which it undoes`);
     }

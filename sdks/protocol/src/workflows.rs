@@ -48,6 +48,7 @@ tagged! {
         "drop" => Drop { number: u32 },
         "lost" => Lost { number: u32 },
         "patch" => Patch { name: Text<'a>, is_required: bool },
+        "label" => Label { name: Text<'a>, value: Text<'a> },
         "return" => Return { output: Value<'a> },
         "fail" => Fail { failure: Failure<'a> },
         "continue-as" => ContinueAs { flags: Flags, input: Value<'a> },

@@ -180,6 +180,16 @@ def test_a_real_run_is_started_once_joined_and_read(cluster):
             client.status(greet, id="never")
 
 
+def test_a_real_run_is_found_and_has_a_history(cluster):
+    with Client(Cluster.load(cluster, as_operator=True)) as client:
+        output = client.run(greet, "Di", id="kept")
+        history = client.history(greet, id="kept")
+        assert (history.input, history.output, history.steps[0].outcome) == ("Di", output, "succeeded")
+        assert client.runs(id="kept") == [history.run]
+        assert history.run in client.runs(workflow=greet, state="succeeded", since=history.run.started)
+        assert client.runs(labels={"guest": "nobody"}) == []
+
+
 def test_real_ids_may_hold_any_character(cluster):
     ids = ["..", ".", "a/b", "a%2Fb", "a?b#c", "é 😀"]
     with Client(cluster) as client, ThreadPoolExecutor() as threads:

@@ -9,12 +9,14 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { LONGEST_TIMER_MS } from "./calls.js";
 import { type Cluster, find, tlsOptions } from "./cluster.js";
 import { type Logger, messageOf } from "./failure.js";
+import { type History, historyOf, queryOf, type RunFilter, type RunSummary, summaryOf } from "./history.js";
 import { checkedText, type Json, parse, stringify } from "./json.js";
 import { validate, write } from "./schema.js";
 import { positive, type Signal, type Step, type Workflow } from "./service.js";
 
 // An ingress answers within about ten seconds, even for a workflow that goes on.
 const LONGEST_ANSWER_MS = 15_000;
+const LONGEST_PAGE = 1000;
 
 /** `ended` means that the run is over. An earlier try of the same request may have reached it. */
 export type Delivery = "durable" | "ended";
@@ -255,6 +257,27 @@ export class Client {
   async query<Out>(handler: Step<never, Out>, { key, signal }: { key: string; signal?: AbortSignal }): Promise<Out> {
     const path = `/v1/queries/${handler.name}/${segment(key)}`;
     return validate(handler.output, await this.#request({ method: "GET", path }, signal));
+  }
+
+  /** What a run has done, whether or not it has ended. It needs the operator's token. */
+  async history(workflow: Workflow<never, unknown>, { id, signal }: RunOptions): Promise<History> {
+    return historyOf(await this.#request({ method: "GET", path: `/v1/runs/${workflow.name}/${segment(id)}` }, signal));
+  }
+
+  /** The newest runs that pass the filters, up to the limit. It needs the operator's token. */
+  async runs(options: RunFilter & { limit?: number; signal?: AbortSignal } = {}): Promise<RunSummary[]> {
+    const { limit = 100, signal, ...filter } = options;
+    const query = queryOf(filter);
+    const found: RunSummary[] = [];
+    while (found.length < limit) {
+      query.set("limit", String(Math.min(limit - found.length, LONGEST_PAGE)));
+      const answer = await this.#request({ method: "GET", path: `/v1/runs?${query.toString()}` }, signal);
+      const { workflows, next } = answer as { workflows: Json[]; next: string | null };
+      found.push(...workflows.map(summaryOf));
+      if (next === null) break;
+      query.set("from", next);
+    }
+    return found;
   }
 
   async #put<Out>(

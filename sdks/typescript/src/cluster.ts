@@ -32,8 +32,8 @@ interface Listed {
   authority?: string | null;
 }
 
-/** Reads `cluster.json`, given that file or the folder of `up --dir`. */
-export function loadCluster(path: string): Cluster {
+/** Reads `cluster.json`, given that file or the folder of `up --dir`. The token is a client's by default. */
+export function loadCluster(path: string, { asOperator = false } = {}): Cluster {
   const file = statSync(path, { throwIfNoEntry: false })?.isDirectory() ? join(path, "cluster.json") : path;
   if (!existsSync(file))
     throw new Error(`"${path}" is neither the folder of a running cluster nor its \`cluster.json\``);
@@ -42,7 +42,7 @@ export function loadCluster(path: string): Cluster {
     const listed = JSON.parse(text) as Listed;
     return {
       ingress: listed.ingress,
-      token: listed.client_token ?? listed.token,
+      token: asOperator ? listed.token : (listed.client_token ?? listed.token),
       workerAddresses: listed.worker_addresses,
       workerToken: listed.worker_token,
       authority: listed.authority ?? undefined,

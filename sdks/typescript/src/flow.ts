@@ -292,6 +292,16 @@ export class Flow {
     return new Flow(this.#shared, this.#flags | ACCOUNTED_FOR);
   }
 
+  /**
+   * Gives the run a label by which it can be found, or changes one. `status` is shown as the run's state.
+   *
+   * A replay does not compare labels. A value is cut short at 200 bytes. A name has 1 to 40 characters of
+   * `A-Za-z0-9._-`, and a run has at most eight: code that breaks either rule pauses its run.
+   */
+  label(name: string, value: string): void {
+    this.#run.command(["label", checkedText(name), checkedText(value)]);
+  }
+
   /** Whether to take the new side of a change. It is false only for a run that got this far without it. */
   patched(name: string): boolean {
     return this.#patch(name, { mayBeNew: true, isRequired: true });

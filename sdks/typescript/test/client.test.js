@@ -150,6 +150,17 @@ test("with a real cluster", { timeout: 300_000 }, async (t) => {
     await assert.rejects(client.status(greet, { id: "never" }), NotFound);
   });
 
+  await t.test("a run is found and has a history", async () => {
+    const operator = new Client(loadCluster(folder, { asOperator: true }));
+    const greeting = await client.run(greet, "Di", { id: "kept" });
+    const { run, input, output, steps } = await operator.history(greet, { id: "kept" });
+    assert.deepEqual([input, output, steps[0].outcome], ["Di", greeting, "succeeded"]);
+    assert.deepEqual(await operator.runs({ id: "kept" }), [run]);
+    assert.deepEqual(await operator.runs({ workflow: greet, since: run.started, limit: 1 }), [run]);
+    assert.deepEqual(await operator.runs({ labels: { guest: "nobody" } }), []);
+    await assert.rejects(operator.runs({ guest: "Di" }), { status: 400 });
+  });
+
   await t.test("an id may hold any character", async () => {
     const ids = ["..", ".", "a/b", "a%2Fb", "a?b#c", "é 😀"];
     assert.equal(new Set(await Promise.all(ids.map((id) => client.run(greet, "Odd", { id })))).size, ids.length);

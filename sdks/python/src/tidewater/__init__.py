@@ -15,6 +15,7 @@ from ._client import (
 from ._cluster import Cluster
 from ._failure import Cancelled, Failure
 from ._flow import Chain, Flow, Retry
+from ._history import History, RunEvent, RunFilter, RunSummary, StepRecord
 from ._json import BadValue
 from ._local import local_cluster
 from ._service import Call, Elsewhere, Service, Signal, Step, Workflow
@@ -36,18 +37,23 @@ __all__ = [
     "Elsewhere",
     "Failure",
     "Flow",
+    "History",
     "NotFound",
     "Pool",
     "Refused",
     "Rejected",
     "Retry",
     "Row",
+    "RunEvent",
     "RunFailed",
+    "RunFilter",
+    "RunSummary",
     "Service",
     "Signal",
     "State",
     "Status",
     "Step",
+    "StepRecord",
     "Table",
     "Unavailable",
     "Worker",

@@ -10,11 +10,12 @@ import threading
 import uuid
 from collections.abc import Coroutine
 from dataclasses import dataclass
-from typing import TYPE_CHECKING, Any, Generic, Literal, Self, TypeVar
+from typing import TYPE_CHECKING, Any, Generic, Literal, Self, TypeVar, Unpack
 from urllib.parse import quote
 
 from ._cluster import Where, find
 from ._failure import log
+from ._history import History, RunFilter, RunSummary, history_of, query_of, summary_of
 from ._json import Json, dumps, text
 from ._service import Signal, Step, Workflow
 
@@ -32,6 +33,7 @@ Delivery = Literal["durable", "ended"]
 
 # An ingress answers within about ten seconds, even for a workflow that goes on.
 _LONGEST_ANSWER_SECONDS = 15
+_LONGEST_PAGE = 1000
 
 
 class ClientError(Exception):
@@ -190,6 +192,22 @@ class AsyncClient:
         answer = await self._request("GET", f"/v1/queries/{handler.name}/{_segment(key)}")
         return handler._output_for_clients.read(answer)  # type: ignore[no-any-return]
 
+    async def history(self, workflow: Workflow[Any, Any], *, id: str) -> History:
+        """What a run has done, whether or not it has ended. It needs the operator's token."""
+        return history_of(await self._request("GET", f"/v1/runs/{workflow.name}/{_segment(id)}"))
+
+    async def runs(self, *, limit: int = 100, **filters: Unpack[RunFilter]) -> list[RunSummary]:
+        """The newest runs that pass the filters, up to the limit. It needs the operator's token."""
+        found: list[RunSummary] = []
+        after = None
+        while len(found) < limit:
+            query = query_of(filters, min(limit - len(found), _LONGEST_PAGE), after)
+            page = await self._request("GET", f"/v1/runs?{query}")
+            found += map(summary_of, page["workflows"])
+            if (after := page["next"]) is None:
+                break
+        return found
+
     async def _output(self, workflow: Workflow[Any, Out], id: str, status: Status[Out]) -> Out:
         while status.state == "running":
             status = _status(workflow, await self._request("GET", f"{_path(workflow, id)}?wait=true"))
@@ -317,6 +335,14 @@ class Client:
     def query(self, handler: Step[Any, Out], *, key: str) -> Out:
         """See `AsyncClient.query`."""
         return self._wait(self._inner.query(handler, key=key))
+
+    def history(self, workflow: Workflow[Any, Any], *, id: str) -> History:
+        """See `AsyncClient.history`."""
+        return self._wait(self._inner.history(workflow, id=id))
+
+    def runs(self, *, limit: int = 100, **filters: Unpack[RunFilter]) -> list[RunSummary]:
+        """See `AsyncClient.runs`."""
+        return self._wait(self._inner.runs(limit=limit, **filters))
 
     def _wait(self, work: Coroutine[Any, Any, T]) -> T:
         future = asyncio.run_coroutine_threadsafe(work, self._loop)

@@ -28,8 +28,8 @@ class Cluster:
     """Lets a worker send its token in the clear to an address that is not loopback."""
 
     @classmethod
-    def load(cls, path: str | os.PathLike[str]) -> Self:
-        """Reads `cluster.json`, given that file or the folder of `up --dir`."""
+    def load(cls, path: str | os.PathLike[str], *, as_operator: bool = False) -> Self:
+        """Reads `cluster.json`, given that file or the folder of `up --dir`. The token is a client's by default."""
         given = Path(path).expanduser()
         file = given / "cluster.json" if given.is_dir() else given
         if not file.exists():
@@ -38,7 +38,7 @@ class Cluster:
             listed = json.loads(file.read_bytes())
             return cls(
                 ingress=listed["ingress"],
-                token=listed.get("client_token") or listed["token"],
+                token=listed["token"] if as_operator else listed.get("client_token") or listed["token"],
                 worker_addresses=listed.get("worker_addresses", ()),
                 worker_token=listed.get("worker_token", ""),
                 authority=listed.get("authority"),

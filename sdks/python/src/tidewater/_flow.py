@@ -251,6 +251,14 @@ class Flow:
         """A handle for steps whose doubt the code deals with itself. Any other doubt puts a failed run in doubt."""
         return Flow(self._shared, self._flags | ACCOUNTED_FOR)
 
+    def label(self, name: str, value: str) -> None:
+        """Gives the run a label by which it can be found, or changes one. `status` is shown as the run's state.
+
+        A replay does not compare labels. A value is cut short at 200 bytes. A name has 1 to 40 characters of
+        `A-Za-z0-9._-`, and a run has at most eight: code that breaks either rule pauses its run.
+        """
+        self._run.command("label", text(name), text(value))
+
     def patched(self, name: str) -> bool:
         """Whether to take the new side of a change. It is false only for a run that got this far without it."""
         return self._patch(name, may_be_new=True, is_required=True)

@@ -19,18 +19,19 @@ release_car = Service.elsewhere("car").step("release", Checkout, None)
 charge = Service.elsewhere("payment").step("charge", Charge, Paid)
 confirm = Service.elsewhere("confirmation").step("confirm", Paid, Booking)
 
+# Each with the checkout's status, as an operator reads it.
 REFUSALS = {
-    "unknown_flight",
-    "sold_out",
-    "seat_taken",
-    "fraud",
-    "not_enough_points",
-    "unknown_hotel",
-    "no_room",
-    "unknown_car",
-    "no_car",
-    "declined",
-    "payment_unresolved",
+    "unknown_flight": "unknown flight",
+    "sold_out": "flight sold out",
+    "seat_taken": "seat taken",
+    "fraud": "refused at fraud check",
+    "not_enough_points": "not enough points",
+    "unknown_hotel": "unknown hotel",
+    "no_room": "no room left",
+    "unknown_car": "unknown car",
+    "no_car": "no car left",
+    "declined": "declined at payment",
+    "payment_unresolved": "unresolved at payment",
 }
 
 
@@ -54,6 +55,7 @@ service = Service("checkout")
 @service.workflow
 async def checkout(flow: Flow, order: Order) -> Ending:
     """A checkout that is refused still has an `Ending`. The workflow itself fails only if it is left in doubt."""
+    flow.label("traveler", order.traveler)
     try:
         booking = await (
             flow.chain(Checkout(flow.id, order))
@@ -71,5 +73,7 @@ async def checkout(flow: Flow, order: Order) -> Ending:
         await flow.compensate()
         if failure.reason not in REFUSALS:
             raise
+        flow.label("status", REFUSALS[failure.reason])
         return Ending(order, Refused(Err=failure.reason))
+    flow.label("status", "confirmed")
     return Ending(order, Booked(Ok=booking))

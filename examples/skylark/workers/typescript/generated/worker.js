@@ -290,7 +290,7 @@ import { existsSync, readFileSync, statSync } from "node:fs";
 import { isIPv4 } from "node:net";
 import { join } from "node:path";
 var LOCAL_FOLDER = ".tidewater";
-function loadCluster(path) {
+function loadCluster(path, { asOperator = false } = {}) {
   const file = statSync(path, { throwIfNoEntry: false })?.isDirectory() ? join(path, "cluster.json") : path;
   if (!existsSync(file))
     throw new Error(`"${path}" is neither the folder of a running cluster nor its \`cluster.json\``);
@@ -299,7 +299,7 @@ function loadCluster(path) {
     const listed = JSON.parse(text);
     return {
       ingress: listed.ingress,
-      token: listed.client_token ?? listed.token,
+      token: asOperator ? listed.token : listed.client_token ?? listed.token,
       workerAddresses: listed.worker_addresses,
       workerToken: listed.worker_token,
       authority: listed.authority ?? void 0,
@@ -1284,6 +1284,15 @@ var Flow = class _Flow {
   /** A handle for steps whose doubt the code deals with itself. Any other doubt puts a failed run in doubt. */
   accountedFor() {
     return new _Flow(this.#shared, this.#flags | ACCOUNTED_FOR);
+  }
+  /**
+   * Gives the run a label by which it can be found, or changes one. `status` is shown as the run's state.
+   *
+   * A replay does not compare labels. A value is cut short at 200 bytes. A name has 1 to 40 characters of
+   * `A-Za-z0-9._-`, and a run has at most eight: code that breaks either rule pauses its run.
+   */
+  label(name, value) {
+    this.#run.command(["label", checkedText(name), checkedText(value)]);
   }
   /** Whether to take the new side of a change. It is false only for a run that got this far without it. */
   patched(name) {

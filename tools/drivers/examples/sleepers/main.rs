@@ -1,6 +1,7 @@
-//! Measures what sleeping runs cost. It is Skylark with [`reminders`], which sleep on the checkout's own shards.
+//! Measures what sleeping runs and [`searches`] cost. It is Skylark with [`reminders`], which sleep on the checkout's own shards.
 
 mod reminders;
+mod searches;
 
 use std::{
     slice,
@@ -25,7 +26,7 @@ use skylark_drivers::{
 };
 use tidewater::{NodeArgs, ThreadCached, run_node};
 
-use self::reminders::{Batch, PATH, REMIND, Reminder, Verb, WithBatches, remind};
+use self::reminders::{Batch, NOTE, PATH, REMIND, Reminder, Verb, WithBatches, note, remind};
 
 // SAFETY: it is the global allocator.
 #[global_allocator]
@@ -39,6 +40,8 @@ const REST: Duration = Duration::from_secs(3);
 enum Command {
     /// Time checkouts and a failover with no sleepers, and again with many
     Measure(Arguments),
+    /// Time searches among many ended runs
+    Search(searches::Arguments),
     #[command(hide = true)]
     Up(Box<commands::up::Arguments>),
     #[command(hide = true)]
@@ -78,10 +81,12 @@ fn main() -> Result<()> {
     match Command::parse() {
         Command::Measure(arguments) => tokio::runtime::Runtime::new()?.block_on(measure(arguments)),
         Command::Up(arguments) => Ok(commands::up::run(*arguments)?),
+        Command::Search(arguments) => tokio::runtime::Runtime::new()?.block_on(searches::measure(arguments)),
         Command::Gateway(arguments) => commands::gateway::run(arguments),
         Command::Node { node, gateway } => {
             let application = skylark::application(Gateways::new(vec![gateway], Some(node.machine_address()?)));
-            Ok(run_node(&node, application.workflow(&REMIND, remind), |ingress| WithBatches(Api(ingress)))?)
+            let application = application.workflow(&REMIND, remind).workflow(&NOTE, note);
+            Ok(run_node(&node, application, |ingress| WithBatches(Api(ingress)))?)
         }
     }
 }

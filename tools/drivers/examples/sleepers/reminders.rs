@@ -1,4 +1,4 @@
-//! What the measurement adds to Skylark's nodes: a workflow that sleeps, and a route that works on many of its runs.
+//! What the measurement adds to Skylark's nodes: a workflow that sleeps, one that does not, and a route that works on many runs.
 
 use std::{
     ops::Range,
@@ -23,6 +23,7 @@ pub const PATH: &str = "/reminders";
 
 /// It gives how late its last timer was.
 pub static REMIND: Workflow<Reminder, Duration> = Workflow::new(SERVICE, "remind");
+pub static NOTE: Workflow<u64, ()> = Workflow::new(SERVICE, "note");
 static SNOOZE: Signal<()> = Signal::new("snooze");
 
 /// Long enough to be evicted again.
@@ -50,8 +51,21 @@ pub async fn remind(flow: Flow, reminder: Reminder) -> Result<Duration, Failure>
     flow.now().await.duration_since(due).map_err(|_| Failure::new("it woke early"))
 }
 
+/// Ends at once, with labels like a checkout's. One in ten thousand fails.
+pub async fn note(flow: Flow, number: u64) -> Result<(), Failure> {
+    flow.label("traveler", &format!("t{}", number % 1_000_000));
+    flow.label("status", "noted");
+    if number.is_multiple_of(10_000) { Err(Failure::new("unlucky")) } else { Ok(()) }
+}
+
+/// Ids that counted upward would spare the store its lookups.
+pub fn id_of(number: u64) -> String {
+    format!("{:016x}", xxhash_rust::xxh3::xxh3_64(&number.to_le_bytes()))
+}
+
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub enum Verb {
+    Note,
     Start,
     Snooze,
     AwaitEnd,
@@ -68,10 +82,10 @@ pub struct Batch {
 
 impl Batch {
     async fn try_one(&self, client: &Client, number: u64) -> Result<Option<Duration>, ClientError> {
-        // Ids that counted upward would spare the store its lookups.
-        let parent = format!("p{:016x}", xxhash_rust::xxh3::xxh3_64(&number.to_le_bytes()));
+        let parent = format!("p{}", id_of(number));
         let id = if self.reminder.is_left_to_a_child { &parent } else { &parent[1..] };
         match self.verb {
+            Verb::Note => client.start(&NOTE, id, &number, Until::Ended).await.map(|_| None),
             Verb::Start => client.start(&REMIND, id, &self.reminder, Until::Accepted).await.map(|_| None),
             Verb::Snooze => client.signal(&REMIND, &parent[1..], &SNOOZE, "once", &()).await.map(|_| None),
             Verb::AwaitEnd => match client.look(&REMIND, id, Until::Ended).await? {

@@ -21,13 +21,14 @@ async fn a_client_checks_out_but_reaches_nothing_of_the_operators() {
     for path in ["records/cart", "cluster", "cluster/shape", "counters", "recoveries", "runs", "shards/x"] {
         client.get(&format!("/v1/{path}")).await.assert_problem(403);
     }
-    for path in ["/metrics", "/v1/recoveries/graph", "/v1/stages", "/v1/timelines"] {
+    for path in ["/metrics", "/v1/recoveries/graph", "/v1/stages", "/v1/timelines", "/v1/trouble"] {
         client.get(path).await.assert_problem(403);
     }
     for path in ["cluster/rebalance", "machines/m0/drain", "shards/cart/0/override", "runs/checkout/checkout/k/cancel"]
     {
         Reply::to(client.request(Method::POST, &format!("/v1/{path}"))).await.assert_problem(403);
     }
+    client.put("/v1/runs/checkout/checkout/k/signals/go/1", &json!(true)).await.assert_problem(403);
     for path in ["/v1/flights/f", "/v1/hotels/h", "/v1/cars/d"] {
         client.put(path, &json!({"capacity": 5000, "price": 1})).await.assert_problem(403);
         assert_ne!(client.get(path).await.json(200)["price"], 1);

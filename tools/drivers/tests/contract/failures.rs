@@ -3,7 +3,7 @@
 use futures_util::future::join_all;
 use serde_json::json;
 
-use crate::{SERVICES, harness::Cluster, open_shop, order, roles};
+use crate::{SERVICES, harness::Cluster, histories::find_and_read_the_refusals, open_shop, order, roles};
 
 #[tokio::test]
 async fn each_refusal_names_its_reason_gives_everything_back_and_keeps_the_right_records() {
@@ -50,6 +50,7 @@ pub async fn meet_each_refusal(cluster: &Cluster) {
         assert_eq!(cluster.gateway_calls(&id).len(), usize::from(reason == "declined"));
     }
     assert_eq!(api.records("payment").await["k12"], json!({"amount": 52_900, "status": "declined"}));
+    find_and_read_the_refusals(cluster).await;
 }
 
 #[tokio::test]

@@ -9,6 +9,7 @@ mod failures;
 mod flaky_gateway;
 #[path = "../harness/mod.rs"]
 mod harness;
+mod histories;
 mod inventory;
 mod workers;
 

@@ -36,6 +36,7 @@ the [first](promise-check-1.md), [second](promise-check-2.md), [third](promise-c
 | [panics](panics.md) | One door into the application's code, and what a panic means at each place |
 | [limits](limits.md) | What a run may send and receive, and how it is stopped |
 | [dead-outside](dead-outside.md) | Room for each effect, giving up, and killing a run |
+| [run-history](run-history.md) | Keeping and finding what each run did, at little cost |
 | [timeline-gaps](timeline-gaps.md) | Naming the steps that a replaced leader took out of a timeline |
 | [recalls](recalls.md) | Ending a killed run only once its calls are closed |
 | [live-catalog](live-catalog.md) | Keeping workers' manifests in the layout, and which one is in force |

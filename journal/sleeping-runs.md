@@ -93,5 +93,5 @@ Before the queues of timers were parted by workflow, the three sweeps with signa
 
 - A reload reads the store on the shard's thread. With a cold disk, a burst of timers stalls that thread.
 - Parents of children that all end at once wake at only 3,600 a second on a shard. We have not found out why.
-- No metric counts evicted runs, and nothing but the disk bounds them.
+- Nothing but the disk bounds evicted runs.
 - A rollback that is reported after its run's eviction is not in its count. A run that has met a cut stays for 30 s to make that rare.

@@ -1232,3 +1232,10 @@ TypeScript's `a schema describes itself if it can` took `z.bigint()` as its sche
 |---|---|
 | `scenarios/seniority.rs`, the two `…lets_in_a_client_that_has_been_trying…` in `bottlenecks.rs`, the tests of `turned_away.rs`, and the story `clients_that_have_tried_for_three_seconds_get_in_first` are gone. | They went with the promise that long-retrying clients go first. |
 | `a_saturated_home_is_asked_whom_it_wants_…` and `a_stuck_thread_holds_up_no_other_threads_refusals` became `a_start_for_a_saturated_home_is_refused_…`. | An ingress no longer asks a home about the starts that it sheds, so a refusal waits for no other task or thread. |
+
+## Histories
+
+| change | reason |
+|---|---|
+| Two tests of listings with evicted runs expect the reverse order. | A listing now gives the newest first. They demand the same runs, each once. |
+| The tests of Skylark's gateway client expect a cause, where they expected `Err(Unclear)`. | **Stricter.** |

@@ -1239,3 +1239,4 @@ TypeScript's `a schema describes itself if it can` took `z.bigint()` as its sche
 |---|---|
 | Two tests of listings with evicted runs expect the reverse order. | A listing now gives the newest first. They demand the same runs, each once. |
 | The tests of Skylark's gateway client expect a cause, where they expected `Err(Unclear)`. | **Stricter.** |
+| The test of unknown query parameters sends `status=failed`. | It sent `state=failed`, which is now a search. **As strict.** |

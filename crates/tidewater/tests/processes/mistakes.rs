@@ -141,7 +141,7 @@ pub fn operator_routes_need_the_token_and_answer_mistakes_as_problems() {
     for path in
         ["cluster", "cluster/shape", "counters", "recoveries/graph", "runs", "runs/a/b/c", "stages", "timelines"]
     {
-        let path = format!("{path}?state=failed");
+        let path = format!("{path}?status=failed");
         assert_eq!([status("GET", &path, ""), status("GET", &path, &info.token)], [401, 400], "{path}");
     }
     assert_eq!(status("POST", "shards/stock/0/override?even_in_dout=true", &info.token), 400);

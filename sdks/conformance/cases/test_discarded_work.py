@@ -40,12 +40,15 @@ def crash_during_raffles(app, tickets):
     raffles = [Raffle(app, tickets) for _ in range(16)]
     app.run(["all", *[["spawn", it.run.id, it.script] for it in raffles]])
     [coordinator] = app.cluster.shards("coordinator")
+    copysets = [set(shard["replicas"]) for shard in app.cluster.shards("store")]
+    # The coordinator keeps its majority.
+    victims = min(copysets, key=lambda nodes: len(nodes.intersection(coordinator["replicas"])))
     for raffle in raffles:
         app.outside.wait_for("ask", raffle.drum)
     for raffle in raffles:
         raffle.release()
     eventually(lambda: all(it.tickets_seen_by_the_workflow() for it in raffles))
-    app.cluster.crash(*app.cluster.nodes.keys() - set(coordinator["replicas"]))
+    app.cluster.crash(*victims)
 
     has_rewound = False
     for raffle in raffles:

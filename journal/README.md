@@ -25,6 +25,9 @@ the [first](promise-check-1.md), [second](promise-check-2.md), [third](promise-c
 | [workflow-features](workflow-features.md) | Timers, signals, children and the rest |
 | [clean-failures](clean-failures.md) | What a failure must name, which of a race's losers are undone, and how a retry goes on |
 | [continuing](continuing.md) | Going on under one id with an empty journal, and losing no signal |
+| [schedules](schedules.md) | A schedule as a row and a sleeping workflow, in a service with no shards |
+| [rate-limits](rate-limits.md) | Limits as queues in rows, and retries that add nothing to the journal |
+| [messages-and-views](messages-and-views.md) | Signals between workflows, signal-with-start, and publishing in place of queries |
 | [run-states](run-states.md) | A run's explicit states, and its execution as a cache |
 | [sleeping-runs](sleeping-runs.md) | Evicting sleeping runs to the store, under ids that services can forget |
 | [values](values.md) | How inputs, outputs and rows are encoded, and compared |

@@ -1240,3 +1240,11 @@ TypeScript's `a schema describes itself if it can` took `z.bigint()` as its sche
 | Two tests of listings with evicted runs expect the reverse order. | A listing now gives the newest first. They demand the same runs, each once. |
 | The tests of Skylark's gateway client expect a cause, where they expected `Err(Unclear)`. | **Stricter.** |
 | The test of unknown query parameters sends `status=failed`. | It sent `state=failed`, which is now a search. **As strict.** |
+
+## Schedules, limits and retries without end
+
+| change | reason |
+|---|---|
+| Two tests of the catalog start from an empty application's catalog, and encode one with its limits. | Every catalog now has the runtime's own code, and may have limits. They demand the same. |
+| `finishes_once` and `true_kills` let a step run again after a provisional refusal, with one more call for each. | That is how a retry without end spares the journal. Nothing may follow any other outcome, as before. |
+| The guestbook's `openapi.json` has ten paths, not four. | Five are for schedules, and one for signal-with-start. |

@@ -102,6 +102,7 @@ impl Host {
         let files = Files::new(file_limit, config.application.catalog());
         let handle = Handle::new(config.id, shape.clone(), cores.shard_threads, memory);
         handle.0.announcer.own.get_or_init(|| (config.id, config.application.catalog().clone()));
+        handle.0.announcer.code.get_or_init(|| config.application.code().clone());
         let listener = Some(listen(place.listen, &config)?);
         let kept_port = place.ingress.map(|address| listen(address, &config)).transpose()?;
         let mut host = Host {

@@ -79,6 +79,9 @@ pub use application::{
     Leftovers, LinkedCode, Occurrence, Outside, Pool, Purpose, Retry, Signal, SignalId, State, Step, Table, Transcript,
     Unclear, Use, WorkerRuns, Workflow, queued,
 };
+pub use application::{
+    BUILT_IN_SERVICE, Envelope, LIMIT_QUEUES, Limit, LimitQueue, Limiter, Permit, RunMessage, View, schedules,
+};
 pub use backup::*;
 pub use catalog::{Catalog, ManifestDigest, ManifestError, Remote, StoredManifests};
 pub use changed_rows::ChangedRows;

@@ -169,6 +169,21 @@ pub enum RunOrder {
     /// Changes nothing. It is refused unless the run has had a signal with this name and id, or waits for one with this
     /// name and can read the value. It is for a sender that does not know the signal's type.
     CheckSignal { name: String, id: String, value: Bytes },
+    /// A `Signal` that first starts the workflow with `input`, if nothing has its id.
+    SignalWithStart { input: Bytes, name: String, id: String, value: Bytes, body: Option<BodyDigest> },
+    /// Its `Answer` is what the workflow has last published under this name, or is empty.
+    View {
+        name: String,
+        /// When the leader began to wait for a worker's decision.
+        #[serde(skip)]
+        waits_since: Option<Micros>,
+    },
+}
+
+impl RunOrder {
+    pub fn view(name: &str) -> RunOrder {
+        RunOrder::View { name: name.into(), waits_since: None }
+    }
 }
 
 /// One execution of one run under one leader: the only one that an order with this aim may change.

@@ -42,6 +42,8 @@ pub enum Trace {
         id: u32,
         call: Box<OutsideCall>,
     },
+    /// The action just traced is a step's provisional refusal, so the step may run again.
+    RefusedProvisionally,
     /// By its original id.
     Evicted(RunId),
     /// An evicted run goes on under this id.

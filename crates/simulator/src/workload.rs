@@ -66,6 +66,11 @@ pub trait Workload {
         Duration::ZERO
     }
 
+    /// Stops whatever would go on for ever, such as a schedule, once every fault is mended.
+    fn wind_down(&self, _cluster: &mut Cluster) -> Result<(), Violation> {
+        Ok(())
+    }
+
     /// Checks the application's own rules, once every fault is mended and every workflow has ended.
     /// The answers to whatever it asks the cluster are checked like any others.
     fn audit(&self, cluster: &mut Cluster, endings: &Endings) -> Result<(), Violation>;

@@ -1,14 +1,17 @@
 //! Typed requests to the cluster, through the node that this process runs.
 
-use std::marker::PhantomData;
+use std::{
+    marker::PhantomData,
+    sync::{Arc, Mutex},
+};
 
 use axum::body::Bytes;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use tidewater_node::{Counters, Handle};
 use tidewater_protocol::{
-    Failure, Handler, Itinerary, Layout, Leftovers, NotOverridden, Recovery, Request, Response, RowName, RunOrder,
-    ShardId, ShardRequest, ShardStatus, Signal, Table, Unavailable, Until, Value, Workflow, value,
+    Failure, Handler, HandlerId, Itinerary, Layout, Leftovers, NotOverridden, Recovery, Request, Response, RowName,
+    RunOrder, ShardId, ShardRequest, ShardStatus, Signal, Table, Unavailable, Until, Value, View, Workflow, value,
 };
 
 use crate::telemetry::Tracer;
@@ -18,6 +21,8 @@ use crate::telemetry::Tracer;
 pub struct Client {
     node: Handle,
     tracer: Option<Tracer>,
+    /// The workflows that this node's [`Api`](crate::http::Api) exposes.
+    pub(crate) exposed_workflows: Arc<Mutex<Vec<HandlerId>>>,
 }
 
 /// Where a workflow stands.
@@ -66,7 +71,7 @@ pub enum ClientError {
 
 impl Client {
     pub(crate) fn new(node: Handle) -> Client {
-        Client { node, tracer: None }
+        Client { node, tracer: None, exposed_workflows: Arc::default() }
     }
 
     pub(crate) fn traced_by(self, tracer: Option<Tracer>) -> Client {
@@ -144,6 +149,43 @@ impl Client {
         async move { self.deliver_signal::<V>(request.map_err(ClientError::Refused)?).await }
     }
 
+    /// Like [`signal`](Self::signal), but if nothing has this id, it first starts the workflow with `input`, in one durable step.
+    /// A workflow that exists gets the signal whatever its input was.
+    pub fn signal_with_start<Input: Value, Output: Value, V: Value>(
+        &self,
+        workflow: &Workflow<Input, Output>,
+        id: &str,
+        input: &Input,
+        signal: &Signal<V>,
+        signal_id: &str,
+        value: &V,
+    ) -> impl Future<Output = Result<Delivery, ClientError>> + Send + use<'_, Input, Output, V> {
+        let request = workflow.try_signal_with_start(self.layout(), (id, input), signal, signal_id, value);
+        async move { self.deliver_signal::<V>(request.map_err(ClientError::Refused)?).await }
+    }
+
+    /// What the running workflow with this id has last published as this view, if anything. One that has ended or is paused
+    /// gives [`ClientError::Refused`].
+    pub async fn view<Input: Value, Output: Value, V: Value>(
+        &self,
+        workflow: &Workflow<Input, Output>,
+        id: &str,
+        view: &View<V>,
+    ) -> Result<Option<V>, ClientError> {
+        self.read_view(workflow.view(self.layout(), id, view)).await?.map(|value| decode(&value)).transpose()
+    }
+
+    pub(crate) async fn read_view(&self, request: Request) -> Result<Option<Bytes>, ClientError> {
+        match self.ask(request).await? {
+            Response::Answer(outcome) => Ok(Some(outcome.map_err(ClientError::Refused)?).filter(|it| !it.is_empty())),
+            Response::Ended { .. } => {
+                Err(ClientError::Refused(Failure::new("the workflow has ended, and has only its result to show")))
+            }
+            Response::NotFound => Err(ClientError::NotFound),
+            _ => Err(ClientError::Mismatch),
+        }
+    }
+
     /// The run's home compares only bytes, which differ for equal values that hold a set. So the type decides here.
     pub(crate) async fn deliver_signal<V: Value>(&self, signal: Request) -> Result<Delivery, ClientError> {
         let is_equal = |first: &[u8], sent: Option<&[u8]>| {
@@ -160,7 +202,13 @@ impl Client {
         is_same: impl FnOnce(&[u8], Option<&[u8]>) -> Result<bool, Unavailable>,
     ) -> Result<Delivery, ClientError> {
         let sent = match &signal {
-            Request::Shard(_, ShardRequest::Order { order: RunOrder::Signal { value, .. }, .. }) => Some(value.clone()),
+            Request::Shard(
+                _,
+                ShardRequest::Order {
+                    order: RunOrder::Signal { value, .. } | RunOrder::SignalWithStart { value, .. },
+                    ..
+                },
+            ) => Some(value.clone()),
             _ => None,
         };
         let first = match self.ask(signal).await? {

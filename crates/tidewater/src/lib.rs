@@ -25,6 +25,7 @@ mod printable;
 mod program;
 mod remote;
 mod rerun;
+mod schedules;
 mod stopping;
 mod telemetry;
 mod timelines;
@@ -40,14 +41,19 @@ pub use http::operator::search::RunFilter;
 pub use node::{NodeArgs, answerer, run_node};
 pub use operator::OperatorCommand;
 pub use program::Program;
+pub use schedules::{ScheduleHandle, ScheduleReport};
 pub use tidewater_node::{
     Answers, Counters, Refused, ThreadCached, keep_freed_memory, keep_memory_warm, make_room_for_files,
 };
 pub use tidewater_protocol::{
     Application, Chain, Counter, Effect, Either, Failure, Flow, Handler, Idempotent, Incarnation, Layout, Leftovers,
-    NodeId, NodeLayout, Outside, Pool, Recovery, Removed, Retry, RowName, RunId, ServiceLayout, ServicePlan, ShardId,
-    ShardLayout, ShardStatus, Signal, SignalId, State, Step, StepId, Table, Unavailable, Unclear, Until, Value,
-    Workflow, grown_shard_number, history::Standing, queued, shard_number,
+    Limit, Limiter, NodeId, NodeLayout, Outside, Permit, Pool, Recovery, Removed, Retry, RowName, RunId, ServiceLayout,
+    ServicePlan, ShardId, ShardLayout, ShardStatus, Signal, SignalId, State, Step, StepId, Table, Unavailable, Unclear,
+    Until, Value, View, Workflow, grown_shard_number,
+    history::Standing,
+    queued,
+    schedules::{Missed, Overlap, Schedule},
+    shard_number,
 };
 pub use up::{Up, UpArgs};
 pub use worker::{WorkerArgs, run_worker};
@@ -59,6 +65,14 @@ struct Tutorial;
 #[cfg(doctest)]
 #[doc = include_str!("../../../docs/workflows.md")]
 struct Workflows;
+
+#[cfg(doctest)]
+#[doc = include_str!("../../../docs/schedules.md")]
+struct Schedules;
+
+#[cfg(doctest)]
+#[doc = include_str!("../../../docs/limits.md")]
+struct Limits;
 
 #[cfg(doctest)]
 #[doc = include_str!("../../../docs/values.md")]

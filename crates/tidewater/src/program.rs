@@ -6,7 +6,8 @@ use axum::Router;
 use clap::Parser;
 
 use crate::{
-    Application, Error, Handler, NodeArgs, OperatorCommand, ServicePlan, Signal, Up, UpArgs, WorkerArgs, Workflow,
+    Application, Error, Handler, NodeArgs, OperatorCommand, ServicePlan, Signal, Up, UpArgs, View, WorkerArgs,
+    Workflow,
     http::{Api, Ingress, Json},
     run_node,
     worker::run_described,
@@ -54,6 +55,15 @@ impl Program {
         signal: &'static Signal<V>,
     ) -> Program {
         Program { api: self.api.signal(workflow, signal), ..self }
+    }
+
+    /// See [`Api::view`].
+    pub fn expose_view<Input: Json, Output: Json, V: Json>(
+        self,
+        workflow: &Workflow<Input, Output>,
+        view: &View<V>,
+    ) -> Program {
+        Program { api: self.api.view(workflow, view), ..self }
     }
 
     /// See [`Api::query`].

@@ -69,6 +69,14 @@ impl Remote {
         self.call(http::Method::PUT, path, &serde_json::to_string(body).expect("an order is plain data"))
     }
 
+    pub fn put<T: DeserializeOwned>(&self, path: &str) -> Result<T, Error> {
+        self.call(http::Method::PUT, path, "")
+    }
+
+    pub fn delete<T: DeserializeOwned>(&self, path: &str) -> Result<T, Error> {
+        self.call(http::Method::DELETE, path, "")
+    }
+
     pub fn get_bytes(&self, path: &str) -> Result<Vec<u8>, Error> {
         self.fetch(http::Method::GET, path, "")
     }

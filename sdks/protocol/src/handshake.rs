@@ -1,6 +1,10 @@
 //! What a worker and a node say once for each connection. It outlives its frame, so it borrows nothing.
 
-use std::{collections::BTreeMap, fmt, num::NonZeroU32};
+use std::{
+    collections::BTreeMap,
+    fmt,
+    num::{NonZeroU32, NonZeroU64},
+};
 
 use serde::{Deserialize, Serialize};
 
@@ -61,6 +65,23 @@ pub struct ServiceManifest {
     pub handlers: BTreeMap<String, HandlerManifest>,
     pub effects: BTreeMap<String, EffectManifest>,
     pub workflows: BTreeMap<String, WorkflowManifest>,
+    /// One with the name of a step or a workflow is on that code. Any other is a limiter, which holds for each key apart.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub limits: BTreeMap<String, Limit>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Limit {
+    pub concurrency: Option<NonZeroU32>,
+    pub rate: Option<Rate>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Rate {
+    pub count: NonZeroU32,
+    pub period_ms: NonZeroU64,
 }
 
 type Schema = serde_json::Map<String, serde_json::Value>;
@@ -103,6 +124,8 @@ pub struct WorkflowManifest {
     pub output: Schema,
     pub exposed: bool,
     pub signals: BTreeMap<String, Schema>,
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub views: BTreeMap<String, Schema>,
 }
 
 /// Whether a service, or anything in one, may have this name.

@@ -25,8 +25,8 @@ mod workflows;
 
 pub use frame::{Error, Frame, HEAD, LARGEST_FRAME, LARGEST_HELLO, LARGEST_MANIFEST, alone, write_body, write_frame};
 pub use handshake::{
-    EffectKind, EffectManifest, Endpoint, HandlerManifest, Hello, Manifest, ServiceManifest, Welcome, Window,
-    WorkflowManifest, is_name,
+    EffectKind, EffectManifest, Endpoint, HandlerManifest, Hello, Limit, Manifest, Rate, ServiceManifest, Welcome,
+    Window, WorkflowManifest, is_name,
 };
 pub use messages::{Failure, FailureKind, ToNode, ToWorker};
 pub use steps::{Amount, Found, Hints, LineStep, Question, Use};

@@ -11,8 +11,9 @@ import { type Cluster, find, tlsOptions } from "./cluster.js";
 import { type Logger, messageOf } from "./failure.js";
 import { type History, historyOf, queryOf, type RunFilter, type RunSummary, summaryOf } from "./history.js";
 import { checkedText, type Json, parse, stringify } from "./json.js";
+import { type Schedule, scheduleOf, type ScheduleSettings } from "./schedules.js";
 import { validate, write } from "./schema.js";
-import { positive, type Signal, type Step, type Workflow } from "./service.js";
+import { positive, type Signal, type Step, type View, type Workflow } from "./service.js";
 
 // An ingress answers within about ten seconds, even for a workflow that goes on.
 const LONGEST_ANSWER_MS = 15_000;
@@ -48,7 +49,7 @@ export interface ClientOptions {
 }
 
 export interface RunOptions {
-  /** The run's id, which the caller chooses. */
+  /** The id of the run or the schedule, which the caller chooses. */
   id: string;
   /** Stops the waiting, and not the run. */
   signal?: AbortSignal | undefined;
@@ -135,6 +136,10 @@ function segment(name: string): string {
 
 function pathOf(workflow: Workflow<never, unknown>, id: string): string {
   return `/v1/workflows/${workflow.name}/${segment(id)}`;
+}
+
+function schedulePath(workflow: Workflow<never, unknown>, id: string): string {
+  return `/v1/schedules/${workflow.name}/${segment(id)}`;
 }
 
 function statusOf<Out>(workflow: Workflow<never, Out>, answer: unknown): Status<Out> {
@@ -278,6 +283,80 @@ export class Client {
       query.set("from", next);
     }
     return found;
+  }
+
+  /** Like `signal`, but if nothing has this id, it first starts the workflow with `input`, in one durable step. */
+  async signalWithStart<In, T>(
+    workflow: Workflow<In, unknown>,
+    input: NoInfer<In>,
+    { name, schema }: Signal<T>,
+    value: NoInfer<T>,
+    { id, signal, signalId = randomUUID() }: RunOptions & { signalId?: string },
+  ): Promise<Delivery> {
+    const path = `${pathOf(workflow, id)}/signals/${name}/${segment(signalId)}/with-start`;
+    const body = stringify({ input: write(workflow.input, input), value: write(schema, value) });
+    return ((await this.#request({ method: "PUT", path, body }, signal)) as { delivery: Delivery }).delivery;
+  }
+
+  /** What a running workflow has last published, if anything. One that has ended throws `Rejected`. */
+  async view<T>(workflow: Workflow<never, unknown>, view: View<T>, { id, signal }: RunOptions): Promise<T | undefined> {
+    const answer = await this.#request({ method: "GET", path: `${pathOf(workflow, id)}/views/${view.name}` }, signal);
+    const { published, value } = answer as { published: boolean; value: Json };
+    return published ? validate(view.schema, value) : undefined;
+  }
+
+  /** Makes the workflow's schedule with this id, or replaces its settings. A paused one stays paused. */
+  async putSchedule<In>(
+    workflow: Workflow<In, unknown>,
+    input: NoInfer<In>,
+    { id, signal, timeZone = "UTC", ...settings }: RunOptions & ScheduleSettings,
+  ): Promise<Schedule> {
+    const body = stringify({ ...settings, time_zone: timeZone, input: write(workflow.input, input) });
+    return scheduleOf(await this.#request({ method: "PUT", path: schedulePath(workflow, id), body }, signal));
+  }
+
+  /** How a schedule stands. */
+  async schedule(workflow: Workflow<never, unknown>, { id, signal }: RunOptions): Promise<Schedule> {
+    return scheduleOf(await this.#request({ method: "GET", path: schedulePath(workflow, id) }, signal));
+  }
+
+  /** The schedules of all exposed workflows or, with the operator's token, of all workflows. */
+  async schedules({ signal }: { signal?: AbortSignal } = {}): Promise<Schedule[]> {
+    const found: Schedule[] = [];
+    for (let from: string | null = ""; from !== null;) {
+      const answer = await this.#request(
+        { method: "GET", path: `/v1/schedules?from=${encodeURIComponent(from)}` },
+        signal,
+      );
+      const { schedules, next } = answer as { schedules: Json[]; next: string | null };
+      found.push(...schedules.map(scheduleOf));
+      from = next;
+    }
+    return found;
+  }
+
+  /** Starts no run until it is resumed. The runs that have started go on. */
+  async pauseSchedule(workflow: Workflow<never, unknown>, { id, signal }: RunOptions): Promise<Schedule> {
+    return scheduleOf(await this.#request({ method: "POST", path: `${schedulePath(workflow, id)}/pause` }, signal));
+  }
+
+  /** Goes on with the next time from now. */
+  async resumeSchedule(workflow: Workflow<never, unknown>, { id, signal }: RunOptions): Promise<Schedule> {
+    return scheduleOf(await this.#request({ method: "POST", path: `${schedulePath(workflow, id)}/resume` }, signal));
+  }
+
+  /** Queues one more run for each `triggerId`, and gives that run's id. It may not have started yet. */
+  async triggerSchedule(
+    workflow: Workflow<never, unknown>,
+    { id, signal, triggerId = randomUUID() }: RunOptions & { triggerId?: string },
+  ): Promise<string> {
+    const path = `${schedulePath(workflow, id)}/triggers/${segment(triggerId)}`;
+    return ((await this.#request({ method: "PUT", path }, signal)) as { run_id: string }).run_id;
+  }
+
+  /** Does nothing if there is no such schedule. The runs that have started go on. */
+  async deleteSchedule(workflow: Workflow<never, unknown>, { id, signal }: RunOptions): Promise<void> {
+    await this.#request({ method: "DELETE", path: schedulePath(workflow, id) }, signal);
   }
 
   async #put<Out>(

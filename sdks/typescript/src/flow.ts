@@ -18,15 +18,25 @@ import {
 import { checkedText, type Json } from "./json.js";
 import { type Branch, Run } from "./run.js";
 import { LossyValue, read, type Schema, write } from "./schema.js";
-import { checkedName, type Definition, positive, type Signal, type Step, type Workflow } from "./service.js";
+import {
+  checkedName,
+  type Definition,
+  type Limiter,
+  positive,
+  type Signal,
+  type Step,
+  type View,
+  type Workflow,
+} from "./service.js";
 import { Task, TASK_OF, wrapCombinators } from "./task.js";
 
 const SHIELDED = 1;
 const ACCOUNTED_FOR = 2;
+const ENDLESS = 2 ** 32 - 1;
 
 /** How often a chain goes on from a step whose failure is retryable. Each pause doubles, less up to half. */
 export interface Retry {
-  /** By default 10, the first included. */
+  /** By default 10, the first included. With `Infinity` there is no end, and the tries never fill the journal. */
   attempts?: number;
   /** By default 100. */
   firstPauseMs?: number;
@@ -177,7 +187,7 @@ export class Flow {
   chain<In>(input: In, { retry }: { retry?: Retry | undefined } = {}): Chain<In, In> {
     const builtAt = this.#shared.compensations;
     const policy = retry && {
-      attempts: positive("attempts", retry.attempts) ?? 10,
+      attempts: retry.attempts === Infinity ? ENDLESS : (positive("attempts", retry.attempts) ?? 10),
       first_pause_ms: wholeMilliseconds(retry.firstPauseMs ?? 100),
       longest_pause_ms: wholeMilliseconds(retry.longestPauseMs ?? 60_000),
     };
@@ -221,6 +231,33 @@ export class Flow {
   /** Takes the oldest unread signal of this kind, waiting for one if need be. */
   signal<T>(signal: Signal<T>): Task<T> {
     return this.#run.open("signal", [this.#flags, signal.name], signal.name, signal.schema);
+  }
+
+  /** Sends a signal to another workflow, once. It fails if that has ended, and retryably if it has not started. */
+  sendSignal<T>(
+    workflow: Workflow<never, unknown>,
+    { name, schema }: Signal<T>,
+    value: NoInfer<T>,
+    { id }: { id: string },
+  ): Task<void> {
+    const details = [this.#flags, workflow.name, checkedText(id), name, written(name, schema, value)];
+    return this.#run.open("send-signal", details, workflow.name);
+  }
+
+  /** Shows this value to the clients that read the view, once all that led to it is durable. */
+  publish<T>(view: View<T>, value: NoInfer<T>): void {
+    this.#run.command(["publish", view.name, write(view.schema, value)]);
+  }
+
+  /** Waits in turn for a place under the limit for `key`, does the work, and gives the place back. */
+  async withPermit<T>(limiter: Limiter, { key }: { key: string }, work: () => PromiseLike<T>): Promise<T> {
+    const permit = this.#run.open("acquire", [this.#flags, limiter.name, checkedText(key)], limiter.name);
+    await permit;
+    try {
+      return await work();
+    } finally {
+      permit.giveUp?.(false);
+    }
   }
 
   /** Starts a workflow, or joins the one with this id and input, and waits for its end. */

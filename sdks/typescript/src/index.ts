@@ -11,17 +11,21 @@ export { BadValue, type Integer, type Json } from "./json.js";
 export { withLocalCluster } from "./local.js";
 export type { Task } from "./task.js";
 export { retiring, type Schema } from "./schema.js";
-export { elsewhere, service, signal } from "./service.js";
+export type { Schedule, ScheduleSettings } from "./schedules.js";
+export { elsewhere, service, signal, view } from "./service.js";
 export type {
   AtMostOnce,
   Call,
   Elsewhere,
   HandlerOptions,
   Idempotent,
+  Limit,
+  Limiter,
   Schemas,
   Service,
   Signal,
   Step,
+  View,
   Workflow,
   WorkflowOptions,
 } from "./service.js";

@@ -9,7 +9,7 @@ import { Task } from "./task.js";
 
 export type Activation = [time: number, isCancelled: boolean, results: [number, boolean, Json][]];
 
-const WORK = new Set(["chain", "child", "spawn"]);
+const WORK = new Set(["chain", "child", "spawn", "send-signal"]);
 
 interface Wait {
   name: string;
@@ -17,7 +17,7 @@ interface Wait {
   task: Task<unknown>;
   /** Whether work may stand after a success, and after a failure. */
   isWork: [boolean, boolean];
-  isSignal: boolean;
+  kind: string;
 }
 
 /** A function that is one side of a race, with the tasks that it and its own branches have begun. */
@@ -43,6 +43,8 @@ export class Run {
   readonly #unseen = new Set<number>();
   /** The work whose results some code has had, which may be in a function that nobody awaits. */
   readonly #heard = new Set<number>();
+  /** The commands whose permits are held. */
+  #permits: Set<number> | undefined;
 
   constructor(
     readonly name: string,
@@ -91,7 +93,8 @@ export class Run {
     this.#waits.delete(number);
     const isWork = wait.isWork[hasSucceeded ? 0 : 1];
     if (isWork) addResults(wait.task, 1n << BigInt(number));
-    if (isWork || (hasSucceeded && wait.isSignal)) this.#unseen.add(number);
+    if (isWork || (hasSucceeded && wait.kind === "signal")) this.#unseen.add(number);
+    if (hasSucceeded && wait.kind === "acquire") (this.#permits ??= new Set()).add(number);
     try {
       const result = hasSucceeded ? read(wait.schema, value) : fromWire(value as unknown as WireFailure);
       wait.task.settle(hasSucceeded, result, () => {
@@ -141,7 +144,7 @@ export class Run {
     this.command([kind, number, ...details]);
     // A chain may have done something before the step that failed.
     const isWork: Wait["isWork"] = [WORK.has(kind), kind === "chain" && (details[2] as unknown[]).length > 1];
-    const wait = { name, schema, task, isWork, isSignal: kind === "signal" };
+    const wait = { name, schema, task, isWork, kind };
     this.#waits.set(number, wait);
     task.giveUp = (isAwaitedElsewhere) => {
       const abandoned = (): Error => new Abandoned(`the wait for \`${name}\` has lost a race`);
@@ -153,6 +156,8 @@ export class Run {
         task.withdrawn = abandoned();
       } else if (this.#heard.delete(number)) {
         this.command(["lost", number]);
+      } else if (this.#permits?.delete(number)) {
+        this.command(["drop", number]);
       }
     };
     for (let branch = this.branch; branch; branch = branch.parent) branch.tasks.push(task);

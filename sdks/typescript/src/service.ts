@@ -39,7 +39,36 @@ export interface Signal<T> {
   readonly schema: Schema<T> | undefined;
 }
 
-export interface HandlerOptions<In, Out> extends Schemas<In, Out> {
+/** Names a value that a workflow publishes, and that clients can read while it runs. */
+export interface View<T> {
+  readonly kind: "view";
+  readonly name: string;
+  readonly schema: Schema<T> | undefined;
+}
+
+/** It holds across the cluster, and needs `concurrency`, `rate` or both. */
+export interface Limit {
+  /** At most so many at once. */
+  concurrency?: number;
+  /** At most so many in any span as long as `perMs`. */
+  rate?: number;
+  /** By default 1,000. */
+  perMs?: number;
+}
+
+/** A limit that holds for each key apart. `flow.withPermit` takes its permits. */
+export interface Limiter {
+  readonly kind: "limiter";
+  /** As `service/name`. */
+  readonly name: string;
+}
+
+interface CodeOptions<In, Out> extends Schemas<In, Out> {
+  /** Runs or steps over it wait for their turn. */
+  limit?: Limit;
+}
+
+export interface HandlerOptions<In, Out> extends CodeOptions<In, Out> {
   /** Clients can run it as a read. */
   query?: boolean;
   /** An exception causes another attempt, where it would otherwise fail the step as a defect. */
@@ -47,11 +76,13 @@ export interface HandlerOptions<In, Out> extends Schemas<In, Out> {
   timeLimitMs?: number;
 }
 
-export interface WorkflowOptions<In, Out> extends Schemas<In, Out> {
+export interface WorkflowOptions<In, Out> extends CodeOptions<In, Out> {
   /** Clients can start it. */
   expose?: boolean;
   /** Those that clients can send it. */
   signals?: readonly Signal<unknown>[];
+  /** Those that clients can read. */
+  views?: readonly View<unknown>[];
 }
 
 /** What an effect's function is told besides its input. */
@@ -62,7 +93,7 @@ export interface Call {
   readonly signal: AbortSignal;
 }
 
-interface EffectOptions<In, Answer, Out> extends Schemas<In, Out> {
+interface EffectOptions<In, Answer, Out> extends CodeOptions<In, Out> {
   answer?: Schema<Answer>;
   /** Runs like a handler, with the outside's answer. Without it, the answer is the step's output. */
   record?: (state: State, input: In, answer: Answer) => Awaitable<Out>;
@@ -114,6 +145,15 @@ export function positive(what: string, value: number | undefined, largest = 2 **
   throw new RangeError(`\`${what}\` must be an integer from 1 to ${largest}, and is ${value}`);
 }
 
+function describeLimit({ concurrency, rate, perMs = 1000, ...others }: Limit): object {
+  if ((concurrency ?? rate) === undefined || Object.keys(others).length > 0) {
+    throw new TypeError("a limit needs `concurrency`, `rate` or both, and takes nothing else but `perMs`");
+  }
+  const period_ms = positive("perMs", perMs, Number.MAX_SAFE_INTEGER);
+  const count = positive("rate", rate);
+  return { concurrency: positive("concurrency", concurrency), rate: count && { count, period_ms } };
+}
+
 function checkedCode(name: string, code: unknown): Code {
   if (typeof code === "function") return code as Code;
   throw new TypeError(`\`${name}\` needs a function`);
@@ -137,6 +177,11 @@ export class Elsewhere {
     return { kind: "workflow", ...this.#declared(name, schemas) };
   }
 
+  /** One of its limiters. */
+  limiter(name: string): Limiter {
+    return { kind: "limiter", name: `${this.name}/${checkedName(name)}` };
+  }
+
   #declared<In, Out>(name: string, { input, output }: Schemas<In, Out>): Declared<In, Out> {
     return { service: this.name, name: `${this.name}/${checkedName(name)}`, input, output };
   }
@@ -150,6 +195,7 @@ export class Service {
   readonly #names: Elsewhere;
   readonly #shards: number | null;
   readonly #state = new Set<string>();
+  readonly #limits = new Map<string, object>();
 
   constructor(name: string, shards: number | undefined) {
     this.#names = new Elsewhere(name);
@@ -178,6 +224,13 @@ export class Service {
     return new Pool(this.name, this.#claim(name), null);
   }
 
+  /** A limit that holds for each key apart, such as a tenant. */
+  limiter(name: string, limit: Limit): Limiter {
+    const limiter = this.#names.limiter(name);
+    this.#reserve(limiter.name, { ...limit });
+    return limiter;
+  }
+
   /** A handler may run several times, so it must change nothing outside its state. */
   handler<In = unknown, Out = void>(name: string, code: (state: State, input: In) => Awaitable<Out>): Step<In, Out>;
   handler<In = unknown, Out = void>(
@@ -193,7 +246,7 @@ export class Service {
       reads_outside: Boolean(options.readsOutside),
       time_limit_ms: positive("timeLimitMs", options.timeLimitMs),
     };
-    this.#define({ ...step, section: "handlers", settings, code: checkedCode(name, third ?? second) });
+    this.#define({ ...step, section: "handlers", settings, code: checkedCode(name, third ?? second) }, options.limit);
     return step;
   }
 
@@ -208,8 +261,12 @@ export class Service {
     const options = (third ? second : {}) as WorkflowOptions<unknown, unknown>;
     const workflow = this.#names.workflow(name, options);
     const signals = Object.fromEntries((options.signals ?? []).map((it) => [it.name, describe(it.schema)]));
-    const settings = { exposed: Boolean(options.expose), signals };
-    this.#define({ ...workflow, section: "workflows", settings, code: checkedCode(name, third ?? second) });
+    const views = options.views?.map((it) => [it.name, describe(it.schema)] as const);
+    const settings = { exposed: Boolean(options.expose), signals, ...(views && { views: Object.fromEntries(views) }) };
+    this.#define(
+      { ...workflow, section: "workflows", settings, code: checkedCode(name, third ?? second) },
+      options.limit,
+    );
     return workflow;
   }
 
@@ -241,7 +298,8 @@ export class Service {
           ]),
       );
     const [handlers, effects, workflows] = [section("handlers"), section("effects"), section("workflows")];
-    return { shards: this.#shards, handlers, effects, workflows };
+    const limits = this.#limits.size > 0 && { limits: Object.fromEntries(this.#limits) };
+    return { shards: this.#shards, handlers, effects, workflows, ...limits };
   }
 
   #effect<In, Answer, Out>(
@@ -251,26 +309,35 @@ export class Service {
     settings: Record<string, unknown>,
   ): Step<In, Out> {
     const step = this.#names.step(name, effect);
-    this.#define({
-      ...step,
-      section: "effects",
-      settings: {
-        ...settings,
-        records: Boolean(effect.record),
-        small_results: Boolean(effect.smallResults),
-        time_limit_ms: positive("timeLimitMs", effect.timeLimitMs),
+    this.#define(
+      {
+        ...step,
+        section: "effects",
+        settings: {
+          ...settings,
+          records: Boolean(effect.record),
+          small_results: Boolean(effect.smallResults),
+          time_limit_ms: positive("timeLimitMs", effect.timeLimitMs),
+        },
+        code: effect.record && checkedCode("record", effect.record),
+        call: checkedCode("call", effect.call),
+        resolve,
+        answer: effect.answer ?? (effect.record ? undefined : effect.output),
       },
-      code: effect.record && checkedCode("record", effect.record),
-      call: checkedCode("call", effect.call),
-      resolve,
-      answer: effect.answer ?? (effect.record ? undefined : effect.output),
-    });
+      effect.limit,
+    );
     return step;
   }
 
-  #define(definition: Definition): void {
-    if (this.definitions.has(definition.name)) throw new Error(`\`${definition.name}\` is declared twice`);
+  #define(definition: Definition, limit: Limit | undefined): void {
+    this.#reserve(definition.name, limit);
     this.definitions.set(definition.name, definition);
+  }
+
+  #reserve(fullName: string, limit: Limit | undefined): void {
+    const name = fullName.slice(this.name.length + 1);
+    if (this.definitions.has(fullName) || this.#limits.has(name)) throw new Error(`\`${fullName}\` is declared twice`);
+    if (limit !== undefined) this.#limits.set(name, describeLimit(limit));
   }
 
   #claim(name: string): string {
@@ -293,4 +360,9 @@ export function elsewhere(name: string): Elsewhere {
 /** Declares a signal. */
 export function signal<T = void>(name: string, schema?: Schema<T>): Signal<T> {
   return { name: checkedName(name), schema };
+}
+
+/** Declares a view. */
+export function view<T = unknown>(name: string, schema?: Schema<T>): View<T> {
+  return { kind: "view", name: checkedName(name), schema };
 }

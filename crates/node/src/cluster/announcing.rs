@@ -72,6 +72,7 @@ impl Drop for Announced {
 pub(crate) struct Announcer {
     /// This node, and the catalog of its own build.
     pub own: OnceLock<(NodeId, Arc<Catalog>)>,
+    pub code: OnceLock<Arc<tidewater_protocol::LinkedCode>>,
     connections: Mutex<Slab<Arc<Present>>>,
     /// A worker dials several times at once, and all but the first proposal would lose.
     proposing: tokio::sync::Mutex<()>,
@@ -216,6 +217,11 @@ impl Handle {
             let services = [(name.clone(), manifest.services[name].clone())].into();
             Some(Manifest { build: manifest.build.clone(), services })
         })
+    }
+
+    /// The code of the node's own build.
+    pub fn linked_code(&self) -> Option<&tidewater_protocol::LinkedCode> {
+        self.0.announcer.code.get().map(Arc::as_ref)
     }
 
     fn own(&self) -> &(NodeId, Arc<Catalog>) {

@@ -165,7 +165,10 @@ impl Flow {
                 // Boxed, so that other chains do not carry the room for it.
                 Some(retry) => Box::pin(self.run_with_retries(leg, &retry, &mut unheard)).await,
                 None => {
-                    let position = self.send_leg(leg, &mut unheard);
+                    let position = match self.may_need_permits(&leg) {
+                        true => Box::pin(self.send_leg_in_turn(leg, &mut unheard)).await?,
+                        false => self.send_leg(leg, &mut unheard),
+                    };
                     let result = self.result(position).await;
                     self.exchange().debts.settle(position, result.succeeded);
                     (position + steps as u32 - 1, result.outcome)

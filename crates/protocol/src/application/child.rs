@@ -131,7 +131,7 @@ impl Flow {
         result.outcome.or_else(Failure::into_output)
     }
 
-    fn child_step(&self, id: &str, input: Bytes, purpose: Purpose) -> ChildStep {
+    pub(super) fn child_step(&self, id: &str, input: Bytes, purpose: Purpose) -> ChildStep {
         let parent_key = Start::key(self.shared.workflow, self.id());
         ChildStep { id: id.into(), input, purpose, awaited_at: None, parent_key }
     }
@@ -146,7 +146,7 @@ impl Flow {
         positions.into_iter().for_each(|position| self.cancel_child(position));
     }
 
-    fn child_target<Input: Value, Output>(&self, workflow: &Workflow<Input, Output>, id: &str) -> Target {
+    pub(super) fn child_target<Input: Value, Output>(&self, workflow: &Workflow<Input, Output>, id: &str) -> Target {
         self.target(workflow.service, workflow.id, id, InputType::Child(Reader::of::<Input>()))
     }
 }

@@ -27,7 +27,7 @@ pub(super) type Round = u32;
 
 #[derive(Default)]
 pub(super) struct Rounds {
-    latest: Round,
+    pub latest: Round,
     pub latest_with_named_undos: Round,
 }
 
@@ -89,7 +89,7 @@ impl Flow {
 
     pub(super) fn send_undos(&self, due: Vec<Debt>) {
         for debt in due.into_iter().rev() {
-            let position = self.send(&debt.undo, debt.input.clone());
+            let position = self.send_undo_in_turn(&debt);
             self.exchange().debts.note_sent(position, debt);
         }
     }

@@ -83,6 +83,7 @@ impl Exchange {
     /// Before the successor's code first runs. What it inherits counts against its journal's limits.
     pub(super) fn inherit(&mut self, handover: &Handover) {
         self.usage.add_line(handover.input.len());
+        self.is_successor = true;
         for signal in &handover.unread {
             self.usage.add_line(signal.size());
             self.inbox.inherit(signal.clone());

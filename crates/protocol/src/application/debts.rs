@@ -262,6 +262,11 @@ impl Debts {
         self.sent.insert(position, Debt { naming: None, ..debt });
     }
 
+    /// For an undo that has waited for a permit, and is now sent from another position.
+    pub(super) fn take_sent(&mut self, position: u32) -> Option<Debt> {
+        self.sent.remove(&position)
+    }
+
     pub(super) fn last_sent(&self) -> Option<u32> {
         self.sent.keys().next_back().copied()
     }

@@ -55,16 +55,18 @@ impl Execution {
         layout: Arc<Layout>,
         begin: impl FnOnce(Flow) -> WorkflowFuture,
     ) -> Execution {
-        let flow = Flow::new(errand.code, id, Some(layout));
+        let flow = Flow::new(errand.code, id, errand.shard, Some(layout));
         Execution { errand, future: Some(Guarded::new(begin(flow.clone()))), flow, panic: None }
     }
 
     pub fn deliver(&mut self, position: u32, command: &Command, result: ChainResult) {
+        let has_permits = self.flow.exchange().permits.is_in_use();
+        let is_taken = has_permits && self.flow.take_result_for_permits(position, &result);
         let mut exchange = self.flow.exchange();
         let next_in_turn = exchange.usage.chain_returned(position, &result);
         let result = if exchange.usage.drops_values() { result.without_value() } else { result };
         exchange.children.remove(&position);
-        if !exchange.debts.take_result(position, &result) {
+        if !is_taken && !exchange.debts.take_result(position, &result) {
             exchange.ledger.enter(position, command, &result);
             exchange.results.push((position, result));
         }
@@ -76,6 +78,9 @@ impl Execution {
 
     /// Says whether the code could have been waiting for it.
     pub fn witness(&mut self, occurrence: &Occurrence) -> bool {
+        if let Occurrence::Permitted { position } = occurrence {
+            self.flow.decide_ticket(*position, Ok(()));
+        }
         let mut exchange = self.flow.exchange();
         if let Occurrence::Decided(decision) = occurrence {
             exchange.usage.add_decision(crate::codec::size(decision));
@@ -85,6 +90,9 @@ impl Execution {
         if matches!(occurrence, Occurrence::Cancelled { .. }) {
             // A wait for a child must pass this on.
             woken.extend(std::mem::take(&mut exchange.wakers).into_values());
+        } else if let Occurrence::Permitted { position } = occurrence {
+            woken.extend(exchange.wakers.remove(position));
+            woken.extend(exchange.watchers.remove(position).into_iter().flatten());
         }
         exchange.usage.add_line(occurrence.size());
         let fits = exchange.inbox.deliver(occurrence, &mut woken);
@@ -126,8 +134,23 @@ impl Execution {
     /// The first of those that are still open.
     pub fn open_waits(&self, most: usize) -> Vec<Awaitable> {
         let decision = self.is_deciding().then_some(Awaitable::Decision);
-        let inbox = &self.flow.exchange().inbox;
-        decision.into_iter().chain(inbox.open_awaitables().map(|(_, awaitable)| awaitable.clone())).take(most).collect()
+        let exchange = self.flow.exchange();
+        let others = exchange.inbox.open_awaitables().map(|(_, awaitable)| awaitable.clone());
+        decision.into_iter().chain(exchange.permits.waits()).chain(others).take(most).collect()
+    }
+
+    /// What the code has last published under this name.
+    pub fn view(&self, name: &str) -> Option<Bytes> {
+        self.flow.exchange().views.get(name).cloned()
+    }
+
+    pub fn may_retry_in_place(&self) -> bool {
+        self.flow.exchange().usage.is_long()
+    }
+
+    /// If the chain at this position should be tried again in place, its rule and how many tries the journal has.
+    pub fn retry_in_place(&self, position: u32) -> Option<(super::Retry, u32)> {
+        self.flow.exchange().retry_in_place(position)
     }
 
     /// `None` unless its code is in workers.
@@ -175,18 +198,20 @@ impl Execution {
     }
 
     pub fn undos_left(&self) -> UndosLeft {
-        let debts = &self.flow.exchange().debts;
+        let super::flow::Exchange { debts, permits, .. } = &*self.flow.exchange();
+        let (unsent, sent): (Vec<_>, _) = debts.under_way().partition(|&(position, _)| permits.holds_up_undo(position));
         UndosLeft {
-            not_run: debts.not_run().collect(),
+            not_run: debts.not_run().chain(unsent.into_iter().map(|(_, undo)| undo)).collect(),
             pending: debts.pending().map(|(position, step, undo)| (position + step, undo)).collect(),
-            sent: debts.under_way().collect(),
+            sent,
             failed: debts.failures().map(|(position, undo, _)| (position, undo)).collect(),
         }
     }
 
     /// The code is about to go over ground that it, or other code, has covered before.
     pub fn begin_replay<'a>(&mut self, journal: impl Iterator<Item = &'a Occurrence>) {
-        self.flow.exchange().patches.begin_replay(journal);
+        let exchange = &mut *self.flow.exchange();
+        exchange.patches.begin_replay(journal.inspect(|line| exchange.permits.expect(line)));
     }
 
     pub fn is_replaying(&self) -> bool {
@@ -220,6 +245,7 @@ impl Execution {
     /// Runs the code as far as it can go, and gives its outcome if it returned just now. An error is a panic.
     pub fn advance(&mut self, catalog: &Catalog) -> Result<Option<Outcome>, Failure> {
         let Some(future) = &mut self.future else { return Ok(None) };
+        self.flow.exchange().permits.follow(catalog);
         let mut context = Context::from_waker(Waker::noop());
         let polled = self.panic.take().map_or_else(|| Pin::new(future).poll(&mut context), |it| Poll::Ready(Err(it)));
         let Poll::Ready(ending) = polled else { return Ok(None) };

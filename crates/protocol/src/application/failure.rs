@@ -37,6 +37,8 @@ enum Kind {
     HalfDone(Box<Bytes>),
     /// A child has succeeded with this output, and has left something behind. The parent's code sees only the output.
     DoneInDoubt(Box<Bytes>),
+    /// A retryable refusal of a step that may yet be run again under the same id. No code sees it.
+    Provisional,
 }
 
 impl Failure {
@@ -150,7 +152,20 @@ impl Failure {
 
     /// As the step itself gave it.
     pub(crate) fn of_step(self) -> Failure {
-        if self.input_to_resume().is_some() { Failure { kind: Kind::Retryable, ..self } } else { self }
+        if self.input_to_resume().is_some() || self.is_provisional() {
+            Failure { kind: Kind::Retryable, ..self }
+        } else {
+            self
+        }
+    }
+
+    /// For the failure of a step that is being tried again in place.
+    pub(crate) fn provisionally(self) -> Failure {
+        if self.is_retryable() { Failure { kind: Kind::Provisional, ..self } } else { self }
+    }
+
+    pub(crate) fn is_provisional(&self) -> bool {
+        self.kind == Kind::Provisional
     }
 
     /// The same refusal, but one that nobody should try again.
@@ -198,7 +213,7 @@ impl Failure {
     pub(crate) fn to_frame(&self) -> frames::Failure<'_> {
         let kind = match self.kind {
             Kind::Terminal | Kind::InDoubt | Kind::HalfDone(_) | Kind::DoneInDoubt(_) => FailureKind::Terminal,
-            Kind::Retryable => FailureKind::Retryable,
+            Kind::Retryable | Kind::Provisional => FailureKind::Retryable,
             Kind::Defect | Kind::DefectAfterCall => FailureKind::Defect,
             Kind::Cancelled => FailureKind::Cancelled,
             Kind::OverLimit | Kind::OverLimitAfterCall => FailureKind::OverLimit,

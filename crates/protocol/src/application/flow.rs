@@ -25,8 +25,9 @@ use super::{
     leftovers::Ledger,
     limits::Usage,
     patch::Patches,
+    permits::Permits,
     proxy::History,
-    retry::RetryScope,
+    retry::{EndlessRetry, RetryScope},
     route::{InputType, Route, Target},
 };
 use crate::{
@@ -51,6 +52,8 @@ pub struct Flow {
 pub(super) struct Shared {
     pub workflow: HandlerId,
     id: String,
+    /// It means nothing in a worker.
+    home: ShardId,
     /// `None` in a worker.
     layout: Option<Arc<Layout>>,
     exchange: RefCell<Exchange>,
@@ -72,6 +75,8 @@ pub(super) struct Exchange {
     pub forks: u64,
     /// The innermost retry around the code which is being polled.
     pub retry: Option<Rc<RetryScope>>,
+    /// By the positions of their chains that are under way.
+    pub endless_retries: BTreeMap<u32, EndlessRetry>,
     /// Set when a chain is made a future, which is how a join tells that one of its sides is nothing but a chain.
     pub has_begun_chain: bool,
     /// For each join, by its number, the positions of those chains whose results it holds.
@@ -79,6 +84,7 @@ pub(super) struct Exchange {
     pub rounds: Rounds,
     /// Set once the code has called `continue_as`.
     pub next_input: Option<Bytes>,
+    pub is_successor: bool,
     pub children: Children,
     pub debts: Debts,
     pub inbox: Inbox,
@@ -87,6 +93,8 @@ pub(super) struct Exchange {
     pub labels: Labels,
     /// Since the home last took them.
     pub has_new_labels: bool,
+    pub permits: Permits,
+    pub views: BTreeMap<String, Bytes>,
     pub usage: Usage,
     /// Only in a node, for a run whose code is in workers.
     pub history: Option<Box<History>>,
@@ -154,8 +162,8 @@ impl Command {
 }
 
 impl Flow {
-    pub(super) fn new(workflow: HandlerId, id: &str, layout: Option<Arc<Layout>>) -> Flow {
-        let shared = Rc::new(Shared { workflow, id: id.into(), layout, exchange: RefCell::default() });
+    pub(super) fn new(workflow: HandlerId, id: &str, home: ShardId, layout: Option<Arc<Layout>>) -> Flow {
+        let shared = Rc::new(Shared { workflow, id: id.into(), home, layout, exchange: RefCell::default() });
         Flow { shared, is_shielded: false, is_accounted_for: false }
     }
 
@@ -189,6 +197,11 @@ impl Flow {
     pub(super) fn target(&self, service: &str, handler: HandlerId, key: &str, input_type: InputType) -> Target {
         let (shard, slot) = address(self.layout(), service, key);
         Target::new(Hop { handler, shard, slot }, key, input_type)
+    }
+
+    /// The root and the slot of the run's own id.
+    pub(super) fn own_address(&self) -> (ShardId, crate::Slot) {
+        (self.layout().root(self.shared.home), self.layout().slot_of(self.shared.home, self.id()))
     }
 
     pub(super) fn serves(&self, shard: ShardId, service: &str) -> bool {

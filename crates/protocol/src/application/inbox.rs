@@ -32,6 +32,8 @@ pub enum Awaitable {
     Signal(String),
     /// A worker's.
     Decision,
+    /// From the limit's queue with this key.
+    Permit(String),
 }
 
 /// A line of a journal that is not a step's result.
@@ -59,6 +61,16 @@ pub enum Occurrence {
         is_retired: bool,
     },
     Decided(Arc<Decision>),
+    /// From this position on, the run takes permits of the named limit for this step or workflow. Like a patch, it wakes no code.
+    Limited {
+        code: crate::HandlerId,
+        name: String,
+        from: u32,
+    },
+    /// The permit that the step at this position asked for is granted.
+    Permitted {
+        position: u32,
+    },
 }
 
 impl Occurrence {
@@ -130,7 +142,10 @@ impl Inbox {
                 self.is_cancelled = true;
                 woken.extend(self.awaitables.values_mut().filter_map(|waiting| waiting.waker.take()));
             }
-            Occurrence::Patched { .. } | Occurrence::Decided(_) => {}
+            Occurrence::Patched { .. }
+            | Occurrence::Decided(_)
+            | Occurrence::Limited { .. }
+            | Occurrence::Permitted { .. } => {}
         }
         true
     }
@@ -162,7 +177,7 @@ impl Inbox {
         let due = self.open_awaitables().filter_map(|(number, awaitable)| match awaitable {
             Awaitable::Time | Awaitable::Random => Some((0, number, awaitable)),
             Awaitable::Alarm(time) => Some((*time, number, awaitable)),
-            Awaitable::Signal(_) | Awaitable::Decision => None,
+            Awaitable::Signal(_) | Awaitable::Decision | Awaitable::Permit(_) => None,
         });
         due.min_by_key(|&(time, number, _)| (time, number))
     }
@@ -280,6 +295,7 @@ impl fmt::Display for Awaitable {
             Awaitable::Alarm(time) => write!(formatter, "a timer for Unix time {}", time / crate::SECOND),
             Awaitable::Signal(name) => write!(formatter, "signal `{name}`"),
             Awaitable::Decision => write!(formatter, "a worker's decision"),
+            Awaitable::Permit(queue) => write!(formatter, "its turn under the limit `{queue}`"),
         }
     }
 }
@@ -292,6 +308,8 @@ impl fmt::Display for Occurrence {
             Occurrence::Cancelled { .. } => write!(formatter, "cancellation"),
             Occurrence::Patched { name, .. } => write!(formatter, "patch `{name}`"),
             Occurrence::Decided(_) => Awaitable::Decision.fmt(formatter),
+            Occurrence::Limited { name, .. } => write!(formatter, "the limit `{name}`"),
+            Occurrence::Permitted { position } => write!(formatter, "the permit that step {position} asked for"),
         }
     }
 }

@@ -90,6 +90,11 @@ impl Usage {
         self.waits + self.lines
     }
 
+    /// Whether a retry without end must spare the journal. Until then its run can sleep outside memory between tries.
+    pub fn is_long(&self) -> bool {
+        self.lines >= JOURNAL_LINES / 10 || self.bytes() >= JOURNAL_BYTES / 10
+    }
+
     /// Whether the values of further results should be left out: there is no room for them, and no code to read them.
     pub fn drops_values(&self) -> bool {
         self.is_code_gone && self.breach.is_some()

@@ -96,6 +96,11 @@ impl LinkedCode {
         }
     }
 
+    /// A client's JSON as the workflow's type writes it. `None` if this build has no code for the workflow.
+    pub fn rewrite_input(&self, workflow: HandlerId, sent: &[u8]) -> Option<Result<Bytes, String>> {
+        Some(self.entries.get(&workflow)?.input.rewrite(sent))
+    }
+
     /// A workflow's code on this flow, of which none has run yet. `None` if this build lacks the workflow.
     pub(super) fn begin_on(&self, flow: &Flow, input: Bytes) -> Option<WorkflowFuture> {
         let begin =

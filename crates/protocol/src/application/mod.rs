@@ -1,6 +1,7 @@
 //! What an application is written with: handlers, effects, workflows and state. None of it shows a tag.
 
 mod branch;
+mod built_in;
 mod call_queue;
 mod chain;
 mod child;
@@ -21,6 +22,7 @@ mod linked;
 mod losers;
 mod parallel;
 mod patch;
+mod permits;
 pub(crate) mod proxy;
 mod registry;
 mod retry;
@@ -31,9 +33,21 @@ mod time;
 #[allow(missing_docs, reason = "only the simulator reads it")]
 mod transcript;
 mod turns;
+mod view;
 mod workflow;
 
 pub(crate) use branch::Relation;
+pub use built_in::{
+    BUILT_IN_SERVICE,
+    limits::{LIMIT_QUEUES, Limit, LimitQueue, Limiter},
+    message::{Envelope, RunMessage},
+    schedules,
+};
+pub(crate) use built_in::{
+    host_of,
+    limits::{Conditions, DISPATCHER, QUEUE_STEP},
+    message::WAKE,
+};
 pub use call_queue::{CallQueue, queued};
 pub use chain::{Chain, Step};
 pub use child::{ChildStep, Purpose};
@@ -53,12 +67,14 @@ pub use leftovers::{Leftovers, SignalId};
 pub(crate) use limits::{VALUE_BYTES, check_size};
 pub use linked::LinkedCode;
 pub use parallel::Either;
+pub use permits::Permit;
 pub use registry::Application;
 pub(crate) use registry::written_answer;
 pub use retry::Retry;
 pub use signal::Signal;
 pub use state::{Counter, Pool, State, Table};
 pub use transcript::{Transcript, Use};
+pub use view::View;
 pub use workflow::Workflow;
 
 use crate::Value;

@@ -40,6 +40,10 @@ impl Patches {
         }
     }
 
+    pub fn add_fresh(&mut self, line: Occurrence) {
+        self.fresh.push(line);
+    }
+
     /// The lines that the journal lacks.
     pub fn take_fresh(&mut self) -> Vec<Occurrence> {
         std::mem::take(&mut self.fresh)

@@ -7,7 +7,8 @@ use bytes::Bytes;
 use tidewater_worker_protocol::Manifest;
 
 use super::{
-    CallQueue, Effect, Failure, Flow, Handler, Idempotent, LinkedCode, Outside, State, Unclear, Value, Workflow,
+    BUILT_IN_SERVICE, CallQueue, Effect, Failure, Flow, Handler, Idempotent, LinkedCode, Outside, Permit, State,
+    Unclear, Value, Workflow,
     failure::{decode, encode, encode_and_drop},
     linked::{BeginWorkflow, CallOutside, Code, EffectCode, RunStep},
 };
@@ -20,11 +21,17 @@ use crate::{
 };
 
 /// All of an application's handlers, effects and workflows. Every node runs the same one.
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub struct Application {
     services: Vec<&'static str>,
     catalog: Arc<Catalog>,
     code: Arc<LinkedCode>,
+}
+
+impl Default for Application {
+    fn default() -> Application {
+        super::built_in::add_to(Application { services: vec![], catalog: Arc::default(), code: Arc::default() })
+    }
 }
 
 impl Application {
@@ -131,6 +138,11 @@ impl Application {
     {
         let begin: BeginWorkflow = Box::new(move |flow, input| {
             Box::pin(async move {
+                let permit = match flow.may_need_permit_to_begin() {
+                    true => Box::pin(flow.permit_to_begin()).await?,
+                    false => None,
+                };
+                permit.iter().for_each(Permit::note_begun);
                 let returned = flow.within_limits(code(flow.clone(), decode_workflow_input(&input)?)).await;
                 let encode = |output| Guarded::new(output).with(encode).unwrap_or_else(door::pass_on);
                 flow.conclude(returned.map(|output| output.map(encode))).await
@@ -146,10 +158,36 @@ impl Application {
         let id =
             Arc::make_mut(&mut self.catalog).declare(declaration).unwrap_or_else(|collision| panic!("{collision}"));
         Arc::make_mut(&mut self.code).insert(id, code, Reader::of::<Input>(), queue);
-        if !self.services.contains(&service) {
+        self.with_service(service)
+    }
+
+    fn with_service(mut self, service: &'static str) -> Self {
+        if service != BUILT_IN_SERVICE && !self.services.contains(&service) {
             self.services.push(service);
         }
         self
+    }
+
+    /// A handler of the runtime's own, to which its leader gives a second value in the place of an effect's answer.
+    pub(super) fn built_in_step<Input: Value, Given: serde::de::DeserializeOwned + 'static, Output: Value>(
+        self,
+        name: &str,
+        run: fn(&mut State, Input, Given) -> Output,
+    ) -> Self {
+        let run: RunStep = Box::new(move |state, input, given| {
+            let given = crate::codec::decode(given).map_err(|_| Failure::defect("this step is not a query"))?;
+            encode(&run(state, decode(input)?, given))
+        });
+        let declaration = Declaration::new(BUILT_IN_SERVICE, name, StepKind::Handler);
+        self.register::<Input>(BUILT_IN_SERVICE, declaration, Code::Handler(run, Default::default()))
+    }
+
+    pub(super) fn declare_limit(mut self, service: &'static str, name: &str, limit: crate::frames::Limit) -> Self {
+        assert!(!name.contains('/'), "`{name}` cannot have a limit, since its name has a `/`");
+        let mut limits = self.catalog.limits_in(service);
+        assert!(limits.insert(name.into(), limit).is_none(), "`{service}/{name}` is given two limits");
+        Arc::make_mut(&mut self.catalog).set_limits_in(service, &limits);
+        self.with_service(service)
     }
 
     /// Leaves these services' code to workers. The nodes keep their names and shards, and typed handles still reach them.

@@ -2,7 +2,7 @@
 
 use std::{cell::Cell, future::poll_fn, iter::successors, pin::pin, rc::Rc, time::Duration};
 
-use super::{Failure, Flow, chain::Leg, compensation::Round, losers::Unheard};
+use super::{Failure, Flow, chain::Leg, compensation::Round, flow::Exchange, losers::Unheard};
 use crate::{Outcome, message::ChainResult};
 
 /// A patch of the runtime's own. A journal from an earlier build may hold an attempt that was begun again.
@@ -11,7 +11,7 @@ const RETRIES_GO_ON: &str = "tidewater: retries go on";
 /// How often, and how far apart. Each pause is twice the last, less up to half at random.
 #[derive(Clone, Copy, Debug)]
 pub struct Retry {
-    /// The first one included.
+    /// The first one included. With `u32::MAX` there is no end.
     pub attempts: u32,
     /// The wait before the second try.
     pub first_pause: Duration,
@@ -26,9 +26,46 @@ impl Default for Retry {
 }
 
 impl Retry {
+    /// Tries until the step succeeds, fails for good, or the run is cancelled. A step's refusals never fill the journal: once
+    /// that is long, the step is tried again with the same input, and the closure is not called for it.
+    pub fn forever() -> Retry {
+        Retry { attempts: u32::MAX, ..Retry::default() }
+    }
+
+    pub(super) fn is_endless(&self) -> bool {
+        self.attempts == u32::MAX
+    }
+
     /// The pause that follows this many tries, before any of it is taken off at random.
-    pub(super) fn pause_after(&self, tries: u32) -> Duration {
+    pub(crate) fn pause_after(&self, tries: u32) -> Duration {
         (1..tries.min(96)).fold(self.first_pause, |pause, _| pause.saturating_mul(2)).min(self.longest_pause)
+    }
+}
+
+/// A retry whose chain may be tried again in place, with no line in the journal.
+pub(super) struct EndlessRetry {
+    retry: Retry,
+    tries: u32,
+    round: Round,
+    is_shielded: bool,
+}
+
+/// Ends the [`EndlessRetry`] at this position when the code stops waiting.
+struct InPlace<'a>(&'a Flow, u32);
+
+impl Drop for InPlace<'_> {
+    fn drop(&mut self) {
+        self.0.exchange().endless_retries.remove(&self.1);
+    }
+}
+
+impl Exchange {
+    /// `None` once anything has happened that ends a retry at its next pause.
+    pub(super) fn retry_in_place(&self, position: u32) -> Option<(Retry, u32)> {
+        let EndlessRetry { retry, tries, round, is_shielded } = self.endless_retries.get(&position)?;
+        let is_over =
+            (self.inbox.is_cancelled && !is_shielded) || self.usage.is_breached() || self.rounds.latest != *round;
+        (!is_over).then_some((*retry, *tries))
     }
 }
 
@@ -140,7 +177,15 @@ impl Flow {
         scope.note_sent();
         let (round, mut tries, mut has_done_any) = (self.round(), scope.attempt.get(), false);
         let (last, outcome) = loop {
-            let position = self.send_leg(leg.clone(), unheard);
+            let position = match self.send_leg_in_turn(leg.clone(), unheard).await {
+                Ok(position) => position,
+                Err(failure) => break (0, Err(failure)),
+            };
+            let _in_place = (scope.retry.is_endless() && self.exchange().usage.is_long()).then(|| {
+                let endless = EndlessRetry { retry: scope.retry, tries, round, is_shielded: self.is_shielded };
+                self.exchange().endless_retries.insert(position, endless);
+                InPlace(self, position)
+            });
             let ChainResult { succeeded, outcome, .. } = self.result(position).await;
             let (last, was_resumed) = (position + leg.route.hops.len() as u32 - 1, has_done_any);
             has_done_any |= succeeded > 0;

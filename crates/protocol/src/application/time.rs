@@ -52,6 +52,11 @@ impl Flow {
             .await;
     }
 
+    /// Unlike [`now`](Self::now), it comes back with a clock that was set too far ahead.
+    pub(super) async fn clock(&self) -> WallTime {
+        self.record(Awaitable::Time).await
+    }
+
     async fn record(&self, awaitable: Awaitable) -> u64 {
         self.shielded().awaitable(awaitable, |_, granted| granted).await.expect("a shielded wait cannot fail")
     }

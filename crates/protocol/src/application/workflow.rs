@@ -73,6 +73,24 @@ impl<Input: Value, Output: Value> Workflow<Input, Output> {
         self.try_signal(layout, id, signal, signal_id, value).expect("the value can be encoded")
     }
 
+    /// Like [`try_signal`](Self::try_signal), but it first starts the workflow with `input` if nothing has this id.
+    pub fn try_signal_with_start<V: Value>(
+        &self,
+        layout: &Layout,
+        (id, input): (&str, &Input),
+        signal: &Signal<V>,
+        signal_id: &str,
+        value: &V,
+    ) -> Result<Request, Failure> {
+        let (input, name, value) = (encode_from_client(input)?, signal.name().into(), encode_from_client(value)?);
+        Ok(self.order(layout, id, RunOrder::SignalWithStart { input, name, id: signal_id.into(), value, body: None }))
+    }
+
+    /// The request that reads what the workflow with this id has last published as this view.
+    pub fn view<V: Value>(&self, layout: &Layout, id: &str, view: &super::View<V>) -> Request {
+        self.order(layout, id, RunOrder::view(view.name()))
+    }
+
     /// The request that cancels the run with this id.
     pub fn cancel(&self, layout: &Layout, id: &str) -> Request {
         self.order(layout, id, RunOrder::Cancel)

@@ -110,7 +110,7 @@ impl Reckoning {
 
     /// No child says which calls it has met.
     fn may_have_delegated(&self, catalog: &Catalog) -> bool {
-        self.reached.keys().any(|&step| catalog.is_workflow(step))
+        self.reached.keys().any(|&step| catalog.is_workflow(step) && step != crate::application::DISPATCHER.id)
     }
 
     /// Leaves in a successor's start the listed calls that are still to come.

@@ -51,6 +51,7 @@ impl Catalog {
         for (service, stored) in layout.manifests.iter().filter(|(service, _)| !self.is_linked_service(service)) {
             let declarations = stored.parts().into_iter().flat_map(|part| declarations(service, part));
             declarations.for_each(|declaration| _ = Arc::make_mut(&mut catalog).redeclare(declaration));
+            Arc::make_mut(&mut catalog).set_limits_in(service, &stored.current().limits);
         }
         catalog
     }
@@ -62,7 +63,9 @@ impl Catalog {
         } else if self.is_linked_service(service) {
             return Err(ManifestError::Linked(service.into()));
         }
-        manifest.workflows.values().flat_map(|it| it.signals.keys()).try_for_each(|signal| check_name(signal))?;
+        let signals_and_views = manifest.workflows.values().flat_map(|it| it.signals.keys().chain(it.views.keys()));
+        signals_and_views.chain(manifest.limits.keys()).try_for_each(|name| check_name(name))?;
+        self.set_limits_in(service, &manifest.limits);
         declarations(service, manifest).try_for_each(|declaration| self.redeclare(declaration))
     }
 
@@ -94,8 +97,8 @@ impl Catalog {
                     continue;
                 }
                 StepKind::Workflow => {
-                    let signals = BTreeMap::new();
-                    workflows.insert(name, WorkflowManifest { input, output, exposed: false, signals });
+                    let (signals, views) = Default::default();
+                    workflows.insert(name, WorkflowManifest { input, output, exposed: false, signals, views });
                     continue;
                 }
                 StepKind::AtMostOnce => EffectKind::AtMostOnce,
@@ -115,7 +118,7 @@ impl Catalog {
             };
             effects.insert(name, effect);
         }
-        ServiceManifest { shards: None, handlers, effects, workflows }
+        ServiceManifest { shards: None, handlers, effects, workflows, limits: self.limits_in(service) }
     }
 }
 

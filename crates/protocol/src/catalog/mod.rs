@@ -4,6 +4,7 @@
 //! and supervise a step without having its code. A thread's catalog is that of the node's own build, with the workers'
 //! manifests that its [`Layout`](crate::Layout) stores.
 
+mod limits;
 mod manifests;
 mod stored;
 #[cfg(test)]
@@ -12,6 +13,7 @@ mod tests;
 use std::time::Duration;
 
 use bytes::Bytes;
+pub(crate) use limits::Limits;
 pub use manifests::ManifestError;
 pub(crate) use manifests::to_milliseconds;
 use rustc_hash::FxHashMap;
@@ -23,13 +25,16 @@ use crate::{HandlerId, Micros, SECOND};
 /// Only so that a call whose connection has silently died is not waited for without end.
 const FIRST_TIME_LIMIT: Micros = 60 * SECOND;
 
-/// Handlers, effects and workflows. It is encoded as a list of them, in the order of their names.
+/// Handlers, effects and workflows, and their limits. It is encoded with a list of them, in the order of their names.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-#[serde(into = "Vec<Declaration>", try_from = "Vec<Declaration>")]
+#[serde(into = "Encoded", try_from = "Encoded")]
 pub struct Catalog {
     declarations: FxHashMap<HandlerId, Declaration>,
     has_remote: bool,
+    limits: Option<std::sync::Arc<Limits>>,
 }
+
+type Encoded = (Vec<Declaration>, Option<std::sync::Arc<Limits>>);
 
 /// One handler, effect or workflow.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -179,7 +184,7 @@ impl Catalog {
     }
 
     /// `None` if this build lacks the step.
-    pub(crate) fn service_of(&self, id: HandlerId) -> Option<&str> {
+    pub fn service_of(&self, id: HandlerId) -> Option<&str> {
         self.declarations.get(&id).map(|found| found.service.as_str())
     }
 
@@ -192,7 +197,7 @@ impl Catalog {
         matches!(self.kind_of(id), Some(StepKind::AtMostOnce | StepKind::Idempotent))
     }
 
-    pub(crate) fn is_workflow(&self, id: HandlerId) -> bool {
+    pub fn is_workflow(&self, id: HandlerId) -> bool {
         self.kind_of(id) == Some(StepKind::Workflow)
     }
 
@@ -209,19 +214,19 @@ impl Catalog {
     }
 }
 
-impl From<Catalog> for Vec<Declaration> {
-    fn from(catalog: Catalog) -> Vec<Declaration> {
+impl From<Catalog> for Encoded {
+    fn from(catalog: Catalog) -> Encoded {
         let mut declarations: Vec<Declaration> = catalog.declarations.into_values().collect();
         declarations.sort_by_cached_key(Declaration::full_name);
-        declarations
+        (declarations, catalog.limits)
     }
 }
 
-impl TryFrom<Vec<Declaration>> for Catalog {
+impl TryFrom<Encoded> for Catalog {
     type Error = Collision;
 
-    fn try_from(declarations: Vec<Declaration>) -> Result<Catalog, Collision> {
-        let mut catalog = Catalog::default();
+    fn try_from((declarations, limits): Encoded) -> Result<Catalog, Collision> {
+        let mut catalog = Catalog { limits, ..Catalog::default() };
         declarations.into_iter().try_for_each(|declaration| catalog.declare(declaration).map(drop))?;
         Ok(catalog)
     }

@@ -32,16 +32,16 @@ pub struct ManifestDigest(u64);
 
 impl ManifestDigest {
     /// The number of shards is left out, since it counts only when the service is added.
-    pub fn of(ServiceManifest { shards: _, handlers, effects, workflows }: &ServiceManifest) -> ManifestDigest {
-        ManifestDigest(xxh3_64(&serde_json::to_vec(&(handlers, effects, workflows)).expect("it is plain data")))
+    pub fn of(ServiceManifest { shards: _, handlers, effects, workflows, limits }: &ServiceManifest) -> ManifestDigest {
+        ManifestDigest(xxh3_64(&serde_json::to_vec(&(handlers, effects, workflows, limits)).expect("it is plain data")))
     }
 }
 
 impl StoredManifests {
     /// Puts `current` in force, after the `earlier` ones.
     pub(crate) fn new(current: &ServiceManifest, earlier: Option<&StoredManifests>) -> StoredManifests {
-        let (handlers, effects, workflows) = Default::default();
-        let mut retired = ServiceManifest { shards: None, handlers, effects, workflows };
+        let (handlers, effects, workflows, limits) = Default::default();
+        let mut retired = ServiceManifest { shards: None, handlers, effects, workflows, limits };
         for manifest in earlier.into_iter().flat_map(StoredManifests::parts) {
             retire(&manifest.handlers, current, &mut retired.handlers);
             retire(&manifest.effects, current, &mut retired.effects);

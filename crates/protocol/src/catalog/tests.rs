@@ -34,7 +34,7 @@ fn a_catalog_that_was_sent_as_bytes_knows_what_its_application_declared() {
 #[test]
 fn a_catalog_with_two_steps_of_one_id_is_refused() {
     let twice = [StepKind::Handler, StepKind::Workflow].map(|kind| Declaration::new("shop", "order", kind));
-    assert!(codec::decode::<Catalog>(&codec::encode(&twice[..])).is_err());
+    assert!(codec::decode::<Catalog>(&codec::encode(&(&twice[..], None::<Limits>))).is_err());
 }
 
 fn shop() -> Application {
@@ -45,7 +45,7 @@ fn shop() -> Application {
 fn an_applications_manifest_declares_the_same_as_making_it_remote_does() {
     let manifest = shop().manifest("one", shop().services());
     let declared = shop().all_remote().catalog().clone();
-    assert_eq!(Catalog::default().with_manifest(&manifest).unwrap(), *declared);
+    assert_eq!(Application::new().catalog().with_manifest(&manifest).unwrap(), *declared);
     assert_eq!(declared.with_manifest(&manifest).unwrap(), *declared);
 }
 

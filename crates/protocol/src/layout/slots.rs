@@ -64,7 +64,8 @@ impl Layout {
 
     /// The key's root and slot. They never change, so a workflow's code sees nothing of a split.
     pub fn address_of(&self, service: &str, key: &str) -> Option<(ShardId, Slot)> {
-        let service = self.service(service)?;
+        let host = || self.service(crate::application::host_of(key)).filter(|_| service == crate::BUILT_IN_SERVICE);
+        let service = self.service(service).or_else(host)?;
         let (root, slot) = root_and_slot(key, service.roots);
         Some((service.shards[root], slot))
     }

@@ -240,6 +240,10 @@ impl Handoff {
         StepId { run: self.trail.run, position: self.trail.position.wrapping_add(self.done) }
     }
 
+    pub(crate) fn retries_in_place(&self) -> bool {
+        self.trail.kin.as_ref().is_some_and(|kin| kin.retries_in_place)
+    }
+
     /// The step as applications and external systems know it, by the id that its run was started under.
     pub fn original_step(&self) -> StepId {
         StepId { run: self.trail.kin.as_ref().map_or(self.trail.run, |kin| kin.original), ..self.step() }
@@ -267,8 +271,11 @@ impl ChainResult {
         self.outcome.as_ref().map_or_else(Failure::size, Bytes::len)
     }
 
-    /// Keeps what compensation needs: which steps succeeded.
+    /// Keeps what compensation needs: which steps succeeded, and whether an undo has its permit.
     pub(crate) fn without_value(self) -> ChainResult {
+        if self.last == crate::application::QUEUE_STEP {
+            return self;
+        }
         ChainResult { outcome: self.outcome.map(|_| Bytes::new()).map_err(Failure::without_value), ..self }
     }
 }
@@ -322,6 +329,8 @@ pub struct Kin {
     pub waiters: Vec<RunId>,
     /// Whether the step asks to be notified of the child's end, so that its run can be evicted.
     pub wants_to_subscribe: bool,
+    /// Whether a retryable refusal is provisional, so that the next such copy runs the step again.
+    pub retries_in_place: bool,
     /// For the run's history.
     pub calls: Vec<CallAttempts>,
 }
@@ -333,8 +342,8 @@ impl Kin {
     }
 
     pub(crate) fn of_run(original: RunId) -> Box<Kin> {
-        let (ancestors, waiters, wants_to_subscribe, calls) = Default::default();
-        Box::new(Kin { original, first_run: original, ancestors, waiters, wants_to_subscribe, calls })
+        let (ancestors, waiters, wants_to_subscribe, retries_in_place, calls) = Default::default();
+        Box::new(Kin { original, first_run: original, ancestors, waiters, wants_to_subscribe, retries_in_place, calls })
     }
 }
 

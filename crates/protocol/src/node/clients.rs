@@ -3,7 +3,7 @@
 use rustc_hash::FxHashMap;
 
 use crate::{
-    Micros, Output, Response, SECOND, ShardId, ShardRequest, Unavailable,
+    Micros, Output, Response, RunOrder, SECOND, ShardId, ShardRequest, Unavailable,
     context::Context,
     message::{ClientId, LeaderMessage},
     resend_budget::ResendBudget,
@@ -130,6 +130,8 @@ impl Pending {
             }
             (Response::TakeAim(_), _) => None,
             (Response::NotFound | Response::Answer(Err(_)), ShardRequest::Order { aim: Some(_), .. }) => Some(unknown),
+            // The run that it met was rolled back.
+            (Response::NotFound, ShardRequest::Order { order: RunOrder::SignalWithStart { .. }, .. }) => Some(unknown),
             (Response::PassingConflict, _) => Some(if self.copies == 1 { Response::Conflict } else { unknown }),
             (response, _) => Some(response),
         }

@@ -17,11 +17,11 @@ use super::{
     workflows::Workflows,
 };
 use crate::{
-    Action, Failure, ShardId, StepId,
+    Action, Envelope, Failure, ShardId, StepId,
     application::shorten,
     context::Context,
     message::{Handoff, Hop, LeaderMessage},
-    state_machine::{DedupRecord, Record, Write},
+    state_machine::{DedupRecord, Record, Start, Write},
 };
 
 /// A kill's ending may quote thousands of reasons.
@@ -94,6 +94,7 @@ pub fn close_step(
         return executor.wait(undecided, false, Then::Recall(recall), context);
     } else {
         match executor.head().dedup_records.get(&step).cloned() {
+            Some(record) if let Some(refusal) = record.finalised() => return fence(recall, refusal, executor, context),
             Some(DedupRecord::Done { outcome, .. }) => Finding::of(&outcome),
             Some(DedupRecord::Intent { handler: begun, kind, input, digest, caller }) => {
                 // Only a build that has the effect as it began can close its call.
@@ -104,7 +105,7 @@ pub fn close_step(
                 return;
             }
             Some(DedupRecord::Joined { .. } | DedupRecord::Attempts(_)) | None => {
-                return fence(recall, executor, context);
+                return fence(recall, Failure::recalled(), executor, context);
             }
         }
     };
@@ -112,6 +113,9 @@ pub fn close_step(
     let is_child = recall.has_key && heirs.is_empty() && context.catalog.is_workflow(handler);
     let finding = match finding {
         Finding::NotDone if is_child => workflows.find_recalled_child(&recall.chain, executor, context),
+        Finding::NotDone if handler == Envelope::STEP && may_be_delegated(&recall, executor) => {
+            Some(Finding::InDoubt("its receiver may have stayed behind in a split".into()))
+        }
         finding => Some(finding),
     };
     let Some(finding) = finding else { return };
@@ -119,11 +123,16 @@ pub fn close_step(
     context.send_to_leader(step.run.home, LeaderMessage::Recalled(Box::new(answer)));
 }
 
+/// A message to such a run is carried out, and remembered, on another shard than the one that owns its key.
+fn may_be_delegated(Recall { chain, has_key }: &Recall, executor: &Executor) -> bool {
+    *has_key && executor.head().share.delegated.keys().any(|key| Start::try_id_in(key) == Some(chain.keys.first()))
+}
+
 /// The kill is durable, so the refusal depends on nothing. The recall is looked at again once that is saved.
-fn fence(recall: Recall, executor: &mut Executor, context: &mut Context) {
+fn fence(recall: Recall, refusal: Failure, executor: &mut Executor, context: &mut Context) {
     let (chain, point) = (&recall.chain, executor.point());
     let Hop { handler, slot, .. } = next_hop(chain);
-    let dedup = DedupRecord::Done { handler, outcome: Err(Failure::recalled()) };
+    let dedup = DedupRecord::Done { handler, outcome: Err(refusal) };
     let writes = smallvec![Write::Remember { position: chain.step().position, dedup }];
     let record = Record { origin: Some(origin(&chain.trail)), writes, slot, ..Record::default() };
     executor.act(record, || Action::Note, context);

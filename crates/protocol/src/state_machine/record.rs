@@ -219,7 +219,9 @@ impl Write {
     /// Whether a workflow's code runs after being given it.
     pub fn wakes_code(&self) -> bool {
         match self {
-            Write::Occurred(occurrence) => !matches!(**occurrence, Occurrence::Patched { .. }),
+            Write::Occurred(occurrence) => {
+                !matches!(**occurrence, Occurrence::Patched { .. } | Occurrence::Limited { .. })
+            }
             write => matches!(write, Write::Start(_) | Write::Journal { .. }),
         }
     }
@@ -270,6 +272,14 @@ pub struct Caller {
     pub point: Point,
     /// A cluster that has been lost may have called with another input: it had not settled this intent when it was backed up.
     pub is_restored: bool,
+}
+
+impl DedupRecord {
+    /// If it holds a provisional refusal, the final form of that.
+    pub fn finalised(&self) -> Option<Failure> {
+        let DedupRecord::Done { outcome: Err(failure), .. } = self else { return None };
+        failure.is_provisional().then(|| failure.clone().of_step())
+    }
 }
 
 impl DedupRecord<&[u8]> {

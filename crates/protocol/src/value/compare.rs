@@ -14,6 +14,7 @@ pub(crate) struct Reader(&'static Readings);
 struct Readings {
     equal: fn(&[u8], &[u8]) -> Option<bool>,
     digest: fn(&[u8]) -> Option<u64>,
+    rewrite: fn(&[u8]) -> Result<bytes::Bytes, super::Error>,
 }
 
 /// `None` if the type cannot read all of the bytes, or its code panics.
@@ -26,6 +27,7 @@ impl Reader {
         Reader(&Readings {
             equal: |left, right| look_at(left, |left: &T| look_at(right, |right: &T| Some(left == right))),
             digest: |bytes| look_at::<T, _>(bytes, canonical::digest),
+            rewrite: |bytes| super::encode_from_client(&decode::<T>(bytes)?),
         })
     }
 
@@ -36,6 +38,11 @@ impl Reader {
         }
         let by_type = (self.0.equal)(left, right);
         if by_type == Some(true) || is_same_json(left, right) { Some(true) } else { by_type }
+    }
+
+    /// A client's JSON as the type writes it.
+    pub fn rewrite(self, sent: &[u8]) -> Result<bytes::Bytes, String> {
+        door::enter(|| (self.0.rewrite)(sent)).map_err(|panic| panic.to_string())?.map_err(|why| why.to_string())
     }
 
     /// The [`canonical`] digest, or that of the plain JSON if this build cannot read all of it.

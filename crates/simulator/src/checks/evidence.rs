@@ -40,6 +40,8 @@ pub(super) struct Act<'a> {
     pub work: Work<'a>,
     pub is_durable: bool,
     pub is_lost: bool,
+    /// A refusal, after which its step may run again.
+    pub is_provisional: bool,
     pub rulings: Vec<Ruling>,
     pub lineage: Lineage,
 }
@@ -158,6 +160,7 @@ fn gather_acts<'a>(history: &'a History, layout: &Layout, logs: &Logs) -> Vec<Ac
                 work,
                 is_durable,
                 is_lost,
+                is_provisional: false,
                 rulings: vec![],
                 lineage: Lineage::default(),
             }
@@ -167,6 +170,10 @@ fn gather_acts<'a>(history: &'a History, layout: &Layout, logs: &Logs) -> Vec<Ac
             Event::Trace(Trace::Acted { point, number, action }) => {
                 numbered.insert((*point, *number), acts.len());
                 acts.push(act(*point, Work::Action(action)));
+            }
+            Event::Trace(Trace::RefusedProvisionally) => {
+                let is_step = |act: &&mut Act| matches!(act.action(), Some(Action::Step { .. }));
+                acts.iter_mut().rfind(is_step).expect("its step was traced first").is_provisional = true;
             }
             Event::Trace(Trace::Queried { point, handler, transcript }) => {
                 acts.push(act(*point, Work::Query(*handler, transcript)));

@@ -105,9 +105,10 @@ fn ends_with(act: &Act, outcome: &Outcome) -> bool {
 fn carries_out(act: &Act, order: &RunOrder) -> bool {
     let Some(Action::Advance { cause, .. }) = act.action() else { return false };
     match (order, cause) {
-        (RunOrder::Signal { name, id, .. }, Cause::Occurrence(Occurrence::Signal { name: kind, id: taken, .. })) => {
-            (name, id) == (kind, taken)
-        }
+        (
+            RunOrder::Signal { name, id, .. } | RunOrder::SignalWithStart { name, id, .. },
+            Cause::Occurrence(Occurrence::Signal { name: kind, id: taken, .. }),
+        ) => (name, id) == (kind, taken),
         (RunOrder::Cancel, Cause::Occurrence(Occurrence::Cancelled { .. })) | (RunOrder::Kill, Cause::Kill) => true,
         _ => false,
     }

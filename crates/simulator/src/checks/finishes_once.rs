@@ -1,7 +1,7 @@
 //! Promise 2: an acknowledged workflow ends, and does each step once, and each outside call at most once.
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use tidewater_protocol::{Action, Cause, Event, Occurrence, OutsideKind, Request, Response, ShardRequest};
+use tidewater_protocol::{Action, Cause, Event, Occurrence, OutsideKind, Request, Response, ShardRequest, StepId};
 
 use super::{demand, evidence::Evidence};
 use crate::{Moment, Observation};
@@ -29,6 +29,10 @@ fn check_steps(evidence: &Evidence) -> Result<(), String> {
                 _ => true,
             },
             Some(Action::Advance { cause: Cause::Succession { of }, .. }) => succeeded.insert(of),
+            Some(Action::Step { step, .. }) if act.is_provisional => {
+                intents.retain(|&(other, _, _): &(&StepId, _, _)| other != step);
+                !steps.contains(step)
+            }
             Some(Action::Step { step, .. }) => steps.insert(step),
             Some(Action::Intent { step, .. }) => intents.insert((step, act.point.shard, act.point.incarnation)),
             _ => true,
@@ -38,15 +42,19 @@ fn check_steps(evidence: &Evidence) -> Result<(), String> {
     Ok(())
 }
 
-/// A step is called once, however many leaders log an intent for it, and only by one that did.
+/// A step is called once, however many leaders log an intent for it, and only by one that did. Each try in place that has
+/// been refused for good allows one more call.
 fn check_calls(evidence: &Evidence) -> Result<(), String> {
     let mut called = FxHashSet::default();
+    let refusals: Vec<_> = evidence.settled().filter(|act| act.is_provisional).collect();
     for exposure in &evidence.exposures {
         let sighting = &evidence.history[exposure.moment];
         if matches!(&sighting.observation, Observation::CalledOutside(call) if call.kind == OutsideKind::Call) {
             let mut own = exposure.source.iter().map(|&id| &evidence.acts[id]).filter(|it| it.node == sighting.node);
+            let earlier = refusals.iter().take_while(|act| act.moment < exposure.moment).filter_map(|act| act.action());
+            let tries = |of| earlier.clone().filter(|it| matches!(it, Action::Step { step, .. } if step == of)).count();
             demand!(
-                own.any(|intent| matches!(intent.action(), Some(Action::Intent { step, .. }) if called.insert(step))),
+                own.any(|intent| matches!(intent.action(), Some(Action::Intent { step, .. }) if called.insert((step, tries(step))))),
                 "at {}, a call was made again, or by another node than intended it: {}",
                 evidence.when(exposure.moment),
                 sighting.observation

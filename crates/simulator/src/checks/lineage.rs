@@ -5,8 +5,10 @@
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
+use serde::de::IgnoredAny;
 use tidewater_protocol::{
-    Action, Application, Cause, ChildStep, HandlerId, Occurrence, Outcome, Purpose, RunId, ShardId, StepId, Use,
+    Action, Application, BUILT_IN_SERVICE, Cause, ChildStep, Envelope, HandlerId, Occurrence, Outcome, Purpose, RunId,
+    RunMessage, ShardId, StepId, Use,
 };
 
 use super::{
@@ -76,6 +78,8 @@ struct Past<'a> {
     children: FxHashMap<StepId, Vec<(HandlerId, &'a ChildStep)>>,
     workflows: FxHashMap<&'a str, Vec<ActId>>,
     writes: FxHashMap<(ShardId, &'a Bytes), Vec<(ActId, &'a Use)>>,
+    /// The latest step, if it was a message and no run has advanced since. Its receiver's line comes next, if it has one.
+    delivery: Option<(ActId, Envelope<IgnoredAny>)>,
 }
 
 /// How the leader that did one act held an earlier one.
@@ -106,12 +110,21 @@ fn held(earlier: &Act, now: &Act) -> Held {
     }
 }
 
+fn envelope_in(act: &Act) -> Option<Envelope<IgnoredAny>> {
+    let Action::Step { handler: Envelope::STEP, transcript, .. } = act.action()? else { return None };
+    serde_json::from_slice(&transcript.input).ok()
+}
+
 fn makers<T>(made: Option<&Vec<(ActId, &T)>>, is_sought: impl Fn(&T) -> bool) -> Source {
     made.into_iter().flatten().filter(|(_, value)| is_sought(value)).map(|(act, _)| *act).collect()
 }
 
 impl<'a> Past<'a> {
     fn add(&mut self, id: ActId, act: &Act<'a>) {
+        if act.run().is_some() {
+            let has_succeeded = act.transcript().is_some_and(|transcript| transcript.outcome.is_ok());
+            self.delivery = envelope_in(act).filter(|_| has_succeeded).map(|envelope| (id, envelope));
+        }
         match act.action() {
             Some(Action::Advance { run, id: workflow, sent, children, .. }) => {
                 self.workflows.entry(workflow).or_default().push(id);
@@ -163,6 +176,9 @@ impl<'a> Past<'a> {
                             lineage,
                         );
                     }
+                    Cause::Occurrence(occurrence) if let Some(step) = self.deliverer(id, occurrence) => {
+                        lineage.sources.push(vec![step]);
+                    }
                     Cause::Occurrence(Occurrence::Cancelled { by: Some(by) }) => {
                         let cancels = |_, child: &ChildStep| child.id == *id && child.purpose == Purpose::Cancel;
                         lineage.sources.push(self.askers(*by, acts, cancels));
@@ -174,10 +190,36 @@ impl<'a> Past<'a> {
                 lineage.sources.push(makers(self.inputs.get(step), |made| same(*handler, made, input)))
             }
             Some(Action::Step { step, handler, transcript, .. }) => {
-                let made = if transcript.answer.is_empty() { &self.inputs } else { &self.intents };
+                let is_built_in = application.catalog().service_of(*handler) == Some(BUILT_IN_SERVICE);
+                let made = if transcript.answer.is_empty() || is_built_in { &self.inputs } else { &self.intents };
                 lineage.sources.push(makers(made.get(step), |made| same(*handler, made, &transcript.input)));
+                self.trace_receiver(act, &transcript.outcome, acts, lineage);
             }
         }
+    }
+
+    /// The outcome of a message rests on all that its receiver has done, unless it only says that a run is there.
+    fn trace_receiver(&self, act: &Act, outcome: &Outcome, acts: &[Act], lineage: &mut Lineage) {
+        let Some(Envelope { id, message, .. }) = envelope_in(act) else { return };
+        let mut lines = self.workflows.get(id.as_str()).into_iter().flatten().copied();
+        let last = lines.rfind(|&line| held(&acts[line], act) != Held::Not);
+        match (message, outcome) {
+            (RunMessage::Probe(_), Ok(is_there)) if is_there == "true" => {}
+            (_, Err(recall)) if recall.is_killed() => {}
+            _ => lineage.sources.extend(last.map(|line| vec![line])),
+        }
+    }
+
+    /// The step that has just brought this to the run with this id.
+    fn deliverer(&self, id: &str, occurrence: &Occurrence) -> Option<ActId> {
+        let (step, envelope) = self.delivery.as_ref().filter(|(_, envelope)| envelope.id == id)?;
+        let is_its_line = matches!(
+            (&envelope.message, occurrence),
+            (RunMessage::Signal { .. } | RunMessage::Wake, Occurrence::Signal { .. })
+                | (RunMessage::Permit(_), Occurrence::Permitted { .. })
+                | (RunMessage::Cancel, Occurrence::Cancelled { by: Some(_) })
+        );
+        is_its_line.then_some(*step)
     }
 
     /// The acts of a parent that asked this of a child, at this step.

@@ -42,7 +42,7 @@ fn carries_out(act: &Act, request: &Request) -> bool {
         }
         (ShardRequest::Order { id, order, .. }, _) if id == run => match (order, cause) {
             (
-                RunOrder::Signal { name, id, .. },
+                RunOrder::Signal { name, id, .. } | RunOrder::SignalWithStart { name, id, .. },
                 Cause::Occurrence(Occurrence::Signal { name: kind, id: taken, .. }),
             ) => (name, id) == (kind, taken),
             (RunOrder::Cancel, Cause::Occurrence(Occurrence::Cancelled { by: None })) => true,

@@ -53,6 +53,7 @@ pub(super) fn tally(evidence: &Evidence) -> Coverage {
 
 fn tally_act(act: &Act, evidence: &Evidence, coverage: &mut Coverage) {
     coverage.mark("action");
+    coverage.add("step tried in place", act.is_provisional.into());
     for verdict in ending_of_a_kill(act).into_iter().flat_map(|reason| verdicts_in(reason).into_values()) {
         coverage.mark(match verdict {
             HAPPENED | FAILED => "killed run's step had run",

@@ -28,6 +28,8 @@ struct Truth<'a> {
     /// Of its handler's run that lasted, unless that was only a recall's refusal.
     outcome: Option<Result<(), &'a Failure>>,
     is_child: bool,
+    /// The outcome is that of a try in place, which a later one replaces.
+    is_provisional: bool,
     has_started_child: bool,
     was_called: bool,
     /// When its call, or a `resolve`, first reached the outside. No later call takes effect.
@@ -99,7 +101,8 @@ fn gather<'a>(evidence: &Evidence<'a>) -> FxHashMap<RunId, BTreeMap<u32, Truth<'
             {
                 let truth = truth_of(&mut truths, *step);
                 // A shard that holds only a copy of an intent may give up on it, beside the one that owns the step.
-                if truth.outcome.is_none_or(|known| known.is_err_and(Failure::is_in_doubt)) {
+                if truth.is_provisional || truth.outcome.is_none_or(|known| known.is_err_and(Failure::is_in_doubt)) {
+                    truth.is_provisional = act.is_provisional;
                     truth.outcome = Some(transcript.outcome.as_ref().map(drop));
                 }
             }

@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidewater_protocol::{
-    Action, Event, MILLISECOND, Request, Response, RowName, ShardId, ShardRequest, ShardStatus, Trace, Until, Use,
+    Action, Event, MILLISECOND, Request, Response, RowName, RunOrder, ShardId, ShardRequest, ShardStatus, Trace, Until,
+    Use,
 };
 
 use super::{Plan, Run};
@@ -32,6 +33,7 @@ impl<W: Workload> Run<W> {
             }
             self.follow_plans(100 * MILLISECOND);
         }
+        self.workload.wind_down(&mut self.cluster)?;
         let endings = self.cluster.come_to_rest()?;
         self.workload.audit(&mut self.cluster, &endings)?;
         // For the checkers to compare with the history.
@@ -105,7 +107,8 @@ impl Cluster {
         let mut looks = BTreeMap::new();
         for sighting in self.history().iter() {
             if let Observation::Asked { request: Request::Shard(shard, request), .. } = &sighting.observation
-                && let ShardRequest::Start { workflow, id, .. } = request
+                && let ShardRequest::Start { workflow, id, .. }
+                | ShardRequest::Order { workflow, id, order: RunOrder::SignalWithStart { .. }, .. } = request
             {
                 let look = ShardRequest::Look { workflow: *workflow, id: id.clone(), until: Until::Ended };
                 looks.insert(id.clone(), Request::Shard(*shard, look));

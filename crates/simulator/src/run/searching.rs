@@ -16,7 +16,7 @@ impl Cluster {
     /// All that a search finds, newest first, from every page of every shard that runs workflows.
     pub fn search(&mut self, search: &Search) -> Result<Vec<RunReport>, Violation> {
         let services = self.layout().services[1..].iter();
-        let homes = services.filter(|service| self.application().catalog().runs_workflows(&service.name));
+        let homes = services.filter(|service| self.application().catalog().has_homes_in(&service.name));
         let roots = homes.flat_map(|service| &service.shards[..service.roots]);
         let (mut pages, mut found): (Vec<_>, Vec<RunReport>) =
             (roots.map(|&root| (root, search.clone())).collect(), vec![]);

@@ -83,6 +83,10 @@ impl<
         self.0.longest_sleep()
     }
 
+    fn wind_down(&self, cluster: &mut Cluster) -> Result<(), Violation> {
+        self.0.wind_down(cluster)
+    }
+
     fn audit(&self, cluster: &mut Cluster, endings: &Endings) -> Result<(), Violation> {
         self.0.audit(cluster, endings)
     }

@@ -34,8 +34,8 @@ pub mod reports;
 mod retry_after;
 mod token;
 
-pub(crate) use api::WithWorkers;
 pub use api::{Api, Json};
+pub(crate) use api::{WithStart, WithWorkers};
 pub use axum::{body::Body, http::StatusCode, response::Response};
 pub use problem::Problem;
 pub use tidewater_node::{look_for_a_hang_up, vouch_for};

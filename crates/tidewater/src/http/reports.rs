@@ -7,7 +7,12 @@ use tidewater_node::Counters;
 pub use tidewater_protocol::{HealthFault, JournalLine, history::StepOutcome};
 use tidewater_protocol::{Layout, Recovery, ShardStatus};
 
+pub use super::api::{
+    ViewReport,
+    schedules::{DeletionReport, SchedulesReport, TriggerReport},
+};
 pub use super::operator::{
+    limits::{KeyReport, LimitReport, LimitsReport},
     run_reports::{ChildReport, EventReport, HistoryReport, JsonText, StepReport, WorkflowReport, WorkflowsReport},
     runs::OrderReport,
     services::{ServiceReport, ServicesReport},

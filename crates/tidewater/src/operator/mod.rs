@@ -4,9 +4,11 @@ pub(crate) mod advice;
 mod backup;
 mod init;
 mod init_cluster;
+mod limits;
 mod overriding;
 mod reshape;
 mod run_tables;
+mod schedules;
 mod tables;
 mod watching;
 mod workers;
@@ -53,6 +55,11 @@ pub enum OperatorCommand {
     /// Find, show, signal, cancel, resume or kill workflows
     #[command(subcommand)]
     Workflows(WorkflowCommand),
+    /// Make, list, show, pause, resume, trigger or delete schedules, which start workflows at set times
+    #[command(subcommand)]
+    Schedules(schedules::ScheduleCommand),
+    /// Show the limits on rate and concurrency, with how many runs hold and await each
+    Limits(Target),
     /// Restart a stalled shard without its missing replica, at the risk of losing acknowledged work
     #[command(after_long_help = overriding::RISK)]
     Override(OverrideArgs),
@@ -97,6 +104,8 @@ impl OperatorCommand {
             Self::Services(target) => target.show("/v1/services", tables::services).map(drop),
             Self::Watch(command) => command.run(),
             Self::Workflows(command) => command.run(),
+            Self::Schedules(command) => command.run(),
+            Self::Limits(target) => target.show("/v1/limits", limits::describe).map(drop),
             Self::Override(args) => args.run(),
             Self::Reshape(command) => command.run(services),
             Self::Backup(args) => args.run(),

@@ -9,7 +9,10 @@ use tidewater_protocol::history::Search;
 use super::{Target, run_tables, tables};
 use crate::{
     Delivery, Error,
-    http::reports::{OrderReport, WorkflowReport, WorkflowsReport},
+    http::{
+        WithStart,
+        reports::{OrderReport, ViewReport, WorkflowReport, WorkflowsReport},
+    },
 };
 
 const NOT_ENDED: &str = "it has not ended yet, and does so by itself once those shards and their outsides answer. Run this \
@@ -28,6 +31,13 @@ pub enum WorkflowCommand {
     Timeline(One),
     /// Send a workflow a signal that it is waiting for
     Signal(SignalArgs),
+    /// Read what a running workflow has published
+    View {
+        #[command(flatten)]
+        one: One,
+        /// The view's name
+        view: String,
+    },
     /// Make a workflow stop waiting, undo its steps and end. Steps that are under way finish first
     Cancel(One),
     /// Replay a paused workflow. Starting a mended build does this by itself
@@ -101,17 +111,20 @@ pub struct SignalArgs {
     /// A workflow takes one signal with each name and id, so this command is safe to repeat
     #[arg(long)]
     signal_id: String,
+    /// If nothing has this id, first start the workflow with this input, as JSON. The workflow and the signal must be exposed
+    #[arg(long, value_name = "INPUT", value_parser = parse_json, allow_negative_numbers = true)]
+    start: Option<Box<RawValue>>,
 }
 
-fn parse_json(text: &str) -> Result<Box<RawValue>, String> {
+pub(super) fn parse_json(text: &str) -> Result<Box<RawValue>, String> {
     serde_json::from_str(text).map_err(|why| format!("it is not JSON, in which a text needs quotes: {why}"))
 }
 
-fn encode(text: &str) -> PercentEncode<'_> {
+pub(super) fn encode(text: &str) -> PercentEncode<'_> {
     utf8_percent_encode(text, NON_ALPHANUMERIC)
 }
 
-fn parse_workflow(text: &str) -> Result<(String, String), &'static str> {
+pub(super) fn parse_workflow(text: &str) -> Result<(String, String), &'static str> {
     text.split_once('/').map(|(service, name)| (service.into(), name.into())).ok_or("write it as SERVICE/NAME")
 }
 
@@ -122,6 +135,7 @@ impl WorkflowCommand {
             Self::Show(one) => one.target.show::<WorkflowReport>(&one.path(), run_tables::workflow).map(drop),
             Self::Timeline(one) => one.target.show(&format!("{}/timeline", one.path()), tables::timeline).map(drop),
             Self::Signal(args) => args.send(),
+            Self::View { one, view } => one.view(&view),
             Self::Cancel(one) => one.order("cancel", "It is cancelled, and ends once its steps are undone."),
             Self::Resume(one) => one.order("resume", "It is running."),
             Self::Kill(KillArgs { one, abandon }) => one.kill(abandon),
@@ -131,8 +145,13 @@ impl WorkflowCommand {
 
 impl SignalArgs {
     fn send(&self) -> Result<(), Error> {
-        let path = format!("{}/signals/{}/{}", self.one.path(), encode(&self.signal), encode(&self.signal_id));
-        self.one.print_delivery(self.one.target.remote()?.put_json(&path, &self.value)?, "It has the signal.");
+        let (remote, value) = (self.one.target.remote()?, &self.value);
+        let signal = format!("{}/signals/{}/{}", self.one.segments(), encode(&self.signal), encode(&self.signal_id));
+        let report = match &self.start {
+            Some(input) => remote.put_json(&format!("/v1/workflows/{signal}/with-start"), &WithStart { input, value }),
+            None => remote.put_json(&format!("/v1/runs/{signal}"), value),
+        };
+        self.one.print_delivery(report?, "It has the signal.");
         Ok(())
     }
 }
@@ -175,9 +194,21 @@ impl ListArgs {
 }
 
 impl One {
-    fn path(&self) -> String {
+    fn segments(&self) -> String {
         let [service, name, id] = [&self.workflow.0, &self.workflow.1, &self.id].map(|segment| encode(segment));
-        format!("/v1/runs/{service}/{name}/{id}")
+        format!("{service}/{name}/{id}")
+    }
+
+    fn path(&self) -> String {
+        format!("/v1/runs/{}", self.segments())
+    }
+
+    fn view(&self, name: &str) -> Result<(), Error> {
+        let describe = |report: &ViewReport<Box<RawValue>>| match report.published {
+            true => report.value.as_deref().map_or("null", RawValue::get).into(),
+            false => "It has published nothing under this name.".into(),
+        };
+        self.target.show(&format!("{}/views/{}", self.path(), encode(name)), describe).map(drop)
     }
 
     /// It fails until the run has ended, so that a script does not go on to mend what may still change.

@@ -94,7 +94,7 @@ pub fn a_worker_joins_an_empty_server_whose_routes_then_follow_its_manifest() {
 
     let text = ask(&info, "GET", "/v1/openapi.json");
     let document: Value = serde_json::from_str(&text).unwrap();
-    assert_eq!(document["paths"].as_object().unwrap().len(), 4);
+    assert_eq!(document["paths"].as_object().unwrap().len(), 10);
     let references = Vec::from_iter(text.split(r#""$ref":""#).skip(1).filter_map(|rest| rest.split('"').next()));
     assert!(references.contains(&"#/components/schemas/guestbook.greet.input/$defs/Guest"), "{references:?}");
     assert!(references.iter().all(|it| it.starts_with("#/") && document.pointer(&it[1..]).is_some()), "{references:?}");

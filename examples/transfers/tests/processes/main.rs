@@ -131,6 +131,29 @@ fn an_operator_finds_a_waiting_workflow_and_cancels_or_signals_it() {
 }
 
 #[test]
+fn a_standing_order_is_a_schedule_and_an_approval_can_start_its_transfer() {
+    let bank = bank_with_accounts("--shards 2");
+    let put = |input: Value| bank.operate(&format!("schedules put bank/transfer rent --cron @yearly --input {input}"));
+    assert_eq!((put(json!({"amount": 7})).0, bank.operate("schedules list").1), (1, json!([])));
+    assert_eq!(put(pay(7)).1["input"], pay(7));
+    assert_eq!(bank.operate("schedules pause bank/transfer rent").1["paused"], true);
+    assert_eq!(bank.operate("schedules trigger bank/transfer rent --trigger-id may").1["run_id"], "rent@may");
+    eventually("the rent is paid", || (moved(&bank) == (7, 7)).then_some(()));
+    assert!(bank.print("schedules show bank/transfer rent").contains("Recent runs: rent@may"));
+    let (_, listed) = bank.ask_with(&bank.info.client_token, "GET", "/v1/schedules", Value::Null);
+    assert_eq!(listed["schedules"][0]["runs_started"], 1);
+    assert_eq!(bank.operate("schedules delete bank/transfer rent").1["existed"], true);
+    assert_eq!(bank.operate("schedules resume bank/transfer rent").0, 1);
+
+    let approve =
+        |input, value| bank.operate(&format!("workflows signal bank/transfer car approval {value} --start {input}")).0;
+    assert_eq!([approve(json!(7), "true"), approve(pay(2_000), "7")], [1, 1]);
+    assert_eq!(bank.ask("GET", &format!("{TRANSFERS}/car"), Value::Null).0, 404);
+    assert_eq!(approve(pay(2_000), "true"), 0);
+    eventually("the car is paid", || (moved(&bank) == (2_007, 2_007)).then_some(()));
+}
+
+#[test]
 fn an_operator_who_kills_a_workflow_is_told_what_was_not_undone() {
     let bank = bank_with_accounts("--shards 1");
     bank.ask("PUT", &format!("{TRANSFERS}/rent?wait=false"), pay(2_000));

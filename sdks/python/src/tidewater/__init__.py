@@ -18,7 +18,8 @@ from ._flow import Chain, Flow, Retry
 from ._history import History, RunEvent, RunFilter, RunSummary, StepRecord
 from ._json import BadValue
 from ._local import local_cluster
-from ._service import Call, Elsewhere, Service, Signal, Step, Workflow
+from ._schedules import Schedule, ScheduleSettings
+from ._service import Call, Elsewhere, Limit, Limiter, Service, Signal, Step, View, Workflow
 from ._state import Counter, Pool, Row, State, Table
 from ._worker import Refused, Worker, serve
 
@@ -38,6 +39,8 @@ __all__ = [
     "Failure",
     "Flow",
     "History",
+    "Limit",
+    "Limiter",
     "NotFound",
     "Pool",
     "Refused",
@@ -48,6 +51,8 @@ __all__ = [
     "RunFailed",
     "RunFilter",
     "RunSummary",
+    "Schedule",
+    "ScheduleSettings",
     "Service",
     "Signal",
     "State",
@@ -56,6 +61,7 @@ __all__ = [
     "StepRecord",
     "Table",
     "Unavailable",
+    "View",
     "Worker",
     "Workflow",
     "local_cluster",

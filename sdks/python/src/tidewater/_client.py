@@ -17,7 +17,8 @@ from ._cluster import Where, find
 from ._failure import log
 from ._history import History, RunFilter, RunSummary, history_of, query_of, summary_of
 from ._json import Json, dumps, text
-from ._service import Signal, Step, Workflow
+from ._schedules import Schedule, ScheduleSettings, schedule_of
+from ._service import Signal, Step, View, Workflow
 
 if TYPE_CHECKING:
     import httpx
@@ -95,6 +96,18 @@ def _segment(name: str) -> str:
 
 def _path(workflow: Workflow[Any, Any], id: str) -> str:
     return f"/v1/workflows/{workflow.name}/{_segment(id)}"
+
+
+def _signal_path(workflow: Workflow[Any, Any], id: str, signal: Signal[Any], signal_id: str | None) -> str:
+    return f"{_path(workflow, id)}/signals/{signal.name}/{_given_or_new(signal_id)}"
+
+
+def _schedule_path(workflow: Workflow[Any, Any], id: str) -> str:
+    return f"/v1/schedules/{workflow.name}/{_segment(id)}"
+
+
+def _given_or_new(id: str | None) -> str:
+    return _segment(uuid.uuid4().hex if id is None else id)
 
 
 def _status(workflow: Workflow[Any, Out], answer: Json) -> Status[Out]:
@@ -177,8 +190,7 @@ class AsyncClient:
         self, workflow: Workflow[Any, Any], signal: Signal[T], value: T, *, id: str, signal_id: str | None = None
     ) -> Delivery:
         """A run takes one signal for each `signal_id`. Pass your own if you may send this one again."""
-        name = _segment(uuid.uuid4().hex if signal_id is None else signal_id)
-        path = f"{_path(workflow, id)}/signals/{signal.name}/{name}"
+        path = _signal_path(workflow, id, signal, signal_id)
         delivery: Delivery = (await self._request("PUT", path, dumps(signal._codec.write(value, 0))))["delivery"]
         return delivery
 
@@ -207,6 +219,65 @@ class AsyncClient:
             if (after := page["next"]) is None:
                 break
         return found
+
+    async def signal_with_start(
+        self,
+        workflow: Workflow[In, Any],
+        input: In,
+        signal: Signal[T],
+        value: T,
+        *,
+        id: str,
+        signal_id: str | None = None,
+    ) -> Delivery:
+        """Like `signal`, but if nothing has this id, it first starts the workflow with `input`, in one durable step."""
+        path = f"{_signal_path(workflow, id, signal, signal_id)}/with-start"
+        body = {"input": workflow._input.write(input, 0), "value": signal._codec.write(value, 0)}
+        delivery: Delivery = (await self._request("PUT", path, dumps(body)))["delivery"]
+        return delivery
+
+    async def view(self, workflow: Workflow[Any, Any], view: View[T], *, id: str) -> T | None:
+        """What a running workflow has last published, if anything. One that has ended raises `Rejected`."""
+        answer = await self._request("GET", f"{_path(workflow, id)}/views/{view.name}")
+        return view._codec_for_clients.read(answer["value"]) if answer["published"] else None
+
+    async def put_schedule(
+        self, workflow: Workflow[In, Any], input: In, *, id: str, **settings: Unpack[ScheduleSettings]
+    ) -> Schedule:
+        """Makes the workflow's schedule with this id, or replaces its settings. A paused one stays paused."""
+        body = dumps({**settings, "input": workflow._input.write(input, 0)})
+        return schedule_of(await self._request("PUT", _schedule_path(workflow, id), body))
+
+    async def schedule(self, workflow: Workflow[Any, Any], *, id: str) -> Schedule:
+        """How a schedule stands."""
+        return schedule_of(await self._request("GET", _schedule_path(workflow, id)))
+
+    async def schedules(self) -> list[Schedule]:
+        """The schedules of all exposed workflows or, with the operator's token, of all workflows."""
+        found: list[Schedule] = []
+        start: str | None = ""
+        while start is not None:
+            page = await self._request("GET", f"/v1/schedules?from={quote(start, safe='')}")
+            found += map(schedule_of, page["schedules"])
+            start = page["next"]
+        return found
+
+    async def pause_schedule(self, workflow: Workflow[Any, Any], *, id: str) -> Schedule:
+        """Starts no run until it is resumed. The runs that have started go on."""
+        return schedule_of(await self._request("POST", f"{_schedule_path(workflow, id)}/pause"))
+
+    async def resume_schedule(self, workflow: Workflow[Any, Any], *, id: str) -> Schedule:
+        """Goes on with the next time from now."""
+        return schedule_of(await self._request("POST", f"{_schedule_path(workflow, id)}/resume"))
+
+    async def trigger_schedule(self, workflow: Workflow[Any, Any], *, id: str, trigger_id: str | None = None) -> str:
+        """Queues one more run for each `trigger_id`, and gives that run's id. It may not have started yet."""
+        path = f"{_schedule_path(workflow, id)}/triggers/{_given_or_new(trigger_id)}"
+        return str((await self._request("PUT", path))["run_id"])
+
+    async def delete_schedule(self, workflow: Workflow[Any, Any], *, id: str) -> None:
+        """Does nothing if there is no such schedule. The runs that have started go on."""
+        await self._request("DELETE", _schedule_path(workflow, id))
 
     async def _output(self, workflow: Workflow[Any, Out], id: str, status: Status[Out]) -> Out:
         while status.state == "running":
@@ -343,6 +414,53 @@ class Client:
     def runs(self, *, limit: int = 100, **filters: Unpack[RunFilter]) -> list[RunSummary]:
         """See `AsyncClient.runs`."""
         return self._wait(self._inner.runs(limit=limit, **filters))
+
+    def signal_with_start(
+        self,
+        workflow: Workflow[In, Any],
+        input: In,
+        signal: Signal[T],
+        value: T,
+        *,
+        id: str,
+        signal_id: str | None = None,
+    ) -> Delivery:
+        """See `AsyncClient.signal_with_start`."""
+        return self._wait(self._inner.signal_with_start(workflow, input, signal, value, id=id, signal_id=signal_id))
+
+    def view(self, workflow: Workflow[Any, Any], view: View[T], *, id: str) -> T | None:
+        """See `AsyncClient.view`."""
+        return self._wait(self._inner.view(workflow, view, id=id))
+
+    def put_schedule(
+        self, workflow: Workflow[In, Any], input: In, *, id: str, **settings: Unpack[ScheduleSettings]
+    ) -> Schedule:
+        """See `AsyncClient.put_schedule`."""
+        return self._wait(self._inner.put_schedule(workflow, input, id=id, **settings))
+
+    def schedule(self, workflow: Workflow[Any, Any], *, id: str) -> Schedule:
+        """See `AsyncClient.schedule`."""
+        return self._wait(self._inner.schedule(workflow, id=id))
+
+    def schedules(self) -> list[Schedule]:
+        """See `AsyncClient.schedules`."""
+        return self._wait(self._inner.schedules())
+
+    def pause_schedule(self, workflow: Workflow[Any, Any], *, id: str) -> Schedule:
+        """See `AsyncClient.pause_schedule`."""
+        return self._wait(self._inner.pause_schedule(workflow, id=id))
+
+    def resume_schedule(self, workflow: Workflow[Any, Any], *, id: str) -> Schedule:
+        """See `AsyncClient.resume_schedule`."""
+        return self._wait(self._inner.resume_schedule(workflow, id=id))
+
+    def trigger_schedule(self, workflow: Workflow[Any, Any], *, id: str, trigger_id: str | None = None) -> str:
+        """See `AsyncClient.trigger_schedule`."""
+        return self._wait(self._inner.trigger_schedule(workflow, id=id, trigger_id=trigger_id))
+
+    def delete_schedule(self, workflow: Workflow[Any, Any], *, id: str) -> None:
+        """See `AsyncClient.delete_schedule`."""
+        return self._wait(self._inner.delete_schedule(workflow, id=id))
 
     def _wait(self, work: Coroutine[Any, Any, T]) -> T:
         future = asyncio.run_coroutine_threadsafe(work, self._loop)

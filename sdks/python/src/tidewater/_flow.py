@@ -7,6 +7,7 @@ import functools
 import hashlib
 import uuid
 from collections.abc import Coroutine, Generator
+from contextlib import AbstractAsyncContextManager
 from dataclasses import dataclass, field
 from datetime import UTC, datetime, timedelta
 from typing import Any, Generic, NoReturn, TypeVar, overload
@@ -14,7 +15,7 @@ from typing import Any, Generic, NoReturn, TypeVar, overload
 from ._failure import Failure, defect, failure_in, from_wire, report, to_wire
 from ._json import BadValue, Codec, Json, LossyValue, text
 from ._run import ACCOUNTED_FOR, SHIELDED, Run
-from ._service import Definition, Signal, Span, Step, Workflow, checked_attempts, checked_name, milliseconds
+from ._service import Definition, Limiter, Signal, Span, Step, View, Workflow, checked_count, checked_name, milliseconds
 from ._values import codec_of
 
 T = TypeVar("T")
@@ -23,6 +24,7 @@ Last = TypeVar("Last")
 Next = TypeVar("Next")
 
 _EPOCH = datetime.fromtimestamp(0, UTC)
+_ENDLESS = 2**32 - 1
 
 # Other hints are not cached, since unions of one set of types are equal in any order, and are read in their own.
 _codec_of_class = functools.cache(codec_of)
@@ -32,13 +34,14 @@ _codec_of_class = functools.cache(codec_of)
 class Retry:
     """How often a chain goes on from a step whose failure is retryable. Each pause doubles, less up to half."""
 
-    attempts: int = 10
+    attempts: int | None = 10
+    """With `None` there is no end, and the tries never fill the journal."""
     first_pause: Span = 0.1
     longest_pause: Span = 60
 
     def _to_wire(self) -> Json:
         return {
-            "attempts": checked_attempts(self.attempts),
+            "attempts": _ENDLESS if self.attempts is None else checked_count("attempts", self.attempts),
             "first_pause_ms": milliseconds(self.first_pause),
             "longest_pause_ms": milliseconds(self.longest_pause),
         }
@@ -106,6 +109,18 @@ class Chain(Generic[First, Last]):
 
     def __await__(self) -> Generator[Any, None, Last]:
         return self.run().__await__()
+
+
+class _Permit:
+    def __init__(self, run: Run, *details: Json) -> None:
+        self._run, self._details = run, details
+        self._numbers: list[int] = []
+
+    async def __aenter__(self) -> None:
+        self._numbers.append(await self._run.acquire(*self._details))
+
+    async def __aexit__(self, *_: object) -> None:
+        self._run.release(self._numbers.pop())
 
 
 def _own_codec(value: object) -> Codec:
@@ -193,6 +208,21 @@ class Flow:
             return signal._codec.read(value)  # type: ignore[no-any-return]
         except BadValue as error:
             await self._pause(f"the signal `{signal.name}` cannot be read: {error}")
+
+    def send_signal(
+        self, workflow: Workflow[Any, Any], signal: Signal[T], value: T, *, id: str
+    ) -> Coroutine[Any, Any, None]:
+        """Sends a signal to another workflow, once. It fails if that has ended, and retryably if it has not started."""
+        written = _written(signal._codec, value, signal.name)
+        return self._send(self._shared.compensations, "send-signal", workflow.name, text(id), signal.name, written)
+
+    def publish(self, view: View[T], value: T) -> None:
+        """Shows this value to the clients that read the view, once all that led to it is durable."""
+        self._run.command("publish", view.name, view._codec.write(value, 0))
+
+    def acquire(self, limiter: Limiter, *, key: str) -> AbstractAsyncContextManager[None, None]:
+        """For `async with`: waits in turn for a place under the limit for `key`, and gives it back after the block."""
+        return _Permit(self._run, self._flags, limiter.name, text(key))
 
     @overload
     def child(self, workflow: Workflow[None, T], *, id: str) -> Coroutine[Any, Any, T]: ...

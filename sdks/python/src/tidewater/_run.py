@@ -153,6 +153,21 @@ class Run(asyncio.AbstractEventLoop):
             self._receiver().receive(number, is_work=kind != "signal")
         return value
 
+    async def acquire(self, *details: Json) -> int:
+        """Waits for a permit, and gives the number by which to `release` it."""
+        granted: asyncio.Future[Json] = asyncio.Future(loop=self)
+        number = self._open(granted, "acquire", *details)
+        try:
+            await granted
+        except asyncio.CancelledError:
+            self.release(number)
+            raise
+        return number
+
+    def release(self, number: int) -> None:
+        self._waits.pop(number, None)
+        self._tell("drop", [number])
+
     def _receiver(self) -> Holder:
         return asyncio.current_task(self)  # type: ignore[return-value]
 

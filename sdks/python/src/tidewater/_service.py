@@ -51,10 +51,10 @@ def _limit(span: Span | None) -> int | None:
     return None if span is None else milliseconds(span)
 
 
-def checked_attempts(attempts: int) -> int:
-    if type(attempts) is not int or not 1 <= attempts < 2**32:
-        raise ValueError(f"`attempts` must be an integer from 1 to {2**32 - 1}, and is {attempts!r}")
-    return attempts
+def checked_count(what: str, count: int) -> int:
+    if type(count) is not int or not 1 <= count < 2**32:
+        raise ValueError(f"`{what}` must be an integer from 1 to {2**32 - 1}, and is {count!r}")
+    return count
 
 
 def _hints(code: Callable[..., Any]) -> tuple[list[Any], Any]:
@@ -116,6 +116,43 @@ class Signal(Generic[T]):
         self._codec = codec_of(type)
 
 
+class View(Generic[T]):
+    """Names a value that a workflow publishes, and that clients can read while it runs."""
+
+    @overload
+    def __init__(self, name: str, type: type[T]) -> None: ...
+    @overload
+    def __init__(self: View[Any], name: str, type: object = Any) -> None: ...
+    def __init__(self, name: str, type: object = Any) -> None:
+        self.name = checked_name(name)
+        self._type, self._codec = type, codec_of(type)
+
+    @functools.cached_property
+    def _codec_for_clients(self) -> Codec:
+        return codec_of(self._type, keeps_fields=False)
+
+
+class Limit:
+    """Across the cluster: at most `concurrency` at once, at most `rate` in any span as long as `per`, or both."""
+
+    def __init__(self, *, concurrency: int | None = None, rate: int | None = None, per: Span = 1) -> None:
+        if concurrency is None and rate is None:
+            raise ValueError("a limit needs `concurrency`, `rate` or both")
+        if milliseconds(per) == 0:
+            raise ValueError(f"`per` must be above zero, and is {per}")
+        self._wire = {
+            "concurrency": None if concurrency is None else checked_count("concurrency", concurrency),
+            "rate": None if rate is None else {"count": checked_count("rate", rate), "period_ms": milliseconds(per)},
+        }
+
+
+@dataclass(frozen=True, slots=True)
+class Limiter:
+    """A limit that holds for each key apart. `Service.limiter` declares one, and `Flow.acquire` takes its permits."""
+
+    name: str
+
+
 @dataclass(frozen=True, slots=True)
 class Call:
     """What an effect's function may be told, as its second parameter."""
@@ -154,6 +191,7 @@ class Definition:
     call: Code | None = None
     resolve: Code | None = None
     signals: list[Signal[Any]] = field(default_factory=list)
+    views: list[View[Any]] = field(default_factory=list)
     answer: Codec | None = None
 
     def describe(self) -> Json:
@@ -162,6 +200,8 @@ class Definition:
         entry = {"input": self.declared._input.schema, "output": self.declared._output.schema, **self.settings}
         if self.section == "workflows":
             entry["signals"] = {signal.name: signal._codec.schema for signal in self.signals}
+        if self.views:
+            entry["views"] = {view.name: view._codec.schema for view in self.views}
         return entry
 
 
@@ -211,6 +251,10 @@ class Elsewhere:
         """One of its workflows."""
         return Workflow(self.name, name, lambda: (input, output))
 
+    def limiter(self, name: str) -> Limiter:
+        """One of its limiters."""
+        return Limiter(f"{self.name}/{checked_name(name)}")
+
 
 class Service:
     """State, and the code that uses it. `shards` is for a cluster that does not have the service yet."""
@@ -222,6 +266,7 @@ class Service:
         self._shards = shards
         self._state: set[str] = set()
         self._definitions: dict[str, Definition] = {}
+        self._limits: dict[str, Limit] = {}
 
     @staticmethod
     def elsewhere(name: str) -> Elsewhere:
@@ -252,13 +297,26 @@ class Service:
         """Numbered things, for each key."""
         return Pool(self.name, self._claim(name))
 
+    def limiter(self, name: str, limit: Limit) -> Limiter:
+        """A limit that holds for each key apart, such as a tenant."""
+        limiter = Elsewhere(self.name).limiter(name)
+        self._reserve(limiter.name, limit)
+        return limiter
+
     @overload
     def handler(self, code: Callable[[State], Awaitable[Out]], /) -> Step[Any, Out]: ...
     @overload
     def handler(self, code: Callable[[State, In], Awaitable[Out]], /) -> Step[In, Out]: ...
     @overload
     def handler(
-        self, /, *, name: str | None = ..., query: bool = ..., reads_outside: bool = ..., time_limit: Span | None = ...
+        self,
+        /,
+        *,
+        name: str | None = ...,
+        query: bool = ...,
+        reads_outside: bool = ...,
+        time_limit: Span | None = ...,
+        limit: Limit | None = ...,
     ) -> _HandlerDecorator: ...
     def handler(
         self,
@@ -269,6 +327,7 @@ class Service:
         query: bool = False,
         reads_outside: bool = False,
         time_limit: Span | None = None,
+        limit: Limit | None = None,
     ) -> Any:
         """Declares `async def name(state, input)`. It may run several times, so it must change nothing outside.
 
@@ -278,7 +337,7 @@ class Service:
         settings = {"query": bool(query), "reads_outside": bool(reads_outside), "time_limit_ms": _limit(time_limit)}
 
         def declare(function: Callable[..., Any]) -> Any:
-            return self._declare(Step, "handlers", function, name, settings).declared
+            return self._declare(Step, "handlers", function, name, settings, limit).declared
 
         return declare(code) if code else declare
 
@@ -288,16 +347,35 @@ class Service:
     def workflow(self, code: Callable[[Flow, In], Awaitable[Out]], /) -> Workflow[In, Out]: ...
     @overload
     def workflow(
-        self, /, *, name: str | None = ..., expose: bool = ..., signals: Iterable[Signal[Any]] = ...
+        self,
+        /,
+        *,
+        name: str | None = ...,
+        expose: bool = ...,
+        signals: Iterable[Signal[Any]] = ...,
+        views: Iterable[View[Any]] = ...,
+        limit: Limit | None = ...,
     ) -> _WorkflowDecorator: ...
     def workflow(
-        self, code: Any = None, /, *, name: str | None = None, expose: bool = False, signals: Iterable[Signal[Any]] = ()
+        self,
+        code: Any = None,
+        /,
+        *,
+        name: str | None = None,
+        expose: bool = False,
+        signals: Iterable[Signal[Any]] = (),
+        views: Iterable[View[Any]] = (),
+        limit: Limit | None = None,
     ) -> Any:
-        """Declares `async def name(flow, input)`. With `expose` clients can start it, and they can send `signals`."""
+        """Declares `async def name(flow, input)`.
+
+        With `expose`, clients can start it. They can send `signals`, and read `views`.
+        """
 
         def declare(function: Callable[..., Any]) -> Any:
-            definition = self._declare(Workflow, "workflows", function, name, {"exposed": bool(expose)})
+            definition = self._declare(Workflow, "workflows", function, name, {"exposed": bool(expose)}, limit)
             definition.signals.extend(signals)
+            definition.views.extend(views)
             return definition.declared
 
         return declare(code) if code else declare
@@ -311,6 +389,7 @@ class Service:
         resolve: Outside[In, Answer],
         record: Record[In, Answer, Out],
         time_limit: Span | None = ...,
+        limit: Limit | None = ...,
         small_results: bool = ...,
     ) -> Step[In, Out]: ...
     @overload
@@ -331,6 +410,7 @@ class Service:
         call: Outside[In, Answer],
         resolve: Outside[In, Answer],
         time_limit: Span | None = ...,
+        limit: Limit | None = ...,
         small_results: bool = ...,
     ) -> Step[In, Answer]: ...
     def at_most_once(
@@ -341,6 +421,7 @@ class Service:
         resolve: Any,
         record: Any = None,
         time_limit: Span | None = None,
+        limit: Limit | None = None,
         small_results: bool = False,
     ) -> Step[Any, Any]:
         """Declares an effect whose `call` runs at most once, when all that it depends on is durable.
@@ -350,7 +431,7 @@ class Service:
         input and the answer. A `call` or `resolve` that is not async runs on a thread.
         """
         settings = {"kind": "at-most-once", "attempts": None, "deadline_ms": None, "may_repeat_after_restore": False}
-        return self._effect(name, _outside(call), _outside(resolve), record, time_limit, small_results, settings)
+        return self._effect(name, _outside(call), _outside(resolve), record, time_limit, small_results, settings, limit)
 
     @overload
     def idempotent(
@@ -362,6 +443,7 @@ class Service:
         attempts: int | None = ...,
         deadline: Span | None = ...,
         time_limit: Span | None = ...,
+        limit: Limit | None = ...,
         small_results: bool = ...,
         may_repeat_after_restore: bool = ...,
     ) -> Step[In, Out]: ...
@@ -386,6 +468,7 @@ class Service:
         attempts: int | None = ...,
         deadline: Span | None = ...,
         time_limit: Span | None = ...,
+        limit: Limit | None = ...,
         small_results: bool = ...,
         may_repeat_after_restore: bool = ...,
     ) -> Step[In, Answer]: ...
@@ -398,6 +481,7 @@ class Service:
         attempts: int | None = None,
         deadline: Span | None = None,
         time_limit: Span | None = None,
+        limit: Limit | None = None,
         small_results: bool = False,
         may_repeat_after_restore: bool = False,
     ) -> Step[Any, Any]:
@@ -407,11 +491,11 @@ class Service:
         """
         settings = {
             "kind": "idempotent",
-            "attempts": None if attempts is None else checked_attempts(attempts),
+            "attempts": None if attempts is None else checked_count("attempts", attempts),
             "deadline_ms": _limit(deadline),
             "may_repeat_after_restore": bool(may_repeat_after_restore),
         }
-        return self._effect(name, _outside(call), None, record, time_limit, small_results, settings)
+        return self._effect(name, _outside(call), None, record, time_limit, small_results, settings, limit)
 
     def _effect(
         self,
@@ -422,17 +506,24 @@ class Service:
         time_limit: Span | None,
         small_results: bool,
         settings: dict[str, Json],
+        limit: Limit | None,
     ) -> Step[Any, Any]:
         code = record and Code(record, _arity(record, "an async function of a state, an input and an answer", (3,)))
         step: Step[Any, Any] = Step(
             self.name, name, lambda: (_hints(call.function)[0][0], _hints(record or call.function)[1])
         )
         settings |= {"records": bool(record), "small_results": bool(small_results), "time_limit_ms": _limit(time_limit)}
-        self._define(Definition(step, "effects", settings, code, call, resolve))
+        self._define(Definition(step, "effects", settings, code, call, resolve), limit)
         return step
 
     def _declare(
-        self, kind: type[_Typed], section: str, function: Callable[..., Any], name: str | None, settings: Json
+        self,
+        kind: type[_Typed],
+        section: str,
+        function: Callable[..., Any],
+        name: str | None,
+        settings: Json,
+        limit: Limit | None,
     ) -> Definition:
         first = "a flow" if kind is Workflow else "a state"
         arity = _arity(function, f"an async function of {first}, and perhaps an input", (1, 2))
@@ -443,12 +534,19 @@ class Service:
             return parameters[1] if arity == 2 else None if kind is Workflow else Any, result
 
         declared = kind(self.name, name or function.__name__, types)
-        return self._define(Definition(declared, section, settings, Code(function, arity)))
+        return self._define(Definition(declared, section, settings, Code(function, arity)), limit)
 
-    def _define(self, definition: Definition) -> Definition:
-        if self._definitions.setdefault(definition.declared.name, definition) is not definition:
-            raise ValueError(f"`{definition.declared.name}` is declared twice")
-        return definition
+    def _define(self, definition: Definition, limit: Limit | None) -> Definition:
+        self._reserve(definition.declared.name, limit)
+        return self._definitions.setdefault(definition.declared.name, definition)
+
+    def _reserve(self, full_name: str, limit: Limit | None) -> None:
+        if full_name in self._definitions or full_name in self._limits:
+            raise ValueError(f"`{full_name}` is declared twice")
+        if not isinstance(limit, Limit | None):
+            raise TypeError(f"the limit of `{full_name}` must be a `Limit`, and is {limit!r}")
+        if limit:
+            self._limits[full_name] = limit
 
     def _claim(self, name: str) -> str:
         if checked_name(name) in self._state:
@@ -460,4 +558,6 @@ class Service:
         manifest: Json = {"shards": self._shards, "handlers": {}, "effects": {}, "workflows": {}}
         for name, definition in self._definitions.items():
             manifest[definition.section][name.partition("/")[2]] = definition.describe()
+        if self._limits:
+            manifest["limits"] = {name.partition("/")[2]: limit._wire for name, limit in self._limits.items()}
         return manifest

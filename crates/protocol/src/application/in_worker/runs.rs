@@ -73,7 +73,7 @@ impl Run {
         commands: Commands,
     ) -> Result<Run, Failure> {
         let begun = application.catalog().id_of(name).and_then(|workflow| {
-            let flow = Flow::new(workflow, id, None);
+            let flow = Flow::new(workflow, id, crate::ShardId::COORDINATOR, None);
             flow.exchange().in_worker = Some(Box::new(commands));
             let code = application.code().begin_on(&flow, copy(input))?;
             Some(Run { flow, code: Some(Guarded::new(code)) })

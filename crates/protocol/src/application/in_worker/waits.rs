@@ -110,7 +110,8 @@ impl Flow {
         Ok((Some(number), outcome?))
     }
 
-    /// Only the node has the input of a later step, so it makes all the tries of a chain that has several.
+    /// Only the node has the input of a later step, so it makes all the tries of a chain that has several. And only the node can
+    /// keep a retry without end out of the journal.
     async fn ask_with_retries(
         &self,
         input: Value<'_>,
@@ -119,7 +120,7 @@ impl Flow {
     ) -> (u32, Outcome) {
         scope.note_sent();
         let (round, mut tries) = (self.round(), scope.attempt.get());
-        let retry = (steps.len() > 1).then(|| tries_from(tries, scope.retry));
+        let retry = (steps.len() > 1 || scope.retry.is_endless()).then(|| tries_from(tries, scope.retry));
         let (number, outcome) = loop {
             let chain = |number, flags| Command::Chain { number, flags, input, steps: steps.clone(), retry };
             let (number, outcome) = self.ask_for_work(chain).await;
@@ -138,7 +139,7 @@ impl Flow {
             scope.attempt.set(scope.retry.attempts);
         }
         // The node does not say how far a chain got before a final refusal.
-        scope.note_answer(retry.is_some() && !is_retryable, &outcome);
+        scope.note_answer(steps.len() > 1 && !is_retryable, &outcome);
         (number, outcome)
     }
 
@@ -150,19 +151,67 @@ impl Flow {
         input: impl FnOnce() -> Outcome,
         purpose: Purpose,
     ) -> Result<(u32, Bytes), Failure> {
-        self.begin_wait().await;
-        self.check_cancelled()?;
-        self.refuse_if(self.is_overtaken(built))?;
-        let (input, scope) = (input()?, self.exchange().retry.clone());
+        self.prepare_to_ask(built).await?;
+        let input = input()?;
         let (name, input) = (&*name, value(&input));
-        scope.iter().for_each(|scope| scope.note_sent());
         let child = |number, flags| match purpose {
             Purpose::Start => Command::Spawn { number, flags, name: name.into(), id: id.into(), input },
             _ => Command::Child { number, flags, name: name.into(), id: id.into(), input },
         };
-        let (number, outcome) = self.ask_for_work(child).await;
+        self.ask_within_attempt(child).await
+    }
+
+    pub(in crate::application) async fn ask_to_signal(
+        &self,
+        built: Round,
+        (name, id): (Text<'_>, &str),
+        signal: &str,
+        sent: Outcome,
+    ) -> Result<(), Failure> {
+        self.prepare_to_ask(built).await?;
+        let sent = sent?;
+        let (name, value) = (&*name, value(&sent));
+        let command = |number, flags| Command::SendSignal {
+            number,
+            flags,
+            name: name.into(),
+            id: id.into(),
+            signal: signal.into(),
+            value,
+        };
+        self.ask_within_attempt(command).await.map(drop)
+    }
+
+    async fn prepare_to_ask(&self, built: Round) -> Result<(), Failure> {
+        self.begin_wait().await;
+        self.check_cancelled()?;
+        self.refuse_if(self.is_overtaken(built))
+    }
+
+    /// For work that a retry around it must know of, and cannot try again by itself.
+    async fn ask_within_attempt<'a>(
+        &self,
+        command: impl FnMut(u32, Flags) -> Command<'a>,
+    ) -> Result<(u32, Bytes), Failure> {
+        let scope = self.exchange().retry.clone();
+        scope.iter().for_each(|scope| scope.note_sent());
+        let (number, outcome) = self.ask_for_work(command).await;
         scope.iter().for_each(|scope| scope.note_answer(false, &outcome));
         Ok((number, outcome?))
+    }
+
+    /// Gives the number of the command, which is dropped to give the permit back.
+    pub(in crate::application) async fn ask_for_permit(&self, name: &str, key: &str) -> Result<u32, Failure> {
+        self.begin_wait().await;
+        self.check_cancelled()?;
+        let (number, outcome) =
+            self.ask(|number, flags| Command::Acquire { number, flags, name: name.into(), key: key.into() }).await;
+        outcome.map(|_| number)
+    }
+
+    pub(in crate::application) fn tell_of_view(&self, name: &str, shown: &[u8]) {
+        let publish = Command::Publish { name: name.into(), value: value(shown) };
+        self.commands().push(&publish);
     }
 
     pub(in crate::application) async fn ask_for_signal(&self, name: &str) -> Outcome {
@@ -210,7 +259,11 @@ impl Flow {
 fn tries_from(attempt: u32, retry: Retry) -> frames::Retry {
     let milliseconds = |span: std::time::Duration| span.as_micros().div_ceil(1_000).try_into().unwrap_or(u64::MAX);
     frames::Retry {
-        attempts: NonZeroU32::MIN.saturating_add(retry.attempts.saturating_sub(attempt)),
+        attempts: NonZeroU32::MIN.saturating_add(retry.attempts.saturating_sub(if retry.is_endless() {
+            0
+        } else {
+            attempt
+        })),
         first_pause_ms: milliseconds(retry.pause_after(attempt)),
         longest_pause_ms: milliseconds(retry.longest_pause),
     }

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::{
-    Catalog, Failure, HandlerId, Layout, Purpose, Retry, frames,
+    BUILT_IN_SERVICE, Catalog, Envelope, Failure, HandlerId, Layout, Purpose, Retry, frames,
     history::Labels,
     message::{Hop, Hops, Keys},
     step_keys::{KeysBuilder, carried_part},
@@ -56,6 +56,10 @@ pub(super) enum Command {
         name: String,
         value: String,
     },
+    Publish {
+        name: String,
+        value: Bytes,
+    },
 }
 
 /// A command that has a result.
@@ -66,6 +70,7 @@ pub(super) enum Wait {
     Signal(String),
     Child { hop: Hop, id: String, input: Bytes, purpose: Purpose },
     Compensate,
+    Acquire { limiter: String, key: String },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -106,6 +111,11 @@ impl Command {
         matches!(self, Command::Return(_) | Command::Fail(_) | Command::ContinueAs(..) | Command::TooLarge)
     }
 
+    /// Whether it only shows something to people, so that code may change it with no patch.
+    pub fn is_for_show(&self) -> bool {
+        matches!(self, Command::Label { .. } | Command::Publish { .. })
+    }
+
     fn hops(&self) -> &[Hop] {
         match self {
             Command::Ask(_, Wait::Chain(steps)) => &steps.hops,
@@ -143,6 +153,7 @@ impl Command {
             Command::Ask(_, Wait::Sleep { until_ms }) => format!("a timer for {until_ms} ms"),
             Command::Ask(_, Wait::Signal(name)) => format!("a wait for signal `{name}`"),
             Command::Ask(_, Wait::Compensate) => "a compensation".into(),
+            Command::Ask(_, Wait::Acquire { limiter, .. }) => format!("a permit of `{limiter}`"),
             Command::Undo { .. } => format!("an undo `{steps}`"),
             Command::Drop(number) => format!("the end of wait {number}"),
             Command::Lost(number) => format!("the loss of result {number}"),
@@ -184,6 +195,16 @@ impl<'a> Names<'a> {
             Sent::Spawn { number, flags, name, id, input } => {
                 (number, flags, child(&name, &id, input, Purpose::Start)?)
             }
+            Sent::SendSignal { number, flags, name, id, signal, value } => {
+                (number, flags, Wait::Chain(self.signal_step((&name, &id), &signal, value)?))
+            }
+            Sent::Acquire { number, flags, name, key } => {
+                let service =
+                    name.split_once('/').filter(|(_, name)| frames::is_name(name)).map(|(service, _)| service);
+                service.and_then(|service| self.layout.service(service)).ok_or_else(|| unknown(&name))?;
+                (number, flags, Wait::Acquire { limiter: name.0.into(), key: key.0.into() })
+            }
+            Sent::Publish { name, value } => return Ok(Command::Publish { name: name.0.into(), value: copy(value) }),
             Sent::Compensate { number } => (number, frames::Flags::default(), Wait::Compensate),
             Sent::Undo { name, key, input } => {
                 let (hop, key) = (self.hop(&name, &key, false)?.1, carried_part(&key).into());
@@ -240,6 +261,14 @@ impl<'a> Names<'a> {
         Ok(Box::new(Steps { hops, keys: keys.build(), undos, input, retry }))
     }
 
+    fn signal_step(self, (name, id): (&str, &str), signal: &str, value: frames::Value) -> Result<Box<Steps>, Misfit> {
+        let (receiver, mut keys) = (self.hop(name, id, true)?.1, KeysBuilder::default());
+        keys.push(carried_part(id).as_bytes());
+        let input = Envelope::encode_signal(receiver.handler, id, signal, value.as_str().as_bytes());
+        let hops = Hops::from_iter([Hop { handler: Envelope::STEP, ..receiver }]);
+        Ok(Box::new(Steps { hops, keys: keys.build(), undos: SmallVec::new(), input, retry: None }))
+    }
+
     /// With the name of its service.
     fn hop(self, name: &str, key: &str, is_child: bool) -> Result<(&'a str, Hop), Misfit> {
         let (service, handler) = self.step(name, is_child)?;
@@ -249,7 +278,7 @@ impl<'a> Names<'a> {
 
     fn step(self, name: &str, is_child: bool) -> Result<(&'a str, HandlerId), Misfit> {
         let known = self.catalog.id_of(name).and_then(|id| Some((self.catalog.service_of(id)?, id)));
-        let (service, id) = known.ok_or_else(|| unknown(name))?;
+        let (service, id) = known.filter(|(service, _)| *service != BUILT_IN_SERVICE).ok_or_else(|| unknown(name))?;
         match (is_child, self.catalog.is_workflow(id)) {
             (true, false) => Err(format!("its code starts `{name}`, which is not a workflow")),
             (false, true) => Err(format!("its code calls `{name}`, a workflow, as a step")),

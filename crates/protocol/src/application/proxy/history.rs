@@ -148,13 +148,13 @@ impl History {
         let (mut asked, mut patches) = (0, BTreeSet::new());
         for (number, (list, (_, decision))) in (1..).zip(lists.into_iter().zip(&self.decided)) {
             let mut journaled =
-                decision.commands.iter().filter(|it| !matches!(it, Command::Patch { .. } | Command::Label { .. }));
+                decision.commands.iter().filter(|it| !matches!(it, Command::Patch { .. }) && !it.is_for_show());
             for command in list {
                 let replayed = names.resolve(command, &mut asked)?;
                 if let Command::Patch { name, .. } = replayed {
                     patches.insert(name);
                     continue;
-                } else if let Command::Label { .. } = replayed {
+                } else if replayed.is_for_show() {
                     continue;
                 }
                 let expected = journaled.next();

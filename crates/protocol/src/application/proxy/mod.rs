@@ -33,7 +33,7 @@ use self::{
     history::Activation,
     waits::Waits,
 };
-use super::{Execution, Flow, branch::Branch, inbox::UnreadSignal, route::InputType};
+use super::{Execution, Failure, Flow, Permit, branch::Branch, inbox::UnreadSignal, route::InputType};
 use crate::{Layout, MILLISECOND, Outcome, frames::Flags, visit::Errand};
 
 impl Execution {
@@ -42,16 +42,36 @@ impl Execution {
         Execution::new(errand, id, layout.clone(), |flow| {
             flow.exchange().history = Some(Box::new(History::new(input)));
             Box::pin(async move {
-                let returned = flow.within_limits(follow_decisions(&flow)).await;
+                let permit = match flow.may_need_permit_to_begin() {
+                    true => Box::pin(wait_for_turn(&flow)).await?,
+                    false => None,
+                };
+                let returned = flow.within_limits(follow_decisions(&flow, permit.as_ref())).await;
                 flow.conclude(returned.map(|output| output.map(Ok))).await
             })
         })
     }
 }
 
-async fn follow_decisions(flow: &Flow) -> Outcome {
+/// Holds the first activation back until the run has its workflow's permit.
+async fn wait_for_turn(flow: &Flow) -> Result<Option<Permit>, Failure> {
+    let first = flow.exchange().history.as_mut().and_then(|history| history.open.take());
+    let permit = flow.permit_to_begin().await?;
+    let exchange = &mut *flow.exchange();
+    let first = first.map(|first| Activation { is_cancelled: exchange.inbox.is_cancelled, ..first });
+    exchange.history.as_mut().expect("a proxy has a history").open = first;
+    Ok(permit)
+}
+
+/// A run counts as begun only at its first decision, or those that have waited for a worker could all begin together.
+async fn follow_decisions(flow: &Flow, mut unbegun: Option<&Permit>) -> Outcome {
     let mut proxy = Proxy::new(flow);
-    let ending = poll_fn(|_| proxy.poll()).await;
+    let ending = poll_fn(|_| {
+        let polled = proxy.poll();
+        unbegun.take_if(|_| proxy.applied > 0).into_iter().for_each(Permit::note_begun);
+        polled
+    })
+    .await;
     drop(proxy);
     match ending {
         Command::Return(output) => Ok(output),
@@ -161,6 +181,7 @@ impl<'a> Proxy<'a> {
                     given_back.extend(self.signals_given.remove(number));
                 }
                 Command::Label { name, value } => self.flow.label(name, value),
+                Command::Publish { name, value } => self.flow.set_view(name, value.clone()),
                 Command::Lost(number) => self.hear(*number, &Branch::lost()),
                 // What the decision gave up is not known, so no result counts as received.
                 Command::TooLarge => {

@@ -1,8 +1,10 @@
 //! The futures of a run's open commands. Each is polled only when it has been woken, since a run may have thousands.
 
 use std::{
+    cell::RefCell,
     collections::{BTreeMap, VecDeque},
     pin::Pin,
+    rc::Rc,
     sync::{Arc, Mutex},
     task::{Context, Poll, Wake, Waker},
     time::{Duration, UNIX_EPOCH},
@@ -16,7 +18,7 @@ use super::{
     history::Results,
 };
 use crate::{
-    Awaitable, Flow, Outcome, Purpose,
+    Awaitable, Flow, Outcome, Permit, Purpose,
     application::{
         Relation,
         branch::Branch,
@@ -37,6 +39,8 @@ pub(super) struct Waits {
     woken: Queue,
     /// The results that no activation has had yet, in the order of their coming.
     pub arrived: Results,
+    /// For each `acquire` that has not been dropped.
+    permits: BTreeMap<u32, Rc<RefCell<Option<Permit>>>>,
 }
 
 struct Open {
@@ -59,7 +63,8 @@ impl Waits {
         let side = Branch::default().fork(number.into(), Relation::Joined)();
         side.mark_as_bare();
         let waker = Arc::new(Enqueue(number, self.woken.clone())).into();
-        self.open.insert(number, Open { work: work_of(wait, flow.clone()), side, waker });
+        let work = work_of(wait, flow.clone(), || self.permits.entry(number).or_default().clone());
+        self.open.insert(number, Open { work, side, waker });
         self.poll(number, flow);
     }
 
@@ -78,8 +83,9 @@ impl Waits {
         }
     }
 
-    /// Drops the command's future, or its result.
+    /// Drops the command's future, or its result, or its permit.
     pub fn end(&mut self, number: u32) {
+        self.permits.remove(&number);
         if self.open.remove(&number).is_none() {
             self.arrived.retain(|(other, _)| *other != number);
         }
@@ -91,7 +97,7 @@ pub(super) fn target(hop: Hop, key: &str, input_type: fn(Reader) -> InputType) -
     Target::new(hop, key, input_type(Reader::of::<serde_json::Value>()))
 }
 
-fn work_of(wait: &Wait, flow: Flow) -> Work {
+fn work_of(wait: &Wait, flow: Flow, place_for_permit: impl FnOnce() -> Rc<RefCell<Option<Permit>>>) -> Work {
     match wait {
         Wait::Chain(steps) => match steps.retry() {
             None => Box::pin(run_chain(steps, flow)),
@@ -114,6 +120,13 @@ fn work_of(wait: &Wait, flow: Flow) -> Work {
             Box::pin(async move {
                 let (_, output) = flow.run_child(flow.round(), || child, &id, || Ok(input), purpose).await?;
                 Ok(if purpose == Purpose::Start { NULL } else { output })
+            })
+        }
+        Wait::Acquire { limiter, key } => {
+            let (limiter, key, place) = (limiter.clone(), key.clone(), place_for_permit());
+            Box::pin(async move {
+                place.replace(Some(flow.acquire_by_name(&limiter, &key).await?));
+                Ok(NULL)
             })
         }
         Wait::Compensate => Box::pin(async move { flow.compensate().await.map(|()| NULL) }),

@@ -21,6 +21,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use smallvec::smallvec;
+use xxhash_rust::xxh3::xxh3_64;
 
 use self::{
     attempts::Tally,
@@ -42,6 +43,7 @@ use crate::{
     backup::Listing,
     catalog::StepKind,
     code_host::{InputFault, Withheld},
+    codec,
     context::{Context, Environment},
     message::{Handoff, Hop},
     speculation::Tag,
@@ -250,6 +252,9 @@ impl Effects {
             StepKind::Idempotent => context.code.digest_for_key(site, &chain.input),
             _ => 0,
         };
+        // A try in place has the id of the one before, and needs an idempotency key of its own all the same.
+        let is_later_try = chain.retries_in_place() && executor.head().dedup_records.contains_key(&chain.step());
+        let digest = if is_later_try { xxh3_64(&codec::encode(&(digest, executor.point()))) } else { digest };
         let tag = std::mem::take(&mut chain.trail.tag);
         let intent = Self::log_intent(&chain, tag, (kind, digest), executor, context);
         chain.trail.announced = true;
@@ -383,7 +388,10 @@ impl Effects {
         let pause = (20 * MILLISECOND) << call.unclear_answers.min(6);
         call.unclear_answers += 1;
         call.longest_attempt = call.longest_attempt.max(context.now - call.attempted);
-        self.unclear.push((context.now + context.random.u64(pause / 2..pause), step));
+        let effect = next_hop(&call.chain).handler;
+        let calls_again = context.catalog.kind_of(effect) == Some(StepKind::Idempotent);
+        let least = if calls_again { context.catalog.least_pause_between_attempts(effect) } else { 0 };
+        self.unclear.push((context.now + context.random.u64(pause / 2..pause).max(least), step));
         None
     }
 
@@ -456,7 +464,7 @@ impl Effects {
         chain.trail.outside = chain.trail.outside.saturating_add(outside as u32);
         chain.trail.previous = executor.shard();
         chain.trail.listener = listener(&chain.ahead[..chain.ahead.len() - 1], chain.trail.run.home, context);
-        executor.log_step(&mut chain, &outcome, made, context);
+        let outcome = executor.log_step(&mut chain, outcome, made, context);
         chain.trail.tag.merge(&asker);
         executor.hand_on(chain, outcome, context);
     }

@@ -51,13 +51,15 @@ impl Executor {
         self.versions.dedup(step).map(|number| self.state_machine.head.undecided[number].full_tag())
     }
 
-    /// For a step that has not run before. If this build refuses it, gives it back with the reason.
+    /// For a step that has not run before. If this build refuses it, gives it back with the reason. Only a built-in handler is
+    /// `given` anything beside its input.
     pub fn run_handler(
         &mut self,
         mut chain: Box<Handoff>,
+        given: &Bytes,
         context: &mut Context,
     ) -> Result<(), (Box<Handoff>, String)> {
-        match self.execute(Job::step(&chain), (&chain.input, &Bytes::new()), context) {
+        match self.execute(Job::step(&chain), (&chain.input, given), context) {
             (_, Footprint { task: Some(task), .. }) => self.await_worker(task, Then::Step(chain), context),
             (_, Footprint { cold_key: Some(key), .. }) => self.fetch(key, Then::Step(chain), context),
             (_, Footprint { wait_for: Some(tag), .. }) => {
@@ -67,7 +69,7 @@ impl Executor {
             (_, Footprint { refusal: Some(refusal), .. }) => return Err((chain, refusal.why)),
             (outcome, _) if !self.has_memory_for(&chain, size_of(&outcome), context) => {}
             (outcome, footprint) => {
-                self.log_step(&mut chain, &outcome, footprint, context);
+                let outcome = self.log_step(&mut chain, outcome, footprint, context);
                 self.hand_on(chain, outcome, context);
             }
         }
@@ -145,7 +147,16 @@ impl Executor {
     }
 
     /// Logs a step's writes together with the dedup record of its outcome, and makes the chain depend on that action.
-    pub fn log_step(&mut self, chain: &mut Handoff, outcome: &Outcome, made: Footprint, context: &mut Context) {
+    /// Gives the outcome to hand on.
+    pub fn log_step(
+        &mut self,
+        chain: &mut Handoff,
+        outcome: Outcome,
+        made: Footprint,
+        context: &mut Context,
+    ) -> Outcome {
+        let outcome =
+            outcome.map_err(|failure| if chain.retries_in_place() { failure.provisionally() } else { failure });
         let (step, handler) = (chain.step(), next_hop(chain).handler);
         let Footprint { mut writes, used, tag: mut inherited, transcript, .. } = made;
         context.fates.prune(&mut inherited);
@@ -154,7 +165,7 @@ impl Executor {
         chain.trail.announced &= inherited.points().iter().all(|point| point.shard == self.shard);
         chain.trail.tag.merge(&inherited);
 
-        self.large_results.note(step, handler, outcome);
+        self.large_results.note(step, handler, &outcome);
         let dedup = DedupRecord::Done { handler, outcome: outcome.clone() };
         writes.push(Write::Remember { position: step.position, dedup });
         let (tag, slot) = (chain.trail.tag.clone(), next_hop(chain).slot);
@@ -166,13 +177,17 @@ impl Executor {
         );
         chain.trail.tag.add(self.point());
         self.announce(self.point().index, chain.trail.listener, context);
+        if outcome.as_ref().is_err_and(Failure::is_provisional) {
+            context.trace(|| crate::Trace::RefusedProvisionally);
+        }
+        outcome
     }
 
     /// Fails a step that has not run. That is remembered, or a late copy might run it after its workflow was told so.
     pub fn refuse_step(&mut self, mut chain: Box<Handoff>, failure: Failure, context: &mut Context) {
         let outcome = Err(failure);
         let footprint = Footprint::of_refusal(&chain.input, &outcome, context);
-        self.log_step(&mut chain, &outcome, footprint, context);
+        let outcome = self.log_step(&mut chain, outcome, footprint, context);
         chain.trail.announced = false;
         self.hand_on(chain, outcome, context);
     }

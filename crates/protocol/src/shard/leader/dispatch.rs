@@ -2,8 +2,10 @@
 
 use super::Leader;
 use crate::{
-    HandlerId, Response, ShardRequest, StartInput, Until,
+    Envelope, HandlerId, Response, ShardRequest, StartInput, Until,
+    application::{Conditions, QUEUE_STEP},
     catalog::StepKind,
+    codec,
     context::Context,
     message::{ClientId, Handoff, LeaderMessage},
     shard::{
@@ -61,6 +63,11 @@ impl Leader {
         }
         // The record of a join answers nothing, and may be an orphan's.
         let dedup = executor.head().dedup_records.get(&step).filter(|it| !matches!(it, DedupRecord::Joined { .. }));
+        let dedup = match dedup.and_then(DedupRecord::finalised) {
+            Some(refusal) if !chain.retries_in_place() => return executor.refuse_step(chain, refusal, context),
+            Some(_) => None,
+            None => dedup,
+        };
         chain.meet_listed_call(dedup);
         match (dedup.cloned(), context.catalog.kind_of(handler)) {
             (Some(DedupRecord::Done { handler: remembered, outcome }), _) if remembered == handler => {
@@ -79,8 +86,15 @@ impl Leader {
             (None, Some(kind @ (StepKind::AtMostOnce | StepKind::Idempotent))) => {
                 effects.intend(chain, kind, executor, context);
             }
+            (None, Some(StepKind::Handler)) if handler == Envelope::STEP => {
+                workflows.take_message(chain, executor, context)
+            }
             (None, Some(StepKind::Handler)) => {
-                if let Err((chain, why)) = executor.run_handler(chain, context) {
+                let given = (handler == QUEUE_STEP).then(|| {
+                    let limit = context.catalog.limit_of_queue(chain.keys.first());
+                    codec::encode(&Conditions { limit, now: workflows.age(context) })
+                });
+                if let Err((chain, why)) = executor.run_handler(chain, &given.unwrap_or_default(), context) {
                     report_refusal(executor.shard(), &chain, why, context);
                 }
             }

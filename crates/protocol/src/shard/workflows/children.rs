@@ -383,7 +383,7 @@ fn note_join(chain: &Handoff, asker: &Asker, key: &Bytes, executor: &mut Executo
 }
 
 /// The step goes in the slot that the delegate never gives away, so that it is not passed back.
-fn delegate_child(mut chain: Box<Handoff>, delegate: ShardId, context: &mut Context) {
+pub(super) fn delegate_child(mut chain: Box<Handoff>, delegate: ShardId, context: &mut Context) {
     let slot = context.layout.slots(delegate, 0).anchor();
     chain.ahead.last_mut().into_iter().for_each(|hop| (hop.shard, hop.slot) = (delegate, slot));
     context.send_to_leader(delegate, LeaderMessage::Chain(chain));

@@ -6,6 +6,7 @@ use super::{Clients, Workflows, large_endings::stored_for, progress::Progress, t
 use crate::{
     HandlerId, Micros, Response, RunId, ShardId, ShardRequest, StartInput, Unavailable, Until,
     application::KEY_BYTES,
+    backup::Terms,
     code_host::Site,
     context::{Context, Environment},
     message::ClientId,
@@ -25,6 +26,24 @@ fn request_about((workflow, id): (HandlerId, &str), input: Option<StartInput>, u
     match input {
         Some(input) => ShardRequest::Start { workflow, id: id.into(), input, until },
         None => ShardRequest::Look { workflow, id: id.into(), until },
+    }
+}
+
+impl Start {
+    /// `listed` is what a restore has listed for its id.
+    pub(super) fn by_client(key: Bytes, input: Bytes, body: Option<BodyDigest>, listed: Option<Terms>) -> Start {
+        Start {
+            key,
+            input,
+            body,
+            parent: None,
+            parent_key: Bytes::new(),
+            ancestors: Default::default(),
+            tier: 0,
+            doubt: listed.as_ref().map_or(Doubt::None, |terms| Doubt::of_new_run(terms, Doubt::None)),
+            terms: listed.unwrap_or_default(),
+            is_listed: false,
+        }
     }
 }
 
@@ -71,18 +90,7 @@ impl Workflows {
                 context.respond(client, response);
             }
             (Stored::Nothing(listed), Some(StartInput { value: Some(input), body })) => {
-                return Some(Start {
-                    key,
-                    input,
-                    body,
-                    parent: None,
-                    parent_key: Bytes::new(),
-                    ancestors: Default::default(),
-                    tier: 0,
-                    doubt: listed.as_ref().map_or(Doubt::None, |terms| Doubt::of_new_run(terms, Doubt::None)),
-                    terms: listed.unwrap_or_default(),
-                    is_listed: false,
-                });
+                return Some(Start::by_client(key, input, body, listed));
             }
             (Stored::Nothing(_), _) => executor.vouch(client, Response::NotFound, context),
         }

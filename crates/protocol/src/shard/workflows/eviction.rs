@@ -96,7 +96,8 @@ impl Run {
     }
 
     fn is_asleep(&self, env: &Environment) -> bool {
-        let is_long = |wait: &Awaitable| matches!(wait, Awaitable::Alarm(_) | Awaitable::Signal(_));
+        let is_long =
+            |wait: &Awaitable| matches!(wait, Awaitable::Alarm(_) | Awaitable::Signal(_) | Awaitable::Permit(_));
         self.progress.sent.iter().rev().all(|sent| sent.is_subscribed)
             && !self.is_busy(env)
             && self.progress.phase.execution().is_some_and(|it| it.open_waits(usize::MAX).iter().all(is_long))

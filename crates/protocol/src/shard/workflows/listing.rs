@@ -74,7 +74,10 @@ impl Progress {
             return killing.waiting_for(env).take(SHOWN).map(|line| shorten(line, LINE_BYTES)).collect();
         }
         let name = |hop: &Hop| env.catalog.name_of(hop.handler);
-        let chains = self.sent.iter().map(|it| it.command.hops.iter().map(name).collect::<Vec<_>>().join(" > "));
+        let chains = self.sent.iter().map(|it| {
+            let steps = it.command.hops.iter().map(name).collect::<Vec<_>>().join(" > ");
+            it.refusals.iter().fold(steps, |steps, refusals| format!("{steps}, {}", refusals.describe()))
+        });
         let steps = lack.into_iter().chain(chains).take(SHOWN).map(|line| shorten(line, LINE_BYTES));
         steps.chain(self.open_waits().map(|awaitable| awaitable.to_string())).collect()
     }

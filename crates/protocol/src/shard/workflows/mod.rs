@@ -7,6 +7,7 @@
 //! - [`rollback`] rewinds the runs whose work was discarded.
 //! - [`alarms`], [`children`] and [`orders`] bring them time, other workflows, and signals. [`killing`] ends them by
 //!   force, with a [`kill_report`].
+//! - They send one another [`messages`], a client may [`signal_with_start`], and [`endless_retries`] spare their journals.
 //! - [`activations`] go to the workers of a run whose code is not linked, and [`trials`] ask them about a new one.
 //! - [`clients`] start and await them, while there is [`room`]. In a [`shortage`] of memory, most of them wait.
 //! - Operators [`search`] for them, and read a [`listing`] of each with its [`history`]. A [`census`] counts them.
@@ -23,6 +24,7 @@ mod child_room;
 mod children;
 mod clients;
 mod deadlock;
+mod endless_retries;
 mod eviction;
 mod history;
 mod holders;
@@ -32,6 +34,7 @@ mod kill_report;
 mod killing;
 mod large_endings;
 mod listing;
+mod messages;
 mod orders;
 mod phase;
 mod progress;
@@ -44,6 +47,7 @@ mod runs;
 mod search;
 mod sending;
 mod shortage;
+mod signal_with_start;
 mod slice;
 mod stored_alarms;
 mod subscriptions;
@@ -186,7 +190,7 @@ impl Run {
             || self.progress.wants_successor()
             || self.alarm == Some(0)
             || phase.execution().is_some_and(|execution| execution.is_deciding())
-            || sent.iter().any(|sent| !sent.is_child(env) && !sent.is_put_off)
+            || sent.iter().any(|sent| !sent.is_child(env) && !sent.is_put_off && sent.refusals.is_none())
     }
 
     fn new(start: Start, original: RunId, since: Micros) -> Box<Run> {

@@ -7,16 +7,19 @@ use super::{
     BYTES_OF_A_PLACE, Workflows, large_endings::stored_for, listing::describe_ended, phase::Phase, progress::Progress,
 };
 use crate::{
-    Aim, Failure, HandlerId, Response, RunId, RunOrder, ShardRequest, Unavailable,
+    Aim, BUILT_IN_SERVICE, Failure, HandlerId, Micros, Response, RunId, RunOrder, SECOND, ShardRequest, Unavailable,
     application::Execution,
     application::{KEY_BYTES, Occurrence},
     context::{Context, Environment},
     message::ClientId,
+    schedules,
     shard::executor::{Executor, Then},
     state_machine::{Start, Stored, Write},
 };
 
-const MOST_UNREAD_SIGNALS: usize = 1_000;
+/// A read of a view waits so long for a worker's decision, so that it shows what came of a signal sent just before.
+const VIEW_WAITS: Micros = 2 * SECOND;
+pub const MOST_UNREAD_SIGNALS: usize = 1_000;
 pub const LARGEST_SIGNAL_BYTES: usize = 64 << 10;
 const SMALL_SIGNAL_BYTES: usize = 1 << 10;
 
@@ -33,6 +36,20 @@ impl Workflows {
             return context.respond(client, Response::NotFound);
         }
         let key = Start::key(workflow, &id);
+        let order = match order {
+            RunOrder::SignalWithStart { input, name, id, value, body } => {
+                let signal = RunOrder::Signal { name, id, value, body };
+                if let Err(refusal) = self.start_for_signal(&key, (input, &signal), executor, context) {
+                    return context.respond(client, refusal);
+                }
+                signal
+            }
+            order if would_break_built_in_run(workflow, &order, context) => {
+                let why = "this run is the runtime's own, and ends when its schedule is deleted or its queue is empty";
+                return context.respond(client, refuse(why));
+            }
+            order => order,
+        };
         let Some(run) = self.unfinished_run(&key, executor, context) else {
             let read = |context: &mut Context| Some(executor.state_machine().stored(&key, &mut context.store));
             return match stored_for(client, &key, read, context) {
@@ -53,6 +70,13 @@ impl Workflows {
         let ending = progress.phase.has_ended().then(|| progress.tag.clone());
         if let Some(doubt) = self.doubt_about_start(run, executor.head()).or(ending) {
             return executor.wait(doubt, false, Then::Ask { client, request }, context);
+        }
+        if let RunOrder::View { name, waits_since } = &order
+            && self.run(run).progress.phase.execution().is_some_and(Execution::is_deciding)
+            && waits_since.is_none_or(|since| context.now < since + VIEW_WAITS)
+        {
+            let order = RunOrder::View { name: name.clone(), waits_since: waits_since.or(Some(context.now)) };
+            return executor.ask_again_soon(client, ShardRequest::Order { workflow, id, order, aim }, context);
         }
         let target = Aim { home: self.shard, incarnation: self.incarnation, execution: self.run(run).execution };
         let needs_aim =
@@ -118,7 +142,7 @@ impl Workflows {
 
     /// Signals stay in journals, so they count against the shard's room as starts do. They get more of it, and small
     /// ones more still, since they are what ends the runs that fill it.
-    fn has_room_for(&mut self, id: RunId, order: &RunOrder, env: &Environment) -> bool {
+    pub(super) fn has_room_for(&mut self, id: RunId, order: &RunOrder, env: &Environment) -> bool {
         let RunOrder::Signal { name, id: signal_id, value, .. } = order else { return true };
         let (run, bytes) =
             (self.live.get_mut(&id).expect("the run is live"), name.len() + signal_id.len() + value.len());
@@ -142,7 +166,13 @@ impl Workflows {
     }
 
     /// For an order that [`needs_no_change`] has let through.
-    fn carry_out(&mut self, id: RunId, order: RunOrder, executor: &mut Executor, context: &mut Context) -> Response {
+    pub(super) fn carry_out(
+        &mut self,
+        id: RunId,
+        order: RunOrder,
+        executor: &mut Executor,
+        context: &mut Context,
+    ) -> Response {
         match order {
             RunOrder::Signal { name, id: signal_id, value, body } => {
                 let rider = body.map(|body| Write::SignalBody { name: name.clone(), id: signal_id.clone(), body });
@@ -173,6 +203,14 @@ impl Workflows {
                     return refuse(&why);
                 }
             }
+            RunOrder::View { name, .. } => {
+                let Some(execution) = self.run(id).progress.phase.execution() else {
+                    return refuse("the workflow is paused or killed, so its views are not known");
+                };
+                let value = execution.view(&name).unwrap_or_default();
+                return Response::Answer(crate::application::check_size("the view", value.len()).map(|()| value));
+            }
+            RunOrder::SignalWithStart { .. } => unreachable!("it has become a plain signal"),
             RunOrder::Describe => {
                 let report = self.describe_run(id, executor.head(), context);
                 self.slice.spend(report.journal.len(), context);
@@ -181,6 +219,13 @@ impl Workflows {
         }
         Response::Done
     }
+}
+
+/// A schedule's timer may be abandoned, since it stays paused for good if its workflow has left the application.
+fn would_break_built_in_run(workflow: HandlerId, order: &RunOrder, env: &Environment) -> bool {
+    let is_harmful = matches!(order, RunOrder::Cancel | RunOrder::Kill)
+        || (*order == RunOrder::Abandon && workflow != schedules::TIMER.id);
+    is_harmful && env.catalog.service_of(workflow) == Some(BUILT_IN_SERVICE)
 }
 
 /// The answer to an order that has been carried out already, or cannot be.

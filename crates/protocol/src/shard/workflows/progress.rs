@@ -67,6 +67,8 @@ pub struct Sent {
     pub due: Micros,
     pub first_sent: Micros,
     pub obstacle: Option<Box<Obstacle>>,
+    /// Set while it is being tried again in place.
+    pub refusals: Option<Box<super::endless_retries::Refusals>>,
     /// What was last heard of a slow or failing call in it, and when.
     pub call: Option<Box<(CallAttempts, Micros)>>,
     /// It awaits a child, whose home has promised to tell of the end.
@@ -159,12 +161,14 @@ impl Progress {
                 due: 0,
                 first_sent: 0,
                 obstacle: None,
+                refusals: None,
                 call: None,
                 is_subscribed: false,
                 is_put_off: false,
                 went_first: false,
             }));
         }
+        self.end_abandoned_retries();
         Ok(())
     }
 

@@ -164,7 +164,7 @@ impl Retention {
         let service = context.layout.service_of(executor.shard());
         let version = context.layout.version;
         self.keeps_endings.take_if(|(found_for, _)| *found_for != version);
-        if !self.keeps_endings.get_or_insert_with(|| (version, context.catalog.runs_workflows(&service.name))).1 {
+        if !self.keeps_endings.get_or_insert_with(|| (version, context.catalog.has_homes_in(&service.name))).1 {
             return;
         }
         executor.age = age;

@@ -96,8 +96,15 @@ impl Workflows {
                     ancestors: Ancestors::of_children_of(start),
                     waiters: waiters.clone(),
                     wants_to_subscribe: is_long && !sent.is_subscribed,
+                    retries_in_place: false,
                     calls: vec![],
                 }))
+            } else if progress.phase.execution().is_some_and(|it| it.retry_in_place(position).is_some())
+                // What a restore says of a step holds for its id, so the next try needs another.
+                && !start.doubt.of_chain(position, false).is_some()
+                && progress.reckoning.is_none()
+            {
+                Some(Box::new(Kin { retries_in_place: true, ..*Kin::of_run(original) }))
             } else {
                 Kin::of_plain_step(id, original)
             };

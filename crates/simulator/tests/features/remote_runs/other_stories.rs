@@ -2,7 +2,7 @@
 
 use std::{env, process::Command};
 
-const STORIES: [&str; 22] = [
+const STORIES: [&str; 26] = [
     "backup::",
     "careless::",
     "children::",
@@ -11,14 +11,18 @@ const STORIES: [&str; 22] = [
     "deadlines::",
     "deadlocks::",
     "dropped_signals::",
+    "endless_retries::",
     "hidden_doubts::",
     "killing::",
     "limits::",
+    "messages::",
+    "permits::",
     "refusals::",
     "restore_families::",
     "restore_lists::",
     "restore_terms::",
     "retries::",
+    "schedules::",
     "second_tries::",
     "successors_children::",
     "taken_back_builds::",

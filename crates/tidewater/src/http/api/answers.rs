@@ -142,6 +142,35 @@ pub async fn signal<Input: Json, Output: Json, V: Json>(
     Ok(axum::Json(Receipt { delivery }).into_response())
 }
 
+pub async fn signal_with_start<Input: Json, Output: Json, V: Json>(
+    workflow: Workflow<Input, Output>,
+    signal: &Signal<V>,
+    State(client): State<Client>,
+    ids: Segments<(String, String)>,
+    body: Body,
+) -> Answer {
+    let (Path((id, signal_id)), (input, value)) = (ids?, body.split_for_start()?);
+    let (input, sent) = (Sent::read::<Input>(input)?.value?, Sent::read::<V>(value)?);
+    let order = sent.as_signal_with_start(input, signal.name(), checked(signal_id)?);
+    let delivery = client.deliver_signal::<V>(workflow.order(client.layout(), &checked(id)?, order)).await;
+    Ok(axum::Json(Receipt { delivery: sent.explain(delivery)? }).into_response())
+}
+
+/// What a running workflow has published.
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
+#[schemars(inline)]
+pub struct ViewReport<V> {
+    /// If not, the value is null.
+    pub published: bool,
+    /// The latest.
+    pub value: Option<V>,
+}
+
+pub async fn show_view(client: &Client, request: Request) -> Answer {
+    let value = client.read_view(request).await?.map(|it| super::of_workers::raw(&it)).transpose()?;
+    Ok(axum::Json(ViewReport { published: value.is_some(), value }).into_response())
+}
+
 pub async fn query<Output: Json>(
     handler: &Handler<String, Output>,
     State(client): State<Client>,

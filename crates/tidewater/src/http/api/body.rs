@@ -7,6 +7,7 @@ use axum::{
     extract::{FromRequest, Request},
     http::{StatusCode, header::CONTENT_ENCODING},
 };
+use serde_json::value::RawValue;
 use tidewater_protocol::{
     RunOrder, frames,
     value::{self, BodyDigest, DEEPEST_FROM_A_CLIENT},
@@ -38,6 +39,38 @@ impl<S: Send + Sync> FromRequest<S> for Body {
     }
 }
 
+impl Body {
+    /// For a body of the runtime's own form, around an application's values.
+    pub fn parse<T: serde::de::DeserializeOwned>(&self) -> Result<T, Problem> {
+        serde_json::from_slice(self.0.strip_prefix(BYTE_ORDER_MARK).unwrap_or(&self.0)).map_err(malformed)
+    }
+
+    /// One of those values. If it was left out, it is null.
+    pub fn of_field(value: Option<Box<RawValue>>) -> Body {
+        Body(value.map(|it| Bytes::copy_from_slice(it.get().as_bytes())).unwrap_or_default())
+    }
+
+    /// The workflow's input and the signal's value, in the body of a signal-with-start.
+    pub fn split_for_start(&self) -> Result<(Body, Body), Problem> {
+        let WithStart::<Option<Box<RawValue>>, _> { input, value } = self.parse()?;
+        Ok((Body::of_field(input), Body::of_field(value)))
+    }
+}
+
+#[derive(serde::Serialize, serde::Deserialize, schemars::JsonSchema)]
+#[serde(deny_unknown_fields)]
+#[schemars(inline)]
+pub struct WithStart<Input, V> {
+    /// What the workflow is started with, if nothing has its id.
+    pub input: Input,
+    /// The signal's value.
+    pub value: V,
+}
+
+fn malformed(why: impl Display) -> Problem {
+    Problem::bad_request(format!("the body is malformed: {why}"))
+}
+
 /// What a body holds. JSON that this build cannot read is not refused yet, since another build may have taken it.
 pub struct Sent {
     pub value: Result<Bytes, Problem>,
@@ -62,13 +95,13 @@ impl Sent {
     }
 
     /// A blank body stands for `null`, which is the JSON of `()`.
-    fn read_with<Why: Display>(
+    pub fn read_with<Why: Display>(
         Body(body): Body,
         read: impl FnOnce(&[u8]) -> Result<Bytes, Why>,
     ) -> Result<Sent, Problem> {
         let body = body.strip_prefix(BYTE_ORDER_MARK).unwrap_or(&body);
         let body = if body.trim_ascii().is_empty() { b"null" } else { body };
-        let value = read(body).map_err(|why| Problem::bad_request(format!("the body is malformed: {why}")));
+        let value = read(body).map_err(malformed);
         match (value, BodyDigest::of(body)) {
             (Err(malformed), None) => Err(malformed),
             (value, digest) => Ok(Sent { value, digest }),
@@ -79,6 +112,14 @@ impl Sent {
         match self.value.clone() {
             Ok(value) => RunOrder::Signal { name: name.into(), id, value, body: self.digest },
             Err(_) => RunOrder::UnreadableSignal { name: name.into(), id, body: self.digest },
+        }
+    }
+
+    /// A signal that cannot be read starts nothing.
+    pub fn as_signal_with_start(&self, input: Bytes, name: &str, id: String) -> RunOrder {
+        match self.as_signal(name, id) {
+            RunOrder::Signal { name, id, value, body } => RunOrder::SignalWithStart { input, name, id, value, body },
+            unreadable => unreadable,
         }
     }
 

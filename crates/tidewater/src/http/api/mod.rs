@@ -4,6 +4,7 @@ mod answers;
 mod body;
 mod of_workers;
 mod openapi;
+pub(super) mod schedules;
 mod schema;
 
 use std::sync::{Arc, Mutex};
@@ -17,19 +18,23 @@ use axum::{
     routing::{get, post, put},
 };
 use schemars::JsonSchema;
-use tidewater_protocol::frames::{Manifest, WorkflowManifest};
+use tidewater_protocol::{
+    HandlerId, RunOrder,
+    frames::{Manifest, WorkflowManifest},
+};
 
-pub(crate) use self::of_workers::WithWorkers;
+pub use self::answers::ViewReport;
 pub(super) use self::{
     answers::checked,
     body::{Body, Sent},
 };
+pub(crate) use self::{answers::show_view, body::WithStart, of_workers::WithWorkers};
 use self::{
     of_workers::Exposed,
     openapi::{Document, schema_of},
 };
 use super::{Ingress, Problem, parameters::NoParameters};
-use crate::{Client, Handler, Signal, Value, Workflow};
+use crate::{Client, Handler, Signal, Value, View, Workflow};
 
 pub(super) const LARGEST_BODY_BYTES: usize = 64 << 10;
 
@@ -46,10 +51,15 @@ pub struct Api {
     router: Router<Client>,
     document: Document,
     descriptions: Vec<Description>,
+    workflows: Vec<HandlerId>,
+    /// The routes of signal-with-start, each of which is added if its workflow turns out to be exposed too.
+    starting_routes: Vec<(HandlerId, AddRoute)>,
 }
 
 /// Marks one thing as exposed, if the manifest has its service.
 type Description = Box<dyn Fn(&mut Manifest) -> Option<()> + Send>;
+
+type AddRoute = Box<dyn FnOnce(Api) -> Api + Send>;
 
 impl Api {
     /// Serves `/v1/workflows/SERVICE/NAME/{id}`: `PUT` starts and waits, or with `?wait=false` detaches; `GET` polls,
@@ -61,6 +71,7 @@ impl Api {
         let cancel = move |client, id, body| answers::cancel(workflow, client, id, body);
         let cancel = post(cancel).route_layer(NoParameters::layer());
         self.document.add_workflow::<Input, Output>(&path);
+        self.workflows.push(HandlerId::of(workflow.service(), workflow.name()));
         self.descriptions.push(Box::new(move |manifest| {
             let found = find_in(manifest, &workflow)?;
             (found.exposed, found.input, found.output) = (true, schema_of::<Input>(), schema_of::<Output>());
@@ -70,7 +81,8 @@ impl Api {
         self
     }
 
-    /// Serves `PUT /v1/workflows/SERVICE/NAME/{id}/signals/SIGNAL/{signal_id}`.
+    /// Serves `PUT /v1/workflows/SERVICE/NAME/{id}/signals/SIGNAL/{signal_id}`. If the workflow is exposed too, also
+    /// `PUT …/with-start`, which first starts it if need be.
     pub fn signal<Input: Json, Output: Json, V: Json>(
         mut self,
         &workflow: &Workflow<Input, Output>,
@@ -84,6 +96,33 @@ impl Api {
             Some(())
         }));
         self.router = self.router.route(&path, put(send).route_layer(NoParameters::layer()));
+        let with_start = move |mut api: Api| {
+            let path = format!("{path}/with-start");
+            let send = move |client, ids, body| answers::signal_with_start(workflow, signal, client, ids, body);
+            api.document.add_signal_with_start::<Input, V>(&path);
+            Api { router: api.router.route(&path, put(send).route_layer(NoParameters::layer())), ..api }
+        };
+        self.starting_routes.push((HandlerId::of(workflow.service(), workflow.name()), Box::new(with_start)));
+        self
+    }
+
+    /// Serves `GET /v1/workflows/SERVICE/NAME/{id}/views/VIEW`, which reads what the running workflow has published.
+    pub fn view<Input: Json, Output: Json, V: Json>(
+        mut self,
+        &workflow: &Workflow<Input, Output>,
+        view: &View<V>,
+    ) -> Api {
+        let name = view.name();
+        let path = format!("{}/views/{name}", path_of(&workflow));
+        let read = async move |_: NoParameters, State(client): State<Client>, id: answers::Segments<String>| {
+            show_view(&client, workflow.order(client.layout(), &answers::checked(id?.0)?, RunOrder::view(name))).await
+        };
+        self.document.add_view::<V>(&path);
+        self.descriptions.push(Box::new(move |manifest| {
+            find_in(manifest, &workflow)?.views.insert(name.into(), schema_of::<V>());
+            Some(())
+        }));
+        self.router = self.router.route(&path, get(read));
         self
     }
 
@@ -108,7 +147,13 @@ impl Api {
     }
 
     /// The routes for all that has been exposed, on one node.
-    pub fn routes(self, ingress: Ingress) -> Router {
+    pub fn routes(mut self, ingress: Ingress) -> Router {
+        for (workflow, add_route) in std::mem::take(&mut self.starting_routes) {
+            if self.workflows.contains(&workflow) {
+                self = add_route(self);
+            }
+        }
+        ingress.client.exposed_workflows.lock().expect("no holder panics").append(&mut self.workflows);
         let parts = Arc::new((Mutex::new(self.document), Exposed::new(ingress.client.clone())));
         let document = async move |_: NoParameters| {
             let mut document = parts.0.lock().expect("no holder panics").clone();

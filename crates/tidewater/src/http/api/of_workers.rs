@@ -23,6 +23,7 @@ use super::{
     answers::{self, Answer, Receipt, Segments, WaitOptions, checked},
     body::{Body, Sent},
     openapi::Document,
+    schedules,
     schema::Schema,
 };
 use crate::{
@@ -36,7 +37,7 @@ const QUERIES: &str = "/v1/queries/";
 
 /// What workers expose, as this node knows it.
 pub struct Exposed {
-    client: Client,
+    pub client: Client,
     /// With the version of the layout that it is at least as new as.
     catalog: RwLock<(u32, Arc<Catalog>)>,
 }
@@ -68,6 +69,38 @@ impl Exposed {
         self.any_workflow(service, name)?.0.signals.get(signal)
     }
 
+    fn has_view(&self, service: &str, name: &str, view: &str) -> bool {
+        self.any_workflow(service, name).is_some_and(|(workflow, _)| workflow.views.contains_key(view))
+    }
+
+    /// Linked or in workers, and exposed or not.
+    pub fn is_workflow(&self, service: &str, name: &str) -> bool {
+        let catalog = self.catalog();
+        self.client.layout().service(service).is_some()
+            && catalog.has(service, name)
+            && catalog.is_workflow(HandlerId::of(service, name))
+    }
+
+    /// Linked or in workers.
+    pub fn is_exposed_workflow(&self, service: &str, name: &str) -> bool {
+        self.client.exposed_workflows.lock().expect("no holder panics").contains(&HandlerId::of(service, name))
+            || self.workflow(service, name).is_some()
+    }
+
+    /// Checks an input of any workflow by what the node knows of it: its type, or else its workers' schema.
+    pub fn read_input(&self, service: &str, name: &str, input: Body) -> Result<axum::body::Bytes, Problem> {
+        let (workflow, code) = (HandlerId::of(service, name), self.client.node().linked_code());
+        if !self.catalog().is_remote(workflow) {
+            let read =
+                |sent: &[u8]| code.and_then(|it| it.rewrite_input(workflow, sent)).ok_or("no type here can read it")?;
+            return Sent::read_with::<String>(input, read)?.value;
+        }
+        let manifest = self.client.layout().manifests.get(service).and_then(|it| it.current().workflows.get(name));
+        let lacking =
+            || Problem::not_found(format!("the newest workers of `{service}` lack `{name}`, so it takes no new run"));
+        Sent::check(input, &manifest.ok_or_else(lacking)?.input)?.value
+    }
+
     fn any_workflow(&self, service: &str, name: &str) -> Option<(&WorkflowManifest, bool)> {
         let stored = self.manifests_with(service, name)?;
         let current = stored.current().workflows.get(name);
@@ -96,7 +129,7 @@ impl Exposed {
     }
 }
 
-/// An application's routes, behind those of workers.
+/// An application's routes, behind those of workers and of schedules.
 pub struct WithWorkers<R> {
     application: R,
     ingress: Ingress,
@@ -118,15 +151,21 @@ impl<R: Routes> WithWorkers<R> {
         let router = Router::new()
             .route(&format!("{run}/cancel"), post(cancel))
             .route(&format!("{run}/signals/{{signal}}/{{signal_id}}"), put(signal))
+            .route(&format!("{run}/signals/{{signal}}/{{signal_id}}/with-start"), put(signal_with_start))
+            .route(&format!("{run}/views/{{view}}"), get(view))
             .route(&format!("{QUERIES}{{service}}/{{name}}/{{key}}"), get(query))
             .route_layer(NoParameters::layer())
             .route(&run, put(start).get(look));
         let exposed = Arc::new(Exposed::new(ingress.client.clone()));
+        let router = router.merge(schedules::routes().with_state((ingress.token.clone(), exposed.clone())));
         let router = super::guard(router, &ingress).with_state(exposed.clone());
         WithWorkers { application, ingress, exposed, router }
     }
 
     fn owner_of(&self, path: &str) -> Owner {
+        if path.strip_prefix(schedules::PATH).is_some_and(|rest| rest.is_empty() || rest.starts_with('/')) {
+            return Owner::Workers;
+        }
         let rest = path.strip_prefix(WORKFLOWS).or_else(|| path.strip_prefix(QUERIES));
         let mut segments =
             rest.into_iter().flat_map(|it| it.split('/')).map(|it| percent_decode_str(it).decode_utf8_lossy());
@@ -134,6 +173,7 @@ impl<R: Routes> WithWorkers<R> {
         let is_exposed = match (segments.nth(1).as_deref(), segments.next()) {
             _ if path.starts_with(QUERIES) => self.exposed.query(&service, &name).is_some(),
             (Some("signals"), Some(signal)) => self.exposed.signal(&service, &name, &signal).is_some(),
+            (Some("views"), Some(view)) => self.exposed.has_view(&service, &name, &view),
             _ => self.exposed.workflow(&service, &name).is_some(),
         };
         let built_in = self.ingress.client.node().built_in_catalog();
@@ -246,10 +286,33 @@ async fn signal(
     let Path((service, name, id, signal, signal_id)) = path?;
     let schema = exposed.signal(&service, &name, &signal).ok_or_else(super::no_route)?;
     let (run, sent) = (Run::new(&exposed, &service, &name, id)?, Sent::check(body, schema)?);
-    let order = run.order(sent.as_signal(&signal, checked(signal_id)?));
+    deliver_signal(run, sent.as_signal(&signal, checked(signal_id)?), sent).await
+}
+
+async fn deliver_signal(run: Run<'_>, order: RunOrder, sent: Sent) -> Answer {
+    let order = run.order(order);
     let is_same = |first: &[u8], sent: Option<&[u8]>| Ok(sent.is_some_and(|sent| value::is_same_value(first, sent)));
     let delivery = sent.explain(run.client.deliver_signal_with(order, is_same).await)?;
     Ok(axum::Json(Receipt { delivery }).into_response())
+}
+
+async fn signal_with_start(
+    State(exposed): State<Arc<Exposed>>,
+    path: Segments<(String, String, String, String, String)>,
+    body: Body,
+) -> Answer {
+    let (Path((service, name, id, signal, signal_id)), (input, value)) = (path?, body.split_for_start()?);
+    let schema =
+        exposed.workflow(&service, &name).and(exposed.signal(&service, &name, &signal)).ok_or_else(super::no_route)?;
+    let (input, sent) = (exposed.read_input(&service, &name, input)?, Sent::check(value, schema)?);
+    let order = sent.as_signal_with_start(input, &signal, checked(signal_id)?);
+    deliver_signal(Run::new(&exposed, &service, &name, id)?, order, sent).await
+}
+
+async fn view(State(exposed): State<Arc<Exposed>>, path: Segments<(String, String, String, String)>) -> Answer {
+    let Path((service, name, id, view)) = path?;
+    exposed.has_view(&service, &name, &view).then_some(()).ok_or_else(super::no_route)?;
+    answers::show_view(&exposed.client, Run::new(&exposed, &service, &name, id)?.order(RunOrder::view(&view))).await
 }
 
 async fn query(State(exposed): State<Arc<Exposed>>, path: Named) -> Answer {
@@ -262,6 +325,6 @@ async fn query(State(exposed): State<Arc<Exposed>>, path: Named) -> Answer {
     Ok(axum::Json(raw(&client.send_query(request).await?)?).into_response())
 }
 
-fn raw(output: &[u8]) -> Result<Box<RawValue>, ClientError> {
+pub fn raw(output: &[u8]) -> Result<Box<RawValue>, ClientError> {
     serde_json::from_slice(output).map_err(|_| ClientError::Mismatch)
 }

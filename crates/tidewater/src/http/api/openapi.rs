@@ -7,14 +7,17 @@ use serde_json::{Map, Value, json};
 use tidewater_protocol::frames::{HandlerManifest, WorkflowManifest};
 
 use super::{
-    answers::{LONGEST_ID, Receipt, Report},
+    answers::{LONGEST_ID, Receipt, Report, ViewReport},
+    body::WithStart,
+    schedules::{self, DeletionReport, NewSchedule, SchedulesReport, TriggerReport},
     schema::Schema,
 };
+use crate::ScheduleReport;
 
 const PROBLEMS: [(&str, &str); 9] = [
     ("400", "The request is malformed"),
     ("401", "The token is missing or wrong"),
-    ("404", "No workflow has this id"),
+    ("404", "No workflow or schedule has this id"),
     ("409", "The id belongs to a workflow with another input, or to a signal with another value"),
     ("413", "The body is too large"),
     ("415", "The body is compressed"),
@@ -47,6 +50,37 @@ impl Document {
         self.add(path, json!({"put": start, "get": look}));
         let cancel = self.operation::<Receipt>("Cancel a workflow", "The order is durable, or came too late");
         self.add(&format!("{path}/cancel"), json!({"post": cancel}));
+        self.add_schedule::<Input>(&schedule_path(path));
+    }
+
+    fn add_schedule<Input: JsonSchema>(&mut self, path: &str) {
+        let summaries = ["Make or change a schedule", "Show a schedule", "Pause a schedule", "Resume a schedule"];
+        let [mut put, show, pause, resume] =
+            summaries.map(|it| self.operation::<ScheduleReport>(it, "How it stands now"));
+        let mut schema = NewSchedule::json_schema(&mut self.schemas).to_value();
+        schema["properties"]["input"] = self.schemas.subschema_for::<Input>().to_value();
+        put["requestBody"] = json!({"required": true, "content": {"application/json": {"schema": schema}}});
+        let delete = self.operation::<DeletionReport>("Delete a schedule", "There is none with this id now");
+        self.add(path, json!({"put": put, "get": show, "delete": delete}));
+        self.add(&format!("{path}/pause"), json!({"post": pause}));
+        self.add(&format!("{path}/resume"), json!({"post": resume}));
+        let trigger = self.operation::<TriggerReport>("Start one more run, once for each id", "The trigger is durable");
+        self.add(&format!("{path}/triggers/{{trigger_id}}"), json!({"put": trigger}));
+        let mut list = self.operation::<SchedulesReport>("List the schedules", "One page");
+        let description = "The `next` of the page before";
+        list["parameters"] =
+            json!([{"name": "from", "in": "query", "description": description, "schema": {"type": "string"}}]);
+        self.add(schedules::PATH, json!({"get": list}));
+    }
+
+    pub fn add_signal_with_start<Input: JsonSchema, V: JsonSchema>(&mut self, path: &str) {
+        self.add_signal::<WithStart<Input, V>>(path);
+        self.paths[path]["put"]["summary"] = "Send a signal, and first start the workflow if nothing has its id".into();
+    }
+
+    pub fn add_view<V: JsonSchema>(&mut self, path: &str) {
+        let read = self.operation::<ViewReport<V>>("Read what a running workflow has published", "Its durable state");
+        self.add(path, json!({"get": read}));
     }
 
     pub fn add_signal<V: JsonSchema>(&mut self, path: &str) {
@@ -65,11 +99,23 @@ impl Document {
             self.add_workflow::<Blank<'i'>, Blank<'o'>>(path);
             self.fill_in::<'i'>(path, "input", &workflow.input);
             self.fill_in::<'o'>(path, "output", &workflow.output);
+            self.fill_in::<'i'>(&schedule_path(path), "schedule.input", &workflow.input);
         }
         for (signal, schema) in &workflow.signals {
             let path = format!("{path}/signals/{signal}/{{signal_id}}");
             self.add_signal::<Blank<'i'>>(&path);
             self.fill_in::<'i'>(&path, "value", schema);
+            if workflow.exposed {
+                let path = format!("{path}/with-start");
+                self.add_signal_with_start::<Blank<'i'>, Blank<'v'>>(&path);
+                self.fill_in::<'i'>(&path, "input", &workflow.input);
+                self.fill_in::<'v'>(&path, "value", schema);
+            }
+        }
+        for (view, schema) in &workflow.views {
+            let path = format!("{path}/views/{view}");
+            self.add_view::<Blank<'v'>>(&path);
+            self.fill_in::<'v'>(&path, "value", schema);
         }
     }
 
@@ -146,6 +192,10 @@ impl Document {
     fn content<T: JsonSchema>(&mut self) -> Value {
         json!({"application/json": {"schema": self.schemas.subschema_for::<T>()}})
     }
+}
+
+fn schedule_path(workflow_path: &str) -> String {
+    workflow_path.replacen("/v1/workflows", schedules::PATH, 1)
 }
 
 /// Stands for a type that the node knows only by a worker's schema, until that is filled in.

@@ -1,6 +1,7 @@
 //! The routes that every ingress serves to operators, whatever the application.
 
 pub mod backup;
+pub(super) mod limits;
 pub mod reshaping;
 pub(super) mod run_reports;
 pub(super) mod runs;
@@ -32,6 +33,7 @@ pub fn owns(path: &str) -> bool {
             "/v1/cluster"
                 | "/v1/recoveries"
                 | "/v1/counters"
+                | "/v1/limits"
                 | "/v1/runs"
                 | "/v1/services"
                 | "/v1/trouble"
@@ -45,6 +47,7 @@ pub fn routes(ingress: Ingress) -> Router {
         .route("/v1/cluster", get(cluster))
         .route("/v1/recoveries", get(recoveries))
         .route("/v1/counters", get(counters))
+        .route("/v1/limits", get(limits::list))
         .route("/v1/services", get(services::list))
         .route("/v1/trouble", get(trouble::trouble))
         .route("/v1/workers", get(workers::workers))

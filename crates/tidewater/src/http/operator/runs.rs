@@ -16,7 +16,7 @@ use crate::{
     Client, ClientError, Delivery, Value, Workflow,
     http::{
         Ingress, Problem,
-        api::{Body, LARGEST_BODY_BYTES, Sent, checked},
+        api::{Body, LARGEST_BODY_BYTES, Sent, checked, show_view},
         no_body::NoBody,
     },
 };
@@ -46,6 +46,7 @@ pub(super) fn routes() -> Router<Ingress> {
         .route("/v1/runs/{service}/{name}/", get(show))
         .route("/v1/runs/{service}/{name}/{id}/kill", post(kill))
         .route("/v1/runs/{service}/{name}/{id}/signals/{signal}/{signal_id}", signal)
+        .route("/v1/runs/{service}/{name}/{id}/views/{view}", get(view))
         .route("/v1/runs/{service}/{name}/{id}/{order}", post(give_order))
 }
 
@@ -127,6 +128,14 @@ impl Client {
 
 async fn show(Operator(client): Operator, path: Segments<RunName>) -> Result<Json<WorkflowReport>, Problem> {
     Ok(Json(path?.describe(&client).await?))
+}
+
+async fn view(
+    Operator(client): Operator,
+    path: Segments<(String, String, String, String)>,
+) -> Result<axum::response::Response, Problem> {
+    let Path((service, name, id, view)) = path?;
+    show_view(&client, RunName { service, name, id }.order(&client, RunOrder::view(&view)).await?).await
 }
 
 /// Answers 202 if the kill is durable but the run has not ended yet.

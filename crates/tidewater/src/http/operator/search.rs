@@ -112,7 +112,7 @@ impl Client {
             let ask = |shard| async move {
                 let page = self.ask(Request::Shard(shard, ShardRequest::List(search.clone().into())));
                 let is_home =
-                    !self.layout().has_shard(shard) || catalog.runs_workflows(&self.layout().service_of(shard).name);
+                    !self.layout().has_shard(shard) || catalog.has_homes_in(&self.layout().service_of(shard).name);
                 (
                     shard,
                     if is_home { Some(page.await) } else { timeout(SHORT_WAIT, page).await.ok().filter(Result::is_ok) },
@@ -218,7 +218,7 @@ fn read_time(text: &str) -> Result<SystemTime, &'static str> {
     } else {
         text.parse().or_else(|_| TimeZone::UTC.to_timestamp(text.parse::<civil::DateTime>()?)).ok()
     };
-    time.map(SystemTime::from).ok_or(
+    time.and_then(|time| time.try_into().ok()).ok_or(
         "must be a time such as `2027-01-08T19:00:00Z`, a date in UTC, an age such as `90m`, or Unix microseconds",
     )
 }

@@ -1,0 +1,57 @@
+//! The home's side of a retry that has no end, once its journal is long.
+//!
+//! The step is then tried again *in place*: its refusal is [provisional](crate::Failure::is_provisional), and is not journaled.
+//! The service runs the step afresh for each copy that is marked so. A copy that is not, or a recall, first makes the refusal
+//! final. So no late copy can run a step after its code has been told that it failed.
+
+use super::{Workflows, progress::Progress};
+use crate::{Micros, RunId, context::Context, message::ChainResult, shard::executor::Executor};
+
+/// The tries of one step that this leader has seen refused.
+pub struct Refusals {
+    count: u32,
+    last_reason: String,
+}
+
+impl Refusals {
+    /// For an operator.
+    pub fn describe(&self) -> String {
+        format!("after {} more refusals than its journal has: {}", self.count, self.last_reason)
+    }
+}
+
+impl Workflows {
+    pub(super) fn take_provisional_refusal(
+        &mut self,
+        (id, position): (RunId, u32),
+        result: &ChainResult,
+        executor: &mut Executor,
+        context: &mut Context,
+    ) {
+        let retry = self.live[&id].progress.phase.execution().and_then(|execution| execution.retry_in_place(position));
+        let (Some(sent), Err(failure)) = (self.sent_at(id, position), &result.outcome) else { return };
+        let Some((retry, journaled_tries)) = retry else {
+            return self.send_chains(id, |sent| sent.position == position, executor, context);
+        };
+        let count = sent.refusals.as_ref().map_or(0, |it| it.count);
+        let pause = retry.pause_after(journaled_tries.saturating_add(count)).as_micros().min(1 << 60) as Micros;
+        let pause =
+            context.random.u64(pause / 2..=pause).max(context.catalog.least_pause_between_attempts(result.last));
+        let refusals = Refusals { count: count.saturating_add(1), last_reason: failure.reason().into() };
+        (sent.refusals, sent.resends, sent.due) = (Some(Box::new(refusals)), 0, context.now + pause);
+        self.agenda.insert((context.now + pause, id));
+        self.carry_on(id, executor, context);
+    }
+}
+
+impl Progress {
+    /// Has each step whose retry was cancelled or dropped sent at once, to get its final refusal.
+    pub(super) fn end_abandoned_retries(&mut self) {
+        let Some(execution) = self.phase.execution().filter(|execution| execution.may_retry_in_place()) else { return };
+        for sent in self.sent.iter_mut().filter(|sent| sent.refusals.is_some()) {
+            if execution.retry_in_place(sent.position).is_none() {
+                (sent.refusals, sent.due) = (None, 0);
+            }
+        }
+    }
+}

@@ -9,7 +9,7 @@ import socket
 import sys
 import threading
 
-from tidewater import Client, ClientError, Failure, Retry, RunFailed, Service, Signal, serve
+from tidewater import Client, ClientError, Failure, Limit, Retry, RunFailed, Service, Signal, View, serve
 
 BUILD = os.environ.get("TIDEWATER_BUILD")
 OUTSIDE = "127.0.0.1", int(os.environ["OUTSIDE_PORT"])
@@ -172,13 +172,21 @@ for effect, time_limit in ("charge", None), ("charge-briefly", 0.5):
     )
 for effect, most in ("send", 3), ("send-for-ever", None):
     bank.idempotent(effect, call=lambda name, it: accepted(request("send", name, it.idempotency_key)), attempts=most)
+bank.idempotent("send-slowly", call=lambda name: request("send", name, None), limit=Limit(rate=2, per=0.2))
 
 flows = Service("flows")
 note = Signal("note", object)
+progress = View("progress")
+keys = flows.limiter("keys", Limit(concurrency=1))
 
 
-@flows.workflow(expose=True, signals=[note])
+@flows.workflow(expose=True, signals=[note], views=[progress])
 async def script(flow, operation):
+    return await run(flow, operation)
+
+
+@flows.workflow(expose=True, signals=[note], limit=Limit(concurrency=1))
+async def single(flow, operation):
     return await run(flow, operation)
 
 
@@ -235,6 +243,15 @@ async def run(flow, operation):
             return await flow.child(script, input, id=id)
         case ["spawn", id, input]:
             return await flow.spawn(script, input, id=id)
+        case ["send-signal", id, value]:
+            return await flow.send_signal(script, note, value, id=id)
+        case ["publish", value]:
+            return flow.publish(progress, value)
+        case ["permit", key, work]:
+            async with flow.acquire(keys, key=key):
+                return await run(flow, work)
+        case ["insist", name, key]:
+            return await flow.call(step(name), key, key=key, retry=Retry(None, 0.001, 0.001))
         case ["continue-as", input]:
             return await flow.continue_as(input)
         case ["shielded", work]:
@@ -267,6 +284,11 @@ def describe(status):
     return dataclasses.asdict(status) | {"leftovers": status.leftovers or ""}
 
 
+def describe_schedule(schedule):
+    facts = {name: getattr(schedule, name) for name in ("paused", "recent_runs", "runs_started")}
+    return facts | {"next_times": [it.isoformat()[:19] for it in schedule.next_times]}
+
+
 def make(client, method, name, id, rest):
     service, short_name = name.split("/")
     workflow = Service.elsewhere(service).workflow(short_name)
@@ -277,6 +299,23 @@ def make(client, method, name, id, rest):
             return describe(getattr(client, method)(workflow, *rest, id=id))
         case "signal":
             return client.signal(workflow, note, rest[1], id=id, signal_id=rest[0])
+        case "signal-with-start":
+            return client.signal_with_start(workflow, rest[0], note, rest[2], id=id, signal_id=rest[1])
+        case "view":
+            return client.view(workflow, progress, id=id)
+        case "put-schedule":
+            input, cron, zone, overlap = rest
+            return describe_schedule(
+                client.put_schedule(workflow, input, id=id, cron=cron, time_zone=zone, overlap=overlap)
+            )
+        case "schedule" | "pause-schedule" | "resume-schedule":
+            return describe_schedule(getattr(client, method.replace("-", "_"))(workflow, id=id))
+        case "trigger-schedule":
+            return client.trigger_schedule(workflow, id=id, trigger_id=rest[0])
+        case "delete-schedule":
+            return client.delete_schedule(workflow, id=id)
+        case "schedules":
+            return [it.id for it in client.schedules()]
         case "query":
             return client.query(step(name), key=id)
     raise ValueError(f"there is no request `{method}`")

@@ -11,7 +11,7 @@ import * as tidewater from "../../typescript/dist/index.js";
 import { parse, stringify } from "../../typescript/dist/json.js";
 import * as z from "../../typescript/node_modules/zod/index.js";
 
-const { Client, ClientError, elsewhere, Failure, RunFailed, serve, service, signal, TimedOut } = tidewater;
+const { Client, ClientError, elsewhere, Failure, RunFailed, serve, service, signal, TimedOut, view } = tidewater;
 const BUILD = process.env.TIDEWATER_BUILD;
 
 function misbehave(how) {
@@ -125,9 +125,12 @@ bank.atMostOnce("charge", charge);
 bank.atMostOnce("charge-briefly", { ...charge, timeLimitMs: 500 });
 bank.idempotent("send", { call: send, attempts: 3 });
 bank.idempotent("send-for-ever", { call: send });
+bank.idempotent("send-slowly", { call: send, limit: { rate: 2, perMs: 200 } });
 
 const flows = service("flows");
 const note = signal("note");
+const progress = view("progress");
+const keys = flows.limiter("keys", { concurrency: 1 });
 
 /** Gives a handler for `catch` that passes other errors on. */
 const only = (kind, handle) => (error) => (error instanceof kind ? handle(error) : Promise.reject(error));
@@ -153,6 +156,10 @@ const run = interpreter({
   signal: (flow) => flow.signal(note),
   child: (flow, id, input) => flow.child(script, input, { id }),
   spawn: (flow, id, input) => flow.spawn(script, input, { id }),
+  "send-signal": (flow, id, value) => flow.sendSignal(script, note, value, { id }),
+  publish: (flow, value) => flow.publish(progress, value) ?? null,
+  permit: (flow, key, work) => flow.withPermit(keys, { key }, () => run(flow, work)),
+  insist: (flow, name, key) => flow.call(step(name), key, { key, retry: { attempts: Infinity, longestPauseMs: 1 } }),
   "continue-as": (flow, input) => flow.continueAs(input),
   shielded: (flow, work) => run(flow.shielded(), work),
   "accounted-for": (flow, work) => run(flow.accountedFor(), work),
@@ -166,7 +173,8 @@ const run = interpreter({
   stray: () => new Promise(() => {}),
 });
 
-const script = flows.workflow("script", { expose: true, signals: [note] }, run);
+const script = flows.workflow("script", { expose: true, signals: [note], views: [progress] }, run);
+flows.workflow("single", { expose: true, signals: [note], limit: { concurrency: 1 } }, run);
 flows.workflow("hold", { expose: true, signals: [note], input: Person, output: Person }, async (flow, person) => {
   await flow.signal(note);
   return person;
@@ -177,10 +185,15 @@ function describe({ state, output = null, reason, inDoubt = false, unreadSignals
   return { state, output, reason: state === "failed" ? reason : null, in_doubt: inDoubt, rollbacks, ...left };
 }
 
+function describeSchedule({ paused, recentRuns, runsStarted, nextTimes }) {
+  const next_times = nextTimes.map((it) => it.toISOString().slice(0, 19));
+  return { paused, recent_runs: recentRuns, runs_started: runsStarted, next_times };
+}
+
 async function obey(patienceMs) {
   const client = new Client(undefined, { patienceMs });
   for await (const line of createInterface({ input: process.stdin })) {
-    const [method, name, id, [first, second]] = parse(line);
+    const [method, name, id, [first, second, third, fourth]] = parse(line);
     const workflow = elsewhere(name.split("/")[0]).workflow(name.split("/")[1]);
     const requests = {
       run: () => client.run(workflow, first, { id }),
@@ -189,6 +202,18 @@ async function obey(patienceMs) {
       result: () => client.result(workflow, { id }),
       signal: () => client.signal(workflow, note, second, { id, signalId: first }),
       cancel: () => client.cancel(workflow, { id }),
+      "signal-with-start": () => client.signalWithStart(workflow, first, note, third, { id, signalId: second }),
+      view: async () => (await client.view(workflow, progress, { id })) ?? null,
+      "put-schedule": () =>
+        client
+          .putSchedule(workflow, first, { id, cron: second, timeZone: third, overlap: fourth })
+          .then(describeSchedule),
+      schedule: () => client.schedule(workflow, { id }).then(describeSchedule),
+      "pause-schedule": () => client.pauseSchedule(workflow, { id }).then(describeSchedule),
+      "resume-schedule": () => client.resumeSchedule(workflow, { id }).then(describeSchedule),
+      "trigger-schedule": () => client.triggerSchedule(workflow, { id, triggerId: first }),
+      "delete-schedule": () => client.deleteSchedule(workflow, { id }).then(() => null),
+      schedules: async () => (await client.schedules()).map((it) => it.id),
       query: () => client.query(step(name), { key: id }),
     };
     const answer = await requests[method]().then(

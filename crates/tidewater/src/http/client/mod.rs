@@ -1,18 +1,24 @@
 //! A client of the generated routes, for programs outside the cluster.
 
 mod ingresses;
+mod schedules;
 mod status;
 
 use std::{path::Path, sync::Arc, time::Duration};
 
 use axum::{body::Bytes, http::Method};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
 use tidewater_protocol::value;
 
 use self::ingresses::Ingresses;
-pub use self::status::{RunState, Status};
-use crate::{Delivery, Error, Signal, Step, Value, Workflow};
+pub use self::{
+    schedules::HttpSchedule,
+    status::{RunState, Status},
+};
+use super::{WithStart, reports::ViewReport};
+use crate::{Delivery, Error, Signal, Step, Value, View, Workflow};
 
 /// Starts, signals and reads [exposed](super::Api) workflows. It needs a tokio runtime, and clones share their connections.
 ///
@@ -117,6 +123,38 @@ impl HttpClient {
         delivery(&self.send(Method::PUT, path, encode(value)?).await?)
     }
 
+    /// Like [`signal`](Self::signal), but if nothing has this id, it first starts the workflow with `input`, in one durable step.
+    pub async fn signal_with_start<Input: Value, Output: Value, V: Value>(
+        &self,
+        workflow: &Workflow<Input, Output>,
+        id: &str,
+        input: &Input,
+        signal: &Signal<V>,
+        signal_id: &str,
+        value: &V,
+    ) -> Result<Delivery, HttpError> {
+        let path = format!("{}/signals/{}/{}/with-start", path_of(workflow, id)?, signal.name(), segment(signal_id)?);
+        delivery(
+            &self
+                .send(Method::PUT, path, wrap(&WithStart { input: as_field(input)?, value: as_field(value)? }))
+                .await?,
+        )
+    }
+
+    /// What a running workflow has last published as this view, if anything. One that has ended is rejected.
+    pub async fn view<Input: Value, Output: Value, V: Value>(
+        &self,
+        workflow: &Workflow<Input, Output>,
+        id: &str,
+        view: &View<V>,
+    ) -> Result<Option<V>, HttpError> {
+        let answer =
+            self.send(Method::GET, format!("{}/views/{}", path_of(workflow, id)?, view.name()), Bytes::new()).await?;
+        let report: ViewReport<&RawValue> = serde_json::from_slice(&answer).map_err(mismatch)?;
+        let read = || value::decode(report.value.map_or("null", RawValue::get).as_bytes()).map_err(mismatch);
+        report.published.then(read).transpose()
+    }
+
     /// Asks a run to stop and undo its steps.
     pub async fn cancel<Input: Value, Output: Value>(
         &self,
@@ -184,6 +222,15 @@ fn segment(name: &str) -> Result<String, HttpError> {
 
 fn encode(value: &impl Value) -> Result<Bytes, HttpError> {
     value::encode_from_client(value).map_err(|why| HttpError::NotSent(why.to_string()))
+}
+
+/// For a value inside a body of the runtime's own form.
+fn as_field(value: &impl Value) -> Result<Box<RawValue>, HttpError> {
+    Ok(serde_json::from_slice(&encode(value)?).expect("an encoded value is JSON"))
+}
+
+fn wrap(fields: &impl Serialize) -> Bytes {
+    serde_json::to_vec(fields).expect("it is plain data").into()
 }
 
 fn delivery(answer: &[u8]) -> Result<Delivery, HttpError> {

@@ -4,13 +4,13 @@ use std::{env, io, process::ExitCode, time::Duration};
 
 use serde_json::{Value, json};
 use tidewater::{
-    HttpClient, HttpError, Workflow,
+    HttpClient, HttpError, Schedule, ScheduleReport, Workflow,
     http::client::{RunState, Status},
 };
 
 use crate::{
-    flows::{NOTE, names, step},
-    text,
+    flows::{NOTE, PROGRESS, names, step},
+    read, text,
 };
 
 pub fn obey() -> ExitCode {
@@ -41,6 +41,7 @@ async fn make(
 ) -> Result<Value, HttpError> {
     let (service, short_name) = names(&name);
     let workflow = Workflow::<Value, Value>::new(service, short_name);
+    let schedule = client.schedule(&workflow, &id);
     Ok(match (&*method, &*rest) {
         ("run", [input]) => client.run(&workflow, &id, input).await?,
         ("start", [input]) => describe(client.start(&workflow, &id, input).await?),
@@ -48,8 +49,31 @@ async fn make(
         ("result", []) => client.result(&workflow, &id).await?,
         ("signal", [signal_id, value]) => json!(client.signal(&workflow, &id, &NOTE, text(signal_id), value).await?),
         ("cancel", []) => json!(client.cancel(&workflow, &id).await?),
+        ("signal-with-start", [input, signal_id, value]) => {
+            json!(client.signal_with_start(&workflow, &id, input, &NOTE, text(signal_id), value).await?)
+        }
+        ("view", []) => client.view(&workflow, &id, &PROGRESS).await?.into(),
+        ("put-schedule", [input, cron, zone, overlap]) => {
+            let new =
+                Schedule { time_zone: read(zone), overlap: read(overlap), ..Schedule::new(text(cron), input.clone()) };
+            describe_schedule(schedule.put(&new).await?)
+        }
+        ("schedule", []) => describe_schedule(schedule.show().await?),
+        ("pause-schedule", []) => describe_schedule(schedule.pause().await?),
+        ("resume-schedule", []) => describe_schedule(schedule.resume().await?),
+        ("trigger-schedule", [trigger_id]) => schedule.trigger(text(trigger_id)).await?.into(),
+        ("delete-schedule", []) => schedule.delete().await?.into(),
+        ("schedules", []) => client.schedules().await?.into_iter().map(|it| it.id).collect(),
         ("query", []) => client.query(&step::<Value>(&name), &id).await?,
         _ => panic!("there is no request `{method}`"),
+    })
+}
+
+fn describe_schedule(report: ScheduleReport) -> Value {
+    let next_times: Vec<_> = report.next_times.iter().map(|it| &it[..19]).collect();
+    json!({
+        "paused": report.paused, "recent_runs": report.recent_runs, "runs_started": report.runs_started,
+        "next_times": next_times,
     })
 }
 

@@ -7,12 +7,15 @@ use std::{
 };
 
 use serde_json::{Value, json};
-use tidewater::{Either, Elsewhere, Failure, Flow, Retry, Signal, Workflow};
+use tidewater::{Either, Elsewhere, Failure, Flow, Limit, Limiter, Retry, Signal, View, Workflow};
 
 use crate::{build, misbehave, parts, read, text};
 
 pub static SCRIPT: Workflow<Value, Value> = Workflow::new("flows", "script");
 pub static NOTE: Signal<Value> = Signal::new("note");
+pub static PROGRESS: View<Value> = View::new("progress");
+pub static SINGLE: Workflow<Value, Value> = Workflow::new("flows", "single");
+pub static KEYS: Limiter = Limiter::new("flows", "keys", Limit::concurrency(1));
 
 type Outcome = Result<Value, Failure>;
 
@@ -60,6 +63,16 @@ async fn interpret(flow: &Flow, operation: &Value) -> Outcome {
         ("signal", []) => flow.signal(&NOTE).await?,
         ("child", [id, script]) => flow.child(&SCRIPT, text(id), script).await?,
         ("spawn", [id, script]) => flow.spawn(&SCRIPT, text(id), script).await?.into(),
+        ("send-signal", [id, value]) => flow.send_signal(&SCRIPT, text(id), &NOTE, value).await?.into(),
+        ("publish", [value]) => flow.publish(&PROGRESS, value).into(),
+        ("permit", [key, work]) => {
+            let _permit = flow.acquire(&KEYS, text(key)).await?;
+            run(flow, work).await?
+        }
+        ("insist", [name, key]) => {
+            let retry = Retry { longest_pause: Duration::from_millis(1), ..Retry::forever() };
+            flow.retry(retry, || flow.call(&step::<Value>(text(name)), text(key), key)).await?
+        }
         ("continue-as", [script]) => flow.continue_as(&SCRIPT, script).await?,
         ("shielded", [work]) => run(&flow.shielded(), work).await?,
         ("accounted-for", [work]) => run(&flow.accounted_for(), work).await?,

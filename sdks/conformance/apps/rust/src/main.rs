@@ -12,9 +12,9 @@ use std::{env, process::ExitCode};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use serde_json::Value;
-use tidewater::{Application, Flow, Handler, Program, Table, Workflow, http::Json};
+use tidewater::{Application, Flow, Handler, Limit, Program, Table, Workflow, http::Json};
 
-use crate::flows::{NOTE, SCRIPT};
+use crate::flows::{KEYS, NOTE, PROGRESS, SCRIPT, SINGLE};
 
 #[derive(PartialEq, Serialize, Deserialize, JsonSchema)]
 struct Person {
@@ -34,10 +34,15 @@ fn main() -> ExitCode {
         return client::obey();
     }
     let application = outside::add_to(store::add_to(Application::new().workflow(&SCRIPT, flows::script)));
+    let application =
+        application.workflow(&SINGLE, flows::script).limit_workflow(&SINGLE, Limit::concurrency(1)).limiter(&KEYS);
     let program = if build() == "new" { typed::<NewPerson>(application) } else { typed::<Person>(application) };
     program
         .expose(&SCRIPT)
         .expose_signal(&SCRIPT, &NOTE)
+        .expose_view(&SCRIPT, &PROGRESS)
+        .expose(&SINGLE)
+        .expose_signal(&SINGLE, &NOTE)
         .expose_query(&store::TOTAL)
         .expose_query(&outside::RECEIPT)
         .main()

@@ -8,12 +8,14 @@ use std::{
 };
 
 use serde_json::{Value, json};
-use tidewater::{Application, Effect, Failure, Handler, Idempotent, Outside, State, Table, Unclear};
+use tidewater::{Application, Effect, Failure, Handler, Idempotent, Limit, Outside, State, Table, Unclear};
 
 static RECEIPTS: Table<Value> = Table::new("receipts");
 
 pub static RECEIPT: Handler<String, Value> =
     Handler::new("bank", "receipt", |state, key| Ok(state.get(&RECEIPTS, &key).into()));
+
+static SEND_SLOWLY: Effect<Value, Value, Value> = Effect::new("bank", "send-slowly", |_, _, answer| accepted(answer));
 
 pub fn add_to(application: Application) -> Application {
     application
@@ -22,6 +24,8 @@ pub fn add_to(application: Application) -> Application {
         .effect(&Effect::new("bank", "charge-briefly", record), Bank(Some(Duration::from_millis(500))))
         .idempotent_effect(&Effect::new("bank", "send", |_, _, answer| accepted(answer)), Mailer(Some(3)))
         .idempotent_effect(&Effect::new("bank", "send-for-ever", |_, _, answer| accepted(answer)), Mailer(None))
+        .idempotent_effect(&SEND_SLOWLY, Mailer(None))
+        .limit_step(&SEND_SLOWLY, Limit::rate(2, Duration::from_millis(200)))
 }
 
 fn record(state: &mut State, _: Value, answer: Value) -> Result<Value, Failure> {

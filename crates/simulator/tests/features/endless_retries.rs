@@ -3,15 +3,15 @@
 use std::time::Duration;
 
 use tidewater_protocol::{
-    Application, Effect, Failure, Flow, Handler, HandlerId, Idempotent, Layout, Request, Retry, RunOrder, SECOND,
-    Settings, State, Table, Unclear, Until, Workflow,
+    Application, Effect, Failure, Flow, Handler, HandlerId, Idempotent, Layout, Outside, Request, Retry, RunOrder,
+    SECOND, Settings, State, Table, Unclear, Until, Workflow,
 };
 use tidewater_simulator::{Cluster, Dice, Endings, Promise, Reshaped, Violation, Workload, sweep};
 
 use crate::stage::{self, Role};
 
-/// Takes how many lines to put in its journal first, and whether to ring and not knock. Its id is its door.
-static VISITOR: Workflow<(usize, bool), ()> = Workflow::new("visitors", "visitor");
+/// Takes how many timers to put in its journal first, and which of [`WAYS`] to try. Its id is its door.
+static VISITOR: Workflow<(usize, usize), ()> = Workflow::new("visitors", "visitor");
 /// Opens this door after so many milliseconds.
 static PORTER: Workflow<(String, u64), ()> = Workflow::new("visitors", "porter");
 
@@ -23,10 +23,12 @@ static OPEN: Handler<(), ()> = Handler::new("doors", "open", |state, ()| {
 });
 static KNOCK: Handler<(), ()> = Handler::new("doors", "knock", |state, ()| come_in(state));
 static RING: Effect<(), (), ()> = Effect::new("doors", "ring", |state, (), ()| come_in(state));
+static PHONE: Effect<(), (), ()> = Effect::new("doors", "phone", |state, (), ()| come_in(state));
+static WAYS: [Option<&Effect<(), (), ()>>; 3] = [None, Some(&RING), Some(&PHONE)];
 static PEEK: Handler<(), Option<u32>> = Handler::new("doors", "peek", |state, ()| Ok(state.get(&DOORS, state.key())));
 
-/// Tries are in place from a journal's 1,000th line on.
-const NEARLY_LONG: usize = 990;
+/// Tries are in place from a journal's 1,000th line on. A timer is two lines, or one in a worker.
+const ENOUGH_TIMERS: usize = 1_000;
 
 fn come_in(state: &mut State) -> Result<(), Failure> {
     let count = state.get(&DOORS, state.key()).ok_or(Failure::retryable("it is shut"))?;
@@ -42,12 +44,24 @@ impl Idempotent<(), ()> for Bell {
     }
 }
 
-async fn visitor(flow: Flow, (lines, rings): (usize, bool)) -> Result<(), Failure> {
-    flow.join_all((0..lines).map(|_| flow.sleep(Duration::from_millis(1)))).await;
+impl Outside<(), ()> for Bell {
+    async fn call(&self, (): ()) -> Result<(), Unclear> {
+        Ok(())
+    }
+
+    async fn resolve(&self, (): ()) -> Result<(), Unclear> {
+        Ok(())
+    }
+}
+
+async fn visitor(flow: Flow, (timers, way): (usize, usize)) -> Result<(), Failure> {
+    flow.join_all((0..timers).map(|_| flow.sleep(Duration::from_millis(1)))).await;
     let retry =
         Retry { first_pause: Duration::from_millis(5), longest_pause: Duration::from_millis(40), ..Retry::forever() };
-    let tries =
-        flow.retry(retry, || if rings { flow.call(&RING, flow.id(), &()) } else { flow.call(&KNOCK, flow.id(), &()) });
+    let tries = flow.retry(retry, || match WAYS[way] {
+        Some(effect) => flow.call(effect, flow.id(), &()),
+        None => flow.call(&KNOCK, flow.id(), &()),
+    });
     flow.timeout(Duration::from_secs(15), tries).await?.ok_or(Failure::new("gave up"))
 }
 
@@ -58,14 +72,14 @@ async fn porter(flow: Flow, (door, delay): (String, u64)) -> Result<(), Failure>
 
 fn house() -> Application {
     let workflows = Application::new().workflow(&VISITOR, visitor).workflow(&PORTER, porter);
-    workflows.handler(&OPEN).handler(&KNOCK).handler(&PEEK).idempotent_effect(&RING, Bell)
+    workflows.handler(&OPEN).handler(&KNOCK).handler(&PEEK).idempotent_effect(&RING, Bell).effect(&PHONE, Bell)
 }
 
 #[test]
 fn its_tries_stop_filling_the_journal_and_it_still_succeeds_or_is_stopped() {
     let mut cluster = stage::start(house(), Settings::default());
     let [patient, cancelled, killed] = ["patient", "cancelled", "killed"].map(|id| Role(VISITOR, id));
-    [&patient, &cancelled, &killed].into_iter().for_each(|role| drop(role.start(&mut cluster, &(NEARLY_LONG, false))));
+    [&patient, &cancelled, &killed].into_iter().for_each(|role| drop(role.start(&mut cluster, &(ENOUGH_TIMERS, 0))));
     cluster.run_for(2 * SECOND);
     let knocks = |cluster: &Cluster| stage::points_of(cluster, HandlerId::of("doors", "knock")).len();
     let (lines, before) = (patient.describe(&mut cluster).journal.len(), knocks(&cluster));
@@ -83,6 +97,23 @@ fn its_tries_stop_filling_the_journal_and_it_still_succeeds_or_is_stopped() {
     );
     Role(PORTER, "porter").start(&mut cluster, &("patient".into(), 0));
     assert_eq!(patient.result(&mut cluster), Ok(()));
+}
+
+#[test]
+fn a_kill_between_a_trys_intent_and_its_call_tells_of_the_refusals_before() {
+    let (mut cluster, visitor) = (stage::start(house(), Settings::default()), Role(VISITOR, "a"));
+    visitor.start(&mut cluster, &(ENOUGH_TIMERS, 1));
+    cluster.run_for(2 * SECOND);
+    let rings = |cluster: &Cluster| stage::points_of(cluster, HandlerId::of("doors", "ring")).len();
+    let (before, doors) = (rings(&cluster), cluster.members(cluster.layout().service("doors").unwrap().shards[0]));
+    assert!(cluster.run_until(SECOND, |cluster| rings(cluster) > before));
+    doors.iter().for_each(|&node| cluster.hold_flushes(node));
+    cluster.run_for(SECOND / 5);
+    visitor.order(&mut cluster, RunOrder::Kill);
+    cluster.run_for(SECOND / 20);
+    doors.iter().for_each(|&node| cluster.release_flushes(node));
+    let ending = visitor.result(&mut cluster).unwrap_err();
+    assert!(ending.is_killed() && !ending.reason().contains("Did not happen"), "{ending}");
 }
 
 struct Visits {
@@ -104,7 +135,12 @@ impl Workload for Visits {
         let (door, turn) = (format!("v{}", self.sent / 30), self.sent % 30);
         self.sent += 1;
         match turn {
-            0 => VISITOR.start(layout, &door, &(NEARLY_LONG, dice.chance(0.5)), Until::Accepted),
+            0 => VISITOR.start(
+                layout,
+                &door,
+                &(dice.pick(&[495, ENOUGH_TIMERS]), dice.below(WAYS.len())),
+                Until::Accepted,
+            ),
             28 => {
                 PORTER.start(layout, &format!("porter of {door}"), &(door, dice.pick(&[0, 30, 2_000])), Until::Accepted)
             }

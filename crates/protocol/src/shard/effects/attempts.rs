@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use super::{Call, Effects};
 use crate::{
-    Event, HandlerId, Micros, SECOND, ShardId, StepId,
+    Event, Failure, HandlerId, Micros, SECOND, ShardId, StepId,
     application::shorten,
     context::{Context, Environment},
     history::{CallAttempts, EffectActivity, TEXT_BYTES},
@@ -74,10 +74,29 @@ fn carry(chain: &mut Handoff, attempts: CallAttempts) {
 
 /// For a copy of a step that has been done.
 pub fn repeat_attempts(chain: &mut Handoff, head: &Head) {
-    let second = StepId { position: chain.step().position | SECOND_RECORD, ..chain.step() };
-    if let Some(DedupRecord::Attempts(attempts)) = head.dedup_records.get(&second) {
-        carry(chain, (**attempts).clone());
+    if let Some(attempts) = second_record(chain.step(), head) {
+        carry(chain, attempts.clone());
     }
+}
+
+fn second_record(step: StepId, head: &Head) -> Option<&CallAttempts> {
+    let second = head.dedup_records.get(&StepId { position: step.position | SECOND_RECORD, ..step })?;
+    if let DedupRecord::Attempts(attempts) = second { Some(attempts) } else { None }
+}
+
+/// The intent of a try in place replaces the record of the refusal before it, so this goes with it.
+pub(super) fn keep_refusal(chain: &Handoff, head: &Head) -> Option<Write> {
+    let step = Some(chain.step()).filter(|_| chain.retries_in_place())?;
+    let last_error = Some(shorten(head.dedup_records.get(&step)?.finalised()?.reason().into(), TEXT_BYTES));
+    let attempts = second_record(step, head).map_or(1, |earlier| earlier.attempts).saturating_add(1);
+    let dedup = DedupRecord::Attempts(Box::new(CallAttempts { position: step.position, attempts, last_error }));
+    Some(Write::Remember { position: step.position | SECOND_RECORD, dedup })
+}
+
+/// A step whose latest try was recalled before its call has happened all the same, if an earlier one was refused.
+pub(super) fn allow_for_earlier_tries(failure: Failure, step: StepId, head: &Head) -> Failure {
+    let earlier = second_record(step, head).filter(|_| failure == Failure::recalled());
+    earlier.and_then(|earlier| earlier.last_error.clone()).map_or(failure, Failure::new)
 }
 
 impl Tally {

@@ -20,7 +20,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
-use smallvec::smallvec;
 use xxhash_rust::xxh3::xxh3_64;
 
 use self::{
@@ -273,7 +272,8 @@ impl Effects {
         let (caller, is_dependent) =
             (Caller { node: context.id, point, is_restored: chain.may_have_called() }, !tag.points().is_empty());
         let dedup = DedupRecord::Intent { handler, kind, input: chain.input.clone(), digest, caller };
-        let writes = smallvec![Write::Remember { position: step.position, dedup }];
+        let intent = Write::Remember { position: step.position, dedup };
+        let writes = [intent].into_iter().chain(attempts::keep_refusal(chain, executor.head())).collect();
         let record = Record { tag: tag.clone(), origin: Some(origin(&chain.trail)), writes, slot, ..Record::default() };
         let intent = executor.act(record, || Action::Intent { step, handler, input: chain.input.clone() }, context);
         executor.wait(tag.with(point), chain.trail.announced, Then::Call { step, intent }, context);
@@ -408,6 +408,7 @@ impl Effects {
     }
 
     fn give_up(&mut self, step: StepId, failure: Failure, executor: &mut Executor, context: &mut Context) {
+        let failure = attempts::allow_for_earlier_tries(failure, step, executor.head());
         let (call, outcome) = (self.end(step), Err(failure));
         let footprint = Footprint::of_refusal(&call.chain.input, &outcome, context);
         self.conclude(call, outcome, footprint, executor, context);

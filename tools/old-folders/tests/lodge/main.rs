@@ -78,6 +78,19 @@ fn a_kill_closes_the_calls_that_a_released_cluster_left_open() {
 }
 
 #[test]
+fn a_released_cluster_takes_a_schedule() {
+    let site = Site::unpack(LODGE, "6f4629af/split");
+    let (cluster, path) = (site.up(""), "/v1/schedules/desk/stay/regular");
+    cluster.json(
+        "PUT",
+        path,
+        &json!({"cron": "* * * * * *", "input": {"plan": "straight", "amount": 7, "extras": []}}),
+    );
+    let run = eventually("it has started a run", || cluster.get(path)["recent_runs"][1].as_str().map(String::from));
+    assert_eq!(cluster.outcome(&format!("/v1/workflows/desk/stay/{run}"))["output"], "paid 7");
+}
+
+#[test]
 fn released_runs_whose_inputs_are_kept_as_digests_finish() {
     finish("6f4629af/digests");
 }

@@ -21,8 +21,12 @@ use crate::{ClientError, http::Problem};
 
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
-/// A body that has arrived whole, and is not compressed.
-pub struct Body(Bytes);
+/// A body that has arrived whole, and is not compressed. Or one field of such a body.
+pub struct Body {
+    bytes: Bytes,
+    /// What a refusal calls it.
+    name: &'static str,
+}
 
 impl<S: Send + Sync> FromRequest<S> for Body {
     type Rejection = Problem;
@@ -35,25 +39,35 @@ impl<S: Send + Sync> FromRequest<S> for Body {
             let why = "a body with a `Content-Encoding` is not taken; send the JSON uncompressed";
             return Err(Problem::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, why));
         }
-        Ok(Body(body))
+        Ok(Body { bytes: body, name: "the body" })
     }
 }
 
 impl Body {
     /// For a body of the runtime's own form, around an application's values.
     pub fn parse<T: serde::de::DeserializeOwned>(&self) -> Result<T, Problem> {
-        serde_json::from_slice(self.0.strip_prefix(BYTE_ORDER_MARK).unwrap_or(&self.0)).map_err(malformed)
+        serde_json::from_slice(self.json()).map_err(|why| self.malformed(why))
+    }
+
+    /// A blank body stands for `null`, which is the JSON of `()`.
+    fn json(&self) -> &[u8] {
+        let bytes = self.bytes.strip_prefix(BYTE_ORDER_MARK).unwrap_or(&self.bytes);
+        if bytes.trim_ascii().is_empty() { b"null" } else { bytes }
+    }
+
+    fn malformed(&self, why: impl Display) -> Problem {
+        Problem::bad_request(format!("{} is malformed: {why}", self.name))
     }
 
     /// One of those values. If it was left out, it is null.
-    pub fn of_field(value: Option<Box<RawValue>>) -> Body {
-        Body(value.map(|it| Bytes::copy_from_slice(it.get().as_bytes())).unwrap_or_default())
+    pub fn of_field(name: &'static str, value: Option<Box<RawValue>>) -> Body {
+        Body { bytes: value.map(|it| Bytes::copy_from_slice(it.get().as_bytes())).unwrap_or_default(), name }
     }
 
     /// The workflow's input and the signal's value, in the body of a signal-with-start.
     pub fn split_for_start(&self) -> Result<(Body, Body), Problem> {
         let WithStart::<Option<Box<RawValue>>, _> { input, value } = self.parse()?;
-        Ok((Body::of_field(input), Body::of_field(value)))
+        Ok((Body::of_field("the input", input), Body::of_field("the value", value)))
     }
 }
 
@@ -65,10 +79,6 @@ pub struct WithStart<Input, V> {
     pub input: Input,
     /// The signal's value.
     pub value: V,
-}
-
-fn malformed(why: impl Display) -> Problem {
-    Problem::bad_request(format!("the body is malformed: {why}"))
 }
 
 /// What a body holds. JSON that this build cannot read is not refused yet, since another build may have taken it.
@@ -94,15 +104,12 @@ impl Sent {
         })
     }
 
-    /// A blank body stands for `null`, which is the JSON of `()`.
     pub fn read_with<Why: Display>(
-        Body(body): Body,
+        body: Body,
         read: impl FnOnce(&[u8]) -> Result<Bytes, Why>,
     ) -> Result<Sent, Problem> {
-        let body = body.strip_prefix(BYTE_ORDER_MARK).unwrap_or(&body);
-        let body = if body.trim_ascii().is_empty() { b"null" } else { body };
-        let value = read(body).map_err(malformed);
-        match (value, BodyDigest::of(body)) {
+        let value = read(body.json()).map_err(|why| body.malformed(why));
+        match (value, BodyDigest::of(body.json())) {
             (Err(malformed), None) => Err(malformed),
             (value, digest) => Ok(Sent { value, digest }),
         }

@@ -130,7 +130,7 @@ fn found<T>(answer: Result<T, ClientError>) -> Answer<T> {
 
 async fn create(named: Named, body: Body) -> Answer<ScheduleReport> {
     let NewSchedule { cron, time_zone, input, overlap, missed } = body.parse()?;
-    let input = named.0.read_input(&named.1.service, &named.1.name, Body::of_field(input))?;
+    let input = named.0.read_input(&named.1.service, &named.1.name, Body::of_field("the input", input))?;
     let schedule = Schedule { cron, time_zone: time_zone.unwrap_or("UTC".into()), input: (), overlap, missed };
     let checked = named.handle().checked(&schedule, &input).map_err(Problem::bad_request)?;
     found(named.handle().change(ScheduleChange::Put(checked)).await)

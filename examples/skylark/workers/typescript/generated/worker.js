@@ -616,6 +616,14 @@ function positive(what, value, largest = 2 ** 32 - 1) {
   if (Number.isInteger(value) && value >= 1 && value <= largest) return value;
   throw new RangeError(`\`${what}\` must be an integer from 1 to ${largest}, and is ${value}`);
 }
+function describeLimit({ concurrency, rate, perMs = 1e3, ...others }) {
+  if ((concurrency ?? rate) === void 0 || Object.keys(others).length > 0) {
+    throw new TypeError("a limit needs `concurrency`, `rate` or both, and takes nothing else but `perMs`");
+  }
+  const period_ms = positive("perMs", perMs, Number.MAX_SAFE_INTEGER);
+  const count = positive("rate", rate);
+  return { concurrency: positive("concurrency", concurrency), rate: count && { count, period_ms } };
+}
 function checkedCode(name, code) {
   if (typeof code === "function") return code;
   throw new TypeError(`\`${name}\` needs a function`);
@@ -633,6 +641,10 @@ var Elsewhere = class {
   workflow(name, schemas = {}) {
     return { kind: "workflow", ...this.#declared(name, schemas) };
   }
+  /** One of its limiters. */
+  limiter(name) {
+    return { kind: "limiter", name: `${this.name}/${checkedName(name)}` };
+  }
   #declared(name, { input, output }) {
     return { service: this.name, name: `${this.name}/${checkedName(name)}`, input, output };
   }
@@ -644,6 +656,7 @@ var Service = class {
   #names;
   #shards;
   #state = /* @__PURE__ */ new Set();
+  #limits = /* @__PURE__ */ new Map();
   constructor(name, shards) {
     this.#names = new Elsewhere(name);
     this.#shards = positive("shards", shards);
@@ -666,6 +679,12 @@ var Service = class {
   pool(name) {
     return new Pool(this.name, this.#claim(name), null);
   }
+  /** A limit that holds for each key apart, such as a tenant. */
+  limiter(name, limit) {
+    const limiter = this.#names.limiter(name);
+    this.#reserve(limiter.name, { ...limit });
+    return limiter;
+  }
   handler(name, second, third) {
     const options2 = third ? second : {};
     const step = this.#names.step(name, options2);
@@ -674,15 +693,19 @@ var Service = class {
       reads_outside: Boolean(options2.readsOutside),
       time_limit_ms: positive("timeLimitMs", options2.timeLimitMs)
     };
-    this.#define({ ...step, section: "handlers", settings, code: checkedCode(name, third ?? second) });
+    this.#define({ ...step, section: "handlers", settings, code: checkedCode(name, third ?? second) }, options2.limit);
     return step;
   }
   workflow(name, second, third) {
     const options2 = third ? second : {};
     const workflow = this.#names.workflow(name, options2);
     const signals = Object.fromEntries((options2.signals ?? []).map((it) => [it.name, describe(it.schema)]));
-    const settings = { exposed: Boolean(options2.expose), signals };
-    this.#define({ ...workflow, section: "workflows", settings, code: checkedCode(name, third ?? second) });
+    const views = options2.views?.map((it) => [it.name, describe(it.schema)]);
+    const settings = { exposed: Boolean(options2.expose), signals, ...views && { views: Object.fromEntries(views) } };
+    this.#define(
+      { ...workflow, section: "workflows", settings, code: checkedCode(name, third ?? second) },
+      options2.limit
+    );
     return workflow;
   }
   /** An effect whose outside can say whether a call has arrived, and refuse it from then on if not. */
@@ -708,29 +731,38 @@ var Service = class {
       ])
     );
     const [handlers, effects, workflows] = [section("handlers"), section("effects"), section("workflows")];
-    return { shards: this.#shards, handlers, effects, workflows };
+    const limits = this.#limits.size > 0 && { limits: Object.fromEntries(this.#limits) };
+    return { shards: this.#shards, handlers, effects, workflows, ...limits };
   }
   #effect(name, effect, resolve2, settings) {
     const step = this.#names.step(name, effect);
-    this.#define({
-      ...step,
-      section: "effects",
-      settings: {
-        ...settings,
-        records: Boolean(effect.record),
-        small_results: Boolean(effect.smallResults),
-        time_limit_ms: positive("timeLimitMs", effect.timeLimitMs)
+    this.#define(
+      {
+        ...step,
+        section: "effects",
+        settings: {
+          ...settings,
+          records: Boolean(effect.record),
+          small_results: Boolean(effect.smallResults),
+          time_limit_ms: positive("timeLimitMs", effect.timeLimitMs)
+        },
+        code: effect.record && checkedCode("record", effect.record),
+        call: checkedCode("call", effect.call),
+        resolve: resolve2,
+        answer: effect.answer ?? (effect.record ? void 0 : effect.output)
       },
-      code: effect.record && checkedCode("record", effect.record),
-      call: checkedCode("call", effect.call),
-      resolve: resolve2,
-      answer: effect.answer ?? (effect.record ? void 0 : effect.output)
-    });
+      effect.limit
+    );
     return step;
   }
-  #define(definition) {
-    if (this.definitions.has(definition.name)) throw new Error(`\`${definition.name}\` is declared twice`);
+  #define(definition, limit) {
+    this.#reserve(definition.name, limit);
     this.definitions.set(definition.name, definition);
+  }
+  #reserve(fullName, limit) {
+    const name = fullName.slice(this.name.length + 1);
+    if (this.definitions.has(fullName) || this.#limits.has(name)) throw new Error(`\`${fullName}\` is declared twice`);
+    if (limit !== void 0) this.#limits.set(name, describeLimit(limit));
   }
   #claim(name) {
     if (this.#state.has(checkedName(name))) throw new Error(`\`${this.name}\` already has state named \`${name}\``);
@@ -980,7 +1012,7 @@ function wrapCombinators() {
 }
 
 // ../../../../sdks/typescript/src/run.ts
-var WORK = /* @__PURE__ */ new Set(["chain", "child", "spawn"]);
+var WORK = /* @__PURE__ */ new Set(["chain", "child", "spawn", "send-signal"]);
 var Run = class _Run {
   constructor(name, begin2) {
     this.name = name;
@@ -1001,6 +1033,8 @@ var Run = class _Run {
   #unseen = /* @__PURE__ */ new Set();
   /** The work whose results some code has had, which may be in a function that nobody awaits. */
   #heard = /* @__PURE__ */ new Set();
+  /** The commands whose permits are held. */
+  #permits;
   /** Calls back with a list of commands for each activation. All but the last are replayed. */
   activate(activations, done) {
     const decisions = [];
@@ -1039,7 +1073,8 @@ var Run = class _Run {
     this.#waits.delete(number);
     const isWork = wait.isWork[hasSucceeded ? 0 : 1];
     if (isWork) addResults(wait.task, 1n << BigInt(number));
-    if (isWork || hasSucceeded && wait.isSignal) this.#unseen.add(number);
+    if (isWork || hasSucceeded && wait.kind === "signal") this.#unseen.add(number);
+    if (hasSucceeded && wait.kind === "acquire") (this.#permits ??= /* @__PURE__ */ new Set()).add(number);
     try {
       const result = hasSucceeded ? read(wait.schema, value) : fromWire(value);
       wait.task.settle(hasSucceeded, result, () => {
@@ -1081,7 +1116,7 @@ var Run = class _Run {
     const number = ++this.#number;
     this.command([kind, number, ...details]);
     const isWork = [WORK.has(kind), kind === "chain" && details[2].length > 1];
-    const wait = { name, schema, task, isWork, isSignal: kind === "signal" };
+    const wait = { name, schema, task, isWork, kind };
     this.#waits.set(number, wait);
     task.giveUp = (isAwaitedElsewhere) => {
       const abandoned = () => new Abandoned(`the wait for \`${name}\` has lost a race`);
@@ -1093,6 +1128,8 @@ var Run = class _Run {
         task.withdrawn = abandoned();
       } else if (this.#heard.delete(number)) {
         this.command(["lost", number]);
+      } else if (this.#permits?.delete(number)) {
+        this.command(["drop", number]);
       }
     };
     for (let branch = this.branch; branch; branch = branch.parent) branch.tasks.push(task);
@@ -1115,6 +1152,7 @@ var Run = class _Run {
 // ../../../../sdks/typescript/src/flow.ts
 var SHIELDED = 1;
 var ACCOUNTED_FOR = 2;
+var ENDLESS = 2 ** 32 - 1;
 function wholeMilliseconds(span) {
   if (typeof span !== "number" || Number.isNaN(span)) throw new RangeError(`${span} is not a number of milliseconds`);
   return Math.min(Math.max(Math.ceil(span), 0), Number.MAX_SAFE_INTEGER);
@@ -1194,7 +1232,7 @@ var Flow = class _Flow {
   chain(input, { retry } = {}) {
     const builtAt = this.#shared.compensations;
     const policy = retry && {
-      attempts: positive("attempts", retry.attempts) ?? 10,
+      attempts: retry.attempts === Infinity ? ENDLESS : positive("attempts", retry.attempts) ?? 10,
       first_pause_ms: wholeMilliseconds(retry.firstPauseMs ?? 100),
       longest_pause_ms: wholeMilliseconds(retry.longestPauseMs ?? 6e4)
     };
@@ -1229,6 +1267,25 @@ var Flow = class _Flow {
   /** Takes the oldest unread signal of this kind, waiting for one if need be. */
   signal(signal2) {
     return this.#run.open("signal", [this.#flags, signal2.name], signal2.name, signal2.schema);
+  }
+  /** Sends a signal to another workflow, once. It fails if that has ended, and retryably if it has not started. */
+  sendSignal(workflow, { name, schema }, value, { id }) {
+    const details = [this.#flags, workflow.name, checkedText(id), name, written(name, schema, value)];
+    return this.#run.open("send-signal", details, workflow.name);
+  }
+  /** Shows this value to the clients that read the view, once all that led to it is durable. */
+  publish(view2, value) {
+    this.#run.command(["publish", view2.name, write(view2.schema, value)]);
+  }
+  /** Waits in turn for a place under the limit for `key`, does the work, and gives the place back. */
+  async withPermit(limiter, { key }, work) {
+    const permit = this.#run.open("acquire", [this.#flags, limiter.name, checkedText(key)], limiter.name);
+    await permit;
+    try {
+      return await work();
+    } finally {
+      permit.giveUp?.(false);
+    }
   }
   /** Starts a workflow, or joins the one with this id and input, and waits for its end. */
   child(workflow, ...rest) {

@@ -145,8 +145,9 @@ fn a_standing_order_is_a_schedule_and_an_approval_can_start_its_transfer() {
     assert_eq!(bank.operate("schedules delete bank/transfer rent").1["existed"], true);
     assert_eq!(bank.operate("schedules resume bank/transfer rent").0, 1);
 
-    let approve =
-        |input, value| bank.operate(&format!("workflows signal bank/transfer car approval {value} --start {input}")).0;
+    let approve = |input, value| {
+        bank.operate(&format!("workflows signal bank/transfer car approval {value} --signal-id a --start {input}")).0
+    };
     assert_eq!([approve(json!(7), "true"), approve(pay(2_000), "7")], [1, 1]);
     assert_eq!(bank.ask("GET", &format!("{TRANSFERS}/car"), Value::Null).0, 404);
     assert_eq!(approve(pay(2_000), "true"), 0);

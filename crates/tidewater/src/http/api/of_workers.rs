@@ -44,7 +44,7 @@ pub struct Exposed {
 
 impl Exposed {
     pub fn new(client: Client) -> Exposed {
-        Exposed { client, catalog: RwLock::default() }
+        Exposed { catalog: RwLock::new((0, client.node().catalog())), client }
     }
 
     pub fn add_to(&self, document: &mut Document) {

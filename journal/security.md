@@ -171,3 +171,9 @@ On real processes, with dev builds on a crowded host.
 
 These did no harm: 600 new connections at once, with or without a health check first; 1,000 streams in a first flight; and
 five restarts of a node while a flood of connections overflowed the queue of every port for links.
+
+## A token for each client
+
+Signed tokens, like the workers', need no store, but revoking them does. Rows on the coordinator would need a cache at each ingress, and a rule for how stale it may be. The layout already reaches every node ahead of any other message,
+so the tokens' digests are in it. A token's id is the version that added it. A node that is behind can thus answer 503, where a 401 would make the client give up.
+`Token::caller` refuses a limited token, so routes that were written before such tokens existed let none through.

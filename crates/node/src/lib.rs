@@ -51,4 +51,4 @@ pub use net::{
     },
 };
 pub use overload::crowd::is_facing_a_crowd;
-pub use runtime::async_side::look_for_a_hang_up;
+pub use runtime::{async_side::look_for_a_hang_up, clock::wall_time};

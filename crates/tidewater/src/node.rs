@@ -108,7 +108,7 @@ pub fn run_node<R: Routes>(
     stopping::on_signal(&stop, host.signs_of_life()).map_err(Error::System)?;
     let token = Token::new(&secret.operator_token(), &secret.client_token());
     let checker = token.clone();
-    host.serve_http(move |headers| checker.caller(headers).is_ok(), |handle| answerer(handle, token, routes))?;
+    host.serve_http(move |headers| checker.any_caller(headers).is_ok(), |handle| answerer(handle, token, routes))?;
     Err(Error::System(match host.run() {
         Departure::Restart => rerun.with_note(&[]),
         Departure::Stop => stopping::end(),
@@ -150,6 +150,7 @@ pub fn answerer<R: Routes, Make: FnOnce(Ingress) -> R>(
     routes: Make,
 ) -> impl Service<Request, Response = crate::http::Response, Error = Infallible, Future: Send> + Clone + Send + use<R, Make>
 {
+    token.follow(&node);
     let tracer = Tracer::from_environment(Client::new(node.clone()));
     let ingress = Ingress { client: Client::new(node.clone()).traced_by(tracer), token };
     let both = Arc::new((operator::routes(ingress.clone()), WithWorkers::new(routes(ingress.clone()), ingress), node));

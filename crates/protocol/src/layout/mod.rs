@@ -1,5 +1,6 @@
 //! Which services, shards and nodes a cluster has, and where each replica starts out.
 
+mod client_tokens;
 mod dedicated;
 mod growth;
 mod manifests;
@@ -12,6 +13,7 @@ mod zones;
 
 use std::{collections::BTreeMap, sync::Arc};
 
+pub use client_tokens::ClientToken;
 pub use growth::Growth;
 use serde::{Deserialize, Serialize};
 pub use slots::{Depth, Slot, Slots, grown_shard_number, shard_number};
@@ -74,6 +76,10 @@ pub struct Layout {
     /// Whether no zone has ever held most of the coordinator's replicas. If so, none ever will.
     #[serde(default)]
     pub is_coordinator_zoned: bool,
+    /// By their ids.
+    #[doc(hidden)]
+    #[serde(default)]
+    pub client_tokens: BTreeMap<u32, ClientToken>,
 }
 
 /// One service, and where it runs.

@@ -10,7 +10,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
-use super::{Layout, NodeLayout, ReplicaCounts, ServiceLayout, ShardLayout};
+use super::{ClientToken, Layout, NodeLayout, ReplicaCounts, ServiceLayout, ShardLayout};
 use crate::{NodeId, ShardId, StoredManifests, codec};
 
 /// A [`Layout`] with the fields that it had in plan format 4, in their order.
@@ -37,6 +37,7 @@ enum LaterField {
     Zones(Vec<String>),
     LeaderZone(String),
     CoordinatorZoned,
+    ClientTokens(BTreeMap<u32, ClientToken>),
 }
 
 impl Layout {
@@ -64,6 +65,9 @@ impl Layout {
         if self.is_coordinator_zoned {
             codec::append(&LaterField::CoordinatorZoned, bytes);
         }
+        if !self.client_tokens.is_empty() {
+            codec::append(&LaterField::ClientTokens(self.client_tokens.clone()), bytes);
+        }
     }
 
     /// Reads what [`append_later_fields`](Self::append_later_fields) wrote.
@@ -75,6 +79,7 @@ impl Layout {
                 LaterField::Zones(zones) => self.zones = zones,
                 LaterField::LeaderZone(zone) => self.leader_zone = Some(zone),
                 LaterField::CoordinatorZoned => self.is_coordinator_zoned = true,
+                LaterField::ClientTokens(tokens) => self.client_tokens = tokens,
             }
         }
         Ok(self)
@@ -101,6 +106,7 @@ impl From<Layout> for LayoutV1 {
             zones: _,
             leader_zone: _,
             is_coordinator_zoned: _,
+            client_tokens: _,
         }: Layout,
     ) -> LayoutV1 {
         let service =
@@ -140,6 +146,7 @@ impl From<LayoutV1> for Layout {
             zones: vec![],
             leader_zone: None,
             is_coordinator_zoned: false,
+            client_tokens: BTreeMap::new(),
         }
     }
 }

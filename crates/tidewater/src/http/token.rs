@@ -1,23 +1,26 @@
-//! Bearer tokens: one for the operator, and one for clients.
+//! Bearer tokens: the operator's, one that all clients may share, and those that the operator has made.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use axum::http::{HeaderMap, StatusCode, header};
 use subtle::ConstantTimeEq;
+use tidewater_node::{Handle, wall_time};
+use tidewater_protocol::ClientToken;
 
 use super::Problem;
+use crate::cluster::random_hex;
 
 /// Who has sent a request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Caller {
-    /// Has the client token.
+    /// Has a client's token.
     Client,
     /// May also do all that a client may.
     Operator,
 }
 
 impl Caller {
-    /// Refuses a caller that has only the client token.
+    /// Refuses a caller that has only a client's token.
     pub fn demand_operator(self) -> Result<(), Problem> {
         match self {
             Caller::Operator => Ok(()),
@@ -31,12 +34,18 @@ impl Caller {
 pub struct Token {
     operator: Arc<str>,
     client: Arc<str>,
+    /// Its layout has the other tokens.
+    node: Arc<OnceLock<Handle>>,
 }
 
 impl Token {
     /// Accepts these two tokens.
     pub fn new(operator: &str, client: &str) -> Token {
-        Token { operator: operator.into(), client: client.into() }
+        Token { operator: operator.into(), client: client.into(), node: Arc::default() }
+    }
+
+    pub(crate) fn follow(&self, node: &Handle) {
+        self.node.get_or_init(|| node.clone());
     }
 
     /// Demands the operator's token. A client's gets 403.
@@ -44,14 +53,67 @@ impl Token {
         self.caller(headers)?.demand_operator()
     }
 
-    /// Demands either token as `Authorization: Bearer TOKEN`, comparing in constant time.
+    /// Demands any token as `Authorization: Bearer TOKEN`. One that is limited to some workflows gets 403.
     pub fn caller(&self, headers: &HeaderMap) -> Result<Caller, Problem> {
+        self.caller_if(headers, |_| false)
+    }
+
+    /// Like [`caller`](Self::caller), but also accepts a limited token if it names this workflow or query.
+    pub fn caller_of(&self, headers: &HeaderMap, service: &str, name: &str) -> Result<Caller, Problem> {
+        self.caller_if(headers, |allowed| allowed.split_once('/') == Some((service, name)))
+    }
+
+    /// Accepts every valid token, whatever it is limited to.
+    pub(crate) fn any_caller(&self, headers: &HeaderMap) -> Result<Caller, Problem> {
+        self.caller_if(headers, |_| true)
+    }
+
+    /// Compares in constant time.
+    fn caller_if(&self, headers: &HeaderMap, will_do: impl Fn(&str) -> bool) -> Result<Caller, Problem> {
         const SCHEME: &[u8] = b"Bearer ";
         let value = headers.get(header::AUTHORIZATION).map_or(&[][..], |value| value.as_bytes());
-        match value.split_at_checked(SCHEME.len()).filter(|(scheme, _)| scheme.eq_ignore_ascii_case(SCHEME)) {
-            Some((_, token)) if token.ct_eq(self.operator.as_bytes()).into() => Ok(Caller::Operator),
-            Some((_, token)) if token.ct_eq(self.client.as_bytes()).into() => Ok(Caller::Client),
-            _ => Err(Problem::new(StatusCode::UNAUTHORIZED, "send a valid token as `Authorization: Bearer TOKEN`")),
+        let split = value.split_at_checked(SCHEME.len()).filter(|(scheme, _)| scheme.eq_ignore_ascii_case(SCHEME));
+        let (_, token) = split.ok_or_else(invalid)?;
+        if token.ct_eq(self.operator.as_bytes()).into() {
+            return Ok(Caller::Operator);
+        }
+        match self.stored(token)? {
+            Some(stored) if stored.expires.is_some() && !stored.is_valid_at(wall_time()) => Err(invalid()),
+            Some(ClientToken { workflows, .. }) if !workflows.is_empty() && !workflows.iter().any(|it| will_do(it)) => {
+                let names = Vec::from_iter(workflows.iter().map(String::as_str)).join(", ");
+                Err(Problem::new(StatusCode::FORBIDDEN, format!("this token is limited to {names}")))
+            }
+            _ => Ok(Caller::Client),
         }
     }
+
+    /// `None` for the shared token, unless that has been revoked.
+    fn stored(&self, token: &[u8]) -> Result<Option<&ClientToken>, Problem> {
+        let layout = self.node.get().map(|node| &node.shape().layout);
+        if token.ct_eq(self.client.as_bytes()).into() {
+            return Ok(layout.and_then(|layout| layout.client_tokens.get(&ClientToken::SHARED)));
+        }
+        let (layout, id) = layout.zip(id_in(token)).ok_or_else(invalid)?;
+        if id > layout.version {
+            return Err(Problem::new(StatusCode::SERVICE_UNAVAILABLE, "this node has not heard of this token yet"));
+        }
+        let is_it =
+            |stored: &&ClientToken| stored.digest.as_bytes().ct_eq(blake3::hash(token).to_hex().as_bytes()).into();
+        layout.client_tokens.get(&id).filter(is_it).map(Some).ok_or_else(invalid)
+    }
+}
+
+/// A token with this id, and its digest.
+pub(super) fn generate(id: u32) -> (String, String) {
+    let token = format!("tw{id}_{}", random_hex::<16>());
+    let digest = blake3::hash(token.as_bytes()).to_string();
+    (token, digest)
+}
+
+fn id_in(token: &[u8]) -> Option<u32> {
+    str::from_utf8(token).ok()?.strip_prefix("tw")?.split_once('_')?.0.parse().ok()
+}
+
+fn invalid() -> Problem {
+    Problem::new(StatusCode::UNAUTHORIZED, "send a valid token as `Authorization: Bearer TOKEN`")
 }

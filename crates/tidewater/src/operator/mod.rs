@@ -10,6 +10,7 @@ mod reshape;
 mod run_tables;
 mod schedules;
 mod tables;
+mod tokens;
 mod watching;
 mod workers;
 mod workflows;
@@ -22,6 +23,7 @@ use init_cluster::InitClusterArgs;
 use overriding::OverrideArgs;
 use reshape::ReshapeCommand;
 use serde::{Serialize, de::DeserializeOwned};
+use tokens::TokenCommand;
 use watching::WatchCommand;
 use workers::TokenArgs;
 use workflows::WorkflowCommand;
@@ -49,6 +51,9 @@ pub enum OperatorCommand {
     Workers(Target),
     /// Print a token with which a worker may serve the given services, and no others
     WorkerToken(TokenArgs),
+    /// Make, list or revoke clients' tokens
+    #[command(subcommand)]
+    Tokens(TokenCommand),
     /// The commands that explain a recovery or a latency
     #[command(flatten)]
     Watch(WatchCommand),
@@ -102,6 +107,7 @@ impl OperatorCommand {
             Self::Workers(target) => target.show::<WorkersReport>("/v1/workers", workers::describe).map(drop),
             Self::WorkerToken(args) => args.run(),
             Self::Services(target) => target.show("/v1/services", tables::services).map(drop),
+            Self::Tokens(command) => command.run(),
             Self::Watch(command) => command.run(),
             Self::Workflows(command) => command.run(),
             Self::Schedules(command) => command.run(),

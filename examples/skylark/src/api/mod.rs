@@ -17,7 +17,7 @@ use hyper::{
 };
 use tidewater::http::{Ingress, Problem, Request, Response, Routes, StatusCode};
 
-use crate::workflows::inventory::Kind;
+use crate::workflows::{checkout::CHECKOUT, inventory::Kind};
 
 type Reply = Result<Response, Problem>;
 
@@ -47,8 +47,12 @@ impl Api {
         let Ingress { client, token, .. } = &self.0;
         let no_route = || Problem::not_found("there is no such route; docs/skylark.md lists them");
         let path = head.uri.path().strip_prefix("/v1/").ok_or_else(no_route)?;
-        let caller = token.caller(&head.headers)?;
-        let (collection, id) = Collection::split(path).ok_or_else(no_route)?;
+        let found = Collection::split(path);
+        let caller = match found {
+            Some((Collection::Checkouts, _)) => token.caller_of(&head.headers, CHECKOUT.service(), CHECKOUT.name())?,
+            _ => token.caller(&head.headers)?,
+        };
+        let (collection, id) = found.ok_or_else(no_route)?;
         if collection.is_operators(&head.method) {
             caller.demand_operator()?;
         }

@@ -17,6 +17,7 @@ use axum::{
     response::Response,
     routing::{get, post, put},
 };
+use percent_encoding::percent_decode_str;
 use schemars::JsonSchema;
 use tidewater_protocol::{
     HandlerId, RunOrder,
@@ -194,6 +195,11 @@ fn path_of<Input: Json, Output: Json>(workflow: &Workflow<Input, Output>) -> Str
 }
 
 async fn demand_token(State(ingress): State<Ingress>, request: Request, next: Next) -> Result<Response, Problem> {
-    ingress.token.caller(request.headers())?;
+    // The paths are `/v1/KIND/SERVICE/NAME/…`, and that of the OpenAPI document.
+    let mut names = request.uri().path().split('/').skip(3).map(|name| percent_decode_str(name).decode_utf8_lossy());
+    match names.next().zip(names.next()) {
+        Some((service, name)) => ingress.token.caller_of(request.headers(), &service, &name)?,
+        None => ingress.token.any_caller(request.headers())?,
+    };
     Ok(next.run(request).await)
 }

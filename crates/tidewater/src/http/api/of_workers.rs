@@ -189,7 +189,7 @@ impl<R: Routes> WithWorkers<R> {
     /// A client takes a 404 to mean that no run has its id. But this node may have been cut off while the workflow was
     /// deployed, so it asks the coordinator before it says that.
     async fn answer_unknown(&self, request: Request) -> Response {
-        let (uri, has_token) = (request.uri().clone(), self.ingress.token.caller(request.headers()).is_ok());
+        let (uri, has_token) = (request.uri().clone(), self.ingress.token.any_caller(request.headers()).is_ok());
         let response = self.application.answer(request).await;
         if response.status() != StatusCode::NOT_FOUND || !has_token {
             return response;

@@ -7,6 +7,7 @@ pub(super) mod run_reports;
 pub(super) mod runs;
 pub(crate) mod search;
 pub(super) mod services;
+pub mod tokens;
 pub(super) mod trouble;
 pub(super) mod watching;
 pub(super) mod workers;
@@ -55,6 +56,7 @@ pub fn routes(ingress: Ingress) -> Router {
         .merge(backup::routes())
         .merge(reshaping::routes())
         .merge(runs::routes())
+        .merge(tokens::routes())
         .merge(watching::routes())
         .fallback(async |_: OperatorWith<IgnoredAny>| Problem::not_found("there is no such route"))
         .method_not_allowed_fallback(async |_: OperatorWith<IgnoredAny>| {

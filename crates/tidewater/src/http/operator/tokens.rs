@@ -1,0 +1,166 @@
+//! Making, listing and revoking clients' tokens.
+
+use std::collections::BTreeSet;
+
+use axum::{
+    Json, Router,
+    extract::rejection::JsonRejection,
+    http::StatusCode,
+    routing::{get, post},
+};
+use serde::{Deserialize, Serialize};
+use tidewater_node::wall_time;
+use tidewater_protocol::{ClientToken, Layout, SECOND, frames::is_name};
+
+use super::Operator;
+use crate::{
+    Client, ClientError,
+    cluster::Topology,
+    http::{Ingress, Problem, token},
+};
+
+pub const TOKENS: &str = "/v1/cluster/tokens";
+pub const REVOKE: &str = "/v1/cluster/tokens/revoke";
+
+/// The client of the token that derives from the secret.
+const SHARED: &str = "shared";
+/// Every version of the layout holds them all, and a node keeps each version.
+const MOST_TOKENS: usize = 256;
+const MOST_WORKFLOWS: usize = 64;
+
+/// `POST /v1/cluster/tokens`
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TokenOrder {
+    pub client: String,
+    #[serde(default)]
+    pub workflows: Option<BTreeSet<String>>,
+}
+
+/// `POST /v1/cluster/tokens/revoke`
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Revocation {
+    pub client: String,
+    /// Without one, all of the client's tokens.
+    pub id: Option<u32>,
+    #[serde(default)]
+    pub after_s: u32,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct NewToken {
+    pub id: u32,
+    pub token: String,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Revoked {
+    pub ids: Vec<u32>,
+    /// The nodes that have not confirmed it. They hear of it as soon as they reach another.
+    pub silent: Vec<String>,
+}
+
+/// `GET /v1/cluster/tokens` gives a list of these.
+#[derive(Serialize, Deserialize)]
+pub struct TokenReport {
+    pub id: u32,
+    pub client: String,
+    pub workflows: Option<BTreeSet<String>>,
+    pub expires_in_s: Option<u64>,
+}
+
+type Body<T> = Result<Json<T>, JsonRejection>;
+
+pub fn routes() -> Router<Ingress> {
+    Router::new().route(TOKENS, get(list).post(create)).route(REVOKE, post(revoke))
+}
+
+async fn list(Operator(client): Operator) -> Result<Json<Vec<TokenReport>>, Problem> {
+    client.node().catch_up().await.map_err(ClientError::from)?;
+    Ok(Json(valid_tokens(client.layout())))
+}
+
+async fn create(Operator(client): Operator, order: Body<TokenOrder>) -> Result<Json<NewToken>, Problem> {
+    let Json(order) = order.map_err(|why| Problem::new(why.status(), why.body_text()))?;
+    client.node().catch_up().await.map_err(ClientError::from)?;
+    order.check(&client).map_err(|why| Problem::new(StatusCode::UNPROCESSABLE_ENTITY, why))?;
+    let stored =
+        ClientToken { client: order.client, workflows: order.workflows.unwrap_or_default(), ..Default::default() };
+    loop {
+        let shape = client.node().shape();
+        let id = shape.layout.version + 1;
+        let (token, digest) = token::generate(id);
+        let stored = ClientToken { digest, ..stored.clone() };
+        propose(&client, shape, shape.layout.with_token(stored.clone(), wall_time())).await?;
+        if client.layout().client_tokens.get(&id) == Some(&stored) {
+            return Ok(Json(NewToken { id, token }));
+        }
+    }
+}
+
+async fn revoke(Operator(client): Operator, order: Body<Revocation>) -> Result<Json<Revoked>, Problem> {
+    let Json(order) = order.map_err(|why| Problem::new(why.status(), why.body_text()))?;
+    client.node().catch_up().await.map_err(ClientError::from)?;
+    let is_meant = |token: &TokenReport| token.client == order.client && order.id.is_none_or(|id| id == token.id);
+    let ids = Vec::from_iter(valid_tokens(client.layout()).into_iter().filter(is_meant).map(|token| token.id));
+    if ids.is_empty() {
+        return Err(Problem::not_found(
+            "this client has no such token, or it is revoked already; `tokens list` shows them",
+        ));
+    }
+    // A token that is revoked at once must not depend on any node's clock.
+    let expires = if order.after_s == 0 { 0 } else { wall_time() + u64::from(order.after_s) * SECOND };
+    loop {
+        let shape = client.node().shape();
+        let outlasts = |&id: &u32| {
+            shape.layout.client_tokens.get(&id).map_or(id == ClientToken::SHARED, |token| token.is_valid_at(expires))
+        };
+        let left = Vec::from_iter(ids.iter().copied().filter(outlasts));
+        if left.is_empty() {
+            return Ok(Json(Revoked { ids, silent: silent_nodes(&client).await? }));
+        }
+        propose(&client, shape, shape.layout.with_tokens_expiring(&left, expires, wall_time())).await?;
+    }
+}
+
+/// Another proposal may win.
+async fn propose(client: &Client, shape: &Topology, layout: Layout) -> Result<(), ClientError> {
+    Ok(client.node().propose(&Topology { layout, places: shape.places.clone() }).await?)
+}
+
+/// A link carries the layout ahead of the question, so a node that answers has it.
+async fn silent_nodes(client: &Client) -> Result<Vec<String>, Problem> {
+    let nodes = client.layout().nodes.iter().zip(client.counters().await?);
+    Ok(nodes.filter(|(_, counters)| counters.is_none()).map(|(node, _)| node.name.clone()).collect())
+}
+
+fn valid_tokens(layout: &Layout) -> Vec<TokenReport> {
+    let (mut tokens, now) = (layout.client_tokens.clone(), wall_time());
+    tokens.entry(ClientToken::SHARED).or_default().client = SHARED.into();
+    let report = |(id, token): (u32, ClientToken)| TokenReport {
+        id,
+        client: token.client,
+        workflows: Some(token.workflows).filter(|names| !names.is_empty()),
+        expires_in_s: token.expires.map(|expires| (expires - now).div_ceil(SECOND)),
+    };
+    tokens.into_iter().filter(|(_, token)| token.is_valid_at(now)).map(report).collect()
+}
+
+impl TokenOrder {
+    fn check(&self, client: &Client) -> Result<(), String> {
+        let catalog = client.node().catalog();
+        let is_known = |name: &&String| name.split_once('/').is_some_and(|(service, name)| catalog.has(service, name));
+        if !is_name(&self.client) || self.client == SHARED {
+            Err(format!("a client is named by 1 to 64 characters of `A-Za-z0-9._-`, and not `{SHARED}`"))
+        } else if self.workflows.as_ref().is_some_and(|names| !(1..=MOST_WORKFLOWS).contains(&names.len())) {
+            Err(format!("name 1 to {MOST_WORKFLOWS} workflows, or leave the list out for all"))
+        } else if let Some(name) = self.workflows.iter().flatten().find(|name| !is_known(name)) {
+            Err(format!("there is no workflow or query `{name}`; write SERVICE/NAME, as `services` lists them"))
+        } else if valid_tokens(client.layout()).len() >= MOST_TOKENS {
+            Err(format!("a cluster has {MOST_TOKENS} tokens at most; revoke one first"))
+        } else {
+            Ok(())
+        }
+    }
+}

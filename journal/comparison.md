@@ -75,3 +75,29 @@ We have not found the cause. The same build took 32,000 a second from `skylark l
 the generator or at its many HTTP/1.1 connections. And 20,000 did worse than 24,000 each time, so a trial may suffer from
 the overload before it. The figure for each core falls with the rate, since busy leaders spin: it was 0.54 to 0.56 ms a checkout
 at 24,000, against 0.84 to 0.88 at 16,000.
+
+## The Python SDKs, and our workers
+
+Three runs at `d738319d`, with DBOS 3.9.0 and Restate's SDK 1.5.5, on a 32-core host that had 25, 5 and 4 s stolen. Each cell is the p99 to the gateway in those runs, in ms, and a dash is a rate that was not tried. No answer was wrong.
+
+| a second | `restate-python` | `dbos-python` | `tidewater-mixed-workers` | `tidewater-rust-workers` |
+|--:|--:|--:|--:|--:|
+| 5 | 158, 153, 152 | 101, 93, 101 | 18, 20, 18 | 15, 15, 14 |
+| 125 | | 599, 705, 441 | | |
+| 187 | | 847, 897, 691 | | |
+| 250 | | 1,129, 1,071, 1,112 | | |
+| 500 | 469, 469, 451 | 1,673, 1,369, 1,618 | 24, 22, 21 | 16, 15, 15 |
+| 2,000 | 520, 515, 450 | | 24, 24, 22 | 18, 17, 15 |
+| 3,000 | 669, 568, – | | –, 18, – | 17, –, – |
+| 4,000 | 1,303, 1,126, 936 | | 23, 76, 45 | 156, 16, 16 |
+| 6,000 | –, –, 1,894 | | 63, –, 33 | –, –, 19 |
+| 8,000 | –, –, 2,862 | | 450, –, 443 | –, 18, 176 |
+| 12,000 | | | | –, 26, – |
+| 16,000 | | | | –, 121, – |
+
+Two of the Rust workers' searches ended at a stall of over 150 ms, with a median under 15. I did not find whether the host or Tidewater caused those.
+
+- Both peers got only their favourable form, with no state, since that is their quickest. Each process numbers seats from a range of its own.
+- DBOS's processes at first shared the default executor id, so each that started recovered the others' live workflows. Each now has its own.
+- DBOS's rate is below what its CPU allows. My guess is that kept-alive connections fall unevenly on its processes. I did not try a balancer, or its synchronous steps.
+- At 500 a second our rows take as much CPU as Restate's, 9 to 13 ms a checkout. They fall below it only as batches form.

@@ -57,6 +57,8 @@ tests:
       - { series: 'tidewater_shard_stalled_seconds{shard="s/1"}', values: "0+30x40" }
       - { series: 'tidewater_node_up{node="m0"}', values: "0x40" }
       - { series: 'tidewater_node_unwell{node="m1", ailment="slow_disk"}', values: "1x40" }
+      - { series: 'tidewater_disk_free_bytes{node="m1"}', values: "24x40" }
+      - { series: 'tidewater_disk_size_bytes{node="m1"}', values: "100x40" }
       - { series: 'tidewater_refused_requests_total{node="m1", reason="saturated"}', values: "0+300x40" }
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
@@ -70,6 +72,7 @@ tests:
           - { labels: '{alertname="TidewaterShardCommitsNothing"}', value: 1 }
           - { labels: '{alertname="TidewaterNodeDown"}', value: 1 }
           - { labels: '{alertname="TidewaterNodeUnwell"}', value: 1 }
+          - { labels: '{alertname="TidewaterDiskFilling"}', value: 1 }
           - { labels: '{alertname="TidewaterRequestsRefused"}', value: 1 }
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 30m

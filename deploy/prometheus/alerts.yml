@@ -77,6 +77,16 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The peers of {{ $labels.node }} find it unwell: {{ $labels.ailment }}."
+      - alert: TidewaterDiskFilling
+        expr: >
+          min by (job, node) (
+            tidewater_disk_free_bytes < tidewater_disk_size_bytes / 4
+            or tidewater_disk_free_bytes < 2 * tidewater_disk_reserve_bytes
+          )
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.node }} has only {{ $value | humanize1024 }}B free."
       - alert: TidewaterShardsNotCaughtUp
         expr: count by (job) (max by (job, shard) (tidewater_shard_caught_up) == 0)
         for: 15m

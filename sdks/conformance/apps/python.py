@@ -9,7 +9,7 @@ import socket
 import sys
 import threading
 
-from tidewater import Client, ClientError, Failure, Limit, Retry, RunFailed, Service, Signal, View, serve
+from tidewater import Client, ClientError, Cluster, Failure, Limit, Retry, RunFailed, Service, Signal, View, serve
 
 BUILD = os.environ.get("TIDEWATER_BUILD")
 OUTSIDE = "127.0.0.1", int(os.environ["OUTSIDE_PORT"])
@@ -258,6 +258,8 @@ async def run(flow, operation):
             return await run(flow.shielded(), work)
         case ["accounted-for", work]:
             return await run(flow.accounted_for(), work)
+        case ["label", name, value]:
+            return flow.label(name, value)
         case ["id"]:
             return flow.id
         case ["now"]:
@@ -318,7 +320,28 @@ def make(client, method, name, id, rest):
             return [it.id for it in client.schedules()]
         case "query":
             return client.query(step(name), key=id)
+        case "history":
+            with operator() as privileged:
+                return describe_history(privileged.history(workflow, id=id))
+        case "runs":
+            with operator() as privileged:
+                return [run.id for run in privileged.runs(workflow=workflow, labels={rest[0]: id})]
     raise ValueError(f"there is no request `{method}`")
+
+
+def operator():
+    return Client(Cluster.load(os.environ["TIDEWATER_CLUSTER"], as_operator=True))
+
+
+def describe_history(history):
+    return {
+        "status": history.run.status,
+        "labels": history.run.labels,
+        "input": history.input,
+        "output": history.output,
+        "steps": [[it.name, it.outcome, it.attempts, it.error, it.last_call_error] for it in history.steps],
+        "events": [it.kind for it in history.events],
+    }
 
 
 def obey(patience):

@@ -11,7 +11,8 @@ import * as tidewater from "../../typescript/dist/index.js";
 import { parse, stringify } from "../../typescript/dist/json.js";
 import * as z from "../../typescript/node_modules/zod/index.js";
 
-const { Client, ClientError, elsewhere, Failure, RunFailed, serve, service, signal, TimedOut, view } = tidewater;
+const { Client, ClientError, elsewhere, Failure, loadCluster, RunFailed, serve, service, signal, TimedOut, view } =
+  tidewater;
 const BUILD = process.env.TIDEWATER_BUILD;
 
 function misbehave(how) {
@@ -163,6 +164,7 @@ const run = interpreter({
   "continue-as": (flow, input) => flow.continueAs(input),
   shielded: (flow, work) => run(flow.shielded(), work),
   "accounted-for": (flow, work) => run(flow.accountedFor(), work),
+  label: (flow, name, value) => flow.label(name, value) ?? null,
   id: (flow) => flow.id,
   now: (flow) => flow.now().getTime(),
   random: (flow) => flow.random(),
@@ -190,7 +192,13 @@ function describeSchedule({ paused, recentRuns, runsStarted, nextTimes }) {
   return { paused, recent_runs: recentRuns, runs_started: runsStarted, next_times };
 }
 
+function describeHistory({ run: { status, labels }, input, output = null, steps, events }) {
+  const row = (it) => [it.name, it.outcome, it.attempts, it.error ?? null, it.lastCallError ?? null];
+  return { status, labels, input, output, steps: steps.map(row), events: events.map((it) => it.kind) };
+}
+
 async function obey(patienceMs) {
+  const operator = () => new Client(loadCluster(process.env.TIDEWATER_CLUSTER, { asOperator: true }));
   const client = new Client(undefined, { patienceMs });
   for await (const line of createInterface({ input: process.stdin })) {
     const [method, name, id, [first, second, third, fourth]] = parse(line);
@@ -215,6 +223,8 @@ async function obey(patienceMs) {
       "delete-schedule": () => client.deleteSchedule(workflow, { id }).then(() => null),
       schedules: async () => (await client.schedules()).map((it) => it.id),
       query: () => client.query(step(name), { key: id }),
+      history: () => operator().history(workflow, { id }).then(describeHistory),
+      runs: async () => (await operator().runs({ workflow, labels: { [first]: id } })).map((it) => it.id),
     };
     const answer = await requests[method]().then(
       (value) => ["ok", value],

@@ -57,6 +57,9 @@ def crash_during_raffles(app, tickets):
         assert [app.total(key) for key in (*raffle.keys, raffle.told)] == [ticket] * 4
         assert len(set(app.outside.requests("send", raffle.told))) == 1
         assert ticket in raffle.drawn[:draws_before_the_call]
+        history = raffle.run.history()
+        assert (history.output, history.events) == (status.output, ["rollback"] * status.rollbacks)
+        assert [outcome for _, outcome, *_ in history.steps] == ["succeeded"] * 5
         has_rewound |= status.rollbacks > 0 and raffle.tickets_seen_by_the_workflow()[0] != ticket
     return has_rewound
 

@@ -116,6 +116,9 @@ class Run:
     def cancel(self):
         return self._request("cancel")
 
+    def history(self):
+        return SimpleNamespace(**self._request("history"))
+
     def order(self, order):
         """An operator's `kill` or `resume`."""
         return self._app.cluster.ask(f"/v1/runs/{self._workflow}/{self.id}/{order}", "POST")

@@ -93,7 +93,7 @@ fn a_reply_of_another_form_is_refused() {
         r#"["done", [["put-back", "seats", null, [4294967296]]], 1]"#,
         r#"["read", [], ["set", "rows", null, 1]]"#,
         r#"["failed", [], {"kind": "terminal", "reason": "no", "later": 1}]"#,
-        r#"["decision", [[["label", "a", "b"]]]]"#,
+        r#"["decision", [[["sticker", "a", "b"]]]]"#,
         r#"["decision", [[["sleep", 1, 4, 1000]]]]"#,
         r#"["ping", 1]"#,
     ] {

@@ -124,8 +124,11 @@ fn an_operator_finds_a_waiting_workflow_and_cancels_or_signals_it() {
     bank.ask("PUT", &format!("{TRANSFERS}/june?wait=false"), pay(2_000));
     let show = || bank.operate("workflows show bank/transfer june").1;
     eventually("it waits for approval", || (show()["awaited_signals"][0] == "approval").then_some(()));
-    assert_eq!(bank.operate("workflows signal bank/transfer june approval 7").0, 2, "it takes a flag");
-    assert_eq!(bank.operate("workflows signal bank/transfer june approval true"), (0, json!({"delivery": "durable"})));
+    assert_eq!(bank.operate("workflows signal bank/transfer june approval 7 --signal-id a").0, 1, "it takes a flag");
+    assert_eq!(
+        bank.operate("workflows signal bank/transfer june approval true --signal-id a"),
+        (0, json!({"delivery": "durable"}))
+    );
     eventually("it has succeeded", || (show()["state"] == "succeeded").then_some(()));
     assert_eq!(moved(&bank), (2_000, 2_000));
 }

@@ -42,7 +42,8 @@ const PAUSE_AFTER_A_ROUND: Duration = Duration::from_millis(250);
 #[derive(Deserialize)]
 struct Listed {
     ingress: Vec<String>,
-    client_token: String,
+    token: Option<String>,
+    client_token: Option<String>,
     authority: Option<PathBuf>,
 }
 
@@ -60,8 +61,8 @@ struct Ingress {
 }
 
 impl Ingresses {
-    pub fn listed_in(path: &Path) -> Result<Ingresses, Error> {
-        let Listed { ingress, client_token, authority } = read_cluster_json(path)?;
+    pub fn listed_in(path: &Path, as_operator: bool) -> Result<Ingresses, Error> {
+        let Listed { ingress, token, client_token, authority } = read_cluster_json(path)?;
         let wrong = |what: &str| Error::Refused(format!("{} must have {what}", path.display()));
         let tls = authority.as_deref().map(trusting).transpose()?.map(|mut config| {
             Arc::make_mut(&mut config).alpn_protocols = vec![b"h2".into()];
@@ -71,8 +72,10 @@ impl Ingresses {
         if all.is_empty() {
             return Err(wrong("one or more `ingress` URLs"));
         }
-        let mut authorization = HeaderValue::try_from(format!("Bearer {client_token}"))
-            .map_err(|_| wrong("a `client_token` with no line break in it"))?;
+        let (field, token) = if as_operator { ("token", token) } else { ("client_token", client_token) };
+        let mut authorization = token
+            .and_then(|token| HeaderValue::try_from(format!("Bearer {token}")).ok())
+            .ok_or_else(|| wrong(&format!("a `{field}` with no line break in it")))?;
         authorization.set_sensitive(true);
         Ok(Ingresses { all, current: AtomicUsize::new(0), authorization })
     }

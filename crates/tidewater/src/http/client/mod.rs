@@ -17,8 +17,13 @@ pub use self::{
     schedules::HttpSchedule,
     status::{RunState, Status},
 };
-use super::{WithStart, reports::ViewReport};
-use crate::{Delivery, Error, Signal, Step, Value, View, Workflow};
+use super::{
+    WithStart,
+    reports::{ViewReport, WorkflowReport, WorkflowsReport},
+};
+use crate::{Delivery, Error, RunFilter, Signal, Step, Value, View, Workflow};
+
+const PATIENCE: Duration = Duration::from_secs(30);
 
 /// Starts, signals and reads [exposed](super::Api) workflows. It needs a tokio runtime, and clones share their connections.
 ///
@@ -59,10 +64,12 @@ pub enum HttpError {
 impl HttpClient {
     /// Reads `ingress`, `client_token` and `authority` from a cluster's `cluster.json`, given that file or its folder.
     pub fn new(cluster: impl AsRef<Path>) -> Result<HttpClient, Error> {
-        Ok(HttpClient {
-            ingresses: Arc::new(Ingresses::listed_in(cluster.as_ref())?),
-            patience: Duration::from_secs(30),
-        })
+        Ok(HttpClient { ingresses: Arc::new(Ingresses::listed_in(cluster.as_ref(), false)?), patience: PATIENCE })
+    }
+
+    /// Like [`new`](Self::new), but with the operator's `token`, which [`runs`](Self::runs) and [`history`](Self::history) need.
+    pub fn as_operator(cluster: impl AsRef<Path>) -> Result<HttpClient, Error> {
+        Ok(HttpClient { ingresses: Arc::new(Ingresses::listed_in(cluster.as_ref(), true)?), patience: PATIENCE })
     }
 
     /// How long a request is tried before it is [`Unavailable`](HttpError::Unavailable). The default is 30 s.
@@ -168,6 +175,22 @@ impl HttpClient {
     pub async fn query<Query: Step>(&self, handler: &Query, key: &str) -> Result<Query::Output, HttpError> {
         let path = format!("/v1/queries/{}/{}/{}", handler.address().0, handler.name_in_service(), segment(key)?);
         value::decode(&self.send(Method::GET, path, Bytes::new()).await?).map_err(mismatch)
+    }
+
+    /// What a run has done, whether or not it has ended.
+    pub async fn history<Input: Value, Output: Value>(
+        &self,
+        workflow: &Workflow<Input, Output>,
+        id: &str,
+    ) -> Result<WorkflowReport, HttpError> {
+        let path = format!("/v1/runs/{}/{}/{}", workflow.service(), workflow.name(), segment(id)?);
+        serde_json::from_slice(&self.send(Method::GET, path, Bytes::new()).await?).map_err(mismatch)
+    }
+
+    /// One page of the runs that pass the filter, as from [`Client::runs`](crate::Client::runs).
+    pub async fn runs(&self, filter: &RunFilter) -> Result<WorkflowsReport, HttpError> {
+        let path = format!("/v1/runs?{}", filter.to_query());
+        serde_json::from_slice(&self.send(Method::GET, path, Bytes::new()).await?).map_err(mismatch)
     }
 
     async fn wait<Input: Value, Output: Value>(

@@ -5,6 +5,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use axum::Json;
 use futures_util::future::join_all;
 use jiff::{Span, SpanRelativeTo, Timestamp, civil, tz::TimeZone};
+use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::{Deserialize, de::value::StrDeserializer};
 use tidewater_protocol::{
     HandlerId, Request, Response, ServiceLayout, ShardId, ShardRequest, WallTime, codec,
@@ -57,6 +58,26 @@ fn unix_micros(time: SystemTime) -> WallTime {
 }
 
 impl RunFilter {
+    pub(crate) fn to_query(&self) -> String {
+        let time = |time: SystemTime| Timestamp::try_from(time.max(UNIX_EPOCH)).unwrap_or(Timestamp::MAX).to_string();
+        let parameters = [
+            ("state", Some(self.state.map_or("any".into(), |state| state.to_string()))),
+            ("id", self.id.clone()),
+            ("workflow", self.workflow.clone()),
+            ("ended", self.ended.map(|ended| ended.to_string())),
+            ("since", self.since.map(time)),
+            ("until", self.until.map(time)),
+            ("limit", self.limit.map(|limit| limit.to_string())),
+            ("from", self.from.clone()),
+            ("check_sleepers", self.check_sleepers.then(|| "true".into())),
+        ];
+        let labels = self.labels.iter().map(|(name, value)| ("label", Some(format!("{name}:{value}"))));
+        let pairs = parameters.into_iter().chain(labels);
+        let pairs = pairs
+            .filter_map(|(name, value)| Some(format!("{name}={}", utf8_percent_encode(&value?, NON_ALPHANUMERIC))));
+        pairs.collect::<Vec<_>>().join("&")
+    }
+
     fn to_search(&self) -> Result<Search, ClientError> {
         let from = self.from.as_ref().map(|text| {
             let position = hex::decode(text).ok().and_then(|bytes| codec::decode::<Position>(&bytes).ok());

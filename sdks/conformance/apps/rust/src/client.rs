@@ -4,7 +4,7 @@ use std::{env, io, process::ExitCode, time::Duration};
 
 use serde_json::{Value, json};
 use tidewater::{
-    HttpClient, HttpError, Schedule, ScheduleReport, Workflow,
+    HttpClient, HttpError, RunFilter, Schedule, ScheduleReport, Workflow,
     http::client::{RunState, Status},
 };
 
@@ -65,6 +65,25 @@ async fn make(
         ("delete-schedule", []) => schedule.delete().await?.into(),
         ("schedules", []) => client.schedules().await?.into_iter().map(|it| it.id).collect(),
         ("query", []) => client.query(&step::<Value>(&name), &id).await?,
+        ("history", []) => {
+            let run = operator().history(&workflow, &id).await?;
+            let history = run.history.expect("this build keeps it");
+            let steps: Value = history
+                .steps
+                .iter()
+                .map(|it| json!([it.name, it.outcome, it.attempts, it.error, it.last_call_error]))
+                .collect();
+            let events: Value = history.events.iter().map(|it| json!(it.kind)).collect();
+            json!({
+                "status": run.status, "labels": run.labels, "input": history.input, "output": history.output,
+                "steps": steps, "events": events,
+            })
+        }
+        ("runs", [label]) => {
+            let filter =
+                RunFilter { workflow: Some(name), labels: vec![(text(label).into(), id)], ..RunFilter::default() };
+            operator().runs(&filter).await?.workflows.into_iter().map(|run| run.id).collect()
+        }
         _ => panic!("there is no request `{method}`"),
     })
 }
@@ -75,6 +94,10 @@ fn describe_schedule(report: ScheduleReport) -> Value {
         "paused": report.paused, "recent_runs": report.recent_runs, "runs_started": report.runs_started,
         "next_times": next_times,
     })
+}
+
+fn operator() -> HttpClient {
+    HttpClient::as_operator(env::var_os("TIDEWATER_CLUSTER").unwrap_or_default()).expect("the cluster is up")
 }
 
 fn describe(status: Status<impl Into<Value>>) -> Value {

@@ -76,6 +76,7 @@ async fn interpret(flow: &Flow, operation: &Value) -> Outcome {
         ("continue-as", [script]) => flow.continue_as(&SCRIPT, script).await?,
         ("shielded", [work]) => run(&flow.shielded(), work).await?,
         ("accounted-for", [work]) => run(&flow.accounted_for(), work).await?,
+        ("label", [name, value]) => flow.label(text(name), text(value)).into(),
         ("id", []) => flow.id().into(),
         ("now", []) => json!(flow.now().await.duration_since(UNIX_EPOCH).expect("it is after 1970").as_millis()),
         ("random", []) => flow.random().await.into(),

@@ -49,7 +49,7 @@ pub fn request(message: Value) -> io::Result<Value> {
 }
 
 async fn call(message: Value) -> Result<Value, Unclear> {
-    tokio::task::spawn_blocking(|| request(message)).await.ok().and_then(Result::ok).ok_or(Unclear)
+    tokio::task::spawn_blocking(|| request(message)).await.map_err(Unclear::because)?.map_err(Unclear::because)
 }
 
 struct Bank(Option<Duration>);

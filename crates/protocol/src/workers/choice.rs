@@ -24,6 +24,12 @@ impl Workers {
         self.ranked.get(&handler).into_iter().flatten().map(|&id| (id, &self.connections[&id]))
     }
 
+    /// Whether some worker could take over from one that has stalled. In an overload all seem stalled by turns, and doing
+    /// their work twice would only deepen it.
+    pub(super) fn has_prompt_worker(&self, handler: HandlerId) -> bool {
+        self.holders_of(handler).any(|(_, it)| it.takes(0, self.now) && it.is_prompt(self.now))
+    }
+
     /// `None` if the request must wait.
     pub(super) fn choose(
         &self,

@@ -41,6 +41,7 @@ pub struct Connection {
     is_ping_open: bool,
     /// The worker is known to have lived after this time.
     pub alive_at: Micros,
+    last_pong: Micros,
     /// A moving average of the pings' round trips.
     delay: Micros,
 }
@@ -84,6 +85,7 @@ impl Connection {
             last_ping: now,
             is_ping_open: false,
             alive_at: now,
+            last_pong: now,
             delay: 0,
         }
     }
@@ -173,15 +175,20 @@ impl Connection {
         let was_open = std::mem::take(&mut self.is_ping_open) && number == self.last_ping;
         if was_open {
             self.delay = (self.delay(number) + now - number) / 2;
-            self.alive_at = number;
+            (self.alive_at, self.last_pong) = (number, now);
         }
         was_open
     }
 
     /// About how long a request would wait before the worker began it.
     pub fn delay(&self, now: Micros) -> Micros {
-        let halvings = ((now - self.alive_at) / DELAY_HALF_LIFE).min(Micros::from(Micros::BITS - 1));
-        (self.delay >> halvings).max(if self.is_ping_open { now - self.last_ping } else { 0 })
+        let unmeasured_until = if self.is_ping_open { self.last_ping } else { now };
+        let halvings = ((unmeasured_until - self.last_pong) / DELAY_HALF_LIFE).min(Micros::from(Micros::BITS - 1));
+        (self.delay >> halvings).max(now - unmeasured_until)
+    }
+
+    pub fn is_prompt(&self, now: Micros) -> bool {
+        self.delay(now) < STALLED_AFTER / 2
     }
 
     pub fn note_busy(&mut self, now: Micros) {

@@ -64,20 +64,24 @@ impl Workers {
             }
         }
         if is_worker_stalled {
-            self.return_activations(connection);
+            let waiting = self.connections[&connection].activations.iter().map(|&(ticket, _)| ticket);
+            let waiting: Vec<_> =
+                waiting.filter(|it| self.requests.get(it).is_some_and(|it| it.kept_at.is_some())).collect();
+            waiting.into_iter().for_each(|ticket| self.hedge(ticket));
         }
     }
 
     /// Lets another worker try too. The stalled one may only be running this very step, and so is not stopped.
     fn hedge(&mut self, ticket: Ticket) {
         let request = &self.requests[&ticket];
-        if request.was_hedged || matches!(request.origin.kind, Kind::Call { .. }) {
+        let is_call = matches!(request.origin.kind, Kind::Call { .. });
+        if request.was_hedged || is_call || !self.has_prompt_worker(request.origin.handler) {
             return;
         }
         if request.resendable.is_some() {
             let was_hedged = self.try_to_send(ticket);
             self.requests.get_mut(&ticket).expect("it is open").was_hedged = was_hedged;
-        } else if self.choose(request.origin.handler, 0, None, None).is_some() {
+        } else {
             self.finish(ticket, Reply::Returned);
         }
     }

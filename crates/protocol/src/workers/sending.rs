@@ -75,7 +75,6 @@ impl Workers {
         if let Some(kept_at) = self.requests.get(&ticket).and_then(|request| request.kept_at)
             && let Some(connection) = self.connections.get_mut(&kept_at.connection)
             && !connection.is_draining
-            && !connection.is_stalled(self.now)
         {
             connection.activations.push_back((ticket, body));
             self.send_activations(kept_at.connection);

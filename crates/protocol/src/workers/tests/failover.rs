@@ -38,6 +38,23 @@ fn a_stalled_workers_step_is_hedged_once_and_the_first_to_speak_goes_on() {
 }
 
 #[test]
+fn no_step_is_hedged_while_every_worker_is_overloaded() {
+    let mut rig = Rig::with_workers(2);
+    rig.delay_pongs(1, 170 * MILLISECOND);
+    rig.delay_pongs(2, 230 * MILLISECOND);
+    for serial in 0..300 {
+        if serial == 100 {
+            rig.take_frames();
+        }
+        rig.step(serial);
+        rig.wait(10 * MILLISECOND);
+    }
+    let mut sent = Vec::from_iter(rig.take_frames().iter().map(|(.., step)| step[1].as_u64().unwrap()));
+    sent.sort();
+    assert!(sent.len() > 150 && sent.is_sorted_by(|first, next| first < next), "{sent:?}");
+}
+
+#[test]
 fn a_connection_is_closed_after_ten_silent_seconds() {
     let mut rig = Rig::with_workers(2);
     rig.delay_pongs(1, NEVER);

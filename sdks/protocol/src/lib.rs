@@ -18,6 +18,7 @@
 mod frame;
 mod handshake;
 mod messages;
+mod screen;
 mod steps;
 mod tagged;
 mod value;

@@ -8,7 +8,7 @@ use serde::{
 };
 use serde_json::value::RawValue;
 
-use crate::Error;
+use crate::{Error, screen::is_plainly_allowed};
 
 const DEEPEST: usize = 100;
 
@@ -40,7 +40,11 @@ pub struct Value<'a>(&'a RawValue);
 impl<'a> Value<'a> {
     /// Checks that the bytes are a value which the protocol allows.
     pub fn new(bytes: &'a [u8]) -> Result<Self, Error> {
-        Ok(serde_json::from_slice(bytes)?)
+        match str::from_utf8(bytes) {
+            // SAFETY: `RawValue` is a transparent wrapper of a `str`, which must be one JSON value with no space around it.
+            Ok(json) if is_plainly_allowed(json) => Ok(Value(unsafe { std::mem::transmute::<&str, &RawValue>(json) })),
+            _ => Ok(serde_json::from_slice(bytes)?),
+        }
     }
 
     /// Its JSON.
@@ -52,7 +56,9 @@ impl<'a> Value<'a> {
 impl<'de: 'a, 'a> Deserialize<'de> for Value<'a> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let raw = <&RawValue>::deserialize(deserializer)?;
-        Check { depth: 0 }.deserialize(raw).map_err(de::Error::custom)?;
+        if !is_plainly_allowed(raw.get()) {
+            Check { depth: 0 }.deserialize(raw).map_err(de::Error::custom)?;
+        }
         Ok(Value(raw))
     }
 }
@@ -128,5 +134,27 @@ impl<'de> Visitor<'de> for Check {
             Some(pair) => Err(de::Error::custom(format!("a value has the key {:?} twice", &*pair[0]))),
             None => Ok(()),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_screen_passes_only_what_the_parser_allows() {
+        const PIECES: [&str; 13] = ["{", "}", "[", "]", ",", r#""a":"#, "\"", "\\", "\n", "0", "1", "-", "null"];
+        let mut texts = vec![String::new()];
+        for _ in 0..4 {
+            texts =
+                texts.iter().flat_map(|text| PIECES.iter().chain(&[""]).map(move |it| format!("{text}{it}"))).collect();
+        }
+        let within = |text: String| [format!(r#"{{"a":1,{text}}}"#), format!(r#"{{"b":{text}}}"#), text];
+        let passed: Vec<_> = texts.into_iter().flat_map(within).filter(|text| is_plainly_allowed(text)).collect();
+        for text in &passed {
+            let raw: &RawValue = serde_json::from_str(text).expect(text);
+            assert!(raw.get() == text && Check { depth: 0 }.deserialize(raw).is_ok(), "{text}");
+        }
+        assert!(passed.contains(&r#"{"b":{"a":1}}"#.into()));
     }
 }

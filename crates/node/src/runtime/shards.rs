@@ -184,6 +184,8 @@ impl Shards {
                 self.wiring.mailboxes.of(thread).post(self.wiring.boot_id, envelopes.drain(..));
             }
         }
+        // After the envelopes, since each write takes as long as several steps.
+        self.workers.flush();
         self.wiring.jobs.hand_over(self.turn.began).min(self.applying.hand_over(self.turn.began))
     }
 

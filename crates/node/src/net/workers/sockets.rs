@@ -40,6 +40,7 @@ pub struct Sockets {
     next_number: u64,
     /// Readiness is edge-triggered, so a socket stays here until a read has emptied it.
     to_read: Vec<u64>,
+    to_write: Vec<u64>,
     /// Closed here, which the protocol has yet to hear.
     lost: Vec<u64>,
     scratch: Vec<u8>,
@@ -56,8 +57,8 @@ struct Socket {
 
 impl Sockets {
     pub fn new(thread: ThreadId, registry: Registry) -> Sockets {
-        let (open, to_read, lost, scratch) = Default::default();
-        Sockets { thread, registry, open, next_number: FIRST_NUMBER, to_read, lost, scratch }
+        let (open, to_read, to_write, lost, scratch) = Default::default();
+        Sockets { thread, registry, open, next_number: FIRST_NUMBER, to_read, to_write, lost, scratch }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -117,14 +118,21 @@ impl Sockets {
         match action {
             WorkerAction::Send(frames) => {
                 socket.pipe.queue(frames);
-                self.write(number);
+                self.to_write.push(number);
             }
             WorkerAction::Close { why } => self.lose(number, Some(&why)),
         }
     }
 
+    /// Sends what [`carry_out`](Self::carry_out) was given.
+    pub fn flush(&mut self) {
+        while let Some(number) = self.to_write.pop() {
+            self.write(number);
+        }
+    }
+
     fn write(&mut self, number: u64) {
-        let socket = self.open.get_mut(&number).expect("it is open");
+        let Some(socket) = self.open.get_mut(&number) else { return };
         match socket.write() {
             Ok(()) => {}
             Err(error) if error.kind() == ErrorKind::WouldBlock => self.bound_buffers(),

@@ -43,6 +43,8 @@ class Codec:
     write: Callable[[Any, int], Json]
     """Takes the value, and how many arrays and objects are around it."""
     schema: dict[str, Json]
+    is_unchanged: str = "False"
+    """An expression about `{0}`. Where it holds, both directions give that very value, and need not be called."""
 
 
 def mismatch(expected: str, value: object) -> BadValue:
@@ -97,12 +99,13 @@ def _null(value: object, _depth: int = 0) -> None:
         raise mismatch("None", value)
 
 
-SCALARS: dict[object, tuple[Callable[..., Json], str]] = {
-    str: (text, "string"),
-    int: (_integer, "integer"),
-    float: (_float, "number"),
-    bool: (_boolean, "boolean"),
-    types.NoneType: (_null, "null"),
+# Each has its conversion, its type in a schema, and its `Codec.is_unchanged`.
+SCALARS: dict[object, tuple[Callable[..., Json], str, str]] = {
+    str: (text, "string", "type({0}) is str and {0}.isascii()"),
+    int: (_integer, "integer", "type({0}) is int and -2**62 < {0} < 2**62"),
+    float: (_float, "number", "type({0}) is float and -1e308 < {0} < 1e308"),
+    bool: (_boolean, "boolean", "type({0}) is bool"),
+    types.NoneType: (_null, "null", "{0} is None"),
 }
 
 
@@ -126,6 +129,10 @@ def sort_set(items: list[Json]) -> list[Json]:
 
 def dropped(kind: type, name: str) -> BadValue:
     return LossyValue(f"{kind.__name__} lacks this field, and would drop it").at(name)
+
+
+def refused(kind: type, error: Exception) -> BadValue:
+    return BadValue(f"{kind.__name__} refused it: {error}")
 
 
 def retired_in(kind: type) -> frozenset[str]:

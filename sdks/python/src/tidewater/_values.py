@@ -21,11 +21,13 @@ from ._json import (
     dropped,
     mismatch,
     plain,
+    refused,
     retired_in,
     sort_set,
     text,
 )
 from ._models import model_codec
+from ._unrolled import unroll
 
 _AS_TEXT: dict[object, tuple[Callable[[str], object], Callable[[Any], str]]] = {
     datetime.datetime: (datetime.datetime.fromisoformat, datetime.datetime.isoformat),
@@ -158,27 +160,26 @@ def _optional(inner: Codec) -> Codec:
         lambda value: None if value is None else inner.read(value),
         lambda value, depth: None if value is None else inner.write(value, depth),
         {"anyOf": [inner.schema, {"type": "null"}]},
+        "{0} is None or " + inner.is_unchanged,
     )
 
 
 def _union(choices: list[Codec]) -> Codec:
-    def first(attempt: Callable[[Codec], Json]) -> Json:
-        errors = []
-        for choice in choices:
-            try:
-                return attempt(choice)
-            except BadValue as error:
-                errors.append(error)
-        lossy = [error for error in errors if isinstance(error, LossyValue)]
-        raise lossy[0] if lossy else BadValue("; or ".join(map(str, errors)))
+    def first_of(attempts: list[Callable[..., Any]]) -> Callable[..., Any]:
+        def convert(*arguments: object) -> object:
+            errors = []
+            for attempt in attempts:
+                try:
+                    return attempt(*arguments)
+                except BadValue as error:
+                    errors.append(error.with_traceback(None))
+            lossy = [error for error in errors if isinstance(error, LossyValue)]
+            raise lossy[0] if lossy else BadValue("; or ".join(map(str, errors)))
 
-    return _checked(
-        Codec(
-            lambda value: first(lambda choice: choice.read(value)),
-            lambda value, depth: first(lambda choice: choice.write(value, depth)),
-            {"anyOf": [choice.schema for choice in choices]},
-        )
-    )
+        return convert
+
+    read, write = first_of([it.read for it in choices]), first_of([it.write for it in choices])
+    return _checked(Codec(read, write, {"anyOf": [choice.schema for choice in choices]}))
 
 
 class _Builder:
@@ -193,7 +194,7 @@ class _Builder:
         if origin in (typing.Annotated, typing.Required, typing.NotRequired):
             return self.build(arguments[0])
         if scalar := SCALARS.get(types.NoneType if hint is None else origin):
-            return Codec(scalar[0], scalar[0], {"type": scalar[1]})
+            return Codec(scalar[0], scalar[0], {"type": scalar[1]}, scalar[2])
         if isinstance(hint, typing.NewType):
             return self.build(hint.__supertype__)
         if type(hint).__name__ == "TypeAliasType":
@@ -256,7 +257,7 @@ class _Builder:
             try:
                 return kind(**parts)
             except Exception as error:
-                raise BadValue(f"{kind.__name__} refused it: {error}") from error
+                raise refused(kind, error) from error
 
         def write(value: Any, depth: int) -> Json:
             # A subclass would come back without its own fields.
@@ -272,12 +273,13 @@ class _Builder:
                 raise error.at(name) from None
             return written
 
-        codec = Codec(read, write, {})
+        codec = unchecked = Codec(read, write, {})
         if hasattr(kind, "__post_init__") and kind.__eq__ is not object.__eq__:
             codec = _checked(codec)
         # A type that holds itself finds this, with a schema that allows anything.
         self.begun[kind] = codec
         fields.update({name: self.build(hints[name]) for name in names})
+        unroll(unchecked, dict if is_dict else kind, fields)
         nullable = {name for name, field in fields.items() if {"type": "null"} in field.schema.get("anyOf", ())}
         codec.schema = {
             "type": "object",

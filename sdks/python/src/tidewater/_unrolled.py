@@ -1,0 +1,61 @@
+"""Generates a record's conversions as straight-line code, as `dataclasses` does for its methods.
+
+A loop over the fields costs three times as much as the checks that it makes.
+"""
+
+from typing import Any
+
+from ._json import DEEPEST, BadValue, Codec, refused
+
+_FUNCTION = """
+def convert(value{depth}):
+    if not ({is_usual}):
+        return in_general(value{depth})
+    try:{parts}
+    except BadValue as error:
+        raise error.at(name) from None
+    try:
+        return {whole}
+    except Exception as error:
+        raise refused(kind, error) from error
+"""
+
+_PART = """
+        {part} = {source}
+        if not ({is_unchanged}):
+            name = {name!r}
+            {part} = {part}_codec.{verb}({part}{depth})"""
+
+
+def unroll(codec: Codec, kind: type, fields: dict[str, Codec]) -> None:
+    """Speeds the codec up for a value with exactly these fields. `kind` is a dataclass, or `dict` for a TypedDict."""
+    if fields:
+        codec.read, codec.write = (_generate(verb, codec, kind, fields) for verb in ("read", "write"))
+
+
+def _generate(verb: str, codec: Codec, kind: type, fields: dict[str, Codec]) -> Any:
+    depth = ", depth" if verb == "write" else ""
+    is_from_dict, is_to_dict = kind is dict or verb == "read", kind is dict or verb == "write"
+    if kind is dict:
+        # A TypedDict keeps the order that its keys came in.
+        is_usual = f"type(value) is dict and tuple(value) == {tuple(fields)!r}"
+    else:
+        is_usual = "type(value) is dict and value.keys() == names" if is_from_dict else "type(value) is kind"
+    scope = {"in_general": getattr(codec, verb), "kind": kind, "names": fields.keys()}
+    parts, whole = "", ""
+    for number, (name, field) in enumerate(fields.items()):
+        part, scope[f"part{number}_codec"] = f"part{number}", field
+        parts += _PART.format(
+            part=part,
+            name=name,
+            verb=verb,
+            source=f"value[{name!r}]" if is_from_dict else f"value.{name}",
+            is_unchanged=field.is_unchanged.format(part),
+            depth=depth and depth + " + 1",
+        )
+        whole += f"{name!r}: {part}, " if is_to_dict else f"{name}={part}, "
+    scope |= {"BadValue": BadValue, "refused": refused}
+    is_usual += depth and f" and depth < {DEEPEST}"
+    whole = f"{{{whole}}}" if is_to_dict else f"kind({whole})"
+    exec(_FUNCTION.format(depth=depth, is_usual=is_usual, parts=parts, whole=whole), scope)
+    return scope["convert"]

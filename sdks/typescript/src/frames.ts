@@ -18,13 +18,15 @@ export class FrameReader {
   #length = 0;
   #needed = HEAD;
 
-  /** Throws at a malformed frame. */
+  /** Throws at a malformed frame. It copies what it keeps of the chunk. */
   read(chunk: Buffer, receive: (id: number, message: Json[]) => void): void {
-    this.#chunks.push(chunk);
     this.#length += chunk.length;
     // Joining the pieces only once they are all here keeps a large frame from being copied at each read.
-    if (this.#length < this.#needed) return;
-    const data = this.#chunks.length > 1 ? Buffer.concat(this.#chunks) : chunk;
+    if (this.#length < this.#needed) {
+      this.#chunks.push(Buffer.from(chunk));
+      return;
+    }
+    const data = this.#chunks.length ? Buffer.concat([...this.#chunks, chunk]) : chunk;
     let at = 0;
     for (this.#needed = HEAD; data.length - at >= HEAD; this.#needed = HEAD) {
       const length = data.readUInt32LE(at);
@@ -37,7 +39,7 @@ export class FrameReader {
       at += this.#needed;
     }
     this.#length = data.length - at;
-    this.#chunks = this.#length ? [data.subarray(at)] : [];
+    this.#chunks = this.#length ? [Buffer.from(data.subarray(at))] : [];
   }
 }
 

@@ -3,6 +3,7 @@
 import type { Connection } from "./connection.js";
 import type { Logger } from "./failure.js";
 import type { Json } from "./json.js";
+import type { Polling } from "./polling.js";
 import type { Run } from "./run.js";
 import type { Definition } from "./service.js";
 
@@ -27,6 +28,7 @@ export class Host {
     readonly definitions: ReadonlyMap<string, Definition>,
     readonly logger: Logger,
     readonly cachedRuns: number,
+    readonly polling: Polling | undefined,
   ) {}
 
   keep(connection: Connection, id: number, run: Run): void {

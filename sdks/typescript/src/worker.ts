@@ -13,12 +13,15 @@ import { Connection, type Owner } from "./connection.js";
 import { Abandoned, failureIn, type Logger, messageOf } from "./failure.js";
 import { Host } from "./host.js";
 import { withLocalCluster } from "./local.js";
+import { Polling } from "./polling.js";
 import { type Definition, positive, Service } from "./service.js";
 import { exitIfBlocked } from "./watchdog.js";
 
 const FIRST_PAUSE_MS = 20;
 const LONGEST_PAUSE_MS = 1000;
 const DIAL_MS = 2000;
+/** All connections share it, since each read is used up at once. */
+const READ_BUFFER = Buffer.allocUnsafe(64 << 10);
 
 export interface WorkerOptions {
   /** A cluster, or the path that `loadCluster` takes. By default the path in `TIDEWATER_CLUSTER`. */
@@ -33,6 +36,11 @@ export interface WorkerOptions {
   cachedRuns?: number;
   /** How long `stop` waits for open work. By default 30,000. */
   graceMs?: number;
+  /**
+   * How long to keep looking for work after a request, in place of sleeping. It is off because it takes a whole core under
+   * load. With a core to spare, 2 shortens round trips: see journal/worker-speed.md.
+   */
+  pollMs?: number | undefined;
   logger?: Logger;
   /** @internal Changes what is run under each name, but not the manifest. */
   wrap?: (definition: Definition) => Definition;
@@ -91,7 +99,9 @@ export class Worker {
     this.#seeds.forEach(hostAndPort);
     this.#secureContext = tls.createSecureContext(tlsOptions(this.#cluster));
     this.#graceMs = positive("graceMs", options.graceMs, LONGEST_TIMER_MS) ?? 30_000;
-    this.#host = new Host(definitions, options.logger ?? console, options.cachedRuns ?? 10_000);
+    const pollMs = positive("pollMs", options.pollMs, 1000);
+    const polling = pollMs === null ? undefined : new Polling(pollMs);
+    this.#host = new Host(definitions, options.logger ?? console, options.cachedRuns ?? 10_000, polling);
     setMaxListeners(0, this.#stopping.signal);
 
     const { version } = createRequire(import.meta.url)("../package.json") as { version: string };
@@ -196,7 +206,13 @@ export class Worker {
     const target = hostAndPort(address);
     const isSecure = needsTls(this.#cluster, target.host);
     const secure = { secureContext: this.#secureContext, ALPNProtocols: ["tidewater-worker"] };
-    const socket = isSecure ? tls.connect({ ...target, ...secure }) : net.connect(target);
+    // A stream would allocate 64 KiB for each read.
+    const callback = (length: number): boolean => {
+      socket.emit("data", READ_BUFFER.subarray(0, length));
+      return true;
+    };
+    const onread = { buffer: READ_BUFFER, callback };
+    const socket = isSecure ? tls.connect({ ...target, ...secure }) : net.connect({ ...target, onread });
     // An error is followed by `close`, which is what a connection acts on.
     socket.on("error", () => undefined);
     const late = setTimeout(

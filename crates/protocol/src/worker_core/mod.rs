@@ -27,6 +27,7 @@ pub struct WorkerCore {
     connections: BTreeMap<u64, Connection>,
     alone: Option<Alone>,
     is_draining: bool,
+    has_had_request: bool,
 }
 
 /// What every connection's requests need.
@@ -115,7 +116,15 @@ impl WorkerCore {
     pub fn new(application: &Application, hello: Hello, manifest: Manifest) -> WorkerCore {
         let shared =
             Shared { application: application.clone(), events: VecDeque::new(), calls_under_way: 0, runs: None };
-        WorkerCore { shared, hello, manifest, connections: BTreeMap::new(), alone: None, is_draining: false }
+        WorkerCore {
+            shared,
+            hello,
+            manifest,
+            connections: BTreeMap::new(),
+            alone: None,
+            is_draining: false,
+            has_had_request: false,
+        }
     }
 
     /// Begins the handshake with an endpoint, or with a seed.
@@ -177,6 +186,11 @@ impl WorkerCore {
         self.shared.runs.replace(vec![]).unwrap_or_default()
     }
 
+    /// Whether any work has come since the last call.
+    pub fn take_has_had_request(&mut self) -> bool {
+        std::mem::take(&mut self.has_had_request)
+    }
+
     pub fn next_event(&mut self) -> Option<WorkerEvent> {
         self.shared.events.pop_front()
     }
@@ -206,6 +220,7 @@ impl WorkerCore {
     fn take_frames(&mut self, number: u64, input: &[u8]) -> Result<usize, Closing> {
         let mut rest = input;
         while let Some((frame, after)) = Frame::split(rest, LARGEST_FRAME).map_err(malformed)? {
+            self.has_had_request |= frame.id != 0;
             self.take_frame(number, frame)?;
             self.tend_alone();
             rest = after;

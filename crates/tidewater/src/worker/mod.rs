@@ -2,6 +2,7 @@
 
 mod access;
 mod dialling;
+mod polling;
 mod serving;
 mod watchdog;
 
@@ -45,6 +46,10 @@ pub struct WorkerArgs {
     /// End the process if code blocks its thread for this long. Give 0, for never, under a debugger
     #[arg(long, value_name = "SECONDS", default_value_t = 15)]
     pub longest_block: u32,
+    /// Keep looking for work for this long after a request, in place of sleeping. That takes a whole core under load
+    // With a core to spare, 2 shortens round trips: see journal/worker-speed.md.
+    #[arg(long, value_name = "MS", value_parser = clap::value_parser!(u64).range(1..=1000))]
+    pub poll_ms: Option<u64>,
 }
 
 /// Runs a worker until SIGTERM or SIGINT, and then finishes its open work. A second signal ends the process at once.
@@ -84,7 +89,8 @@ pub(crate) fn run_described(
     if args.longest_block > 0 {
         watchdog::exit_if_blocked(&runtime, Duration::from_secs(args.longest_block.into())).map_err(Error::System)?;
     }
-    let served = runtime.block_on(serving::serve(WorkerCore::new(application, hello, manifest), dialler, on_signal()?));
+    let (core, poll) = (WorkerCore::new(application, hello, manifest), args.poll_ms.map(Duration::from_millis));
+    let served = runtime.block_on(serving::serve(core, dialler, poll, on_signal()?));
     // A slow handler that is still running has been given up.
     runtime.shutdown_background();
     served

@@ -18,7 +18,10 @@ use tokio::{
     time::{Interval, MissedTickBehavior, interval, sleep, timeout},
 };
 
-use super::dialling::{Dialled, Dialler};
+use super::{
+    dialling::{Dialled, Dialler},
+    polling::Polling,
+};
 use crate::Error;
 
 /// How long a worker that is stopping waits for its open work.
@@ -50,10 +53,16 @@ struct Worker {
     seconds: Interval,
     buffer: Vec<u8>,
     refusal: Option<String>,
+    polling: Option<Polling>,
 }
 
-pub async fn serve(core: WorkerCore, dialler: Arc<Dialler>, mut stop: oneshot::Receiver<()>) -> Result<(), Error> {
-    let mut worker = Worker::new(core, dialler);
+pub async fn serve(
+    core: WorkerCore,
+    dialler: Arc<Dialler>,
+    poll: Option<Duration>,
+    mut stop: oneshot::Receiver<()>,
+) -> Result<(), Error> {
+    let mut worker = Worker::new(core, dialler, poll.map(Polling::start));
     worker.dial(None);
     // A turn polls every socket, and tokio's budget would cut it short before it has written anything.
     unconstrained(poll_fn(|context| {
@@ -75,7 +84,7 @@ pub async fn serve(core: WorkerCore, dialler: Arc<Dialler>, mut stop: oneshot::R
 }
 
 impl Worker {
-    fn new(core: WorkerCore, dialler: Arc<Dialler>) -> Worker {
+    fn new(core: WorkerCore, dialler: Arc<Dialler>, polling: Option<Polling>) -> Worker {
         let ((sender, news), mut seconds) = (mpsc::unbounded_channel(), interval(Duration::from_secs(1)));
         seconds.set_missed_tick_behavior(MissedTickBehavior::Delay);
         Worker {
@@ -90,6 +99,7 @@ impl Worker {
             seconds,
             buffer: vec![0; READ_BYTES],
             refusal: None,
+            polling,
         }
     }
 
@@ -115,6 +125,9 @@ impl Worker {
             if has_ended || connection.silent_seconds > MOST_SILENT_SECONDS {
                 broken.push(number);
             }
+        }
+        if self.core.take_has_had_request() {
+            self.polling.iter().for_each(Polling::extend);
         }
         loop {
             self.core.take_output(|number, bytes| {

@@ -108,6 +108,8 @@ class Connection(Frames):
             self.send(id, ("busy",))
             return False
         self.open[id] = None
+        if polling := self.worker._polling:
+            polling.extend(self.loop)
         return True
 
     def begin(self, id: int, message: Json) -> None:

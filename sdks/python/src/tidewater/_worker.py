@@ -21,6 +21,7 @@ from ._connection import Connection
 from ._failure import log
 from ._json import Json, dumps
 from ._local import local_cluster
+from ._polling import Polling
 from ._run import Run
 from ._service import Definition, Service
 from ._version import VERSION
@@ -56,6 +57,9 @@ class Worker:
 
     `window` is how many requests one connection may have open. `cached_runs` is how many suspended workflows are kept:
     any other is replayed when it is next needed. `grace` is how many seconds `stop` waits for open work.
+
+    `poll` is how many seconds to keep looking for work after a request, in place of sleeping. It is off because it
+    takes a whole core under load. With a core to spare, 0.002 shortens round trips: see journal/worker-speed.md.
     """
 
     def __init__(
@@ -67,6 +71,7 @@ class Worker:
         window: int = 256,
         cached_runs: int = 10_000,
         grace: float = 30,
+        poll: float = 0,
     ) -> None:
         if not all(isinstance(it, Service) for it in services):
             raise TypeError("pass each service by itself, as in `serve(shop, mail)`")
@@ -74,6 +79,9 @@ class Worker:
             raise ValueError("a worker needs one or more services, with different names")
         if window < 1 or cached_runs < 0:
             raise ValueError("`window` must be at least 1, and `cached_runs` at least 0")
+        if not 0 <= poll <= 1:
+            raise ValueError("`poll` must be from 0 to 1 second")
+        self._polling = Polling(poll) if poll else None
         self._definitions = {name: it for service in services for name, it in service._definitions.items()}
         described = {service.name: service._describe() for service in services}
         build = build or os.environ.get("TIDEWATER_BUILD") or _build_of(self._definitions.values(), described)

@@ -17,10 +17,12 @@ parser.add_argument("service", choices=SERVICES)
 parser.add_argument("--cluster", help="the cluster's folder, or its `cluster.json` [default: $TIDEWATER_CLUSTER]")
 parser.add_argument("--machine", help="the cluster's name for this machine")
 parser.add_argument("--fraud-ms", type=int, default=0, help="how long the fraud step awaits its model")
+parser.add_argument("--poll-ms", type=float, default=0, help="how long to keep looking for work after a request")
 arguments = parser.parse_args()
 
 logging.basicConfig(format="%(asctime)s %(levelname)s %(message)s")
 fraud.model.seconds = arguments.fraud_ms / 1000
 # A full collection would otherwise walk every module, and hold up all open steps for milliseconds.
 gc.freeze()
-serve(SERVICES[arguments.service], cluster=arguments.cluster, machine=arguments.machine, window=1024)
+poll = arguments.poll_ms / 1000
+serve(SERVICES[arguments.service], cluster=arguments.cluster, machine=arguments.machine, window=1024, poll=poll)

@@ -1468,12 +1468,14 @@ var FrameReader = class {
   #chunks = [];
   #length = 0;
   #needed = HEAD;
-  /** Throws at a malformed frame. */
+  /** Throws at a malformed frame. It copies what it keeps of the chunk. */
   read(chunk, receive) {
-    this.#chunks.push(chunk);
     this.#length += chunk.length;
-    if (this.#length < this.#needed) return;
-    const data = this.#chunks.length > 1 ? Buffer.concat(this.#chunks) : chunk;
+    if (this.#length < this.#needed) {
+      this.#chunks.push(Buffer.from(chunk));
+      return;
+    }
+    const data = this.#chunks.length ? Buffer.concat([...this.#chunks, chunk]) : chunk;
     let at = 0;
     for (this.#needed = HEAD; data.length - at >= HEAD; this.#needed = HEAD) {
       const length = data.readUInt32LE(at);
@@ -1486,7 +1488,7 @@ var FrameReader = class {
       at += this.#needed;
     }
     this.#length = data.length - at;
-    this.#chunks = this.#length ? [data.subarray(at)] : [];
+    this.#chunks = this.#length ? [Buffer.from(data.subarray(at))] : [];
   }
 };
 var FrameWriter = class {
@@ -1668,11 +1670,11 @@ var Connection = class {
     this.#writer.flush();
     this.#socket.destroy();
   }
-  beginAlone(id, request2) {
+  beginAlone(id, request) {
     this.send(id, ["begun"]);
     this.#writer.flush();
     try {
-      this.#begin(id, request2);
+      this.#begin(id, request);
     } catch (error) {
       this.open.delete(id);
       this.#refuse(error);
@@ -1747,6 +1749,7 @@ var Connection = class {
   }
   #admit(id) {
     if (this.open.has(id)) throw new Error(`request ${id} is already open`);
+    this.host.polling?.extend();
     if (this.host.alone) this.send(id, ["busy"]);
     else this.open.set(id, void 0);
     return !this.host.alone;
@@ -1793,14 +1796,16 @@ var Connection = class {
 
 // ../../../../sdks/typescript/src/host.ts
 var Host = class {
-  constructor(definitions, logger, cachedRuns) {
+  constructor(definitions, logger, cachedRuns, polling) {
     this.definitions = definitions;
     this.logger = logger;
     this.cachedRuns = cachedRuns;
+    this.polling = polling;
   }
   definitions;
   logger;
   cachedRuns;
+  polling;
   connections = /* @__PURE__ */ new Set();
   /** For each open call, what gives it up. */
   calls = /* @__PURE__ */ new Set();
@@ -1838,6 +1843,23 @@ var Host = class {
   }
 };
 
+// ../../../../sdks/typescript/src/polling.ts
+var Polling = class {
+  #spanMs;
+  #until;
+  constructor(spanMs) {
+    this.#spanMs = spanMs;
+  }
+  extend() {
+    if (this.#until === void 0) setImmediate(this.#poll);
+    this.#until = performance.now() + this.#spanMs;
+  }
+  #poll = () => {
+    if (performance.now() < (this.#until ?? 0)) setImmediate(this.#poll);
+    else this.#until = void 0;
+  };
+};
+
 // ../../../../sdks/typescript/src/watchdog.ts
 import { Worker } from "node:worker_threads";
 var TICKS = 15;
@@ -1866,6 +1888,7 @@ function exitIfBlocked(limitMs) {
 var FIRST_PAUSE_MS = 20;
 var LONGEST_PAUSE_MS = 1e3;
 var DIAL_MS = 2e3;
+var READ_BUFFER = Buffer.allocUnsafe(64 << 10);
 var Refused = class extends Error {
   name = "Refused";
 };
@@ -1904,7 +1927,9 @@ var Worker2 = class {
     this.#seeds.forEach(hostAndPort);
     this.#secureContext = tls.createSecureContext(tlsOptions(this.#cluster));
     this.#graceMs = positive("graceMs", options2.graceMs, LONGEST_TIMER_MS) ?? 3e4;
-    this.#host = new Host(definitions, options2.logger ?? console, options2.cachedRuns ?? 1e4);
+    const pollMs = positive("pollMs", options2.pollMs, 1e3);
+    const polling = pollMs === null ? void 0 : new Polling(pollMs);
+    this.#host = new Host(definitions, options2.logger ?? console, options2.cachedRuns ?? 1e4, polling);
     setMaxListeners(0, this.#stopping.signal);
     const { version } = createRequire2(import.meta.url)("../package.json");
     const build = options2.build ?? process.env.TIDEWATER_BUILD ?? digest.digest("hex").slice(0, 12);
@@ -2001,7 +2026,12 @@ var Worker2 = class {
     const target = hostAndPort(address);
     const isSecure = needsTls(this.#cluster, target.host);
     const secure = { secureContext: this.#secureContext, ALPNProtocols: ["tidewater-worker"] };
-    const socket = isSecure ? tls.connect({ ...target, ...secure }) : net2.connect(target);
+    const callback = (length) => {
+      socket.emit("data", READ_BUFFER.subarray(0, length));
+      return true;
+    };
+    const onread = { buffer: READ_BUFFER, callback };
+    const socket = isSecure ? tls.connect({ ...target, ...secure }) : net2.connect({ ...target, onread });
     socket.on("error", () => void 0);
     const late = setTimeout(
       () => socket.destroy(Object.assign(new Error("no answer"), { code: "ETIMEDOUT" })),
@@ -2068,15 +2098,129 @@ confirmation.handler("confirm", (state, { seats, amount }) => {
 });
 
 // src/gateway.ts
-import { Agent, request } from "node:http";
 import { setTimeout as sleep3 } from "node:timers/promises";
+
+// src/http.ts
+import { connect } from "node:net";
 import { urlToHttpOptions } from "node:url";
 var IDLE_MS = 1500;
+var LONGEST_RESPONSE = 64 << 10;
+var READ_BUFFER2 = Buffer.allocUnsafe(16 << 10);
+function parseResponse(text, hasEnded) {
+  const headEnd = text.indexOf("\r\n\r\n");
+  if (headEnd < 0) return void 0;
+  const head = text.slice(0, headEnd + 2);
+  const rest = text.slice(headEnd + 4);
+  const code = Number(/^HTTP\/1\.[01] (\d{3})/.exec(head)?.[1]);
+  if (!code) throw new Error("the response is not HTTP/1");
+  if (code < 200) return parseResponse(rest, hasEnded);
+  const mayStay = head.startsWith("HTTP/1.1") && !/\r\nconnection:.*close/i.test(head);
+  if (/\r\ntransfer-encoding:.*chunked/i.test(head)) {
+    const chunks = joinChunks(rest);
+    return chunks && { code, body: chunks.body, keepsConnection: mayStay && chunks.end === rest.length };
+  }
+  const length = code === 204 ? 0 : Number(/\r\ncontent-length:\s*(\d+)/i.exec(head)?.[1]);
+  if (Number.isNaN(length)) return hasEnded ? { code, body: rest, keepsConnection: false } : void 0;
+  if (rest.length < length) return void 0;
+  return { code, body: rest.slice(0, length), keepsConnection: mayStay && length === rest.length };
+}
+function joinChunks(text) {
+  let body = "";
+  for (let at = 0, lineEnd; (lineEnd = text.indexOf("\r\n", at)) >= 0; ) {
+    const size = parseInt(text.slice(at, lineEnd), 16);
+    if (!(size >= 0)) throw new Error("a chunk of the response has no size");
+    if (size === 0) {
+      const trailersEnd = text.indexOf("\r\n\r\n", lineEnd);
+      return trailersEnd < 0 ? void 0 : { body, end: trailersEnd + 4 };
+    }
+    body += text.slice(lineEnd + 2, lineEnd + 2 + size);
+    at = lineEnd + size + 4;
+  }
+  return void 0;
+}
+var Connection2 = class {
+  #socket;
+  #received = "";
+  #waiter;
+  #idleSince = 0;
+  constructor(host, port) {
+    const callback = (length) => {
+      this.#received += READ_BUFFER2.toString("latin1", 0, length);
+      this.#settle(false);
+      return true;
+    };
+    this.#socket = connect({ host, port, noDelay: true, onread: { buffer: READ_BUFFER2, callback } }).unref();
+    this.#socket.on("error", (error) => this.#waiter?.reject(error));
+    this.#socket.on("end", () => {
+      this.#settle(true);
+    });
+  }
+  /** Says whether it is closed. */
+  closeIfStale() {
+    if (performance.now() - this.#idleSince > IDLE_MS) this.#socket.destroy();
+    return this.#socket.destroyed;
+  }
+  async send(request, limitMs) {
+    const late = setTimeout(() => this.#socket.destroy(new Error("no response came in time")), limitMs);
+    try {
+      return await new Promise((resolve2, reject) => {
+        this.#waiter = { resolve: resolve2, reject };
+        this.#socket.write(request);
+      });
+    } finally {
+      clearTimeout(late);
+    }
+  }
+  #settle(hasEnded) {
+    try {
+      if (!this.#waiter) throw new Error("no request is open");
+      if (this.#received.length > LONGEST_RESPONSE) throw new Error("the response is too long");
+      const response = parseResponse(this.#received, hasEnded);
+      if (!response && hasEnded) throw new Error("the connection closed before the response had come");
+      if (!response) return;
+      this.#waiter.resolve(response);
+      this.#waiter = void 0;
+      this.#received = "";
+      this.#idleSince = performance.now();
+      if (hasEnded || !response.keepsConnection) this.#socket.destroy();
+    } catch (error) {
+      this.#socket.destroy(error);
+    }
+  }
+};
+var HttpClient = class {
+  #host;
+  #port;
+  #headers;
+  /** The most recently used is last, and is taken first, so that spare ones grow old and are closed. */
+  #idle = [];
+  constructor(url) {
+    this.#host = urlToHttpOptions(url).hostname ?? "";
+    this.#port = Number(url.port || 80);
+    this.#headers = `host: ${url.host}\r
+content-type: application/json\r
+`;
+    setInterval(() => this.#idle = this.#idle.filter((it) => !it.closeIfStale()), IDLE_MS / 2).unref();
+  }
+  async postJson(path, body, limitMs) {
+    let connection = this.#idle.pop();
+    while (connection?.closeIfStale()) connection = this.#idle.pop();
+    connection ??= new Connection2(this.#host, this.#port);
+    const head = `POST ${path} HTTP/1.1\r
+${this.#headers}content-length: ${Buffer.byteLength(body)}\r
+\r
+`;
+    const response = await connection.send(head + body, limitMs);
+    if (response.keepsConnection) this.#idle.push(connection);
+    return response;
+  }
+};
+
+// src/gateway.ts
 var START_MS = 2e4;
 var RECONNECT_MS = 100;
 var CHARGE_MS = 1e4;
 var RESOLVE_MS = 3e4;
-var LONGEST_ANSWER = 64 << 10;
 function replyIn({ code, body }) {
   const { status, same } = code >= 200 && code < 300 ? JSON.parse(body) : {};
   if (status === "approved" || status === "declined" || status === "closed") return { status, same };
@@ -2088,12 +2232,10 @@ function neverConnected(error) {
   return syscall === "connect" || syscall === "getaddrinfo";
 }
 var Gateway = class {
-  #options;
+  #client;
   #charges;
   constructor(url) {
-    const { hostname, port } = urlToHttpOptions(url);
-    const agent = new Agent({ keepAlive: true, timeout: IDLE_MS, maxFreeSockets: 4096 });
-    this.#options = { hostname, port, agent, method: "POST" };
+    this.#client = new HttpClient(url);
     this.#charges = `${url.pathname.replace(/\/+$/, "")}/charges`;
   }
   async charge(charge) {
@@ -2112,33 +2254,12 @@ var Gateway = class {
     const startBy = performance.now() + START_MS;
     for (; ; ) {
       try {
-        return await this.#postOnce(path, body, limitMs);
+        return await this.#client.postJson(path, body, limitMs);
       } catch (error) {
         if (!neverConnected(error) || performance.now() > startBy) throw error;
       }
       await sleep3(RECONNECT_MS);
     }
-  }
-  #postOnce(path, body, limitMs) {
-    return new Promise((resolve2, reject) => {
-      const headers = { "content-type": "application/json", "content-length": Buffer.byteLength(body) };
-      const sent = request({ ...this.#options, path, headers }, (response) => {
-        let text = "";
-        response.setEncoding("utf8").on("error", reject);
-        response.on("data", (piece) => {
-          text += piece;
-          if (text.length > LONGEST_ANSWER) sent.destroy(new Error("the gateway's answer is too long"));
-        });
-        response.on("end", () => {
-          resolve2({ code: response.statusCode ?? 0, body: text });
-        });
-      });
-      const late = setTimeout(() => sent.destroy(new Error("the gateway did not answer in time")), limitMs);
-      sent.on("error", reject).on("close", () => {
-        clearTimeout(late);
-      });
-      sent.end(body);
-    });
   }
 };
 function toJson({ amount, ...rest }) {
@@ -2248,14 +2369,19 @@ car.handler("hold", async (state, trip) => {
 // src/main.ts
 var { positionals, values } = parseArgs({
   allowPositionals: true,
-  options: { cluster: { type: "string" }, machine: { type: "string" }, gateway: { type: "string" } }
+  options: {
+    cluster: { type: "string" },
+    machine: { type: "string" },
+    gateway: { type: "string" },
+    "poll-ms": { type: "string" }
+  }
 });
-var { gateway, ...options } = values;
+var { gateway, "poll-ms": poll, ...options } = values;
 var services = [cart, loyalty, hotel, car, confirmation];
 if (gateway !== void 0) services.push(paymentThrough(new Gateway(new URL(gateway))));
 var chosen = services.find((it) => it.name === positionals.join(" "));
 if (chosen) {
-  await serve(chosen, { ...options, window: 4096 });
+  await serve(chosen, { ...options, window: 4096, pollMs: poll === void 0 ? void 0 : Number(poll) });
 } else {
   console.error("error: name one of cart, loyalty, hotel, car and confirmation, or payment with --gateway URL");
   process.exitCode = 2;

@@ -1,27 +1,18 @@
 /** The payment step's calls to the gateway. A request that may have left is never sent again, and any error is unclear. */
 
-import { Agent, request, type RequestOptions } from "node:http";
 import { setTimeout as sleep } from "node:timers/promises";
-import { urlToHttpOptions } from "node:url";
 
+import { HttpClient, type Response } from "./http.js";
 import type { Charge } from "./order.js";
 
 export type ChargeStatus = "approved" | "declined" | "closed";
 
-/** A charge that crosses with the closing of an idle connection is in doubt. Common servers wait two seconds or more. */
-const IDLE_MS = 1500;
 /** How long a call keeps trying to connect. */
 const START_MS = 20_000;
 const RECONNECT_MS = 100;
 const CHARGE_MS = 10_000;
 /** Longer, so that a gateway too slow for a charge's answer still gets through in the end. */
 const RESOLVE_MS = 30_000;
-const LONGEST_ANSWER = 64 << 10;
-
-interface Response {
-  code: number;
-  body: string;
-}
 
 function replyIn({ code, body }: Response): { status: ChargeStatus; same: unknown } {
   const { status, same } = (code >= 200 && code < 300 ? JSON.parse(body) : {}) as Record<string, unknown>;
@@ -37,13 +28,11 @@ function neverConnected(error: unknown): boolean {
 }
 
 export class Gateway {
-  readonly #options: RequestOptions;
+  readonly #client: HttpClient;
   readonly #charges: string;
 
   constructor(url: URL) {
-    const { hostname, port } = urlToHttpOptions(url);
-    const agent = new Agent({ keepAlive: true, timeout: IDLE_MS, maxFreeSockets: 4096 });
-    this.#options = { hostname, port, agent, method: "POST" };
+    this.#client = new HttpClient(url);
     this.#charges = `${url.pathname.replace(/\/+$/, "")}/charges`;
   }
 
@@ -66,34 +55,12 @@ export class Gateway {
     const startBy = performance.now() + START_MS;
     for (;;) {
       try {
-        return await this.#postOnce(path, body, limitMs);
+        return await this.#client.postJson(path, body, limitMs);
       } catch (error) {
         if (!neverConnected(error) || performance.now() > startBy) throw error;
       }
       await sleep(RECONNECT_MS);
     }
-  }
-
-  #postOnce(path: string, body: string, limitMs: number): Promise<Response> {
-    return new Promise((resolve, reject) => {
-      const headers = { "content-type": "application/json", "content-length": Buffer.byteLength(body) };
-      const sent = request({ ...this.#options, path, headers }, (response) => {
-        let text = "";
-        response.setEncoding("utf8").on("error", reject);
-        response.on("data", (piece: string) => {
-          text += piece;
-          if (text.length > LONGEST_ANSWER) sent.destroy(new Error("the gateway's answer is too long"));
-        });
-        response.on("end", () => {
-          resolve({ code: response.statusCode ?? 0, body: text });
-        });
-      });
-      const late = setTimeout(() => sent.destroy(new Error("the gateway did not answer in time")), limitMs);
-      sent.on("error", reject).on("close", () => {
-        clearTimeout(late);
-      });
-      sent.end(body);
-    });
   }
 }
 

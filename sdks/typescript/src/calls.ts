@@ -3,6 +3,7 @@
 import type { Connection } from "./connection.js";
 import { Abandoned, defect, Failure, type Logger, messageOf, report, shorten, toWire } from "./failure.js";
 import type { Json } from "./json.js";
+import { atRest } from "./rest.js";
 import { LossyValue, read, write } from "./schema.js";
 import type { Definition } from "./service.js";
 
@@ -17,9 +18,10 @@ export type WireCall = [
 
 // A timer that is set for longer fires at once.
 export const LONGEST_TIMER_MS = 2 ** 31 - 1;
+const MOST_QUEUED = 16;
 
 export function attempt(connection: Connection, id: number, [verb, name, key, sent, limit, detail]: WireCall): void {
-  const { definitions, logger, calls } = connection.host;
+  const { definitions, logger, calls, queuedCalls } = connection.host;
   const definition = definitions.get(name);
   const kind = verb === "call" && detail !== null ? "idempotent" : "at-most-once";
   if (definition?.settings.kind !== kind) {
@@ -32,6 +34,10 @@ export function attempt(connection: Connection, id: number, [verb, name, key, se
   } catch (error) {
     const reply = verb === "resolve" || error instanceof LossyValue ? "unfit" : "not-called";
     connection.finish(id, [reply, shorten(`cannot read the input of \`${name}\`: ${messageOf(error)}`)]);
+    return;
+  }
+  if (verb === "call" && kind === "at-most-once" && (queuedCalls.get(name) ?? 0) >= MOST_QUEUED) {
+    connection.finish(id, ["busy"]);
     return;
   }
   const aborter = new AbortController();
@@ -53,12 +59,29 @@ export function attempt(connection: Connection, id: number, [verb, name, key, se
       return key;
     },
     [verb === "call" ? "idempotencyKey" : "afterRestore"]: detail ?? undefined,
+    queued: <T>(wait: PromiseLike<T>) => countWhile(wait, queuedCalls, name),
     // Making a signal costs more than the rest of a call, so one is made only for code that uses it.
     get signal() {
       return aborter.signal;
     },
   };
   void replyOf(definition, () => definition[verb]?.(input, call), logger).then(end);
+}
+
+/** A wait that is over at once is not counted, or a batch of calls would look like a queue. */
+async function countWhile<T>(wait: PromiseLike<T>, counts: Map<string, number>, name: string): Promise<T> {
+  const add = (change: number): void => void counts.set(name, (counts.get(name) ?? 0) + change);
+  let isOver = false;
+  let added = 0;
+  atRest(() => {
+    if (!isOver) add((added = 1));
+  });
+  try {
+    return await wait;
+  } finally {
+    isOver = true;
+    add(-added);
+  }
 }
 
 async function replyOf({ name, answer }: Definition, code: () => unknown, logger: Logger): Promise<unknown[]> {

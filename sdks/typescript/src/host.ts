@@ -18,6 +18,8 @@ export class Host {
   readonly connections = new Set<Connection>();
   /** For each open call, what gives it up. */
   readonly calls = new Set<(why: string) => void>();
+  /** For each effect, how many of its calls are in `queued`. */
+  readonly queuedCalls = new Map<string, number>();
   alone: Alone | undefined;
   /** Called after each request's end and each connection's. */
   onProgress: (() => void) | undefined;

@@ -91,6 +91,11 @@ export interface Call {
   readonly key: string;
   /** Aborted at the time limit. */
   readonly signal: AbortSignal;
+  /**
+   * Awaits something during which nothing of the call has been sent, such as a place in a pool. While 16 of a worker's
+   * calls of one effect wait so, further steps wait in the nodes, where no crash fails them.
+   */
+  readonly queued: <T>(wait: PromiseLike<T>) => Promise<T>;
 }
 
 interface EffectOptions<In, Answer, Out> extends CodeOptions<In, Out> {

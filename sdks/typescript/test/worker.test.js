@@ -249,3 +249,20 @@ test("a place that is no cluster is named, with what was expected", () => {
 test("serve refuses a second service in the place of its options", async () => {
   await assert.rejects(serve(shop, service("mail")), /pass several services as a list/);
 });
+
+test("a call is turned away while sixteen are queued", LIMIT, async (t) => {
+  let open;
+  const pool = new Promise((resolve) => (open = resolve));
+  const pay = (_, { queued }) => queued(pool);
+  const it = service("s");
+  it.atMostOnce("pay", { call: pay, resolve: pay });
+  const call = ["call", "s/pay", "k", null, 60000, null];
+  const link = await connected(t, it, { pollMs: 4 });
+  for (let id = 1; id <= 16; id++) link.send(id, call);
+  await link.ask(0, ["ping", 1]);
+  assert.deepEqual(await link.ask(17, call), ["busy"]);
+  open(true);
+  for (let id = 1; id <= 16; id++) assert.deepEqual(await link.next(id), ["answer", true]);
+  for (let id = 1; id <= 40; id++) link.send(id, call);
+  for (let id = 1; id <= 40; id++) assert.deepEqual(await link.next(id), ["answer", true]);
+});

@@ -134,6 +134,12 @@ impl Workers {
         chosen.or_else(|| self.await_room(shard)).is_some()
     }
 
+    /// Whether a new call would be begun, and not only sent. The calls that wait already show when a worker's queue has gone.
+    pub fn has_caller(&mut self, shard: ShardId, effect: HandlerId) -> bool {
+        let is_free = self.holders_of(effect).any(|(_, it)| it.takes(0, self.now) && !it.is_backed_up(self.now));
+        (is_free && !self.queues.has_any_for(effect)).then_some(()).or_else(|| self.await_room(shard)).is_some()
+    }
+
     /// The connection and the frame's id of the request's first open attempt.
     pub fn place_of(&self, ticket: Ticket) -> Option<(ConnectionId, u32)> {
         self.requests.get(&ticket)?.attempts.first().map(|address| (address.connection, address.id))

@@ -16,6 +16,8 @@ from ._service import Call, Code, Definition
 if TYPE_CHECKING:
     from ._connection import Connection
 
+_MOST_QUEUED = 16
+
 
 def attempt(connection: Connection, id: int, message: Json) -> None:
     verb, name, key, input, time_limit_ms, detail = message
@@ -28,7 +30,10 @@ def attempt(connection: Connection, id: int, message: Json) -> None:
     except BadValue as error:
         reply = "unfit" if verb == "resolve" or isinstance(error, LossyValue) else "not-called"
         return connection.finish(id, (reply, shorten(f"cannot read the input of `{name}`: {error}")))
-    call = Call(key, idempotency_key=detail) if verb == "call" else Call(key, after_restore=detail)
+    queue = connection.worker._queued_calls[name]
+    if verb == "call" and kind == "at-most-once" and len(queue) >= _MOST_QUEUED:
+        return connection.finish(id, ("busy",))
+    call = Call(key, detail, _queue=queue) if verb == "call" else Call(key, after_restore=detail, _queue=queue)
     code = definition.call if verb == "call" else definition.resolve
     assert code is not None
 

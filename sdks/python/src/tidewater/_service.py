@@ -162,6 +162,19 @@ class Call:
     """For an idempotent effect: the same in every attempt of this step, and in no other step."""
     after_restore: bool = False
     """For `resolve`: the cluster was restored from a backup, so a call that arrived may have had another input."""
+    _queue: list[None] = field(default_factory=list, repr=False, compare=False)
+    """It has an item for each of the effect's calls that is in `queued`."""
+
+    async def queued(self, wait: Awaitable[T]) -> T:
+        """Awaits something during which nothing of the call has been sent, such as a place in a pool.
+
+        While 16 of a worker's calls of one effect wait so, further steps wait in the nodes, where no crash fails them.
+        """
+        self._queue.append(None)
+        try:
+            return await wait
+        finally:
+            self._queue.pop()
 
     @property
     def key(self) -> str:

@@ -10,7 +10,7 @@ import os
 import random
 import secrets
 import signal
-from collections import OrderedDict
+from collections import OrderedDict, defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass
 from pathlib import Path
@@ -108,6 +108,7 @@ class Worker:
         self._dialers: dict[str | None, asyncio.Task[None]] = {}
         self._runs: OrderedDict[tuple[Connection, int], Run] = OrderedDict()
         self._calls: set[asyncio.Task[None]] = set()
+        self._queued_calls: defaultdict[str, list[None]] = defaultdict(list)
         self._alone: _Alone | None = None
         self._stopping = asyncio.Event()
         self._refusal: str | None = None

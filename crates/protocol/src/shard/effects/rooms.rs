@@ -85,7 +85,7 @@ impl Room {
 /// Whether the effect's code could begin another call now.
 fn has_caller((shard, effect): Site, context: &mut Context) -> bool {
     match context.catalog.is_remote(effect) {
-        true => context.workers.has_room(shard, effect),
+        true => context.workers.has_caller(shard, effect),
         false => !context.code.has_long_queue(effect),
     }
 }

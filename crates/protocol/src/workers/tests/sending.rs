@@ -180,3 +180,19 @@ fn a_frame_that_does_not_fit_the_conversation_closes_the_connection_and_leaves_a
         rig.expect_replies(&[(call, "Unknown")]);
     }
 }
+
+#[test]
+fn no_new_call_is_wanted_while_the_worker_keeps_answering_busy() {
+    let mut rig = Rig::with_workers(1);
+    for has_caller_after_pause in [true, false, false] {
+        let call = rig.send(AT_MOST_ONCE, 1).unwrap();
+        let (worker, id) = rig.expect_frame(json!(["call", 1]));
+        rig.say(worker, id, json!(["busy"]));
+        rig.expect_replies(&[(call, "Returned")]);
+        rig.wait(40 * MILLISECOND);
+        assert_eq!(rig.workers.has_caller(SHARD, HANDLER), has_caller_after_pause);
+    }
+    rig.rooms = 0;
+    rig.wait(200 * MILLISECOND);
+    assert!(rig.rooms > 0 && rig.workers.has_caller(SHARD, HANDLER));
+}

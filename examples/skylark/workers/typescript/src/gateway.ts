@@ -2,6 +2,8 @@
 
 import { setTimeout as sleep } from "node:timers/promises";
 
+import type { Call } from "tidewater";
+
 import { HttpClient, type Response } from "./http.js";
 import type { Charge } from "./order.js";
 
@@ -36,22 +38,22 @@ export class Gateway {
     this.#charges = `${url.pathname.replace(/\/+$/, "")}/charges`;
   }
 
-  async charge(charge: Charge): Promise<ChargeStatus> {
-    const response = await this.#post(this.#charges, toJson(charge), CHARGE_MS);
+  async charge(charge: Charge, call: Call): Promise<ChargeStatus> {
+    const response = await this.#post(this.#charges, toJson(charge), CHARGE_MS, call);
     return response.code === 409 ? "closed" : replyIn(response).status;
   }
 
   /** After a restore the gateway is shown the charge. If it took another, the checkout fails as if none had arrived. */
-  async resolve(charge: Charge, afterRestore: boolean): Promise<ChargeStatus> {
+  async resolve(charge: Charge, afterRestore: boolean, call: Call): Promise<ChargeStatus> {
     // An id needs no escaping, unless a server would take it for a step through its folders.
     const id = /^\.\.?$/.test(charge.checkout) ? charge.checkout.replaceAll(".", "%2E") : charge.checkout;
     const body = afterRestore ? toJson(charge) : "";
-    const { status, same } = replyIn(await this.#post(`${this.#charges}/${id}/resolve`, body, RESOLVE_MS));
+    const { status, same } = replyIn(await this.#post(`${this.#charges}/${id}/resolve`, body, RESOLVE_MS, call));
     return afterRestore && same === false ? "closed" : status;
   }
 
   /** Keeps trying while it cannot connect, so a gateway that restarts fails no checkout that it never saw. */
-  async #post(path: string, body: string, limitMs: number): Promise<Response> {
+  async #post(path: string, body: string, limitMs: number, { queued }: Call): Promise<Response> {
     const startBy = performance.now() + START_MS;
     for (;;) {
       try {
@@ -59,7 +61,7 @@ export class Gateway {
       } catch (error) {
         if (!neverConnected(error) || performance.now() > startBy) throw error;
       }
-      await sleep(RECONNECT_MS);
+      await queued(sleep(RECONNECT_MS));
     }
   }
 }

@@ -20,8 +20,8 @@ export function paymentThrough(gateway: Gateway): Service {
 
   payment.atMostOnce<Charge, Answer, Paid>("charge", {
     smallResults: true,
-    call: async (charge) => ({ ToCharge: await gateway.charge(charge) }),
-    resolve: async (charge, { afterRestore }) => ({ ToResolve: await gateway.resolve(charge, afterRestore) }),
+    call: async (charge, call) => ({ ToCharge: await gateway.charge(charge, call) }),
+    resolve: async (charge, call) => ({ ToResolve: await gateway.resolve(charge, call.afterRestore, call) }),
     async record(state, { checkout, seats, amount }, answer) {
       // The first charge with each id is named by the id alone, so that a later one finds it with one read.
       const first = records.at(checkout);

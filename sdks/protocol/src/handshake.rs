@@ -19,6 +19,9 @@ pub struct Hello {
     pub machine: Option<String>,
     pub endpoint: Option<String>,
     pub window: Window,
+    /// Under load it does not sleep between requests.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub polls: bool,
 }
 
 /// Leaves out the token, which must reach no log.

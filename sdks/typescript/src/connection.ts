@@ -190,7 +190,7 @@ export class Connection {
 
   #admit(id: number): boolean {
     if (this.open.has(id)) throw new Error(`request ${id} is already open`);
-    this.host.polling?.extend();
+    this.host.polling?.noteRequest();
     if (this.host.alone) this.send(id, ["busy"]);
     else this.open.set(id, undefined);
     return !this.host.alone;

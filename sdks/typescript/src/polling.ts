@@ -1,16 +1,22 @@
-/** Busy polling: keeps the event loop from sleeping for a while after each request. */
+/** Busy polling: keeps the event loop from sleeping for a while after each request, if the next is likely by then. */
 
 export class Polling {
   readonly #spanMs: number;
   #until: number | undefined;
+  #lastRequest = performance.now();
+  #usualGapMs: number;
 
   constructor(spanMs: number) {
-    this.#spanMs = spanMs;
+    this.#spanMs = this.#usualGapMs = spanMs;
   }
 
-  extend(): void {
+  noteRequest(): void {
+    const now = performance.now();
+    this.#usualGapMs += (Math.min(now - this.#lastRequest, 4 * this.#spanMs) - this.#usualGapMs) / 16;
+    this.#lastRequest = now;
+    if (2 * this.#usualGapMs >= this.#spanMs) return;
     if (this.#until === undefined) setImmediate(this.#poll);
-    this.#until = performance.now() + this.#spanMs;
+    this.#until = now + this.#spanMs;
   }
 
   readonly #poll = (): void => {

@@ -38,7 +38,7 @@ export interface WorkerOptions {
   graceMs?: number;
   /**
    * How long to keep looking for work after a request, in place of sleeping. It is off because it takes a whole core under
-   * load. With a core to spare, 2 shortens round trips: see journal/worker-speed.md.
+   * load. With a core to spare, 4 shortens round trips: see journal/worker-speed.md.
    */
   pollMs?: number | undefined;
   logger?: Logger;
@@ -113,6 +113,7 @@ export class Worker {
         worker: randomBytes(8).toString("hex"),
         machine: options.machine ?? process.env.TIDEWATER_MACHINE ?? null,
         window: { requests: positive("window", options.window) ?? 256, bytes: 16 << 20 },
+        ...(polling && { polls: true }),
       },
       manifest: { build, services: described },
       setEndpoints: (endpoints) => {

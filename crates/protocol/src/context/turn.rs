@@ -19,6 +19,7 @@ impl Context {
         store: Box<dyn Store>,
     ) -> Context {
         let (seed, layout) = (boot.seed, boot.layout.clone());
+        let thread_number = thread.index() * layout.nodes.len() + usize::from(boot.id.0);
         let mut context = Context {
             env: Environment::new(now, boot, thread, quarantine),
             fates: Fates::default(),
@@ -31,7 +32,7 @@ impl Context {
             most_log_bytes: usize::MAX,
             random: fastrand::Rng::with_seed(seed.wrapping_add(thread.0.into())),
             store: StoreReader::new(store),
-            workers: Workers::new(seed.wrapping_add(thread.0.into())),
+            workers: Workers::new(thread_number),
             outbox: Outbox::default(),
             watched: FxHashSet::default(),
             next_locate: vec![],

@@ -1,23 +1,42 @@
-//! Picks the worker for a request: rendezvous hashing, with overflow by measured delay.
+//! Picks the worker for a request: a fixed order of preference, with overflow by measured delay.
 //!
-//! A worker spends as much on waking up as on a step, so a thread keeps to its first choice, where batches form. But one
+//! A worker spends more on waking up than on a step, so a thread keeps to its first choice, where batches form. But one
 //! Python or Node process is one core. So the next choice gets the request once the first's queue is longer by a handicap.
+//! Workers that poll need no waking, so they come first, and a request joins the shortest of their queues.
 
-use xxhash_rust::xxh3::xxh3_64_with_seed;
-
-use super::{ConnectionId, Workers, connection::Connection, setbacks::History};
-use crate::{HandlerId, Micros};
+use super::{ConnectionId, WorkerInfo, Workers, connection::Connection, setbacks::History};
+use crate::{HandlerId, MILLISECOND, Micros};
 
 const HANDICAP: Micros = 500;
+/// Behind workers that poll, one that sleeps has cold caches and uncompiled code.
+const HANDICAP_OF_A_SPARE: Micros = 5 * MILLISECOND;
+/// Up to this, a polling worker's delay says more about one ping's luck than about its queue.
+const JITTER: Micros = MILLISECOND;
+
+fn tier_of(worker: &WorkerInfo) -> (bool, bool) {
+    (!worker.is_local, !worker.polls)
+}
+
+fn handicap_between(worker: &WorkerInfo, next: &WorkerInfo) -> Micros {
+    match (worker.polls, next.polls) {
+        (true, true) if worker.is_local == next.is_local => 0,
+        (true, false) => HANDICAP_OF_A_SPARE,
+        _ => HANDICAP,
+    }
+}
 
 impl Workers {
+    /// Each of the cluster's threads begins a tier at another worker, which spreads them evenly.
     pub(super) fn rank(&mut self) {
         let mut order: Vec<_> = self.connections.iter().filter(|(_, it)| !it.is_draining).collect();
-        order.sort_by_key(|(_, it)| (!it.worker.is_local, xxh3_64_with_seed(it.worker.id.as_bytes(), self.seed)));
+        order.sort_by_key(|(_, it)| (tier_of(&it.worker), &it.worker.id));
         self.ranked.clear();
         for (&id, connection) in order {
             connection.worker.time_limits.keys().for_each(|&handler| self.ranked.entry(handler).or_default().push(id));
         }
+        let tier = |id: &ConnectionId| tier_of(&self.connections[id].worker);
+        let tiers = self.ranked.values_mut().flat_map(|all| all.chunk_by_mut(|one, next| tier(one) == tier(next)));
+        tiers.for_each(|equals| equals.rotate_left(self.thread_number % equals.len()));
     }
 
     pub(super) fn holders_of(&self, handler: HandlerId) -> impl Iterator<Item = (ConnectionId, &Connection)> + Clone {
@@ -51,14 +70,17 @@ impl Workers {
             let responsive = fitting.filter(|(_, it)| !it.is_stalled(self.now));
             return responsive.min_by_key(|(_, it)| &it.worker.id).filter(is_ready).map(|(id, _)| id);
         }
-        let (mut best, mut least_cost) = (None, Micros::MAX);
-        for (rank, (id, connection)) in (0..).zip(fitting.filter(is_ready)) {
-            let cost = connection.delay(self.now) + rank * HANDICAP;
+        let (mut best, mut least_cost, mut handicap, mut previous) = (None, (Micros::MAX, 0), 0, None);
+        for (id, connection) in fitting.filter(is_ready) {
+            let worker = &*connection.worker;
+            handicap += previous.replace(worker).map_or(0, |previous| handicap_between(previous, worker));
+            if least_cost <= (handicap, 0) {
+                break;
+            }
+            let delay = connection.delay(self.now).saturating_sub(if worker.polls { JITTER } else { 0 });
+            let cost = (handicap + delay, connection.open_from_earlier_turns());
             if cost < least_cost {
                 (best, least_cost) = (Some(id), cost);
-            }
-            if least_cost <= (rank + 1) * HANDICAP {
-                break;
             }
         }
         best

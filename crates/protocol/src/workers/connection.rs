@@ -104,6 +104,11 @@ impl Connection {
         !self.is_draining && now >= self.busy_until && self.fits(1, bytes) && !self.is_stalled(now)
     }
 
+    /// Roughly. This turn's requests are left out, so that they stay together for one write.
+    pub fn open_from_earlier_turns(&self) -> usize {
+        self.open.len().saturating_sub(self.unsent.len())
+    }
+
     pub fn new_id(&mut self) -> u32 {
         loop {
             self.last_id = self.last_id.checked_add(1).unwrap_or(1);

@@ -48,6 +48,7 @@ pub struct WorkerInfo {
     pub services: BTreeSet<String>,
     /// Whether the worker runs on this node's machine.
     pub is_local: bool,
+    pub(super) polls: bool,
     pub(super) window: Window,
     /// All the worker's code. An effect's limit is for the step that records its answer.
     pub(super) time_limits: FxHashMap<HandlerId, Micros>,
@@ -71,6 +72,7 @@ impl WorkerInfo {
             build: manifest.build.as_str().into(),
             services: manifest.services.keys().cloned().collect(),
             is_local,
+            polls: hello.polls,
             window: Window {
                 requests: requests.clamp(1, LARGEST_WINDOW.requests),
                 bytes: bytes.min(LARGEST_WINDOW.bytes),

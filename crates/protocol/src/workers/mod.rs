@@ -37,8 +37,8 @@ use crate::{HandlerId, Micros, Output, ShardId};
 
 pub struct Workers {
     now: Micros,
-    /// This thread's part of each rendezvous hash.
-    seed: u64,
+    /// Among all the cluster's threads.
+    thread_number: usize,
     connections: BTreeMap<ConnectionId, Connection>,
     /// The connections that have each handler, in the order in which this thread prefers them.
     ranked: FxHashMap<HandlerId, Vec<ConnectionId>>,
@@ -66,10 +66,10 @@ pub enum Notice {
 }
 
 impl Workers {
-    pub fn new(seed: u64) -> Workers {
+    pub fn new(thread_number: usize) -> Workers {
         Workers {
             now: 0,
-            seed,
+            thread_number,
             connections: BTreeMap::new(),
             ranked: FxHashMap::default(),
             requests: FxHashMap::default(),

@@ -44,7 +44,7 @@ impl Player {
     pub fn play(application: &Application, script: &str) {
         let (token, sdk, worker, machine, endpoint) = Default::default();
         let window = Window { requests: 256, bytes: 1 << 20 };
-        let hello = Hello { versions: vec![VERSION], token, sdk, worker, machine, endpoint, window };
+        let hello = Hello { versions: vec![VERSION], token, sdk, worker, machine, endpoint, window, polls: false };
         let core = WorkerCore::new(application, hello, application.manifest("test", &["shop"]));
         let mut player = Player { core, connection: 0, is_open: false, heard: VecDeque::new(), jobs: channel() };
         player.reconnect();

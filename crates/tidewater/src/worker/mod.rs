@@ -47,7 +47,7 @@ pub struct WorkerArgs {
     #[arg(long, value_name = "SECONDS", default_value_t = 15)]
     pub longest_block: u32,
     /// Keep looking for work for this long after a request, in place of sleeping. That takes a whole core under load
-    // With a core to spare, 2 shortens round trips: see journal/worker-speed.md.
+    // With a core to spare, 4 shortens round trips: see journal/worker-speed.md.
     #[arg(long, value_name = "MS", value_parser = clap::value_parser!(u64).range(1..=1000))]
     pub poll_ms: Option<u64>,
 }
@@ -82,6 +82,7 @@ pub(crate) fn run_described(
         machine: args.machine.clone(),
         endpoint: None,
         window: Window { requests: args.window, bytes: WINDOW_BYTES },
+        polls: args.poll_ms.is_some(),
     };
     let dialler = dialling::Dialler::new(access)?;
     telemetry::start_logging();

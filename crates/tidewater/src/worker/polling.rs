@@ -1,4 +1,4 @@
-//! Busy polling: keeps the runtime from sleeping for a while after each request.
+//! Busy polling: keeps the runtime from sleeping for a while after each request, if the next is likely by then.
 
 use std::time::{Duration, Instant};
 
@@ -6,6 +6,9 @@ use tokio::sync::watch;
 
 pub struct Polling {
     span: Duration,
+    last_request: Instant,
+    /// A moving average.
+    usual_gap: Duration,
     until: watch::Sender<Instant>,
 }
 
@@ -23,10 +26,15 @@ impl Polling {
                 }
             }
         });
-        Polling { span, until }
+        Polling { span, last_request: Instant::now(), usual_gap: span, until }
     }
 
-    pub fn extend(&self) {
-        self.until.send_replace(Instant::now() + self.span);
+    pub fn note_request(&mut self) {
+        let now = Instant::now();
+        let gap = now - std::mem::replace(&mut self.last_request, now);
+        self.usual_gap = (15 * self.usual_gap + gap.min(4 * self.span)) / 16;
+        if 2 * self.usual_gap < self.span {
+            self.until.send_replace(now + self.span);
+        }
     }
 }

@@ -127,7 +127,7 @@ impl Worker {
             }
         }
         if self.core.take_has_had_request() {
-            self.polling.iter().for_each(Polling::extend);
+            self.polling.iter_mut().for_each(Polling::note_request);
         }
         loop {
             self.core.take_output(|number, bytes| {

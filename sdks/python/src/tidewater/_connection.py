@@ -109,7 +109,7 @@ class Connection(Frames):
             return False
         self.open[id] = None
         if polling := self.worker._polling:
-            polling.extend(self.loop)
+            polling.note_request(self.loop)
         return True
 
     def begin(self, id: int, message: Json) -> None:

@@ -1,4 +1,4 @@
-"""Busy polling: keeps the event loop from sleeping for a while after each request."""
+"""Busy polling: keeps the event loop from sleeping for a while after each request, if the next is likely by then."""
 
 import asyncio
 import os
@@ -12,11 +12,17 @@ class Polling:
     def __init__(self, seconds: float) -> None:
         self._seconds = seconds
         self._until: float | None = None
+        self._last_request = time.monotonic()
+        self._usual_gap = seconds
 
-    def extend(self, loop: asyncio.AbstractEventLoop) -> None:
-        if self._until is None:
-            loop.call_soon(self._poll, loop)
-        self._until = time.monotonic() + self._seconds
+    def note_request(self, loop: asyncio.AbstractEventLoop) -> None:
+        now = time.monotonic()
+        self._usual_gap += (min(now - self._last_request, 4 * self._seconds) - self._usual_gap) / 16
+        self._last_request = now
+        if 2 * self._usual_gap < self._seconds:
+            if self._until is None:
+                loop.call_soon(self._poll, loop)
+            self._until = now + self._seconds
 
     def _poll(self, loop: asyncio.AbstractEventLoop, before: float | None = None) -> None:
         if self._until is None or time.monotonic() > self._until:

@@ -59,7 +59,7 @@ class Worker:
     any other is replayed when it is next needed. `grace` is how many seconds `stop` waits for open work.
 
     `poll` is how many seconds to keep looking for work after a request, in place of sleeping. It is off because it
-    takes a whole core under load. With a core to spare, 0.002 shortens round trips: see journal/worker-speed.md.
+    takes a whole core under load. With a core to spare, 0.004 shortens round trips: see journal/worker-speed.md.
     """
 
     def __init__(
@@ -100,6 +100,7 @@ class Worker:
             "worker": secrets.token_hex(8),
             "machine": machine or os.environ.get("TIDEWATER_MACHINE"),
             "window": {"requests": window, "bytes": 16 << 20},
+            **({"polls": True} if poll else {}),
         }
         self._cached_runs, self._grace = cached_runs, grace
         self._buffer = memoryview(bytearray(256 << 10))

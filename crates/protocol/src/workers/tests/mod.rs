@@ -69,7 +69,7 @@ impl Rig {
     fn connect(&mut self, build: &str, window: u32, is_local: bool) -> u64 {
         self.last_number += 1;
         let hello = json!({"versions": [1], "token": "", "sdk": "", "worker": format!("w{}", self.last_number),
-            "window": {"requests": window, "bytes": 1 << 20}});
+            "window": {"requests": window, "bytes": 1 << 20}, "polls": build == "polling"});
         let handler = json!({"input": {}, "output": {}, "query": false, "reads_outside": false});
         let manifest = json!({"build": build, "services": {"shop": {"handlers": {"code": handler}, "effects": {}, "workflows": {}}}});
         let (hello, manifest) = (serde_json::from_value(hello).unwrap(), serde_json::from_value(manifest).unwrap());

@@ -196,3 +196,27 @@ fn no_new_call_is_wanted_while_the_worker_keeps_answering_busy() {
     rig.wait(200 * MILLISECOND);
     assert!(rig.rooms > 0 && rig.workers.has_caller(SHARD, HANDLER));
 }
+
+#[test]
+fn a_request_joins_the_shortest_queue_of_the_workers_that_poll_and_a_sleeping_one_is_a_spare() {
+    let mut rig = Rig::with_workers(1);
+    let pollers = [(); 2].map(|()| rig.connect("polling", 256, false));
+    (0..10).for_each(|serial| _ = rig.step(serial));
+    let frames = rig.take_frames();
+    assert_eq!(pollers.map(|poller| frames.iter().filter(|(to, ..)| *to == poller).count()), [5, 5]);
+
+    pollers.into_iter().for_each(|poller| rig.kill(poller));
+    assert_eq!(rig.take_frames().len(), 10);
+}
+
+#[test]
+fn consecutive_threads_prefer_different_workers() {
+    let first_choice = |thread_number| {
+        let mut rig = Rig { workers: Workers::new(thread_number), ..Rig::new() };
+        rig.turn();
+        (0..3).for_each(|_| _ = rig.connect("old", 256, false));
+        rig.step(1);
+        rig.expect_frame(json!(["step", 1])).0
+    };
+    assert_eq!([3, 4, 5].map(first_choice), [1, 2, 3]);
+}

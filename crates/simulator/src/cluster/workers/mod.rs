@@ -125,6 +125,7 @@ impl Cluster {
             machine: None,
             endpoint: None,
             window: Window { requests: self.workers.plan.window, bytes: 16 << 20 },
+            polls: false,
         };
         let deployed = || (self.application.clone(), self.remote_services());
         let (application, services) = self.workers.brought.clone().unwrap_or_else(deployed);

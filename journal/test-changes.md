@@ -1249,3 +1249,9 @@ TypeScript's `a schema describes itself if it can` took `z.bigint()` as its sche
 | `finishes_once` and `true_kills` let a step run again after a provisional refusal, with one more call for each. | That is how a retry without end spares the journal. Nothing may follow any other outcome, as before. |
 | The guestbook's `openapi.json` has ten paths, not four. | Five are for schedules, and one for signal-with-start. |
 | `runs_that_wait_leave_memory…` compares which runs have entered after each stop, and not their order. | The first three hold places at once, and in workers may enter in any order. Each later one is still checked in its turn. |
+
+## Workers' speed
+
+| test | change | why |
+|---|---|---|
+| `python_and_typescript_workers_give_every_answer_…` | It wants at least two workers for each service, and no longer exactly two | That is what the contract says. On a large host the Python workflow now has three |

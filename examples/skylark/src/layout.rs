@@ -31,7 +31,19 @@ pub fn plan(cores: usize) -> Vec<ServicePlan> {
 }
 
 pub fn plan_for_this_host() -> Vec<ServicePlan> {
-    plan(std::thread::available_parallelism().map_or(2, usize::from))
+    plan(cores_of_this_host())
+}
+
+/// The same, with so many shards for the workflow and for each service with its key.
+pub fn plan_with_homes(homes: usize) -> Vec<ServicePlan> {
+    let mut services = plan_for_this_host();
+    let with_its_key = services.iter_mut().filter(|it| it.beside.as_ref().unwrap_or(&it.name) == workflows::SERVICE);
+    with_its_key.for_each(|service| service.shards = homes);
+    services
+}
+
+pub fn cores_of_this_host() -> usize {
+    std::thread::available_parallelism().map_or(2, usize::from)
 }
 
 /// Few shards batch well, but a shard has one thread. The workflow's is the busiest, twice over if it awaits each step,

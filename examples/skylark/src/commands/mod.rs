@@ -4,4 +4,5 @@ pub mod gateway;
 pub mod node;
 pub mod up;
 pub mod worker;
+mod worker_cores;
 mod worker_programs;

@@ -4,7 +4,7 @@ use std::{fs, path::Path};
 
 use tidewater::{Error, Outside, Unclear, Up, UpArgs};
 
-use super::worker_programs::WorkerFlags;
+use super::{worker_cores, worker_programs::WorkerFlags};
 use crate::{
     application,
     gateway::{Charge, ChargeStatus, GatewayUrl},
@@ -38,9 +38,12 @@ pub fn run(mut arguments: Arguments) -> Result<(), Error> {
     if arguments.up.config.is_none() {
         arguments.up.flush_ms.get_or_insert(FLUSH_MS_ON_ONE_HOST);
     }
-    let workers = arguments.workers.find_programs(arguments.gateway.len(), arguments.await_steps)?;
+    let polling = arguments.workers.left_to_up().filter(|_| worker_cores::can_divide(&arguments.up));
+    let workers = arguments.workers.find_programs(arguments.gateway.len(), arguments.await_steps, polling)?;
+    arguments.up.threads = arguments.up.threads.or(polling.map(|it| worker_cores::threads_of_a_node(it).into()));
+    let plan = polling.map(worker_cores::homes).map_or_else(layout::plan_for_this_host, layout::plan_with_homes);
     let application = application(NoGateway);
-    let mut up = Up::prepare(&arguments.up, &application, &layout::plan_for_this_host())?;
+    let mut up = Up::prepare(&arguments.up, &application, &plan)?;
     let gateway = match arguments.gateway.as_slice() {
         [] => add_fake_gateway(&mut up)?,
         urls => urls.iter().map(GatewayUrl::to_string).collect::<Vec<_>>().join(","),

@@ -8,11 +8,14 @@ use std::{
 
 use tidewater::{Error, Up};
 
+use super::worker_cores::polling_workers;
 use crate::{
     services::{fraud, payment, pricing, seat_hold},
     workflows,
 };
 
+const LEAST_PER_SERVICE: u8 = 2;
+const POLL_FLAG: &str = "--poll-ms=4";
 const IN_PYTHON: [&str; 4] = [workflows::SERVICE, seat_hold::SERVICE, pricing::SERVICE, fraud::SERVICE];
 const PYTHON_PACKAGES: [&str; 2] = ["sdks/python/src", "examples/skylark/workers/python"];
 const TYPESCRIPT_WORKER: &str = "examples/skylark/workers/typescript/generated/worker.js";
@@ -30,10 +33,10 @@ pub struct WorkerFlags {
     /// Run the workflow and the nine services as programs of their own, and none of their code in the nodes
     #[arg(long, value_name = "LANGUAGES")]
     pub workers: Option<Languages>,
-    /// How many workers each service gets
-    #[arg(long, value_name = "N", default_value_t = 2, requires = "workers")]
+    /// How many workers each service gets, of which none polls [default: 2, or on a large host what its cores allow]
+    #[arg(long, value_name = "N", requires = "workers")]
     #[arg(value_parser = clap::value_parser!(u8).range(1..=64))]
-    workers_per_service: u8,
+    workers_per_service: Option<u8>,
     /// With `--workers mixed`: the fraud step awaits this long, as if it asked a model server
     #[arg(long, value_name = "MS", requires = "workers", value_parser = clap::value_parser!(u16).range(..=10_000))]
     fraud_ms: Option<u16>,
@@ -41,6 +44,8 @@ pub struct WorkerFlags {
 
 pub struct WorkerPrograms {
     per_service: u8,
+    /// `None` unless some have cores of their own.
+    polling: Option<Languages>,
     /// `None` if all are in Rust.
     mixed: Option<Interpreted>,
 }
@@ -52,8 +57,18 @@ struct Interpreted {
 }
 
 impl WorkerFlags {
+    /// The workers' languages, unless there are none or the operator has said how many.
+    pub fn left_to_up(&self) -> Option<Languages> {
+        self.workers.filter(|_| self.workers_per_service.is_none())
+    }
+
     /// Call it before the cluster's folder is made, so that a missing interpreter leaves nothing behind.
-    pub fn find_programs(&self, gateways: usize, await_steps: bool) -> Result<Option<WorkerPrograms>, Error> {
+    pub fn find_programs(
+        &self,
+        gateways: usize,
+        await_steps: bool,
+        polling: Option<Languages>,
+    ) -> Result<Option<WorkerPrograms>, Error> {
         let refuse = |why: &str| Err(Error::Refused(why.into()));
         let mixed = match self.workers {
             None => return Ok(None),
@@ -63,7 +78,7 @@ impl WorkerFlags {
             Some(Languages::Mixed) if await_steps => return refuse("--workers mixed has no --await-steps"),
             Some(Languages::Mixed) => Some(Interpreted::find(self.fraud_ms)?),
         };
-        Ok(Some(WorkerPrograms { per_service: self.workers_per_service, mixed }))
+        Ok(Some(WorkerPrograms { per_service: self.workers_per_service.unwrap_or(LEAST_PER_SERVICE), polling, mixed }))
     }
 }
 
@@ -71,8 +86,10 @@ impl WorkerPrograms {
     pub fn add_to(&self, up: &mut Up, services: &[&str], gateway: &str, await_steps: bool) {
         for &service in services {
             let (language, command) = self.command(up.program(), service, gateway, await_steps);
-            for number in 0..self.per_service {
-                up.add_worker(&format!("{service}-worker-{number}"), &[service], language, command.clone());
+            let pollers = self.polling.map_or(0, |languages| polling_workers(languages, service));
+            for number in 0..self.per_service.max(pollers) {
+                let command = command.iter().cloned().chain((number < pollers).then(|| POLL_FLAG.into())).collect();
+                up.add_worker(&format!("{service}-worker-{number}"), &[service], language, command);
             }
         }
     }

@@ -75,7 +75,7 @@ async fn python_and_typescript_workers_give_every_answer_that_linked_code_gives_
     let mut cluster = open_shop(&MIXED).await;
     let language = |service: &str| {
         let workers = workers_of(&cluster, service);
-        assert_eq!(workers.len(), 2, "{service}");
+        assert!(workers.len() >= 2, "{service}");
         workers[0].language.clone()
     };
     let count = |wanted: &str| SERVICES.iter().filter(|service| language(service) == wanted).count();

@@ -1,0 +1,45 @@
+//! How `skylark up --workers` divides a large host's cores between the nodes' threads and workers that poll.
+//!
+//! Polling shortens a round trip to a worker threefold, but only while each poller has a core to itself.
+//! `journal/worker-speed.md` has the figures.
+
+use tidewater::UpArgs;
+
+use super::worker_programs::Languages;
+use crate::{
+    layout,
+    services::{confirmation, payment, seat_hold},
+    workflows,
+};
+
+/// Both divisions have 22 threads that poll. HTTP, the disk and the other workers need the rest.
+const LEAST_CORES: usize = 26;
+const MACHINES: u8 = 3;
+
+/// Whether the host is large enough, and the operator has left its division to `up`.
+pub fn can_divide(up: &UpArgs) -> bool {
+    let has_default_nodes = up.config.is_none() && up.nodes.is_none() && up.machines.is_none_or(|it| it == MACHINES);
+    has_default_nodes && up.threads.is_none() && layout::cores_of_this_host() >= LEAST_CORES
+}
+
+pub fn threads_of_a_node(languages: Languages) -> u8 {
+    match languages {
+        Languages::Rust => 4,
+        Languages::Mixed => 3,
+    }
+}
+
+/// One for each thread but the nodes' main ones.
+pub fn homes(languages: Languages) -> usize {
+    (MACHINES * (threads_of_a_node(languages) - 1)).into()
+}
+
+pub fn polling_workers(languages: Languages, service: &str) -> u8 {
+    match (languages, service) {
+        // No charge waits for it.
+        (_, confirmation::SERVICE) => 0,
+        (Languages::Mixed, workflows::SERVICE) => 3,
+        (Languages::Mixed, seat_hold::SERVICE) | (_, payment::SERVICE) => 2,
+        _ => 1,
+    }
+}

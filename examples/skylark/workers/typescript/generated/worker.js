@@ -63,6 +63,19 @@ function report(logger, name, error) {
   }
 }
 
+// ../../../../sdks/typescript/src/rest.ts
+var waiting = [];
+function atRest(callback) {
+  if (waiting.push(callback) > 1) return;
+  queueMicrotask(() => {
+    const callbacks = waiting;
+    waiting = [];
+    process.nextTick(() => {
+      for (const callback2 of callbacks) callback2();
+    });
+  });
+}
+
 // ../../../../sdks/typescript/src/json.ts
 import { randomUUID } from "node:crypto";
 var DEEPEST = 100;
@@ -230,8 +243,9 @@ function describe(schema) {
 
 // ../../../../sdks/typescript/src/calls.ts
 var LONGEST_TIMER_MS = 2 ** 31 - 1;
+var MOST_QUEUED = 16;
 function attempt(connection, id, [verb, name, key, sent, limit, detail]) {
-  const { definitions, logger, calls } = connection.host;
+  const { definitions, logger, calls, queuedCalls } = connection.host;
   const definition = definitions.get(name);
   const kind = verb === "call" && detail !== null ? "idempotent" : "at-most-once";
   if (definition?.settings.kind !== kind) {
@@ -244,6 +258,10 @@ function attempt(connection, id, [verb, name, key, sent, limit, detail]) {
   } catch (error) {
     const reply = verb === "resolve" || error instanceof LossyValue ? "unfit" : "not-called";
     connection.finish(id, [reply, shorten(`cannot read the input of \`${name}\`: ${messageOf(error)}`)]);
+    return;
+  }
+  if (verb === "call" && kind === "at-most-once" && (queuedCalls.get(name) ?? 0) >= MOST_QUEUED) {
+    connection.finish(id, ["busy"]);
     return;
   }
   const aborter = new AbortController();
@@ -264,12 +282,27 @@ function attempt(connection, id, [verb, name, key, sent, limit, detail]) {
       return key;
     },
     [verb === "call" ? "idempotencyKey" : "afterRestore"]: detail ?? void 0,
+    queued: (wait) => countWhile(wait, queuedCalls, name),
     // Making a signal costs more than the rest of a call, so one is made only for code that uses it.
     get signal() {
       return aborter.signal;
     }
   };
   void replyOf(definition, () => definition[verb]?.(input, call), logger).then(end);
+}
+async function countWhile(wait, counts, name) {
+  const add3 = (change) => void counts.set(name, (counts.get(name) ?? 0) + change);
+  let isOver = false;
+  let added = 0;
+  atRest(() => {
+    if (!isOver) add3(added = 1);
+  });
+  try {
+    return await wait;
+  } finally {
+    isOver = true;
+    add3(-added);
+  }
 }
 async function replyOf({ name, answer }, code, logger) {
   let value;
@@ -897,19 +930,6 @@ function resultsIn(promise) {
 }
 function addResults(promise, results) {
   add2(promise[CONTEXT], results);
-}
-
-// ../../../../sdks/typescript/src/rest.ts
-var waiting = [];
-function atRest(callback) {
-  if (waiting.push(callback) > 1) return;
-  queueMicrotask(() => {
-    const callbacks = waiting;
-    waiting = [];
-    process.nextTick(() => {
-      for (const callback2 of callbacks) callback2();
-    });
-  });
 }
 
 // ../../../../sdks/typescript/src/task.ts
@@ -1749,7 +1769,7 @@ var Connection = class {
   }
   #admit(id) {
     if (this.open.has(id)) throw new Error(`request ${id} is already open`);
-    this.host.polling?.extend();
+    this.host.polling?.noteRequest();
     if (this.host.alone) this.send(id, ["busy"]);
     else this.open.set(id, void 0);
     return !this.host.alone;
@@ -1809,6 +1829,8 @@ var Host = class {
   connections = /* @__PURE__ */ new Set();
   /** For each open call, what gives it up. */
   calls = /* @__PURE__ */ new Set();
+  /** For each effect, how many of its calls are in `queued`. */
+  queuedCalls = /* @__PURE__ */ new Map();
   alone;
   /** Called after each request's end and each connection's. */
   onProgress;
@@ -1847,12 +1869,18 @@ var Host = class {
 var Polling = class {
   #spanMs;
   #until;
+  #lastRequest = performance.now();
+  #usualGapMs;
   constructor(spanMs) {
-    this.#spanMs = spanMs;
+    this.#spanMs = this.#usualGapMs = spanMs;
   }
-  extend() {
+  noteRequest() {
+    const now = performance.now();
+    this.#usualGapMs += (Math.min(now - this.#lastRequest, 4 * this.#spanMs) - this.#usualGapMs) / 16;
+    this.#lastRequest = now;
+    if (2 * this.#usualGapMs >= this.#spanMs) return;
     if (this.#until === void 0) setImmediate(this.#poll);
-    this.#until = performance.now() + this.#spanMs;
+    this.#until = now + this.#spanMs;
   }
   #poll = () => {
     if (performance.now() < (this.#until ?? 0)) setImmediate(this.#poll);
@@ -1939,7 +1967,8 @@ var Worker2 = class {
         sdk: `typescript/${version}`,
         worker: randomBytes(8).toString("hex"),
         machine: options2.machine ?? process.env.TIDEWATER_MACHINE ?? null,
-        window: { requests: positive("window", options2.window) ?? 256, bytes: 16 << 20 }
+        window: { requests: positive("window", options2.window) ?? 256, bytes: 16 << 20 },
+        ...polling && { polls: true }
       },
       manifest: { build, services: described },
       setEndpoints: (endpoints) => {
@@ -2238,19 +2267,19 @@ var Gateway = class {
     this.#client = new HttpClient(url);
     this.#charges = `${url.pathname.replace(/\/+$/, "")}/charges`;
   }
-  async charge(charge) {
-    const response = await this.#post(this.#charges, toJson(charge), CHARGE_MS);
+  async charge(charge, call) {
+    const response = await this.#post(this.#charges, toJson(charge), CHARGE_MS, call);
     return response.code === 409 ? "closed" : replyIn(response).status;
   }
   /** After a restore the gateway is shown the charge. If it took another, the checkout fails as if none had arrived. */
-  async resolve(charge, afterRestore) {
+  async resolve(charge, afterRestore, call) {
     const id = /^\.\.?$/.test(charge.checkout) ? charge.checkout.replaceAll(".", "%2E") : charge.checkout;
     const body = afterRestore ? toJson(charge) : "";
-    const { status, same } = replyIn(await this.#post(`${this.#charges}/${id}/resolve`, body, RESOLVE_MS));
+    const { status, same } = replyIn(await this.#post(`${this.#charges}/${id}/resolve`, body, RESOLVE_MS, call));
     return afterRestore && same === false ? "closed" : status;
   }
   /** Keeps trying while it cannot connect, so a gateway that restarts fails no checkout that it never saw. */
-  async #post(path, body, limitMs) {
+  async #post(path, body, limitMs, { queued }) {
     const startBy = performance.now() + START_MS;
     for (; ; ) {
       try {
@@ -2258,7 +2287,7 @@ var Gateway = class {
       } catch (error) {
         if (!neverConnected(error) || performance.now() > startBy) throw error;
       }
-      await sleep3(RECONNECT_MS);
+      await queued(sleep3(RECONNECT_MS));
     }
   }
 };
@@ -2296,8 +2325,8 @@ function paymentThrough(gateway2) {
   const records4 = payment.table("records");
   payment.atMostOnce("charge", {
     smallResults: true,
-    call: async (charge) => ({ ToCharge: await gateway2.charge(charge) }),
-    resolve: async (charge, { afterRestore }) => ({ ToResolve: await gateway2.resolve(charge, afterRestore) }),
+    call: async (charge, call) => ({ ToCharge: await gateway2.charge(charge, call) }),
+    resolve: async (charge, call) => ({ ToResolve: await gateway2.resolve(charge, call.afterRestore, call) }),
     async record(state, { checkout, seats, amount }, answer) {
       const first = records4.at(checkout);
       const isReused = await state.get(first) !== void 0;

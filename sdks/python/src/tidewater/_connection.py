@@ -85,7 +85,9 @@ class Connection(Frames):
                 if not all(len(step) in (4, 5) and type(step[1]) is str for step in steps):
                     raise ValueError("a step of a line is malformed")
                 admitted = [step for step in steps if self._admit(step[0])]
-                self.open.update(dict.fromkeys([step[0] for step in admitted], Line(self, key, hints, admitted)))
+                line = Line(self, key, hints, admitted)
+                self.open.update(dict.fromkeys([step[0] for step in admitted], line))
+                line.begin()
             case ["welcome", {"version": 1}] if not self.is_welcome:
                 self.is_welcome = True
                 self.send(0, ("manifest", self.worker._manifest))
@@ -117,7 +119,8 @@ class Connection(Frames):
             kind = message[0]
             if kind == "step" and len(message) in (6, 7) and type(message[1]) is str:
                 _, name, key, step, hints, *values = message
-                self.open[id] = Line(self, key, hints, [(id, name, step, *values)])
+                self.open[id] = line = Line(self, key, hints, [(id, name, step, *values)])
+                line.begin()
             elif kind == "activate":
                 _, activation = message
                 self._activate(id, [activation])

@@ -45,7 +45,7 @@ class Frames(asyncio.BufferedProtocol):
         data = self._partial
         data += self._buffer[:nbytes]
         at, end = 0, len(data)
-        # The flush is queued below, behind the tasks that these frames start, so that one write takes their replies.
+        # The flush comes below, so that one write takes the replies to all these frames.
         was_queued, self._will_flush = self._will_flush, True
         try:
             while end - at >= 8 and self._transport:
@@ -65,7 +65,7 @@ class Frames(asyncio.BufferedProtocol):
             self.close()
         del data[:at]
         if not was_queued:
-            self.loop.call_soon(self._flush_queued)
+            self._flush_queued()
 
     def send(self, id: int, message: Json) -> None:
         body = dumps(message).encode()

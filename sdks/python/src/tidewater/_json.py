@@ -13,7 +13,14 @@ Json: TypeAlias = Any
 DEEPEST = 100
 _TOO_LONG = 10**308
 
-dumps = json.JSONEncoder(separators=(",", ":"), ensure_ascii=False, allow_nan=False, check_circular=False).encode
+# `JSONEncoder.encode` would make this anew for each value: compact, with no escapes beyond need and no NaN.
+_encode = json.encoder.c_make_encoder(  # type: ignore[attr-defined]
+    None, json.JSONEncoder().default, json.encoder.encode_basestring, None, ":", ",", False, False, False
+)
+
+
+def dumps(value: Json) -> str:
+    return "".join(_encode(value, 0))
 
 
 class BadValue(ValueError):

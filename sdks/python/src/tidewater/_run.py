@@ -236,6 +236,15 @@ class Run(asyncio.AbstractEventLoop):
     def close(self) -> None:
         """Unwinds what is left of the code. Its `finally` blocks run, and whatever they ask of the flow is ignored."""
         self.is_over = True
+        if len(self._tasks) > 1 or not all(map(asyncio.Future.done, self._tasks)):
+            self._unwind()
+        self._tasks.clear()
+        self._holders.clear()
+        self._main = None
+        self._waits.clear()
+        self._ready.clear()
+
+    def _unwind(self) -> None:
         outer = asyncio._get_running_loop()
         asyncio._set_running_loop(self)
         try:
@@ -249,11 +258,6 @@ class Run(asyncio.AbstractEventLoop):
                             handle._run()
         finally:
             asyncio._set_running_loop(outer)
-        self._tasks.clear()
-        self._holders.clear()
-        self._main = None
-        self._waits.clear()
-        self._ready.clear()
 
     # The rest is what asyncio asks of a loop.
 

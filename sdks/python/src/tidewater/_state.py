@@ -18,7 +18,8 @@ _LARGEST_ITEM = 2**32 - 1
 _RowName = tuple[str, str | None]
 
 
-@dataclass(frozen=True, slots=True)
+# A frozen one takes several times as long to make.
+@dataclass(unsafe_hash=True, slots=True)
 class Row(Generic[T]):
     """One value of a key's. It comes from `Service.value`, or from indexing a `Table`."""
 

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import asyncio
 from collections import deque
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Any
 
 from ._failure import defect, failure_in, report, shorten, to_wire
 from ._json import BadValue, Json
@@ -22,7 +22,17 @@ class Line:
     def __init__(self, connection: Connection, key: str, hints: Json, steps: list[Json]) -> None:
         self._connection, self._key, self._hints, self._steps = connection, key, Hints(hints), deque(steps)
         self._state: State | None = None
-        self._task: asyncio.Task[None] | None = connection.loop.create_task(self._run())
+        self._task: asyncio.Task[None] | None = None
+
+    def begin(self) -> None:
+        """Runs the steps at once, until one waits, as `eager_start` does from Python 3.12. That saves a turn."""
+        loop = self._connection.loop
+        ready: Any = getattr(loop, "_ready", ())
+        self._task = task = loop.create_task(self._run())
+        # Another thread may have queued a callback meanwhile, and other kinds of loop hide their queues.
+        if ready and getattr((first_step := ready[-1])._callback, "__self__", None) is task:
+            ready.remove(first_step)
+            first_step._run()
 
     def hear(self, id: int, value: Json) -> None:
         if self._state is None or self._state._id != id:

@@ -4,17 +4,26 @@ Records are kept for good, but an id is free again after its retention. So a nam
 the Rust services spell it, so that a cluster can change its workers' language while checkouts are under way.
 """
 
+import functools
+
 from tidewater import State
 
 _MORE, _LAST = "23456789ABCDEFGH", "JKLMNPQRSTUVWXYZ"
 
 
 def record_name(state: State, checkout: str) -> str:
-    home, incarnation, serial = map(int, state.run_id.split("."))
-    name = checkout + "/"
-    for number in home, incarnation, serial + 0x1000:
-        while number >= 16:
-            name += _MORE[number % 16]
-            number //= 16
-        name += _LAST[number]
-    return name
+    leader, _, serial = state.run_id.rpartition(".")
+    return f"{checkout}/{_spell_leader(leader)}{_spell(int(serial) + 0x1000)}"
+
+
+@functools.lru_cache(1024)
+def _spell_leader(home_and_incarnation: str) -> str:
+    return "".join(_spell(int(number)) for number in home_and_incarnation.split("."))
+
+
+def _spell(number: int) -> str:
+    digits = ""
+    while number >= 16:
+        digits += _MORE[number % 16]
+        number //= 16
+    return digits + _LAST[number]

@@ -136,3 +136,10 @@ pub fn is_name(name: &str) -> bool {
     let is_allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"._-".contains(&byte);
     (1..=64).contains(&name.len()) && !name.starts_with('.') && name.bytes().all(is_allowed)
 }
+
+/// The abstract Unix socket, on Linux, at which the node with this address hears workers too. `None` off loopback.
+///
+/// The name fills the whole field, since some runtimes pad a shorter one and others do not.
+pub fn local_socket_name(address: &str) -> Option<String> {
+    address.starts_with("127.").then(|| format!("\0tidewater/{address:.<97}"))
+}

@@ -68,6 +68,16 @@ function spareWarning(): void {
   // With no listener, Node would warn each time that such a branch is awaited after all.
 }
 
+/** The socket's chunks are good only until the next read. A stream would allocate 64 KiB for each. */
+function connect(target: net.NetConnectOpts): net.Socket {
+  const callback = (length: number): boolean => {
+    socket.emit("data", READ_BUFFER.subarray(0, length));
+    return true;
+  };
+  const socket = net.connect({ ...target, onread: { buffer: READ_BUFFER, callback } });
+  return socket;
+}
+
 /** Serves services to a cluster. `serve` is the short way to run one. */
 export class Worker {
   readonly #cluster: Cluster;
@@ -203,17 +213,18 @@ export class Worker {
   }
 
   async #dial(address: string, endpoint: string | null): Promise<Connection> {
-    const { signal } = this.#stopping;
     const target = hostAndPort(address);
-    const isSecure = needsTls(this.#cluster, target.host);
-    const secure = { secureContext: this.#secureContext, ALPNProtocols: ["tidewater-worker"] };
-    // A stream would allocate 64 KiB for each read.
-    const callback = (length: number): boolean => {
-      socket.emit("data", READ_BUFFER.subarray(0, length));
-      return true;
-    };
-    const onread = { buffer: READ_BUFFER, callback };
-    const socket = isSecure ? tls.connect({ ...target, ...secure }) : net.connect({ ...target, onread });
+    if (needsTls(this.#cluster, target.host)) {
+      const secure = { secureContext: this.#secureContext, ALPNProtocols: ["tidewater-worker"] };
+      return this.#open(tls.connect({ ...target, ...secure }), endpoint);
+    }
+    const overTcp = (): Promise<Connection> => this.#open(connect(target), endpoint);
+    if (!this.#host.polling || !address.startsWith("127.") || process.platform !== "linux") return overTcp();
+    return this.#open(connect({ path: `\0tidewater/${address.padEnd(97, ".")}` }), endpoint).catch(overTcp);
+  }
+
+  async #open(socket: net.Socket, endpoint: string | null): Promise<Connection> {
+    const { signal } = this.#stopping;
     // An error is followed by `close`, which is what a connection acts on.
     socket.on("error", () => undefined);
     const late = setTimeout(
@@ -221,7 +232,7 @@ export class Worker {
       DIAL_MS,
     );
     try {
-      await once(socket, isSecure ? "secureConnect" : "connect", { signal });
+      await once(socket, socket instanceof tls.TLSSocket ? "secureConnect" : "connect", { signal });
       signal.throwIfAborted();
       return new Connection(socket, this.#host, this.#owner, endpoint);
     } catch (error) {

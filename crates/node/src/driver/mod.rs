@@ -149,7 +149,7 @@ impl<'host> Driver<'host> {
             key: WorkerKey::new(&config.key.secret),
             tls: config.key.tls.clone(),
             files: host.files.clone(),
-        });
+        })?;
 
         let (links, posts) = (Arc::new(Mutex::new(links)), NewPosts::default());
         let watchdog = Watchdog {

@@ -2,10 +2,10 @@
 
 use std::{io, path::Path, sync::Arc, time::Duration};
 
-use tidewater_protocol::frames::Endpoint;
+use tidewater_protocol::frames::{Endpoint, local_socket_name};
 use tokio::{
     io::{AsyncRead, AsyncWrite},
-    net::TcpStream,
+    net::{TcpStream, UnixStream},
     sync::{oneshot, watch},
     time::{Instant, sleep, timeout},
 };
@@ -36,17 +36,19 @@ pub struct Dialled {
 pub struct Dialler {
     seeds: Vec<String>,
     tls: Option<TlsConnector>,
+    /// A worker that sleeps would be woken each time that the node reads from a Unix socket.
+    polls: bool,
     pub endpoints: watch::Sender<Vec<Endpoint>>,
 }
 
 impl Dialler {
-    pub fn new(access: Access) -> Result<Arc<Dialler>, Error> {
+    pub fn new(access: Access, polls: bool) -> Result<Arc<Dialler>, Error> {
         let tls = match &access.authority {
             Some(path) => Some(trusting(path)?.into()),
             None if access.has_no_tls() => None,
             None => return Err(Error::Refused("this cluster uses TLS, so its file must name an `authority`".into())),
         };
-        Ok(Arc::new(Dialler { seeds: access.worker_addresses, tls, endpoints: watch::Sender::default() }))
+        Ok(Arc::new(Dialler { seeds: access.worker_addresses, tls, polls, endpoints: watch::Sender::default() }))
     }
 
     /// Gives `take` one connection after another, for as long as this is polled.
@@ -54,8 +56,7 @@ impl Dialler {
         let (mut pause, mut complaint) = (FIRST_PAUSE, None);
         for turn in 0.. {
             let address = self.address(endpoint.as_deref(), turn).await;
-            match timeout(DIAL_TIME, connect(&address, self.tls.as_ref())).await.unwrap_or_else(|late| Err(late.into()))
-            {
+            match timeout(DIAL_TIME, self.connect(&address)).await.unwrap_or_else(|late| Err(late.into())) {
                 Ok(stream) => {
                     let (opened, (open, closed)) = (Instant::now(), oneshot::channel());
                     take(Dialled { endpoint: endpoint.clone(), stream, _open: open });
@@ -70,6 +71,15 @@ impl Dialler {
             sleep(pause).await;
             pause = LONGEST_PAUSE.min(2 * pause);
         }
+    }
+
+    async fn connect(&self, address: &str) -> io::Result<Box<dyn Stream>> {
+        if let Some(name) = local_socket_name(address).filter(|_| self.polls && self.tls.is_none())
+            && let Ok(stream) = UnixStream::connect(name).await
+        {
+            return Ok(Box::new(stream));
+        }
+        connect(address, self.tls.as_ref()).await
     }
 
     /// Waits while the endpoint is not listed.

@@ -84,7 +84,7 @@ pub(crate) fn run_described(
         window: Window { requests: args.window, bytes: WINDOW_BYTES },
         polls: args.poll_ms.is_some(),
     };
-    let dialler = dialling::Dialler::new(access)?;
+    let dialler = dialling::Dialler::new(access, hello.polls)?;
     telemetry::start_logging();
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().map_err(Error::System)?;
     if args.longest_block > 0 {

@@ -10,6 +10,7 @@ import os
 import random
 import secrets
 import signal
+import sys
 from collections import OrderedDict, defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass
@@ -167,13 +168,9 @@ class Worker:
             else:
                 del self._dialers[endpoint]
                 return
-            host, port = host_and_port(address)
-            tls = self._tls if self._cluster._needs_tls(host) else None
             try:
                 async with asyncio.timeout(_DIAL_SECONDS):
-                    _, connection = await loop.create_connection(
-                        lambda: Connection(self, endpoint), host, port, ssl=tls
-                    )
+                    connection = await self._connect(address, endpoint)
             except (OSError, UnicodeError) as error:
                 if complaint is not type(error):
                     log.warning("cannot reach the node at %s, and will keep trying: %r", address, error)
@@ -185,6 +182,15 @@ class Worker:
                     pause, complaint = _FIRST_PAUSE, None
             await asyncio.sleep(pause * random.uniform(0.5, 1))
             pause = min(2 * pause, _LONGEST_PAUSE)
+
+    async def _connect(self, address: str, endpoint: str | None) -> Connection:
+        loop, (host, port) = asyncio.get_running_loop(), host_and_port(address)
+        tls = self._tls if self._cluster._needs_tls(host) else None
+        if self._polling and not tls and address.startswith("127.") and sys.platform == "linux":
+            with contextlib.suppress(OSError):
+                name = f"\0tidewater/{address:.<97}"
+                return (await loop.create_unix_connection(lambda: Connection(self, endpoint), name))[1]
+        return (await loop.create_connection(lambda: Connection(self, endpoint), host, port, ssl=tls))[1]
 
     def _set_endpoints(self, endpoints: dict[str, str]) -> None:
         for address in endpoints.values():

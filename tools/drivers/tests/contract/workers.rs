@@ -102,6 +102,31 @@ async fn a_checkout_waits_while_a_service_has_no_worker_and_ends_once_its_comman
     assert_eq!((&cluster.api.outcome("k").await["amount"], cluster.charges("k")), (&json!(52_900), 1));
 }
 
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_polling_worker_in_each_language_serves_nodes_on_its_host_without_tcp() {
+    let cluster = open_shop(&["--workers", "mixed", "--workers-per-service", "1", "--no-restart"]).await;
+    let pollers = ["cart", "pricing", "fraud"].map(|service| {
+        let WorkerInfo { pid, mut command, .. } = workers_of(&cluster, service).remove(0);
+        signal(pid, Some(Signal::SIGKILL)).unwrap();
+        if service == "fraud" {
+            let in_rust = [PROGRAM, "worker", service, "--gateway", &cluster.info().ingress[0]].map(String::from);
+            command.splice(..command.len() - 2, in_rust);
+        }
+        KilledOnDrop(Command::new(&command[0]).args(&command[1..]).arg("--poll-ms=1000").spawn().unwrap())
+    });
+    cluster.api.begin_checkout("k", &order(json!({}))).await.json(202);
+    assert_eq!(cluster.api.outcome("k").await["amount"], json!(52_900));
+
+    let tcp = std::fs::read_to_string("/proc/net/tcp").unwrap();
+    let tcp = Vec::from_iter(tcp.lines().map(|line| format!("socket:[{}]", line.split_whitespace().nth(9).unwrap())));
+    for poller in &pollers {
+        let files = std::fs::read_dir(format!("/proc/{}/fd", poller.0.id())).unwrap();
+        let mut files = files.filter_map(|file| file.ok()?.path().read_link().ok());
+        assert_eq!(files.find(|file| tcp.contains(&file.display().to_string())), None);
+    }
+}
+
 #[tokio::test]
 async fn every_answer_is_right_while_each_worker_in_turn_is_ended_and_restarted() {
     let cluster = Cluster::start(&["--workers", "mixed", "--shards", "2"]).await;

@@ -124,8 +124,8 @@ impl<T: Serialize + DeserializeOwned + Send + 'static> Links<T> {
         })
     }
 
-    pub fn accept_workers(&self, port: WorkerPort) {
-        self.reception.accept_workers(port);
+    pub fn accept_workers(&self, port: WorkerPort) -> io::Result<()> {
+        self.reception.accept_workers(port)
     }
 
     /// Takes up the host names of the nodes that are new among these.

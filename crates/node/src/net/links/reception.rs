@@ -31,9 +31,11 @@ use super::{
 };
 use crate::net::{
     preauth::{self, Budget, PreauthPool, Room, Visit},
+    socket,
     workers::{
         caller::{Caller, identify},
         handshake::{Refusal, WorkerPort},
+        local::LocalListener,
     },
 };
 
@@ -104,8 +106,14 @@ impl<T: DeserializeOwned + Send + 'static> Reception<T> {
         }
     }
 
-    pub fn accept_workers(&self, port: WorkerPort) {
-        self.desk.workers.get_or_init(|| Arc::new(port));
+    pub fn accept_workers(&self, port: WorkerPort) -> io::Result<()> {
+        let (port, _inside) = (self.desk.workers.get_or_init(|| Arc::new(port)), self.lobby.runtime().enter());
+        let address = port.handle.shape().places[usize::from(port.node.0)].link_authority();
+        if let Some(listener) = LocalListener::bind(&address)? {
+            let accepting = self.desk.clone().accept_local_workers(listener, port.clone());
+            tokio::spawn(async { Budget::new().run(accepting, &mut Duration::default()).await });
+        }
+        Ok(())
     }
 
     /// The lobby goes by the real time, whatever the links are told.
@@ -151,6 +159,19 @@ impl<T: DeserializeOwned + Send + 'static> Desk<T> {
         }
     }
 
+    async fn accept_local_workers(self: Arc<Self>, listener: LocalListener, port: Arc<WorkerPort>) {
+        loop {
+            let caller = (preauth::accept_by(|| listener.accept()).await, IpAddr::from([127, 0, 0, 1]));
+            if self.elsewhere.budget.spent_until().is_none() {
+                let (desk, port, visit) = (self.clone(), port.clone(), self.elsewhere.enter());
+                tokio::spawn(async move {
+                    let greeting = visit.run(desk.greet_worker(port, caller, (&[], false), &visit));
+                    _ = desk.in_time(async { greeting.await.ok_or(Broken::Silent) }).await;
+                });
+            }
+        }
+    }
+
     async fn receive(self: Arc<Self>, stream: TcpStream, from: IpAddr, visit: Visit) {
         let mut bytes_received = 0;
         let answering = self.answer(stream, from, &visit, &mut bytes_received);
@@ -173,10 +194,21 @@ impl<T: DeserializeOwned + Send + 'static> Desk<T> {
         let (Caller::Worker { uses_tls }, Some(port)) = (caller, self.workers.get()) else {
             return self.shake_hands((stream, first), None, visit, bytes_received).await.map(Some);
         };
-        if let Err(Refusal { why, is_final: true }) = port.clone().greet(stream, (&first, uses_tls), visit).await {
+        socket::tune_worker((&stream).into())?;
+        self.greet_worker(port.clone(), (stream, from), (&first, uses_tls), visit).await;
+        Ok(None)
+    }
+
+    async fn greet_worker(
+        &self,
+        port: Arc<WorkerPort>,
+        (stream, from): (TcpStream, IpAddr),
+        opening: (&[u8], bool),
+        visit: &Visit,
+    ) {
+        if let Err(Refusal { why, is_final: true }) = port.greet((stream, from), opening, visit).await {
             self.warn(from, format_args!("refused a worker: {why}"));
         }
-        Ok(None)
     }
 
     fn warn(&self, from: IpAddr, warning: fmt::Arguments) {

@@ -78,9 +78,14 @@ impl Drop for PreauthPool {
 
 /// Waits out a shortage of files.
 pub async fn accept(listener: &TcpListener) -> (TcpStream, std::net::IpAddr) {
+    let (stream, from) = accept_by(|| listener.accept()).await;
+    (stream, from.ip().to_canonical())
+}
+
+pub async fn accept_by<T, Accepting: Future<Output = io::Result<T>>>(accept: impl Fn() -> Accepting) -> T {
     loop {
-        match listener.accept().await {
-            Ok((stream, from)) => return (stream, from.ip().to_canonical()),
+        match accept().await {
+            Ok(accepted) => return accepted,
             // A stranger can cause this one at will.
             Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => {}
             Err(error) => {

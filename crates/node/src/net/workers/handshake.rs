@@ -1,6 +1,6 @@
 //! From a worker's `hello` until its connection is a seed's, or a shard thread's.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{io, net::IpAddr, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use tidewater_protocol::{
@@ -26,7 +26,6 @@ use crate::{
         links::session::Session,
         open_files::Files,
         preauth::{SLICE_BYTES, Visit},
-        socket,
     },
     runtime::mailbox::Envelope,
 };
@@ -68,6 +67,7 @@ impl<Cause: ToString> From<Cause> for Refusal {
 /// A connection on an async thread.
 pub(super) struct Conversation {
     stream: TcpStream,
+    from: IpAddr,
     pipe: Pipe,
 }
 
@@ -75,17 +75,16 @@ impl WorkerPort {
     /// Runs in the pre-auth pool, up to the check of the token. `first` is what has been read already.
     pub async fn greet(
         self: Arc<Self>,
-        stream: TcpStream,
+        (stream, from): (TcpStream, IpAddr),
         (first, uses_tls): (&[u8], bool),
         visit: &Visit,
     ) -> Result<(), Refusal> {
-        socket::tune_worker((&stream).into())?;
         let session = match (uses_tls, &self.tls) {
             (true, None) => return Err(Refusal::finally("the worker uses TLS, and this cluster has none")),
             (true, Some(tls)) => Some(Box::new(Session::with_worker(tls))),
             (false, _) => None,
         };
-        let mut conversation = Conversation { stream, pipe: Pipe { session, ..Pipe::default() } };
+        let mut conversation = Conversation { stream, from, pipe: Pipe { session, ..Pipe::default() } };
         let greeted = self.read_hello(&mut conversation, first).await;
         let (hello, grant) = conversation.unless_refused(greeted).await?;
         visit.prove();
@@ -94,7 +93,7 @@ impl WorkerPort {
         let (stream, pipe) = (conversation.stream.into_std()?, conversation.pipe);
         self.handle.clone().0.workers.spawn(async move {
             if let Ok(stream) = TcpStream::from_std(stream) {
-                let served = self.serve(Conversation { stream, pipe }, &hello, grant).await;
+                let served = self.serve(Conversation { stream, from, pipe }, &hello, grant).await;
                 if let Err(Refusal { why, is_final: true }) = served {
                     tracing::warn!(worker = ?hello.worker, "refused a worker: {why:?}");
                 }
@@ -165,7 +164,7 @@ impl WorkerPort {
         let place = &shape.places[usize::from(self.node.0)];
         let is_local = match &hello.machine {
             Some(machine) => *machine == place.machine,
-            None => conversation.stream.peer_addr()?.ip().to_canonical() == place.listen.ip(),
+            None => conversation.from == place.listen.ip(),
         };
         Ok((Arc::new(WorkerInfo::new(hello, &manifest, is_local)), thread, (file, announced)))
     }

@@ -3,6 +3,7 @@
 //! | module | runs on | does |
 //! |---|---|---|
 //! | [`caller`] | the pre-auth pool | tells a worker from a node |
+//! | [`local`] | the same | hears workers on the node's own host without TCP |
 //! | [`handshake`] | that, and then a thread of its own | checks the [`token`], and has the manifest merged |
 //! | [`seed`] | the same thread | tells a worker which endpoints to dial, from the [`directory`] |
 //! | [`sockets`] | each shard thread | reads and writes the connections that carry work |
@@ -12,6 +13,7 @@
 pub mod caller;
 pub mod directory;
 pub mod handshake;
+pub mod local;
 mod pipe;
 mod seed;
 pub mod sockets;

@@ -1927,6 +1927,14 @@ function spareFailures(reason) {
 }
 function spareWarning() {
 }
+function connect(target) {
+  const callback = (length) => {
+    socket.emit("data", READ_BUFFER.subarray(0, length));
+    return true;
+  };
+  const socket = net2.connect({ ...target, onread: { buffer: READ_BUFFER, callback } });
+  return socket;
+}
 var Worker2 = class {
   #cluster;
   #seeds;
@@ -2051,23 +2059,24 @@ var Worker2 = class {
     if (endpoint !== null) this.#dialled.delete(endpoint);
   }
   async #dial(address, endpoint) {
-    const { signal: signal2 } = this.#stopping;
     const target = hostAndPort(address);
-    const isSecure = needsTls(this.#cluster, target.host);
-    const secure = { secureContext: this.#secureContext, ALPNProtocols: ["tidewater-worker"] };
-    const callback = (length) => {
-      socket.emit("data", READ_BUFFER.subarray(0, length));
-      return true;
-    };
-    const onread = { buffer: READ_BUFFER, callback };
-    const socket = isSecure ? tls.connect({ ...target, ...secure }) : net2.connect({ ...target, onread });
+    if (needsTls(this.#cluster, target.host)) {
+      const secure = { secureContext: this.#secureContext, ALPNProtocols: ["tidewater-worker"] };
+      return this.#open(tls.connect({ ...target, ...secure }), endpoint);
+    }
+    const overTcp = () => this.#open(connect(target), endpoint);
+    if (!this.#host.polling || !address.startsWith("127.") || process.platform !== "linux") return overTcp();
+    return this.#open(connect({ path: `\0tidewater/${address.padEnd(97, ".")}` }), endpoint).catch(overTcp);
+  }
+  async #open(socket, endpoint) {
+    const { signal: signal2 } = this.#stopping;
     socket.on("error", () => void 0);
     const late = setTimeout(
       () => socket.destroy(Object.assign(new Error("no answer"), { code: "ETIMEDOUT" })),
       DIAL_MS
     );
     try {
-      await once2(socket, isSecure ? "secureConnect" : "connect", { signal: signal2 });
+      await once2(socket, socket instanceof tls.TLSSocket ? "secureConnect" : "connect", { signal: signal2 });
       signal2.throwIfAborted();
       return new Connection(socket, this.#host, this.#owner, endpoint);
     } catch (error) {
@@ -2130,7 +2139,7 @@ confirmation.handler("confirm", (state, { seats, amount }) => {
 import { setTimeout as sleep3 } from "node:timers/promises";
 
 // src/http.ts
-import { connect } from "node:net";
+import { connect as connect2 } from "node:net";
 import { urlToHttpOptions } from "node:url";
 var IDLE_MS = 1500;
 var LONGEST_RESPONSE = 64 << 10;
@@ -2178,7 +2187,7 @@ var Connection2 = class {
       this.#settle(false);
       return true;
     };
-    this.#socket = connect({ host, port, noDelay: true, onread: { buffer: READ_BUFFER2, callback } }).unref();
+    this.#socket = connect2({ host, port, noDelay: true, onread: { buffer: READ_BUFFER2, callback } }).unref();
     this.#socket.on("error", (error) => this.#waiter?.reject(error));
     this.#socket.on("end", () => {
       this.#settle(true);

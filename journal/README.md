@@ -44,7 +44,8 @@ the [first](promise-check-1.md), [second](promise-check-2.md), [third](promise-c
 | [recalls](recalls.md) | Ending a killed run only once its calls are closed |
 | [live-catalog](live-catalog.md) | Keeping workers' manifests in the layout, and which one is in force |
 | [worker-protocol](worker-protocol.md) | Code in other processes: guarding a key, and what a worker must say of a race's losers |
-| [worker-connections](worker-connections.md) | Where workers dial, getting round dead and hung ones, and why they miss 15 ms |
+| [worker-connections](worker-connections.md) | Where workers dial, and getting round dead and hung ones |
+| [worker-speed](worker-speed.md) | Where a remote checkout's time goes; polling, Unix sockets, and dividing a host |
 | [remote-workflows](remote-workflows.md) | The proxy that stands in for a worker's workflow, and results that its code never had |
 | [remote-steps](remote-steps.md) | Steps and effects in workers: three ways of guarding a key, measured, and checkers that were blind |
 | [Skylark in workers](skylark-in-workers.md) | How `--workers mixed` runs with nothing installed |

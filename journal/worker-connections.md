@@ -59,4 +59,4 @@ A thread writes at the end of a turn and reads at the start of one, so on a busy
 To try next: reading and writing workers' sockets in the middle of a long turn; one frame for neighbouring steps with one key; shared memory for a worker on the same host; short scheduler slices, or cores of their own, for workers.
 A run of the last two was void, since the physical host took seven cores from it.
 
-[A patch](worker-connections.patch) stops the copying of requests while every worker is overloaded. Its gain has not been measured, so it is not applied.
+[worker-speed.md](worker-speed.md) goes on from here.

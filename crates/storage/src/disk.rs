@@ -86,6 +86,11 @@ impl Disk {
         self.flusher.flush(number, bytes);
     }
 
+    /// Whether the next flushes are compressed. At first they are.
+    pub fn set_compression(&mut self, is_on: bool) {
+        self.flusher.compresses = is_on;
+    }
+
     /// What flushes have taken of the log's files since the last call, compressed and padded.
     pub fn take_written_bytes(&mut self) -> u64 {
         self.flusher.take_written_bytes()

@@ -400,6 +400,8 @@ impl<'host> Driver<'host> {
             Output::Flush { number, bytes } => {
                 counters.flushes += 1;
                 self.logged_bytes += bytes.len() as u64;
+                // Every commit waits for the compression, so a busy node pays for it only if its disk needs that.
+                self.disk.set_compression(self.rests.is_mostly_idle() || self.node.is_disk_congested(now));
                 self.disk.flush(number, bytes);
             }
             Output::TrimLog { before } => self.disk.trim_log(before),

@@ -59,6 +59,10 @@ impl Rests {
         self.turn as Micros
     }
 
+    pub fn is_mostly_idle(&self) -> bool {
+        self.rest >= self.turn
+    }
+
     fn is_busy(&self) -> bool {
         self.turn > self.polls_above * (self.turn + self.rest)
     }

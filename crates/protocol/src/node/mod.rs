@@ -128,6 +128,11 @@ impl Node {
         Ok((Node { router, flushes, pulse: pulses[0].clone() }, threads))
     }
 
+    /// Whether flushes have lately had to queue for the disk.
+    pub fn is_disk_congested(&self, now: Micros) -> bool {
+        FlushQueue::lock(&self.flushes).was_congested_lately(now)
+    }
+
     /// Gives the input to each thread that it concerns.
     pub fn route(&self, now: Micros, input: Input, mut deliver: impl FnMut(ThreadId, Input)) {
         let (router, all) = (&self.router, self.router.threads());

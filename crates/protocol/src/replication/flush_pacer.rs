@@ -8,7 +8,7 @@
 //! that is quick, the window halves: on a disk that takes one write at a time, records then share the next flush instead of
 //! waiting behind sixteen. If it is as slow, the disk itself has become slower, and overlap still pays.
 
-use crate::{Micros, Settings};
+use crate::{Micros, SECOND, Settings};
 
 /// On a disk with no delay to speak of, closer flushes would spend wake-ups to save microseconds.
 const LEAST_SPACING: Micros = 150;
@@ -17,6 +17,8 @@ const MOST_SPACING_FOR_QUEUEING: Micros = 1_500;
 /// After this many flushes in a row with no long queue, the window doubles.
 const FLUSHES_BEFORE_GROWTH: usize = 32;
 
+/// Queueing from which on it pays to write fewer bytes.
+const CONGESTION: Micros = 1_000;
 /// A queue is believed once it has delayed this many flushes in a row.
 const FLUSHES_COMPARED: usize = 6;
 
@@ -74,6 +76,11 @@ impl FlushPacer {
         2 * (self.duration / self.depth as u64).max(self.spacing()).max(LEAST_SPACING)
     }
 
+    /// Whether the disk is given more than it takes without a queue.
+    pub fn is_congested(&self) -> bool {
+        self.window < self.depth || self.queueing > CONGESTION
+    }
+
     pub fn note_began_alone(&mut self) {
         if let Some(Probe::Draining(took)) = self.probe {
             self.probe = Some(Probe::InFlight(took));
@@ -120,5 +127,31 @@ impl FlushPacer {
             false if count == FLUSHES_BEFORE_GROWTH => self.window = self.depth.min(2 * self.window),
             _ => self.streak.1 = count,
         }
+    }
+}
+
+/// The memory of a disk's congestion. Whatever relieves the disk also hides that it is needed, so the memory lasts twice as
+/// long each time that congestion comes back soon.
+#[derive(Default)]
+pub struct Congestion {
+    until: Micros,
+    memory: Micros,
+}
+
+impl Congestion {
+    const SHORTEST_MEMORY: Micros = SECOND;
+    const LONGEST_MEMORY: Micros = 128 * SECOND;
+    const SOON: Micros = 2 * SECOND;
+
+    pub fn note(&mut self, now: Micros) {
+        if !self.is_recent(now) {
+            let wanted = if now < self.until + Self::SOON { 2 * self.memory } else { 0 };
+            self.memory = wanted.clamp(Self::SHORTEST_MEMORY, Self::LONGEST_MEMORY);
+        }
+        self.until = now + self.memory;
+    }
+
+    pub fn is_recent(&self, now: Micros) -> bool {
+        now < self.until
     }
 }

@@ -8,7 +8,7 @@ use std::{
     sync::{Arc, Mutex, MutexGuard},
 };
 
-use super::flush_pacer::FlushPacer;
+use super::flush_pacer::{Congestion, FlushPacer};
 use crate::{Micros, Output, Settings, ShardId, ThreadId, codec, log::DiskRecord, message::LONGEST_WAIT};
 
 /// While its own disk stalls, a leader goes on with its followers alone, until this much waits for that disk.
@@ -110,6 +110,7 @@ pub struct FlushQueue {
     backlogs: Vec<usize>,
     log_sizes: Vec<(usize, usize)>,
     last_start: Micros,
+    congestion: Congestion,
     /// When the last flush to end started, and ended.
     last_ended: Option<(Micros, Micros)>,
 }
@@ -128,6 +129,7 @@ impl FlushQueue {
             log_sizes: vec![(0, 0); threads],
             in_flight: VecDeque::new(),
             last_start: 0,
+            congestion: Congestion::default(),
             last_ended: None,
         }
     }
@@ -156,6 +158,10 @@ impl FlushQueue {
         let ended = self.last_ended.filter(|(_, ended)| now < ended + crate::SECOND / 4);
         let spans = ended.into_iter().chain(self.in_flight.front().map(|oldest| (oldest.started, now)));
         spans.map(|(started, ended)| ended.saturating_sub(started).max(1)).max().unwrap_or(0)
+    }
+
+    pub fn was_congested_lately(&self, now: Micros) -> bool {
+        self.congestion.is_recent(now)
     }
 
     /// The earliest that another flush may start.
@@ -205,6 +211,9 @@ impl FlushQueue {
             self.last_ended = Some((started, now));
             self.pacer.note_ended(now.saturating_sub(started), began_alone);
         }
+        if self.pacer.is_congested() {
+            self.congestion.note(now);
+        }
         waiting
     }
 }
@@ -240,6 +249,24 @@ mod tests {
     #[test]
     fn records_wait_little_more_than_one_flush_on_a_slow_disk_whose_writes_overlap() {
         assert!(mean_wait_and_flushes(SECOND, |start| start + 8 * MILLISECOND).0 < 8_300);
+    }
+
+    #[test]
+    fn a_disk_counts_as_congested_only_for_a_while_after_a_queue_has_stood() {
+        let after_flushes_of = |later_ones: Micros| {
+            let mut queue = FlushQueue::new(0, 1, &Settings::default());
+            for now in (0..SECOND).step_by(STEP as usize) {
+                let takes = |it: &InFlight| if it.began_alone { 8 * MILLISECOND } else { later_ones };
+                while queue.in_flight.front().is_some_and(|it| it.started + takes(it) <= now) {
+                    queue.ended(queue.ended_below(), now);
+                }
+                (queue.waiting, queue.is_urgent) = (vec![1], true);
+                queue.start_if_due(now);
+            }
+            [SECOND, 3 * SECOND / 2, 3 * SECOND].map(|now| queue.was_congested_lately(now))
+        };
+        assert_eq!(after_flushes_of(8_300), [false; 3]);
+        assert_eq!(after_flushes_of(11_000), [true, true, false]);
     }
 
     #[test]

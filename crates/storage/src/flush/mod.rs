@@ -33,26 +33,27 @@ use std::{
 use recycler::Recycler;
 use ring::Ring;
 use segments::{SEGMENT_BYTES, SegmentFolder};
-use tail::Tail;
+use tail::{Encoding, Tail};
 use tidewater_protocol::{Input, Recovered};
 use writers::{Job, Writers};
 
 use crate::{
     DiskError, Wake,
     folder::DataFolder,
-    log::{Geometry, LARGEST_BLOCK_BYTES, Log},
+    log::{Body, Geometry, LARGEST_BLOCK_BYTES, Log},
     slow_syncs::SyncDelay,
 };
 
 /// Memory has no blocks that a crash could tear, and padding would only take more of it.
 const BLOCK_BYTES_IN_MEMORY: usize = 64;
-/// Up to this size, compressing and copying a flush costs less than waking a thread to do it. Larger ones come from a
-/// busy node, whose main thread has no time for them.
-const MOST_BYTES_ON_THE_HOSTS_THREAD: usize = 16 << 10;
+/// Up to these sizes, the host's own thread compresses a flush, or only copies it, sooner than it could wake another to do it.
+const MOST_BYTES_COMPRESSED_BY_THE_HOST: usize = 16 << 10;
+const MOST_BYTES_COPIED_BY_THE_HOST: usize = 256 << 10;
 
 const PANICKED: &str = "a log thread panicked";
 
 pub struct Flusher {
+    pub compresses: bool,
     tail: Arc<Tail>,
     delay: Arc<SyncDelay>,
     ring: Option<Ring>,
@@ -95,6 +96,7 @@ impl Flusher {
         let recycler = Arc::new(Recycler::new(files, log.segment())?);
         let tail = Arc::new(Tail::new(log, recycler.clone()));
         let flusher = Flusher {
+            compresses: true,
             ring: None,
             writers: Writers::new(tail.clone(), recycler.clone(), delay.clone(), reporter.clone()),
             recycler_thread: Some(recycler.clone().spawn(delay.clone(), reporter)?),
@@ -116,12 +118,15 @@ impl Flusher {
     }
 
     pub fn flush(&mut self, number: u64, bytes: Vec<u8>) {
-        let is_small = bytes.len() <= MOST_BYTES_ON_THE_HOSTS_THREAD;
-        let ring = self.ring.as_mut().filter(|_| is_small);
-        let job = match ring.and_then(|ring| Some((ring, self.tail.try_append(number, &bytes)?))) {
+        let (encoding, most_bytes): (Encoding, _) = match self.compresses {
+            true => (Body::of, MOST_BYTES_COMPRESSED_BY_THE_HOST),
+            false => (Body::plain, MOST_BYTES_COPIED_BY_THE_HOST),
+        };
+        let ring = self.ring.as_mut().filter(|_| bytes.len() <= most_bytes);
+        let job = match ring.and_then(|ring| Some((ring, self.tail.try_append(number, &bytes, encoding)?))) {
             Some((ring, (write, Some(file)))) => ring.submit(file, write, self.delay.length()).err().map(Job::Placed),
             Some((_, (write, None))) => Some(Job::Placed(write)),
-            None => Some(Job::Raw { number, bytes }),
+            None => Some(Job::Raw { number, bytes, encoding }),
         };
         job.into_iter().for_each(|job| self.writers.submit(job));
     }

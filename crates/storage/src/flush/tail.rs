@@ -24,19 +24,22 @@ pub struct Tail {
 /// A flush with its place, and its segment's file if that is open for the ring.
 pub type Placed = (LogWrite, Option<Arc<File>>);
 
+/// [`Body::of`] or [`Body::plain`].
+pub type Encoding = fn(&[u8]) -> Body;
+
 impl Tail {
     pub fn new(log: Log, recycler: Arc<Recycler>) -> Tail {
         Tail { log: Mutex::new(log), appended: Condvar::new(), recycler, written_bytes: AtomicU64::new(0) }
     }
 
     /// For the newest flush, which no other waits for. `None` if an earlier one has no place yet.
-    pub fn try_append(&self, number: u64, bytes: &[u8]) -> Option<Placed> {
+    pub fn try_append(&self, number: u64, bytes: &[u8], encoding: Encoding) -> Option<Placed> {
         let mut log = locked(&self.log);
-        (log.next_flush() == number).then(|| self.place(log.append(number, bytes)))
+        (log.next_flush() == number).then(|| self.place(log.append_body(number, &encoding(bytes))))
     }
 
-    pub fn append_in_turn(&self, number: u64, bytes: &[u8]) -> LogWrite {
-        let body = Body::of(bytes);
+    pub fn append_in_turn(&self, number: u64, bytes: &[u8], encoding: Encoding) -> LogWrite {
+        let body = encoding(bytes);
         let mut log = self.appended.wait_while(locked(&self.log), |log| log.next_flush() < number).expect(PANICKED);
         let (write, _) = self.place(log.append_body(number, &body));
         drop(log);

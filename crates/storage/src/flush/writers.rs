@@ -11,17 +11,22 @@ use std::{
     thread::{self, JoinHandle},
 };
 
-use super::{PANICKED, Reporter, locked, recycler::Recycler, tail::Tail};
+use super::{
+    PANICKED, Reporter, locked,
+    recycler::Recycler,
+    tail::{Encoding, Tail},
+};
 use crate::{log::LogWrite, slow_syncs::SyncDelay, system::sharpen_thread_timers};
 
 /// The greatest flush depth that a cluster may have.
 const MOST_THREADS: usize = 1_024;
 
 pub enum Job {
-    /// It is still to be compressed, and given its place.
+    /// It is still to be encoded, and given its place.
     Raw {
         number: u64,
         bytes: Vec<u8>,
+        encoding: Encoding,
     },
     Placed(LogWrite),
 }
@@ -88,7 +93,7 @@ impl Shared {
         let mut open = None;
         while let Some(job) = self.next() {
             let write = match job {
-                Job::Raw { number, bytes } => self.tail.append_in_turn(number, &bytes),
+                Job::Raw { number, bytes, encoding } => self.tail.append_in_turn(number, &bytes, encoding),
                 Job::Placed(write) => write,
             };
             let outcome = self.write(&write, &mut open);

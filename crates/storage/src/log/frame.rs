@@ -103,8 +103,12 @@ impl Body<'_> {
         let compressed = is_worth_trying.then(|| lz4_flex::block::compress_prepend_size(flush));
         match compressed.filter(|compressed| compressed.len() < flush.len()) {
             Some(compressed) => Body { bytes: compressed.into(), is_compressed: true },
-            None => Body { bytes: flush.into(), is_compressed: false },
+            None => Body::plain(flush),
         }
+    }
+
+    pub fn plain(flush: &[u8]) -> Body<'_> {
+        Body { bytes: flush.into(), is_compressed: false }
     }
 }
 

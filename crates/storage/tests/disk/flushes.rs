@@ -42,6 +42,24 @@ fn overlapping_flushes_of_all_sizes_come_back_in_order() {
 }
 
 #[test]
+fn flushes_come_back_whether_or_not_each_was_compressed() {
+    let folder = tempdir().unwrap();
+    let written: Vec<Vec<u8>> =
+        (0..6).map(|number| vec![number as u8; [10_000, 100_000, 400_000][number / 2]]).collect();
+    let mut host = Host::start(folder.path());
+    for (number, bytes) in (0..).zip(&written) {
+        let compresses = number % 2 == 0;
+        host.disk.set_compression(compresses);
+        host.disk.flush(number, bytes.clone());
+        host.wait_for_flush(number);
+        assert_eq!(host.disk.take_written_bytes() < bytes.len() as u64, compresses);
+    }
+    drop(host);
+
+    assert!(Host::start(folder.path()).recovered.flushes.iter().map(|(_, bytes)| bytes).eq(&written));
+}
+
+#[test]
 fn a_flush_ends_no_sooner_than_its_delay() {
     let folder = tempdir().unwrap();
     let flush_delay = Duration::from_millis(50);

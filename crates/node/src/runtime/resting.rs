@@ -3,13 +3,16 @@
 //! Waking a thread costs its waker more than handling a message does. The kernel may also wake it onto a core that is in
 //! use, where it waits for a whole time slice with cold caches.
 
-use std::{io, thread, time::Duration};
+use std::{hint, io, thread, time::Duration};
 
 use tidewater_protocol::Micros;
 
 use crate::runtime::clock::Clock;
 
 const SPIN: Micros = 300;
+/// A loop of system calls would slow the thread that shares this core's hardware.
+const YIELD_INTERVAL: Micros = 50;
+const PAUSES_BETWEEN_LOOKS: usize = 30;
 /// A longer turn or rest counts as this long, so that one stall or lull is soon forgotten.
 const LONGEST_SAMPLE: Micros = 4_000;
 const SAMPLES_AVERAGED: f32 = 64.0;
@@ -39,9 +42,14 @@ impl Rests {
         let began = clock.now();
         let (spin_until, mut now, mut is_roused) =
             (if self.is_busy() { due.min(began + SPIN) } else { 0 }, began, false);
+        let mut next_yield = began;
         while !is_roused && now < spin_until {
-            // A thread that was woken onto this core has real work.
-            thread::yield_now();
+            if now >= next_yield {
+                // A thread that was woken onto this core has real work.
+                thread::yield_now();
+                next_yield = now + YIELD_INTERVAL;
+            }
+            (0..PAUSES_BETWEEN_LOOKS).for_each(|_| hint::spin_loop());
             is_roused = wait(Duration::ZERO)?;
             now = clock.now();
         }

@@ -59,7 +59,7 @@ impl Default for Settings {
             suspend_after: 5 * SECOND,
             replace_after: 30 * SECOND,
             checkpoint_interval: 5 * SECOND,
-            checkpoint_rows: 40_000,
+            checkpoint_rows: 16_000,
             retained_log_bytes: 128 << 20,
             chunk_bytes: 512 << 10,
             live_runs: 50_000,

@@ -1,7 +1,7 @@
 //! Merging runs of like size, so that a row is rewritten only a few times and a read asks only a few filters.
 
 use std::{
-    io,
+    io, iter,
     ops::Range,
     sync::{
         Arc,
@@ -11,7 +11,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use parking_lot::FairMutex;
+use parking_lot::{FairMutex, FairMutexGuard};
 
 use super::{
     overlay::Overlay,
@@ -37,6 +37,12 @@ const RUNS_BEFORE_HURRYING: usize = FAN_IN * 3 / 2;
 
 /// Merges take turns on two cores. Shards fill their tiers at much the same time, and would take every core at once.
 static TURNS: [FairMutex<()>; 2] = [const { FairMutex::new(()) }; 2];
+
+/// A merge holds megabytes of buffers, and leaves every read more filters to ask until it ends. So only two small merges and
+/// two large ones are under way at a time, besides any that are in a hurry.
+static PERMITS: [[FairMutex<()>; 2]; 2] = [const { [const { FairMutex::new(()) }; 2] }; 2];
+const LARGE_MERGE_BYTES: u64 = 128 << 20;
+const LOOK_AT_FLAGS_EVERY: Duration = Duration::from_millis(50);
 
 /// The newest tier that is full, given the runs' sizes, oldest first.
 ///
@@ -69,6 +75,14 @@ struct Flags {
     has_ended: AtomicBool,
 }
 
+impl Flags {
+    /// `None` if the merge can wait no longer.
+    fn wait_for<'a>(&self, permit: &'a FairMutex<()>) -> Option<FairMutexGuard<'a, ()>> {
+        let may_wait = |_: &()| !self.is_cancelled.load(Ordering::Relaxed) && !self.is_hurried.load(Ordering::Relaxed);
+        iter::repeat(()).take_while(may_wait).find_map(|()| permit.try_lock_for(LOOK_AT_FLAGS_EVERY))
+    }
+}
+
 impl Merge {
     pub fn start(
         folder: Arc<TableFolder>,
@@ -77,13 +91,16 @@ impl Merge {
         on_end: impl FnOnce() + Send + 'static,
     ) -> io::Result<Merge> {
         let (older, runs) = (runs[..inputs.start].to_vec(), runs[inputs.clone()].to_vec());
-        let turns = &TURNS[usize::from(folder.shard.0) % TURNS.len()];
+        let core = usize::from(folder.shard.0) % TURNS.len();
+        let is_large = runs.iter().map(|run| run.entry_bytes()).sum::<u64>() >= LARGE_MERGE_BYTES;
+        let (turns, permit) = (&TURNS[core], &PERMITS[core][usize::from(is_large)]);
         let flags = Arc::new(Flags::default());
         let shared = flags.clone();
         let delay = crate::slow_syncs::SyncDelay::of_this_thread();
         let thread = thread::Builder::new().name("store-merge".into()).spawn(move || {
             delay.apply_to_this_thread();
             lower_thread_priority(PRIORITY_STEPS);
+            let _permit = shared.wait_for(permit);
             let merged = merge(&runs, RunWriter::new(folder, Purpose::Lasting, older), turns, &shared);
             shared.has_ended.store(true, Ordering::Release);
             on_end();

@@ -32,7 +32,8 @@ impl KeyHash {
     }
 
     pub fn may_be_in(self, line: &[u8; LINE_BYTES]) -> bool {
-        self.marks().all(|(byte, mask)| line[byte] & mask != 0)
+        // With no branch for each bit, the processor goes on to the next run's filter while it waits for this line.
+        self.marks().fold(0, |unset, (byte, mask)| unset | (!line[byte] & mask)) == 0
     }
 
     fn marks(self) -> impl Iterator<Item = (usize, u8)> {

@@ -21,10 +21,9 @@ const SWEEP_BYTES: usize = 256 << 10;
 const QUESTION_INTERVAL: Micros = 15 * MILLISECOND;
 
 /// Young actions are left for later: most runs are then over before their steps settle, and those steps need never be
-/// remembered. On a node with no time to spare runs take longer, and that saving matters most.
+/// remembered.
 pub(super) fn ripe_age(env: &Environment) -> Micros {
-    let queueing = if env.is_busy() { 250 * MILLISECOND } else { 20 * MILLISECOND };
-    2 * env.settings.flush + queueing
+    2 * env.settings.flush + 20 * MILLISECOND
 }
 
 #[derive(Default)]

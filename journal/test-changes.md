@@ -1255,3 +1255,9 @@ TypeScript's `a schema describes itself if it can` took `z.bigint()` as its sche
 | test | change | why |
 |---|---|---|
 | `python_and_typescript_workers_give_every_answer_…` | It wants at least two workers for each service, and no longer exactly two | That is what the contract says. On a large host the Python workflow now has three |
+
+## Batching Raft's messages
+
+| test | change | why |
+|---|---|---|
+| `a_run_whose_guards_panic_as_they_are_dropped_outlives_its_leader_and_can_be_killed` | It waits for the run's first result before it lets 0.1 s pass and kills the run. The assertions are as they were. | It starts its run while the cluster is being founded. Batches moved the dice, so the home led 0.7 ms before `stock` did, and the first step was dropped. A kill with a step under way rightly answers `Done`. The branches' guards did not exist yet either. |

@@ -41,6 +41,7 @@ impl Message {
                 ReplicaMessage::CatchUp(_) | ReplicaMessage::Chunk(_) => Class::Log,
                 _ => Class::Urgent,
             },
+            Message::RaftBatch(batch) if batch.has_entries => Class::Log,
             Message::Parcel(parcel) => parcel.class(),
             _ => Class::Urgent,
         }

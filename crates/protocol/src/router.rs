@@ -99,6 +99,11 @@ impl Router {
             Message::Gossip(_) | Message::Inspect { .. } => {
                 return self.threads().for_each(|thread| deliver(thread, message.clone()));
             }
+            Message::RaftBatch(batch) => {
+                let threads = batch.parts().fold(0, |threads, part| threads | self.thread_of(part.shard).bit());
+                let concerned = self.threads().filter(|thread| threads & thread.bit() != 0);
+                return concerned.for_each(|thread| deliver(thread, message.clone()));
+            }
             Message::Durable(notices) => return self.divide(notices, deliver),
         };
         deliver(thread, message);

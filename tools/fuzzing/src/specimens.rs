@@ -115,7 +115,16 @@ impl TinyCluster {
             thread.poll(now, &mut outputs).expect("the node goes on");
             let is_ending = |it: &&Output| matches!(it, Output::Respond { response: Response::Ended { .. }, .. });
             self.ended_workflows += outputs.iter().filter(is_ending).count();
-            self.inputs.extend(outputs.drain(..).filter_map(|output| self.specimens.carry_out(id, output)));
+            for output in outputs.drain(..) {
+                // The tests that forge entries look for them one by one.
+                if let Output::Send { to, message: Message::RaftBatch(batch) } = output {
+                    let parts = batch.messages().map(|message| Output::Send { to, message });
+                    self.inputs.extend(parts.filter_map(|part| self.specimens.carry_out(id, part)));
+                    self.specimens.messages.push(Message::RaftBatch(batch));
+                } else {
+                    self.inputs.extend(self.specimens.carry_out(id, output));
+                }
+            }
         }
     }
 }

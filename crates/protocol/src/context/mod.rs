@@ -28,7 +28,7 @@ pub use self::{
 pub use crate::store_reader::StoreReader;
 use crate::{
     Event, Message, Micros, NodeId, Output, Point, Response, SECOND, ShardId, Slot, Trace,
-    message::{ClientId, HeardWatermarks, Hop, LeaderMessage, Notice, ReplicaMessage},
+    message::{BatchPart, ClientId, HeardWatermarks, Hop, LeaderMessage, Notice, ReplicaMessage},
     shard::{LargeEndings, ResultBytes},
     speculation::{Fate, Fates, Tag},
     state_machine::ApplyContext,
@@ -119,6 +119,12 @@ impl Context {
 
     pub fn send_to_replica(&mut self, to: NodeId, shard: ShardId, message: ReplicaMessage) {
         self.send(to, Message::ForReplica { shard, message });
+    }
+
+    pub(crate) fn send_in_batch(&mut self, to: NodeId, part: BatchPart) {
+        if !self.store.has_failed() {
+            self.outbox.send_in_batch(to, part, &self.fates, &self.env);
+        }
     }
 
     pub fn gossip_to(&mut self, to: NodeId) {

@@ -2,8 +2,14 @@
 
 use std::collections::VecDeque;
 
+use bytes::Bytes;
+
 use super::Environment;
-use crate::{Input, Layout, Message, Micros, NodeId, Output, message::Notice, speculation::Fates};
+use crate::{
+    Input, Layout, Message, Micros, NodeId, Output, codec,
+    message::{BatchPart, Notice, RaftBatch},
+    speculation::Fates,
+};
 
 #[derive(Clone, Copy, Default)]
 struct Peer {
@@ -16,6 +22,30 @@ struct Peer {
     heard: Micros,
 }
 
+/// A [`RaftBatch`] that is being filled.
+struct OpenBatch {
+    to: NodeId,
+    has_entries: bool,
+    may_wait: bool,
+    parts: Vec<u8>,
+}
+
+/// A link lets nothing pass a message that it has begun, so a batch ends at about this size.
+const FULL_BATCH_BYTES: usize = 32 << 10;
+
+impl OpenBatch {
+    fn close(&mut self) -> Option<Output> {
+        let parts = match self.parts.len() {
+            0 => return None,
+            FULL_BATCH_BYTES.. => std::mem::take(&mut self.parts).into(),
+            _ => Bytes::copy_from_slice(&self.parts),
+        };
+        self.parts.clear();
+        let (has_entries, may_wait) = (self.has_entries, std::mem::replace(&mut self.may_wait, true));
+        Some(Output::Send { to: self.to, message: Message::RaftBatch(RaftBatch { has_entries, may_wait, parts }) })
+    }
+}
+
 #[derive(Default)]
 pub struct Outbox {
     outputs: Vec<Output>,
@@ -23,6 +53,8 @@ pub struct Outbox {
     loopback: VecDeque<Message>,
     /// Those of this turn, which leave in one message for each node.
     notices: Vec<(NodeId, Notice)>,
+    /// They are empty between turns, and kept for their capacity.
+    batches: Vec<OpenBatch>,
     peers: Vec<Peer>,
 }
 
@@ -43,6 +75,10 @@ impl Outbox {
     pub fn send(&mut self, to: NodeId, message: Message, fates: &Fates, env: &Environment) {
         if to != env.id {
             self.gossip_to(to, fates, env);
+            // Raft would survive their being overtaken, but would send them again.
+            if matches!(message, Message::ForReplica { .. }) {
+                self.outputs.extend(self.batches.iter_mut().filter(|it| it.to == to).filter_map(OpenBatch::close));
+            }
             return self.emit(Output::Send { to, message });
         }
         env.router.route(message, |thread, message| {
@@ -53,6 +89,21 @@ impl Outbox {
                 self.emit(Output::Local { thread, input: Input::Message { from: to, message } });
             }
         });
+    }
+
+    /// For another node.
+    pub fn send_in_batch(&mut self, to: NodeId, part: BatchPart, fates: &Fates, env: &Environment) {
+        self.gossip_to(to, fates, env);
+        let has_entries = part.entry.is_some();
+        let batch = match self.batches.iter().position(|it| (it.to, it.has_entries) == (to, has_entries)) {
+            Some(place) => &mut self.batches[place],
+            None => self.batches.push_mut(OpenBatch { to, has_entries, may_wait: true, parts: vec![] }),
+        };
+        codec::append(&part, &mut batch.parts);
+        batch.may_wait &= part.may_wait;
+        if batch.parts.len() >= FULL_BATCH_BYTES {
+            self.outputs.extend(batch.close());
+        }
     }
 
     pub fn gossip_to(&mut self, to: NodeId, fates: &Fates, env: &Environment) {
@@ -90,6 +141,7 @@ impl Outbox {
 
     pub fn drain_into(&mut self, outputs: &mut Vec<Output>) {
         outputs.append(&mut self.outputs);
+        outputs.extend(self.batches.iter_mut().filter_map(OpenBatch::close));
     }
 
     pub fn heard_from(&mut self, peer: NodeId, now: Micros) {

@@ -192,7 +192,8 @@ impl Detours {
 /// That is true of Raft alone. A recovery election needs every voter, and the coordinator's answer. And four
 /// voters may need a relay for their votes, which they then send as ballots. So may a pair, to commit a third voter's return.
 fn may_go_round(message: &Message) -> bool {
-    let is_raft = matches!(message, Message::ForReplica { message: ReplicaMessage::Raft(_), .. });
+    let is_raft =
+        matches!(message, Message::RaftBatch(_) | Message::ForReplica { message: ReplicaMessage::Raft(_), .. });
     !is_raft && !matches!(message, Message::Ping(_) | Message::Pong(_) | Message::Parcel(_))
 }
 

@@ -2,6 +2,7 @@
 
 mod coordinator;
 mod raft;
+mod raft_batch;
 mod replica;
 mod replica_status;
 mod testimony;
@@ -14,12 +15,17 @@ use smallvec::SmallVec;
 pub use self::{
     coordinator::{Bookmark, Order, Registration, Status, StatusReply},
     raft::{RaftKind, RaftMessage},
+    raft_batch::RaftBatch,
     replica::{CatchUp, Chunk, Contents, Grant, InitOrder, OverrideOrder, RecoveryElection, ReplicaMessage, Report},
     replica_status::{Holdings, ReplicaStatus},
     testimony::{IntentId, Testimony},
     watermark::LowWatermark,
 };
-pub(crate) use self::{replica::End, watermark::HeardWatermarks};
+pub(crate) use self::{
+    raft_batch::{BatchPart, BatchedEntry},
+    replica::End,
+    watermark::HeardWatermarks,
+};
 use crate::{
     Failure, HandlerId, Layout, Micros, NodeId, Point, Response, RunId, ShardId, ShardRequest, Slot, StepId, ThreadId,
     backup::{Ancestors, Doubt, Terms},
@@ -100,6 +106,7 @@ pub enum Message {
     },
     /// For a node's [`Detours`](crate::Detours), and not for its threads.
     Parcel(Box<Parcel>),
+    RaftBatch(RaftBatch),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -357,6 +364,7 @@ impl Message {
     pub fn may_wait(&self) -> bool {
         match self {
             Message::ForReplica { message: ReplicaMessage::Raft(message), .. } => message.may_wait,
+            Message::RaftBatch(batch) => batch.may_wait,
             Message::PullNotices { .. } => true,
             Message::Parcel(parcel) => parcel.may_wait,
             _ => false,
@@ -391,6 +399,8 @@ impl Message {
             Message::Gossip(gossip) => gossip.iter().all(|descriptor| descriptor.fits(layout)),
             Message::Locate(sought) => shard(sought),
             Message::Parcel(_) => false,
+            // Each part is checked as it is taken out.
+            Message::RaftBatch(_) => true,
             Message::Inspected { replicas, .. } => replicas.iter().all(|replica| replica.fits(layout)),
             Message::StatusReply(reply) => reply.descriptors.iter().all(|descriptor| descriptor.fits(layout)),
             Message::Response { .. }

@@ -51,7 +51,7 @@ impl RaftMessage {
         matches!(self.kind, RaftKind::Append | RaftKind::Heartbeat)
     }
 
-    pub(super) fn fits(&self, layout: &Layout) -> bool {
+    pub(crate) fn fits(&self, layout: &Layout) -> bool {
         (1..EntryId::LIMIT).contains(&self.term)
             && self.commit.is_plausible()
             && self.rejection.is_none_or(|hint| hint < EntryId::LIMIT)

@@ -6,7 +6,7 @@ use crate::{
     context::Context,
     coordinator::Coordinator,
     log::EntryId,
-    message::{LeaderMessage, Notice, ReplicaMessage},
+    message::{LeaderMessage, Notice, RaftBatch, RaftKind, ReplicaMessage},
     replication::{CommitProbe, RecoveredLog, Replica},
     shard::Leader,
 };
@@ -20,6 +20,7 @@ impl ShardThread {
                 self.receive_for_replica(from, shard, message);
                 self.spread_cuts();
             }
+            Message::RaftBatch(batch) => self.receive_batch(from, &batch),
             Message::Durable(notices) => notices.into_iter().for_each(|it| context.fates.learn_durable(it.point)),
             Message::PullNotices { asker, shards, .. } => {
                 let points = shards.into_iter().filter_map(|shard| context.fates.frontier(shard));
@@ -105,6 +106,22 @@ impl ShardThread {
         }
     }
 
+    /// Each thread that has any of its shards is given the whole batch.
+    fn receive_batch(&mut self, from: NodeId, batch: &RaftBatch) {
+        for part in batch.parts() {
+            let context = &self.context;
+            if context.layout.has_shard(part.shard)
+                && context.is_here(context.id, part.shard)
+                && let message = part.message()
+                && message.fits(&context.layout)
+            {
+                self.receive_for_replica(from, part.shard, ReplicaMessage::Raft(message));
+                self.spread_cuts();
+                self.drop_damaged_replicas();
+            }
+        }
+    }
+
     /// A node learns that it has been given a replica from the others' messages alone.
     fn receive_for_replica(&mut self, from: NodeId, shard: ShardId, message: ReplicaMessage) {
         let context = &mut self.context;
@@ -112,7 +129,15 @@ impl ShardThread {
             let replica = Replica::new(shard, None, RecoveredLog::default(), context).expect("it starts empty");
             self.replicas.insert(shard, replica);
         }
-        if let Some(replica) = self.replicas.get_mut(shard) {
+        if matches!(&message, ReplicaMessage::Raft(it) if matches!(it.kind, RaftKind::Append | RaftKind::AppendResponse))
+        {
+            self.replicas.replicate(shard, |replica| {
+                replica.receive(from, message, context);
+                if replica.follows() == Some(from) && !context.store.has_failed() {
+                    replica.write_and_send(&mut self.log, context);
+                }
+            });
+        } else if let Some(replica) = self.replicas.get_mut(shard) {
             replica.receive(from, message, context);
         }
     }

@@ -26,6 +26,7 @@ struct Slot {
     is_leading: bool,
     is_sealing: bool,
     has_chores: bool,
+    has_waiters: bool,
 }
 
 #[derive(Default)]
@@ -38,6 +39,8 @@ pub struct Replicas {
     leaders: Vec<ShardId>,
     /// Leaders for whose open entry someone waits.
     sealing: Vec<ShardId>,
+    /// Leaders at whose barrier someone waits. Most services never wait.
+    waiting: Vec<ShardId>,
     /// Those with work for a spare turn, in the order in which they get one.
     chores: VecDeque<ShardId>,
     next_slice: usize,
@@ -52,8 +55,8 @@ impl Replicas {
     pub fn insert(&mut self, shard: ShardId, replica: Replica) {
         let index = usize::from(shard.0);
         self.slots.resize_with(self.slots.len().max(index + 1), || None);
-        let (needed_flush, is_active, is_leading, is_sealing, has_chores) = Default::default();
-        let slot = Slot { replica, needed_flush, is_active, is_leading, is_sealing, has_chores };
+        let (needed_flush, is_active, is_leading, is_sealing, has_chores, has_waiters) = Default::default();
+        let slot = Slot { replica, needed_flush, is_active, is_leading, is_sealing, has_chores, has_waiters };
         self.slots[index] = Some(Box::new(slot));
         self.held.push(shard);
         self.get_mut(shard);
@@ -81,6 +84,17 @@ impl Replicas {
         Some(&mut slot.replica)
     }
 
+    /// For an append, a flush or an acknowledgement. Of the seven that an entry has, only the one that commits it is
+    /// followed up.
+    pub fn replicate(&mut self, shard: ShardId, work: impl FnOnce(&mut Replica)) {
+        self.pulse.stir();
+        if let Some(Some(slot)) = self.slots.get_mut(usize::from(shard.0))
+            && slot.replica.is_stirred_by(work)
+        {
+            self.get_mut(shard);
+        }
+    }
+
     pub fn for_each(&mut self, mut work: impl FnMut(&mut Replica)) {
         (0..self.held.len()).for_each(|place| self.get_mut(self.held[place]).into_iter().for_each(&mut work));
     }
@@ -91,6 +105,34 @@ impl Replicas {
             let shard = self.leaders[place];
             if slot(&mut self.slots, shard).replica.with_leader(context, &mut work) == Some(true) {
                 self.get_mut(shard);
+            }
+        }
+    }
+
+    /// Shows the barriers which shards have more that is known durable.
+    pub fn learn_durable(&mut self, context: &mut Context) {
+        self.note_waiters();
+        let mut waiting = std::mem::take(&mut self.waiting);
+        waiting.retain(|&shard| {
+            let learn =
+                |leader: &mut Leader, context: &mut Context| leader.learn_durable(&context.fates.advanced, context);
+            if slot(&mut self.slots, shard).replica.with_leader(context, learn) == Some(true) {
+                self.get_mut(shard);
+            }
+            let slot = slot(&mut self.slots, shard);
+            slot.has_waiters = slot.replica.leader().is_some_and(|leader| leader.has_waiters());
+            slot.has_waiters
+        });
+        self.waiting = waiting;
+    }
+
+    /// Only an active leader can have begun to wait.
+    fn note_waiters(&mut self) {
+        for &shard in &self.active {
+            let slot = slot(&mut self.slots, shard);
+            if !slot.has_waiters && slot.replica.leader().is_some_and(|leader| leader.has_waiters()) {
+                slot.has_waiters = true;
+                self.waiting.push(shard);
             }
         }
     }
@@ -173,6 +215,7 @@ impl Replicas {
     /// Ends a turn, and says when the next is due.
     pub fn deadline(&mut self) -> Micros {
         (0..self.active.len()).for_each(|place| self.note_chores(self.active[place]));
+        self.note_waiters();
         let mut earliest = if self.chores.is_empty() { Micros::MAX } else { 0 };
         self.active.retain(|&shard| {
             let slot = slot(&mut self.slots, shard);

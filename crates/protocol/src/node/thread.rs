@@ -89,7 +89,7 @@ impl ShardThread {
             Input::Request { ticket, request } => self.take_request(ticket, request),
             Input::Flushed { number } => {
                 while let Some(shard) = self.log.take_flushed(number) {
-                    self.replicas.get_mut(shard).into_iter().for_each(|replica| replica.flushed(number, context));
+                    self.replicas.replicate(shard, |replica| replica.flushed(number, context));
                 }
                 // It may have been waiting for room in the queue.
                 self.next_seal = self.next_seal.map(|due| due.min(self.log.queue().next_seal(context.now)));
@@ -205,8 +205,7 @@ impl ShardThread {
             self.spread_cuts();
             let context = &mut self.context;
             if !context.fates.advanced.is_empty() {
-                self.replicas
-                    .for_each_leader(context, |leader, context| leader.learn_durable(&context.fates.advanced, context));
+                self.replicas.learn_durable(context);
                 context.fates.advanced.clear();
             }
             let resumed = self.replicas.resume(context);

@@ -2,6 +2,7 @@
 
 use super::{
     Replica,
+    consensus::Acknowledgement,
     membership::{self, Step},
     proposer::Proposer,
     recovery::Next,
@@ -10,7 +11,9 @@ use crate::{
     Incarnation, Message, NodeId, ShardId,
     context::Context,
     log::{EntryId, Members},
-    message::{Chunk, IntentId, LeaderMessage, Order, RaftKind, RaftMessage, Registration, ReplicaMessage, Report},
+    message::{
+        BatchPart, Chunk, IntentId, LeaderMessage, Order, RaftKind, RaftMessage, Registration, ReplicaMessage, Report,
+    },
 };
 
 impl Replica {
@@ -97,6 +100,21 @@ impl Replica {
             return;
         }
         context.send_to_replica(to, self.shard, self.vote_relay.wrap_if_needed(to, message, context));
+    }
+
+    pub(super) fn acknowledge(&mut self, acknowledgement: Acknowledgement, context: &mut Context) {
+        let Acknowledgement { leader, term, index, may_wait } = acknowledgement;
+        let part = BatchPart { shard: self.shard, id: EntryId { term, index }, may_wait, entry: None };
+        if self.recovery.acknowledgements().let_go((leader, self.shard), &part.message(), &self.consensus, context) {
+            self.send_in_batch(leader, part, context);
+        }
+    }
+
+    pub(super) fn send_in_batch(&self, to: NodeId, part: BatchPart, context: &mut Context) {
+        match self.vote_relay.relays_all_to(to) {
+            true => context.send_to_replica(to, self.shard, ReplicaMessage::Ballot(part.message())),
+            false => context.send_in_batch(to, part),
+        }
     }
 
     fn take_report(&mut self, from: NodeId, report: Report, context: &mut Context) {

@@ -246,6 +246,19 @@ impl Replica {
         if self.is_leading() {
             self.checkpoint_if_due(context);
         }
+        self.write_and_send(flushes, context);
+        self.follow_consensus(context);
+        self.apply_committed(context);
+        self.checkpoints.save_once_committed(&self.consensus, context);
+        self.stop_working_if_held_back(context);
+        self.hand_over_once_committed(context);
+    }
+
+    /// The part of [`advance`](Self::advance) that a follower cannot leave for its next tick.
+    pub fn write_and_send(&mut self, flushes: &mut LogWriter, context: &mut Context) {
+        if !self.consensus.has_ready() || self.is_dormant() {
+            return;
+        }
         let known = self.consensus.applicable();
         let (after_flush, members_changed) = self.consensus.take_ready(flushes, &context.layout);
         for index in known + 1..=self.consensus.applicable() {
@@ -256,11 +269,6 @@ impl Replica {
         if members_changed {
             self.members_changed(context);
         }
-        self.follow_consensus(context);
-        self.apply_committed(context);
-        self.checkpoints.save_once_committed(&self.consensus, context);
-        self.stop_working_if_held_back(context);
-        self.hand_over_once_committed(context);
     }
 
     pub fn flushed(&mut self, number: u64, context: &mut Context) {
@@ -269,10 +277,22 @@ impl Replica {
         self.carry_out(after_flush, context);
     }
 
+    /// Says whether `work` has left anything for [`advance`](Self::advance) that cannot wait for the next tick.
+    pub fn is_stirred_by(&mut self, work: impl FnOnce(&mut Replica)) -> bool {
+        let standing = |it: &Replica| it.consensus.is_leader().then(|| it.consensus.commit());
+        let before = standing(self);
+        work(self);
+        standing(self) != before || self.consensus.has_ready()
+    }
+
     fn carry_out(&mut self, after_flush: FollowUps, context: &mut Context) {
         for item in after_flush {
             match item {
-                AfterFlush::Send(to, message) => self.send(to, message, context),
+                AfterFlush::Append { to, index, may_wait } => {
+                    self.send_in_batch(to, self.consensus.append_of(index, may_wait), context)
+                }
+                AfterFlush::Acknowledge(acknowledgement) => self.acknowledge(acknowledgement, context),
+                AfterFlush::Send(to, message) => self.send(to, *message, context),
                 AfterFlush::RegainVote { term } if !self.is_dormant() => {
                     self.recovery.regain_vote(term, &mut self.consensus, context)
                 }
@@ -280,7 +300,7 @@ impl Replica {
                     context.report(Event::Trusted { shard: self.shard })
                 }
                 AfterFlush::RegainVote { .. } | AfterFlush::TellOfVote => {}
-                AfterFlush::CountVote(from, vote) => _ = self.consensus.step(from, vote, context.now),
+                AfterFlush::CountVote(from, vote) => _ = self.consensus.step(from, *vote, context.now),
                 AfterFlush::Report => self.recovery.report(&self.consensus, context),
             }
         }

@@ -66,9 +66,13 @@ impl VoteRelay {
         ReplicaMessage::Raft(message)
     }
 
+    pub fn relays_all_to(&self, to: NodeId) -> bool {
+        self.cut_off_partner == Some(to)
+    }
+
     pub fn wrap_if_needed(&self, to: NodeId, message: ReplicaMessage, context: &Context) -> ReplicaMessage {
         let goes_round = |message: &RaftMessage| match message.kind {
-            _ if self.cut_off_partner == Some(to) => true,
+            _ if self.relays_all_to(to) => true,
             RaftKind::PreVote | RaftKind::Vote => context.now < self.asks_until && context.health.is_unreachable(to),
             RaftKind::PreVoteResponse | RaftKind::VoteResponse => self.asker == Some(to),
             _ => false,

@@ -38,8 +38,17 @@ impl Cluster {
     }
 
     pub(super) fn steer(&mut self, from: NodeId, to: NodeId, message: Message) {
+        match &message {
+            // Tests pick the messages to lose one by one.
+            Message::RaftBatch(batch) if batch.messages().any(|part| (self.is_lost)(&part)) => {
+                return batch.messages().for_each(|part| self.steer(from, to, part));
+            }
+            Message::RaftBatch(_) => {}
+            _ if (self.is_lost)(&message) => return,
+            _ => {}
+        }
         let (now, host) = (self.clock(from), &mut self.hosts[usize::from(from.0)]);
-        let Some(process) = host.process.as_mut().filter(|_| !(self.is_lost)(&message)) else { return };
+        let Some(process) = host.process.as_mut() else { return };
         let (hop, message) = process.detours.steer(to, message, &host.layout, now);
         self.send(from, hop, &message);
         self.serve_detours(from);

@@ -12,7 +12,7 @@ mod steady;
 use std::collections::{BTreeMap, VecDeque};
 
 use raft::{ProgressState, RawNode, StateRole};
-pub use ready::{AfterFlush, FollowUps};
+pub use ready::{Acknowledgement, AfterFlush, FollowUps};
 
 use self::{
     election::Timers,
@@ -21,7 +21,7 @@ use self::{
     membership::conf_state,
     pacing::Pacing,
     quiescence::Quiescence,
-    ready::{Acknowledgement, Unflushed},
+    ready::Unflushed,
     steady::PromptFollowers,
 };
 use super::recovered_log::{RecoveredLog, WalIndex};
@@ -244,7 +244,7 @@ impl Consensus {
         }
         // Its own vote counts only once its term is on disk.
         if message.kind == RaftKind::VoteResponse && message.term == self.term() && !self.is_term_flushed() {
-            self.once_flushed(AfterFlush::CountVote(from, message));
+            self.once_flushed(AfterFlush::CountVote(from, Box::new(message)));
             return false;
         }
         let (commit, queued) = (self.commit(), self.raw.raft.msgs.len());

@@ -21,11 +21,20 @@ const PINNED_BY_ENTRIES: u64 = 8 * PINNED_FLUSHES;
 const PINNED_PART_OF_MEMORY: usize = 16;
 
 pub enum AfterFlush {
-    Send(NodeId, ReplicaMessage),
-    RegainVote { term: Incarnation },
+    /// The entry at this index, which fits a batch.
+    Append {
+        to: NodeId,
+        index: u64,
+        may_wait: bool,
+    },
+    Acknowledge(Acknowledgement),
+    Send(NodeId, Box<ReplicaMessage>),
+    RegainVote {
+        term: Incarnation,
+    },
     TellOfVote,
     Report,
-    CountVote(NodeId, RaftMessage),
+    CountVote(NodeId, Box<RaftMessage>),
 }
 
 pub type FollowUps = SmallVec<[AfterFlush; 2]>;
@@ -42,11 +51,6 @@ pub struct Acknowledgement {
 impl Acknowledgement {
     pub fn replacing(self, earlier: Option<Acknowledgement>) -> Acknowledgement {
         Acknowledgement { may_wait: self.may_wait && earlier.is_none_or(|it| it.may_wait), ..self }
-    }
-
-    fn into_send(self) -> AfterFlush {
-        let response = RaftMessage::new(RaftKind::AppendResponse, self.term, EntryId { term: 0, index: self.index });
-        AfterFlush::Send(self.leader, ReplicaMessage::Raft(RaftMessage { may_wait: self.may_wait, ..response }))
     }
 }
 
@@ -68,7 +72,7 @@ impl Consensus {
         let (term, last) = (self.term(), self.last());
         if let Some(leader) = self.other_leader() {
             let index = if last.term == term { last.index } else { self.commit() };
-            self.once_flushed(Acknowledgement { leader, term, index, may_wait: false }.into_send());
+            self.once_flushed(AfterFlush::Acknowledge(Acknowledgement { leader, term, index, may_wait: false }));
         }
     }
 
@@ -104,7 +108,7 @@ impl Consensus {
                 last.after_flush.append(&mut self.deferred);
             }
             None => {
-                now.extend(self.owed.take().map(Acknowledgement::into_send).into_iter().chain(self.deferred.drain(..)))
+                now.extend(self.owed.take().map(AfterFlush::Acknowledge).into_iter().chain(self.deferred.drain(..)))
             }
         }
         (now, self.note_committed(layout))
@@ -126,6 +130,9 @@ impl Consensus {
     }
 
     fn take_messages(&mut self, now: &mut FollowUps) {
+        if self.raw.raft.msgs.is_empty() {
+            return;
+        }
         let is_leader = self.is_leader();
         for (to, mut message) in self.raw.raft.msgs.drain(..).filter_map(from_raft_message) {
             if message.kind == RaftKind::Vote {
@@ -136,7 +143,7 @@ impl Consensus {
                 matches!(message.kind, RaftKind::HeartbeatResponse | RaftKind::PreVote | RaftKind::PreVoteResponse);
             // A candidate saves its term and its log while the voters save theirs, which makes every election a flush shorter.
             let is_free = is_free || message.kind == RaftKind::Vote;
-            let item = AfterFlush::Send(to, ReplicaMessage::Raft(message));
+            let item = AfterFlush::Send(to, Box::new(ReplicaMessage::Raft(message)));
             if is_leader || is_free { now.push(item) } else { self.deferred.push(item) }
         }
     }
@@ -188,7 +195,8 @@ impl Consensus {
         let mut after_flush = FollowUps::new();
         while let Some(done) = self.unflushed.pop_front_if(|unflushed| unflushed.flush <= number) {
             self.raw.raft.on_persist_entries(done.last.index, done.last.term);
-            after_flush.extend(done.owed.map(Acknowledgement::into_send).into_iter().chain(done.after_flush));
+            done.owed.into_iter().for_each(|owed| after_flush.push(AfterFlush::Acknowledge(owed)));
+            done.after_flush.into_iter().for_each(|item| after_flush.push(item));
         }
         after_flush
     }

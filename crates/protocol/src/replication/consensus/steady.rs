@@ -16,7 +16,7 @@ use super::{
 use crate::{
     NodeId,
     log::{Entry, EntryId, Members, Payload},
-    message::{RaftKind, RaftMessage, ReplicaMessage},
+    message::{BatchPart, BatchedEntry, RaftKind, RaftMessage, ReplicaMessage},
 };
 
 /// The followers that are sent each entry at once: as many as make a quorum with the leader. The others' entries, and
@@ -65,6 +65,7 @@ impl Consensus {
         self.prompt.choose_among(&self.members, own);
         // The followers have committed without this leader's disk, so the next commit may need them all too.
         let needs_all = self.flushed_index() < commit;
+        let fits_a_batch = first == last && self.log().holds(EntryId { term, index: first - 1 });
         for follower in self.members.all().filter(|&member| raft_id(member) != own) {
             let Some(progress) = self.raw.raft.mut_prs().get_mut(raft_id(follower)) else { continue };
             if progress.state != ProgressState::Replicate || progress.is_paused() || progress.next_idx != first {
@@ -74,15 +75,28 @@ impl Consensus {
                 continue;
             }
             progress.update_state(last);
-            let log = &self.raw.store().log;
+            let (log, may_wait) = (&self.raw.store().log, !needs_all && !self.prompt.0.contains(&follower));
+            if fits_a_batch {
+                after_flush.push(AfterFlush::Append { to: follower, index: last, may_wait });
+                continue;
+            }
             let append = RaftMessage {
                 entries: log.entries_after(first - 1).cloned().collect(),
                 commit: EntryId { term: 0, index: commit },
-                may_wait: !needs_all && !self.prompt.0.contains(&follower),
+                may_wait,
                 ..RaftMessage::new(RaftKind::Append, term, log.id_at(first - 1).expect("nothing unsaved is trimmed"))
             };
-            after_flush.push(AfterFlush::Send(follower, ReplicaMessage::Raft(append)));
+            after_flush.push(AfterFlush::Send(follower, Box::new(ReplicaMessage::Raft(append))));
         }
+    }
+
+    /// For an [`AfterFlush::Append`].
+    pub fn append_of(&self, index: u64, may_wait: bool) -> BatchPart<'_> {
+        let Entry { id, payload: Payload::Items(items) } = self.log().entry(index) else {
+            unreachable!("the library proposes changes of members")
+        };
+        let entry = Some(BatchedEntry { beyond_commit: index - self.commit(), items });
+        BatchPart { shard: self.shard, id: *id, may_wait, entry }
     }
 
     /// Says whether that dealt with the message.

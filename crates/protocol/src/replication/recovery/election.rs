@@ -201,7 +201,7 @@ impl Recovery {
         for (&voter, voter_boot) in voters.iter().zip(boots) {
             let members = own.members.clone();
             let request = RecoveryElection { boot: self.boot, voter_boot, term, last: own.last, members, skipped };
-            consensus.once_flushed(AfterFlush::Send(voter, ReplicaMessage::RecoveryElection(request)));
+            consensus.once_flushed(AfterFlush::Send(voter, ReplicaMessage::RecoveryElection(request).into()));
         }
         // Replicas that disagree on the members may both stand, and must not keep spoiling each other's recovery
         // elections.
@@ -235,7 +235,7 @@ impl Recovery {
         self.is_empty &= last > consensus.last();
         self.remember_empty_disk(consensus);
         let grant = Grant { candidate_boot, voter_boot, term, last: consensus.last() };
-        consensus.once_flushed(AfterFlush::Send(from, ReplicaMessage::Granted(grant)));
+        consensus.once_flushed(AfterFlush::Send(from, ReplicaMessage::Granted(grant).into()));
     }
 
     pub fn may_vote_for(&self, candidate: NodeId, last: EntryId) -> bool {

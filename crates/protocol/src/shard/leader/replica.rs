@@ -57,6 +57,10 @@ impl Leader {
         self.workflows.ran_out_of_time() || (self.allowance == 0 && self.holds_work())
     }
 
+    pub fn has_waiters(&self) -> bool {
+        self.executor.has_waiters()
+    }
+
     pub fn holds_work(&self) -> bool {
         !self.held.is_empty()
     }

@@ -103,6 +103,8 @@ fn a_run_whose_guards_panic_as_they_are_dropped_outlives_its_leader_and_can_be_k
         ["guard: Drop", "guard: Drop, even while unwinding", "guard in each branch: Drop, even while unwinding"]
     {
         let (mut cluster, _) = order_mined_at(place);
+        // In a new cluster, the first step may reach its shard before that has a leader, and is then sent again.
+        while ORDER.describe(&mut cluster).journal.is_empty() {}
         cluster.run_for(SECOND / 10);
         assert!(matches!(ORDER.order(&mut cluster, RunOrder::Kill), Response::Ended { .. }));
         assert!(failure(&mut cluster).unwrap().is_killed());

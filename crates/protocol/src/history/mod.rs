@@ -1,11 +1,11 @@
 //! What operators can learn of runs: their histories, searches among them, and counts.
 //!
-//! A history is a sequence of [`line`](mod@line)s. Most follow from the run's journal, and its home logs the rest with each action. So a
+//! A history is a sequence of `line`s. Most follow from the run's journal, and its home logs the rest with each action. So a
 //! rollback takes a discarded action's lines with it. When a run's end settles, each replica puts all the lines into the
 //! ending's row, and they then go wherever that goes.
 //!
-//! [`reading`] turns the lines into steps and events. A [`search`] finds runs by their [`labels`] and more, and
-//! [`activity`] is what a leader says of its runs and calls at present.
+//! `reading` turns the lines into steps and events. A `search` finds runs by their `labels` and more, and
+//! `activity` is what a leader says of its runs and calls at present.
 
 mod activity;
 mod labels;

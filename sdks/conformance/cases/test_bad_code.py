@@ -50,6 +50,10 @@ def test_code_that_ends_or_blocks_its_worker_is_named_and_its_neighbour_is_not(a
     deaths = app.run(add(key)) and worker.deaths
     assert [app.run(add(key)) for _ in range(10)] == list(range(2, 12))
     assert worker.deaths == deaths
+    if place == "flows/script":
+        run.order("resume")
+        eventually(lambda: worker.deaths > deaths)
+        run.paused_for("killing")
 
     app.deploy("new")
     assert run.output() == "fixed"

@@ -11,7 +11,7 @@ use std::{io, sync::Arc};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidewater_protocol::{
-    Boot, Detours, Input, Message, Micros, Node, NodeId, Output, Recovered, StoreError, ThreadId, codec,
+    Boot, Class, Detours, Input, Message, Micros, Node, NodeId, Output, Recovered, StoreError, ThreadId, codec,
     message::{LONGEST_WAIT, Verdicts},
 };
 use tidewater_storage::{Disk, DiskError};
@@ -303,6 +303,10 @@ impl<'host> Driver<'host> {
                         if self.is_too_early_for(message, now) {
                             continue;
                         }
+                    } else if let Input::Echo { from, took } = input
+                        && from == sender
+                    {
+                        self.links.lock().note_round_trip(now, from, took);
                     }
                     self.give(now, input);
                 }
@@ -390,11 +394,11 @@ impl<'host> Driver<'host> {
             Output::Send { to, message } => {
                 counters.tag_bytes_sent += message.tag().map_or(0, codec::size) as u64;
                 let (to, message) = self.detours.steer(to, message, &handle.shape().layout, now);
-                let slack = if message.has_slack() { slack_for(self.rests.usual_turn()) } else { 0 };
-                let lull = if message.may_wait() { LONGEST_WAIT } else { slack };
+                let mut links = self.links.lock();
+                let lull = lull_for(&message, links.gap_to(now, to), self.rests.usual_turn());
                 match self.delayed.is_in_use() {
                     true => self.delayed.hold(now, to, message),
-                    false => self.links.lock().send_by(lull, message.class(), to, &Frame::Message(message), counters),
+                    false => links.send_by(lull, message.class(), to, &Frame::Message(message), counters),
                 }
             }
             Output::Flush { number, bytes } => {
@@ -418,6 +422,16 @@ impl<'host> Driver<'host> {
             }
         }
         Ok(())
+    }
+}
+
+/// How long after its link's last write a message goes at the latest. Probes ignore the `gap`, or they would measure it.
+fn lull_for(message: &Message, gap: Micros, usual_turn: Micros) -> Micros {
+    match message {
+        _ if message.may_wait() => LONGEST_WAIT,
+        _ if message.has_slack() => slack_for(usual_turn).max(gap),
+        _ if message.class() == Class::Work => gap,
+        _ => 0,
     }
 }
 

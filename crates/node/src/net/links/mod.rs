@@ -4,6 +4,7 @@
 //! node's connections follow whom it works with, not the size of the cluster.
 
 mod broken;
+mod congestion;
 pub mod frame;
 pub mod handshake;
 mod link;
@@ -193,6 +194,15 @@ impl<T: Serialize + DeserializeOwned + Send + 'static> Links<T> {
     /// Queues an urgent value until the next [`Links::write`].
     pub fn send(&mut self, to: NodeId, value: &T, counters: &mut Counters) {
         self.send_by(0, Class::Urgent, to, value, counters);
+    }
+
+    pub fn note_round_trip(&mut self, now: Micros, to: NodeId, took: Micros) {
+        self.peers[usize::from(to.0)].congestion.note_round_trip(now, took);
+    }
+
+    /// The lull that work should be given, so that a [congested](congestion) network is sent fewer packets.
+    pub fn gap_to(&self, now: Micros, to: NodeId) -> Micros {
+        self.peers.get(usize::from(to.0)).map_or(0, |peer| peer.congestion.gap(now, self.links.len()))
     }
 
     /// Queues a value until something else is written to this peer, or else until `lull` after the last write.

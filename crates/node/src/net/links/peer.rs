@@ -2,7 +2,7 @@
 
 use tidewater_protocol::{MILLISECOND, Micros, SECOND};
 
-use super::{Broken, LinkId, outbox::Outbox};
+use super::{Broken, LinkId, congestion::Congestion, outbox::Outbox};
 
 const FIRST_BACKOFF: Micros = 5 * MILLISECOND;
 const LONGEST_BACKOFF: Micros = 200 * MILLISECOND;
@@ -16,6 +16,7 @@ pub struct Peer {
     pub outbox: Outbox,
     pub last_write: Micros,
     pub write_by: Micros,
+    pub congestion: Congestion,
     /// Messages have been dropped since its backlog was last empty, and the log has said so.
     pub is_backlogged: bool,
     /// All that waits is a knock, so the peer may well be switched off for good.

@@ -2,7 +2,7 @@
 //! what it sends to other nodes.
 //!
 //! It is off unless `TIDEWATER_FAULT_FOLDER` is set. Then the node keeps reading the file with its name in that folder,
-//! which holds words such as `sync_ms=500` and `send_ms=100`. With no file there is no fault.
+//! which holds words such as `sync_ms=500` and `send_ms=0.5`. With no file there is no fault.
 
 use std::{
     collections::VecDeque,
@@ -26,9 +26,10 @@ pub fn watch_if_asked(node: &str) -> io::Result<()> {
     let watch = move || {
         loop {
             let words = fs::read_to_string(&file).unwrap_or_default();
-            let millis = |key| words.split_whitespace().find_map(|it| it.strip_prefix(key)?.parse::<u16>().ok());
-            tidewater_storage::slow_syncs_by(Duration::from_millis(millis("sync_ms=").unwrap_or(0).into()));
-            SEND_DELAY.store(u64::from(millis("send_ms=").unwrap_or(0)) * MILLISECOND, Relaxed);
+            let millis = |key| words.split_whitespace().find_map(|it| it.strip_prefix(key)?.parse::<f32>().ok());
+            let micros = |key| Micros::from((millis(key).unwrap_or(0.0) * MILLISECOND as f32) as u32);
+            tidewater_storage::slow_syncs_by(Duration::from_micros(micros("sync_ms=")));
+            SEND_DELAY.store(micros("send_ms="), Relaxed);
             thread::sleep(READ_EVERY);
         }
     };

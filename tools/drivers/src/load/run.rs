@@ -196,6 +196,16 @@ impl<'a> Run<'a> {
         hot.filter_map(|number| Some(timetable.due(number) + timetable.time_to_gateway(number)? - moment)).min()
     }
 
+    /// How long after the span began the last charge came of the checkouts that were due in it. Those that a dying
+    /// ingress left unanswered do not count, since they are sent again only when the run is over.
+    pub fn last_charge_of(&self, span: Range<Duration>) -> Option<Duration> {
+        let (timetable, [start, end]) =
+            (&self.traffic.timetable, [span.start, span.end].map(|it| self.plan.warm_up + it));
+        let due = timetable.first_due_from(start)..timetable.first_due_from(end);
+        let answered = due.filter(|&number| matches!(timetable.reception(number), Reception::Answered(_)));
+        answered.filter_map(|number| Some(timetable.due(number) + timetable.time_to_gateway(number)? - start)).max()
+    }
+
     pub async fn measure(&self) -> Result<Report> {
         let usage = self.send().await?;
         let stages = super::stages::of_checkouts(&self.client).await;

@@ -36,6 +36,8 @@ pub struct Cost {
     pub to_gateway: Percentiles,
     /// Milliseconds from the death of a second replica to the next charge on its shard.
     pub serves_again: Option<f64>,
+    /// For each death, the milliseconds until the checkouts of the next tenth of a second had all been charged.
+    pub all_served: Vec<Option<f64>>,
     /// In the whole run, on all shards.
     pub changes_of_leader: u64,
     /// By the seconds from the first harm to when the checkouts were due.
@@ -66,6 +68,7 @@ impl Cost {
             (at, tally(start..start + BUCKET).to_gateway.all.percentiles())
         };
         let failed = run.tally(Duration::ZERO..length).counts.failed;
+        let millis = |time: Duration| 1e3 * time.as_secs_f64();
         Cost {
             name,
             lasted: (record.span.end - record.span.start).as_secs_f64(),
@@ -76,7 +79,8 @@ impl Cost {
             refused: during.counts.refused,
             unresolved: failed.get(&Reason::PaymentUnresolved).copied().unwrap_or(0),
             to_gateway: during.to_gateway.all.percentiles(),
-            serves_again: record.second_death.and_then(|at| run.hot_shard_stall(at)).map(|it| 1e3 * it.as_secs_f64()),
+            serves_again: record.second_death.and_then(|at| run.hot_shard_stall(at)).map(millis),
+            all_served: record.deaths.iter().map(|&at| run.last_charge_of(at..at + BUCKET).map(millis)).collect(),
             changes_of_leader: 0,
             series: starts.map(point).collect(),
         }

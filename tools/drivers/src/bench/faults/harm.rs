@@ -47,6 +47,11 @@ impl Patient<'_> {
         self.cluster.nodes().iter().filter(|it| it.machine == *machine).map(|it| it.name.clone()).collect()
     }
 
+    pub fn zone_of(&self, node: &str) -> Vec<String> {
+        let zone = &self.cluster.node(node).zone;
+        self.cluster.nodes().iter().filter(|it| it.zone == *zone).map(|it| it.name.clone()).collect()
+    }
+
     /// Returns once the harm is undone.
     pub async fn suffer(&mut self, harm: Harm, nodes: &[String], span: Duration) -> Result<()> {
         let ends = Instant::now() + span;

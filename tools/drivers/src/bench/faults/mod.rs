@@ -54,8 +54,10 @@ pub async fn measure(bench: &mut Bench<'_>) -> Result<()> {
 }
 
 async fn run_through(fault: Fault, name: String, bench: &mut Bench<'_>) -> Result<Cost> {
-    let has_machines = bench.args.up.iter().any(|word| word.starts_with("--machines"));
-    let arguments = bench.all_arguments(if has_machines { &[] } else { &["--machines=6"] });
+    let flag = |word: &str| word.split('=').next().map(str::to_owned);
+    let is_open = |default: &&str| bench.args.up.iter().all(|given| flag(given) != flag(default));
+    let arguments =
+        bench.all_arguments(&Vec::from_iter(["--machines=6"].into_iter().chain(fault.layout()).filter(is_open)));
     let faults = tempfile::tempdir()?;
     let variables = [("TIDEWATER_FAULT_FOLDER", &*faults.path().to_string_lossy())];
     let cluster = LocalCluster::start_with(&bench.results.scratch, &arguments, &variables).await?;
@@ -94,6 +96,12 @@ fn add_figures(fault: Fault, cost: &Cost, results: &mut Results) {
     let mut add = |what, value, unit, limit| results.add(format!("{}: {what}", cost.name), value, unit, limit);
     match fault {
         Fault::SecondRestart => add("the shard serves again after", cost.serves_again, "ms", Limit::AtMost(2_000.0)),
+        Fault::PowerCut => add("the shard serves again after", cost.serves_again, "ms", Limit::AtMost(10_000.0)),
+        Fault::ZoneLost | Fault::TwoKilled => {
+            for (what, &time) in ["all served after the loss", "after the restart"].into_iter().zip(&cost.all_served) {
+                add(what, time, "ms", Limit::AtMost(2_000.0));
+            }
+        }
         Fault::RollingRestart => {
             add("request to gateway, p99", cost.to_gateway.p99, "ms", Limit::Under(25.0));
             add("refused", Some(refused), "", none);

@@ -37,6 +37,12 @@ pub enum Fault {
     Lossy,
     /// It stays down, and the next leader's process is killed and started again
     SecondRestart,
+    /// In three zones: its zone is killed, and 10 s later the next leader is restarted
+    ZoneLost,
+    /// With five replicas: it is killed with one follower, and 10 s later the next leader is restarted
+    TwoKilled,
+    /// With five replicas: every machine is killed, and all others are started at once
+    PowerCut,
     /// Every machine is restarted in turn
     RollingRestart,
     /// Twenty of the first eight kinds in 100 s, for 1 to 3 s each, to any one machine
@@ -50,8 +56,10 @@ pub struct Record {
     pub span: Range<Duration>,
     /// The nodes that were unwell, and when.
     pub victims: Vec<(String, Range<Duration>)>,
-    /// When the second replica's process was dead.
+    /// When the hot shard lost its quorum.
     pub second_death: Option<Duration>,
+    /// The deaths after each of which every shard must soon serve.
+    pub deaths: Vec<Duration>,
 }
 
 impl Fault {
@@ -65,8 +73,17 @@ impl Fault {
             Fault::SlowDisk => (Harm::SlowSyncs, 8 * SECOND),
             Fault::Delayed => (Harm::Delay, 8 * SECOND),
             Fault::Lossy => (Harm::Loss, 8 * SECOND),
-            Fault::SecondRestart | Fault::RollingRestart | Fault::Random => return None,
+            _ => return None,
         })
+    }
+
+    /// What its cluster needs, as an argument for `up`.
+    pub fn layout(self) -> Option<&'static str> {
+        match self {
+            Fault::ZoneLost => Some("--zones=3"),
+            Fault::TwoKilled | Fault::PowerCut => Some("--replicas=5"),
+            _ => None,
+        }
     }
 
     pub fn needs_sandbox(self) -> bool {
@@ -77,6 +94,8 @@ impl Fault {
     pub fn length(self, machines: usize) -> Duration {
         match self {
             Fault::SecondRestart => 5 * SECOND,
+            Fault::ZoneLost | Fault::TwoKilled => 13 * SECOND,
+            Fault::PowerCut => 10 * SECOND,
             Fault::RollingRestart => 4 * SECOND * machines as u32 + 3 * SECOND,
             Fault::Random => RANDOM_FAULTS * RANDOM_GAP,
             _ => self.harm().map_or(Duration::ZERO, |(_, span)| span),
@@ -87,7 +106,17 @@ impl Fault {
         let hot_machine = hot_machine(patient).await?;
         let (mut record, began) = (Record::default(), origin.elapsed());
         match self {
-            Fault::SecondRestart => second_restart(patient, &hot_machine, origin, &mut record).await?,
+            Fault::SecondRestart => second_restart(patient, (&hot_machine, 2 * SECOND), origin, &mut record).await?,
+            Fault::ZoneLost => {
+                let zone = patient.zone_of(&hot_machine[0]);
+                second_restart(patient, (&zone, 10 * SECOND), origin, &mut record).await?;
+            }
+            Fault::TwoKilled => {
+                let follower = &patient.cluster.replicas(Workload::HOT_SHARD).await?[1];
+                let both = [hot_machine, patient.machine_of(follower)].concat();
+                second_restart(patient, (&both, 10 * SECOND), origin, &mut record).await?;
+            }
+            Fault::PowerCut => power_cut(patient, &hot_machine, origin, &mut record).await?,
             Fault::RollingRestart => {
                 let mut command = Command::new(std::env::current_exe()?);
                 command.args(["restart", "--rolling", "--dir"]).arg(&patient.cluster.target.dir);
@@ -116,14 +145,15 @@ async fn hot_machine(patient: &Patient<'_>) -> Result<Vec<String>> {
 
 async fn second_restart(
     patient: &mut Patient<'_>,
-    first: &[String],
+    (first, gap): (&[String], Duration),
     origin: Instant,
     record: &mut Record,
 ) -> Result<()> {
     let began = origin.elapsed();
     patient.cluster.kill(first).await;
-    sleep(2 * SECOND).await;
+    sleep(gap).await;
     let second = hot_machine(patient).await?;
+    record.deaths = vec![began, origin.elapsed()];
     patient.cluster.kill(&second).await;
     let dead = *record.second_death.insert(origin.elapsed());
     patient.cluster.restart(&second)?;
@@ -131,6 +161,18 @@ async fn second_restart(
     sleep(3 * SECOND).await;
     patient.cluster.restart(first)?;
     record.note(first, began..origin.elapsed());
+    Ok(())
+}
+
+async fn power_cut(patient: &mut Patient<'_>, lost: &[String], origin: Instant, record: &mut Record) -> Result<()> {
+    let mut nodes = Vec::from_iter(patient.cluster.nodes().iter().map(|node| node.name.clone()));
+    let began = *record.second_death.insert(origin.elapsed());
+    patient.cluster.kill(&nodes).await;
+    nodes.retain(|node| !lost.contains(node));
+    patient.cluster.restart(&nodes)?;
+    sleep(10 * SECOND).await;
+    patient.cluster.restart(lost)?;
+    record.note(lost, began..origin.elapsed());
     Ok(())
 }
 

@@ -116,12 +116,17 @@ impl Health {
                 let batch = usize::from(context.layout.partner(descriptor.shard).0) % RETURN_BATCHES;
                 let is_due = context.layout.leader_rank(to) > 0 || batch == self.rounds % RETURN_BATCHES;
                 orders.extend(is_due.then_some((descriptor.shard, Order::HandOver { to })));
-            } else if let Some(to) = self.better_leader(descriptor, &loads, context) {
-                orders.push((descriptor.shard, Order::HandOver { to }));
-            } else if let Some(to) = self.less_busy_leader(descriptor, &loads, context) {
-                loads.leaders_by_machine[context.layout.node(descriptor.leader).machine] -= 1;
-                loads.leaders_by_machine[context.layout.node(to).machine] += 1;
-                orders.push((descriptor.shard, Order::HandOver { to }));
+            } else {
+                // The leader obeys the first that it can. Only it knows whether the preferred node is on probation.
+                let (better, less_busy) = (
+                    self.better_leader(descriptor, &loads, context),
+                    self.less_busy_leader(descriptor, &loads, context),
+                );
+                if let Some(to) = less_busy {
+                    loads.leaders_by_machine[context.layout.node(descriptor.leader).machine] -= 1;
+                    loads.leaders_by_machine[context.layout.node(to).machine] += 1;
+                }
+                orders.extend(better.into_iter().chain(less_busy).map(|to| (descriptor.shard, Order::HandOver { to })));
             }
         }
         orders
@@ -142,7 +147,11 @@ impl Health {
     }
 
     fn is_steady(&self, node: NodeId) -> bool {
-        self.is_welcome(node) && self.pulses[usize::from(node.0)].alive_for >= SETTLING
+        self.has_been_well(node, SETTLING)
+    }
+
+    fn has_been_well(&self, node: NodeId, span: Micros) -> bool {
+        self.is_welcome(node) && self.pulses[usize::from(node.0)].alive_for >= span
     }
 
     fn must_go(&self, node: NodeId, context: &Context) -> bool {
@@ -231,18 +240,25 @@ impl Health {
     /// A handover stalls a shard for a few flushes, so it is ordered only if the leader's machine leads others too.
     fn better_leader(&self, descriptor: &ShardDescriptor, loads: &Loads, context: &Context) -> Option<NodeId> {
         let first = context.layout.shard(descriptor.shard).preferred[0];
-        let is_crowded = loads.leaders_by_machine[context.layout.node(descriptor.leader).machine] > 1;
-        let can_lead = descriptor.members.voters.contains(&first) && self.is_steady(first);
-        (descriptor.leader != first && is_crowded && can_lead).then_some(first)
+        let leads = loads.leaders_by_machine[context.layout.node(descriptor.leader).machine];
+        // The one replica that has not restarted wins every recovery election, and cannot carry that load for long.
+        let is_urgent = leads > 2 * context.layout.shards.len().div_ceil(context.layout.machines.len())
+            && context.layout.leader_rank(first) == context.layout.leader_rank(descriptor.leader);
+        let is_ready = self.has_been_well(first, if is_urgent { 2 * STATUS_INTERVAL } else { SETTLING });
+        (descriptor.leader != first && leads > 1 && descriptor.members.voters.contains(&first) && is_ready)
+            .then_some(first)
     }
 
-    /// For a shard whose preferred leader has gone. Each such move narrows a gap, so they come to an end.
+    /// For a shard that its preferred node does not lead. Each such move narrows a gap, so they come to an end.
     fn less_busy_leader(&self, descriptor: &ShardDescriptor, loads: &Loads, context: &Context) -> Option<NodeId> {
-        let first = context.layout.shard(descriptor.shard).preferred[0];
+        let first = Some(context.layout.shard(descriptor.shard).preferred[0]).filter(|&it| it != descriptor.leader)?;
         let leads = |node: &NodeId| loads.leaders_by_machine[context.layout.node(*node).machine];
         let rank = |node: NodeId| context.layout.leader_rank(node);
-        let may_lead = |&voter: &NodeId| self.is_steady(voter) && rank(voter) <= rank(descriptor.leader);
+        let may_lead =
+            |&voter: &NodeId| voter != first && self.is_steady(voter) && rank(voter) <= rank(descriptor.leader);
         let steady = descriptor.members.voters.iter().copied().filter(may_lead);
-        steady.min_by_key(leads).filter(|to| self.must_go(first, context) && leads(to) + 1 < leads(&descriptor.leader))
+        // While the preferred node may soon take the shard back, only a wide gap is worth a handover.
+        let tolerated = if self.must_go(first, context) { 1 } else { (leads(&descriptor.leader) / 4).max(2) };
+        steady.min_by_key(leads).filter(|to| leads(to) + tolerated < leads(&descriptor.leader))
     }
 }

@@ -178,6 +178,26 @@ fn a_dead_machines_shards_are_shared_between_its_fellows() {
 }
 
 #[test]
+fn after_a_second_kill_a_dead_machines_shards_are_shared_between_its_fellows_again() {
+    let mut peak = Peak::new();
+    let victim = peak.pick_victim();
+    let fellows = peak.followers(peak.led_by(victim)[0]);
+    let own = peak.led_by(fellows[0]);
+    peak.kill(victim);
+    peak.run_for(7 * SECOND);
+    // With the longer logs, the other one wins every recovery election.
+    peak.avoid(fellows[0]);
+    peak.kill(fellows[0]);
+    peak.pass(100 * MILLISECOND);
+    peak.restart(fellows[0]);
+    peak.run_for(3 * SECOND);
+    assert!(own.iter().all(|&shard| peak.leader(shard) == Some(fellows[0])));
+    peak.run_for(7 * SECOND);
+    let [restarted, other] = [0, 1].map(|place| peak.led_by(fellows[place]).len());
+    assert!(3 * other <= 4 * restarted, "{restarted} and {other}");
+}
+
+#[test]
 fn a_machine_that_wakes_does_not_pour_its_clients_backlog_on_the_others() {
     for (pause, is_all_taken) in [(300 * MILLISECOND, true), (3 * SECOND, false)] {
         let mut peak = Peak::new();

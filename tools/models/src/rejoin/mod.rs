@@ -168,8 +168,15 @@ impl Rejoin {
     /// Two moves have too many executions. Those that can break a pledge have an election in the last term, a voter that
     /// loses its disk, and then a recovery election below that term. A replica that retires only stops voting, and the last
     /// newcomer need not start early.
+    ///
+    /// So have six replicas with two bad disks. Former members can do harm only by a recovery election after the removal.
     fn is_searched(&self, group: &Group, id: Id, step: Step) -> bool {
+        let has_former_members = self.witness.is_some() && self.first_members().is_of_five();
         match step {
+            Step::Stand(_) | Step::Retire if has_former_members => false,
+            Step::RestartEmpty | Step::CallRecoveryElectionWithout(..) if has_former_members => {
+                group.reign(1).log.newest_members().is_removal()
+            }
             _ if !self.replaces_again => true,
             Step::Stand(term) => term == self.terms && group.candidacies_left == self.candidacies,
             Step::CallRecoveryElection(term) => term < self.terms && group.bad_disks_left < self.bad_disks,

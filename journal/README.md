@@ -61,6 +61,8 @@ the [first](promise-check-1.md), [second](promise-check-2.md), [third](promise-c
 | [suspending-a-voter](suspending-a-voter.md) | Restarting with one replica down |
 | [disk-space](disk-space.md) | Warning of full disks, and refusing new work before they are |
 | [names-and-restarts](names-and-restarts.md) | Machines that move, readiness, restarts behind a load balancer, and the Helm chart |
+| [five-replicas](five-replicas.md) | Committing on three of five and recovering with four, and what else assumed three |
+| [failover-at-peak](failover-at-peak.md) | Where a failover's time goes at 30,000 checkouts a second |
 | [zones](zones.md) | Spreading replicas over zones, and gathering leaders in one |
 | [replica-owners](replica-owners.md) | Splitting `Replica` into parts with private state |
 | [receipts](receipts.md) | Why no replica keeps its vote through a restart, and what one with lost commits does |

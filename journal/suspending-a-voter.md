@@ -31,7 +31,7 @@ The first two entries are not enough. With either in its log, A cannot know that
 
 ## What the model says
 
-`tools/models/tests/suspension.rs`. The suspended replica is not silent there: it does all that its own log allows. Unless it says otherwise, a row has three terms,
+`tools/models/tests/suspension/`. The suspended replica is not silent there: it does all that its own log allows. Unless it says otherwise, a row has three terms,
 two candidacies and one bad disk. Those marked long are `#[ignore]`d, and take 45 to 120 s and up to 3 GB. The rest take 3 CPU-minutes in all, and under 1 GB each.
 
 | | states | |
@@ -96,7 +96,7 @@ before it stops serving. We first had both mark their disks as damaged, as for a
 
 The same three entries take five voters to four, which commit on three and recover with three. So one suspension is enough for a lost zone with two replicas,
 and one learner's place too. Unlike three, five have a choice of whom to ask. The caller must name them beforehand, and their pledge must shut out the rest:
-without it the model loses a commit in 14 steps. None of that is built. The coordinator's probe would also have to do without a whole zone, and not one machine.
+without it the model loses a commit in 14 steps. [That was built later.](five-replicas.md)
 
 ## Measured
 

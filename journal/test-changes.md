@@ -1261,3 +1261,16 @@ TypeScript's `a schema describes itself if it can` took `z.bigint()` as its sche
 | test | change | why |
 |---|---|---|
 | `a_run_whose_guards_panic_as_they_are_dropped_outlives_its_leader_and_can_be_killed` | It waits for the run's first result before it lets 0.1 s pass and kills the run. The assertions are as they were. | It starts its run while the cluster is being founded. Batches moved the dice, so the home led 0.7 ms before `stock` did, and the first step was dropped. A kill with a step under way rightly answers `Done`. The branches' guards did not exist yet either. |
+
+
+## Five replicas
+
+| change | reason |
+|---|---|
+| The models of five moved to `tests/suspension/five.rs`. A recovery election there may skip any replica, where each test chose one or two. The search of three terms is no longer ignored. | Stricter. Symmetry reduction made room for it. |
+| The story `a_cluster_that_has_healed_from_two_deaths_restarts_by_itself` has seven machines, not six, and is no longer expected to fail. | It needs every replica rebuilt after two deaths, and the coordinator now has five. Its assertion is the same. |
+| The story `an_override_of_two_sound_members_loses_nothing`, and the independent check's `crashes`, `exact-rollback-six`, `former-members*` and `founders*`, ask for a coordinator of three. | That is what they had. They kill or retire so many machines that five could not be placed. |
+| The independent check expects as many replicas as the flags ask for, and counts a quorum as a majority. It also checks zones. | It assumed three. |
+| `a_new_shard_whose_founder_has_only_just_died_…` expects "the others" in place of "the other two". | The advice also serves five. |
+| The simulator takes a point to be saved once it is on a majority of disks, where it counted two. | Stricter for five, and the same for three. |
+| `only_a_cluster_that_began_in_three_zones_…` counts with `most_replicas_on`. | That replaced `domain_for`. |

@@ -76,4 +76,4 @@ Restarting one of that zone's machines 10 s afterwards delayed it to 1.0 s. Noth
 
 - A move within a zone has four voters for a few commits, two of them in that zone. Joint consensus covers that within a failure domain (`Members::swap`), and not yet within a zone.
 - A node does not know its workers' zones.
-- The layout has replica counts, and plans five over three zones as 2+2+1. Replication still has the quorums of three, so nothing offers five.
+- The layout has replica counts, and plans five over three zones as 2+2+1. [Running them](five-replicas.md) came later.

@@ -16,8 +16,6 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Broken promise | [A node that is told to stop can take longer than 4 s](stop-outlasts-its-limit.md) |
 | Broken promise | [A stopped cluster on one host cannot resume while a newer one has its ports](stopped-cluster-loses-ports.md) |
 | Broken promise | [With two of its disks emptied at once, a shard waits for an operator](two-empty-disks-wait.md) |
-| Broken promise | [After a power cut the coordinator waits for an operator if two machines are silent](two-silent-machines.md) |
-| Broken promise | [A change of leader delays the suspension of a silent replica](handover-delays-suspension.md) |
 
 ## Partly mended
 
@@ -227,6 +225,8 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Hang | [Runs whose ends waited for a stopped shard got everyone else refused](waiting-ends-fill-bound.md) |
 | Hang | [With a slow link between its followers, a shard stopped once its leader had restarted](winner-gives-up-on-a-slow-link.md) |
 | Hang | [One stall could cut a home's bound to zero, and an idle cluster then refused everyone](zero-bound.md) |
+| Broken promise | [After a power cut the coordinator waited for an operator if two machines were silent](two-silent-machines.md) |
+| Broken promise | [A change of leader delayed the suspension of a silent replica](handover-delays-suspension.md) |
 | Broken promise | [Services cannot run as programs of their own, and `skylark up` has no `--workers`](no-workers-flag.md) |
 | Broken promise | [Two refusals came with a remedy that could not work](advice-that-fails.md) |
 | Broken promise | [An idempotent effect's first attempt began long after its deadline](attempt-after-deadline.md) |

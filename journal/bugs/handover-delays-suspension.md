@@ -1,6 +1,6 @@
-# A change of leader delays the suspension of a silent replica
+# A change of leader delayed the suspension of a silent replica
 
-**Open.** Broken promise. Nothing is lost.
+**Mended.** Broken promise. Nothing is lost.
 
 ## How it showed
 
@@ -15,16 +15,18 @@ To see it, start three machines in three zones, with `z0` as the leader zone, un
 
 ## Cause
 
-`SilenceWatch`, in `replication/membership/suspension.rs`, counts from when the *current leader* first found the voter unreachable. So each new leader begins the 5 s again.
+`SilenceWatch`, in `replication/membership/suspension.rs`, counted from when the *current leader* first found the voter unreachable. So each new leader begins the 5 s again.
 In the first run the voter fell silent at 17.07 s, the coordinator's lead was handed over at 22.06 s, and the reboot came at 26.95 s.
 
 The code does this for any change of leader, with or without zones. A leader zone makes it likelier, since every shard is handed back 5 s after that zone returns.
 
-## Why it was not mended
+## Fix
 
-Either fix changes when suspensions happen in many simulated runs, and the sweeps could not be run again in time. Followers could keep the watch too, so that a new leader knows how long the
-silence has lasted. Or a leader could put off a handover that is only for placement while it is watching a voter.
+The watch is gone. The node's own pings already know since when a peer has been unreachable, whoever leads.
 
-## What is left
+That alone would take the vote from a replica whose only trouble is its link to the *new* leader: it has had no reason to report by a relay. So a leader asks after a silent voter
+during the last second of the wait, and a new leader for one second. The first try of that failed, since a route is probed only once in 16 messages, and a detour in both directions took 2 s. Reports and requests for them now earn a probe at once.
 
-The fix, and a test in the simulator. Until then, wait for `members changed` with `suspended` in the log before a planned restart. A stall ends when the silent machine returns, or with `override`.
+## Test
+
+`a_change_of_leader_does_not_begin_the_wait_for_a_suspension_again` and `a_voter_that_only_a_new_leader_has_long_been_unable_to_reach_keeps_its_vote`, in `scenarios/suspension.rs`.

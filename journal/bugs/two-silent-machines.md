@@ -1,6 +1,6 @@
-# After a power cut the coordinator waits for an operator if two machines are silent
+# After a power cut the coordinator waited for an operator if two machines were silent
 
-**Open.** Broken promise.
+**Mended** for new clusters of five machines or more. Broken promise.
 
 ## How it showed
 
@@ -12,7 +12,7 @@ had a leader until the coordinator was overridden.
 The coordinator has no register. It may have moved to any nodes, and its former members may have any disks, so before it restarts it
 must hear from someone who would know of a move.
 
-## Why it was not mended
+## Why three replicas must wait
 
 Let A, B and C be up, and D and E silent. In one run the coordinator has been on A, B and C throughout. In another it moved to A, D and E,
 which confirmed x, and A has come back on a disk from before the move, while B and C have the disks that they had when they were cut off. That is one bad disk.
@@ -24,17 +24,13 @@ any machine that stays away would bar one that is only being repaired, and a way
 
 ## Fix
 
-None, except that a cluster that began in three zones [can do without one whole zone](../zones.md#the-coordinators-restart).
+The coordinator gets [five replicas](../five-replicas.md#the-coordinators-probe). Four of them know of each move, so two silent machines and one bad disk cannot hide it.
 
 ## What is left
 
-All of it. It needs a restart of the coordinator's replicas while two machines are silent. Decommission machines that are gone for good, and this never happens. Otherwise `status` and the log name the silent, and
+A limit, which the guarantees state: three silent machines, or two for a coordinator of three, unless they are [one zone](../zones.md#the-coordinators-restart). Decommission machines that are gone for good, and this never happens. Otherwise `status` and the log name the silent, and
 `override --all` ends the wait. It loses nothing if the coordinator's replicas are sound, and [is refused](override-former-members.md) if a better log is up.
 
 ## Test
 
-`checks/stories/run healed_from_two_deaths` is expected to fail. `scenarios/commit_probe.rs` has the wait, the override and the decommissioning.
-
-## Cost
-
-None.
+`tools/stories/run healed_from_two_deaths`. `scenarios/commit_probe.rs` and `scenarios/five_replicas.rs` have the waits, the override and the decommissioning.

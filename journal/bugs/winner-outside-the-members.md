@@ -20,3 +20,9 @@ The winner adds itself to the library's configuration as a learner, and leads as
 ## Test
 
 Seed 860 of `a_shard_that_is_always_on_the_move_does_with_overrides_and_with_lasting_faults`. The execution is not yet staged, so a change that moves the seeds may lose it.
+
+## A second reading, against the model
+
+The fix is sound. In the models of suspension any replica with a log may call a recovery election, whether or not the members name it (`is_learner` in `rejoin/steps.rs`). It wins by the recovery voters of its
+newest members, and commits by the members before those, in which its own acknowledgement counts only if it is a voter. The library's learner does just that. `between(PAIR, SECOND_PAIR)` and `REPLACING` search it.
+The model has no override of a pair whose suspended replica is being replaced, since a learner's place is no part of its members. That changes no quorum.

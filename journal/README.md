@@ -111,6 +111,7 @@ the [first](promise-check-1.md), [second](promise-check-2.md), [third](promise-c
 | [init](init.md) | Who founds a cluster, and where its layout is kept |
 | [growth](growth.md) | Growing, draining and restarting under load |
 | [backup](backup.md) | A consistent backup, and a restore that charges nobody twice |
+| [backup-layers](backup-layers.md) | Backups that outlast a change of leader and write only what is new, and restores onto other machines |
 | [restore-lists](restore-lists.md) | Which calls a restore doubts, and when that doubt ends |
 | [old-folders](old-folders.md) | Testing each build against the folders that a release wrote |
 | [observability](observability.md) | Watching a cluster without slowing it |

@@ -4,6 +4,7 @@ mod client_tokens;
 mod dedicated;
 mod growth;
 mod manifests;
+mod moving;
 mod shared;
 mod slots;
 mod soundness;

@@ -1,4 +1,4 @@
-//! A leader's side of a [backup](crate::backup). Nothing is logged, so a change of leader fails the backup.
+//! A leader's side of a [backup](crate::backup). Nothing is logged, so after a change of leader the backup needs a new cut.
 
 use std::{iter::Peekable, vec};
 
@@ -80,6 +80,7 @@ impl Backup {
                 self.stage = Stage::Idle;
                 Ok(Bytes::new())
             }
+            BackupStep::Read { .. } if self.id.is_some() => Err(Failure::new(BackupStep::SUPERSEDED)),
             _ => Err(interrupted()),
         };
         context.respond(client, Response::Answer(outcome));

@@ -28,7 +28,7 @@ pub use info::{ClusterInfo, NodeInfo, WorkerInfo};
 pub(crate) use pid_file::PidFile;
 pub(crate) use plan::{Plan, Stage, Tuning, check_services, digest, is_ingress, new_services};
 pub(crate) use ports::Ports;
-pub(crate) use proposal::{Newcomer, Proposal};
+pub(crate) use proposal::{Newcomer, Proposal, is_ingress_like};
 pub(crate) use renewal::Renewal;
 pub use replicas::ReplicaArgs;
 pub(crate) use secret::{Secret, random_hex};

@@ -1,7 +1,7 @@
 //! One step of growth, as an operator's command puts it to the cluster.
 
 use serde::{Deserialize, Serialize};
-use tidewater_protocol::{Growth, Layout, LayoutError, ServicePlan};
+use tidewater_protocol::{Growth, Layout, LayoutError, NodeLayout, ServicePlan};
 
 use super::{Place, Topology};
 use crate::Error;
@@ -35,8 +35,7 @@ impl Proposal {
     ) -> Result<Proposal, Error> {
         let (layout, mut places) = (shape.layout.grown(&growth)?, shape.places.clone());
         for node in &layout.nodes[shape.places.len()..] {
-            let mut elders = shape.layout.nodes.iter().zip(&shape.places);
-            let is_ingress = elders.any(|(elder, place)| elder.service == node.service && place.ingress.is_some());
+            let is_ingress = is_ingress_like(node, shape);
             places.push(place(Newcomer { layout: &layout, machine: node.machine, is_ingress, taken: &places })?);
         }
         Ok(Proposal { layout_version: layout.version, growth, places: places.split_off(shape.places.len()) })
@@ -58,4 +57,10 @@ impl Proposal {
     pub fn apply_to(&self, shape: &Topology) -> Result<Topology, LayoutError> {
         Ok(Topology { layout: shape.layout.grown(&self.growth)?, places: [&shape.places[..], &self.places].concat() })
     }
+}
+
+/// A new node serves HTTP if the nodes of its kind do in this shape.
+pub fn is_ingress_like(node: &NodeLayout, shape: &Topology) -> bool {
+    let mut elders = shape.layout.nodes.iter().zip(&shape.places);
+    elders.any(|(elder, place)| elder.service == node.service && place.ingress.is_some())
 }

@@ -71,7 +71,7 @@ pub enum OperatorCommand {
     /// The commands that grow, drain or restart a cluster
     #[command(flatten)]
     Reshape(ReshapeCommand),
-    /// Save one consistent state of a running cluster to a folder
+    /// Save one consistent state of a running cluster to a folder, or to S3-compatible storage
     Backup(BackupArgs),
     /// Make a new, stopped cluster from a backup
     Restore(RestoreArgs),

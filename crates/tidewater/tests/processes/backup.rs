@@ -13,6 +13,7 @@ use tidewater_protocol::{Application, Capture, Layout, codec};
 
 use crate::{
     harness::{Process, Site, ask, eventually, free_ports, is_private, leader, shop, signal},
+    membership::{Machines, shard_count},
     poison,
 };
 
@@ -320,4 +321,43 @@ pub fn a_retention_outlasts_a_start_without_its_flag_and_a_restore() {
     let _up = new.up("");
     let plan: Value = serde_json::from_slice(&fs::read(new.dir().join("plan.json")).unwrap()).unwrap();
     assert_eq!(plan["tuning"]["retention_hours"], 8760);
+}
+
+pub fn a_grown_cluster_of_five_machines_is_restored_onto_three_which_can_grow_again() {
+    let (old, alone, machines) = (Site::new(), Site::new(), Machines::new(4));
+    let ((up, info), backup) = (old.up("--machines 5"), old.beside("backup"));
+    let orders = Vec::from_iter((0..10).map(|number| format!("order-{number}")));
+    orders.iter().for_each(|order| _ = ask(&info, "PUT", &format!("/orders/{order}")));
+    old.run("grow --shards stock=3").ends_with(0, "");
+    back_up(&old, &backup);
+    up.stop(Signal::SIGINT);
+    let restore = format!("restore --from {backup} --nothing-in-doubt");
+    let check = |info: &tidewater::ClusterInfo| {
+        assert_eq!((info.ingress.len(), shard_count(info)), (3, 6));
+        assert_eq!(ask(info, "GET", "/taken"), json!(orders).to_string());
+        assert_eq!(ask(info, "PUT", "/orders/new"), "sent");
+    };
+
+    alone.run(&format!("{restore} --machines 3")).ends_with(0, "Restored");
+    check(&alone.up("").1);
+
+    let restore_on = |number: usize, file: &str| {
+        machines.sites[number].run(&format!("{restore} --config {file} --machine m{number}"))
+    };
+    restore_on(0, &machines.file("four.toml", &[(&[3], "")])).ends_with(1, "machines at the top");
+    let (first, mut refused) = (&machines.first_file, restore_on(0, &machines.first_file));
+    refused.wait();
+    let mark = refused.output().split('`').nth(3).expect("it names the end of the id").to_owned();
+    let marked = fs::read_to_string(first).unwrap().replace("\"\nsecret_file", &format!("{mark}\"\nsecret_file"));
+    fs::write(first, marked).unwrap();
+    (0..3).for_each(|number| restore_on(number, first).ends_with(0, "machines are m0, m1, m2."));
+    let mut ups = [0, 1, 2].map(|number| machines.start(number, first));
+    machines.sites[0].init();
+    let info = machines.sites[0].ready(&mut ups[0]);
+    check(&info);
+
+    let grown = machines.file("grown.toml", &[(&[], "shards.stock = 3"), (&[3], "shards.stock = 4")]);
+    let (_fourth, taken) = (machines.start(3, &grown), ask(&info, "GET", "/taken"));
+    machines.sites[0].run(&format!("grow --config {grown}")).ends_with(0, "");
+    assert_eq!((shard_count(&info), ask(&info, "GET", "/taken")), (7, taken));
 }

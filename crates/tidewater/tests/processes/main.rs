@@ -8,6 +8,7 @@ mod files;
 mod founding;
 mod guestbook;
 mod harness;
+mod large_backups;
 mod lifecycle;
 mod membership;
 mod mistakes;
@@ -51,6 +52,10 @@ fn main() -> ExitCode {
         backup::up_refuses_a_folder_whose_restore_was_cut_short_and_the_restore_can_be_run_again,
         backup::a_restored_cluster_without_its_data_founds_no_shard_and_says_what_to_do,
         backup::a_retention_outlasts_a_start_without_its_flag_and_a_restore,
+        backup::a_grown_cluster_of_five_machines_is_restored_onto_three_which_can_grow_again,
+        large_backups::a_backup_outlasts_a_planned_restart_and_a_crash_of_a_leader,
+        large_backups::a_backup_that_was_killed_is_no_backup_until_the_same_command_has_finished_it,
+        large_backups::a_backup_with_a_base_writes_only_new_rows_and_needs_neither_the_base_nor_its_damaged_files,
         catalog::a_worker_joins_an_empty_server_whose_routes_then_follow_its_manifest,
         catalog::a_new_builds_manifest_is_in_force_until_its_workers_leave_and_one_that_changes_a_kind_is_refused,
         catalog::several_workers_add_their_services_at_once_under_load_and_during_a_growth,

@@ -8,13 +8,26 @@ use std::{
 
 use skylark::workflows::checkout::CHECKOUT;
 use tidewater_protocol::{
-    Growth, Layout, MILLISECOND, Micros, NodeId, Restoration, SECOND, ServicePlan, Settings, ShardRequest, Until,
+    Growth, Layout, MILLISECOND, Micros, NodeId, Redundancy, Restoration, SECOND, ServicePlan, Settings, ShardRequest,
+    Until,
 };
 use tidewater_simulator::{
     Backup, Blueprint, Cluster, Conditions, Dice, Endings, Request, Response, Ticket, Workload, narration,
 };
 
 use crate::{audit::audit_books, travelers::Travelers};
+
+/// From how many machines to how many, with so many dedicated nodes for each service.
+#[derive(Clone, Copy)]
+struct Move {
+    nodes: usize,
+    from: usize,
+    to: Option<usize>,
+}
+
+fn machines(count: usize) -> Vec<String> {
+    (0..count).map(|number| format!("m{number}")).collect()
+}
 
 struct Story {
     dice: Dice,
@@ -37,10 +50,10 @@ impl Story {
         Blueprint { seed: self.dice.seed(), layout, application, settings, conditions, narration: narration() }
     }
 
-    fn open_shop(&mut self) -> Cluster {
-        let plan = |name: &&str| ServicePlan { name: name.to_string(), shards: 1, nodes: 3, beside: None };
+    fn open_shop(&mut self, Move { nodes, from, .. }: Move) -> Cluster {
+        let plan = |name: &&str| ServicePlan { name: name.to_string(), shards: 1, nodes, beside: None };
         let services: Vec<_> = self.travelers.application().services().iter().map(plan).collect();
-        let layout = Layout::plan(&["m0", "m1", "m2"].map(String::from), &services).unwrap();
+        let layout = Layout::plan(&machines(from), &services).unwrap();
         let mut cluster = Cluster::start(self.blueprint(Arc::new(layout)));
         cluster.ask_all(&self.travelers.preparations(&mut self.dice, &cluster.layout().clone()));
         cluster
@@ -103,11 +116,11 @@ impl Story {
 }
 
 /// Says whether the backup succeeded.
-fn lose_and_restore(seed: u64) -> bool {
+fn lose_and_restore(seed: u64, how: Move) -> bool {
     println!("seed {seed}");
     let mut dice = Dice::new(seed);
     let mut story = Story { travelers: Travelers::new(&mut dice), dice, sent: BTreeMap::new() };
-    let mut old = story.open_shop();
+    let mut old = story.open_shop(how);
     story.sell_for(&mut old, 100 * MILLISECOND);
     if seed % 2 == 1 {
         story.begin_splits(&mut old);
@@ -117,7 +130,8 @@ fn lose_and_restore(seed: u64) -> bool {
     let Some(backup) = story.back_up_amid_crashes(&mut old) else { return false };
     story.sell_for(&mut old, 50 * MILLISECOND);
 
-    let mut new = story.restore(old.layout().clone(), &backup);
+    let moved = how.to.map(|count| old.layout().moved_to(&machines(count), &Redundancy::default()).unwrap());
+    let mut new = story.restore(moved.map_or(old.layout().clone(), Arc::new), &backup);
     let endings = story.endings(&mut new);
     for (id, answer) in acknowledged {
         let kept = endings.get(&id).unwrap_or_else(|| panic!("{id} was acknowledged, and is gone"));
@@ -139,6 +153,16 @@ fn lose_and_restore(seed: u64) -> bool {
 #[test]
 #[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_restored_cluster_has_whole_books_and_charges_nobody_again() {
-    let succeeded: BTreeSet<bool> = (0..100).map(lose_and_restore).collect();
+    let succeeded: BTreeSet<bool> =
+        (0..100).map(|seed| lose_and_restore(seed, Move { nodes: 3, from: 3, to: None })).collect();
     assert_eq!(succeeded.len(), 2, "some backups must succeed, and some be interrupted");
+}
+
+#[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
+fn a_cluster_that_is_restored_onto_other_machines_has_whole_books_and_charges_nobody_again() {
+    for (from, to) in [(9, 3), (3, 5)] {
+        let restored = (0..16).filter(|&seed| lose_and_restore(seed, Move { nodes: 0, from, to: Some(to) }));
+        assert!(restored.count() > 0, "every backup was interrupted");
+    }
 }

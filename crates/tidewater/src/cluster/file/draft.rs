@@ -2,13 +2,13 @@
 
 use std::net::SocketAddr;
 
-use tidewater_protocol::{Application, Layout, LayoutError, Redundancy, ReplicaCounts, ServicePlan};
+use tidewater_protocol::{Application, Layout, LayoutError, NodeLayout, Redundancy, ReplicaCounts, ServicePlan};
 use toml::Spanned;
 
 use super::{ClusterFile, Contents, Machine, addresses::UNRESOLVED};
 use crate::{
     Error,
-    cluster::{Place, Plan, Proposal, Stage, Topology, is_ingress, new_services},
+    cluster::{Place, Plan, Proposal, Stage, Topology, is_ingress, is_ingress_like, new_services},
 };
 
 impl ClusterFile {
@@ -18,8 +18,10 @@ impl ClusterFile {
     /// The id covers the file's growth too. So a draft is never ahead of a cluster whose nodes accept its links.
     pub fn draft(&self, machine: &str, application: &Application, defaults: &[ServicePlan]) -> Result<Plan, Error> {
         self.host_of(machine)?;
-        let layout = self.layout(defaults)?;
-        let mut shape = self.with_addresses(Topology { places: self.deal_nodes(&layout, application), layout })?;
+        let services = self.services(defaults)?;
+        let layout = self.layout(None, |domains, redundancy| Layout::plan_with(domains, &services, redundancy))?;
+        let places = self.deal_nodes(&layout, |node| is_ingress(node, &layout, application));
+        let mut shape = self.with_addresses(Topology { places, layout })?;
         for section in 0..self.sections() {
             shape = self.proposal_for_draft(section, &shape, defaults)?.apply_to(&shape)?;
         }
@@ -38,22 +40,40 @@ impl ClusterFile {
         services.iter().map(service).collect()
     }
 
-    /// A restored cluster has the backup's layout, and any of the build's `services` that were added since.
+    /// A restored cluster has the backup's shards, and any of the build's `services` that were added since. The shards stay
+    /// where they were if this file describes the old cluster, and are otherwise placed anew.
     pub fn shape_for_backup(&self, saved: &Topology, services: &[ServicePlan]) -> Result<Topology, Error> {
+        let saved = if self.describes(saved) { saved.clone() } else { self.with_own_machines(saved)? };
         let mut hosts = self.hosts(self.sections())?;
-        hosts.retain(|(machine, _)| machine.is_in(saved));
-        if let Some(missing) = saved.machines().find(|name| hosts.iter().all(|(it, _)| it.name.get_ref() != *name)) {
-            let problem = format!(
-                "the backup has a machine `{missing}`; give this file the machines, domains and growth that the old one had"
-            );
-            return Err(self.error(self.contents.machines.span(), problem));
-        }
+        hosts.retain(|(machine, _)| machine.is_in(&saved));
         let added = self.counted(&new_services(&saved.layout, services)?)?;
-        let shape = Proposal::with_services(self.with_addresses(saved.clone())?, added, |it| self.place(it, &hosts))?;
+        let shape = Proposal::with_services(self.with_addresses(saved)?, added, |it| self.place(it, &hosts))?;
         self.check_against(&shape).map(|()| shape)
     }
 
-    fn layout(&self, defaults: &[ServicePlan]) -> Result<Layout, Error> {
+    fn describes(&self, saved: &Topology) -> bool {
+        let listed = self.machines_after(self.sections());
+        let is_listed = |name| listed.iter().any(|it| it.name.get_ref() == name && it.is_in(saved));
+        saved.machines().all(is_listed) && self.check_machines_against(saved).is_ok()
+    }
+
+    fn with_own_machines(&self, saved: &Topology) -> Result<Topology, Error> {
+        if let Some(section) = self.contents.growth.iter().find(|section| section.get_ref().changes_machines()) {
+            let problem = "this file's machines are not the backup's, so the shards are placed anew; list the new \
+                           cluster's machines at the top, and leave only `shards` in `[[growth]]` sections";
+            return Err(self.error(section.span(), problem.into()));
+        }
+        let replicas = Some(saved.layout.replicas.shards);
+        let layout = self.layout(replicas, |domains, redundancy| saved.layout.moved_to(domains, redundancy))?;
+        Ok(Topology { places: self.deal_nodes(&layout, |node| is_ingress_like(node, saved)), layout })
+    }
+
+    /// Has `plan` lay shards out on the machines at the top of the file. `replicas` counts if the file gives no number.
+    fn layout(
+        &self,
+        replicas: Option<usize>,
+        plan: impl FnOnce(&[String], &Redundancy) -> Result<Layout, LayoutError>,
+    ) -> Result<Layout, Error> {
         let domains: Vec<String> = self.machines().iter().map(Machine::domain).cloned().collect();
         let leader_zone = self.contents.leader_zone.as_ref();
         let check = |count: &Spanned<usize>| {
@@ -64,9 +84,9 @@ impl ClusterFile {
         let redundancy = Redundancy {
             zones: self.zones_of(self.machines())?,
             leader_zone: leader_zone.map(ToString::to_string),
-            replicas: ReplicaCounts::chosen(shards?, coordinator?, &domains),
+            replicas: ReplicaCounts::chosen(shards?.or(replicas), coordinator?, &domains),
         };
-        Layout::plan_with(&domains, &self.services(defaults)?, &redundancy).map_err(|error| match error {
+        plan(&domains, &redundancy).map_err(|error| match error {
             LayoutError::TooFewMachines(count) => self.error(
                 self.contents.machines.span(),
                 format!("a shard's three replicas need three failure domains, and these machines are in {count}"),
@@ -91,14 +111,14 @@ impl ClusterFile {
     }
 
     /// Deals each domain's nodes out to its machines in turn. The addresses are yet to be filled in.
-    fn deal_nodes(&self, layout: &Layout, application: &Application) -> Vec<Place> {
+    fn deal_nodes(&self, layout: &Layout, is_ingress: impl Fn(&NodeLayout) -> bool) -> Vec<Place> {
         const UNSET: SocketAddr = SocketAddr::new(UNRESOLVED, 0);
         let in_domain = |domain| self.machines().iter().filter(move |machine| machine.domain() == domain).cycle();
         let mut turns: Vec<_> = layout.machines.iter().map(in_domain).collect();
         let places = layout.nodes.iter().map(|node| Place {
             machine: turns[node.machine].next().expect("every domain has a machine").name.to_string(),
             listen: UNSET,
-            ingress: is_ingress(node, layout, application).then_some(UNSET),
+            ingress: is_ingress(node).then_some(UNSET),
             host_name: None,
         });
         places.collect()

@@ -30,6 +30,10 @@ pub struct Section {
 }
 
 impl Section {
+    pub(super) fn changes_machines(&self) -> bool {
+        !(self.machines.is_empty() && self.without.is_empty() && self.zones.is_empty() && self.leader_zone.is_none())
+    }
+
     /// Whether the cluster has all that this asks for, apart from its leader zone.
     fn is_applied_in(&self, shape: &Topology) -> bool {
         let layout = &shape.layout;

@@ -142,19 +142,7 @@ impl ClusterFile {
     /// Fails at a line that says otherwise than the cluster began. An edit there would change nothing, in silence.
     pub fn check_against(&self, shape: &Topology) -> Result<(), Error> {
         let (Contents { shards, nodes, .. }, layout) = (&self.contents, &shape.layout);
-        let refuse = |span, fact: String| {
-            Err(self
-                .error(span, format!("{fact}; leave this part as it was, and make changes in `[[growth]]` sections")))
-        };
-        let Contents { replicas, coordinator_replicas, .. } = &self.contents;
-        for (asked, count) in [(replicas, layout.replicas.shards), (coordinator_replicas, layout.replicas.coordinator)]
-        {
-            if let Some(asked) = asked.as_ref().filter(|asked| *asked.get_ref() != count) {
-                return Err(
-                    self.error(asked.span(), format!("the cluster began with {count} here, which cannot change"))
-                );
-            }
-        }
+        let refuse = |span, fact| self.refuse_edit(span, fact);
         for (name, count) in shards.get_ref() {
             match layout.service(name) {
                 None => return refuse(count.span(), format!("the cluster did not begin with a service `{name}`")),
@@ -168,8 +156,27 @@ impl ClusterFile {
                 Some(_) => {}
             }
         }
+        self.check_machines_against(shape)
+    }
+
+    fn refuse_edit(&self, span: Range<usize>, fact: String) -> Result<(), Error> {
+        Err(self.error(span, format!("{fact}; leave this part as it was, and make changes in `[[growth]]` sections")))
+    }
+
+    /// The part of [`check_against`](Self::check_against) that covers machines, zones and numbers of replicas.
+    fn check_machines_against(&self, shape: &Topology) -> Result<(), Error> {
+        let layout = &shape.layout;
+        let Contents { replicas, coordinator_replicas, .. } = &self.contents;
+        for (asked, count) in [(replicas, layout.replicas.shards), (coordinator_replicas, layout.replicas.coordinator)]
+        {
+            if let Some(asked) = asked.as_ref().filter(|asked| *asked.get_ref() != count) {
+                return Err(
+                    self.error(asked.span(), format!("the cluster began with {count} here, which cannot change"))
+                );
+            }
+        }
         match self.machines().iter().find(|machine| !machine.is_in(shape)) {
-            Some(it) => refuse(
+            Some(it) => self.refuse_edit(
                 it.name.span(),
                 format!("the cluster has no machine `{}` in the domain `{}`", it.name, it.domain()),
             ),

@@ -164,6 +164,18 @@ fn a_section_adds_a_service_only_if_the_build_has_it() {
     assert_eq!(grown.shape_for_backup(&shape, &build).unwrap(), added);
 }
 
+#[test]
+fn a_backup_of_other_machines_takes_the_files_zones_and_keeps_its_replicas_unless_the_file_says_otherwise() {
+    let fifth = "  { name = \"e\", host = \"10.0.0.5\" },\n  { name = \"f\", host = \"10.0.0.6\" },\n]\nreplicas = 5\n";
+    let saved = plan(&FILE.replacen("]\n", fifth, 1)).unwrap().shape();
+    let message = file(FILE).shape_for_backup(&saved, &[]).unwrap_err().to_string();
+    assert!(message.contains("line 5: 5 replicas need 5 machines"), "{message}");
+
+    let shape = file(&format!("replicas = 3\n{}", with_zones())).shape_for_backup(&saved, &[]).unwrap();
+    assert_eq!((shape.places.len(), shape.layout.replicas.most()), (4, 3));
+    assert!(shape.layout.shards.iter().all(|shard| shape.layout.zone_of(shard.founders[0]) == "west"));
+}
+
 fn with_zones() -> String {
     FILE.replace("\"left\"", "\"left\", zone = \"west\"")
         .replace("0.3\"", "0.3\", zone = \"north\"")

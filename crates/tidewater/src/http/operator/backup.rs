@@ -88,6 +88,7 @@ async fn send(client: &Client, shard: ShardId, step: BackupStep) -> Result<Vec<u
     }
 }
 
+/// The command tells this status from that of an ingress that cannot answer, and makes a new cut.
 fn try_again(why: &str) -> Problem {
-    Problem::new(StatusCode::UNPROCESSABLE_ENTITY, format!("no backup was made ({why}); try again"))
+    Problem::new(StatusCode::UNPROCESSABLE_ENTITY, why.to_owned())
 }

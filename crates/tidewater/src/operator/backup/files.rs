@@ -1,28 +1,25 @@
-//! A backup's folder.
+//! A backup's files.
 //!
 //! ```text
-//! manifest.json   the layout and each file's checksum, under a checksum of its own; written last
-//! N.shard         shard N's parts, each after its length in four bytes
+//! manifest.json   the layout and each shard file's checksum, under a checksum of its own; written last
+//! N.shard         shard N's parts and then its `Layers`, each after its length in four bytes
+//! N-HASH.rows     a chunk of those layers
 //! ```
+//!
+//! Format 12 has no layers. Its stored rows are among the parts.
 
-use std::{
-    fs::{self, File},
-    io::{self, BufRead, BufReader, Read, Write},
-    path::{Path, PathBuf},
-};
+use std::io::{self, BufRead, Read};
 
 use serde::{Deserialize, Serialize, de::IgnoredAny};
 use tidewater_protocol::{Capture, Part, ShardId, codec};
 
-use crate::{
-    Error,
-    cluster::{Topology, private_file},
-};
+use super::{layers::Layers, location::Location};
+use crate::{Error, cluster::Topology};
 
 const FORMAT: u32 = 13;
 /// A backup from this format on is read as it is.
 const OLDEST_FORMAT: u32 = 12;
-const MANIFEST: &str = "manifest.json";
+pub const MANIFEST: &str = "manifest.json";
 const WRONG_CHECKSUM: &str = "its checksum is wrong";
 
 #[derive(Serialize, Deserialize)]
@@ -36,8 +33,12 @@ pub struct Manifest {
 #[derive(Serialize, Deserialize)]
 pub struct SavedShard {
     pub capture: Capture,
+    /// Of its file and its chunks.
     pub bytes: u64,
     checksum: String,
+    /// A bucket has no lock, so two commands that write there at once must not replace each other's files.
+    #[serde(default)]
+    is_named_by_checksum: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -50,119 +51,104 @@ struct Sealed<M> {
 impl Manifest {
     pub fn checksum(&self) -> String {
         let Manifest { began_micros, shape, shards } = self;
-        blake3::hash(&[&codec::encode(began_micros)[..], &shape.frozen_bytes(), &codec::encode(shards)].concat())
+        let shards = Vec::from_iter(shards.iter().map(|shard| (&shard.capture, shard.bytes, &shard.checksum)));
+        blake3::hash(&[&codec::encode(began_micros)[..], &shape.frozen_bytes(), &codec::encode(&shards)].concat())
             .to_string()
     }
 
-    pub fn write(&self, folder: &Path) -> Result<(), Error> {
-        let path = folder.join(MANIFEST);
-        let write = || {
-            let mut file = File::create_new(&path)?;
-            let sealed = Sealed { format: FORMAT, checksum: self.checksum(), backup: self };
-            file.write_all(&serde_json::to_vec_pretty(&sealed)?)?;
-            file.sync_all()?;
-            private_file::sync_path(folder)
-        };
-        write().map_err(Error::file(&path))
+    pub fn write(&self, location: &Location) -> Result<(), Error> {
+        let sealed = Sealed { format: FORMAT, checksum: self.checksum(), backup: self };
+        location.commit(MANIFEST, &serde_json::to_vec_pretty(&sealed).expect("it is plain data"))
     }
 
-    /// Checks every file of the backup. Anyone can compute the checksums, so they vouch for nothing that it says.
-    pub fn read(folder: &Path) -> Result<Manifest, Error> {
-        let path = folder.join(MANIFEST);
-        let mut json = vec![];
-        open(&path)?.read_to_end(&mut json).map_err(Error::file(&path))?;
+    /// Anyone can compute the checksums, so they vouch for nothing that the backup says.
+    pub fn read(location: &Location) -> Result<Manifest, Error> {
+        let json = location.read(MANIFEST)?;
         if let Ok(Sealed::<IgnoredAny> { format: found, .. }) = serde_json::from_slice(&json)
             && !(OLDEST_FORMAT..=FORMAT).contains(&found)
         {
-            return Err(Error::OtherBackupFormat { folder: folder.into(), found, expected: FORMAT });
+            return Err(Error::OtherBackupFormat { folder: location.path.clone(), found, expected: FORMAT });
         }
         let Sealed::<Manifest> { checksum, backup: manifest, .. } =
-            serde_json::from_slice(&json).map_err(|error| damaged(&path, error))?;
+            serde_json::from_slice(&json).map_err(|error| location.damaged(MANIFEST, error))?;
         let mut saved: Vec<_> = manifest.shards.iter().map(|shard| shard.capture.shard).collect();
         saved.sort_unstable();
         if checksum != manifest.checksum() {
-            return Err(damaged(&path, WRONG_CHECKSUM));
+            return Err(location.damaged(MANIFEST, WRONG_CHECKSUM));
         } else if !manifest.shape.layout.shard_ids().filter(|&shard| shard != ShardId::COORDINATOR).eq(saved) {
-            return Err(damaged(&path, "it does not list each shard once"));
+            return Err(location.damaged(MANIFEST, "it does not list each shard once"));
         }
-        manifest.shards.iter().try_for_each(|shard| shard.check(folder))?;
         Ok(manifest)
     }
 }
 
 impl SavedShard {
-    fn check(&self, folder: &Path) -> Result<(), Error> {
-        let path = path_of(folder, self.capture.shard);
-        let checksum = blake3::Hasher::new().update_reader(open(&path)?).map_err(Error::file(&path))?.finalize();
-        if checksum.to_string() == self.checksum { Ok(()) } else { Err(damaged(&path, WRONG_CHECKSUM)) }
-    }
-
-    pub fn each_part(&self, folder: &Path, mut take: impl FnMut(&[u8]) -> Result<(), Error>) -> Result<(), Error> {
-        let path = path_of(folder, self.capture.shard);
-        let (mut file, end) = (BufReader::new(open(&path)?), codec::encode(&Part::End));
-        while let Some(part) = next_part(&mut file).map_err(Error::file(&path))? {
-            take(&part)?;
-            if part == end {
-                return Ok(());
-            }
+    pub fn name(&self) -> String {
+        let number = self.capture.shard.0;
+        // The checksum is parsed, so that a forged one cannot make a name that leads elsewhere.
+        match blake3::Hash::from_hex(&self.checksum) {
+            Ok(checksum) if self.is_named_by_checksum => format!("{number}-{checksum}.shard"),
+            _ => format!("{number}.shard"),
         }
-        Err(damaged(&path, "it lacks its last part"))
+    }
+
+    /// Gives the parts in the order in which the leader sent them. No part comes from a file whose checksum is wrong.
+    pub fn each_part(&self, from: &Location, mut take: impl FnMut(&[u8]) -> Result<(), Error>) -> Result<(), Error> {
+        self.read_file(from, &mut take)?.each_batch(
+            |chunk| chunk.read(self.capture.shard, from).map(|(_, entries)| entries),
+            |rows| take(&codec::encode(&Part::Stored(rows))),
+        )?;
+        take(&codec::encode(&Part::End))
+    }
+
+    pub fn layers(&self, from: &Location) -> Result<Layers, Error> {
+        self.read_file(from, |_| Ok(()))
+    }
+
+    fn read_file(&self, from: &Location, mut take: impl FnMut(&[u8]) -> Result<(), Error>) -> Result<Layers, Error> {
+        let (name, end) = (self.name(), codec::encode(&Part::End));
+        let checksum = blake3::Hasher::new().update_reader(from.open(&name)?).map_err(from.failed(&name))?.finalize();
+        if checksum.to_string() != self.checksum {
+            return Err(from.damaged(&name, WRONG_CHECKSUM));
+        }
+        let mut file = from.open(&name)?;
+        let mut next = || next_frame(&mut file).map_err(from.failed(&name));
+        while let Some(part) = next()? {
+            if part == end {
+                let layers = next()?.map_or(Ok(Layers::default()), |layers| codec::decode(&layers));
+                return layers.map_err(|error| from.damaged(&name, error));
+            }
+            take(&part)?;
+        }
+        Err(from.damaged(&name, "it lacks its last part"))
     }
 }
 
-/// A link could lead to any file that the operator can read, and a pipe or a device may never end.
-fn open(path: &Path) -> Result<File, Error> {
-    if !fs::symlink_metadata(path).map_err(Error::file(path))?.is_file() {
-        return Err(damaged(path, "it is a link, or otherwise not a plain file"));
-    }
-    File::open(path).map_err(Error::file(path))
-}
-
-fn damaged(path: &Path, problem: impl ToString) -> Error {
-    Error::DamagedBackup { path: path.into(), problem: problem.to_string() }
-}
-
-fn next_part(file: &mut BufReader<File>) -> io::Result<Option<Vec<u8>>> {
+fn next_frame(file: &mut Box<dyn BufRead>) -> io::Result<Option<Vec<u8>>> {
     if file.fill_buf()?.is_empty() {
         return Ok(None);
     }
     let mut length = [0; 4];
     file.read_exact(&mut length)?;
-    let mut part = vec![0; u32::from_le_bytes(length) as usize];
-    file.read_exact(&mut part).map(|()| Some(part))
+    let mut frame = vec![0; u32::from_le_bytes(length) as usize];
+    file.read_exact(&mut frame).map(|()| Some(frame))
 }
 
-pub struct ShardWriter {
-    capture: Capture,
-    path: PathBuf,
-    file: File,
-    hasher: blake3::Hasher,
-}
+/// A shard's file, as it is put together. It has only what the leader too keeps in memory.
+#[derive(Default)]
+pub struct ShardFile(Vec<u8>);
 
-impl ShardWriter {
-    pub fn create(folder: &Path, capture: Capture) -> Result<ShardWriter, Error> {
-        let path = path_of(folder, capture.shard);
-        let file = File::create_new(&path).map_err(Error::file(&path))?;
-        Ok(ShardWriter { capture, path, file, hasher: blake3::Hasher::new() })
+impl ShardFile {
+    pub fn add(&mut self, frame: &impl Serialize) {
+        self.0.extend((codec::size(frame) as u32).to_le_bytes());
+        codec::append(frame, &mut self.0);
     }
 
-    pub fn shard(&self) -> ShardId {
-        self.capture.shard
+    pub fn write(mut self, capture: Capture, layers: &Layers, to: &Location) -> Result<SavedShard, Error> {
+        self.add(&Part::End);
+        self.add(layers);
+        let (bytes, checksum) = (self.0.len() as u64 + layers.file_bytes(), blake3::hash(&self.0).to_string());
+        let saved = SavedShard { capture, bytes, checksum, is_named_by_checksum: to.folder().is_none() };
+        to.write(&saved.name(), &self.0).map(|()| saved)
     }
-
-    pub fn add(&mut self, part: &[u8]) -> Result<(), Error> {
-        let framed = [&(part.len() as u32).to_le_bytes(), part].concat();
-        self.hasher.update(&framed);
-        self.file.write_all(&framed).map_err(Error::file(&self.path))
-    }
-
-    pub fn finish(self) -> Result<SavedShard, Error> {
-        self.file.sync_all().map_err(Error::file(&self.path))?;
-        let (bytes, checksum) = (self.hasher.count(), self.hasher.finalize().to_string());
-        Ok(SavedShard { capture: self.capture, bytes, checksum })
-    }
-}
-
-fn path_of(folder: &Path, shard: ShardId) -> PathBuf {
-    folder.join(format!("{}.shard", shard.0))
 }

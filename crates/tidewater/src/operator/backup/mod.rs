@@ -1,32 +1,56 @@
 //! The `backup` and `restore` commands. `docs/backup.md` says what they promise.
 
+mod bucket;
+mod draft;
+mod fetch;
 mod files;
+mod layers;
 mod lines;
 mod lists;
+mod location;
+mod progress;
 mod restore;
 
 use std::{
-    fs::{self, DirBuilder},
-    os::unix::fs::DirBuilderExt,
-    path::{Path, PathBuf},
-    time::SystemTime,
+    path::PathBuf,
+    thread,
+    time::{Duration, Instant, SystemTime},
 };
 
 pub use restore::RestoreArgs;
-use tidewater_protocol::{Capture, Part, codec};
+use serde::de::IgnoredAny;
+use tidewater_protocol::BackupStep;
 
-use self::files::{Manifest, SavedShard, ShardWriter};
+use self::{bucket::S3Args, draft::Draft, fetch::Fetch, files::Manifest, location::Location};
 use super::{Remote, Target};
 use crate::{
     Error,
-    http::operator::backup::{BACKUP, Captured},
+    http::operator::{
+        backup::{BACKUP, Captured},
+        reshaping::SHAPE,
+    },
+    printable::printable,
 };
+
+/// Between cuts. It doubles, since each cut holds every shard up, and a rolling restart may spoil many.
+const FIRST_PAUSE: Duration = Duration::from_millis(250);
+const LONGEST_PAUSE: Duration = Duration::from_secs(4);
+/// Of those that are made and then lost. It ends a backup whose reads always fail.
+const MOST_CUTS: usize = 100;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct BackupArgs {
-    /// The folder to make. It must not exist
+    /// A new folder, or s3://BUCKET/NAME. If it holds a backup that was interrupted, that is taken up
     #[arg(long)]
     out: PathBuf,
+    /// An earlier backup. Only the rows that differ from it are written, and yet the new one does not depend on it
+    #[arg(long)]
+    base: Option<PathBuf>,
+    /// Give up, and exit with 3, if no cut can be made for this long, as when a shard has no leader
+    #[arg(long, default_value_t = 120)]
+    patience_s: u64,
+    #[command(flatten)]
+    s3: S3Args,
     #[command(flatten)]
     target: Target,
 }
@@ -34,43 +58,48 @@ pub struct BackupArgs {
 impl BackupArgs {
     pub fn run(self) -> Result<(), Error> {
         let remote = self.target.remote()?;
-        self.out.parent().map_or(Ok(()), fs::create_dir_all).map_err(Error::file(&self.out))?;
-        DirBuilder::new().mode(0o700).create(&self.out).map_err(Error::file(&self.out))?;
-        let manifest = back_up(&remote, &self.out).inspect_err(|_| _ = fs::remove_dir_all(&self.out))?;
-        let (shards, bytes) = (manifest.shards.len(), manifest.shards.iter().map(|shard| shard.bytes).sum::<u64>());
-        let report = serde_json::json!({"began_micros": manifest.began_micros, "shards": shards, "bytes": bytes});
-        self.target.print(&report, |_| format!("Saved {shards} shards, {bytes} bytes, in {}.", self.out.display()));
+        let base = self.base.as_ref().map(|base| Location::new(base, &self.s3)).transpose()?;
+        let draft = Draft::open(Location::new(&self.out, &self.s3)?, base)?;
+        let made = self.copy(&remote, &draft).and_then(|manifest| draft.finish(&manifest).map(|()| manifest));
+        let Manifest { began_micros, shards, .. } = made.inspect_err(|_| draft.abandon())?;
+
+        let (bytes, written) = (shards.iter().map(|shard| shard.bytes).sum::<u64>(), draft.written_bytes());
+        let (shards, out) = (shards.len(), self.out.display());
+        let report = serde_json::json!({"began_micros": began_micros, "shards": shards, "bytes": bytes, "written_bytes": written});
+        self.target
+            .print(&report, |_| format!("Saved {shards} shards, {bytes} bytes, in {out}. Wrote {written} bytes."));
         Ok(())
     }
-}
 
-fn back_up(remote: &Remote, folder: &Path) -> Result<Manifest, Error> {
-    let began_micros = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
-    let Captured { shape, captures } = remote.post(BACKUP)?;
-    let shards = fetch(remote, &captures, folder);
-    // A leader that misses this drops its capture by itself, a little later.
-    let release = |(capture, ticket): &(Capture, u64)| format!("{BACKUP}/{}/{ticket}/release", capture.shard.0);
-    captures.iter().try_for_each(|capture| remote.post::<()>(&release(capture))).ok();
-    let manifest = Manifest { began_micros, shape, shards: shards? };
-    manifest.write(folder).map(|()| manifest)
-}
-
-/// The shards take turns, so that none is left idle for long enough to drop its capture.
-fn fetch(remote: &Remote, captures: &[(Capture, u64)], folder: &Path) -> Result<Vec<SavedShard>, Error> {
-    let open = |(capture, ticket): &(Capture, u64)| Ok((ShardWriter::create(folder, capture.clone())?, *ticket));
-    let (mut unfinished, mut saved) = (captures.iter().map(open).collect::<Result<Vec<_>, Error>>()?, vec![]);
-    let mut number = 0;
-    while !unfinished.is_empty() {
-        for (mut writer, ticket) in std::mem::take(&mut unfinished) {
-            let part = remote.get_bytes(&format!("{BACKUP}/{}/{ticket}/{number}", writer.shard().0))?;
-            writer.add(&part)?;
-            if part == codec::encode(&Part::End) {
-                saved.push(writer.finish()?);
-            } else {
-                unfinished.push((writer, ticket));
+    /// A capture lives only in its leader's memory, and fits only the others of its cut. So if one is lost, all shards are
+    /// cut and read again.
+    fn copy(&self, remote: &Remote, draft: &Draft) -> Result<Manifest, Error> {
+        // A cluster that does not answer at all is more likely stopped than restarting, so it is not waited for.
+        remote.get::<IgnoredAny>(SHAPE)?;
+        let (mut pause, mut waiting_since) = (FIRST_PAUSE, Instant::now());
+        let (mut cuts, mut was_superseded) = (0, false);
+        loop {
+            let began_micros = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
+            let tried = remote.post(BACKUP).and_then(|Captured { shape, captures }| {
+                let shards = Fetch::run(remote, draft, &captures);
+                (cuts, waiting_since) = (cuts + 1, Instant::now());
+                Ok(Manifest { began_micros, shape, shards: shards? })
+            });
+            let obstacle = match tried {
+                Err(Error::Refused(why) | Error::Unreachable(why)) => why,
+                ended => return ended,
+            };
+            // Once may be this command's own request for a cut, which a paused ingress has carried out late.
+            if obstacle.ends_with(BackupStep::SUPERSEDED) && std::mem::replace(&mut was_superseded, true) {
+                return Err(Error::Refused(obstacle));
             }
+            if waiting_since.elapsed().as_secs() >= self.patience_s || cuts == MOST_CUTS {
+                return Err(Error::Stalled(obstacle));
+            }
+            draft.save_notes()?;
+            eprintln!("trying again: {}", printable(&obstacle));
+            thread::sleep(pause);
+            pause = LONGEST_PAUSE.min(2 * pause);
         }
-        number += 1;
     }
-    Ok(saved)
 }

@@ -1,31 +1,37 @@
 //! The `restore` command: fills the data folders of a new cluster, or of one machine's share of it.
 
 use std::{
+    collections::BTreeSet,
     fs, io,
     path::{Path, PathBuf},
     sync::{Arc, mpsc},
     time::Duration,
 };
 
-use tidewater_protocol::{Capture, NodeId, Restoration, SECOND, ServicePlan, ShardId, StoreChange, codec};
+use tidewater_protocol::{
+    Capture, Layout, NodeId, Redundancy, ReplicaCounts, Restoration, SECOND, ServicePlan, ShardId, StoreChange, codec,
+};
 use tidewater_storage::{Disk, DiskConfig};
 
 use super::{
+    bucket::S3Args,
     files::{Manifest, SavedShard},
     lists::{ListArgs, Lists},
+    location::Location,
+    progress::{self, Every, REPORT_EVERY},
 };
 use crate::{
     Error,
     cluster::{
-        ClusterFile, Folder, PidFile, Plan, Ports, Proposal, Secret, Stage, Topology, Tuning, new_services,
-        private_file, random_hex, restored,
+        ClusterFile, Folder, PidFile, Plan, Ports, Proposal, Secret, Stage, Topology, Tuning, is_ingress_like,
+        new_services, private_file, random_hex, restored,
     },
     operator::print,
 };
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct RestoreArgs {
-    /// The folder that `backup` made
+    /// The folder that `backup` made, or s3://BUCKET/NAME
     #[arg(long)]
     from: PathBuf,
     /// The new cluster's folder, to be given to `up` afterwards
@@ -39,11 +45,16 @@ pub struct RestoreArgs {
     /// This machine's name in that file
     #[arg(long, requires = "config")]
     machine: Option<String>,
+    /// Failure domains of the new cluster on this host [default: as many as the old one had in use]
+    #[arg(long, conflicts_with = "config", value_parser = clap::value_parser!(u8).range(3..=250))]
+    machines: Option<u8>,
+    #[command(flatten)]
+    s3: S3Args,
 }
 
 impl RestoreArgs {
     pub fn run(self, services: &[ServicePlan]) -> Result<(), Error> {
-        let folder = Folder::at(&self.dir)?;
+        let (folder, from) = (Folder::at(&self.dir)?, Location::new(&self.from, &self.s3)?);
         check_empty(&folder)?;
         // The draft keeps `up` off the folder, and checking a large backup takes long enough to be interrupted.
         let draft = folder.restore_draft();
@@ -51,19 +62,23 @@ impl RestoreArgs {
         fs::create_dir_all(folder.path()).map_err(Error::file(folder.path()))?;
         private_file::create_folder(&draft)?;
         let take_back = |_: &Error| made.iter().for_each(|path| _ = fs::remove_dir(path));
-        let (manifest, plan, restoration) = self.rehearse(services).inspect_err(take_back)?;
+        let (manifest, plan, restoration) = self.rehearse(&from, services).inspect_err(take_back)?;
         let _running = claim_empty(&folder).inspect_err(take_back)?;
 
         for entry in fs::read_dir(&draft).map_err(Error::file(&draft))? {
             entry.and_then(|entry| fs::remove_dir_all(entry.path())).map_err(Error::file(&draft))?;
         }
-        plan.local_nodes().try_for_each(|(node, _)| self.fill_node(&draft, node, &plan, &manifest, &restoration))?;
+        plan.local_nodes().try_for_each(|(node, _)| fill_node(&from, &draft, node, &plan, &manifest, &restoration))?;
         let secret =
             self.config.as_ref().map_or_else(|| Ok(Secret::generate()), |it| ClusterFile::read(it)?.secret())?;
         folder.save(&plan, &secret)?;
         // The data takes its place in one step, which is also the one that lets `up` in.
         let place = || fs::rename(&draft, folder.data("")).and_then(|()| private_file::sync_path(folder.path()));
         place().map_err(Error::file(&draft))?;
+        if self.config.is_some() {
+            let machines = BTreeSet::from_iter(plan.places.iter().map(|place| place.machine.as_str()));
+            print(&format!("The new cluster's machines are {}. Restore on each.", Vec::from_iter(machines).join(", ")));
+        }
         let (dir, init) =
             (self.dir.display(), if self.config.is_some() { ", and then `init` on one machine" } else { "" });
         print(&format!("Restored. Once the old cluster has stopped for good, run `up` on {dir}{init}."));
@@ -71,11 +86,11 @@ impl RestoreArgs {
     }
 
     /// It covers other machines' shards too, so that a bad backup is refused everywhere and changes nothing.
-    fn rehearse(&self, services: &[ServicePlan]) -> Result<(Manifest, Plan, Restoration), Error> {
-        let (manifest, lists) = (Manifest::read(&self.from)?, self.lists.read()?);
+    fn rehearse(&self, from: &Location, services: &[ServicePlan]) -> Result<(Manifest, Plan, Restoration), Error> {
+        let (manifest, lists) = (Manifest::read(from)?, self.lists.read()?);
         let mut plan = match self.config.as_ref().zip(self.machine.as_ref()) {
             Some((config, machine)) => plan_machine(config, machine, services, &manifest, &lists)?,
-            None => plan_locally(services, &manifest)?,
+            None => plan_locally(self.machines, services, &manifest.shape)?,
         };
         let retention = manifest.shards.iter().map(|shard| shard.capture.retention).max().unwrap_or_default();
         let hours =
@@ -85,46 +100,56 @@ impl RestoreArgs {
         let captures = captures.chain(added_shards(&plan, &manifest).map(|(capture, _)| capture));
         let mut restoration = Restoration::new(&plan.layout, captures, &plan.cluster);
         self.lists.apply(&lists, &mut restoration)?;
-        manifest.shards.iter().try_for_each(|saved| self.each_change(saved, &restoration, |_| Ok(())))?;
+        each_change("checking", from, &Vec::from_iter(&manifest.shards), &restoration, |_, _| Ok(()))?;
         print(&lists.summary());
         Ok((manifest, plan, restoration))
     }
+}
 
-    /// Every shard goes back to its founders, since nodes expect to find it there. The coordinator then moves it on.
-    fn fill_node(
-        &self,
-        draft: &Path,
-        node: NodeId,
-        plan: &Plan,
-        manifest: &Manifest,
-        restoration: &Restoration,
-    ) -> Result<(), Error> {
-        let mut store = NewStore::open(draft, &plan.cluster, &plan.layout.node(node).name)?;
-        for saved in manifest.shards.iter().filter(|it| plan.layout.shard(it.capture.shard).founders.contains(&node)) {
-            self.each_change(saved, restoration, |change| store.change(saved.capture.shard, change))?;
+/// Every shard goes to its founders, since nodes expect to find it there.
+fn fill_node(
+    from: &Location,
+    draft: &Path,
+    node: NodeId,
+    plan: &Plan,
+    manifest: &Manifest,
+    restoration: &Restoration,
+) -> Result<(), Error> {
+    let (name, is_here) = (&plan.layout.node(node).name, |shard| plan.layout.shard(shard).founders.contains(&node));
+    let mut store = NewStore::open(draft, &plan.cluster, name)?;
+    let saved = Vec::from_iter(manifest.shards.iter().filter(|saved| is_here(saved.capture.shard)));
+    each_change(&format!("filling {name}"), from, &saved, restoration, |shard, change| store.change(shard, change))?;
+    for (Capture { shard, .. }, parts) in added_shards(plan, manifest).filter(|(added, _)| is_here(added.shard)) {
+        let mut restoring = restoration.shard(shard);
+        store.change(shard, StoreChange::BeginInstall)?;
+        for part in parts {
+            restoring.take(part.as_ref())?.into_iter().try_for_each(|change| store.change(shard, change))?;
         }
-        for (Capture { shard, .. }, parts) in added_shards(plan, manifest) {
-            if plan.layout.shard(shard).founders.contains(&node) {
-                let mut restoring = restoration.shard(shard);
-                store.change(shard, StoreChange::BeginInstall)?;
-                for part in parts {
-                    restoring.take(part.as_ref())?.into_iter().try_for_each(|change| store.change(shard, change))?;
-                }
+    }
+    Ok(())
+}
+
+fn each_change(
+    stage: &str,
+    from: &Location,
+    shards: &[&SavedShard],
+    restoration: &Restoration,
+    mut make: impl FnMut(ShardId, StoreChange) -> Result<(), Error>,
+) -> Result<(), Error> {
+    let (mut bytes, mut report) = (0, Every::new(REPORT_EVERY));
+    for (done, saved) in shards.iter().enumerate() {
+        let shard = saved.capture.shard;
+        let mut restoring = restoration.shard(shard);
+        make(shard, StoreChange::BeginInstall)?;
+        saved.each_part(from, |part| {
+            bytes += part.len() as u64;
+            if report.is_due() {
+                eprintln!("{}", progress::describe(stage, done, shards.len(), bytes));
             }
-        }
-        Ok(())
+            restoring.take(part)?.into_iter().try_for_each(|change| make(shard, change))
+        })?;
     }
-
-    fn each_change(
-        &self,
-        saved: &SavedShard,
-        restoration: &Restoration,
-        mut make: impl FnMut(StoreChange) -> Result<(), Error>,
-    ) -> Result<(), Error> {
-        let mut restoring = restoration.shard(saved.capture.shard);
-        make(StoreChange::BeginInstall)?;
-        saved.each_part(&self.from, |part| restoring.take(part)?.into_iter().try_for_each(&mut make))
-    }
+    Ok(())
 }
 
 /// The shards of the services that this build has and the backup lacks. They are restored empty.
@@ -133,10 +158,28 @@ fn added_shards(plan: &Plan, manifest: &Manifest) -> impl Iterator<Item = (Captu
     added.map(|shard| Capture::of_empty_shard(&plan.layout, shard))
 }
 
-fn plan_locally(services: &[ServicePlan], manifest: &Manifest) -> Result<Plan, Error> {
-    let (layout, mut ports) = (&manifest.shape.layout, Ports::default());
-    let old = layout.nodes.iter().zip(&manifest.shape.places);
-    let places = old.map(|(node, place)| ports.place(layout, node.machine, place.ingress.is_some()));
+/// The backup's own layout if that has just so many machines, and all in use. Otherwise its shards are placed anew.
+fn local_layout(machines: Option<u8>, saved: &Layout) -> Result<Layout, Error> {
+    let unused = saved.unused_nodes();
+    let in_use = saved.node_ids().filter(|node| !unused.contains(node));
+    let in_use = BTreeSet::from_iter(in_use.map(|node| saved.node(node).machine)).len();
+    let count = machines.map_or(in_use, usize::from);
+    if [count, in_use] == [saved.machines.len(); 2] {
+        return Ok(saved.clone());
+    }
+    let domains = Vec::from_iter((0..count).map(|number| format!("m{number}")));
+    let zones = Vec::from_iter(saved.zone_names().into_iter().take(count).map(|zone| zone.to_string()));
+    let redundancy = Redundancy {
+        replicas: ReplicaCounts::chosen(Some(saved.replicas.shards), None, &domains),
+        leader_zone: saved.leader_zone.clone().filter(|zone| zones.contains(zone)),
+        zones: domains.iter().cloned().zip(zones.into_iter().cycle()).collect(),
+    };
+    Ok(saved.moved_to(&domains, &redundancy)?)
+}
+
+fn plan_locally(machines: Option<u8>, services: &[ServicePlan], saved: &Topology) -> Result<Plan, Error> {
+    let (layout, mut ports) = (&local_layout(machines, &saved.layout)?, Ports::default());
+    let places = layout.nodes.iter().map(|node| ports.place(layout, node.machine, is_ingress_like(node, saved)));
     let shape = Topology { layout: layout.clone(), places: places.collect::<Result<_, _>>()? };
     let shape = Proposal::with_services(shape, new_services(layout, services)?, |it| {
         ports.place(it.layout, it.machine, it.is_ingress)

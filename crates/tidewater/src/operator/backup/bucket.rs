@@ -1,0 +1,154 @@
+//! A prefix in a bucket of S3-compatible storage.
+//!
+//! The library only signs URLs. The endpoint has no default and the keys come from the environment, so no other address is
+//! ever asked, such as a cloud's metadata service.
+
+use std::{collections::BTreeSet, io, thread, time::Duration};
+
+use rusty_s3::{Credentials, S3Action, UrlStyle, actions::ListObjectsV2};
+use ureq::{
+    Agent,
+    http::{Request, StatusCode},
+    tls::{Certificate, TlsConfig},
+};
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(600);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+/// Between the tries of a request that fails for a reason that may pass.
+const PAUSES_MS: [u64; 5] = [100, 400, 1_500, 3_000, 5_000];
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct S3Args {
+    /// The server of an s3:// backup, such as `https://s3.eu-west-1.amazonaws.com`. The keys are read from
+    /// AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and AWS_SESSION_TOKEN
+    #[arg(long, env = "AWS_ENDPOINT_URL")]
+    s3_endpoint: Option<String>,
+    /// The bucket's region
+    #[arg(long, env = "AWS_REGION", default_value = "us-east-1")]
+    s3_region: String,
+}
+
+pub struct Bucket {
+    bucket: rusty_s3::Bucket,
+    /// It ends in a slash.
+    prefix: String,
+    keys: Credentials,
+    agent: Agent,
+}
+
+impl Bucket {
+    /// `address` is `BUCKET/PREFIX`.
+    pub fn new(address: &str, args: &S3Args) -> io::Result<Bucket> {
+        let is_sound = |address: &&str| address.split('/').all(|part| !matches!(part, "" | "." | ".."));
+        let parts = Some(address.trim_end_matches('/')).filter(is_sound).and_then(|it| it.split_once('/'));
+        let (name, prefix) = parts.ok_or_else(|| io::Error::other("write it as s3://BUCKET/NAME"))?;
+        let endpoint = args.s3_endpoint.as_deref();
+        let endpoint = endpoint.ok_or_else(|| io::Error::other("give --s3-endpoint, or set AWS_ENDPOINT_URL"))?;
+        let at = |url| rusty_s3::Bucket::new(url, UrlStyle::Path, name.to_owned(), args.s3_region.clone()).ok();
+        let bucket = endpoint.parse().ok().and_then(at);
+        let bucket = bucket.ok_or_else(|| io::Error::other("its endpoint is not an http:// or https:// URL"))?;
+        let keys = Credentials::from_env();
+        let keys = keys.ok_or_else(|| io::Error::other("set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY"))?;
+        Ok(Bucket { bucket, prefix: format!("{prefix}/"), keys, agent: agent() })
+    }
+
+    pub fn list(&self) -> io::Result<BTreeSet<String>> {
+        let (mut names, mut action) = (BTreeSet::new(), self.bucket.list_objects_v2(Some(&self.keys)));
+        action.with_prefix(&self.prefix);
+        loop {
+            let page = ListObjectsV2::parse_response(&String::from_utf8_lossy(&self.send(action.clone(), &[])?));
+            let page = page.map_err(|error| io::Error::other(format!("the answer is not an S3 listing: {error}")))?;
+            let listed = page.contents.iter().filter_map(|object| object.key.strip_prefix(&self.prefix));
+            // A console stands for an empty folder by an object with the prefix as its key.
+            names.extend(listed.filter(|name| !name.is_empty()).map(String::from));
+            match page.next_continuation_token {
+                Some(token) => action.with_continuation_token(token),
+                None => return Ok(names),
+            }
+        }
+    }
+
+    pub fn get(&self, name: &str) -> io::Result<Vec<u8>> {
+        self.send(self.bucket.get_object(Some(&self.keys), &self.key(name)), &[])
+    }
+
+    pub fn put(&self, name: &str, contents: &[u8]) -> io::Result<()> {
+        self.send(self.bucket.put_object(Some(&self.keys), &self.key(name)), contents).map(drop)
+    }
+
+    /// Fails if the object exists.
+    pub fn put_new(&self, name: &str, contents: &[u8]) -> io::Result<()> {
+        self.put_with(name, ("if-none-match", "*"), contents).map(drop)
+    }
+
+    /// The server makes the copy.
+    pub fn copy_from(&self, source: &Bucket, name: &str) -> io::Result<()> {
+        let source = source.bucket.object_url(&source.key(name));
+        let answer = self.put_with(name, ("x-amz-copy-source", source.path()), &[])?;
+        // A copy that fails after it has begun still has the status 200.
+        let is_done = String::from_utf8_lossy(&answer).contains("<CopyObjectResult");
+        if is_done { Ok(()) } else { Err(refusal(StatusCode::OK, &answer)) }
+    }
+
+    pub fn delete(&self, name: &str) -> io::Result<()> {
+        self.send(self.bucket.delete_object(Some(&self.keys), &self.key(name)), &[]).map(drop)
+    }
+
+    fn put_with(&self, name: &str, (header, value): (&str, &str), contents: &[u8]) -> io::Result<Vec<u8>> {
+        let key = self.key(name);
+        let mut action = self.bucket.put_object(Some(&self.keys), &key);
+        action.headers_mut().insert(header, value);
+        self.send(action, contents)
+    }
+
+    fn key(&self, name: &str) -> String {
+        format!("{}{name}", self.prefix)
+    }
+
+    fn send<'a, Action: S3Action<'a>>(&self, mut action: Action, body: &[u8]) -> io::Result<Vec<u8>> {
+        let mut pauses = PAUSES_MS.into_iter();
+        loop {
+            let failure = match self.send_once(&mut action, body) {
+                Ok((status, answer)) if status.is_success() => return Ok(answer),
+                Ok((status, answer)) if status.is_server_error() || status == 429 => refusal(status, &answer),
+                Ok((status, answer)) => return Err(refusal(status, &answer)),
+                Err(error) => io::Error::other(format!("{} does not answer: {error}", self.bucket.base_url())),
+            };
+            thread::sleep(Duration::from_millis(pauses.next().ok_or(failure)?));
+        }
+    }
+
+    fn send_once<'a, Action: S3Action<'a>>(
+        &self,
+        action: &mut Action,
+        body: &[u8],
+    ) -> Result<(StatusCode, Vec<u8>), ureq::Error> {
+        let request = Request::builder().method(Action::METHOD.to_str()).uri(action.sign(REQUEST_TIMEOUT).as_str());
+        let request = action.headers_mut().iter().fold(request, |request, (name, value)| request.header(name, value));
+        let mut response = self.agent.run(request.body(body)?)?;
+        Ok((response.status(), response.body_mut().with_config().limit(u64::MAX).read_to_vec()?))
+    }
+}
+
+fn agent() -> Agent {
+    let roots = rustls_native_certs::load_native_certs().certs;
+    let roots = roots.iter().map(|root| Certificate::from_der(root).to_owned());
+    let tls = TlsConfig::builder().root_certs(roots.into());
+    Agent::config_builder()
+        .proxy(None)
+        .max_redirects(0)
+        .http_status_as_error(false)
+        .timeout_connect(Some(CONNECT_TIMEOUT))
+        .timeout_global(Some(REQUEST_TIMEOUT))
+        .tls_config(tls.unversioned_rustls_crypto_provider(tidewater_node::cryptography()).build())
+        .build()
+        .into()
+}
+
+/// The rest of the answer is left out, since it may repeat the signed request with its session token.
+fn refusal(status: StatusCode, answer: &[u8]) -> io::Error {
+    let answer = String::from_utf8_lossy(answer);
+    let field = |tag| answer.split_once(tag).and_then(|(_, rest)| rest.split('<').next()).unwrap_or_default();
+    let kind = if field("<Code>") == "NoSuchKey" { io::ErrorKind::NotFound } else { io::ErrorKind::Other };
+    io::Error::new(kind, format!("the server answers {status}. {} {}", field("<Code>"), field("<Message>")).trim_end())
+}

@@ -231,4 +231,6 @@ pub struct Recovered {
     pub damaged_at: Option<u64>,
     /// The logs of shards that were [set aside](StoreChange::SetAside), and that an operator has put back.
     pub put_back: Vec<(ShardId, Bytes)>,
+    /// How long ago a node last ran on this disk, if that shows. It only dates incidents.
+    pub down_for: Option<Micros>,
 }

@@ -85,6 +85,7 @@ pub use application::{
 pub use backup::*;
 pub use catalog::{Catalog, ManifestDigest, ManifestError, Remote, StoredManifests};
 pub use changed_rows::ChangedRows;
+pub use coordinator::{Absence, AbsenceCause, Incident, Stall};
 pub use detour::{Detours, Signatures};
 pub use event::*;
 pub use health::{HealthFault, Pulse};

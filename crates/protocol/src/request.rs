@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BackupStep, Beat, Failure, HandlerId, HealthFault, Incarnation, Layout, Leftovers, Loss, Micros, NodeId,
+    BackupStep, Beat, Failure, HandlerId, HealthFault, Incarnation, Incident, Layout, Leftovers, Loss, Micros, NodeId,
     NotOverridden, RowName, SentStep, ShardId, Slot, TimelineOf, WallTime,
     application::check_size,
     codec,
@@ -73,6 +73,8 @@ pub enum ShardRequest {
     LayoutAfter(u32),
     /// Answers `Activity`, at once.
     Activity,
+    /// For the coordinator. Answers `Incidents`.
+    Incidents,
 }
 
 /// Asks for a table's rows that come `after` this one.
@@ -107,6 +109,7 @@ impl ShardRequest {
             | ShardRequest::Query { .. }
             | ShardRequest::Scan(_)
             | ShardRequest::Recoveries
+            | ShardRequest::Incidents
             | ShardRequest::Drain { .. }
             | ShardRequest::Drained
             | ShardRequest::LayoutAfter(_)
@@ -309,6 +312,7 @@ pub enum Response {
     /// that tells whether the two values are equal all the same.
     SignalIdTaken(Bytes),
     Activity(Box<Activity>),
+    Incidents(Vec<Incident>),
 }
 
 /// Why a request got no answer. It may be sent again.
@@ -405,7 +409,7 @@ pub struct Recovery {
     pub workflows_rewound: u64,
     /// The same workflows, by their homes.
     pub homes_rewound: Vec<(ShardId, u64)>,
-    /// When the next leader began to serve.
+    /// When the next leader began to serve, by the coordinator's clock.
     pub ended: Option<WallTime>,
     /// From when the shard was last seen at work until then. If the next leader has restarted since, it is the
     /// coordinator's figure, which is up to a second too long. `None` if both have.

@@ -1,6 +1,12 @@
 //! The one handle that a host needs: it takes the protocol's disk outputs, and gives back its disk inputs.
 
-use std::{io, os::fd::RawFd, path::PathBuf, sync::Arc, time::Duration};
+use std::{
+    io,
+    os::fd::RawFd,
+    path::PathBuf,
+    sync::{Arc, mpsc::Sender},
+    time::Duration,
+};
 
 use tidewater_protocol::{Input, Recovered, ShardId, Store, StoreChange};
 
@@ -9,6 +15,7 @@ use crate::{
     error::{DiskError, OpenError},
     flush::Flusher,
     folder::DataFolder,
+    last_use,
     store::SettledStore,
 };
 
@@ -32,6 +39,7 @@ pub struct Disk {
     flusher: Flusher,
     store: SettledStore,
     failure: Option<DiskError>,
+    _recording_use: Sender<()>,
     /// Last, so that the lock outlives the threads.
     folder: Arc<DataFolder>,
 }
@@ -49,13 +57,16 @@ impl Disk {
 
     fn claim(config: DiskConfig, wake: Wake, may_be_new: bool) -> Result<(Disk, Recovered), OpenError> {
         let failed = |error| OpenError::from_io(config.folder.clone(), error);
+        let last_used = last_use::read(&config.folder).ok();
         let folder = Arc::new(DataFolder::claim(&config, may_be_new)?);
         let (flusher, log) = Flusher::open(folder.clone(), wake.clone()).map_err(failed)?;
         let (store, put_back) = SettledStore::open(folder.clone(), config.memory, wake).map_err(failed)?;
         // Whatever was missed because the folder was away would pass for never saved.
         folder.check_in_place().map_err(failed)?;
-        let recovered = Recovered { heads: store.heads(), put_back, ..log };
-        Ok((Disk { flusher, store, failure: None, folder }, recovered))
+        let down_for = last_used.and_then(|time| time.elapsed().ok()).map(|span| span.as_micros() as u64);
+        let recovered = Recovered { heads: store.heads(), put_back, down_for, ..log };
+        let _recording_use = last_use::keep_recording(&config.folder).map_err(failed)?;
+        Ok((Disk { flusher, store, failure: None, _recording_use, folder }, recovered))
     }
 
     /// Reads all tables through in the background, and answers with `Damaged` for any that has rotted. Call it once.

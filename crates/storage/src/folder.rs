@@ -24,7 +24,7 @@ const FORMAT: u32 = 14;
 /// that the earlier build could not read.
 const OLDEST_FORMAT: u32 = 13;
 
-const IDENTITY: &str = "identity";
+pub const IDENTITY: &str = "identity";
 // These two may be moved, so they have names that no folder given by mistake would hold.
 const LOG: &str = "flush-log";
 pub const STORE: &str = "settled-store";

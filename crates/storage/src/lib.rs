@@ -14,6 +14,7 @@ mod disk;
 mod error;
 mod flush;
 mod folder;
+mod last_use;
 pub mod log;
 mod sealed_file;
 mod set_aside;

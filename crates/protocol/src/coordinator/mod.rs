@@ -1,7 +1,9 @@
-//! The coordinator: it watches the nodes, orders moves, and keeps the descriptors and the recovery reports.
+//! The coordinator: it watches the nodes, orders moves, and keeps the descriptors and the reports of incidents.
 //!
 //! No request passes through it and no fate depends on it. It hears from each node twice a second, whatever the load.
 
+mod attendance;
+mod incidents;
 mod placement;
 mod recoveries;
 mod reporter;
@@ -9,10 +11,15 @@ mod reporter;
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
+pub use incidents::{Absence, AbsenceCause, Incident, Stall};
 pub use reporter::Reporter;
 use serde::{Deserialize, Serialize};
 
-use self::{placement::Health, recoveries::Sightings};
+use self::{
+    attendance::{ABSENCES_KEPT, Attendance},
+    placement::Health,
+    recoveries::Sightings,
+};
 use crate::{
     Incarnation, Message, NodeId, Response, ShardId, ShardRequest, codec,
     context::Context,
@@ -29,6 +36,10 @@ enum Note {
     Tally(TallyId, Tally),
     Drained(BTreeSet<NodeId>),
     Grown(u32, Bytes),
+    /// The boot id that a node last had.
+    Boot(NodeId, u64),
+    Absence(u64, Absence),
+    Led(ShardId, Incarnation, NodeId),
 }
 
 pub struct Coordinator {
@@ -36,6 +47,8 @@ pub struct Coordinator {
     health: Health,
     tallies: BTreeMap<TallyId, Tally>,
     sightings: Sightings,
+    attendance: Attendance,
+    leaders: BTreeMap<(ShardId, Incarnation), NodeId>,
     /// The newest version of the layout that was proposed, and the proposal that won it.
     grown: (u32, Bytes),
     /// The version of the descriptors that has been noted.
@@ -45,6 +58,7 @@ pub struct Coordinator {
 impl Coordinator {
     pub fn new(leader: &mut Leader, context: &mut Context) -> Coordinator {
         let (mut health, mut tallies, mut grown) = (Health::new(context), BTreeMap::new(), Default::default());
+        let (mut attendance, mut leaders) = (Attendance::default(), BTreeMap::new());
         let state_machine = leader.state_machine();
         let slots = state_machine.slots(&context.layout);
         let (rows, _) = state_machine.rows.page(slots, &[], &[], usize::MAX, &mut context.store);
@@ -57,6 +71,9 @@ impl Coordinator {
                 Some(Note::Tally(id, tally)) => drop(tallies.insert(id, tally)),
                 Some(Note::Drained(nodes)) => health.drained = nodes,
                 Some(Note::Grown(layout_version, proposal)) => grown = (layout_version, proposal),
+                Some(Note::Boot(node, boot)) => attendance.load_boot(node, boot),
+                Some(Note::Absence(number, absence)) => attendance.load_absence(number, absence),
+                Some(Note::Led(shard, incarnation, node)) => drop(leaders.insert((shard, incarnation), node)),
                 None => {}
             }
         }
@@ -65,6 +82,8 @@ impl Coordinator {
             health,
             tallies,
             sightings: Sightings::default(),
+            attendance,
+            leaders,
             grown,
             noted: 0,
         }
@@ -76,6 +95,9 @@ impl Coordinator {
             Note::Tally(id, _) => codec::encode(&(1, id)),
             Note::Drained(_) => codec::encode(&2),
             Note::Grown(..) => codec::encode(&3),
+            Note::Boot(node, _) => codec::encode(&(4, node)),
+            Note::Absence(number, _) => codec::encode(&(5, number % ABSENCES_KEPT)),
+            Note::Led(shard, incarnation, _) => codec::encode(&(6, shard, incarnation)),
         };
         leader.note(key, codec::encode(&note), context);
     }
@@ -85,12 +107,20 @@ impl Coordinator {
         for (shard, order) in self.health.tick(context) {
             context.send_to_leader(shard, LeaderMessage::Order(order));
         }
+        self.attendance.tick(&self.health, context);
+        self.attendance.take_unsaved().into_iter().for_each(|note| Self::note(note, leader, context));
     }
 
     fn note_gossip(&mut self, leader: &mut Leader, context: &mut Context) {
         let gossip: Vec<ShardDescriptor> = context.fates.changes_since(self.noted).cloned().collect();
         self.noted = context.fates.version();
-        gossip.into_iter().for_each(|descriptor| Self::note(Note::ShardDescriptor(descriptor), leader, context));
+        for descriptor in gossip {
+            let ShardDescriptor { shard, incarnation, leader: node, .. } = descriptor;
+            if incarnation > 0 && self.leaders.insert((shard, incarnation), node).is_none() {
+                Self::note(Note::Led(shard, incarnation, node), leader, context);
+            }
+            Self::note(Note::ShardDescriptor(descriptor), leader, context);
+        }
     }
 
     /// The answer waits for the log, so it is never forgotten, and never comes from a coordinator that was replaced.
@@ -105,6 +135,7 @@ impl Coordinator {
 
     pub fn hear(&mut self, from: NodeId, status: Status, leader: &mut Leader, context: &mut Context) {
         self.health.hear(from, &status, context);
+        self.attendance.hear(from, &status, context.wall_time());
         status.descriptors.into_iter().for_each(|descriptor| context.fates.learn_common_descriptor(descriptor));
         let is_new = |shard: &ShardId| {
             context.fates.descriptor(*shard).incarnation == 0 && !context.settings.is_restored(*shard)
@@ -122,8 +153,9 @@ impl Coordinator {
         };
         let reply = Message::StatusReply(reply);
         for (id, tally) in status.tallies {
+            let ended = tally.ended.map(|time| context.wall_time().saturating_sub(status.sent.saturating_sub(time)));
             let held = self.tallies.entry(id).or_default();
-            if held.raise_to(self.sightings.time(id, tally, context.now)) {
+            if held.raise_to(self.sightings.time(id, Tally { ended, ..tally }, context.now)) {
                 Self::note(Note::Tally(id, *held), leader, context);
             }
         }
@@ -150,6 +182,10 @@ impl Coordinator {
                 Response::Running
             }
             ShardRequest::Recoveries => Response::Recoveries(recoveries::summarise(&self.tallies, &context.fates)),
+            ShardRequest::Incidents => {
+                let recoveries = recoveries::summarise(&self.tallies, &context.fates);
+                Response::Incidents(incidents::gather(&self.attendance.absences(), &recoveries, &self.leaders))
+            }
             ShardRequest::Drain { nodes, drained } if nodes.iter().all(|&node| context.layout.has_node(node)) => {
                 self.health.drained.retain(|other| !nodes.contains(other));
                 self.health.drained.extend(nodes.into_iter().filter(|_| drained));

@@ -132,9 +132,13 @@ impl Health {
         orders
     }
 
-    fn is_alive(&self, node: NodeId) -> bool {
-        let pulse = &self.pulses[usize::from(node.0)];
-        pulse.boot.is_some() && pulse.silent_for <= 3 * STATUS_INTERVAL
+    pub fn silent_for(&self, node: NodeId) -> Micros {
+        self.pulses.get(usize::from(node.0)).map_or(0, |pulse| pulse.silent_for)
+    }
+
+    pub fn is_alive(&self, node: NodeId) -> bool {
+        let pulse = self.pulses.get(usize::from(node.0));
+        pulse.is_some_and(|pulse| pulse.boot.is_some() && pulse.silent_for <= 3 * STATUS_INTERVAL)
     }
 
     /// A node with a stuck thread still leads shards on its others.

@@ -3,11 +3,13 @@
 use crate::{
     MILLISECOND, Message, Micros, NodeId, SECOND, ShardId,
     context::Context,
-    message::{Bookmark, LeaderMessage, Status, StatusReply},
+    message::{Bookmark, LeaderMessage, Life, Status, StatusReply},
     replication::Replica,
 };
 
 pub(super) const STATUS_INTERVAL: Micros = 500 * MILLISECOND;
+/// A shorter silence is no incident. A node may take half as long just to find a new coordinator.
+pub(super) const LEAST_ABSENCE: Micros = 5 * STATUS_INTERVAL;
 /// A disk is taken to hang while one flush takes longer than this.
 const LONGEST_FLUSH: Micros = 10 * SECOND;
 
@@ -20,11 +22,17 @@ pub struct Reporter {
     versions: [u64; 2],
     /// Its node's disk shows it, or one has answered since.
     has_had_coordinator: bool,
+    started: Micros,
+    down_for: Option<Micros>,
+    last_tick: Option<Micros>,
+    /// When it began and ended.
+    last_pause: Option<(Micros, Micros)>,
+    caught_up_since: Option<Micros>,
 }
 
 impl Reporter {
-    pub fn new(has_had_coordinator: bool) -> Reporter {
-        Reporter { has_had_coordinator, ..Reporter::default() }
+    pub fn new(has_had_coordinator: bool, started: Micros, down_for: Option<Micros>) -> Reporter {
+        Reporter { has_had_coordinator, started, down_for, ..Reporter::default() }
     }
 
     pub fn has_had_coordinator(&self) -> bool {
@@ -37,7 +45,9 @@ impl Reporter {
         flush_takes: Micros,
         context: &mut Context,
     ) {
-        if context.now < self.next_status {
+        self.note_tick(replicas.clone().all(|(_, replica)| replica.is_caught_up(context)), context.now);
+        // A node that is leaving may be gone before its next status is due.
+        if context.now < self.next_status && !context.is_leaving {
             return;
         }
         let empty: Vec<ShardId> =
@@ -60,6 +70,8 @@ impl Reporter {
             threads: context.router.threads().len() as u8,
             is_disk_hung: flush_takes > LONGEST_FLUSH,
             is_store_behind: context.is_store_behind,
+            life: self.life(context),
+            sent: context.wall_time(),
             empty,
             descriptors,
             served: served.collect(),
@@ -68,6 +80,24 @@ impl Reporter {
             tallied,
         };
         context.send_to_leader(ShardId::COORDINATOR, LeaderMessage::Status(status));
+    }
+
+    fn note_tick(&mut self, is_caught_up: bool, now: Micros) {
+        if let Some(began) = self.last_tick.replace(now).filter(|last| now - last > LEAST_ABSENCE) {
+            (self.last_pause, self.caught_up_since) = (Some((began, now)), None);
+        }
+        self.caught_up_since = is_caught_up.then(|| self.caught_up_since.unwrap_or(now));
+    }
+
+    fn life(&self, context: &Context) -> Life {
+        let ago = |time| context.now - time;
+        Life {
+            up_for: ago(self.started),
+            down_for: self.down_for,
+            last_pause: self.last_pause.map(|(began, ended)| (ago(began), ago(ended))),
+            caught_up_for: self.caught_up_since.map(ago),
+            is_leaving: context.is_leaving,
+        }
     }
 
     /// The coordinator may have left every node that this one knows it on. Then anyone else may know better, and what
@@ -90,6 +120,8 @@ impl Reporter {
         // Two rounds have passed, in which the coordinator heard of these changes and told every node.
         context.fates.retire_gossip(self.versions[0]);
         self.versions = [self.versions[1], context.fates.version()];
+        // By now a coordinator has had ample time to save it.
+        self.last_pause.take_if(|(_, ended)| context.now - *ended > 4 * LEAST_ABSENCE);
         context.tallies.confirm(reply.tallied);
         reply.may_found
     }

@@ -4,13 +4,15 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::Standing;
+use super::{RunDurations, Standing};
 use crate::{Catalog, HandlerId, WallTime};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Activity {
     /// Each run counts once, as sleeping or stuck if it is either. Ends count from when this leader began.
     pub runs: BTreeMap<(HandlerId, Standing), u64>,
+    /// Of the same ends, by workflow.
+    pub durations: BTreeMap<HandlerId, RunDurations>,
     /// The oldest few of the runs that are paused or stuck.
     pub troubled: Vec<TroubledRun>,
     pub effects: BTreeMap<HandlerId, EffectActivity>,
@@ -23,6 +25,7 @@ impl Activity {
             if catalog.is_effect(id) {
                 self.effects.entry(id).or_default();
             } else if catalog.is_workflow(id) {
+                self.durations.entry(id).or_default();
                 Standing::ALL.into_iter().for_each(|standing| _ = self.runs.entry((id, standing)).or_default());
             }
         }

@@ -8,12 +8,14 @@
 //! `activity` is what a leader says of its runs and calls at present.
 
 mod activity;
+mod durations;
 mod labels;
 mod line;
 mod reading;
 mod search;
 
 pub use activity::{Activity, EffectActivity, TroubledRun};
+pub use durations::RunDurations;
 pub use labels::Labels;
 pub use line::CallAttempts;
 pub(crate) use line::{Line, Rollback, Summary, TEXT_BYTES, append_lines_of};

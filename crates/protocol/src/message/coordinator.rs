@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Incarnation, Layout, Micros, NodeId, ShardId, ThreadId,
+    Incarnation, Layout, Micros, NodeId, ShardId, ThreadId, WallTime,
     log::EntryId,
     speculation::ShardDescriptor,
     tallies::{Tally, TallyId},
@@ -61,6 +61,9 @@ pub struct Status {
     /// A node that saves nothing is of no more use to a shard than a dead one.
     pub is_disk_hung: bool,
     pub is_store_behind: bool,
+    pub life: Life,
+    /// By this the coordinator moves the times in the tallies to its own clock.
+    pub sent: WallTime,
     /// Shards of which this node holds an empty replica.
     pub empty: Vec<ShardId>,
     /// Of the shards that it leads.
@@ -71,6 +74,19 @@ pub struct Status {
     pub tallies: Vec<(TallyId, Tally)>,
     /// Goes back in the reply, to say which tallies are safe.
     pub tallied: u64,
+}
+
+/// What a thread knows of its own absences. These are spans, so that no two clocks need agree.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Life {
+    pub up_for: Micros,
+    /// Before this boot, if its disk shows that.
+    pub down_for: Option<Micros>,
+    /// If it has lately stood still: how long ago that began, and ended.
+    pub last_pause: Option<(Micros, Micros)>,
+    /// `None` unless all its replicas are caught up.
+    pub caught_up_for: Option<Micros>,
+    pub is_leaving: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

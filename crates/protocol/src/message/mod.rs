@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 pub use self::{
-    coordinator::{Bookmark, Order, Registration, Status, StatusReply},
+    coordinator::{Bookmark, Life, Order, Registration, Status, StatusReply},
     raft::{RaftKind, RaftMessage},
     raft_batch::RaftBatch,
     replica::{CatchUp, Chunk, Contents, Grant, InitOrder, OverrideOrder, RecoveryElection, ReplicaMessage, Report},

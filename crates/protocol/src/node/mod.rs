@@ -59,6 +59,7 @@ pub struct ThreadBoot {
     result_bytes: ResultBytes,
     quarantine: Arc<Quarantine>,
     has_had_coordinator: bool,
+    down_for: Option<Micros>,
     /// Each replica's saved head, and its log.
     found: BTreeMap<ShardId, (Option<Bytes>, RecoveredLog)>,
 }
@@ -83,7 +84,7 @@ impl Node {
         recovered: Recovered,
         quarantine: Arc<Quarantine>,
     ) -> Result<(Node, Vec<ThreadBoot>), StoreError> {
-        let Recovered { flushes, next_flush, heads, damaged_at, put_back } = recovered;
+        let Recovered { flushes, next_flush, heads, damaged_at, put_back, down_for } = recovered;
         let mut found = BTreeMap::<ShardId, (Option<_>, RecoveredLog)>::new();
         for shard in boot.layout.shard_ids().filter(|&it| boot.layout.shard(it).founders.contains(&boot.id)) {
             found.entry(shard).or_default();
@@ -122,6 +123,7 @@ impl Node {
             result_bytes: result_bytes.clone(),
             quarantine: quarantine.clone(),
             has_had_coordinator,
+            down_for,
             found: found.extract_if(.., |&shard, _| router.thread_of(shard) == thread).collect(),
         });
         let threads = threads.collect();

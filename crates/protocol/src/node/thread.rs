@@ -38,8 +38,18 @@ pub struct ShardThread {
 impl ShardThread {
     /// Fails if the disk's contents cannot be understood.
     pub fn start(now: Micros, part: ThreadBoot, store: Box<dyn Store>) -> Result<ShardThread, StoreError> {
-        let ThreadBoot { boot, thread, log, pulses, transfers, result_bytes, quarantine, has_had_coordinator, found } =
-            part;
+        let ThreadBoot {
+            boot,
+            thread,
+            log,
+            pulses,
+            transfers,
+            result_bytes,
+            quarantine,
+            has_had_coordinator,
+            down_for,
+            found,
+        } = part;
         let mut context = Context::new(now, boot, thread, (transfers, result_bytes, quarantine), store);
         let mut replicas = Replicas::new(pulses[thread.index()].clone());
         for (shard, (head, recovered)) in found {
@@ -51,7 +61,7 @@ impl ShardThread {
             replicas,
             clients: Clients::default(),
             inspection: None,
-            reporter: Reporter::new(has_had_coordinator),
+            reporter: Reporter::new(has_had_coordinator, now, down_for),
             coordinator: None,
             pulses,
             log,

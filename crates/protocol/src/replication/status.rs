@@ -56,6 +56,13 @@ impl Replica {
         })
     }
 
+    /// As far as it can tell by itself. One that is no longer a member has nothing to catch up with.
+    pub fn is_caught_up(&self, context: &Context) -> bool {
+        let members = &context.fates.descriptor(self.shard).members;
+        let votes = self.recovery.may_vote() && !self.is_dormant() && members.voters.contains(&context.id);
+        !members.includes(context.id) || (votes && !self.is_behind() && (self.is_leading() || self.follows().is_some()))
+    }
+
     /// For a [`CommitProbe`](super::CommitProbe). A retired replica has no log, but knows that its removal has committed.
     pub fn furthest_commit(&self) -> EntryId {
         self.consensus.last_committed().max(self.membership.removal().unwrap_or_default())

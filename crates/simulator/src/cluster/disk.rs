@@ -20,6 +20,7 @@ pub(super) struct Disk {
     pub held: Option<Vec<u64>>,
     /// The node has been told that it has every flush below this. Only a spoilt disk may go back on that.
     pub promised: u64,
+    pub crashed_at: Option<Micros>,
     segment_bytes: u64,
     /// Only while the node is up.
     log: Option<Log>,
@@ -43,6 +44,7 @@ impl Disk {
             is_full: false,
             held: None,
             promised: 0,
+            crashed_at: None,
             segment_bytes: dice.magnitude(256..=64 << 10),
             log: None,
             in_flight: BTreeMap::new(),
@@ -72,7 +74,7 @@ impl Disk {
 
 impl Cluster {
     pub(super) fn recover_disk(&mut self, node: NodeId) -> Recovered {
-        let boot_id = self.dice.seed();
+        let (boot_id, now) = (self.dice.seed(), self.now);
         let disk = &mut self.host_mut(node).disk;
         // Blocks are small in proportion to the segments. Their size may change with a restart, as when a folder is moved.
         let geometry = Geometry { segment_bytes: disk.segment_bytes, block_bytes: 1 << (boot_id % 6) };
@@ -83,6 +85,7 @@ impl Cluster {
         assert!(recovered.next_flush >= disk.promised, "a sound disk has lost flush {}", recovered.next_flush);
         (disk.log, disk.promised) = (Some(log), recovered.next_flush);
         (recovered.heads, recovered.put_back) = (disk.store.heads(), disk.store.logs_put_back());
+        recovered.down_for = disk.crashed_at.map(|time| now - time);
         // Some may have landed during the crash, with nobody told.
         self.observe_on_disk(node, recovered.flushes.iter().flat_map(|(_, bytes)| points_in_flush(bytes)).collect());
         recovered

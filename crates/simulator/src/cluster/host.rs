@@ -145,6 +145,7 @@ impl Cluster {
         let Some(process) = host.process.take() else { return };
         host.doom = None;
         host.disk.crash(&mut self.dice);
+        host.disk.crashed_at = Some(self.now);
         self.drop_unwritten(node);
         self.have_workers_dial();
         self.observe(node, Observation::Crashed);

@@ -1,6 +1,6 @@
 //! Replicas that share a process, a log and a disk, and must not share more of their troubles than that.
 
-use tidewater_protocol::{Event, MILLISECOND, Message, NodeId, SECOND, Settings, ShardId};
+use tidewater_protocol::{Event, MILLISECOND, Message, NodeId, SECOND, Settings, ShardId, message::LONGEST_WAIT};
 use tidewater_simulator::generated::Operation::*;
 
 use crate::stage::*;
@@ -92,8 +92,10 @@ fn a_leader_whose_own_disk_stalls_goes_on_with_its_followers() {
     let (leader, usual) = (stage.leader_of(ALPHA), stage.write_on(ALPHA));
 
     stage.hold_flushes(leader);
-    for _ in 0..100 {
-        assert!(stage.write_on(ALPHA) < usual + 3 * MILLISECOND);
+    // The first write waits out a lazy follower's delay. That follower is then made the prompt one.
+    assert!(stage.write_on(ALPHA) < usual + LONGEST_WAIT + MILLISECOND / 2);
+    for _ in 1..100 {
+        assert!(stage.write_on(ALPHA) < usual + 2 * MILLISECOND);
     }
 
     // What the followers alone saved outlives it.

@@ -19,6 +19,7 @@ pub use super::operator::{
     trouble::{CallCounts, FailingEffect, TroubleReport, TroubledRunReport},
     watching::{
         graph::{Dependency, GraphReport, TouchedShard},
+        incidents::{Impact, IncidentReport, IncidentsReport, RollbackReport},
         stages::{CourseReport, StageReport, StagesReport},
         timeline::{ActionReport, TimelineReport, UntimedStep},
     },
@@ -147,7 +148,57 @@ impl ClusterReport {
     }
 }
 
+impl UnwellReport {
+    /// Otherwise the node is only on probation.
+    pub(crate) fn is_current(&self) -> bool {
+        self.ailment != HealthFault::Recovering
+    }
+}
+
+impl CountersReport {
+    /// A line for each node that has set something aside.
+    pub(crate) fn set_aside(&self) -> impl Iterator<Item = String> {
+        self.nodes.iter().filter_map(|(node, counters)| {
+            let kept = counters.as_ref()?.set_aside.as_ref()?;
+            let (mebibytes, folder) = (kept.bytes.div_ceil(1 << 20), kept.folder.escape_debug());
+            Some(format!(
+                "{node} has set aside {mebibytes} MiB in {folder}: see \"What is set aside\" in docs/operating.md."
+            ))
+        })
+    }
+}
+
 impl ShardReport {
+    /// The worst that holds of it, in a word or three.
+    pub(crate) fn state(&self) -> &'static str {
+        match (&self.leader, self.caught_up) {
+            _ if !self.diverged.is_empty() => "DIVERGED",
+            _ if !self.stopped.is_empty() => "STOPPED",
+            (None, _) if self.halted.is_some() => "HALTED",
+            (None, _) => "NO LEADER",
+            (Some(_), _) if self.stalled_ms.is_some() => "COMMITS NOTHING",
+            (Some(_), _) if self.filling_rows.is_some() => "FILLING",
+            (Some(_), false) => "NOT CAUGHT UP",
+            (Some(_), true) if self.waiting_for_memory.is_some() => "SHORT OF MEMORY",
+            (Some(_), true) => "ok",
+        }
+    }
+
+    /// A sentence for each thing that needs an operator.
+    pub(crate) fn problems(&self) -> Vec<String> {
+        let shard = &self.name;
+        let halted = self.halted.iter().map(|why| format!("{shard} has halted: {why}. See `override --help`."));
+        let diverged = self.diverged.iter().map(|node| {
+            format!("{node} holds committed work that the other replicas of {shard} lack. Copy its data folder.")
+        });
+        let stopped =
+            self.stopped.iter().map(|(node, why)| format!("The replica of {shard} on {node} has stopped: {why}."));
+        let short = self.waiting_for_memory.map(|runs| {
+            format!("{runs} runs of {shard} wait for memory. If that lasts, cancel some, or give the nodes more.")
+        });
+        halted.chain(diverged).chain(stopped).chain(short).collect()
+    }
+
     fn new(layout: &Layout, status: &ShardStatus) -> ShardReport {
         let name = |&node| layout.node(node).name.clone();
         ShardReport {

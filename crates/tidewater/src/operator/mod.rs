@@ -149,7 +149,7 @@ impl Target {
             }
             tables::refusals(&counters).iter().for_each(|line| eprintln!("{line}"));
             tables::disk_warnings(&counters).for_each(|line| eprintln!("{line}"));
-            tables::set_aside(&counters).for_each(|line| eprintln!("{line}"));
+            counters.set_aside().for_each(|line| eprintln!("{line}"));
         }
         if report.is_ok()
             && let Ok(trouble) = self.remote()?.get::<TroubleReport>("/v1/trouble")

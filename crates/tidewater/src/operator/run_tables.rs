@@ -13,7 +13,7 @@ fn one_line(text: &str) -> String {
     text.replace('\n', "\\n")
 }
 
-fn date(unix_micros: Option<u64>) -> String {
+pub fn date(unix_micros: Option<u64>) -> String {
     let time = unix_micros.and_then(|micros| Timestamp::from_microsecond(micros.try_into().ok()?).ok());
     time.map_or("-".into(), |time| format!("{time:.3}"))
 }

@@ -6,25 +6,14 @@ use comfy_table::{Table, presets};
 
 use crate::{
     Refused,
-    http::reports::{ClusterReport, CountersReport, RecoveriesReport, ServicesReport, TimelineReport},
+    http::reports::{ClusterReport, CountersReport, RecoveriesReport, ServicesReport, ShardReport, TimelineReport},
 };
 
 pub fn status(report: &ClusterReport) -> String {
     let rows = report.shards.iter().map(|shard| {
-        let state = match (&shard.leader, shard.caught_up) {
-            _ if !shard.diverged.is_empty() => "DIVERGED",
-            _ if !shard.stopped.is_empty() => "STOPPED",
-            (None, _) if shard.halted.is_some() => "HALTED",
-            (None, _) => "NO LEADER",
-            (Some(_), _) if shard.stalled_ms.is_some() => "COMMITS NOTHING",
-            (Some(_), _) if shard.filling_rows.is_some() => "FILLING",
-            (Some(_), false) => "NOT CAUGHT UP",
-            (Some(_), true) if shard.waiting_for_memory.is_some() => "SHORT OF MEMORY",
-            (Some(_), true) => "ok",
-        };
         [
             shard.name.clone(),
-            state.into(),
+            shard.state().into(),
             shard.leader.clone().unwrap_or("-".into()),
             shard.incarnation.to_string(),
             shard.unsaved_entries.to_string(),
@@ -35,29 +24,10 @@ pub fn status(report: &ClusterReport) -> String {
     let shards = table(["shard", "state", "leader", "incarnation", "unsaved", "undecided", "replicas"], rows);
     let waiting = report.shards.iter().filter(|shard| !shard.waiting_for.is_empty());
     let waiting = waiting.map(|shard| format!("\n{} waits for {}.", shard.name, shard.waiting_for.join(", ")));
-    let diverged = report.shards.iter().flat_map(|shard| shard.diverged.iter().map(|node| (&shard.name, node)));
-    let diverged = diverged.map(|(shard, node)| {
-        format!("\n{node} holds committed work that the other replicas of {shard} lack. Copy its data folder.")
-    });
-    let halted = report.shards.iter().filter_map(|shard| Some((&shard.name, shard.halted.as_ref()?)));
-    let halted = halted.map(|(shard, why)| format!("\n{shard} has halted: {why}. See `override --help`."));
-    let stopped = report.shards.iter().flat_map(|shard| shard.stopped.iter().map(|it| (&shard.name, it)));
-    let stopped = stopped.map(|(shard, (node, why))| format!("\nThe replica of {shard} on {node} has stopped: {why}."));
-    let short = report.shards.iter().filter_map(|shard| Some((&shard.name, shard.waiting_for_memory?)));
-    let short = short.map(|(shard, runs)| {
-        format!("\n{runs} runs of {shard} wait for memory. If that lasts, cancel some, or give the nodes more.")
-    });
+    let problems = report.shards.iter().flat_map(ShardReport::problems).map(|problem| format!("\n{problem}"));
     let unwell =
         report.unwell.iter().map(|it| format!("\n{} on machine {} is unwell: {}.", it.node, it.machine, it.why));
-    [shards]
-        .into_iter()
-        .chain(waiting)
-        .chain(halted)
-        .chain(diverged)
-        .chain(stopped)
-        .chain(short)
-        .chain(unwell)
-        .collect()
+    [shards].into_iter().chain(waiting).chain(problems).chain(unwell).collect()
 }
 
 /// A line for each reason for which any request has been refused.
@@ -71,17 +41,6 @@ pub fn refusals(report: &CountersReport) -> Vec<String> {
         format!("Refused {last_second} in the last second, and {total} in all: {why}.")
     };
     sums.into_iter().map(line).collect()
-}
-
-/// A line for each node that has set something aside.
-pub fn set_aside(report: &CountersReport) -> impl Iterator<Item = String> {
-    report.nodes.iter().filter_map(|(node, counters)| {
-        let kept = counters.as_ref()?.set_aside.as_ref()?;
-        let (mebibytes, folder) = (kept.bytes.div_ceil(1 << 20), kept.folder.escape_debug());
-        Some(format!(
-            "{node} has set aside {mebibytes} MiB in {folder}: see \"What is set aside\" in docs/operating.md."
-        ))
-    })
 }
 
 /// A line for each node whose disk is filling.

@@ -1,15 +1,17 @@
-//! The commands that explain a recovery, and a workflow's latency.
+//! The commands that explain an incident, a recovery, and a workflow's latency.
 
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 
-use super::{Target, tables::table};
+use super::{Target, run_tables::date, tables::table};
 use crate::{
     Error,
-    http::reports::{CourseReport, GraphReport, StagesReport},
+    http::reports::{CourseReport, GraphReport, IncidentsReport, StagesReport},
 };
 
 #[derive(Clone, Debug, clap::Subcommand)]
 pub enum WatchCommand {
+    /// Show a line for each incident: which machine, what was rolled back, and when all was whole
+    Incidents(Target),
     /// Print one recovery's dependency graph for Graphviz: what was lost, discarded, rewound and untouched
     RecoveryGraph {
         /// The shard that lost its leader, such as `orders/4` [default: that of the latest recovery that lost work]
@@ -27,6 +29,7 @@ pub enum WatchCommand {
 impl WatchCommand {
     pub(super) fn run(self) -> Result<(), Error> {
         match self {
+            Self::Incidents(target) => target.show("/v1/incidents", incidents).map(drop),
             Self::RecoveryGraph { shard, incarnation, target } => {
                 let shard = shard.map(|shard| format!("shard={}", utf8_percent_encode(&shard, NON_ALPHANUMERIC)));
                 let query: Vec<_> =
@@ -36,6 +39,11 @@ impl WatchCommand {
             Self::Stages(target) => target.show("/v1/stages", stages).map(drop),
         }
     }
+}
+
+fn incidents(report: &IncidentsReport) -> String {
+    let lines = report.incidents.iter().map(|it| format!("{}  {}", date(Some(it.began_unix_micros)), it.summary));
+    lines.reduce(|all, next| all + "\n" + &next).unwrap_or("There has been no incident.".into())
 }
 
 fn stages(report: &StagesReport) -> String {

@@ -129,6 +129,7 @@ impl Leader {
             }
             ShardRequest::Scan(scan) => executor.begin_scan(client, scan, context),
             ShardRequest::Recoveries
+            | ShardRequest::Incidents
             | ShardRequest::Drain { .. }
             | ShardRequest::Drained
             | ShardRequest::Decommission { .. }

@@ -11,7 +11,7 @@ use crate::{
     Event, HandlerId, Micros, RunId, SECOND,
     application::shorten,
     context::{Context, Environment},
-    history::{Activity, CallAttempts, Standing, TroubledRun},
+    history::{Activity, CallAttempts, RunDurations, Standing, TroubledRun},
     state_machine::StateMachine,
 };
 
@@ -25,11 +25,13 @@ const REASON_BYTES: usize = 1 << 10;
 pub struct Census {
     /// Since this leader began.
     ended: BTreeMap<(HandlerId, Standing), u64>,
+    durations: BTreeMap<HandlerId, RunDurations>,
     next_warning: Micros,
 }
 
 impl Census {
-    pub fn count_end(&mut self, workflow: HandlerId, standing: Standing) {
+    pub fn count_end(&mut self, workflow: HandlerId, standing: Standing, took: Option<Micros>) {
+        took.into_iter().for_each(|took| self.durations.entry(workflow).or_default().add(took));
         *self.ended.entry((workflow, standing)).or_default() += 1;
     }
 }
@@ -98,7 +100,8 @@ impl Workflows {
     }
 
     pub fn activity(&self, state_machine: &StateMachine, env: &Environment) -> Activity {
-        let mut activity = Activity { runs: self.census.ended.clone(), ..Activity::default() };
+        let Census { ended, durations, .. } = &self.census;
+        let mut activity = Activity { runs: ended.clone(), durations: durations.clone(), ..Activity::default() };
         // Until a new shard serves, its parent counts the runs that it is given.
         let evicted =
             state_machine.head.resident.index.evicted.iter().filter(|_| state_machine.is_serving(&env.layout));

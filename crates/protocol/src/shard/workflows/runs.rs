@@ -278,7 +278,8 @@ impl Workflows {
             return;
         };
         let ending = run.progress.phase.ending().expect("a settled end is never rolled back");
-        self.census.count_end(run.start.workflow(), Standing::of_end(ending.outcome.as_ref().err()));
+        let took = run.summary.started.map(|started| context.wall_time().saturating_sub(started));
+        self.census.count_end(run.start.workflow(), Standing::of_end(ending.outcome.as_ref().err()), took);
         self.retention.index.new_rows += 1 + run.summary.labels.iter().count() as u64;
         for (client, _) in run.clients {
             context.respond(client, ending.clone().into_response());

@@ -92,42 +92,43 @@ pub(super) async fn activities(client: &Client, shards: &[ShardStatus]) -> Vec<O
 
 pub(super) async fn trouble(Operator(client): Operator) -> Result<Json<TroubleReport>, Problem> {
     let shards = client.inspect().await?;
-    let (activities, catalog) = (activities(&client, &shards).await, client.node().catalog());
-    let (mut report, mut failing) = (TroubleReport::default(), BTreeMap::<String, FailingEffect>::new());
-    for (status, activity) in shards.iter().zip(activities) {
-        let shard = &client.layout().shard(status.shard).name;
-        let Some(Activity { runs, troubled, effects }) = activity else {
-            report.silent.push(shard.clone());
-            continue;
-        };
-        for ((workflow, state), count) in runs {
-            *report.workflows.entry(catalog.name_of(workflow)).or_default().entry(state).or_default() += count;
-        }
-        report.runs.extend(troubled.into_iter().map(|run| TroubledRunReport {
-            workflow: catalog.name_of(run.workflow),
-            id: run.id,
-            state: run.standing,
-            reason: run.reason,
-        }));
-        for (effect, calls) in effects {
-            let sum = report.effects.entry(catalog.name_of(effect)).or_default();
-            (sum.open, sum.failing) = (sum.open + calls.open, sum.failing + calls.failing);
-            (sum.answered, sum.unclear) = (sum.answered + calls.answered, sum.unclear + calls.unclear);
-            let Some((time, error)) = calls.last_error else { continue };
-            let sum = failing.entry(catalog.name_of(effect)).or_default();
-            sum.failing_calls += calls.failing;
-            sum.shards.push(shard.clone());
-            if time >= sum.last_error_unix_micros {
-                (sum.last_error_unix_micros, sum.last_error) = (time, error);
+    Ok(Json(TroubleReport::new(&client, &shards, activities(&client, &shards).await)))
+}
+
+impl TroubleReport {
+    pub(super) fn new(client: &Client, shards: &[ShardStatus], activities: Vec<Option<Activity>>) -> TroubleReport {
+        let catalog = client.node().catalog();
+        let (mut report, mut failing) = (TroubleReport::default(), BTreeMap::<String, FailingEffect>::new());
+        for (status, activity) in shards.iter().zip(activities) {
+            let shard = &client.layout().shard(status.shard).name;
+            let Some(Activity { runs, troubled, effects, .. }) = activity else {
+                report.silent.push(shard.clone());
+                continue;
+            };
+            for ((workflow, state), count) in runs {
+                *report.workflows.entry(catalog.name_of(workflow)).or_default().entry(state).or_default() += count;
+            }
+            report.runs.extend(troubled.into_iter().map(|run| TroubledRunReport {
+                workflow: catalog.name_of(run.workflow),
+                id: run.id,
+                state: run.standing,
+                reason: run.reason,
+            }));
+            for (effect, calls) in effects {
+                let sum = report.effects.entry(catalog.name_of(effect)).or_default();
+                (sum.open, sum.failing) = (sum.open + calls.open, sum.failing + calls.failing);
+                (sum.answered, sum.unclear) = (sum.answered + calls.answered, sum.unclear + calls.unclear);
+                let Some((time, error)) = calls.last_error else { continue };
+                let sum = failing.entry(catalog.name_of(effect)).or_default();
+                sum.failing_calls += calls.failing;
+                sum.shards.push(shard.clone());
+                if time >= sum.last_error_unix_micros {
+                    (sum.last_error_unix_micros, sum.last_error) = (time, error);
+                }
             }
         }
+        let count = |state| report.workflows.values().filter_map(|counts| counts.get(&state)).sum();
+        let failing_effects = failing.into_iter().map(|(effect, sum)| FailingEffect { effect, ..sum }).collect();
+        TroubleReport { failing_effects, paused: count(Standing::Paused), stuck: count(Standing::Stuck), ..report }
     }
-    let count = |state| report.workflows.values().filter_map(|counts| counts.get(&state)).sum();
-    let failing_effects = failing.into_iter().map(|(effect, sum)| FailingEffect { effect, ..sum }).collect();
-    Ok(Json(TroubleReport {
-        failing_effects,
-        paused: count(Standing::Paused),
-        stuck: count(Standing::Stuck),
-        ..report
-    }))
 }

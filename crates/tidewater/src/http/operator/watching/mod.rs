@@ -3,7 +3,9 @@
 mod console;
 pub mod graph;
 mod health;
+pub mod incidents;
 mod metrics;
+mod overview;
 pub mod stages;
 pub mod timeline;
 mod work_metrics;
@@ -21,13 +23,15 @@ const TIMELINES_LISTED: usize = 40;
 
 pub fn owns(path: &str) -> bool {
     matches!(path, "/healthz" | "/readyz" | "/metrics" | "/console")
-        || matches!(path, "/v1/recoveries/graph" | "/v1/stages" | "/v1/timelines")
+        || matches!(path, "/v1/incidents" | "/v1/overview" | "/v1/recoveries/graph" | "/v1/stages" | "/v1/timelines")
         || path.starts_with("/console/")
 }
 
 pub fn routes() -> Router<Ingress> {
     Router::new()
         .route("/metrics", get(metrics::metrics))
+        .route("/v1/incidents", get(incidents::incidents))
+        .route("/v1/overview", get(overview::overview))
         .route("/v1/recoveries/graph", get(graph::graph))
         .route("/v1/runs/{service}/{name}/{id}/timeline", get(timeline::timeline))
         .route("/v1/stages", get(stages::stages))

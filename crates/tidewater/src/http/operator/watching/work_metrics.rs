@@ -11,7 +11,7 @@ use prometheus_client::{
 };
 use tidewater_protocol::{
     Catalog, ShardStatus,
-    history::{Activity, EffectActivity},
+    history::{Activity, EffectActivity, RunDurations},
 };
 
 use crate::{Client, http::operator::trouble::activities};
@@ -61,6 +61,25 @@ impl Work {
         )
     }
 
+    fn encode_durations(&self, encoder: &mut DescriptorEncoder) -> fmt::Result {
+        let help = "From a run's start until its end is durable";
+        let mut metric = encoder.encode_descriptor("run_duration_seconds", help, None, MetricType::Histogram)?;
+        for (shard, activity) in &self.shards {
+            for (&id, RunDurations { counts, total_micros }) in &activity.durations {
+                let labels = [("shard", shard.clone()), ("workflow", self.catalog.name_of(id))];
+                let bounds = RunDurations::BOUNDS_MS.map(|ms| ms as f64 / 1e3).into_iter().chain([f64::MAX]);
+                let (buckets, sum) = (Vec::from_iter(bounds.zip(*counts)), *total_micros as f64 / 1e6);
+                metric.encode_family(&labels)?.encode_histogram::<NoLabelSet>(
+                    sum,
+                    counts.iter().sum(),
+                    &buckets,
+                    None,
+                )?;
+            }
+        }
+        Ok(())
+    }
+
     fn calls(&self, read: fn(&EffectActivity) -> u64) -> impl Iterator<Item = (Labels, u64)> {
         let effects = self.shards.iter().flat_map(|(shard, it)| it.effects.iter().map(move |effect| (shard, effect)));
         effects.map(move |(shard, (&id, it))| {
@@ -85,6 +104,7 @@ impl Collector for Work {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
         encode(&mut encoder, UNFINISHED, self.runs(false))?;
         encode(&mut encoder, ENDED, self.runs(true))?;
+        self.encode_durations(&mut encoder)?;
         CALLS.into_iter().try_for_each(|(descriptor, read)| encode(&mut encoder, descriptor, self.calls(read)))
     }
 }

@@ -1,0 +1,262 @@
+//! `GET /v1/incidents`: one plain line for each span in which the cluster was not whole.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use axum::Json;
+use serde::{Deserialize, Serialize};
+use tidewater_protocol::{
+    Absence, AbsenceCause, Incident, Layout, MILLISECOND, Micros, NodeId, Response, SECOND, ShardRequest, Stall,
+};
+
+use super::Operator;
+use crate::{ClientError, http::Problem};
+
+const MOST_NAMED: usize = 6;
+
+/// `GET /v1/incidents`
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IncidentsReport {
+    /// The latest hundred, newest first.
+    pub incidents: Vec<IncidentReport>,
+}
+
+/// A span in which the cluster was not whole.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IncidentReport {
+    /// Which machines, what was rolled back, and when all was whole, in words.
+    pub summary: String,
+    /// The worst that holds of it.
+    pub impact: Impact,
+    /// Those with a node that was away, or that took unsaved work with it.
+    pub machines: BTreeSet<String>,
+    /// When the first of them was last known to be well.
+    pub began_unix_micros: u64,
+    /// When every shard served again, with all its replicas. `None` until then.
+    pub whole_unix_micros: Option<u64>,
+    /// The longest that any shard is known to have gone without serving.
+    pub outage_ms: Option<u64>,
+    /// The recoveries that lost unsaved work.
+    pub rollbacks: Vec<RollbackReport>,
+}
+
+/// What an incident meant for the application.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Impact {
+    /// The cluster is not whole yet.
+    Ongoing,
+    /// Some shard did not serve for seconds, or for a time that is not known.
+    Outage,
+    /// Unsaved work was lost, and done again.
+    Rollback,
+    /// None of those.
+    Harmless,
+}
+
+/// What one shard's change of leader cost. `GET /v1/recoveries/graph` has more.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RollbackReport {
+    /// The shard that lost its leader.
+    pub shard: String,
+    /// The incarnation that ended.
+    pub incarnation: u64,
+    /// Its unsaved actions, as far as the survivors can tell.
+    pub actions_lost: u64,
+    /// The actions elsewhere that had used those.
+    pub actions_discarded: u64,
+    /// The workflows that had to do steps again.
+    pub workflows_rewound: u64,
+}
+
+pub(super) async fn incidents(Operator(client): Operator) -> Result<Json<IncidentsReport>, Problem> {
+    let Response::Incidents(incidents) = client.ask_coordinator(ShardRequest::Incidents).await? else {
+        return Err(ClientError::Mismatch.into());
+    };
+    // They may name nodes and shards that were added while this node was away.
+    client.node().catch_up().await.map_err(ClientError::from)?;
+    let incidents = incidents.iter().map(|incident| IncidentReport::new(incident, client.layout())).collect();
+    Ok(Json(IncidentsReport { incidents }))
+}
+
+impl IncidentReport {
+    fn new(incident: &Incident, layout: &Layout) -> IncidentReport {
+        let Incident { began, whole, absences, stalls } = incident;
+        let rollback = |it: &Stall| RollbackReport {
+            shard: layout.shard(it.shard).name.clone(),
+            incarnation: it.incarnation,
+            actions_lost: it.actions_lost,
+            actions_discarded: it.actions_discarded,
+            workflows_rewound: it.workflows_rewound,
+        };
+        let rollbacks: Vec<_> = stalls.iter().filter(|it| it.has_lost_work()).map(rollback).collect();
+        // When machines are away, the leaders that are left may be deposed through no fault of their own.
+        let nodes: BTreeSet<NodeId> = match absences.is_empty() {
+            true => stalls.iter().filter(|it| it.has_lost_work() || it.is_outage()).flat_map(|it| it.leader).collect(),
+            false => absences.iter().map(|it| it.node).collect(),
+        };
+        let causes = match absences.is_empty() {
+            true if nodes.is_empty() => vec!["A leader was replaced.".into()],
+            true => vec![format!("{} stayed up, but lost the lead.", names(&nodes, layout))],
+            false => describe_absences(absences, layout),
+        };
+        let ending = whole.map_or("The cluster is not whole yet.".into(), |whole| {
+            format!("All was whole after {}.", span(whole.saturating_sub(*began)))
+        });
+        let sentences = causes.into_iter().chain(describe_outage(stalls)).chain([describe_loss(&rollbacks), ending]);
+        let impact = match whole {
+            None => Impact::Ongoing,
+            _ if stalls.iter().any(|it| it.is_outage() || it.took.is_none()) => Impact::Outage,
+            _ if !rollbacks.is_empty() => Impact::Rollback,
+            _ => Impact::Harmless,
+        };
+        IncidentReport {
+            summary: Vec::from_iter(sentences).join(" "),
+            impact,
+            machines: nodes.iter().map(|&node| layout.machines[layout.node(node).machine].clone()).collect(),
+            began_unix_micros: *began,
+            whole_unix_micros: *whole,
+            outage_ms: stalls.iter().filter_map(|it| it.took).max().map(|took| took / MILLISECOND),
+            rollbacks,
+        }
+    }
+}
+
+/// A sentence for each group of nodes that fared alike.
+fn describe_absences(absences: &[Absence], layout: &Layout) -> Vec<String> {
+    let mut groups = BTreeMap::<_, Vec<&Absence>>::new();
+    absences.iter().for_each(|it| groups.entry((it.back.is_none(), it.cause)).or_default().push(it));
+    let describe = |((_, cause), group): (_, Vec<&Absence>)| {
+        let nodes: BTreeSet<NodeId> = group.iter().map(|it| it.node).collect();
+        let (was, is) = if nodes.len() == 1 { ("was", "is") } else { ("were", "are") };
+        let went = match cause {
+            AbsenceCause::Crash => "went down".into(),
+            AbsenceCause::Silence => "stopped answering".into(),
+            AbsenceCause::Pause => "froze".into(),
+            AbsenceCause::Stop => format!("{was} stopped on purpose"),
+        };
+        let repeats = if group.len() > nodes.len() { " more than once" } else { "" };
+        let back = match group.iter().filter_map(|it| Some(it.back?.saturating_sub(it.since))).max() {
+            None => format!("{is} not back"),
+            Some(_) if group.iter().all(|it| !it.is_dated) => "came back after a time that is not known".into(),
+            Some(longest) => format!("{was} back after {}", span(longest)),
+        };
+        format!("{} {went}{repeats}, and {back}.", names(&nodes, layout))
+    };
+    groups.into_iter().map(describe).collect()
+}
+
+fn describe_outage(stalls: &[Stall]) -> Option<String> {
+    let shards = count(BTreeSet::from_iter(stalls.iter().map(|it| it.shard)).len() as u64, "shard");
+    let is_timed = stalls.iter().all(|it| it.took.is_some());
+    Some(match stalls.iter().max_by_key(|it| it.took)? {
+        &Stall { took: Some(took), .. } if is_timed => format!("{shards} did not serve for up to {}.", span(took)),
+        longest @ &Stall { took: Some(took), .. } if longest.is_outage() => {
+            format!("{shards} did not serve, some for {}.", span(took))
+        }
+        _ => format!("{shards} did not serve meanwhile."),
+    })
+}
+
+fn describe_loss(rollbacks: &[RollbackReport]) -> String {
+    if rollbacks.is_empty() {
+        return "No rollback was reported.".into();
+    }
+    let actions = count(rollbacks.iter().map(|it| it.actions_lost + it.actions_discarded).sum(), "unsaved action");
+    let shards = list(BTreeSet::from_iter(rollbacks.iter().map(|it| it.shard.clone())).into_iter().collect());
+    match rollbacks.iter().map(|it| it.workflows_rewound).sum() {
+        0 => format!("Losses on {shards} rolled back {actions}."),
+        runs => format!("Losses on {shards} rolled back {actions}, and {} did steps again.", count(runs, "run")),
+    }
+}
+
+/// A node goes by its machine's name, unless that has other nodes that are not among these.
+fn names(nodes: &BTreeSet<NodeId>, layout: &Layout) -> String {
+    let name = |machine: usize| {
+        let on_it = layout.node_ids().filter(|&node| layout.node(node).machine == machine);
+        let (named, others): (Vec<_>, Vec<_>) = on_it.partition(|node| nodes.contains(node));
+        let named = list(named.into_iter().map(|node| layout.node(node).name.clone()).collect());
+        let machine = &layout.machines[machine];
+        if others.is_empty() { machine.clone() } else { format!("{named} on {machine}") }
+    };
+    list(BTreeSet::from_iter(nodes.iter().map(|&node| layout.node(node).machine)).into_iter().map(name).collect())
+}
+
+fn list(mut names: Vec<String>) -> String {
+    if names.len() > MOST_NAMED {
+        let rest = names.split_off(MOST_NAMED - 1);
+        names.push(format!("{} more", rest.len()));
+    }
+    let last = names.pop().unwrap_or_default();
+    if names.is_empty() { last } else { format!("{} and {last}", names.join(", ")) }
+}
+
+fn count(number: u64, noun: &str) -> String {
+    format!("{number} {noun}{}", if number == 1 { "" } else { "s" })
+}
+
+fn span(micros: Micros) -> String {
+    match micros / SECOND {
+        0 => format!("{} ms", micros / MILLISECOND),
+        1..10 => format!("{:.1} s", micros as f64 / SECOND as f64),
+        seconds @ 10..120 => format!("{seconds} s"),
+        seconds @ 120..3_600 => format!("{} min {} s", seconds / 60, seconds % 60),
+        seconds => format!("{} h {} min", seconds / 3_600, seconds / 60 % 60),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_protocol::ShardId;
+
+    use super::*;
+
+    fn report(absences: &[(u16, AbsenceCause, Option<Micros>)], took: Option<Micros>, lost: u64) -> (String, Impact) {
+        let layout = Layout::plan(&["a", "b", "c"].map(String::from), &[]).unwrap();
+        let whole = absences.iter().try_fold(SECOND, |whole, it| Some(whole.max(it.2? + SECOND)));
+        let absence =
+            |&(node, cause, back)| Absence { node: NodeId(node), cause, since: 0, is_dated: true, back, whole };
+        let stalls = vec![Stall {
+            shard: ShardId::COORDINATOR,
+            incarnation: 1,
+            leader: Some(NodeId(2)),
+            took,
+            actions_lost: lost,
+            actions_discarded: 3 * lost,
+            workflows_rewound: lost,
+        }];
+        let incident = Incident { began: 0, whole, absences: absences.iter().map(absence).collect(), stalls };
+        let IncidentReport { summary, impact, .. } = IncidentReport::new(&incident, &layout);
+        (summary, impact)
+    }
+
+    #[test]
+    fn a_crash_is_told_with_its_machine_its_rollback_and_its_end() {
+        let summary = "b went down, and was back after 300 ms. 1 shard did not serve for up to 40 ms. Losses on \
+                       coordinator/0 rolled back 8 unsaved actions, and 2 runs did steps again. All was whole after 1.3 s.";
+        let crash = [(1, AbsenceCause::Crash, Some(300_000))];
+        assert_eq!(report(&crash, Some(40_000), 2), (summary.into(), Impact::Rollback));
+        assert_eq!(report(&crash, Some(40_000), 0).1, Impact::Harmless);
+    }
+
+    #[test]
+    fn an_outage_that_no_replica_timed_has_the_length_of_the_absences() {
+        let crashes = [0, 1, 2].map(|node| (node, AbsenceCause::Crash, Some(39 * SECOND)));
+        let (summary, impact) = report(&crashes, None, 0);
+        assert!(
+            summary.starts_with("a, b and c went down, and were back after 39 s. 1 shard did not serve meanwhile.")
+        );
+        assert_eq!(impact, Impact::Outage);
+    }
+
+    #[test]
+    fn a_machine_that_is_still_away_is_said_to_be() {
+        let (summary, impact) = report(&[(0, AbsenceCause::Silence, None)], Some(150_000), 0);
+        assert!(summary.starts_with("a stopped answering, and is not back.") && summary.ends_with("not whole yet."));
+        assert_eq!(impact, Impact::Ongoing);
+    }
+
+    #[test]
+    fn a_rollback_without_an_absence_names_the_deposed_leader() {
+        assert!(report(&[], Some(150_000), 1).0.starts_with("c stayed up, but lost the lead."));
+    }
+}

@@ -4,4 +4,11 @@ import { createRequire } from "node:module";
 
 const require = createRequire(new URL("../sdks/typescript/", import.meta.url));
 
-export default [require("@eslint/js").configs.recommended, { languageOptions: { globals: { URL: "readonly" } } }];
+const { browser, node } = require("globals");
+
+export default [
+  require("@eslint/js").configs.recommended,
+  { languageOptions: { globals: { URL: "readonly" } } },
+  { files: ["**/console/**/*.js"], languageOptions: { globals: browser } },
+  { files: ["**/console/test/*.js"], languageOptions: { globals: node } },
+];

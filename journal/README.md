@@ -115,6 +115,7 @@ the [first](promise-check-1.md), [second](promise-check-2.md), [third](promise-c
 | [restore-lists](restore-lists.md) | Which calls a restore doubts, and when that doubt ends |
 | [old-folders](old-folders.md) | Testing each build against the folders that a release wrote |
 | [observability](observability.md) | Watching a cluster without slowing it |
+| [incidents](incidents.md) | Who records that a machine was away, dating an outage that nobody saw, and the console |
 | [recovery-reports](recovery-reports.md) | Counting what a failover lost, and timing it |
 | [security](security.md) | TLS, tokens and fuzzing |
 

@@ -1119,7 +1119,6 @@ Someone who wrote none of them compared the names of all tests, and read each li
 | `blocked_threads.rs` runs `init` first. | **As strict.** |
 | `a_service_joins_under_load_…` goes on to start the emptied machine before the others. | Only adds a demand. The reader of the rest made this change. |
 
-
 ## The benchmark and the store
 
 No assertion changed.
@@ -1274,3 +1273,22 @@ TypeScript's `a schema describes itself if it can` took `z.bigint()` as its sche
 | `a_new_shard_whose_founder_has_only_just_died_…` expects "the others" in place of "the other two". | The advice also serves five. |
 | The simulator takes a point to be saved once it is on a majority of disks, where it counted two. | Stricter for five, and the same for three. |
 | `only_a_cluster_that_began_in_three_zones_…` counts with `most_replicas_on`. | That replaced `domain_for`. |
+
+
+## The console's pages
+
+The console was one page and is now several, so `console/test/story.js` keeps each of its steps and goes to the page that has the figure. No verdict has been recorded yet.
+
+| step | change | why |
+|---|---|---|
+| `everyShardAndMachineIsOnShow` | It unfolds a service and reads a shard's row, where it hovered over a bar. | A keyboard cannot hover. |
+| `loadShowsAsRateLatencyAndUnsavedWindows` | The same bounds now apply to the rate and wait of runs, not of HTTP answers. | That is what the charts show. |
+| `aCrashIsDrawnAsAGraph` | It reaches the graph through the incident's line, which it also checks. | The list of recoveries is gone. |
+| `aPausedNodeMarksItsMachine` | The alert must name the node and its machine, where it said "1 silent node". | The alert says more. |
+
+## A limit that was equal to the delay that it allowed
+
+`shared_nodes::a_leader_whose_own_disk_stalls_goes_on_with_its_followers` gave each of 100 writes 3 ms more than one earlier write. The first of them waits for a lazy follower, whose delay is `LONGEST_WAIT`, also 3 ms.
+So the network's jitter decided it. It passed with 9.6 and 12.6 ms, and failed with 9.4 and 12.6 once the coordinator logged a few more rows at the start. The other 99 take 9.7 to 10.5 ms.
+
+The first write now gets 3.5 ms more, which is looser, and the other 99 get 2 ms, which is stricter: the old limit could pass a follower that stayed lazy. No verdict has been recorded yet.

@@ -1,45 +1,15 @@
 // One recovery as a graph: a column for each service, a dot for each shard, and a line wherever a discarded action
 // had acted on another shard's result.
 
-import { get } from "./api.js";
 import { byId, canvas, count, html, legend, note, serviceOf, sum, svg, whole } from "./draw.js";
 
-const MOST_LISTED = 100;
-const [HEAD, BODY] = [54, 290];
+const [HEAD, BODY, LETTER] = [54, 290, 7.5];
 
-/** A recovery that the operator picked stays in view. Until then, the view follows the latest that lost work. */
-let picked;
-let services;
-
-export function watchRecoveries() {
-  byId("recoveries").onchange = (event) => show((picked = event.target.value));
-}
-
-export async function showRecoveries() {
-  const hasCost = (it) => it.actions_lost + it.workflows_rewound > 0;
-  services ??= (await get("/v1/cluster/shape")).layout.services.map((service) => service.name);
-  const { recoveries } = await get("/v1/recoveries");
-  recoveries.sort((one, other) => hasCost(other) - hasCost(one) || other.ended_unix_micros - one.ended_unix_micros);
-  const list = byId("recoveries");
-  if (document.activeElement !== list) list.replaceChildren(...recoveries.slice(0, MOST_LISTED).map(option));
-  list.hidden = recoveries.length === 0;
-  if (list.hidden) return byId("recovery").replaceChildren(note("No shard has had to recover."));
-  list.value = picked ?? list.options[0].value;
-  await show(picked ?? list.value);
-}
-
-function option({ shard, incarnation, ended_unix_micros, actions_lost }) {
-  const when = ended_unix_micros ? `${new Date(ended_unix_micros / 1000).toLocaleString()}: ` : "";
-  const words = `${when}${shard}, incarnation ${incarnation}, ${actions_lost} lost`;
-  return html("option", { value: new URLSearchParams({ shard, incarnation }) }, words);
-}
-
-const show = (query) =>
-  get(`/v1/recoveries/graph?${query}`).then(draw, (error) => byId("recovery").replaceChildren(note(error.message)));
-
-function draw(graph) {
-  const width = byId("recovery").clientWidth;
-  const columns = columnsOf(graph);
+export function draw(graph, services) {
+  const columns = columnsOf(graph, services);
+  const leastWidth = columns.length * LETTER * Math.max(10, ...columns.map(([service]) => service.length));
+  byId("recovery").style.setProperty("--least-width", `${leastWidth}px`);
+  const width = Math.max(byId("recovery").clientWidth, leastWidth);
   const places = new Map();
   columns.forEach(([, shards], column) => {
     const [x, room] = [((column + 0.5) * width) / columns.length, BODY / shards.length];
@@ -73,7 +43,7 @@ function summary({ shard, cut, took_ms, touched, untouched }) {
 }
 
 /** In the application's order of services, so that one recovery looks like the next. */
-function columnsOf({ touched, untouched }) {
+function columnsOf({ touched, untouched }, services) {
   const shards = [...touched, ...untouched.map((shard) => ({ shard }))];
   shards.sort((one, other) => one.shard.localeCompare(other.shard, "en", { numeric: true }));
   const rank = ([service]) => services.indexOf(service);
@@ -90,7 +60,7 @@ function head(service, shards, x) {
 
 function dot({ shard, actions_lost = 0, actions_discarded = 0, workflows_rewound = 0 }, graph, { x, y, r }) {
   const touch = actions_discarded ? "discarded" : workflows_rewound ? "rewound" : "untouched";
-  const kind = shard === graph.shard ? "lost" : touch;
+  const kind = shard === graph.shard && actions_lost ? "lost" : touch;
   const light = (isOn) => {
     for (const { classList, dataset } of byId("recovery").querySelectorAll(".edge")) {
       classList.toggle("lit", isOn && [dataset.from, dataset.to].includes(shard));

@@ -1,43 +1,16 @@
 // One workflow's timeline: when each action ran, turned durable and passed the barrier.
 
-import { get } from "./api.js";
-import { byId, canvas, html, legend, note, svg, ticks } from "./draw.js";
+import { byId, canvas, legend, note, svg, ticks } from "./draw.js";
 
-const [LABELS, ROW, TOP] = [270, 27, 20];
-
-export function watchTimelines() {
-  byId("recent").onchange = (event) => show(event.target.value);
-  byId("latest").onclick = () => showLatest().catch(explain);
-  byId("find").onsubmit = (event) => {
-    event.preventDefault();
-    show(byId("wanted").value);
-  };
-}
-
-export const hasTimeline = () => byId("recent").options.length > 0;
-
-export async function showLatest() {
-  const names = (await get("/v1/timelines")).timelines.map(({ workflow, id }) => `${workflow}/${id}`);
-  byId("recent").replaceChildren(...names.map((name) => html("option", { value: name }, name)));
-  // The newest has only just started. Most workflows end within this time.
-  await new Promise((resolve) => setTimeout(resolve, 250));
-  if (names.length) await show(names[0]);
-  else byId("timeline").replaceChildren(note("No workflow has been timed yet."));
-}
-
-async function show(wanted) {
-  const [service, name, ...id] = wanted.split("/");
-  const path = [service, name, id.join("/")].map(encodeURIComponent).join("/");
-  await get(`/v1/runs/${path}/timeline`).then(draw, explain);
-}
-
-const explain = (error) => byId("timeline").replaceChildren(note(error.message));
+const [LETTER, LEAST_AXIS, ROW, TOP] = [7.5, 480, 27, 20];
 
 const listSteps = (heading, steps) =>
   steps.length ? [note(`${heading}: ${steps.map(({ what, shard }) => `${what} on ${shard}`).join(", ")}.`)] : [];
 
-function draw({ actions, missing, awaited, silent }) {
-  const [width, height] = [byId("timeline").clientWidth, TOP + ROW * actions.length];
+export function draw({ actions, missing, awaited, silent }) {
+  const LABELS = 24 + LETTER * Math.max(...actions.map((it) => it.what.length + it.shard.length));
+  byId("timeline").style.setProperty("--least-width", `${LABELS + LEAST_AXIS}px`);
+  const [width, height] = [Math.max(byId("timeline").clientWidth, LABELS + LEAST_AXIS), TOP + ROW * actions.length];
   const moments = actions.flatMap((it) => [it.ran_ms, it.durable_ms, it.passed_barrier_ms, it.discarded_ms]);
   const times = ticks(Math.max(...moments), 7);
   const x = (ms) => LABELS + (Math.max(0, ms) / times.at(-1)) * (width - LABELS - 26);
@@ -78,7 +51,7 @@ function row({ what, shard, ran_ms, durable_ms, passed_barrier_ms, discarded_ms 
     {},
     svg("title", {}, moments.map(([, ms, , words]) => `${words} at ${ms.toFixed(2)} ms`).join("\n")),
     svg("text", { class: "strong", x: 0, y: y + 4 }, what),
-    svg("text", { x: LABELS - 12, y: y + 4, "text-anchor": "end" }, shard),
+    svg("text", { x: x(0) - 12, y: y + 4, "text-anchor": "end" }, shard),
     svg("rect", { class: "unsaved", x: x(ran_ms), y: y - 3, width: unsaved, height: 6 }),
     moments.map(([kind, ms, r]) => svg("circle", { class: kind, cx: x(ms), cy: y, r })),
   );

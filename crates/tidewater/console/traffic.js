@@ -1,42 +1,20 @@
-// Live rate and latency, from the growth of the ingresses' counters; and where the time goes, from the timelines.
+// Live rate and latency of workflows; and where the time goes, from the timelines.
 
-import { byId, canvas, html, legend, note, sum, svg, ticks, whole } from "./draw.js";
+import { byId, canvas, html, legend, note, sum, svg, ticks } from "./draw.js";
+import { duration, perSecond } from "./parts.js";
 
-const SPAN_SECONDS = 60;
-const boundsMs = (await (await fetch("latency-bounds.json")).json()).map((micros) => micros / 1000);
+export const SPAN_SECONDS = 60;
 
-let previous;
-let samples = [];
-
-export function showTraffic(nodes) {
-  const now = performance.now() / 1000;
-  if (previous) samples.push(sampleBetween(previous.nodes, nodes, now, now - previous.at));
-  previous = { nodes, at: now };
-  samples = samples.filter((sample) => sample.at >= now - SPAN_SECONDS);
-
-  const { rate = 0, failed = 0, p50, p99 } = samples.at(-1) ?? {};
-  byId("rate-now").textContent = `${whole(rate)} answers a second, ${whole(failed)} of them 5xx`;
-  byId("latency-now").textContent = p50 ? `p50 ${p50.toFixed(1)} ms, p99 ${p99.toFixed(1)} ms` : "no requests";
-  plot("rate", { sea: "rate", failed: "failed" }, { sea: "all", failed: "5xx" }, now);
-  plot("latency", { sea: "p50", slow: "p99" }, { sea: "p50", slow: "p99" }, now);
-}
-
-function sampleBetween(before, after, at, seconds) {
-  const buckets = [...boundsMs, Infinity].map(() => 0);
-  let failed = 0;
-  for (const [name, node] of Object.entries(after)) {
-    // A process that was silent, or has been replaced, has no earlier reading to compare with.
-    if (!node?.answers || before[name]?.started_micros !== node.started_micros) continue;
-    const earlier = before[name].answers;
-    node.answers.by_latency.forEach((total, index) => (buckets[index] += total - (earlier?.by_latency[index] ?? 0)));
-    failed += node.answers.by_status_class[4] - (earlier?.by_status_class[4] ?? 0);
-  }
-  const [p50, p99] = [0.5, 0.99].map((share) => quantile(buckets, share));
-  return { at, rate: sum(buckets) / seconds, failed: failed / seconds, p50, p99 };
+export function showTraffic(workflow, { samples, current, now }) {
+  const { rate, p50, p99 } = current ?? {};
+  byId("rate-now").textContent = current ? `${perSecond(rate)} ends a second, of ${workflow}` : "measuring…";
+  byId("latency-now").textContent = p50 ? `p50 ${duration(p50)}, p99 ${duration(p99)}` : current ? "no runs" : "";
+  plot("rate", { sea: "rate", failed: "failed" }, { sea: "ended", failed: "failed" }, now, samples);
+  plot("latency", { sea: "p50", slow: "p99" }, { sea: "p50", slow: "p99" }, now, samples);
 }
 
 /** Assumes that a bucket's answers are spread evenly over it. */
-function quantile(buckets, share) {
+export function quantile(buckets, share, boundsMs) {
   let rank = share * sum(buckets);
   for (const [index, inBucket] of buckets.entries()) {
     const [low, high] = [boundsMs[index - 1] ?? 0, boundsMs[index] ?? boundsMs.at(-1)];
@@ -45,7 +23,7 @@ function quantile(buckets, share) {
   }
 }
 
-function plot(id, fields, words, now) {
+function plot(id, fields, words, now, samples) {
   const [width, height, left, top, bottom] = [byId(id).clientWidth, 112, 46, 6, 96];
   const levels = ticks(
     Math.max(0, ...samples.flatMap((it) => Object.values(fields).map((field) => it[field] ?? 0))),
@@ -69,7 +47,7 @@ function plot(id, fields, words, now) {
 }
 
 export function showStages({ courses: [course] }) {
-  byId("stages-of").textContent = course ? `${course.workflow}, mean of ${course.samples}` : "";
+  byId("stages-now").textContent = course ? `${course.workflow}, mean of the last ${course.samples}` : "";
   if (!course) return byId("stages").replaceChildren(note("No timed workflow has ended lately."));
   const legs = [...Map.groupBy(course.stages, (stage) => stage.until)];
   const length = (stages) => sum(stages.map((stage) => stage.mean_ms));

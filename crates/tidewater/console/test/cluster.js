@@ -21,6 +21,10 @@ export class Cluster {
   #dir = mkdtempSync(`${existsSync("/dev/shm") ? "/dev/shm" : tmpdir()}/console-test-`);
   #processes = [];
 
+  get dir() {
+    return this.#dir;
+  }
+
   get info() {
     return JSON.parse(readFileSync(`${this.#dir}/cluster.json`));
   }
@@ -52,6 +56,19 @@ export class Cluster {
 
   signal(names, signal) {
     this.info.nodes.filter((node) => names.includes(node.name)).forEach((node) => process.kill(node.pid, signal));
+  }
+
+  async rebalance() {
+    this.run("rebalance");
+    await once(this.#processes[0], "exit");
+  }
+
+  /** Does not wait for the nodes' open calls. */
+  async kill() {
+    const stopped = this.stop();
+    const nodes = existsSync(`${this.#dir}/cluster.json`) ? this.info.nodes : [];
+    await Promise.allSettled(nodes.map(async (node) => process.kill(node.pid, "SIGKILL")));
+    await stopped;
   }
 
   async stop() {

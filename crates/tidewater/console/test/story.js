@@ -4,80 +4,68 @@ import assert from "node:assert/strict";
 import { setTimeout as sleep } from "node:timers/promises";
 import { parseArgs } from "node:util";
 
-import puppeteer from "puppeteer-core";
-
+import { Console } from "./browser.js";
 import { Cluster, eventually } from "./cluster.js";
 import { startProxy } from "./proxy.js";
 
 const HOT = "seat-hold/0";
 const text = (fallback) => ({ type: "string", default: fallback });
-const {
-  shards,
-  machines,
-  rate,
-  tls,
-  screenshot,
-  browser: executablePath,
-} = parseArgs({
+const { shards, machines, rate, tls } = parseArgs({
   options: {
     shards: text("3"),
     machines: text("3"),
     rate: text("1000"),
     tls: { type: "boolean" },
-    screenshot: text(""),
-    browser: text("/usr/bin/chromium"),
   },
 }).values;
 
 const cluster = new Cluster();
-const browser = await puppeteer.launch({
-  executablePath,
-  args: ["--no-sandbox", "--no-proxy-server"],
-  // The browser does not know the cluster's authority. `Cluster.get` checks the certificate.
-  acceptInsecureCerts: true,
-});
-const page = await browser.newPage();
-const mishaps = [];
-
+const tab = await Console.launch();
+const { browser, page, all } = tab;
 const textOf = (selector) => page.$eval(selector, (element) => element.textContent);
-const all = (selector) => page.$$eval(selector, (found) => found.map((it) => it.dataset.shard ?? it.textContent));
-const shows = (selector, pattern) =>
-  eventually(`${selector} shows ${pattern}`, async () => pattern.exec(await textOf(selector)));
+const shows = (selector, pattern) => tab.shows(selector, pattern);
+const signIn = (token) => tab.signIn(token);
 
-async function signIn(token) {
-  await page.locator("#token").fill(token);
-  await Promise.all([page.waitForNavigation(), page.keyboard.press("Enter")]);
+async function openTimeline(name) {
+  const [service, workflow, id] = name.split("/");
+  await tab.open("runs/run", { workflow: `${service}/${workflow}`, id });
+  await page.focus("#timing summary");
+  await page.keyboard.press("Enter");
 }
 
 async function onlyTheOperatorGetsIn() {
   await page.goto(`${cluster.info.ingress.at(-1)}/console`);
   for (const wrong of ["a guess", cluster.info.client_token]) {
     await signIn(wrong);
-    await shows("#trouble", /not the operator's token/);
+    await shows("#refusal", /not the operator's token/);
     assert.deepEqual(await all(".shard"), []);
   }
   await signIn(cluster.info.token);
 }
 
 async function everyShardAndMachineIsOnShow() {
-  await shows("#summary", new RegExp(`^${machines} machines`));
+  await tab.open("cluster");
+  await shows("#machines h2 span", new RegExp(`^${machines} machines`));
   assert.equal((await all("#shards .shard")).length, 10 * shards + 1);
-  assert.equal((await all(".machine")).length, Number(machines));
-  await page.locator(`#shards [data-shard="${HOT}"]`).hover();
-  await shows("#pointed", /^seat-hold\/0: \d+ unsaved/);
+  assert.equal(new Set(await all("[data-heading=Machine]")).size, Number(machines));
+  await tab.click(`#shards [title="${HOT}"]`);
+  await shows("#shards [open] tr", /^seat-hold\/0 .* \d+ \d+/);
 }
 
 async function loadShowsAsRateLatencyAndUnsavedWindows() {
+  await tab.open("overview");
   cluster.run("load", "--gentle", `--rate=${rate}`, "--seconds=300", "--hot-share=0.6");
   await eventually("the rate is near that of the load", async () => {
     const shown = parseInt((await textOf("#rate-now")).replaceAll(",", ""));
-    return Math.abs(shown - rate) < rate / 5;
+    return Math.abs(shown - rate) < rate / 5 && (await textOf("#rate-now")).endsWith("checkout/checkout");
   });
   const [, p50] = await shows("#latency-now", /p50 ([\d.]+) ms/);
   assert.ok(p50 >= 8, "no reply is quicker than a flush");
+  await tab.open("cluster");
   await eventually("a window is open", () =>
     page.$$eval(".shard span", (bars) => bars.some((bar) => bar.clientHeight)),
   );
+  await tab.open("overview");
   await shows("#stages", /to payment\/charge/);
 }
 
@@ -89,12 +77,19 @@ async function aCrashIsDrawnAsAGraph() {
     const graph = await cluster.get("/v1/recoveries/graph");
     return graph.shard === HOT && graph.dependencies.length > 0 && graph;
   });
+  await tab.open("incidents");
+  await shows(
+    "#incidents tr",
+    /went down.* Losses on .*seat-hold\/0.* rolled back \d+ unsaved actions.* All was whole/,
+  );
+  await tab.click(`#incidents [href$="${new URLSearchParams({ shard: HOT, incarnation: graph.incarnation })}"]`);
   await shows("#recovery", new RegExp(`^${HOT} was cut at entry ${graph.cut.toLocaleString("en")} `));
   const discarded = graph.touched.filter((it) => it.actions_discarded && it.shard !== HOT).map((it) => it.shard);
   assert.deepEqual(await all("#recovery circle.lost"), [HOT]);
   assert.deepEqual((await all("#recovery circle.discarded")).sort(), discarded.sort());
   assert.ok((await all("#recovery circle.untouched")).includes("cart/0"), "the cart comes before the seat hold");
   assert.ok((await all(`#recovery .edge[data-from="${HOT}"]`)).length > 0);
+  await tab.assertFits("recovery", () => page.reload().then(() => shows("#recovery", /was cut/)));
 }
 
 async function aCheckoutPassesTheBarrierTwice() {
@@ -103,14 +98,13 @@ async function aCheckoutPassesTheBarrierTwice() {
   const timelineOf = ({ workflow, id }) => cluster.get(`/v1/runs/${workflow}/${id}/timeline`);
   const isCharged = (await Promise.all(timelines.map(timelineOf))).map((it) => it.actions?.length === 12);
   const { workflow, id } = timelines[isCharged.indexOf(true)];
-  await page.locator("#wanted").fill(`${workflow}/<b>no one`);
-  await page.keyboard.press("Enter");
+  await openTimeline(`${workflow}/<b>no one`);
   await shows("#timeline", /has no timeline/);
-  await page.locator("#wanted").fill(`${workflow}/${id}`);
-  await page.keyboard.press("Enter");
+  await openTimeline(`${workflow}/${id}`);
   await shows("#timeline", /cart\/record.*payment\/charge.*confirmation\/confirm/s);
   assert.equal((await all("#timeline circle.sea")).length, 12);
   assert.equal((await all("#timeline circle.passed")).length, 2);
+  await tab.assertFits("timeline", () => {});
 }
 
 async function aTimelineNamesTheStepThatACrashedLeaderTookWithIt() {
@@ -123,8 +117,7 @@ async function aTimelineNamesTheStepThatACrashedLeaderTookWithIt() {
     if (name) await cluster.crash(HOT);
     return name && (await timelineOf(name)).actions && name;
   });
-  await page.locator("#wanted").fill(name);
-  await page.keyboard.press("Enter");
+  await openTimeline(name);
   await shows("#timeline", new RegExp(`^Incomplete.*seat-hold/hold on ${HOT}`));
 }
 
@@ -132,8 +125,9 @@ async function aPausedNodeMarksItsMachine() {
   // The page and `Cluster.get` use the last ingress and the first.
   const { name, machine } = cluster.info.nodes.filter((node) => node.ingress)[1];
   cluster.signal([name], "SIGSTOP");
-  await shows("#trouble", /1 silent node/);
-  assert.deepEqual(await all(".machine.ailing"), [machine]);
+  await tab.open("cluster");
+  await shows("#alerts li", new RegExp(`^No answer from ${name} on ${machine}.$`));
+  assert.deepEqual(await all("#machines tr:has(.bad) [data-heading=Machine]"), [machine]);
   cluster.signal([name], "SIGCONT");
 }
 
@@ -141,7 +135,8 @@ async function theTokenStaysUnderItsPathPrefix() {
   const { origin, requests } = await startProxy(cluster.info, ["/flows", "/another"]);
   await page.goto(`${origin}/flows/console`);
   await signIn(cluster.info.token);
-  await shows("#summary", new RegExp(`^${machines} machines`));
+  await tab.click('nav [href="#/cluster"]');
+  await shows("#machines h2 span", new RegExp(`^${machines} machines`));
   await page.goto(`${origin}/another/console/`);
   await page.waitForSelector("#sign-in", { visible: true });
   const strays = requests.filter(({ prefix, hasToken }) => !prefix || (hasToken && prefix !== "/flows"));
@@ -149,22 +144,15 @@ async function theTokenStaysUnderItsPathPrefix() {
 }
 
 async function takeScreenshot() {
-  if (!screenshot) return;
+  if (!process.env.SCREENSHOTS) return;
   // Long enough for the charts to fill.
-  await sleep(45_000);
-  await page.locator("#wanted").fill("");
-  await page.click("#latest");
-  await page.locator(`#shards [data-shard="${HOT}"]`).hover();
-  await sleep(1000);
-  await page.screenshot({ path: screenshot, fullPage: true });
+  await sleep(60_000);
+  await tab.assertFits("overview", () => tab.open("overview").then(() => sleep(1000)));
 }
 
 try {
   const layout = [`--shards=${shards}`, `--machines=${machines}`, `--nodes=seat-hold=${3 * shards}`];
   await cluster.up(...layout, tls ? "--tls" : "--no-tls");
-  await page.setViewport({ width: 1440, height: 900 });
-  page.on("pageerror", (error) => mishaps.push(error.message));
-  page.on("request", (it) => /^(data:|https?:\/\/127\.)/.test(it.url()) || mishaps.push(`fetched ${it.url()}`));
   for (const step of [
     onlyTheOperatorGetsIn,
     everyShardAndMachineIsOnShow,
@@ -177,8 +165,8 @@ try {
     theTokenStaysUnderItsPathPrefix,
   ]) {
     await step();
-    assert.deepEqual(mishaps, []);
-    console.log(`ok ${step.name}`);
+    tab.assertNoMishap();
+    console.log(`ok ${step.name}, at ${process.uptime().toFixed(0)} s`);
   }
 } finally {
   await browser.close();

@@ -18,8 +18,7 @@ use tokio::{net::TcpListener, task::JoinHandle};
 use crate::client::{Call, Client};
 
 /// With the seconds between requests: those of the console, and a third of what is usual for Prometheus.
-const POLLS: [(&str, u64); 5] =
-    [("/v1/cluster", 2), ("/v1/counters", 2), ("/v1/recoveries", 4), ("/v1/stages", 10), ("/metrics", 5)];
+const POLLS: [(&str, u64); 4] = [("/v1/overview", 2), ("/v1/incidents", 4), ("/v1/stages", 10), ("/metrics", 5)];
 
 /// Returns only if the cluster refuses a request for good.
 pub async fn poll(client: &Client) -> Error {

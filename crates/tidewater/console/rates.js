@@ -1,0 +1,80 @@
+// The rate at which runs end, and how long they took, from the growth of their homes' counts between two overviews.
+
+import { serviceOf, sum } from "./draw.js";
+import { isBuiltIn } from "./parts.js";
+import { SPAN_SECONDS, quantile } from "./traffic.js";
+
+/** @import { Overview } from "./reports.js" */
+/** @import { Sample } from "./traffic.js" */
+/** @typedef {{ workflow: string, counts: number[], failed: number, isKnown: boolean }} Growth */
+
+/** A mean over a longer gap would not describe the present. */
+const LONGEST_INTERVAL_SECONDS = 6;
+
+export class Rates {
+  /** @type {{ overview: Overview, at: number } | undefined} */
+  #last;
+  /** @type {{ at: number, seconds: number, growths: Growth[] }[]} */
+  #intervals = [];
+
+  /**
+   * @param {Overview} overview
+   * @param {number} unixMs When it was asked for.
+   */
+  add(overview, unixMs) {
+    const [last, at] = [this.#last, unixMs / 1000];
+    if (last?.overview === overview) return;
+    this.#last = { overview, at };
+    this.#intervals = this.#intervals.filter((interval) => interval.at >= at - SPAN_SECONDS);
+    if (last && at > last.at && at - last.at <= LONGEST_INTERVAL_SECONDS) {
+      const workflows = Object.keys({ ...last.overview.durations, ...overview.durations });
+      const growths = workflows.map((workflow) => growthOf(workflow, last.overview, overview));
+      this.#intervals.push({ at, seconds: at - last.at, growths });
+    }
+  }
+
+  /** @returns {string} The application's workflow with the highest moving average of ends, or nothing if it has none. */
+  busiest() {
+    const ends = (/** @type {string} */ workflow) =>
+      this.of(workflow).samples.reduce((earlier, sample) => earlier / 2 + sample.rate, 0);
+    const workflows = Object.keys(this.#last?.overview.durations ?? {}).filter((workflow) => !isBuiltIn(workflow));
+    return workflows.sort((one, other) => ends(other) - ends(one))[0] ?? "";
+  }
+
+  /**
+   * @param {string} workflow
+   * @returns {{ samples: Sample[], current: Sample | undefined, now: number }} There is no sample for an interval in
+   *   which one of its homes was silent.
+   */
+  of(workflow) {
+    const [boundsMs, now] = [this.#last?.overview.duration_bounds_ms ?? [], this.#last?.at ?? 0];
+    const samples = this.#intervals.flatMap(({ at, seconds, growths }) => {
+      const growth = growths.find((it) => it.workflow === workflow && it.isKnown);
+      if (!growth) return [];
+      const { counts, failed } = growth;
+      const [p50, p99] = [0.5, 0.99].map((share) => quantile(counts, share, boundsMs));
+      return [{ at, rate: sum(counts) / seconds, failed: failed / seconds, p50, p99 }];
+    });
+    return { samples, current: samples.find((sample) => sample.at === now), now };
+  }
+}
+
+/** @type {(workflow: string, before: Overview, after: Overview) => Growth} */
+function growthOf(workflow, before, after) {
+  /** @type {(overview: Overview, name: string) => number | undefined} */
+  const incarnation = (overview, name) => overview.shards.find((shard) => shard.name === name)?.incarnation;
+  const ofHomes = Object.entries(after.durations[workflow] ?? {}).map(([home, { counts }]) => {
+    // A new leader counts from zero.
+    const isSameLeader = incarnation(before, home) === incarnation(after, home);
+    const earlier = isSameLeader ? before.durations[workflow]?.[home]?.counts : [];
+    return counts.map((total, bucket) => Math.max(0, total - (earlier?.[bucket] ?? 0)));
+  });
+  const [failedBefore = 0, failedAfter = 0] = [before, after].map((it) => it.trouble.workflows[workflow]?.failed);
+  const silent = [...before.trouble.silent, ...after.trouble.silent];
+  const isKnown = !silent.some((shard) => serviceOf(shard) === serviceOf(workflow));
+  return { workflow, counts: addUp(ofHomes), failed: Math.max(0, failedAfter - failedBefore), isKnown };
+}
+
+/** @type {(histograms: number[][]) => number[]} */
+const addUp = (histograms) =>
+  histograms.reduce((totals, counts) => counts.map((count, bucket) => count + (totals[bucket] ?? 0)), []);

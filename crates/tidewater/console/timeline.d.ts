@@ -1,0 +1,3 @@
+import type { Timeline } from "./reports.js";
+
+export function draw(timeline: Timeline): void;

@@ -1261,7 +1261,6 @@ TypeScript's `a schema describes itself if it can` took `z.bigint()` as its sche
 |---|---|---|
 | `a_run_whose_guards_panic_as_they_are_dropped_outlives_its_leader_and_can_be_killed` | It waits for the run's first result before it lets 0.1 s pass and kills the run. The assertions are as they were. | It starts its run while the cluster is being founded. Batches moved the dice, so the home led 0.7 ms before `stock` did, and the first step was dropped. A kill with a step under way rightly answers `Done`. The branches' guards did not exist yet either. |
 
-
 ## Five replicas
 
 | change | reason |
@@ -1273,7 +1272,6 @@ TypeScript's `a schema describes itself if it can` took `z.bigint()` as its sche
 | `a_new_shard_whose_founder_has_only_just_died_…` expects "the others" in place of "the other two". | The advice also serves five. |
 | The simulator takes a point to be saved once it is on a majority of disks, where it counted two. | Stricter for five, and the same for three. |
 | `only_a_cluster_that_began_in_three_zones_…` counts with `most_replicas_on`. | That replaced `domain_for`. |
-
 
 ## The console's pages
 
@@ -1292,3 +1290,8 @@ The console was one page and is now several, so `console/test/story.js` keeps ea
 So the network's jitter decided it. It passed with 9.6 and 12.6 ms, and failed with 9.4 and 12.6 once the coordinator logged a few more rows at the start. The other 99 take 9.7 to 10.5 ms.
 
 The first write now gets 3.5 ms more, which is looser, and the other 99 get 2 ms, which is stricter: the old limit could pass a follower that stayed lazy. No verdict has been recorded yet.
+
+## A loss that began a microsecond late
+
+`dead_outside::chains_that_were_lost_are_soon_sent_again_…` began to lose chains just after the microsecond in which its timers were due. Once a tick fell in that microsecond, 22 of 200 chains got away, and its check that none had failed.
+The loss now begins one microsecond earlier, and ends when it did. No assertion has changed. No verdict has been recorded yet.

@@ -219,10 +219,11 @@ fn chains_that_were_lost_are_soon_sent_again_though_thousands_of_others_wait_for
     let mail = |number: usize| MAIL_SOON.start(cluster.layout(), &number.to_string(), &(), Until::Accepted);
     let mails: Vec<_> = (0..6_000).map(mail).collect();
     assert!(mails.chunks(500).all(|some| !cluster.ask_all(some).contains(&None)));
-    cluster.run_for(due - cluster.now());
+    // A timer may fire in the very microsecond in which it is due.
+    cluster.run_for(due - 1 - cluster.now());
 
     cluster.lose_messages(|message| matches!(message, Message::ForLeader { message: LeaderMessage::Chain(_), .. }));
-    cluster.run_for(200 * MILLISECOND);
+    cluster.run_for(1 + 200 * MILLISECOND);
     cluster.lose_messages(|_| false);
     assert_eq!(ended(&mut cluster), 0);
     cluster.run_for(3 * SECOND);

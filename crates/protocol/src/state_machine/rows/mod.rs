@@ -83,6 +83,17 @@ impl Rows {
         self.read(key, store, |value, _| Bytes::copy_from_slice(value))
     }
 
+    /// Says whether the row can now be read without waiting for the disk.
+    pub fn try_to_load(&mut self, key: &[u8], is_pool: bool, store: &mut StoreReader) -> bool {
+        if is_pool {
+            return self.pools.contains_key(key) || self.try_get_once(key, store).is_some();
+        } else if self.cache.read(key, |_| ()).is_some() {
+            return true;
+        }
+        let row = self.unsaved(key).or_else(|| store.try_get(self.shard, key));
+        row.map(|row| self.cache.insert(key, row.filter(is_present).as_deref(), store)).is_some()
+    }
+
     fn read<T>(&mut self, key: &[u8], store: &mut StoreReader, reader: impl Fn(&[u8], Label) -> T) -> Option<T> {
         let read = |labelled: Option<&[u8]>| Label::split(labelled?).map(|(value, label)| reader(value, label));
         self.cache.read(key, read).unwrap_or_else(|| {

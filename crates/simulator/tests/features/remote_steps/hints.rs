@@ -57,3 +57,18 @@ fn a_refusal_that_is_overtaken_by_a_return_becomes_a_grant() {
     assert_eq!((shop.end(&slow), shop.count([CONFLICTS])), (Ok(1), [1]));
     shop.check_every_promise();
 }
+
+#[test]
+fn a_cold_row_is_fetched_before_it_is_sent_as_a_hint() {
+    let conditions = Conditions { has_cold_rows: true, ..Conditions::default() };
+    let mut shop = Shop::under(conditions, WorkerPlan::of(&["shop"]));
+    let shard = shop.cluster.layout().shard_of("shop", "").unwrap();
+    for verb in [Deposit, Book, Seat] {
+        shop.serve(order(verb, 1).at("elsewhere")).unwrap();
+        let fetches = shop.cluster.store_fetches(shard);
+        (0..10).for_each(|key| assert_eq!(shop.serve(order(verb, 1).at(key)), Ok(1)));
+        assert!(shop.cluster.store_fetches(shard) > fetches, "{verb:?}");
+        assert_eq!(shop.count([READS]), [1], "{verb:?}");
+    }
+    shop.check_every_promise();
+}

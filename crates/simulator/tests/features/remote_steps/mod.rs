@@ -180,6 +180,10 @@ impl Shop {
     }
 
     fn with(workers: WorkerPlan) -> Shop {
+        Shop::under(Conditions::default(), workers)
+    }
+
+    fn under(conditions: Conditions, workers: WorkerPlan) -> Shop {
         let gateway = Gateway::default();
         let application = Application::new().workflow(&RUN, run).handler(&NUMBER);
         let application = application.handler(&SERVE).handler(&ASSIST).handler(&LOOK_UP);
@@ -191,7 +195,7 @@ impl Shop {
             layout: Layout::plan(&["a", "b", "c"].map(String::from), &services).unwrap().into(),
             application: application.into(),
             settings: Settings::default(),
-            conditions: Conditions::default(),
+            conditions,
             narration: narration(),
         };
         let conduct = |input: &[u8]| match value::decode::<Order>(input).unwrap().ms {

@@ -73,7 +73,7 @@ impl Habits {
     pub fn look_up(
         &self,
         handlers: impl Iterator<Item = HandlerId>,
-        key: &str,
+        (key, may_wait_for_disk): (&str, bool),
         offers: &mut Offers,
         state: &mut Transaction,
     ) -> Hinted {
@@ -86,6 +86,9 @@ impl Habits {
         }
         for (table, kind, items) in wanted {
             let (row, mut found) = (row_key::flat(table, kind, key), None);
+            if !may_wait_for_disk && !state.state_machine.rows.try_to_load(&row, kind == Kind::Pool, state.store) {
+                return Hinted { cold_key: Some(row), ..hinted };
+            }
             match kind {
                 Kind::Table => found = state.get(&row),
                 Kind::Counter => hinted.totals.push((row.clone(), state.likely_total(&row))),
@@ -106,6 +109,8 @@ impl Habits {
 pub struct Hinted {
     pub told: Told,
     pub offer: Offer,
+    /// If set, the look-up stopped at this row, which is not in memory.
+    pub cold_key: Option<Bytes>,
     totals: SmallVec<[(Bytes, i64); 1]>,
 }
 

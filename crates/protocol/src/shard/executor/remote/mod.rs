@@ -238,8 +238,15 @@ impl Executor {
                 }
                 stage => task.stage = stage,
             }
-            if matches!(self.remote.task(number).stage, Stage::Unsent) {
-                self.send_task(number, context);
+            let task = self.remote.task(number);
+            // A task that is put off begins anew, and would lose its counts.
+            let may_put_off = task.conflicts + task.pauses == 0 && self.cold_reads.may_put_off(job.subject);
+            if matches!(task.stage, Stage::Unsent)
+                && let cold_key @ Some(_) = self.send_task(number, !may_put_off, context)
+            {
+                self.remote.remove(number, context);
+                self.cold_reads.count(job.subject);
+                return (Ok(Bytes::new()), Footprint { cold_key, ..Footprint::default() });
             }
         }
         (Ok(Bytes::new()), Footprint { task: Some(number), ..Footprint::default() })

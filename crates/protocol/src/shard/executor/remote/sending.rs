@@ -2,6 +2,8 @@
 
 use std::{iter::once, sync::Arc};
 
+use bytes::Bytes;
+
 use super::{Attempt, Executor, RemoteSteps, Returned, Stage, Task};
 use crate::{
     Failure, ShardId,
@@ -31,17 +33,22 @@ impl Task {
 }
 
 impl Executor {
-    pub(super) fn send_task(&mut self, number: u64, context: &mut Context) {
+    /// If it gives a row, that must be fetched first, and the task is still unsent.
+    pub(super) fn send_task(&mut self, number: u64, may_wait_for_disk: bool, context: &mut Context) -> Option<Bytes> {
         let task = self.remote.tasks.get_mut(&number).expect("the task is at hand");
         self.remote.offers.withdraw(&mut task.offer);
         let origin = task.origin(self.shard, number);
         if !std::mem::take(&mut task.shuns_line) && self.remote.join_line(number, &origin, context) {
-            return;
+            return None;
         }
         let RemoteSteps { tasks, habits, offers, ready, .. } = &mut self.remote;
         let task = tasks.get_mut(&number).expect("the task is at hand");
         let mut state = Transaction::new(&mut self.state_machine, &self.versions, context);
-        let hinted = habits.look_up(once(task.handler), &task.key, offers, &mut state);
+        let hinted = habits.look_up(once(task.handler), (&task.key, may_wait_for_disk), offers, &mut state);
+        if hinted.cold_key.is_some() {
+            task.offer = hinted.offer;
+            return hinted.cold_key;
+        }
         let name = context.catalog.remote(task.handler).map_or("", |code| &code.name);
         let body = task.to_frame(name).and_then(|LineStep { name, step, input, answer, .. }| {
             Body::new(&ToWorker::Step { name, key: (*task.key).into(), step, hints: hinted.to_frame(), input, answer })
@@ -59,6 +66,7 @@ impl Executor {
                 Stage::Returned(Returned::new(vec![], Ok(Err(failure))))
             }
         };
+        None
     }
 
     /// Sends the line's next steps if none is away, or ends the line if it has none.
@@ -76,7 +84,7 @@ impl Executor {
             let task = self.remote.task(origin.note);
             (task.stage, task.shuns_line) = (Stage::Unsent, true);
             self.remote.due_lines.push_back(key.clone());
-            return self.send_task(origin.note, context);
+            return drop(self.send_task(origin.note, true, context));
         } else if !context.workers.has_room(self.shard, origin.handler) {
             return;
         }
@@ -86,7 +94,7 @@ impl Executor {
         });
         let steps: Vec<_> = steps.collect();
         let mut state = Transaction::new(&mut self.state_machine, &self.versions, context);
-        let hinted = habits.look_up(steps.iter().map(|(origin, _)| origin.handler), key, offers, &mut state);
+        let hinted = habits.look_up(steps.iter().map(|(origin, _)| origin.handler), (key, true), offers, &mut state);
         for ticket in context.workers.line((**key).into(), hinted.to_frame(), steps) {
             let number = line.waiting.pop_front().expect("each ticket is for one of these");
             tasks.entry(number).and_modify(|task| task.stage = Stage::Away(Attempt::new(ticket, None, None)));

@@ -18,7 +18,8 @@ const STALLED_AFTER: Micros = 100 * MILLISECOND;
 const SILENT_AFTER: Micros = 10 * SECOND;
 /// How long a worker that has answered `busy` is sent nothing.
 const BUSY_PAUSE: Micros = 20 * MILLISECOND;
-/// A worker that answers `busy` again this soon after a pause has a standing queue, and is taken to have it for as long.
+/// A worker that answers `busy` again this soon after a pause has a standing queue. That is expected to last as long
+/// again as it has so far, up to this.
 const BACKED_UP_FOR: Micros = 200 * MILLISECOND;
 /// A worker that is passed over is seldom pinged, so its delay halves this often, until it is tried again.
 const DELAY_HALF_LIFE: Micros = 20 * MILLISECOND;
@@ -37,6 +38,8 @@ pub struct Connection {
     pub is_draining: bool,
     has_said_bye: bool,
     busy_until: Micros,
+    /// When the present series of pauses began.
+    busy_since: Micros,
     backed_up_until: Micros,
     pub last_heard: Micros,
     /// A ping's number is the time of its sending. One is unanswered at a time.
@@ -84,6 +87,7 @@ impl Connection {
             is_draining: false,
             has_said_bye: false,
             busy_until: 0,
+            busy_since: 0,
             backed_up_until: 0,
             last_heard: now,
             last_ping: now,
@@ -201,9 +205,10 @@ impl Connection {
     }
 
     pub fn note_busy(&mut self, now: Micros) {
-        if self.busy_until > 0 && (self.busy_until..self.busy_until + BACKED_UP_FOR).contains(&now) {
-            self.backed_up_until = now + BACKED_UP_FOR;
+        if now >= self.busy_until + BACKED_UP_FOR {
+            self.busy_since = now;
         }
+        self.backed_up_until = now + BACKED_UP_FOR.min(now - self.busy_since);
         self.busy_until = now + BUSY_PAUSE;
     }
 

@@ -2139,9 +2139,11 @@ confirmation.handler("confirm", (state, { seats, amount }) => {
 import { setTimeout as sleep3 } from "node:timers/promises";
 
 // src/http.ts
+import { once as once3 } from "node:events";
 import { connect as connect2 } from "node:net";
 import { urlToHttpOptions } from "node:url";
 var IDLE_MS = 1500;
+var CONNECT_MS = 4e3;
 var LONGEST_RESPONSE = 64 << 10;
 var READ_BUFFER2 = Buffer.allocUnsafe(16 << 10);
 function parseResponse(text, hasEnded) {
@@ -2198,13 +2200,19 @@ var Connection2 = class {
     if (performance.now() - this.#idleSince > IDLE_MS) this.#socket.destroy();
     return this.#socket.destroyed;
   }
-  async send(request, limitMs) {
+  async opened() {
+    await this.#within(CONNECT_MS, once3(this.#socket, "connect"));
+    return this;
+  }
+  send(request, limitMs) {
+    const response = new Promise((resolve2, reject) => this.#waiter = { resolve: resolve2, reject });
+    this.#socket.write(request);
+    return this.#within(limitMs, response);
+  }
+  async #within(limitMs, wait) {
     const late = setTimeout(() => this.#socket.destroy(new Error("no response came in time")), limitMs);
     try {
-      return await new Promise((resolve2, reject) => {
-        this.#waiter = { resolve: resolve2, reject };
-        this.#socket.write(request);
-      });
+      return await wait;
     } finally {
       clearTimeout(late);
     }
@@ -2240,10 +2248,13 @@ content-type: application/json\r
 `;
     setInterval(() => this.#idle = this.#idle.filter((it) => !it.closeIfStale()), IDLE_MS / 2).unref();
   }
-  async postJson(path, body, limitMs) {
+  /** One that is open as far as anyone knows, to be used at once. */
+  async connection() {
     let connection = this.#idle.pop();
     while (connection?.closeIfStale()) connection = this.#idle.pop();
-    connection ??= new Connection2(this.#host, this.#port);
+    return connection ?? new Connection2(this.#host, this.#port).opened();
+  }
+  async postJson(connection, path, body, limitMs) {
     const head = `POST ${path} HTTP/1.1\r
 ${this.#headers}content-length: ${Buffer.byteLength(body)}\r
 \r
@@ -2264,11 +2275,6 @@ function replyIn({ code, body }) {
   if (status === "approved" || status === "declined" || status === "closed") return { status, same };
   throw new Error(`the gateway answered ${code}, with no status of a charge`);
 }
-function neverConnected(error) {
-  if (error instanceof AggregateError) return error.errors.every(neverConnected);
-  const { syscall } = error;
-  return syscall === "connect" || syscall === "getaddrinfo";
-}
 var Gateway = class {
   #client;
   #charges;
@@ -2287,16 +2293,20 @@ var Gateway = class {
     const { status, same } = replyIn(await this.#post(`${this.#charges}/${id}/resolve`, body, RESOLVE_MS, call));
     return afterRestore && same === false ? "closed" : status;
   }
-  /** Keeps trying while it cannot connect, so a gateway that restarts fails no checkout that it never saw. */
   async #post(path, body, limitMs, { queued }) {
+    const connection = await this.#client.connection().catch(() => queued(this.#insist()));
+    return this.#client.postJson(connection, path, body, limitMs);
+  }
+  /** Keeps trying to connect, so a gateway that restarts fails no checkout that it never saw. */
+  async #insist() {
     const startBy = performance.now() + START_MS;
     for (; ; ) {
+      await sleep3(RECONNECT_MS);
       try {
-        return await this.#client.postJson(path, body, limitMs);
+        return await this.#client.connection();
       } catch (error) {
-        if (!neverConnected(error) || performance.now() > startBy) throw error;
+        if (performance.now() > startBy) throw error;
       }
-      await queued(sleep3(RECONNECT_MS));
     }
   }
 };

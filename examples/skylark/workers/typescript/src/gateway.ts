@@ -4,7 +4,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 
 import type { Call } from "tidewater";
 
-import { HttpClient, type Response } from "./http.js";
+import { type Connection, HttpClient, type Response } from "./http.js";
 import type { Charge } from "./order.js";
 
 export type ChargeStatus = "approved" | "declined" | "closed";
@@ -20,13 +20,6 @@ function replyIn({ code, body }: Response): { status: ChargeStatus; same: unknow
   const { status, same } = (code >= 200 && code < 300 ? JSON.parse(body) : {}) as Record<string, unknown>;
   if (status === "approved" || status === "declined" || status === "closed") return { status, same };
   throw new Error(`the gateway answered ${code}, with no status of a charge`);
-}
-
-/** Whether not a byte of the request was written. A name with several addresses gives an error for each. */
-function neverConnected(error: unknown): boolean {
-  if (error instanceof AggregateError) return error.errors.every(neverConnected);
-  const { syscall } = error as NodeJS.ErrnoException;
-  return syscall === "connect" || syscall === "getaddrinfo";
 }
 
 export class Gateway {
@@ -52,16 +45,21 @@ export class Gateway {
     return afterRestore && same === false ? "closed" : status;
   }
 
-  /** Keeps trying while it cannot connect, so a gateway that restarts fails no checkout that it never saw. */
   async #post(path: string, body: string, limitMs: number, { queued }: Call): Promise<Response> {
+    const connection = await this.#client.connection().catch(() => queued(this.#insist()));
+    return this.#client.postJson(connection, path, body, limitMs);
+  }
+
+  /** Keeps trying to connect, so a gateway that restarts fails no checkout that it never saw. */
+  async #insist(): Promise<Connection> {
     const startBy = performance.now() + START_MS;
     for (;;) {
+      await sleep(RECONNECT_MS);
       try {
-        return await this.#client.postJson(path, body, limitMs);
+        return await this.#client.connection();
       } catch (error) {
-        if (!neverConnected(error) || performance.now() > startBy) throw error;
+        if (performance.now() > startBy) throw error;
       }
-      await queued(sleep(RECONNECT_MS));
     }
   }
 }

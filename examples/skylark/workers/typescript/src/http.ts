@@ -4,11 +4,13 @@
  * `node:http` took three quarters of the payment worker's time, in its streams and events.
  */
 
+import { once } from "node:events";
 import { connect, type Socket } from "node:net";
 import { urlToHttpOptions } from "node:url";
 
 /** A charge that crosses with the closing of an idle connection is in doubt. Common servers wait two seconds or more. */
 const IDLE_MS = 1500;
+const CONNECT_MS = 4000;
 const LONGEST_RESPONSE = 64 << 10;
 /** All connections share it, since each read is used up at once. */
 const READ_BUFFER = Buffer.allocUnsafe(16 << 10);
@@ -55,7 +57,7 @@ function joinChunks(text: string): { body: string; end: number } | undefined {
   return undefined;
 }
 
-class Connection {
+export class Connection {
   readonly #socket: Socket;
   #received = "";
   #waiter: { resolve(response: Response): void; reject(error: unknown): void } | undefined;
@@ -81,13 +83,21 @@ class Connection {
     return this.#socket.destroyed;
   }
 
-  async send(request: string, limitMs: number): Promise<Response> {
+  async opened(): Promise<this> {
+    await this.#within(CONNECT_MS, once(this.#socket, "connect"));
+    return this;
+  }
+
+  send(request: string, limitMs: number): Promise<Response> {
+    const response = new Promise<Response>((resolve, reject) => (this.#waiter = { resolve, reject }));
+    this.#socket.write(request);
+    return this.#within(limitMs, response);
+  }
+
+  async #within<T>(limitMs: number, wait: Promise<T>): Promise<T> {
     const late = setTimeout(() => this.#socket.destroy(new Error("no response came in time")), limitMs);
     try {
-      return await new Promise((resolve, reject) => {
-        this.#waiter = { resolve, reject };
-        this.#socket.write(request);
-      });
+      return await wait;
     } finally {
       clearTimeout(late);
     }
@@ -125,10 +135,14 @@ export class HttpClient {
     setInterval(() => (this.#idle = this.#idle.filter((it) => !it.closeIfStale())), IDLE_MS / 2).unref();
   }
 
-  async postJson(path: string, body: string, limitMs: number): Promise<Response> {
+  /** One that is open as far as anyone knows, to be used at once. */
+  async connection(): Promise<Connection> {
     let connection = this.#idle.pop();
     while (connection?.closeIfStale()) connection = this.#idle.pop();
-    connection ??= new Connection(this.#host, this.#port);
+    return connection ?? new Connection(this.#host, this.#port).opened();
+  }
+
+  async postJson(connection: Connection, path: string, body: string, limitMs: number): Promise<Response> {
     const head = `POST ${path} HTTP/1.1\r\n${this.#headers}content-length: ${Buffer.byteLength(body)}\r\n\r\n`;
     const response = await connection.send(head + body, limitMs);
     if (response.keepsConnection) this.#idle.push(connection);

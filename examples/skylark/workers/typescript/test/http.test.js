@@ -31,11 +31,12 @@ test("a connection is used again, and a request that is cut off or unanswered fa
   await once(server.listen(0, "127.0.0.1"), "listening");
   t.after(() => server.close().closeAllConnections());
   const client = new HttpClient(new URL(`http://127.0.0.1:${server.address().port}`));
+  const post = async (...request) => client.postJson(await client.connection(), ...request);
   t.mock.method(performance, "now", () => 0);
 
-  assert.equal((await client.postJson("/echo", '"é"', 60_000)).body, Buffer.from('"é"').toString("latin1"));
-  await assert.rejects(client.postJson("/drop", "", 60_000));
-  assert.equal((await client.postJson("/echo", "1", 60_000)).body, "1");
+  assert.equal((await post("/echo", '"é"', 60_000)).body, Buffer.from('"é"').toString("latin1"));
+  await assert.rejects(post("/drop", "", 60_000));
+  assert.equal((await post("/echo", "1", 60_000)).body, "1");
   assert.deepEqual(
     seen.map(([path, port]) => [path, port === seen[0][1]]),
     [
@@ -44,5 +45,5 @@ test("a connection is used again, and a request that is cut off or unanswered fa
       ["/echo", false],
     ],
   );
-  await assert.rejects(client.postJson("/hang", "", 1), /in time/);
+  await assert.rejects(post("/hang", "", 1), /in time/);
 });

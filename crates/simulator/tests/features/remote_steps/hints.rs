@@ -63,10 +63,16 @@ fn a_cold_row_is_fetched_before_it_is_sent_as_a_hint() {
     let conditions = Conditions { has_cold_rows: true, ..Conditions::default() };
     let mut shop = Shop::under(conditions, WorkerPlan::of(&["shop"]));
     let shard = shop.cluster.layout().shard_of("shop", "").unwrap();
+    // A start waits for a cold row too, and a look must not overtake it.
+    let serve = |shop: &mut Shop, order| {
+        let run = shop.start(order);
+        shop.run_for(200 * MILLISECOND);
+        shop.end(&run)
+    };
     for verb in [Deposit, Book, Seat] {
-        shop.serve(order(verb, 1).at("elsewhere")).unwrap();
+        serve(&mut shop, order(verb, 1).at("elsewhere")).unwrap();
         let fetches = shop.cluster.store_fetches(shard);
-        (0..10).for_each(|key| assert_eq!(shop.serve(order(verb, 1).at(key)), Ok(1)));
+        (0..10).for_each(|key| assert_eq!(serve(&mut shop, order(verb, 1).at(key)), Ok(1)));
         assert!(shop.cluster.store_fetches(shard) > fetches, "{verb:?}");
         assert_eq!(shop.count([READS]), [1], "{verb:?}");
     }

@@ -10,6 +10,9 @@ use tidewater_protocol::Micros;
 use crate::runtime::clock::Clock;
 
 const SPIN: Micros = 300;
+/// A worker that polls has a core given over to latency, and its replies should not have to wake the thread.
+const SPIN_FOR_WORKERS: Micros = 1_000;
+const EAGERNESS_FOR_WORKERS: f32 = 4.0;
 /// A loop of system calls would slow the thread that shares this core's hardware.
 const YIELD_INTERVAL: Micros = 50;
 const PAUSES_BETWEEN_LOOKS: usize = 30;
@@ -25,11 +28,12 @@ pub struct Rests {
     turn_began: Option<Micros>,
     /// The time spent looking for work, in all.
     pub spun: Micros,
+    pub has_polling_worker: bool,
 }
 
 impl Rests {
     pub fn new(polls_above: f32) -> Rests {
-        Rests { polls_above, turn: 0.0, rest: 0.0, turn_began: None, spun: 0 }
+        Rests { polls_above, turn: 0.0, rest: 0.0, turn_began: None, spun: 0, has_polling_worker: false }
     }
 
     /// Returns when there is work, or at `due`. `wait` waits for work for the given time, and says whether any came.
@@ -39,9 +43,9 @@ impl Rests {
         clock: Clock,
         mut wait: impl FnMut(Duration) -> io::Result<bool>,
     ) -> io::Result<()> {
-        let began = clock.now();
+        let (began, spin) = (clock.now(), if self.has_polling_worker { SPIN_FOR_WORKERS } else { SPIN });
         let (spin_until, mut now, mut is_roused) =
-            (if self.is_busy() { due.min(began + SPIN) } else { 0 }, began, false);
+            (if self.is_busy() { due.min(began + spin) } else { 0 }, began, false);
         let mut next_yield = began;
         while !is_roused && now < spin_until {
             if now >= next_yield {
@@ -72,7 +76,8 @@ impl Rests {
     }
 
     fn is_busy(&self) -> bool {
-        self.turn > self.polls_above * (self.turn + self.rest)
+        let eagerness = if self.has_polling_worker { EAGERNESS_FOR_WORKERS } else { 1.0 };
+        eagerness * self.turn > self.polls_above * (self.turn + self.rest)
     }
 
     fn note_rest(&mut self, began: Micros, ended: Micros) {

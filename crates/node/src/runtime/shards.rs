@@ -154,6 +154,7 @@ impl Shards {
             let outputs = for_main.drain(..).map(|output| Envelope::ForMain(ForMain::Output(output)));
             self.outgoing[ThreadId::MAIN.index()].extend(outputs);
             let due = due.min(self.send_envelopes());
+            rests.has_polling_worker = self.workers.has_poller();
             rests.until(if self.has_mail() { 0 } else { due }, clock, |longest| {
                 if !self.workers.is_empty() {
                     return poller.wait(longest, &mut ready);

@@ -48,7 +48,7 @@ pub struct WorkerInfo {
     pub services: BTreeSet<String>,
     /// Whether the worker runs on this node's machine.
     pub is_local: bool,
-    pub(super) polls: bool,
+    pub polls: bool,
     pub(super) window: Window,
     /// All the worker's code. An effect's limit is for the step that records its answer.
     pub(super) time_limits: FxHashMap<HandlerId, Micros>,

@@ -40,8 +40,8 @@ pub fn run(mut arguments: Arguments) -> Result<(), Error> {
     }
     let polling = arguments.workers.left_to_up().filter(|_| worker_cores::can_divide(&arguments.up));
     let workers = arguments.workers.find_programs(arguments.gateway.len(), arguments.await_steps, polling)?;
-    arguments.up.threads = arguments.up.threads.or(polling.map(|it| worker_cores::threads_of_a_node(it).into()));
-    let plan = polling.map(worker_cores::homes).map_or_else(layout::plan_for_this_host, layout::plan_with_homes);
+    arguments.up.threads = arguments.up.threads.or(polling.map(|_| worker_cores::THREADS_OF_A_NODE.into()));
+    let plan = polling.map_or_else(layout::plan_for_this_host, |_| layout::plan_with_homes(worker_cores::HOMES.into()));
     let application = application(NoGateway);
     let mut up = Up::prepare(&arguments.up, &application, &plan)?;
     let gateway = match arguments.gateway.as_slice() {

@@ -12,26 +12,17 @@ use crate::{
     workflows,
 };
 
-/// Both divisions have 22 threads that poll. HTTP, the disk and the other workers need the rest.
+/// Up to 22 threads poll. HTTP, the disk and the other workers need the rest.
 const LEAST_CORES: usize = 26;
 const MACHINES: u8 = 3;
+pub const THREADS_OF_A_NODE: u8 = 3;
+/// One for each thread but the nodes' main ones.
+pub const HOMES: u8 = MACHINES * (THREADS_OF_A_NODE - 1);
 
 /// Whether the host is large enough, and the operator has left its division to `up`.
 pub fn can_divide(up: &UpArgs) -> bool {
     let has_default_nodes = up.config.is_none() && up.nodes.is_none() && up.machines.is_none_or(|it| it == MACHINES);
     has_default_nodes && up.threads.is_none() && layout::cores_of_this_host() >= LEAST_CORES
-}
-
-pub fn threads_of_a_node(languages: Languages) -> u8 {
-    match languages {
-        Languages::Rust => 4,
-        Languages::Mixed => 3,
-    }
-}
-
-/// One for each thread but the nodes' main ones.
-pub fn homes(languages: Languages) -> usize {
-    (MACHINES * (threads_of_a_node(languages) - 1)).into()
 }
 
 pub fn polling_workers(languages: Languages, service: &str) -> u8 {

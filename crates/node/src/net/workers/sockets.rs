@@ -38,6 +38,8 @@ pub struct Sockets {
     registry: Registry,
     open: FxHashMap<u64, Socket>,
     next_number: u64,
+    /// How many of the open ones are with workers that poll.
+    pollers: usize,
     /// Readiness is edge-triggered, so a socket stays here until a read has emptied it.
     to_read: Vec<u64>,
     to_write: Vec<u64>,
@@ -58,11 +60,15 @@ struct Socket {
 impl Sockets {
     pub fn new(thread: ThreadId, registry: Registry) -> Sockets {
         let (open, to_read, to_write, lost, scratch) = Default::default();
-        Sockets { thread, registry, open, next_number: FIRST_NUMBER, to_read, to_write, lost, scratch }
+        Sockets { thread, registry, open, next_number: FIRST_NUMBER, pollers: 0, to_read, to_write, lost, scratch }
     }
 
     pub fn is_empty(&self) -> bool {
         self.open.is_empty()
+    }
+
+    pub fn has_poller(&self) -> bool {
+        self.pollers > 0
     }
 
     pub fn has_unread(&self) -> bool {
@@ -74,6 +80,7 @@ impl Sockets {
         let (mut stream, number) = (TcpStream::from_std(stream), self.next_number);
         self.registry.register(&mut stream, Token(number as usize), Interest::READABLE | Interest::WRITABLE).ok()?;
         self.next_number += 1;
+        self.pollers += usize::from(worker.polls);
         self.open.insert(number, Socket { stream, pipe, worker: worker.clone(), has_ended: false, _held: held });
         // The handshake may have read more than it needed.
         self.to_read.push(number);
@@ -158,6 +165,7 @@ impl Sockets {
         const LONGEST_REASON: usize = 1024;
         let Some(mut socket) = self.open.remove(&number) else { return };
         self.lost.push(number);
+        self.pollers -= usize::from(socket.worker.polls);
         if let Some(why) = fault.map(|why| &why[..why.floor_char_boundary(LONGEST_REASON)]) {
             tracing::warn!(worker = ?socket.worker.id, build = ?socket.worker.build, "closed a worker's connection: {why:?}");
             socket.pipe.say(&ToWorker::Refused { why: why.into(), is_final: false });

@@ -5,7 +5,7 @@ import { Abandoned, defect, Failure, type Logger, messageOf, report, shorten, to
 import type { Json } from "./json.js";
 import { atRest } from "./rest.js";
 import { LossyValue, read, write } from "./schema.js";
-import type { Definition } from "./service.js";
+import type { Call, Definition } from "./service.js";
 
 export type WireCall = [
   verb: "call" | "resolve",
@@ -19,6 +19,36 @@ export type WireCall = [
 // A timer that is set for longer fires at once.
 export const LONGEST_TIMER_MS = 2 ** 31 - 1;
 const MOST_QUEUED = 16;
+
+/** An object literal's getters would be allocated as old, and keep each call alive until a full collection. */
+class Details implements Call {
+  readonly idempotencyKey: string | undefined;
+  readonly afterRestore: boolean | undefined;
+  readonly #key: string | null;
+  readonly #aborter: AbortController;
+
+  constructor(
+    key: string | null,
+    detail: string | boolean | null,
+    aborter: AbortController,
+    readonly queued: Call["queued"],
+  ) {
+    this.idempotencyKey = typeof detail === "string" ? detail : undefined;
+    this.afterRestore = typeof detail === "boolean" ? detail : undefined;
+    this.#key = key;
+    this.#aborter = aborter;
+  }
+
+  get key(): string {
+    if (this.#key !== null) return this.#key;
+    throw new Error("the step's key is not known, since its run was killed while it was paused");
+  }
+
+  /** Making a signal costs more than the rest of a call, so one is made only for code that uses it. */
+  get signal(): AbortSignal {
+    return this.#aborter.signal;
+  }
+}
 
 export function attempt(connection: Connection, id: number, [verb, name, key, sent, limit, detail]: WireCall): void {
   const { definitions, logger, calls, queuedCalls } = connection.host;
@@ -41,6 +71,7 @@ export function attempt(connection: Connection, id: number, [verb, name, key, se
     return;
   }
   const aborter = new AbortController();
+  const call = new Details(key, detail, aborter, (wait) => countWhile(wait, queuedCalls, name));
   const end = (reply: unknown[]): void => {
     clearTimeout(timer);
     if (calls.delete(giveUp)) connection.finish(id, reply);
@@ -53,18 +84,6 @@ export function attempt(connection: Connection, id: number, [verb, name, key, se
   const late = `\`${name}\` passed its time limit of ${limit} ms`;
   const timer = setTimeout(giveUp, Math.min(limit, LONGEST_TIMER_MS), late);
   calls.add(giveUp);
-  const call = {
-    get key() {
-      if (key === null) throw new Error("the step's key is not known, since its run was killed while it was paused");
-      return key;
-    },
-    [verb === "call" ? "idempotencyKey" : "afterRestore"]: detail ?? undefined,
-    queued: <T>(wait: PromiseLike<T>) => countWhile(wait, queuedCalls, name),
-    // Making a signal costs more than the rest of a call, so one is made only for code that uses it.
-    get signal() {
-      return aborter.signal;
-    },
-  };
   void replyOf(definition, () => definition[verb]?.(input, call), logger).then(end);
 }
 

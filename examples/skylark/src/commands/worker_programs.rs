@@ -16,6 +16,8 @@ use crate::{
 
 const LEAST_PER_SERVICE: u8 = 2;
 const POLL_FLAG: &str = "--poll-ms=4";
+/// A collection then waits for no other thread to get a core, and new objects stay in the core's cache.
+const NODE_FLAGS: [&str; 2] = ["--single-threaded-gc", "--max-semi-space-size=1"];
 const IN_PYTHON: [&str; 4] = [workflows::SERVICE, seat_hold::SERVICE, pricing::SERVICE, fraud::SERVICE];
 const PYTHON_PACKAGES: [&str; 2] = ["sdks/python/src", "examples/skylark/workers/python"];
 const TYPESCRIPT_WORKER: &str = "examples/skylark/workers/typescript/generated/worker.js";
@@ -122,7 +124,8 @@ impl Interpreted {
         let packages = format!("PYTHONPATH={}", PYTHON_PACKAGES.map(within).join(":"));
         let mut python = vec!["/usr/bin/env".into(), packages, python, "-P".into(), "-m".into(), "skylark".into()];
         python.extend(fraud_ms.map(|ms| format!("--fraud-ms={ms}")));
-        Ok(Interpreted { python, typescript: vec![node, within(TYPESCRIPT_WORKER)] })
+        let typescript = [node].into_iter().chain(NODE_FLAGS.map(Into::into)).chain([within(TYPESCRIPT_WORKER)]);
+        Ok(Interpreted { python, typescript: typescript.collect() })
     }
 }
 

@@ -149,6 +149,9 @@ class Run(asyncio.AbstractEventLoop):
             if kind == "chain" and len(details[2]) > 1:
                 self._receiver().receive(number, is_work=True)
             raise
+        finally:
+            # A failure's traceback has this frame, so the future would be left to the garbage collector.
+            del result
         if kind not in ("sleep", "compensate"):
             self._receiver().receive(number, is_work=kind != "signal")
         return value

@@ -172,6 +172,7 @@ def _union(choices: list[Codec]) -> Codec:
                 try:
                     return attempt(*arguments)
                 except BadValue as error:
+                    # A traceback would have this frame, and so make a cycle.
                     errors.append(error.with_traceback(None))
             lossy = [error for error in errors if isinstance(error, LossyValue)]
             raise lossy[0] if lossy else BadValue("; or ".join(map(str, errors)))

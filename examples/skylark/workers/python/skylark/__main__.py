@@ -24,5 +24,7 @@ logging.basicConfig(format="%(asctime)s %(levelname)s %(message)s")
 fraud.model.seconds = arguments.fraud_ms / 1000
 # A full collection would otherwise walk every module, and hold up all open steps for milliseconds.
 gc.freeze()
+# At the usual threshold, each burst of runs sets off a collection that finds nothing.
+gc.set_threshold(10_000)
 poll = arguments.poll_ms / 1000
 serve(SERVICES[arguments.service], cluster=arguments.cluster, machine=arguments.machine, window=1024, poll=poll)

@@ -244,6 +244,28 @@ function describe(schema) {
 // ../../../../sdks/typescript/src/calls.ts
 var LONGEST_TIMER_MS = 2 ** 31 - 1;
 var MOST_QUEUED = 16;
+var Details = class {
+  constructor(key, detail, aborter, queued) {
+    this.queued = queued;
+    this.idempotencyKey = typeof detail === "string" ? detail : void 0;
+    this.afterRestore = typeof detail === "boolean" ? detail : void 0;
+    this.#key = key;
+    this.#aborter = aborter;
+  }
+  queued;
+  idempotencyKey;
+  afterRestore;
+  #key;
+  #aborter;
+  get key() {
+    if (this.#key !== null) return this.#key;
+    throw new Error("the step's key is not known, since its run was killed while it was paused");
+  }
+  /** Making a signal costs more than the rest of a call, so one is made only for code that uses it. */
+  get signal() {
+    return this.#aborter.signal;
+  }
+};
 function attempt(connection, id, [verb, name, key, sent, limit, detail]) {
   const { definitions, logger, calls, queuedCalls } = connection.host;
   const definition = definitions.get(name);
@@ -265,6 +287,7 @@ function attempt(connection, id, [verb, name, key, sent, limit, detail]) {
     return;
   }
   const aborter = new AbortController();
+  const call = new Details(key, detail, aborter, (wait) => countWhile(wait, queuedCalls, name));
   const end = (reply) => {
     clearTimeout(timer);
     if (calls.delete(giveUp)) connection.finish(id, reply);
@@ -276,18 +299,6 @@ function attempt(connection, id, [verb, name, key, sent, limit, detail]) {
   const late = `\`${name}\` passed its time limit of ${limit} ms`;
   const timer = setTimeout(giveUp, Math.min(limit, LONGEST_TIMER_MS), late);
   calls.add(giveUp);
-  const call = {
-    get key() {
-      if (key === null) throw new Error("the step's key is not known, since its run was killed while it was paused");
-      return key;
-    },
-    [verb === "call" ? "idempotencyKey" : "afterRestore"]: detail ?? void 0,
-    queued: (wait) => countWhile(wait, queuedCalls, name),
-    // Making a signal costs more than the rest of a call, so one is made only for code that uses it.
-    get signal() {
-      return aborter.signal;
-    }
-  };
   void replyOf(definition, () => definition[verb]?.(input, call), logger).then(end);
 }
 async function countWhile(wait, counts, name) {

@@ -41,6 +41,7 @@ As a control, on an earlier build, the mock disks ignored flushes for half a sec
    | in mixed workers | 667 | 2,130 |
 
    Linked code has no more intents logged once [16 calls wait in `queued`](bugs/crashes-leave-many-unresolved.md#fix). For a worker, `has_caller` in `shard/effects/rooms.rs` asks only whether a connection's window has room, and the SDKs have no `queued`.
+   Both [were mended later](worker-speed.md#what-each-change-gained), which leaves 47 and 48.
    **So workers do widen the window needlessly, when calls queue in them.** That is not shown to be the cause of the seventh check's 1.03%, whose gateway refused no connection.
    The same scenario with mixed workers, on eight quiet cores and at five times the rate, now left 0.04% unresolved by node faults. So that failure probably came from starvation, which makes each crash meet a backlog.
 3. **`short` with mixed workers stalled** at 1,000 a second (promises 16 and 17), on cores that it shared with four other clusters and several builds. It was overloaded before the first fault, and ended about 150 checkouts a second.

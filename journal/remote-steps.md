@@ -54,6 +54,6 @@ Against 300 seeds of the generated workload with workers, stopping at about the 
 
 ## What is left
 
-- Hints, reads and validation wait for a row that is not in memory on the shard's thread. A linked handler is put off instead.
+- Reads, validation and a line's hints wait for a row that is not in memory on the shard's thread. A linked handler is put off instead, and so is a step for its own hints.
 - Nested rows get no hints, so each costs a round trip, and in a line also the hints of the steps after it.
 - A call that no worker fits keeps its place among its effect's 1,024 open calls. So many of them hold up the rest until the deploy ends.

@@ -111,3 +111,16 @@ With its parts that swap two payees, `replay-ignores-inputs` fails 16 of the fir
 
 The harness first took an upgrade back if any run was still live after 8 s. In one seed of 1,500, timers were later than
 that, because of shifted wall clocks. It now goes back only for a run that is paused.
+
+## Upgrading the runtime itself
+
+Nodes refused any peer with another wire version, so each release needed a full stop.
+
+| option | verdict |
+|---|---|
+| Each link agrees on a version | It does for messages, but a record goes to replicas that join later, and into backups. |
+| The coordinator raises the version once all nodes report it | Nothing to forget, but a bad build could not be taken back after the last restart. |
+| **A version in the layout, which an operator's command raises** | The layout already reaches each node ahead of any message, and is saved with its data and in each backup. |
+
+The greeting's two bytes for the version now hold the version in force and how far the build is ahead of it, so they are as before for a build that is not. The test needs a real second build, and no later release exists.
+So a script makes one, with a record that this build cannot decode.

@@ -17,7 +17,7 @@ use hyper::{
     body::{Body, Incoming},
     service::Service,
 };
-use tidewater_protocol::{Layout, NodeId, Recovered, ThreadId, codec};
+use tidewater_protocol::{Layout, NodeId, Recovered, RuntimeVersion, ThreadId, codec};
 use tidewater_storage::{Disk, DiskConfig, OpenError, Wake};
 
 use crate::{
@@ -60,6 +60,11 @@ pub enum StartError {
          (`ulimit -Hn`, or systemd's `LimitNOFILE`), or use fewer shards"
     )]
     TooFewFiles { replicas: usize, needed: usize, limit: usize },
+    #[error(
+        "the cluster has runtime version {0}, and this build has {own}; a finished upgrade cannot be undone, and no release can be skipped",
+        own = RuntimeVersion::OWN
+    )]
+    RuntimeVersion(RuntimeVersion),
     #[error(transparent)]
     Folder(#[from] OpenError),
     #[error("the operating system refused a resource: {0}")]
@@ -93,6 +98,9 @@ pub struct Host {
 impl Host {
     /// Claims the node's ports, and then its folder. Call it on the thread that will [`run`](Host::run) the node.
     pub fn start(config: NodeConfig, shape: Topology) -> Result<Host, StartError> {
+        if !RuntimeVersion::supported().contains(&shape.layout.runtime_version) {
+            return Err(StartError::RuntimeVersion(shape.layout.runtime_version));
+        }
         let place = &shape.places[usize::from(config.id.0)];
         poller::sharpen_timers();
         injected_faults::watch_if_asked(&shape.layout.node(config.id).name)?;
@@ -121,7 +129,11 @@ impl Host {
             gauge: space::start_gauge(config.data.clone())?,
             config,
             poller: Poller::new()?,
-            counters: Counters { started_micros: clock::wall_time(), ..Counters::default() },
+            counters: Counters {
+                started_micros: clock::wall_time(),
+                runtime_version: RuntimeVersion::OWN,
+                ..Counters::default()
+            },
             disk: None,
             has_had_disk: false,
         };

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tidewater_protocol::{Input, Message, Micros, ShardId};
+use tidewater_protocol::{Input, Message, Micros, RuntimeVersion, ShardId};
 
 use super::{Driver, Fault, Frame};
 use crate::{Generations, Topology, net::links::handshake::Refusal};
@@ -12,6 +12,9 @@ impl Driver<'_> {
     pub(super) fn adopt(&mut self, now: Micros, shape: Topology) -> Result<(), Fault> {
         let (known, layout_version) = (self.host.handle.shape(), shape.layout.version);
         if layout_version <= known.layout.version {
+            return Ok(());
+        } else if shape.layout.runtime_version > RuntimeVersion::OWN {
+            tracing::error!("the cluster has been upgraded, and this build is too old for it");
             return Ok(());
         } else if !shape.layout.extends(&known.layout) {
             tracing::error!(
@@ -65,6 +68,9 @@ impl Driver<'_> {
     /// What a handshake would have refused, had the two ends known then what they know now.
     pub(super) fn objection_to(&self, frame: &Frame) -> Option<Refusal> {
         match frame {
+            Frame::Topology(shape) if shape.layout.runtime_version > RuntimeVersion::OWN => {
+                Some(Refusal::Version(shape.layout.runtime_version))
+            }
             Frame::Topology(shape) if !shape.layout.agrees_with(&self.host.handle.shape().layout) => {
                 Some(Refusal::OtherGrowth)
             }

@@ -11,7 +11,7 @@ use nix::sys::{
     time::TimeValLike,
 };
 use serde::{Deserialize, Serialize};
-use tidewater_protocol::{Unavailable, workers::RequestCounts};
+use tidewater_protocol::{RuntimeVersion, Unavailable, workers::RequestCounts};
 use tidewater_storage::{SetAside, Space};
 
 use crate::{Answers, EndpointCounters, Refused, handle::Shared, runtime::mailbox::Progress};
@@ -21,6 +21,8 @@ use crate::{Answers, EndpointCounters, Refused, handle::Shared, runtime::mailbox
 pub struct Counters {
     /// When the process started, by its wall clock.
     pub started_micros: u64,
+    /// The newest that its build knows.
+    pub runtime_version: RuntimeVersion,
     /// Rounds of reading, running the protocol and writing, on all threads.
     pub turns: u64,
     pub requests: u64,

@@ -5,6 +5,7 @@ mod dedicated;
 mod growth;
 mod manifests;
 mod moving;
+mod runtime_version;
 mod shared;
 mod slots;
 mod soundness;
@@ -16,6 +17,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 pub use client_tokens::ClientToken;
 pub use growth::Growth;
+pub use runtime_version::RuntimeVersion;
 use serde::{Deserialize, Serialize};
 pub use slots::{Depth, Slot, Slots, grown_shard_number, shard_number};
 pub use soundness::check_file_name;
@@ -81,6 +83,9 @@ pub struct Layout {
     #[doc(hidden)]
     #[serde(default)]
     pub client_tokens: BTreeMap<u32, ClientToken>,
+    /// Nothing that a later version has added may be sent or stored.
+    #[serde(default)]
+    pub runtime_version: RuntimeVersion,
 }
 
 /// One service, and where it runs.
@@ -200,6 +205,7 @@ impl Layout {
         if !layout.has_zones() {
             layout.even_out_dedicated_leaders();
         }
+        layout.runtime_version = RuntimeVersion::OWN;
         layout.is_coordinator_zoned = layout.has_zones() && layout.vital_zone(&layout.shards[0].founders).is_none();
         layout.check().map(|()| layout)
     }

@@ -10,7 +10,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
-use super::{ClientToken, Layout, NodeLayout, ReplicaCounts, ServiceLayout, ShardLayout};
+use super::{ClientToken, Layout, NodeLayout, ReplicaCounts, RuntimeVersion, ServiceLayout, ShardLayout};
 use crate::{NodeId, ShardId, StoredManifests, codec};
 
 /// A [`Layout`] with the fields that it had in plan format 4, in their order.
@@ -38,6 +38,7 @@ enum LaterField {
     LeaderZone(String),
     CoordinatorZoned,
     ClientTokens(BTreeMap<u32, ClientToken>),
+    RuntimeVersion(RuntimeVersion),
 }
 
 impl Layout {
@@ -68,6 +69,9 @@ impl Layout {
         if !self.client_tokens.is_empty() {
             codec::append(&LaterField::ClientTokens(self.client_tokens.clone()), bytes);
         }
+        if self.runtime_version != RuntimeVersion::default() {
+            codec::append(&LaterField::RuntimeVersion(self.runtime_version), bytes);
+        }
     }
 
     /// Reads what [`append_later_fields`](Self::append_later_fields) wrote.
@@ -80,6 +84,7 @@ impl Layout {
                 LaterField::LeaderZone(zone) => self.leader_zone = Some(zone),
                 LaterField::CoordinatorZoned => self.is_coordinator_zoned = true,
                 LaterField::ClientTokens(tokens) => self.client_tokens = tokens,
+                LaterField::RuntimeVersion(version) => self.runtime_version = version,
             }
         }
         Ok(self)
@@ -107,6 +112,7 @@ impl From<Layout> for LayoutV1 {
             leader_zone: _,
             is_coordinator_zoned: _,
             client_tokens: _,
+            runtime_version: _,
         }: Layout,
     ) -> LayoutV1 {
         let service =
@@ -147,6 +153,7 @@ impl From<LayoutV1> for Layout {
             leader_zone: None,
             is_coordinator_zoned: false,
             client_tokens: BTreeMap::new(),
+            runtime_version: RuntimeVersion::default(),
         }
     }
 }

@@ -9,12 +9,10 @@
 
 use std::{net::SocketAddr, sync::Arc};
 
-use tidewater_protocol::{Layout, NodeId};
+use tidewater_protocol::{Layout, NodeId, RuntimeVersion};
 
 use crate::{ClusterKey, Generations, HostName, cluster::generation::Claim, net::names::Name};
 
-/// Raise it whenever the handshake, the frames or any message changes its encoding.
-const WIRE_VERSION: u16 = 22;
 const MAGIC: &[u8; 4] = b"TIDE";
 const CHALLENGE_BYTES: usize = 16;
 const GREETING_BYTES: usize = MAGIC.len()
@@ -31,8 +29,11 @@ pub enum Refusal {
         "it does not speak Tidewater's protocol; check that nothing else uses this port, and that all machines agree on TLS"
     )]
     NotANode,
-    #[error("it speaks wire version {0} and this node speaks {WIRE_VERSION}; run the same build on every machine")]
-    Version(u16),
+    #[error(
+        "it has runtime version {0} and this node has {own}, and the cluster cannot use both; see \"Upgrading Tidewater\" in the guide to growing",
+        own = RuntimeVersion::OWN
+    )]
+    Version(RuntimeVersion),
     #[error("it belongs to another cluster; give every machine the same cluster file")]
     OtherCluster,
     #[error("it has grown in another way than this node; give every machine the same cluster file")]
@@ -74,18 +75,19 @@ pub struct Identity {
 pub struct LayoutVersion {
     /// Of each version so far. The first needs none, because the cluster's name vouches for it.
     digests: Arc<[u64]>,
+    runtime_version: RuntimeVersion,
 }
 
 impl Default for LayoutVersion {
     fn default() -> LayoutVersion {
-        LayoutVersion { digests: [0].into() }
+        LayoutVersion { digests: [0].into(), runtime_version: RuntimeVersion::default() }
     }
 }
 
 impl LayoutVersion {
     pub fn of(layout: &Layout) -> LayoutVersion {
         let grown = layout.ancestors.iter().copied().chain([layout.digest()]).skip(1);
-        LayoutVersion { digests: [0].into_iter().chain(grown).collect() }
+        LayoutVersion { digests: [0].into_iter().chain(grown).collect(), runtime_version: layout.runtime_version }
     }
 
     pub fn number(&self) -> u32 {
@@ -164,11 +166,12 @@ impl Handshake {
     pub fn new(identity: &Identity, dialled: Option<NodeId>) -> Handshake {
         let mut challenge = [0; CHALLENGE_BYTES];
         getrandom::fill(&mut challenge).expect("the system supplies randomness");
-        let (version, node, cluster) = (WIRE_VERSION, identity.node.0, identity.cluster_hash());
+        let (in_force, node, cluster) =
+            (identity.layout_version.runtime_version.0, identity.node.0, identity.cluster_hash());
         let number = identity.layout_version.number();
         let greeting = [
             &MAGIC[..],
-            &version.to_le_bytes(),
+            &[in_force, RuntimeVersion::OWN.0 - in_force],
             &node.to_le_bytes(),
             &cluster,
             &number.to_le_bytes(),
@@ -214,11 +217,10 @@ impl Handshake {
     }
 
     fn check_greeting(&mut self, identity: &Identity, greeting: &[u8]) -> Result<NodeId, Refusal> {
-        let Some(&[version_low, version_high, node_low, node_high, ref rest @ ..]) = greeting.strip_prefix(MAGIC)
-        else {
+        let Some(&[in_force, versions_ahead, node_low, node_high, ref rest @ ..]) = greeting.strip_prefix(MAGIC) else {
             return Err(Refusal::NotANode);
         };
-        let version = u16::from_le_bytes([version_low, version_high]);
+        let [oldest, newest] = [in_force, in_force.saturating_add(versions_ahead)].map(RuntimeVersion);
         let peer = NodeId(u16::from_le_bytes([node_low, node_high]));
         let mut fields = &rest[blake3::OUT_LEN..];
         self.peers_layout_version = u32::from_le_bytes(field(&mut fields));
@@ -231,8 +233,8 @@ impl Handshake {
             .or(is_ousted.then_some(Objection::FormerHost));
         // A node that a later growth has added may call, to tell of that growth.
         let may_exist = identity.knows(peer) || self.peers_layout_version > identity.layout_version.number();
-        if version != WIRE_VERSION {
-            Err(Refusal::Version(version))
+        if oldest > RuntimeVersion::OWN || newest < identity.layout_version.runtime_version {
+            Err(Refusal::Version(newest))
         } else if !rest.starts_with(&identity.cluster_hash()) {
             Err(Refusal::OtherCluster)
         } else if !(may_exist || self.objection.is_some()) || self.dialled.is_some_and(|node| node != peer) {

@@ -9,7 +9,7 @@ use axum::{
     http::StatusCode,
     routing::{get, post},
 };
-use tidewater_protocol::{NodeId, Request, Response, ShardRequest};
+use tidewater_protocol::{NodeId, Request, Response, RuntimeVersion, ShardRequest};
 
 use super::Operator;
 use crate::{
@@ -23,6 +23,7 @@ pub const FOUNDED: &str = "/v1/cluster/founded";
 pub const SHAPE: &str = "/v1/cluster/shape";
 pub const DRAINED: &str = "/v1/cluster/drained";
 pub const REBALANCE: &str = "/v1/cluster/rebalance";
+pub const FINISH_UPGRADE: &str = "/v1/cluster/finish-upgrade";
 pub const RESTART: &str = "/v1/cluster/restart";
 
 /// Each node, with the `started_micros` of the process that is to restart.
@@ -40,6 +41,7 @@ pub fn routes() -> Router<Ingress> {
         .route("/v1/machines/{name}/undrain", post(|operator, name| drain(operator, name, false)))
         .route("/v1/machines/{name}/decommission", post(decommission))
         .route(REBALANCE, post(rebalance))
+        .route(FINISH_UPGRADE, post(finish_upgrade))
         .route(RESTART, post(restart))
 }
 
@@ -118,6 +120,31 @@ async fn rebalance(Operator(client): Operator) -> Result<Json<()>, Problem> {
 
 async fn restart(Operator(client): Operator, body: Body<RestartOrder>) -> Result<Json<()>, Problem> {
     Ok(Json(client.node().restart(read(body)?).await.map_err(ClientError::from)?))
+}
+
+/// Answers with the version in force. A drained node may be off, and must then be upgraded before it is started.
+async fn finish_upgrade(Operator(client): Operator) -> Result<Json<RuntimeVersion>, Problem> {
+    let Json(drained) = drained(Operator(client.clone())).await?;
+    loop {
+        let shape = client.node().shape();
+        for (node, counters) in shape.layout.node_ids().zip(client.counters().await?) {
+            let obstacle = match counters.map(|it| it.runtime_version) {
+                Some(RuntimeVersion::OWN) => continue,
+                None if drained.contains(&node) => continue,
+                None => "does not answer; start it, or drain its machine".into(),
+                Some(other) => format!("has runtime version {other}, and another node {}", RuntimeVersion::OWN),
+            };
+            let detail = format!("nothing was changed: {} {obstacle}", shape.layout.node(node).name);
+            return Err(Problem::new(StatusCode::CONFLICT, detail));
+        }
+        if shape.layout.runtime_version < RuntimeVersion::OWN {
+            let next = Topology { layout: shape.layout.upgraded_to(RuntimeVersion::OWN), places: shape.places.clone() };
+            client.node().propose(&next).await.map_err(ClientError::from)?;
+        }
+        if client.layout().runtime_version == RuntimeVersion::OWN {
+            return Ok(Json(RuntimeVersion::OWN));
+        }
+    }
 }
 
 fn read<T>(body: Body<T>) -> Result<T, Problem> {

@@ -11,7 +11,7 @@
 use std::io::{self, BufRead, Read};
 
 use serde::{Deserialize, Serialize, de::IgnoredAny};
-use tidewater_protocol::{Capture, Part, ShardId, codec};
+use tidewater_protocol::{Capture, Part, RuntimeVersion, ShardId, codec};
 
 use super::{layers::Layers, location::Location};
 use crate::{Error, cluster::Topology};
@@ -73,7 +73,11 @@ impl Manifest {
             serde_json::from_slice(&json).map_err(|error| location.damaged(MANIFEST, error))?;
         let mut saved: Vec<_> = manifest.shards.iter().map(|shard| shard.capture.shard).collect();
         saved.sort_unstable();
-        if checksum != manifest.checksum() {
+        if manifest.shape.layout.runtime_version > RuntimeVersion::OWN {
+            return Err(Error::Refused(
+                "this backup is from a later release of Tidewater; restore it with that".into(),
+            ));
+        } else if checksum != manifest.checksum() {
             return Err(location.damaged(MANIFEST, WRONG_CHECKSUM));
         } else if !manifest.shape.layout.shard_ids().filter(|&shard| shard != ShardId::COORDINATOR).eq(saved) {
             return Err(location.damaged(MANIFEST, "it does not list each shard once"));

@@ -6,6 +6,7 @@ mod drain;
 mod grow;
 mod progress;
 mod restart;
+mod upgrade;
 
 use std::time::Duration;
 
@@ -63,6 +64,8 @@ pub enum ReshapeCommand {
         #[command(flatten)]
         watch: Watch,
     },
+    /// Let the cluster use what a new release of Tidewater has added, once every node runs it. This cannot be undone
+    FinishUpgrade(Target),
 }
 
 #[derive(Clone, Debug, clap::Args)]
@@ -92,6 +95,7 @@ impl ReshapeCommand {
             Self::Drain { machine, watch } => Session::open(watch)?.drain(&machine),
             Self::Undrain { machine, watch } => Session::open(watch)?.undrain(&machine),
             Self::Decommission { machine, watch } => Session::open(watch)?.decommission(&machine),
+            Self::FinishUpgrade(target) => target.finish_upgrade(),
             Self::Rebalance(watch) => Session::open(watch)?.rebalance(),
             Self::Restart { machine, watch, .. } => Session::open(watch)?.restart(machine.as_deref(), services),
         }

@@ -41,10 +41,11 @@ the other way, but their nodes would have stayed in the layout and the cluster f
 
 One shard with 300 MB in rows of 2 KB that do not compress, on tmpfs.
 
-| backup | written |
-|---|---|
-| whole | 302.2 MB |
-| with a base, after 1% of the rows were rewritten | 3.0 MB |
+| backup | written | took |
+|---|---|---|
+| whole | 302.2 MB | 4.8 s |
+| with a base, after 1% of the rows were rewritten | 3.0 MB | 4.8 s |
+| whole, through a planned restart of its leader, which cost two cuts | 302.2 MB | 9.1 s |
 
-Both took about as long, 17.8 s and 16.3 s, in a lightly optimised build on a machine with a load average over 100. Those times say only that reading is the cost.
+That is the lightly optimised `ci` build, with three nodes on eight cores, and one run of each. Restoring onto three nodes took 6.9 s.
 A shard is still read in parts of 64 KiB, one round trip each, which is the thing to change next. Three shards are now read at once; what that gains was not measured.

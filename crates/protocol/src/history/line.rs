@@ -4,6 +4,7 @@ use std::borrow::Cow;
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::{Labels, StepOutcome};
 use crate::{
@@ -121,6 +122,13 @@ pub struct Summary {
     /// The time of its last action.
     pub latest: Option<WallTime>,
     pub labels: Labels,
+    /// A Bloom filter of the labels that have been replaced, which a rollback may bring back.
+    #[serde(skip)]
+    replaced: u64,
+}
+
+fn bit_of(name: &str, value: &str) -> u64 {
+    1 << (xxh3_64_with_seed(value.as_bytes(), xxh3_64(name.as_bytes())) % 64)
 }
 
 impl Summary {
@@ -134,9 +142,23 @@ impl Summary {
         match *line {
             Line::Started(time) => (self.started, self.latest) = (Some(time), Some(time)),
             Line::Time(time) => self.latest = Some(time),
-            Line::Label(name, value) => _ = self.labels.set(name, value),
+            Line::Label(name, value) => _ = self.set_label(name, value),
             _ => {}
         }
+    }
+
+    /// Says whether that changed anything.
+    pub fn set_label(&mut self, name: &str, value: &str) -> bool {
+        match self.labels.get(name) {
+            Some(before) if before == value => return false,
+            Some(before) => self.replaced |= bit_of(name, before),
+            None => {}
+        }
+        self.labels.set(name, value)
+    }
+
+    pub fn may_have_had_label(&self, name: &str, value: &str) -> bool {
+        self.labels.get(name) == Some(value) || (self.replaced != 0 && self.replaced & bit_of(name, value) != 0)
     }
 
     /// Where the run stands in a search: at its end if it has one, and until then at its start.

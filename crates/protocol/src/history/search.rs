@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::Labels;
+use super::{Labels, Summary};
 use crate::{Failure, HandlerId, WallTime};
 
 /// Finds the runs that pass all of these filters.
@@ -126,11 +126,23 @@ impl Search {
 
     /// Applies every filter but those on the run's state.
     pub(crate) fn wants_run(&self, time: WallTime, key: &[u8], labels: &Labels) -> bool {
+        self.wants_place(time, key)
+            && self.labels.iter().all(|(name, value)| labels.get(name) == Some(&Labels::kept_part(value)))
+    }
+
+    /// Whether it may have wanted the run before that ended, was cancelled or killed, or replaced a label.
+    pub(crate) fn may_have_wanted(&self, key: &[u8], run: &Summary, standing: impl Fn() -> Standing) -> bool {
+        let earlier = [Standing::Running, Standing::Cancelling, Standing::Killing];
+        self.wants_place(run.time(false), key)
+            && self.labels.iter().all(|(name, value)| run.may_have_had_label(name, &Labels::kept_part(value)))
+            && earlier.into_iter().any(|earlier| self.wants_standing(earlier, None) && earlier <= standing())
+    }
+
+    fn wants_place(&self, time: WallTime, key: &[u8]) -> bool {
         let Some(([_, workflow @ ..], id)) = key.split_first_chunk::<5>() else { return false };
         time >= self.since
             && self.after.as_ref().is_none_or(|after| (Reverse(time), key) > (after.time, &after.key))
             && self.workflow.is_none_or(|wanted| wanted.0.to_le_bytes() == *workflow)
             && self.id.as_ref().is_none_or(|wanted| wanted.as_bytes() == id)
-            && self.labels.iter().all(|(name, value)| labels.get(name) == Some(&Labels::kept_part(value)))
     }
 }

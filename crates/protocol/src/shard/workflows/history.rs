@@ -16,7 +16,7 @@ impl Workflows {
     pub(super) fn note_labels(&mut self, id: RunId) {
         let Run { progress, summary, .. } = &mut **self.live.get_mut(&id).expect("the run is live");
         let Some(labels) = progress.phase.execution().and_then(|execution| execution.take_labels()) else { return };
-        for (name, value) in labels.iter().filter(|(name, value)| summary.labels.set(name, value)) {
+        for (name, value) in labels.iter().filter(|(name, value)| summary.set_label(name, value)) {
             Line::Label(name, value).append_to(&mut self.history_lines);
         }
     }

@@ -71,7 +71,7 @@ impl Workflows {
     ) -> Result<Response, MustReload> {
         let limit = usize::from(search.limit.clamp(1, Search::MOST));
         let mut candidates = self.stored_candidates(search, limit + SPARE_CANDIDATES, state_machine, context);
-        let in_memory = self.found_in_memory(search, limit + 1, context);
+        let in_memory = self.found_in_memory(search, limit + 1, tag, context);
         let stored = std::mem::take(&mut candidates.found).into_iter().map(|position| (position, None));
         // A run whose end has just settled is in both places.
         let all: BTreeMap<Position, Option<RunId>> = stored.chain(in_memory).collect();
@@ -123,12 +123,21 @@ impl Workflows {
         Ok(Response::Runs { runs, next: next.map(Box::new), children })
     }
 
-    /// The first `most`, in no order.
-    fn found_in_memory(&self, search: &Search, most: usize, env: &Environment) -> Vec<(Position, Option<RunId>)> {
+    /// The first `most`, in no order. The `tag` gains the work by which a run has ceased to be wanted, since that may be undone.
+    fn found_in_memory(
+        &self,
+        search: &Search,
+        most: usize,
+        tag: &mut Tag,
+        env: &Environment,
+    ) -> Vec<(Position, Option<RunId>)> {
         let found = self.live.iter().filter(|(_, run)| !run.progress.phase.has_left()).filter_map(|(&id, run)| {
             let (time, key) = (run.summary.time(run.progress.phase.has_ended()), &run.start.key);
             let is_wanted = search.wants_run(time, key, &run.summary.labels)
                 && search.wants_standing(run.progress.standing(), search.standing.and_then(|_| run.detail(env)));
+            if !is_wanted && search.may_have_wanted(key, &run.summary, || run.progress.standing()) {
+                tag.merge(&run.progress.tag);
+            }
             is_wanted.then_some((Reverse(time), key, id))
         });
         let mut found: Vec<_> = found.collect();

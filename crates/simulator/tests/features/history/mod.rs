@@ -39,6 +39,7 @@ enum Task {
     Label(String, String),
     /// A chain of a note, a payment that is approved or not, and another note. The run goes on either way.
     Buy(bool),
+    Note,
     Sleep(u64),
     Listen,
     Await(String),
@@ -72,6 +73,7 @@ async fn follow(flow: Flow, tasks: Vec<Task>) -> Result<usize, Failure> {
         match task {
             Label(name, value) => flow.label(name, value),
             Buy(is_covered) => _ = flow.chain(is_covered).then(&NOTE, "k").then(&PAY, "k").then(&NOTE, "k").await,
+            Note => _ = flow.call(&NOTE, "k", &true).await?,
             Sleep(seconds) => flow.sleep(Duration::from_secs(*seconds)).await?,
             Listen => _ = flow.signal(&WORD).await?,
             Await(id) => _ = flow.child(&OTHER, id, &vec![]).await?,

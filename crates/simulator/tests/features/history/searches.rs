@@ -107,6 +107,26 @@ fn sleepers_are_found_and_counted_once_through_a_split_and_a_power_cut() {
 }
 
 #[test]
+fn a_search_leaves_no_run_out_for_an_end_or_a_label_that_is_not_durable() {
+    for (last, search) in
+        [(vec![], Search::unfinished()), (vec![label("status", "paid"), Listen], labelled("status", "open"))]
+    {
+        let (mut cluster, _) = start(Settings::default());
+        begin(&mut cluster, "one", [vec![label("status", "open"), Listen, Note], last].concat());
+        let desk = cluster.members(DESK);
+        desk.iter().for_each(|&node| cluster.hold_flushes(node));
+        cluster.insist(&PLAN.signal(cluster.layout(), "one", &WORD, "first", &"go".into())).unwrap();
+        cluster.run_for(SECOND / 20);
+        let request = Request::Shard(HOME, ShardRequest::List(search.clone().into()));
+        let page = cluster.submit(cluster.leader(HOME).unwrap(), request);
+        cluster.run_for(SECOND / 5);
+        assert_eq!(cluster.response(page), None, "{search:?}");
+        desk.iter().for_each(|&node| cluster.release_flushes(node));
+        assert_eq!(found(&mut cluster, search), [""; 0]);
+    }
+}
+
+#[test]
 fn a_history_and_its_rows_of_the_index_expire_with_the_outcome() {
     let (mut cluster, _) = start(Settings { retention: 10 * SECOND, ..Settings::default() });
     begin(&mut cluster, "one", vec![label("who", "ada"), Sleep(3), Buy(true)]);

@@ -7,8 +7,9 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 use tidewater_protocol::{
-    Application, Effect, Event, Failure, Flow, HandlerId, LIMIT_QUEUES, Layout, Limit, Limiter, MILLISECOND, Micros,
-    Outside, OutsideKind, Request, Restoration, RunOrder, SECOND, Settings, Trace, Unclear, Until, Workflow,
+    Application, Effect, Event, Failure, Flow, HandlerId, Idempotent, LIMIT_QUEUES, Layout, Limit, Limiter,
+    MILLISECOND, Micros, Outside, OutsideKind, Request, Restoration, RunOrder, SECOND, Settings, Trace, Unclear, Until,
+    Workflow,
 };
 use tidewater_simulator::{
     Blueprint, Cluster, Dice, Endings, Observation, Promise, Reshaped, ShortTurns, Violation, Workload, sweep, value,
@@ -52,6 +53,12 @@ impl Outside<(String, String), ()> for Anything {
     }
 
     async fn resolve(&self, _: (String, String)) -> Result<(), Unclear> {
+        Ok(())
+    }
+}
+
+impl Idempotent<(String, String), ()> for Anything {
+    async fn call(&self, _: String, _: (String, String)) -> Result<(), Unclear> {
         Ok(())
     }
 }
@@ -144,6 +151,42 @@ fn a_rate_holds_after_an_outage_and_is_nearly_used_up() {
     cluster.come_to_rest().unwrap();
     assert_eq!((calls(&cluster, "mail", "send").len(), most_mails_in(&cluster, PERIOD)), (80, MAILS));
     assert_eq!(most_mails_in(&cluster, 7 * PERIOD / 2), 4 * MAILS);
+}
+
+#[test]
+fn a_rate_holds_while_the_clock_of_its_queues_leader_keeps_jumping() {
+    let mut cluster = stage::start(office(), Settings::default());
+    cluster.run_for(2 * SECOND);
+    start_jobs(&mut cluster, vec![Job::Mail; 4 * MAILS]);
+    let queue = cluster.layout().service("mail").unwrap().shards[0];
+    for _ in 0..10 {
+        cluster.run_for(270 * MILLISECOND);
+        cluster.jump_clock(cluster.leader(queue).unwrap(), 150 * MILLISECOND);
+    }
+    cluster.come_to_rest().unwrap();
+    assert_eq!(most_mails_in(&cluster, PERIOD), MAILS);
+}
+
+#[test]
+fn a_new_leader_keeps_to_the_rate_when_it_repeats_idempotent_calls() {
+    const LONG_PERIOD: Micros = 10 * SECOND;
+    let mail = Application::new().workflow(&JOB, job).idempotent_effect(&MAIL, Anything);
+    let limited = mail.limit_step(&MAIL, Limit::rate(1, Duration::from_micros(LONG_PERIOD)));
+    let mut cluster = stage::start(limited, Settings::default());
+    cluster.run_for(2 * SECOND);
+    let attempts = |cluster: &Cluster| {
+        let calls = cluster.history().iter().filter(|it| matches!(it.observation, Observation::CalledOutside(_)));
+        Vec::from_iter(calls.map(|sighting| sighting.time))
+    };
+    cluster.submit(cluster.nodes()[0], JOB.start(cluster.layout(), "one", &Job::Mail, Until::Accepted));
+    assert!(cluster.run_until(5 * SECOND, |cluster| !attempts(cluster).is_empty()));
+    let caller = cluster.leader(cluster.layout().service("mail").unwrap().shards[0]).unwrap();
+    cluster.kill(caller);
+    cluster.restart(caller);
+    cluster.run_for(2 * LONG_PERIOD);
+    assert_eq!(Role(JOB, "one").result(&mut cluster), Ok(()));
+    let times = attempts(&cluster);
+    assert!(matches!(times[..], [first, second] if second - first >= LONG_PERIOD), "{times:?}");
 }
 
 #[test]

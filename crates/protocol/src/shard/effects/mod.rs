@@ -58,6 +58,8 @@ pub struct Effects {
     /// Calls whose outcome is unclear, and when to ask about them.
     unclear: Vec<(Micros, StepId)>,
     unsent: Vec<Unsent>,
+    /// When each inherited call that has a limit on its rate may be repeated.
+    repeats_due: BTreeMap<StepId, Micros>,
     rooms: Rooms,
     inquiries: Inquiries,
     tallies: BTreeMap<HandlerId, Tally>,

@@ -91,6 +91,9 @@ impl Effects {
         {
             return report_refusal(executor.shard(), &chain, loss.why, context);
         }
+        if kind == StepKind::Idempotent && self.is_too_soon_to_repeat(&chain, context) {
+            return;
+        }
         chain.input = intended;
         chain.trail.announced = false;
         // An idempotent call can simply be repeated, and nobody here knows what was called before a restore. If the
@@ -112,6 +115,15 @@ impl Effects {
         if let Some((inquiry, finding)) = self.inquiries.begin(chain, digest, caller, shard, context) {
             self.act_on(inquiry, finding, executor, context);
         }
+    }
+
+    /// The earlier attempt may have been made just now, under the same permit. Its home sends the step again meanwhile.
+    fn is_too_soon_to_repeat(&mut self, chain: &Handoff, context: &Context) -> bool {
+        let pause = context.catalog.least_pause_between_attempts(next_hop(chain).handler);
+        let due = self.repeats_due.remove(&chain.step()).unwrap_or(context.now + pause);
+        let is_too_soon = context.now < due && !chain.is_recalled;
+        self.repeats_due.extend(is_too_soon.then_some((chain.step(), due)));
+        is_too_soon
     }
 
     pub fn hear(&mut self, from: NodeId, said: (IntentId, Testimony), executor: &mut Executor, context: &mut Context) {

@@ -2,8 +2,8 @@
 //!
 //! An ending is what keeps an id from running twice, so no wall clock may decide this: one that jumped would forget
 //! everything. A monotonic clock can jump too, as when a virtual machine is moved. So a shard counts its own age, tick
-//! by tick, and no tick counts for much more than its usual length. Nor for more than a peer would say, as a clock
-//! may also run fast.
+//! by tick, and a tick that is suddenly long counts for nothing. None counts for more than a peer would say, as a clock
+//! may also run fast. Limits on rate go by the same age.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -26,7 +26,9 @@ use crate::{
 /// The most age that a change of leader loses.
 const LOG_INTERVAL: Micros = 60 * SECOND;
 
-/// The most age that passes between two ticks, and so the most that a jump of the clock can add.
+/// Ticks are this far apart at most, unless their thread is held up.
+const USUAL_TICK: Micros = 50 * MILLISECOND;
+/// The most age that passes between two ticks.
 const LONGEST_TICK: Micros = 200 * MILLISECOND;
 
 const LONG: Micros = 3_600 * SECOND;
@@ -39,6 +41,8 @@ pub struct Retention {
     /// The shard's age at the last tick, and when that was.
     counted: Micros,
     ticked: Micros,
+    /// The time between the last two ticks.
+    last_gap: Micros,
     /// How far this leader has got, which may be ahead of the log.
     aging: Aging,
     next_log: Micros,
@@ -99,6 +103,7 @@ impl Retention {
         Retention {
             counted: aging.age,
             ticked,
+            last_gap: 0,
             aging: aging.clone(),
             next_log,
             runs_started: 0,
@@ -119,11 +124,13 @@ impl Retention {
     }
 
     pub fn age(&self, env: &Environment) -> Micros {
-        self.counted + env.health.agreed_time((env.now - self.ticked).min(LONGEST_TICK))
+        let gap = env.now - self.ticked;
+        let may_be_jump = gap > self.last_gap.max(USUAL_TICK) * 3 / 2;
+        self.counted + if may_be_jump { 0 } else { env.health.agreed_time(gap.min(LONGEST_TICK)) }
     }
 
     fn tick(&mut self, env: &Environment) -> Micros {
-        (self.counted, self.ticked) = (self.age(env), env.now);
+        (self.counted, self.last_gap, self.ticked) = (self.age(env), env.now - self.ticked, env.now);
         self.counted
     }
 

@@ -49,6 +49,30 @@ fn the_latest_missed_time_runs_once_on_the_days_when_the_clocks_change() {
 }
 
 #[test]
+fn around_a_change_of_the_clocks_the_times_are_the_same_from_whichever_moment_they_are_sought() {
+    const MINUTE: u64 = 60 * SECOND;
+    for (zone, change) in [
+        ("Europe/Paris", "2027-03-28T01:00:00Z"),
+        ("Europe/Paris", "2027-10-31T01:00:00Z"),
+        ("Australia/Lord_Howe", "2027-04-03T15:00:00Z"),
+        ("America/Santiago", "2027-04-04T03:00:00Z"),
+        ("America/Santiago", "2027-09-05T04:00:00Z"),
+    ] {
+        for cron in ["30 2 * * *", "15,45 0-3,23 * * *", "@daily", "@hourly", "*/20 2 * * *", "30 */2 * * *"] {
+            let (calendar, change) = (Calendar::new(cron, zone).unwrap(), at(change));
+            let all = std::iter::successors(Some(change - 3_000 * MINUTE), |&time| calendar.next_after(time));
+            let times = Vec::from_iter(all.skip(1).take_while(|&time| time < change + 3_000 * MINUTE));
+            for now in (0..48).map(|step| change - 120 * MINUTE + step * 5 * MINUTE) {
+                let next = times.partition_point(|&time| time <= now);
+                let found = [calendar.last_up_to(now), calendar.next_after(now)].map(|it| it.map(calendar::to_text));
+                let expected = [times[next - 1], times[next]].map(|time| Some(calendar::to_text(time)));
+                assert_eq!(found, expected, "`{cron}` in {zone} at {}", calendar::to_text(now));
+            }
+        }
+    }
+}
+
+#[test]
 fn a_wrong_expression_or_time_zone_is_refused_with_its_name() {
     let check = |cron: &str, zone: &str| Schedule { time_zone: zone.into(), ..Schedule::new(cron, ()) }.check(SECOND);
     for cron in ["", "* * *", "61 * * * *", "*/0 * * * *", "every day", "@reboot", "0 0 30 2 *"] {

@@ -33,4 +33,4 @@ A limit, which the guarantees state: three silent machines, or two for a coordin
 
 ## Test
 
-`tools/stories/run healed_from_two_deaths`. `scenarios/commit_probe.rs` and `scenarios/five_replicas.rs` have the waits, the override and the decommissioning.
+`tools/stories/run healed_from_two_deaths` passes, and `coordinator_of_three` is expected to fail. `scenarios/commit_probe.rs` and `scenarios/five_replicas.rs` have the waits, the override and the decommissioning.

@@ -87,7 +87,19 @@ def an_override_keeps_what_its_one_sound_member_holds(is_control):
 @story(seconds=35)
 def a_cluster_that_has_healed_from_two_deaths_restarts_by_itself(is_control):
     """Every replica of every shard is back from a loss of power, with a sound disk. Control: only one machine had died."""
-    shop = Machines(7, settings="replace_after_s = 2").start(*range(7)).ready()
+    restart_after_two_deaths(Machines(7, settings="replace_after_s = 2").start(*range(7)).ready(), is_control)
+
+
+@known_issue("journal/bugs/two-silent-machines.md", "have no leader")
+@story(seconds=35)
+def a_coordinator_of_three_restarts_by_itself_after_two_deaths(is_control):
+    """The same, with three replicas of the coordinator in place of five."""
+    shop = Machines(6, settings="replace_after_s = 2")
+    shop.edit("coordinator_replicas = 5", "coordinator_replicas = 3")
+    restart_after_two_deaths(shop.start(*range(6)).ready(), is_control)
+
+
+def restart_after_two_deaths(shop, is_control):
     for dead in (5,) if is_control else (5, 4):
         shop.kill(dead)
         time.sleep(1.5)

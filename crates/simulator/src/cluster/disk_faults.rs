@@ -50,6 +50,11 @@ impl Cluster {
         }
     }
 
+    /// Tells every node that is up that the cluster has too little disk space for new workflows, or enough again.
+    pub fn set_disks_short(&mut self, are_short: bool) {
+        self.nodes().into_iter().for_each(|node| self.give_after(0, node, Input::DisksAreShort(are_short)));
+    }
+
     /// A node stops at its first read of a failing store.
     pub fn set_reads_failing(&mut self, node: NodeId, fails: bool) {
         if self.host(node).disk.store.fails_reads.replace(fails) != fails {

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use tidewater_protocol::{
     Application, Failure, Flow, Handler, Layout, MILLISECOND, Request, Response, Retry, RunOrder, SECOND, Settings,
-    ShardRequest, Signal, Table, Until, View, Workflow,
+    ShardRequest, Signal, Table, Unavailable, Until, View, Workflow,
 };
 use tidewater_simulator::{
     Cluster, Dice, Endings, Observation, Promise, Reshaped, ShortTurns, Violation, Workload, sweep, value,
@@ -90,6 +90,20 @@ fn a_signal_that_is_too_large_starts_nothing() {
     let request = add_with_start(cluster.layout(), "a", 1, &"x".repeat(70_000));
     assert!(matches!(cluster.insist(&request), Ok(Response::Answer(Err(_)))));
     assert_eq!(Role(CART, "a").poll(&mut cluster), Response::NotFound);
+}
+
+#[test]
+fn while_disks_are_short_a_signal_with_start_reaches_a_run_but_starts_none() {
+    let mut cluster = stage::start(shop(), Settings::default());
+    Role(CART, "old").start(&mut cluster, &3_600_000);
+    cluster.set_disks_short(true);
+    assert_eq!(cluster.insist(&add_with_start(cluster.layout(), "old", 1, "tea")), Ok(Response::Done));
+    let start = add_with_start(cluster.layout(), "new", 5_000, "tea");
+    let refused = cluster.submit(cluster.nodes()[0], start.clone());
+    cluster.run_for(6 * SECOND);
+    assert_eq!(cluster.response(refused), Some(&Response::Unavailable(Unavailable::DisksFull)));
+    cluster.set_disks_short(false);
+    assert_eq!(cluster.insist(&start), Ok(Response::Done));
 }
 
 #[test]

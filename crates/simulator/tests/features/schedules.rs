@@ -111,6 +111,17 @@ fn a_schedule_is_paused_triggered_resumed_and_deleted() {
 }
 
 #[test]
+fn a_schedule_can_be_paused_while_disks_are_short() {
+    let mut cluster = start();
+    change(&mut cluster, "report/a", every(5, 0, Overlap::Skip, Missed::Latest));
+    cluster.set_disks_short(true);
+    run_to(&mut cluster, 7);
+    change(&mut cluster, "report/a", ScheduleChange::Pause);
+    run_to(&mut cluster, 17);
+    assert_eq!(seconds_run(&mut cluster)["a"], [5]);
+}
+
+#[test]
 fn each_rule_for_overlaps_holds() {
     let mut cluster = start();
     let rules =

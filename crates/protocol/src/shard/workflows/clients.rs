@@ -10,6 +10,7 @@ use crate::{
     code_host::Site,
     context::{Context, Environment},
     message::ClientId,
+    schedules::CHANGE_SCHEDULE,
     shard::{
         admission::{Decision, Route, Waiter, route_of},
         executor::{Executor, Then},
@@ -106,7 +107,8 @@ impl Workflows {
         executor: &mut Executor,
         context: &mut Context,
     ) {
-        if context.are_disks_short {
+        // A schedule goes on starting runs, so it must be possible to pause it.
+        if context.are_disks_short && start.workflow() != CHANGE_SCHEDULE.id {
             return context.respond(client, Response::Unavailable(Unavailable::DisksFull));
         }
         let (mut needs_trial, since) = (false, context.now);

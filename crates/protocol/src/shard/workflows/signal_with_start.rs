@@ -27,6 +27,9 @@ impl Workflows {
             return Ok(());
         }
         let Stored::Nothing(listed) = executor.state_machine().stored(key, &mut context.store) else { return Ok(()) };
+        if context.are_disks_short {
+            return Err(Response::Unavailable(Unavailable::DisksFull));
+        }
         let start = Start::by_client(key.clone(), input, None, listed);
         let hops = || Progress::try_out(self.shard, &start, context).hops(context).collect();
         match self.admission.decide(start.workflow(), self.places_taken(context), hops, context) {

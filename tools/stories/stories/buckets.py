@@ -55,14 +55,16 @@ def a_backup_in_a_bucket_builds_on_an_earlier_one_and_is_restored_without_it(is_
     stock(old)
     bookings = {it: book(old, it)["booking"] for it in map(str, range(300))}
     need("the bucket", lambda: ask("POST", FILER, "/buckets/backups/")[0] == 201)
+    need("the server to take writes", lambda: ask("PUT", FILER, "/buckets/backups/probe", "x" * 10_000)[0] == 201)
     need("the server", lambda: ask("GET", ENDPOINT, "/")[0])
 
     def back_up(*flags):
         return json.loads(old.command("backup", "--json", *flags).stdout)
 
     # Rows that are in no checkpoint yet are always written, so it may take a few seconds for a backup to find nothing new.
-    names = ["on-disk"]
-    back_up("--out", names[0])
+    names = ["s3://backups/early/first"]
+    back_up("--out", "on-disk")
+    back_up("--out", names[0], "--base", "on-disk")
 
     def writes_little():
         names.append(f"s3://backups/early/a b+{len(names)}")

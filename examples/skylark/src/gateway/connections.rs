@@ -54,13 +54,19 @@ impl Connections {
         if let Some(connection) = self.take_open().await {
             return Ok(connection);
         }
+        // Boxed, so that a call's future does not carry the room for it.
+        Box::pin(self.dial()).await
+    }
+
+    async fn dial(&self) -> io::Result<Connection> {
         let _turn = queued(self.dialling.acquire()).await;
         if let Some(connection) = self.take_open().await {
             return Ok(connection);
         }
         let stream = tokio::time::timeout(CONNECT_TIME, self.connect()).await??;
         stream.set_nodelay(true)?;
-        let (connection, driver) = http1::handshake(TokioIo::new(stream)).await.map_err(io::Error::other)?;
+        let (connection, driver) =
+            http1::Builder::new().writev(false).handshake(TokioIo::new(stream)).await.map_err(io::Error::other)?;
         tokio::spawn(driver);
         Ok(connection)
     }

@@ -3,6 +3,8 @@
 use std::{fs, io, path::Path, sync::Arc};
 
 use itertools::Itertools;
+use smallvec::SmallVec;
+use tidewater_protocol::prefetch;
 
 use super::{
     block::{BlockCursor, Entry},
@@ -64,10 +66,8 @@ impl Run {
         self.tables.iter().map(|table| table.summary.deletions).sum()
     }
 
-    fn get(&self, probe: Probe) -> Result<Option<BlockCursor>, Fault> {
-        let table = self.tables.get(self.first_table_reaching(probe.key));
-        let table = table.filter(|table| *table.summary.first_key <= *probe.key);
-        table.map_or(Ok(None), |table| table.get(probe.claiming_at_most(Claim::of_run(self.entries))))
+    fn table_for(&self, key: &[u8]) -> Option<&Table> {
+        self.tables.get(self.first_table_reaching(key)).filter(|table| *table.summary.first_key <= *key)
     }
 
     /// The first block may also have entries below the key `first`.
@@ -96,7 +96,15 @@ impl Run {
 
 /// The newest entry for a key, given the runs oldest first.
 pub fn newest_entry(runs: &[Arc<Run>], probe: Probe) -> Result<Option<BlockCursor>, Fault> {
-    runs.iter().rev().find_map(|run| run.get(probe).transpose()).transpose()
+    // Each run's filter costs a cache miss, so all their lines are asked for before the first is tested.
+    let mut candidates = SmallVec::<[_; 48]>::new();
+    for run in runs.iter().rev() {
+        let Some(table) = run.table_for(probe.key) else { continue };
+        let line = table.resident_filter_line(probe).inspect(|line| prefetch(&line.0));
+        candidates.push((table, line, Claim::of_run(run.entries)));
+    }
+    let mut passed = candidates.iter().filter(|(_, line, _)| line.is_none_or(|line| probe.may_be_in(line)));
+    passed.find_map(|&(table, _, claim)| table.get(probe.claiming_at_most(claim)).transpose()).transpose()
 }
 
 /// Writes a run that will lie on top of some older ones.

@@ -32,7 +32,6 @@ impl KeyHash {
     }
 
     pub fn may_be_in(self, line: &[u8; LINE_BYTES]) -> bool {
-        // With no branch for each bit, the processor goes on to the next run's filter while it waits for this line.
         self.marks().fold(0, |unset, (byte, mask)| unset | (!line[byte] & mask)) == 0
     }
 

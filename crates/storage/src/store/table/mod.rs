@@ -27,6 +27,7 @@ use self::{
     reader::TableReader,
 };
 pub use self::{
+    filter::Line,
     reader::flatten,
     writer::{Purpose, STEP_BYTES, TableWriter},
 };
@@ -55,6 +56,10 @@ impl<'a> Probe<'a> {
     /// It fails with `WouldBlock` if it needs what the page cache lacks.
     pub fn without_waiting(self) -> Probe<'a> {
         Probe { source: Source::PageCache, ..self }
+    }
+
+    pub fn may_be_in(self, line: &Line) -> bool {
+        self.hash.may_be_in(&line.0)
     }
 
     pub fn claiming_at_most(self, claim: Claim) -> Probe<'a> {
@@ -121,6 +126,14 @@ impl Table {
             (Format::Old(table), summary)
         };
         Ok(Table { name, path, bytes: tail.length, summary, format })
+    }
+
+    /// The line of the filter that a lookup would test, if that is in memory.
+    pub fn resident_filter_line(&self, probe: Probe) -> Option<&Line> {
+        match &self.format {
+            Format::Current(reader) => reader.resident_filter_line(probe),
+            Format::Old(_) => None,
+        }
     }
 
     pub fn get(&self, probe: Probe) -> Result<Option<BlockCursor>, Fault> {

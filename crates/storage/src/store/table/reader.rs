@@ -53,6 +53,11 @@ impl TableReader {
             .find(probe.key)
     }
 
+    pub fn resident_filter_line(&self, probe: Probe) -> Option<&Line> {
+        let filter = self.sections[self.fences.part_for(probe.key)].filter.get()?;
+        Some(&filter[probe.hash.line_among(filter.len())])
+    }
+
     fn passes_filter(&self, section: &OpenSection, Probe { hash, claim, source, .. }: Probe) -> Result<bool, Fault> {
         let lines = section.stored.filter_lines;
         let line = hash.line_among(lines);

@@ -8,7 +8,7 @@ use std::{
         atomic::{AtomicBool, Ordering},
     },
     thread::{self, JoinHandle},
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use parking_lot::{FairMutex, FairMutexGuard};
@@ -28,12 +28,8 @@ const TIER_SPREAD: u64 = 8;
 pub const SMALL_BYTES: u64 = 256 << 10;
 /// On top of the store thread's.
 const PRIORITY_STEPS: i32 = 5;
-/// After each turn, a merge keeps its core idle for this many times as long. Bursts of merging lifted every request's tail.
-const REST_FOR_EACH_TURN: u32 = 2;
-/// A turn that took longer waited for the disk or for a core, and so has rested already.
-const LONGEST_TURN: Duration = Duration::from_millis(1);
-/// A merge rests no more once this many runs have been added since it began.
-const RUNS_BEFORE_HURRYING: usize = FAN_IN * 3 / 2;
+/// A merge no longer waits for a permit once this many runs have been added since it was due.
+const RUNS_BEFORE_HURRYING: usize = FAN_IN / 2;
 
 /// Merges take turns on two cores. Shards fill their tiers at much the same time, and would take every core at once.
 static TURNS: [FairMutex<()>; 2] = [const { FairMutex::new(()) }; 2];
@@ -131,27 +127,19 @@ impl Merge {
 
 fn merge(runs: &[Arc<Run>], mut writer: RunWriter, turns: &FairMutex<()>, flags: &Flags) -> Result<Run, Fault> {
     let mut entries = Overlay::new(runs.iter().cloned().map(Run::all_blocks), &[])?;
-    while !flags.is_cancelled.load(Ordering::Relaxed) && take_turn(&mut entries, &mut writer, turns, flags)? {
+    while !flags.is_cancelled.load(Ordering::Relaxed) && take_turn(&mut entries, &mut writer, turns)? {
         writer.write_if_due()?;
     }
     writer.finish()
 }
 
 /// Says whether there may be more entries.
-fn take_turn(
-    entries: &mut Overlay,
-    writer: &mut RunWriter,
-    turns: &FairMutex<()>,
-    flags: &Flags,
-) -> Result<bool, Fault> {
-    let (_turn, began, mut bytes) = (turns.lock(), Instant::now(), 0);
+fn take_turn(entries: &mut Overlay, writer: &mut RunWriter, turns: &FairMutex<()>) -> Result<bool, Fault> {
+    let (_turn, mut bytes) = (turns.lock(), 0);
     while bytes < STEP_BYTES / 4 {
         let Some(entry) = entries.next()? else { return Ok(false) };
         bytes += entry.bytes();
         writer.add(entry)?;
-    }
-    if !flags.is_hurried.load(Ordering::Relaxed) {
-        thread::sleep(REST_FOR_EACH_TURN * began.elapsed().min(LONGEST_TURN));
     }
     Ok(true)
 }

@@ -1,6 +1,7 @@
 # Holding the peak in the default layout
 
 **Problem.** Three nodes at 30,000 checkouts a second had a p50 of 13 ms to the gateway and a p99 of 16.4 to 17.5, and 18 to 23 in the minutes of a long run. The goal is under 15 in every minute.
+**It was not reached.** The median fell by about 1 ms, and the best short run had a p99 of 14.8.
 
 ## How it was measured
 
@@ -52,7 +53,7 @@ We guess that the virtual cores are hardware threads that share real cores, so t
 
 The pause is within the noise there. We kept it because the scheduler had 8% of a saturated shard thread's samples, and two runs that seldom or never yielded had medians of 11.9 where the others had 12.0 to 12.3.
 
-These were not timed by themselves: merges that rest two thirds of the time and run few at once, prefetching rows for a checkpoint, fetching all runs' filter lines together, and a smaller future for the gateway's call.
+These were not timed by themselves: running few merges at once, prefetching rows for a checkpoint, fetching all runs' filter lines together, and a smaller future for the gateway's call.
 
 **The pacer.** Timing each flush at the disk would not have been enough, since a real disk's jitter would still count as queueing. In the unit tests' model, the least of six lowers the mean wait on a disk with 1 ms of jitter from 9.13 to 8.78 ms.
 It reacts later, so the wait at a limit of 1,000 writes a second rises from 9.8 to 10.3 ms. The least of eight, which the run above had, gave 11.4.
@@ -92,8 +93,43 @@ The one run of 76 s lost 49 s to the physical host, so all its figures are high.
 | The program's code on huge pages | Nothing, in four pairs of small clusters. |
 | A checked-in profile, so that a plain build is profile-guided | Not built. It would fit one compiler and one lock file, and go stale with every commit. |
 
+## Against the start
+
+All that was kept, in turns with `cf01327a`. The new build also has workflows' histories, which add work, and batched Raft messages, which save some. No run was quiet.
+
+| | p50 / p99 | CPU ms | memory, GB |
+|---|---|--:|--:|
+| `cf01327a` | 13.3 / 21.1 (4.4); 14.2 / 28.0 (6.3); 12.9 / 78.5 (2.5) | 0.68 to 0.71 | 2.7 to 2.9 |
+| new | 12.3 / 18.6 (1.6); 13.1 / 28.9 (6.7); 12.0 / 14.8 (0.7); 12.1 / 16.1 (0.6) | 0.66 to 0.67 | 1.8 to 2.1 |
+| new, with six homes [on two threads of their own](homes-apart.patch) in each node | 12.4 / 25.7 (4.3); 11.8 / 35.2 (2.4); 11.7 / 42.5 (7.1) | 0.66 to 0.67 | 1.8 |
+
+Six homes had the lower medians although more was stolen, and the worse tails. We kept twelve, but they deserve a quiet trial.
+
+In the best run, the hops took 1.6 / 2.5, the flush 8.9 / 9.4, the acknowledgement 0.4 / 1.1 and the barrier 0.1 / 0.5.
+
+Higher rates lost 9 to 22 s a run, and so show little. At 40,000 a second 4% were refused. Bursts had a p99 of 1,627. Of 150,000 offered, 27,000 were answered, and a third got no answer.
+An earlier, quiet run answered 57,500 and left none unanswered, and another answered 33,000 and left 14%. Both runs that lost requests had a generator over 150 ms behind, and a node's memory warmer at over a third of a core. We did not trace it further.
+
+## Ten minutes
+
+| minute | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| p50 | 12.5 | 14.9 | 45.5 | 13.9 | 14.6 | 18.8 | 26.8 | 16.2 | 16.3 | 15.9 |
+| p99 | 22 | 386 | 1,221 | 476 | 111 | 57 | 125 | 310 | 402 | 64 |
+| refused | 0 | 948 | 13,466 | 6,115 | 0 | 0 | 0 | 0 | 3,224 | 0 |
+| memory, GB | 2.3 | 3.4 | 3.7 | 3.9 | 3.9 | 3.9 | 4.0 | 4.2 | 4.3 | 4.3 |
+| stolen, s | 16 | 79 | 121 | 25 | 28 | 13 | 27 | 12 | 8 | 9 |
+
+The host spoilt the tails, and its stalls raised the memory, which a node keeps. But the median was 16 even in the quietest minutes, so something grows with the store.
+
+That build's merges rested twice as long as they worked. With an 8 ms sync for each 256 KB, and their waits for a core, we reckon that they could use 35% of a core, where they need about 45%. They did use 35% at the end.
+So runs probably piled up until each merge was hurried, at 40 in a tier, and every start and payment asked all their filters. **We took the rests out, and have not run it again.** We did not count the runs.
+
+Two other suspects remain. More frequent checkpoints bring the second tier's merges forward, to about the seventh minute. And compression was on for part of the run, since a main thread that is always late looks like a disk that queues.
+
 ## Wrong guesses
 
+- We made merges rest without having seen them lift the tail, and sized the rests without their syncs.
 - We expected the tail to be stalls: checkpoints, page faults, cold reads. Timing each of them found under ten a second on a node of over half a millisecond, and few over one.
 - We expected short turns to let acknowledgements through sooner. They cost more in wake-ups and cold caches than they save.
 - We expected our own writer to more than halve the cost of writing JSON. It took a quarter off.

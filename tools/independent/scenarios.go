@@ -115,7 +115,7 @@ var scenarios = map[string]scenario{
 		KillEverythingAndAgeMachine,
 	}},
 	"short-five": {300, 8, "--replicas 5 --shards 1 --zones 3 --leader-zone z0", []Fault{Backup, KillZone, KillEverythingAndLoseMachine}},
-	"five": {500, 8, six + " --shards 2 --replicas 5", []Fault{
+	"five": {1000, 8, six + " --shards 2 --replicas 5", []Fault{
 		KillTwoMachines, AmnesiaOfFive, KillEverythingAndLoseMachine, WithBadGateway(KillTwoMachines), PauseFollowers("payment"),
 		CutMachine, EmptyMachine, WhileSplitting(3, KillMachine),
 	}},

@@ -1276,7 +1276,7 @@ TypeScript's `a schema describes itself if it can` took `z.bigint()` as its sche
 
 ## The console's pages
 
-The console was one page and is now several, so `console/test/story.js` keeps each of its steps and goes to the page that has the figure. No verdict has been recorded yet.
+The console was one page and is now several, so `console/test/story.js` keeps each of its steps and goes to the page that has the figure.
 
 | step | change | why |
 |---|---|---|
@@ -1290,9 +1290,30 @@ The console was one page and is now several, so `console/test/story.js` keeps ea
 `shared_nodes::a_leader_whose_own_disk_stalls_goes_on_with_its_followers` gave each of 100 writes 3 ms more than one earlier write. The first of them waits for a lazy follower, whose delay is `LONGEST_WAIT`, also 3 ms.
 So the network's jitter decided it. It passed with 9.6 and 12.6 ms, and failed with 9.4 and 12.6 once the coordinator logged a few more rows at the start. The other 99 take 9.7 to 10.5 ms.
 
-The first write now gets 3.5 ms more, which is looser, and the other 99 get 2 ms, which is stricter: the old limit could pass a follower that stayed lazy. No verdict has been recorded yet.
+The first write now gets 3.5 ms more, which is looser, and the other 99 get 2 ms, which is stricter: the old limit could pass a follower that stayed lazy.
 
 ## A loss that began a microsecond late
 
 `dead_outside::chains_that_were_lost_are_soon_sent_again_…` began to lose chains just after the microsecond in which its timers were due. Once a tick fell in that microsecond, 22 of 200 chains got away, and its check that none had failed.
-The loss now begins one microsecond earlier, and ends when it did. No assertion has changed. No verdict has been recorded yet.
+The loss now begins one microsecond earlier, and ends when it did. No assertion has changed.
+
+## A reader's verdicts on the changes since `cf01327a`
+
+Someone who made none of them read the changes to tests up to `e87e6f17`. Three were eased.
+
+| change | verdict |
+|---|---|
+| The conformance suite's `no_node_is_harmed` (`4f0e7a39`, not recorded) | **Eased, and still so.** It demanded the same leaders after each case, and now only that every node answers and has not rebooted. So it misses a node that stalls and loses its leaders. The old form could fail on a planned handover, and no counter tells the two apart. Run once by hand, the old form passed all 21 cases. |
+| The independent check's `five`, from 1,000 a second to 500 | **Eased, and put back.** It passed at 1,000, on ten shared cores. |
+| `…healed_from_two_deaths…`, with seven machines and no mark | **Eased,** in that the bug which remains for a coordinator of three lost its expected failure. `a_coordinator_of_three_restarts…` is the old story, and is marked. |
+| Six scenarios and a story that ask for a coordinator of three | As strict. But they no longer test the default. |
+| The tests of seniority, and of the ingress's asking a home | They went with their promise. |
+| `a_leader_whose_own_disk_stalls…` | Accepted. The old limit left nothing for jitter above a delay that is designed. It is 0.5 ms looser once, and 1 ms stricter 99 times. |
+| `chains_that_were_lost…`, `a_run_whose_guards_panic…`, and the victims in `test_discarded_work` (not recorded) | As strict. Each now sets up the state that it always meant to. |
+| `runs_that_wait_leave_memory…` | As strict, for the order that is promised. |
+| At least two workers for a service; new certificates without a restart | They follow the contract, and a changed behaviour. |
+| `finishes_once` and `true_kills` | As strict, but after a provisional refusal, which only a retry without end makes. |
+| The simulator's excuses for a stalled shard, in `run/quorums.rs` (not recorded) | They follow the table in `log/quorums.rs`. |
+| `no_new_call_is_wanted…` lets one more refusal pass (`ff68ec11`, not recorded) | It follows a deliberate change of the rule. |
+| The models of a move among five (`4cb88d51`) | Not judged. They are new, and were narrowed so that they end. |
+| All the others above | As strict, or stricter. |

@@ -139,3 +139,10 @@ the cluster refuse 497 checkouts in one second.
 - A recovery report gave 1.05 s for a stall of 8 s, because the new leader counts from its own restart. The table of faults goes by the logs there.
 - One start of a fresh cluster left 60 shards without a leader. We had wiped its machines one after another while the rest still ran the cluster before, under the same
   id, so those shards had probably lost all their disks, as far as anyone could tell. The logs were not kept. Of some twenty other starts, none failed.
+
+## Does throughput grow in step, now that work shares writes?
+
+**The question.** An earlier build answered 162,000 checkouts a second on 80 machines, which was 0.42 of eight times what ten did. Work now [shares writes while packets queue](packets.md#sharing-writes-with-no-setting).
+Does that give 500,000 and 0.75? And at 30,000 a second, is the median within 1.2 times the bare relay's, at 1.4 ms of CPU?
+
+One host cannot say. It has neither the cores for that rate nor a network that runs out of packets. The question names 80 machines, so we begin with ten, and add the other 70 once every script has worked there.

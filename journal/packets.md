@@ -76,3 +76,17 @@ would serve both, but a pair of nodes would then change ways often, and each cha
   gave such chains the longest allowance, and 80 machines showed that even that was too short.
 - **That only replication must skip the budget.** With 400 nodes the questions behind `/v1/cluster` missed their deadline, and `up`
   never saw the cluster ready. A late probe would likewise make a healthy porter look dead.
+
+## Sharing writes with no setting
+
+The budget went when a machine came to have one node, and 80 machines fell to 162,000 a second. We had feared that a budget which follows the round trip would cost latency at every swing.
+So the new one ignores the first 3 ms of queueing, and can never hold a node under about 6,700 writes a second. Each link has its own, from the probes that it carries anyway, so a slow machine's peers spare it too.
+
+We tried it with twelve nodes on seven cores, in a network namespace where each could send 3,500 packets a second. The limit on the gap was raised to what 80 nodes have. Runs of 4 s at 3,000 checkouts a second, in turns:
+
+| | p50 / p99, ms | writes a checkout |
+|---|---|---|
+| without | 117 / 172; 239 / 900 | 15.5; 18.5 |
+| with | 58 / 83; 62 / 84 | 12.5; 12.6 |
+
+The gap is proportional to the queue. One that grew until the queue had gone would run to its limit whenever the delay is a peer's long turns. In the first trial probes waited for the gap too, which could then have kept itself open.

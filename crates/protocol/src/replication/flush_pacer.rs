@@ -66,7 +66,9 @@ impl FlushPacer {
     /// The least time between the starts of two flushes.
     pub fn spacing(&self) -> Micros {
         let for_queueing = (self.queueing * 5 / 2).clamp(LEAST_SPACING, MOST_SPACING_FOR_QUEUEING);
-        let even = (self.base_latency + self.queueing).min(self.latency_with_long_queue()) / self.window as u64;
+        // A lone flush that spans a long pause sets the base latency, and must not put off the flush that corrects it.
+        let longest = self.latency_with_long_queue().min(SECOND.max(2 * self.duration));
+        let even = (self.base_latency + self.queueing).min(longest) / self.window as u64;
         // A lone flush is paced by its own end.
         if self.window == 1 { 0 } else { even.max(for_queueing) }
     }
@@ -153,5 +155,17 @@ impl Congestion {
 
     pub fn is_recent(&self, now: Micros) -> bool {
         now < self.until
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn flush_that_spans_an_hours_pause_hardly_delays_the_next() {
+        let mut pacer = FlushPacer::new(&Settings::default());
+        pacer.note_ended(3_600 * SECOND, true);
+        assert!(pacer.spacing() < SECOND / 10, "{}", pacer.spacing());
     }
 }

@@ -36,6 +36,12 @@ The outages that matter most take the coordinator with them.
 - **"Back after 0 ms", beside "stayed up, but lost the lead".** Under load, one kill made both lines. The node's "last message" was its next boot's first, since its peers still counted it as unreachable.
   Only a message from before the boot counts now, and a stall joins an absence that is within half a second of it. No test had shown this: it was in the first picture for the manual.
 
+## What the new rows shook loose
+
+They moved the simulator's timing, which exposed a rate limit that clock jumps could pass, two [marginal tests](test-changes.md), and a flaw in admission.
+For the first 0.4 s of an overload, a home blamed its most popular shard: 5,174 of 91,848 refusals. It compared that shard's present backlog with the least times of its siblings, which were from before the overload.
+A sibling's time is now at least half of what its own backlog implies. A third changed nothing. The cost: a slow shard that over half of its siblings' runs also pass is left to its adaptive limit.
+
 ## The console
 
 - **A workflow's rate and wait** come from a histogram at each home. Filtering the ingress's requests would not do: an application has routes of its own, and a client need not wait for the end.

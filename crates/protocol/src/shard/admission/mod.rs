@@ -37,7 +37,8 @@ const LONGEST_IN_LANES: Micros = SECOND;
 const LONGEST_END: Micros = SECOND;
 
 /// A shard's mean time against the least of others, which is about twice in an overload that they all share.
-const LAGS_BY: f32 = 4.0;
+const MEAN_OVER_LEAST: f32 = 2.0;
+const LAGS_BY: f32 = 2.0 * MEAN_OVER_LEAST;
 const IN_USE_FOR: Micros = 2 * SECOND;
 
 /// The shards that a run's chains pass, in order and each once.
@@ -102,8 +103,9 @@ impl Lanes {
         let lane = |shard: &ShardId| self.0.get(usize::from(shard.0));
         let siblings = env.layout.services[env.layout.shard(shard).service].shards.iter().filter(|&&it| it != shard);
         let in_use = siblings.filter_map(lane).filter(|it| it.silence.heard > env.now.saturating_sub(IN_USE_FOR));
-        let (rate, runs) =
-            in_use.fold((0.0, 0.0), |(rate, runs), it| (rate + it.rate, runs + it.rate * it.least as f32));
+        // As an overload begins, the siblings' runs pile up before any has ended late enough to raise their least time.
+        let least_runs = |it: &Lane| (it.rate * it.least as f32).max(it.under_way as f32 / MEAN_OVER_LEAST);
+        let (rate, runs) = in_use.fold((0.0, 0.0), |(rate, runs), it| (rate + it.rate, runs + least_runs(it)));
         lane(&shard).is_some_and(|own| own.under_way as f32 * rate > LAGS_BY * runs * own.rate)
     }
 }

@@ -58,6 +58,8 @@ So the Unix socket shows a gain only for the slower languages. These were measur
 | Requests are hedged only toward a prompt worker. Mixed, under overload, with all the other changes | 8,000 offered: about 2,600 served | 20,000 offered: 12,600 or more |
 | Intents wait while workers answer `busy`. Payments closed when a node dies in a gateway's outage, of 2,100. Linked code has 17 | Rust 752, mixed 667 | 47, 48 |
 
+In two mixed runs at 5,000, most tenths of a second had a p99 of 13 to 15, and a few had over 20. We take those for collections, but no timed run has the two changes to Python's.
+
 Not measured alone: spreading threads evenly over workers, writing to workers after a turn's envelopes, and fetching a hint's cold row. A class in place of each TypeScript call's getters changed a scavenge only from 0.94 to 0.87 ms, on a crowded host.
 
 ## What was not kept

@@ -1272,7 +1272,7 @@ TypeScript's `a schema describes itself if it can` took `z.bigint()` as its sche
 | `a_new_shard_whose_founder_has_only_just_died_…` expects "the others" in place of "the other two". | The advice also serves five. |
 | The simulator takes a point to be saved once it is on a majority of disks, where it counted two. | Stricter for five, and the same for three. |
 | `only_a_cluster_that_began_in_three_zones_…` counts with `most_replicas_on`. | That replaced `domain_for`. |
-| `4cb88d51` lowered the independent check's `five`, which CI does not run, from 1,000 a second to 500. | Looser. At 1,000, beside two other scenarios on a full host, its checkouts never ended. It then passed alone at 200. |
+| `4cb88d51` lowered the independent check's `five`, which CI does not run, from 1,000 a second to 500. | Looser. At 1,000, beside two other scenarios on a full host, its checkouts never ended. It has since passed at 1,000, and has that rate again. |
 
 ## The console's pages
 

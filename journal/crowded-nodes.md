@@ -1,7 +1,7 @@
 # Crowded nodes
 
 With 400 shards on 12 nodes of one host, 30,000 checkouts a second should have a p99 under 15 ms. [Small changes](threads-under-load.md) had left it at 38 to 145.
-**The goal was missed again, and by more:** the p99 is now 220 to 289. The changes here help, but less than the other changes of the same days cost.
+**The goal was missed again, and by more:** the p99 is now 220 to 289. The changes here help. Other changes of the same days, or a slower machine, cost more.
 
 Figures are p50 / p99 in milliseconds to the gateway, from single runs of 4 s of `tools/scripts/measure-host` on 32-core virtual machines. Every answer was right. A star marks a run from which the physical host took over 1.5 s.
 There were three rounds, on three machines. The second lost 20 to 54 s in each of its 26 runs, and showed nothing. [The patch](crowded-nodes.patch), against `d4b8f0f6`, has the scripts, the switches and all that was not kept.
@@ -38,7 +38,7 @@ The last row is about what a thread would give that needed a third less time for
 | One message for a peer's appends and one for its acknowledgements. A replica is followed up only after the acknowledgement that commits, and notices are shown only to leaders that wait. | 111 / 943; 160 / refused* | 89 / 289; 53 / 220* |
 | the same, paired | 31.4 messages a checkout | 11.0, and 0 to 1% less CPU on the main thread |
 | a profile-guided build (`tools/scripts/build-profiled`), paired | 0.90; 0.87; 0.95 ms of CPU | 0.77; 0.72; 0.78 |
-| [sharing writes while packets queue](packets.md#sharing-writes-with-no-setting) | | |
+| [sharing writes while packets queue](packets.md#sharing-writes-with-no-setting), on [80 machines](real-machines.md#does-throughput-grow-in-step-now-that-work-shares-writes) | 289,000 a second | 322,000 |
 
 A *pair* is two clusters of three nodes that ran at the same time on seven cores, with a turn every 0.5 ms. The plain build of a pair had frame pointers, which the profile-guided one lacked.
 That build has not been run on 12 nodes. It is not the default, since it takes two builds, a cluster and `llvm-profdata`.

@@ -146,3 +146,38 @@ the cluster refuse 497 checkouts in one second.
 Does that give 500,000 and 0.75? And at 30,000 a second, is the median within 1.2 times the bare relay's, at 1.4 ms of CPU?
 
 One host cannot say. It has neither the cores for that rate nor a network that runs out of packets. The question names 80 machines, so we begin with ten, and add the other 70 once every script has worked there.
+
+**The answer is no.** 80 machines answered 377,000 at most, which is 0.71 to 0.75 in step. At 30,000 a second the median was 1.32 to 1.34 times the floor, at 3.7 ms of CPU.
+
+The build was a profile-guided one from just before `d4b8f0f6`, with that commit's change and [the switches](crowded-nodes.patch). Each row is one run on a fresh cluster, after 6 s of warming up, with random ids.
+Every generator's report came back, every answer was right, and no payment was closed. The final records were not read. *Stolen* is the seconds that a generator's machine lost to its host, of the 48 that its cores had: the median, and the worst.
+
+| machines | shards | offered | answered | writes | CPU, ms | bare round trip, p50 | new leaders | stolen |
+|--:|--:|---|--:|--:|--:|--:|--:|---|
+| 10 | 50 | 80,000 | 40,000 | 1.7 | 0.67 | 3.2 | 5 | 1.3; 3.1 |
+| 10 | 100 | 90,000 | 61,000 | 0.7 | 0.58 | 3.9 | 0 | 1.6; 10.7 |
+| 10 | 100 | 90,000, never polling | 58,000 | 0.7 | 0.53 | 4.5 | 0 | 3.5; 13.2 |
+| eight times 10 | 800 | 560,000 | 489,000 | | | 3.9 | | 1.4; 12.9 |
+| eight times 10 | 800 | 720,000 | 501,000 | | | 4.2 | | 1.7; 14.2 |
+| 80 | 800 | 400,000, **without sharing writes** | 289,000 | 4.5 | 0.72 | 35.1 | 28 | 3.3; 16.7 |
+| 80 | 800 | 400,000 | 322,000 | 2.3 | 0.76 | 11.2 | 10 | 4.1; 25.4 |
+| 80 | 800 | 560,000 | 345,000 | 2.3 | 0.73 | 9.8 | 0 | 1.9; 19.0 |
+| 80 | 800 | 560,000, with gaps of up to 32 ms | 351,000 | 2.2 | 0.71 | 9.7 | 0 | 1.6; 19.3 |
+| 80 | 800 | 720,000 | 377,000 | 2.1 | 0.68 | 9.2 | 0 | 1.7; 17.0 |
+| 80 | 400 | 400,000 | 268,000 | 3.7 | 0.77 | 8.3 | 0 | 2.3; 10.4 |
+
+- **Sharing writes gave a tenth,** and cut the bare round trip to a third. We had expected it to be most of the gain since 162,000. The rest may be the newer admission, twice the shards and the profile-guided build, which we did not part.
+- **500,000 was out of these machines' reach:** as eight clusters that never spoke to each other, they only just answered that. On the two that we looked at, the generator and gateway took 1.2 of the eight cores, and the tunnel one.
+- **More load no longer gets less done.** But the worst served generator got only a fifth to a third of what the best did, and machines that lost much time to their hosts refused the most.
+- **Ten machines did far less than the 94,000 to 109,000 of an earlier build.** Random ids, histories and slower hosts may each be part of that. We did not run the two builds in turns.
+
+At 30,000 a second, with 400 shards and the usual traffic for 10 s, in milliseconds:
+
+| | floor, p50 | to the gateway | ratio | CPU | writes | stolen, of 80 s |
+|---|--:|--:|--:|--:|--:|---|
+| the defaults | 46.6 | 61.5 / 140 | 1.32 | 3.67 | 24.3 | 5.6; 13.6 |
+| again | 45.1 | 60.5 / 114 | 1.34 | 3.68 | 24.9 | 8.0; 15.7 |
+| without sharing writes | 53.5 | 68.8 / 184 | 1.29 | 3.56 | 25.7 | 12.9; 18.8 |
+| `--threads 1` | 43.8 | 56.3 / 111 | 1.29 | 2.69 | 22.1 | 8.7; 12.4 |
+
+The round trip was 7 to 11 ms, which is twice what it had been. Sharing writes neither helps nor harms much at this rate. A light node still has too many threads, and one thread alone no longer comes near 1.4 ms.

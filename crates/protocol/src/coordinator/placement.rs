@@ -261,8 +261,13 @@ impl Health {
         let may_lead =
             |&voter: &NodeId| voter != first && self.is_steady(voter) && rank(voter) <= rank(descriptor.leader);
         let steady = descriptor.members.voters.iter().copied().filter(may_lead);
-        // While the preferred node may soon take the shard back, only a wide gap is worth a handover.
-        let tolerated = if self.must_go(first, context) { 1 } else { (leads(&descriptor.leader) / 4).max(2) };
+        // While the preferred node may soon take the shard back, only a wide gap is worth a handover. That arises among
+        // shared nodes, whose shards all fall to one copyset. Those of dedicated nodes scatter over the cluster.
+        let tolerated = match (self.must_go(first, context), context.layout.node(first).service) {
+            (true, _) => 1,
+            (false, None) => (leads(&descriptor.leader) / 4).max(2),
+            (false, Some(_)) => return None,
+        };
         steady.min_by_key(leads).filter(|to| leads(to) + tolerated < leads(&descriptor.leader))
     }
 }

@@ -15,7 +15,9 @@ pub const LONGEST_TURN: Micros = 2_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Class {
-    /// Pings, votes, acknowledgements, notices and gossip: small, and bounded by what has been done already.
+    /// Pings and their answers. On a narrow link even acknowledgements queue, and these must not wait behind them.
+    Ping,
+    /// Votes, acknowledgements, notices and gossip: small, and bounded by what has been done already.
     Urgent,
     /// Entries, snapshots and testimony. They share a full link with work, so that a follower's catching up holds up no
     /// chain. A thread takes them at once, since Raft's window bounds them and commits wait for them.
@@ -42,6 +44,7 @@ impl Message {
                 _ => Class::Urgent,
             },
             Message::RaftBatch(batch) if batch.has_entries => Class::Log,
+            Message::Ping(_) | Message::Pong(_) => Class::Ping,
             Message::Parcel(parcel) => parcel.class(),
             _ => Class::Urgent,
         }

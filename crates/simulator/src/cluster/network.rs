@@ -45,7 +45,7 @@ pub(super) struct Wire {
     last_departure: Micros,
     last_arrival: Micros,
     /// By class.
-    queues: [Queue; 3],
+    queues: [Queue; 4],
 }
 
 #[derive(Default)]

@@ -12,7 +12,7 @@ const SHARE_BYTES: usize = 128 << 10;
 
 /// By class.
 #[derive(Default)]
-pub struct Outbox([Queue; 3]);
+pub struct Outbox([Queue; 4]);
 
 /// Whole frames, in pieces of about a share each.
 #[derive(Default)]
@@ -45,9 +45,10 @@ impl Outbox {
         fits
     }
 
-    /// Appends all that is urgent, and a share of each other class.
+    /// Appends the pings, all that is urgent, and a share of each other class.
     pub fn take_write(&mut self, frames: &mut Vec<u8>) {
-        let [urgent, log, work] = &mut self.0;
+        let [pings, urgent, log, work] = &mut self.0;
+        while pings.take_share(frames) {}
         while urgent.take_share(frames) {}
         log.take_share(frames);
         work.take_share(frames);

@@ -237,6 +237,7 @@ fn rot(files: &MemoryFiles, random: &mut fastrand::Rng) {
 
 proptest! {
     #[test]
+    #[cfg_attr(not(feature = "slow"), ignore = "slow")]
     fn recovery_gives_a_prefix_of_what_was_written_and_only_rot_loses_saved_flushes(lives in lives()) {
         let mut node = Node::new();
         let mut written: Vec<Vec<u8>> = Vec::new();

@@ -170,11 +170,13 @@ async fn request_line_of_resolving(checkout: &str) -> String {
 }
 
 #[tokio::test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 async fn an_idle_connection_is_closed_though_no_other_call_is_made() {
     assert_eq!(request_line_of_resolving("k.1").await, "POST /charges/k.1/resolve HTTP/1.1");
 }
 
 #[tokio::test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 async fn an_id_of_dots_is_escaped_in_the_path_and_resolves_its_own_charge() {
     let log = tempfile::NamedTempFile::new().unwrap();
     let (_gateway, client) = serve(log.path());

@@ -199,6 +199,7 @@ fn a_forgotten_hold_lapses_and_cannot_be_renewed() {
 /// If `stock` forgot the run's step, it would ignore the restored run for ever. It asks for a low watermark only now
 /// and then, so the story is told at many moments.
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_shard_that_is_captured_last_does_not_forget_a_run_that_has_ended_meanwhile() {
     let mut receipts = vec![];
     for wait in (0..40).map(|step| 4 * SECOND + step * 100 * MILLISECOND) {
@@ -229,6 +230,7 @@ fn a_shard_that_is_captured_last_does_not_forget_a_run_that_has_ended_meanwhile(
 
 /// The shards are captured in a random order, so the story is told many times.
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn work_that_still_waits_for_its_flush_is_captured_whole() {
     for wait in 0..12 {
         let mut old =
@@ -246,6 +248,7 @@ fn work_that_still_waits_for_its_flush_is_captured_whole() {
 
 /// The old cluster's run had a key that nobody now knows, so the outside could not tell a repeat from a new call.
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn an_idempotent_call_of_a_listed_id_is_not_made_again_under_a_new_key() {
     let (mut old, run) = (start(), Role(DELIVER, "parcel"));
     let backup = old.back_up(|_| ()).unwrap();

@@ -42,11 +42,13 @@ fn is_split_while_the_load_lasts(key_of: fn(&str) -> &str) {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_split_gains_on_the_writers_of_all_keys() {
     is_split_while_the_load_lasts(|id| id);
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_split_gains_on_the_writers_of_one_key_whether_that_moves_or_stays() {
     fn key_of<const SHARD: usize>(_: &str) -> &str {
         ["a", "b", "c", "d", "e", "f"].into_iter().find(|key| grown_shard_number(key, 1, 2) == SHARD).unwrap()

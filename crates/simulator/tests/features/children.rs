@@ -102,6 +102,7 @@ fn the_last_of_a_long_line_of_successors_has_as_much_room_as_the_first() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_family_that_multiplies_without_end_fills_only_so_much_and_can_be_cancelled() {
     let mut cluster = crowded_by(&[30; 50]);
     cluster.run_for(60 * SECOND);

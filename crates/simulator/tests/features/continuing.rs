@@ -92,6 +92,7 @@ fn assert_every_deposit_is_taken(count: u32, micros_apart: std::ops::RangeInclus
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn signals_that_come_in_a_rush_are_all_taken_while_their_run_hands_on() {
     assert_every_deposit_is_taken(1_000, 0..=4_000);
 }
@@ -173,6 +174,7 @@ fn a_run_cannot_continue_as_another_workflow() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_successor_inherits_an_inbox_of_twelve_mebibytes() {
     let mut cluster = begin(|flow, life| async move {
         if life == 0 {

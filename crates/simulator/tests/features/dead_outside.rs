@@ -205,6 +205,7 @@ fn neither_a_retry_nor_a_late_copy_makes_the_call_of_a_killed_run_again() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn chains_that_were_lost_are_soon_sent_again_though_thousands_of_others_wait_for_a_dead_outside() {
     let mut cluster = start(DeadMailer::default());
     let ids: Vec<_> = (0..200).map(|number| format!("instalment {number}")).collect();

@@ -52,6 +52,7 @@ fn a_follower_that_missed_more_waiting_workflows_than_fit_a_message_gets_them_al
 
 /// Each of these would take hours if its cost grew with the square of its items, or with their count before any limit.
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_step_with_very_many_items_ends_at_once() {
     static SEATS: Pool = Pool::nested("seats");
     static SEAT_ALL: Workflow<u32, bool> = Workflow::new("home", "seat-all");

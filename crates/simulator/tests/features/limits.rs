@@ -189,6 +189,7 @@ fn a_loop_that_ignores_every_failure_is_stopped_all_the_same() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn so_is_a_loop_over_any_wait_that_is_over_at_once() {
     let mut cluster = start();
     let waits = ["signal", "sleep", "step", "empty chain", "child", "spawn", "compensate"];
@@ -239,6 +240,7 @@ fn a_wide_fan_out_is_stopped_part_of_the_way() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_step_that_was_under_way_at_the_breach_still_gets_its_undo() {
     fails_alone("holds at once", "10000 chains, children and undos");
 }

@@ -266,6 +266,7 @@ fn resume_subscription(is_transfer: bool, listed: &[u32], has_identities: bool) 
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn doubt_ends_once_a_run_has_met_its_listed_calls() {
     for is_transfer in [false, true] {
         assert_eq!(resume_subscription(is_transfer, &[2, 3], false), (vec![1, 2, 3, 4, 5, 6], Ok(())));
@@ -273,6 +274,7 @@ fn doubt_ends_once_a_run_has_met_its_listed_calls() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_whole_log_with_identities_holds_up_no_later_call() {
     for is_transfer in [false, true] {
         assert_eq!(resume_subscription(is_transfer, &[1, 2, 3], true), (vec![1, 2, 3, 4, 5, 6], Ok(())));
@@ -280,6 +282,7 @@ fn a_whole_log_with_identities_holds_up_no_later_call() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_line_too_many_without_an_identity_costs_one_call_and_repeats_none() {
     for is_transfer in [false, true] {
         assert_eq!(resume_subscription(is_transfer, &[1, 2, 3], false).0, [1, 2, 3, 5, 6]);

@@ -273,6 +273,7 @@ fn lose_and_restore(seed: u64) -> [usize; 2] {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn restored_payers_pay_nothing_twice_report_truly_and_go_on_paying() {
     let seeds = 0..if cfg!(feature = "slow") { 200 } else { 5 };
     let [met, in_doubt] = seeds.map(lose_and_restore).fold([0, 0], |sum, one| [sum[0] + one[0], sum[1] + one[1]]);

@@ -215,6 +215,7 @@ impl Workload for Sagas {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_saga_that_fails_has_refunded_every_debit_or_says_so() {
     sweep::<Sagas>(0..25);
 }

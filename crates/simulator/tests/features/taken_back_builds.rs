@@ -76,6 +76,7 @@ fn build<T: Order>() -> Application {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn no_discount_is_dropped_whenever_the_build_before_leads_for_a_while() {
     for seconds in (0..18).step_by(2) {
         let (mut cluster, ada) = (stage::start(build::<New>(), Settings::default()), Role(New::ACCOUNT, "ada"));

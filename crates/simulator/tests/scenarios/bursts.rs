@@ -9,6 +9,7 @@ use tidewater_simulator::{
 use crate::stage::*;
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_burst_is_run_an_entry_at_a_time_and_none_of_it_is_dropped() {
     let mut stage = Stage::new();
     let leader = stage.leader_of(ALPHA);
@@ -27,6 +28,7 @@ fn a_burst_is_run_an_entry_at_a_time_and_none_of_it_is_dropped() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn reads_that_wait_for_a_stalled_shard_are_not_kept_once_their_clients_have_been_turned_away() {
     let mut stage = Stage::new();
     stage.stall_disks(ALPHA);
@@ -50,6 +52,7 @@ fn reads_that_wait_for_a_stalled_shard_are_not_kept_once_their_clients_have_been
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn more_than_a_home_may_have_under_way_come_while_a_leader_is_paused_and_none_is_refused() {
     let mut stage = Stage::new();
     let leader = stage.leader_of(ALPHA);

@@ -15,6 +15,7 @@ fn restart_empty(stage: &mut Stage, node: NodeId) {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn blank_machines_in_the_founders_places_do_not_found_a_second_cluster() {
     let mut stage = Stage::quick_to_replace();
     let mut founders = vec![];
@@ -37,6 +38,7 @@ fn blank_machines_in_the_founders_places_do_not_found_a_second_cluster() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn old_members_hear_from_the_newcomer_though_a_power_loss_made_everyone_else_forget_the_move() {
     [2, 4, 60].into_iter().for_each(old_members_wait_for_a_witness_that_is_late_by);
 }
@@ -138,6 +140,7 @@ fn decommissioned_nodes_are_not_waited_for_and_never_hold_the_coordinator_again(
 
 /// Were B left out, only A and the newcomer would know of the move: one bad disk and one dead machine would hide it.
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_voter_of_the_coordinator_leaves_only_once_all_who_stay_know_of_the_move_or_else_the_dead_one_goes() {
     for comes_back in [true, false] {
         let mut stage = Stage::new();
@@ -160,6 +163,7 @@ fn a_voter_of_the_coordinator_leaves_only_once_all_who_stay_know_of_the_move_or_
 
 /// The one that is missing may be all that is left of a cluster that is not new.
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_new_cluster_is_founded_only_once_all_of_its_nodes_are_up() {
     let mut stage = Stage::new();
     let (nodes, late) = (stage.nodes(), stage.followers(ALPHA)[0]);

@@ -100,21 +100,25 @@ fn it_stops_at_every_boot(settings: Settings, steps: usize) {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_replica_with_commits_beyond_the_end_of_its_leaders_log_stops_and_keeps_them() {
     it_stops_at_every_boot(never_replacing(), 0);
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn so_does_one_whose_leader_has_other_entries_in_their_place() {
     it_stops_at_every_boot(never_replacing(), 30);
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn so_does_one_that_is_offered_a_snapshot_without_them() {
     it_stops_at_every_boot(Settings { retained_log_bytes: 0, ..never_replacing() }, 300);
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn an_override_gives_the_work_up_only_once_the_replica_that_holds_it_is_down() {
     let (mut stage, witness) = bring_back_the_only_good_disk(never_replacing(), 30);
     boot_twice(&mut stage, witness);
@@ -132,6 +136,7 @@ fn an_override_gives_the_work_up_only_once_the_replica_that_holds_it_is_down() {
 
 /// The leader then sends it no entries, only word that it may drop its data.
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn so_does_one_that_was_replaced_while_it_was_away() {
     for steps in [0, 30] {
         let (mut stage, witness) = bring_back_the_only_good_disk(Settings::default(), steps);

@@ -100,6 +100,7 @@ fn a_backlog_of_calls_is_not_all_left_in_doubt_by_a_failover() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_crash_just_after_a_stall_closes_little_of_the_backlog_whenever_it_comes() {
     for delay in [5, 10, 20, 40] {
         let mut stage = Stage::new();

@@ -290,6 +290,7 @@ fn a_recovery_election_waits_for_a_fourth_voter_whose_promotion_is_only_in_a_log
 
 /// Word of its removal may still be on its way, and it would obey that as a voter: an empty disk that nobody spoilt.
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_replica_that_is_taken_back_before_it_has_retired_is_no_voter_until_it_holds_its_invitation() {
     fn is_notice(message: &Message) -> bool {
         matches!(message, Message::ForReplica { message: ReplicaMessage::Retire(..), .. })

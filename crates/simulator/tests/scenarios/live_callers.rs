@@ -65,6 +65,7 @@ fn the_old_leaders_word_does_not_wait_behind_its_successors_backlog() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn the_last_word_of_a_leader_that_stops_is_kept_though_its_successors_entry_is_full() {
     let mut stage = Stage::new();
     let (_, leaver) = stage.save_an_intent_that_must_wait();
@@ -101,6 +102,7 @@ fn a_leader_whose_own_disk_has_stalled_hands_over_and_speaks_for_its_calls() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_leader_that_outlives_both_its_followers_closes_no_call_however_often_it_leads_again() {
     let mut stage = Stage::new();
     let (leader, followers) = (stage.leader_of(ALPHA), stage.followers(ALPHA));

@@ -25,6 +25,7 @@ fn idle_cluster(shards: usize) -> Cluster {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_quiet_shard_sends_a_heartbeat_a_second_at_most() {
     let [few, many] = [12, 400].map(|shards| {
         let mut cluster = idle_cluster(shards);

@@ -26,6 +26,7 @@ fn begin_afresh(stage: &mut Stage, nodes: &[NodeId]) {
 /// The first life saves twenty rows, and the second three. Then one replica gets its disk from the first, and it alone
 /// restarts, or all three do. Either life may have drawn the higher term, so the story is told at several times.
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_disk_from_an_earlier_life_replaces_nothing_and_is_not_replaced() {
     for (seconds, all_restart) in (0..4).flat_map(|seconds| [(seconds, false), (seconds, true)]) {
         let mut stage = Stage::on_three_machines();

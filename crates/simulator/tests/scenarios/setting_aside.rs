@@ -119,6 +119,7 @@ fn a_shard_with_two_damaged_logs_waits_through_any_restart_until_it_is_overridde
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_shard_waits_if_two_replicas_have_lost_the_rows_that_their_logs_follow() {
     let lose = |stage: &mut Stage, node| stage.lose_tables(node, ALPHA);
     assert_eq!(rows(&mut harm_the_disks_that_hold_the_rows(1, 600, lose)), Some(3));

@@ -70,6 +70,7 @@ fn no_shard_answers_without_its_rows_whichever_disks_are_taken() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_stray_init_makes_no_shard_answer_without_its_rows_while_one_disk_is_left() {
     seeds().for_each(|seed| slip(seed, &[0.3, 0.5, 0.8], true));
 }

@@ -106,6 +106,7 @@ fn a_cluster_that_has_grown_does_with_lasting_faults_too() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_shard_that_is_always_on_the_move_keeps_every_promise() {
     let Some(coverage) = sweep::<Moving<Generated>>(0..20) else { return };
     assert!(coverage.count("fault with two voters on one machine") > 0);

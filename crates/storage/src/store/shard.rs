@@ -213,6 +213,7 @@ mod tests {
     }
 
     #[test]
+    #[cfg_attr(not(feature = "slow"), ignore = "slow")]
     fn merges_that_overlap_may_end_in_any_order() {
         for order in [[0, 0, 0], [2, 1, 0], [1, 0, 0]] {
             let folder = tempfile::tempdir().unwrap();
@@ -250,6 +251,7 @@ mod tests {
     }
 
     #[test]
+    #[cfg_attr(not(feature = "slow"), ignore = "slow")]
     fn a_merged_run_that_compressed_well_is_not_merged_again_with_the_next_checkpoints() {
         let folder = tempfile::tempdir().unwrap();
         let mut store = ShardStore::create(folder.path(), ShardId(1), Arc::new(TableMemory::new(0))).unwrap();
@@ -272,6 +274,7 @@ mod tests {
     }
 
     #[test]
+    #[cfg_attr(not(feature = "slow"), ignore = "slow")]
     fn overwritten_rows_give_their_space_back_before_their_tier_is_full_and_new_rows_cause_no_merge() {
         let folder = tempfile::tempdir().unwrap();
         let mut store = ShardStore::create(folder.path(), ShardId(1), Arc::new(TableMemory::new(0))).unwrap();

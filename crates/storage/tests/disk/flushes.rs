@@ -25,6 +25,7 @@ fn numbers(host: &Host) -> Vec<u64> {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn overlapping_flushes_of_all_sizes_come_back_in_order() {
     let folder = tempdir().unwrap();
     let sizes = (0..200).map(|index| 20 + index * 997).chain([64 * MEBIBYTE, 0, 20]);
@@ -99,6 +100,7 @@ fn in_every_way(test: impl Fn(&dyn Fn(Duration) -> Host) + Sync) {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn flushes_that_overlap_across_recycled_segments_are_all_found_again() {
     let noise = incompressible(300_000);
     let content =
@@ -119,6 +121,7 @@ fn flushes_that_overlap_across_recycled_segments_are_all_found_again() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_delay_holds_back_both_the_end_of_a_flush_and_its_bytes() {
     let delay = Duration::from_millis(400);
     in_every_way(|open| {
@@ -176,6 +179,7 @@ fn even_on_tmpfs_a_flush_is_written_without_the_hosts_thread() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_trimmed_log_stays_small_and_its_reused_files_bring_nothing_back() {
     let folder = tempdir().unwrap();
     let mut host = Host::start(folder.path());

@@ -139,6 +139,7 @@ fn a_folder_that_was_being_taken_for_lost_at_a_crash_is_not_taken_for_new() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn an_identity_that_has_lost_any_one_byte_is_mended_and_costs_nothing() {
     let folder = used_folder();
     let path = folder.path().join("identity");
@@ -204,6 +205,7 @@ fn the_newest_file_of_a_log_is_missed_once_if_it_is_removed_or_emptied() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_shard_that_cannot_be_trusted_starts_empty_and_the_others_and_the_log_are_kept() {
     let damages: [fn(&Path); 4] = [
         |shard| flip_byte(&shard.join("manifest"), 2),

@@ -114,6 +114,7 @@ fn a_restart_forgets_an_unfinished_install() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_run_too_large_for_one_table_reads_as_one() {
     let folder = tempdir().unwrap();
     let mut host = Host::start(folder.path());
@@ -128,6 +129,7 @@ fn a_run_too_large_for_one_table_reads_as_one() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn through_merges_and_restarts_the_store_agrees_with_a_map() {
     let folder = tempdir().unwrap();
     let mut random = fastrand::Rng::with_seed(1);
@@ -334,6 +336,7 @@ fn what_is_set_aside_is_never_read_until_it_is_put_back_with_its_log() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_shard_whose_folder_is_lost_is_damaged_once_and_can_then_be_saved_again() {
     let folder = tempdir().unwrap();
     let mut host = Host::start(folder.path());

@@ -121,6 +121,7 @@ impl<const UPGRADES: bool> Workload for Notary<UPGRADES> {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn workflows_that_are_nested_at_random_tell_the_truth() {
     sweep::<Notary<false>>(0..10);
 }

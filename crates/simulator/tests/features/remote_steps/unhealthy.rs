@@ -31,6 +31,7 @@ fn a_handler_that_fails_to_read_outside_is_tried_again_ever_more_slowly_and_says
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_step_that_kills_its_worker_or_hangs_pauses_its_own_run_and_none_of_its_neighbours() {
     for (ms, symptom) in [(KILLS, "killing"), (HANGS, "time limit")] {
         let mut shop = Shop::with_workers(2);

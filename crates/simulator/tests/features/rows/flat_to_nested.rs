@@ -134,6 +134,7 @@ fn the_name_that_an_old_split_left_of_a_row_is_no_row() {
 
 /// Many names begin with others, and many keys use the old rows' names, so that a row's old and new places are pages apart.
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_scan_meets_each_row_once_while_old_rows_are_replaced_and_their_shard_splits() {
     for seed in 0..6 {
         let mut dice = Dice::new(seed);

@@ -258,6 +258,7 @@ mod tests {
     }
 
     #[test]
+    #[cfg_attr(not(feature = "slow"), ignore = "slow")]
     fn layers_give_back_exactly_the_last_rows_whatever_was_cut_short_or_lost_before() {
         for seed in 0..10 {
             let (mut dice, files) = (Dice::new(seed), &Files::default());

@@ -50,6 +50,7 @@ fn a_card_that_was_charged_for_a_failed_checkout() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_record_that_is_lost_repeated_or_altered_in_any_service() {
     for role in Role::services() {
         let mut doctor = Doctor::new();

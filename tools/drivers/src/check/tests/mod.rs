@@ -20,6 +20,7 @@ fn an_honest_record_passes_though_it_has_every_kind_of_refusal() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_record_is_judged_the_same_from_its_file() {
     let file = tempfile::NamedTempFile::new().unwrap();
     Doctor::new().record.write(file.path()).unwrap();

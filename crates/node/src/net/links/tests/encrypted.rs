@@ -170,6 +170,7 @@ fn hundreds_of_links_open_at_the_first_dial_and_hundreds_of_refusals_are_all_los
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_burst_of_dials_is_not_held_up_past_the_time_for_a_handshake() {
     let (ends, real_time) = dial_all_at_once::<21>();
     assert!(real_time < Duration::from_micros(link::TIMEOUT), "it took {real_time:?}, besides the waits for a core");

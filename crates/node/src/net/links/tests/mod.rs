@@ -127,6 +127,7 @@ fn a_frame_that_may_wait_leaves_with_the_next_write_or_else_at_its_deadline() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_frame_far_larger_than_the_socket_buffers_arrives_whole_and_in_its_place() {
     let mut ends = linked_pair();
     let large: Bytes = (0..20_000_000_u32).map(|index| (index % 251) as u8).collect();
@@ -170,6 +171,7 @@ fn on_a_full_link_a_ping_passes_everything_and_a_chain_passes_a_followers_backlo
 /// It takes the two seconds for which the kernel bears with a peer that reads nothing.
 #[cfg(target_os = "linux")]
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_node_that_has_stopped_reading_can_still_speak_once_its_peer_has_given_up_the_full_link_and_dialled_again() {
     let [mut ann, mut stuck_bob] = linked_pair();
     (0..30).for_each(|_| ann.say(BOB, vec![0; 1 << 20]));
@@ -213,6 +215,7 @@ fn a_refused_dial_is_a_loss() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_silent_peer_is_dialled_anew_but_not_reported_lost() {
     let ([mut ann, mut bob], began) = (pair_with(key("ours", 1)), Instant::now());
     ann.say(BOB, "stale");
@@ -286,6 +289,7 @@ fn pester(end: &mut End, mut reply: impl FnMut(&[u8]) -> Vec<u8>) {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_stranger_gets_nowhere_with_noise_another_version_or_the_nodes_own_words() {
     let [mut ann, _] = pair_with(key("ours", 1));
     pester(&mut ann, |_| b"GET / HTTP/1.1\r\n".repeat(10));

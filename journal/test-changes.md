@@ -1303,7 +1303,7 @@ Someone who made none of them read the changes to tests up to `e87e6f17`. Three 
 
 | change | verdict |
 |---|---|
-| The conformance suite's `no_node_is_harmed` (`4f0e7a39`, not recorded) | **Eased, and still so.** It demanded the same leaders after each case, and now only that every node answers and has not rebooted. So it misses a node that stalls and loses its leaders. The old form could fail on a planned handover, and no counter tells the two apart. Run once by hand, the old form passed all 21 cases. |
+| The conformance suite's `no_node_is_harmed` (`4f0e7a39`, not recorded) | **Eased, and since put back beside the new check.** It demanded the same leaders after each case, and then only that every node answers and has not rebooted. So it missed a node that stalls and loses its leaders. The old form could fail on a planned handover, and no counter tells the two apart. Run once by hand, the old form passed all 21 cases. |
 | The independent check's `five`, from 1,000 a second to 500 | **Eased, and put back.** It passed at 1,000, on ten shared cores. |
 | `…healed_from_two_deaths…`, with seven machines and no mark | **Eased,** in that the bug which remains for a coordinator of three lost its expected failure. `a_coordinator_of_three_restarts…` is the old story, and is marked. |
 | Six scenarios and a story that ask for a coordinator of three | As strict. But they no longer test the default. |

@@ -11,7 +11,12 @@ from harness.waiting import eventually
 
 @pytest.fixture(autouse=True)
 def no_node_is_harmed(app):
+    def leaders():
+        return {it["name"]: (it["leader"], it["incarnation"]) for it in app.cluster.shards()}
+
+    before = leaders()
     yield
+    assert leaders() == before
     assert [it and it["reboots"] for it in app.cluster.ask("/v1/counters")["nodes"].values()] == [0, 0, 0]
 
 

@@ -19,6 +19,8 @@ const PINNED_FLUSHES: u64 = 4_096;
 /// on.
 const PINNED_BY_ENTRIES: u64 = 8 * PINNED_FLUSHES;
 const PINNED_PART_OF_MEMORY: usize = 16;
+/// A replica that needs only its term keeps 64 MiB of the WAL at most. On a slow disk, few flushes hold that much.
+const MEMORY_FOR_AN_IDLE_PIN: usize = PINNED_PART_OF_MEMORY * (64 << 20);
 
 pub enum AfterFlush {
     /// The entry at this index, which fits a batch.
@@ -226,7 +228,8 @@ impl Consensus {
         let Some((flush, last)) = self.wal_index.oldest_needed(saved, flushes.ended_below()) else { return u64::MAX };
         let limit = if last <= saved { PINNED_FLUSHES } else { PINNED_BY_ENTRIES };
         self.wal_index.note_pinned(flush, flushes.appended_bytes());
-        let limit = if last <= saved && self.pins_too_much(memory, flushes) { 0 } else { limit };
+        let is_cheap_to_free = last <= saved && self.pins_too_much(memory.min(MEMORY_FOR_AN_IDLE_PIN), flushes);
+        let limit = if is_cheap_to_free { 0 } else { limit };
         if flush + limit < flushes.next_number() && self.is_flushed() && !self.wal_index.is_copying() {
             let record = self.record_after(saved.max(self.log().base().index));
             self.wal_index.note_copy(flushes.append(&record, false), &record);

@@ -106,6 +106,9 @@ impl Host {
         injected_faults::watch_if_asked(&shape.layout.node(config.id).name)?;
         let file_limit = check_file_limit(socket::make_room_for_files()?, config.id, &shape.layout)?;
         let cores = Cores::of(config.id, &shape, config.threads);
+        if cores.has_spare {
+            tidewater_storage::confine_background_threads();
+        }
         let memory = memory::share(cores::nodes_on_host_of(config.id, &shape));
         let files = Files::new(file_limit, config.application.catalog());
         let handle = Handle::new(config.id, shape.clone(), cores.shard_threads, memory);

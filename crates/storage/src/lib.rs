@@ -10,6 +10,7 @@
 //!
 //! The [`log`] module has no thread or clock, so a simulator can run it over [`log::MemoryFiles`].
 
+mod background;
 mod disk;
 mod error;
 mod flush;
@@ -23,6 +24,7 @@ mod space;
 mod store;
 mod system;
 
+pub use background::{confine_background_threads, move_to_background_cores};
 pub use disk::{Disk, DiskConfig};
 pub use error::{DiskError, OpenError};
 pub use folder::{belongs_to, has_data, take_for_lost_if_empty};

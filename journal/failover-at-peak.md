@@ -39,3 +39,9 @@ After a zone's loss at 30,000 a second, that cost 18,400 refusals.
 - A killed process gives up its memory before its sockets, and nobody can tell meanwhile.
 - A copyset of three puts a dead machine's whole load on two others, however large the cluster is.
 - On one host each node sizes its threads for an equal share of the cores, even if it is the leader zone's only node.
+
+## Two corrections from the long simulations
+
+Evening leaders out while a machine is away also moved two on dedicated nodes, where the lost shards had already scattered. A wider tolerance still moved one, so only shared nodes are evened out.
+
+On a link of 20 KB a second, acknowledgements alone filled the urgent class, and an overloaded node was taken for slow because its pongs queued behind them. Batching them hid that until the timing moved again. Pings now have a class of their own.

@@ -110,3 +110,8 @@ The same run of the stories ended a node of 2 GiB with requests whose bodies nev
 counts as 12 KiB where it was 8. We did not find which change made requests dearer. The ingress's unit tests serve no routes, and still count 8.
 
 The property test of recovery then found that one damaged flush was reported at two starts in a row, if the block size had grown. Recovery kept the rest of the block, with later frames' stamps in it. It now keeps only zeros.
+
+## An idle replica on a slow disk
+
+With syncs of 500 ms, a node's WAL reached 500 MB in 80 s, where its peers' had 73 to 105. We suspected the smaller checkpoints, the merges and the recycler, and all were wrong. Its oldest segment was as old as
+the coordinator's last entry. An idle replica rewrote its record only after 4,096 flushes, which on that disk is two minutes. With a limit of 64 MiB as well, the same run left 57 MB.

@@ -18,3 +18,13 @@ Shards fill their tiers at about the same time, so merges could together double 
 | **Every home, once most of some shard's replicas are short** | That shard would be the next to stop, and any workflow may need it. |
 
 Pings reach only the nodes that share a shard, so the news travels in the frame for counters, which any node may send to any other. No message was added.
+
+## Expiry under a steady load
+
+The greeter ran for 112 minutes at 100 starts a second, with random ids and a retention of one hour, on `cf01327a`, which had no histories. Every start succeeded. The host was crowded, so the client fell behind from minute 30 and caught up by 55.
+
+| minute | 20 | 60 | 80 | 105 | 110 |
+|---|--:|--:|--:|--:|--:|
+| one node's store, MiB | 5.7 | 16.8 | 23.9 | 34.0 | 21.3 |
+
+Its WAL stayed at 20 MiB. So space comes back, but only after the store has grown to twice what a retention holds. That is one cycle, which does not yet show that the peaks are level.

@@ -127,6 +127,8 @@ So runs probably piled up until each merge was hurried, at 40 in a tier, and eve
 
 Two other suspects remain. More frequent checkpoints bring the second tier's merges forward, to about the seventh minute. And compression was on for part of the run, since a main thread that is always late looks like a disk that queues.
 
+[Merges and the tail](merges-and-the-tail.md) has the later runs, in which the second tier's merges were the cause.
+
 ## Wrong guesses
 
 - We made merges rest without having seen them lift the tail, and sized the rests without their syncs.

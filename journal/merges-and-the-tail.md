@@ -6,7 +6,7 @@ We suspected piled-up sorted runs, the histories' rows, and compression of the W
 ## How it was measured
 
 `tools/scripts/measure-host` ran on 32-core virtual machines, and every answer was right. A trial build switched between variants every 400 ms. A variant's figures are the medians of its windows' p50 and p99, in milliseconds,
-so they are kinder than a whole run's p99. [The trial's patch](merges-and-the-tail.patch) applies to `ed904796`, and has the switches and scripts. Each table's column or row of minutes is one run.
+so they are kinder than a whole run's p99. [The trial's patch](merges-and-the-tail.patch) applies to `ed904796`, and has the switches and scripts.
 
 ## What grows with time
 
@@ -56,11 +56,27 @@ For *heavy* merging, a tier merged at three runs, which took 63 to 70% of a core
 
 The row with merges on three cores also had the store in `SCHED_IDLE`. Yielding later or never added nothing to the chosen row.
 
-We chose the option that restricts no thread that a checkout waits for. A third of the cores is twice what background threads use in an overload, or more.
+We chose the option that restricts no thread that a checkout waits for. In their busiest minute, background threads used 5.4 of their nine cores.
 
 - **Dividing all threads** gains more. But every cluster on a host would then poll on the same cores, and HTTP could never use them. It suits a node that is told that it has its machine to itself.
 - **`SCHED_IDLE`** leaves a thread a 300th of a core beside a busy neighbour. Checkpoints would stall, and so would the exit of a killed process.
 - **One core for merges** is less than a store with three tiers needs.
+
+## Ten minutes with it
+
+One run of `bb98dd6d`, with no switches, and no memory touched beforehand. These are whole minutes' percentiles. None was refused, and no minute lost 2 s to the host.
+
+| minute | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| p50 | 12.0 | 12.2 | 12.3 | 12.5 | 12.5 | 13.0 | 12.7 | 12.7 | 12.3 | 12.6 |
+| p99 | 17.2 | 17.8 | 16.8 | 18.4 | 18.1 | 21.1 | 18.3 | 20.0 | 17.6 | 18.1 |
+| memory, GB | 2.28 | 2.44 | 2.51 | 2.54 | 2.64 | 3.00 | 3.00 | 3.00 | 3.00 | 3.00 |
+| a replica's table files, mean | 7 | 10 | 14 | 15 | 18 | 21 | 19 | 20 | 22 | 24 |
+| a node's merges, % of a core | 23 | 25 | 26 | 38 | 29 | 108 | 50 | 67 | 41 | 39 |
+| its polling threads' waits for a core | 2 | 2 | 2 | 3 | 3 | 11 | 5 | 6 | 3 | 3 |
+
+**The goal of 15 ms is missed by 2 to 6.** Polling threads still wait beside large merges, so dividing all threads is the next step. Between the second minute and the seventh,
+searching the runs (`newest_entry` and `part_for`) grew from 1.1% to 1.7% of the shard threads' samples. About half of a merge's samples are in zstd.
 
 ## Compressing the WAL
 
@@ -68,6 +84,23 @@ Skipping it on a busy node does gain. In turns, in the ordinary run above, alway
 In the nine minutes, a disk passed for congested at under 1% of the flushes. So it stays, at 12 KB logged for each checkout.
 
 On twelve nodes the disk passed for congested at 25 to 44% of the flushes, although only the main thread was late.
+
+## Other comparisons
+
+Builds took turns under one generator, in runs of 4 to 6 s. Stolen seconds are in brackets.
+
+| | `cf01327a` | new |
+|---|---|---|
+| thousands answered a second of 150,000, before the change | 57.6; 54.1; 35.6 | 49.4; 32.1; 48.0 (4.1) |
+| with it | 49.7; 45.5 (1.7); 35.5 | 53.9; 38.9; 51.3 |
+| the default, before the change | 19.8 / 66 (26); 13.7 / 18.8 (3.6); 16.1 / 29 (15) | 15.5 / 37 (19); 12.3 / 18.4 (2.1); 14.3 / 25 (14) |
+| the same, with [six homes on their own threads](homes-apart.patch) | | 13.6 / 37 (15); 13.5 / 517 (23); 12.4 / 23 (6.4) |
+| 400 shards on twelve nodes | 497 / refused (39); 26 / 130 (5.6); 66 / 674 (18) | 44 / 594 (14); 213 / refused (30); 28 / 62 (0.2) |
+
+- **Overload shows no difference.** Each build has slow runs, and runs in which 4 to 11% get no answer: two of six before, and three of six now. We traced neither.
+- **Homes apart** again had lower medians for the time stolen, and again no quiet run, so they stay out.
+- **The comparison on twelve nodes is void.** In quiet runs of the new build alone, the medians were 33 and 40. With checkpoints at 40,000 rows they were 97 and 28, and with the WAL always compressed 40 and 27.
+  That layout is saturated, and its runs differ more than these switches do.
 
 ## Wrong guesses
 

@@ -61,6 +61,9 @@ On `d4b8f0f6`, which also keeps each run's history:
 The two builds never ran on one machine, so we cannot say how much of that is the machine. But the HTTP thread took 106 and 109 µs a checkout on the two, while the thread that applies followers' entries went from 31 to 35 µs to 45 to 49.
 So we suspect the added rows of histories and labels. We have not bisected it.
 
+Later the two sides ran in turns on one quiet machine, four times each. `cf01327a` gave 26.5 / 61; 25.0 / 49; 21.3 / 30; 22.4 / 32. `3f452633` gave 26.3 / 40; 25.5 / 66; 24.6 / 97; 26.9 / 39, with 4% less CPU.
+So the collapse did not show again. The median is about 2 ms higher, which is within the spread.
+
 ## What was not kept
 
 | | |

@@ -1317,3 +1317,8 @@ Someone who made none of them read the changes to tests up to `e87e6f17`. Three 
 | `no_new_call_is_wanted…` lets one more refusal pass (`ff68ec11`, not recorded) | It follows a deliberate change of the rule. |
 | The models of a move among five (`4cb88d51`) | Not judged. They are new, and were narrowed so that they end. |
 | All the others above | As strict, or stricter. |
+
+## A late handback
+
+`a_machine_that_is_back_leads_nothing_until_it_has_caught_up…` used to pass, and is now expected to fail in its last assertion: see [the bug](bugs/late-handback.md). Its steps and limits are unchanged, and a failure of its first assertion still fails it.
+The fault was marked and not mended, and nobody else has judged that.

@@ -9,6 +9,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 |---|---|
 | Hang | [A `HashSet` in a flattened enum's variant pauses a replay in a Rust worker](set-in-flattened-variant.md) |
 | Slowness | [A shard goes back late to a machine that has returned](late-handback.md) |
+| Slowness | [Large takes from a pool move a leader on a starved host](large-takes-move-a-leader.md) |
 | Hang | [One dead gateway of several holds up the checkouts that go to the others](one-gateway-of-several.md) |
 | Hang | [A task that a route has spawned can block its node's ingress for good, and nothing notices](routes-task-keeps-ingress.md) |
 | Hang | [A new shard that has never served halts if two of its founders' logs are damaged first](unfounded-shard-halts.md) |

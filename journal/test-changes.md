@@ -1318,6 +1318,18 @@ Someone who made none of them read the changes to tests up to `e87e6f17`. Three 
 | The models of a move among five (`4cb88d51`) | Not judged. They are new, and were narrowed so that they end. |
 | All the others above | As strict, or stricter. |
 
+## A reader's verdicts on the changes since `e87e6f17`
+
+Someone who made none of them read the changes to tests up to `e897bacf`. Two were eased. They are the next two entries.
+
+| change | verdict |
+|---|---|
+| A late handback | **Eased.** A change to the product broke a passing test, which was then marked. The mark is narrow: it expects only the last assertion to fail, and itself fails once that passes. |
+| Large takes from a pool | **Eased, by more than the bug.** The story went from failing once in twelve runs to six times, and was marked. A mark `by_chance` excuses every failure, whatever its message, and a failed set-up too. |
+| 84 tests moved to the slow tier (`72afe3b2`, not recorded) | As strict. Each got only the attribute. |
+| The story of a bucket (`ce5ef992`, not recorded) | As strict. The server's start is now outside the 30 s, and the assertions are the same. |
+| `no_node_is_harmed`, and the rate of `five` | Both are back as they were. |
+
 ## A late handback
 
 `a_machine_that_is_back_leads_nothing_until_it_has_caught_up…` used to pass, and is now expected to fail in its last assertion: see [the bug](bugs/late-handback.md). Its steps and limits are unchanged, and a failure of its first assertion still fails it.

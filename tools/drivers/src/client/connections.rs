@@ -12,7 +12,8 @@ use std::{
 use bytes::Bytes;
 use h2::{RecvStream, client::SendRequest};
 use http::{Request, Response};
-use tokio::{sync::Mutex, time::timeout};
+use parking_lot::Mutex;
+use tokio::{sync::watch, time::timeout};
 
 use super::{NoAnswer, address::Address};
 
@@ -30,6 +31,8 @@ pub struct Connections(Arc<Mutex<Pool>>);
 struct Pool {
     open: Vec<Connection>,
     last_refused: Option<Instant>,
+    /// Closes when the latest dial has ended.
+    dial: Option<watch::Receiver<()>>,
 }
 
 #[derive(Clone)]
@@ -58,25 +61,52 @@ impl Connections {
         Ok((response.await?, streams))
     }
 
+    /// All who wait for a dial are woken together. A fair async lock would let one through for each pass of the thread's
+    /// run queue, and under load more than one arrives in that time, so its line would never end.
     async fn with_room(&self, address: &Address) -> Result<Connection, NoAnswer> {
-        let mut pool = self.0.clone().lock_owned().await;
-        let Pool { open, last_refused } = &mut *pool;
-        open.retain(|connection| !connection.closed.load(Ordering::Relaxed));
-        if let Some(connection) = open.iter().find(|connection| Arc::strong_count(&connection.streams) <= STREAMS) {
-            return Ok(connection.clone());
-        } else if open.len() == CONNECTIONS {
-            return Err(NoAnswer::TooManyWaiting);
-        } else if last_refused.is_some_and(|last| last.elapsed() < REDIAL_AFTER) {
-            return Err(io::Error::from(ErrorKind::ConnectionRefused).into());
-        }
+        let dial = loop {
+            let mut others_dial = {
+                let mut pool = self.0.lock();
+                if let Some(connection) = pool.with_room()? {
+                    return Ok(connection);
+                }
+                match pool.dial.as_ref().filter(|dial| dial.has_changed().is_ok()) {
+                    Some(dial) => dial.clone(),
+                    None => {
+                        let (dial, its_end) = watch::channel(());
+                        pool.dial = Some(its_end);
+                        break dial;
+                    }
+                }
+            };
+            others_dial.changed().await.ok();
+        };
         // The dial outlives its caller. In a long line each caller's time is nearly up, and none would ever finish one.
-        let address = address.clone();
-        let dial = tokio::spawn(async move {
+        let (pool, address) = (self.0.clone(), address.clone());
+        let dialling = tokio::spawn(async move {
+            let _until_it_ends = dial;
             let dialled = timeout(DIAL_TIME, Connection::to(&address)).await.unwrap_or(Err(NoAnswer::TimedOut));
+            let mut pool = pool.lock();
             pool.last_refused = dialled.as_ref().is_err_and(NoAnswer::was_turned_away).then(Instant::now);
             dialled.inspect(|connection| pool.open.push(connection.clone()))
         });
-        dial.await.unwrap_or(Err(NoAnswer::TimedOut))
+        dialling.await.unwrap_or(Err(NoAnswer::TimedOut))
+    }
+}
+
+impl Pool {
+    /// `None` if another connection should be dialled.
+    fn with_room(&mut self) -> Result<Option<Connection>, NoAnswer> {
+        self.open.retain(|connection| !connection.closed.load(Ordering::Relaxed));
+        if let Some(connection) = self.open.iter().find(|it| Arc::strong_count(&it.streams) <= STREAMS) {
+            Ok(Some(connection.clone()))
+        } else if self.open.len() == CONNECTIONS {
+            Err(NoAnswer::TooManyWaiting)
+        } else if self.last_refused.is_some_and(|last| last.elapsed() < REDIAL_AFTER) {
+            Err(io::Error::from(ErrorKind::ConnectionRefused).into())
+        } else {
+            Ok(None)
+        }
     }
 }
 
@@ -93,5 +123,42 @@ impl Connection {
             closed.store(true, Ordering::Relaxed);
         });
         Ok(connection)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{future::poll_fn, net::TcpListener, task::Poll};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn requests_that_waited_for_a_dial_go_on_together_over_one_connection() {
+        let ingress = TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = Address { authority: ingress.local_addr().unwrap().to_string().parse().unwrap(), https: None };
+        let connections = Arc::new(Connections::default());
+        let request = |_| {
+            let (connections, address) = (connections.clone(), address.clone());
+            tokio::spawn(async move { connections.with_room(&address).await.is_ok() })
+        };
+        let mut requests: Vec<_> = (0..STREAMS / 2).map(request).collect();
+
+        // This task runs once in each pass of the run queue.
+        let mut passes = 0;
+        let count_passes = poll_fn(move |context| {
+            passes += usize::from(requests.iter().any(|it| it.is_finished()));
+            if requests.iter().all(|it| it.is_finished()) {
+                return Poll::Ready((passes, std::mem::take(&mut requests)));
+            }
+            context.waker().wake_by_ref();
+            Poll::Pending
+        });
+        let (passes, requests) = tokio::spawn(count_passes).await.unwrap();
+
+        assert!(passes < 10, "they went on over {passes} passes");
+        for request in requests {
+            assert!(request.await.unwrap());
+        }
+        assert_eq!(connections.0.lock().open.len(), 1);
     }
 }

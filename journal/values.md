@@ -15,7 +15,7 @@ it, and two inputs can be compared by meaning, sets included.
 
 Each encoded and decoded the twelve values of one chained checkout: the order, two `Checkout`s, five `Trip`s, the charge,
 `Paid`, the booking and the ending. A time is the best of 300 batches, and the range is over three to five runs on a busy
-host. The last column is from twelve types of the kinds in `crates/protocol/src/value/tests`.
+host. The last column is from twelve types of the kinds in `sdks/rust/src/value/tests`.
 
 | encoding | bytes | µs | JSON gives it back, and this does not |
 |---|--:|--:|---|

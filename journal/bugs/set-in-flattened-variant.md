@@ -19,4 +19,4 @@ Sorting every list from that buffer would reorder a `Vec`. Sending the journal's
 
 ## Test
 
-`hash_set_in_a_flattened_variant_is_written_sorted`, in `crates/protocol/src/value/sorted_sets.rs`. Marked as expected to fail. It shows the order, and not the pause.
+`hash_set_in_a_flattened_variant_is_written_sorted`, in `sdks/rust/src/value/sorted_sets.rs`. Marked as expected to fail. It shows the order, and not the pause.

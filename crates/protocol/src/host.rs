@@ -4,13 +4,13 @@
 //! [`ShardThread`](crate::ShardThread) its inputs, then polls it and carries out the [`Output`]s. It keeps the order of
 //! both, except as their [`Class`](crate::Class) says.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use bytes::Bytes;
 
 use crate::{
-    ChangedRows, ConnectionId, Event, Failure, HandlerId, Layout, Message, Micros, NodeId, Request, Response, RunId,
-    ShardId, StepId, ThreadId, Unclear, WallTime, WorkerAction, WorkerEvent, health::Health, visit::Errand,
+    CallAnswer, ChangedRows, ConnectionId, Event, Layout, Message, Micros, NodeId, OutsideCall, Request, Response,
+    ShardId, ThreadId, WallTime, WorkerAction, WorkerEvent, health::Health,
 };
 
 #[derive(Debug)]
@@ -57,9 +57,6 @@ pub enum Input {
     /// Whether the cluster has too little disk space for new workflows.
     DisksAreShort(bool),
 }
-
-/// What came of one attempt of an outside call.
-pub type CallAnswer = Result<Result<Bytes, Unclear>, Failure>;
 
 pub enum Output {
     /// Best effort: the host may drop it.
@@ -110,43 +107,6 @@ pub enum Output {
     Apply(crate::Batch),
     /// Something large, to be freed away from the node's thread.
     Dispose(Box<dyn Send>),
-}
-
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct OutsideCall {
-    pub effect: HandlerId,
-    pub step: StepId,
-    pub kind: OutsideKind,
-    pub input: Bytes,
-    /// Of what the input means, if the effect is idempotent.
-    pub(crate) digest: u64,
-    /// The key under which a restore's list says that it was made before.
-    pub(crate) listed_key: Option<String>,
-    /// Its run is in doubt since a restore, so whatever was called before may have had another input.
-    pub(crate) is_restored: bool,
-    /// Whom to blame if it ends the process.
-    pub errand: Errand,
-    /// After so long, the host drops the call and answers that it is unclear.
-    pub time_limit: Duration,
-    /// What is left of its deadline. A host that cannot begin it so soon does not, and answers likewise.
-    pub begin_within: Option<Duration>,
-}
-
-impl OutsideCall {
-    /// The step alone would not do: after a restore, a run may take another course and make another call at that step.
-    pub(crate) fn idempotency_key(&self) -> String {
-        let StepId { run: RunId { home, incarnation, serial }, position } = self.step;
-        let own = || format!("{}-{incarnation}-{serial}-{position}-{:08x}{:016x}", home.0, self.effect.0, self.digest);
-        self.listed_key.clone().unwrap_or_else(own)
-    }
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum OutsideKind {
-    /// The effect itself.
-    Call,
-    /// Finds out what became of the effect, and closes it if it never arrived.
-    Resolve,
 }
 
 pub type Row = (Bytes, Bytes);

@@ -4,28 +4,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::{HandlerId, RunId, ShardId, WallTime};
 
-/// Ask the workflow's home first. Its answer names the run, by which the other shards know it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum TimelineOf {
-    Workflow {
-        workflow: HandlerId,
-        id: String,
-    },
-    /// In rising order.
-    Runs(Vec<RunId>),
-    /// For their home, in rising order. Answers `SentSteps`, which tell what the other shards should remember.
-    StepsOf(Vec<RunId>),
-    /// The starts of this home's latest timed runs, newest first, each named `SERVICE/NAME/ID`.
-    Latest {
-        most: u16,
-    },
-    /// Asks the home to time this workflow, which is about to start. Answers with no beats.
-    Coming {
-        workflow: HandlerId,
-        id: String,
-    },
-}
-
 /// One action, by the wall clock of the leader that ran it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Beat {

@@ -22,25 +22,6 @@ pub use terms::{ListedCall, Terms};
 
 use crate::{Depth, Incarnation, Micros, Row, ShardId};
 
-/// A request to one shard's leader. Each gets an `Answer`, which is a failure if the backup needs a new cut.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub enum BackupStep {
-    /// Answers with a ticket, which names this one unbroken hold. `backup` must be new for each try.
-    Hold { backup: u64 },
-    /// Send it only once every shard has answered `Hold`. Answers with a [`Capture`], when that is durable.
-    Capture { ticket: u64 },
-    /// Answers with the encoded [`Part`] that has this number. They must be asked for in order.
-    Read { ticket: u64, number: u64 },
-    /// Ends the hold, or frees the capture.
-    Release { ticket: u64 },
-}
-
-impl BackupStep {
-    /// Why a step fails once a later backup has taken the shard. Any other failure is worth another try, but two backups
-    /// that both tried again would undo each other for ever.
-    pub const SUPERSEDED: &str = "a later backup has taken this one's place";
-}
-
 /// What a restore must know of every shard before it reads any.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Capture {

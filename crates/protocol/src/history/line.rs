@@ -7,16 +7,11 @@ use smallvec::SmallVec;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::{Labels, StepOutcome};
+use tidewater_sdk::labels::short;
+
 use crate::{
-    Awaitable, HandlerId, Occurrence, Point, Purpose, WallTime, application::shorten, codec, state_machine::Write,
+    Awaitable, HandlerId, Occurrence, Point, Purpose, Search, Standing, WallTime, codec, state_machine::Write,
 };
-
-/// Of a label's value, a reason or an id. A history may have ten thousand of them.
-pub const TEXT_BYTES: usize = 200;
-
-pub(super) fn short(text: &str) -> Cow<'_, str> {
-    if text.len() <= TEXT_BYTES { text.into() } else { shorten(text.into(), TEXT_BYTES).into() }
-}
 
 /// Logs and rows store it, so variants may only be appended.
 #[derive(Debug, Serialize, Deserialize)]
@@ -164,5 +159,13 @@ impl Summary {
     /// Where the run stands in a search: at its end if it has one, and until then at its start.
     pub fn time(&self, has_ended: bool) -> WallTime {
         if has_ended { self.latest } else { self.started }.unwrap_or(0)
+    }
+
+    /// Whether the search may have wanted the run before that ended, was cancelled or killed, or replaced a label.
+    pub(crate) fn may_have_matched(&self, search: &Search, key: &[u8], standing: impl Fn() -> Standing) -> bool {
+        let earlier = [Standing::Running, Standing::Cancelling, Standing::Killing];
+        search.wants_place(self.time(false), key)
+            && search.labels.iter().all(|(name, value)| self.may_have_had_label(name, &Labels::kept_part(value)))
+            && earlier.into_iter().any(|earlier| search.wants_standing(earlier, None) && earlier <= standing())
     }
 }

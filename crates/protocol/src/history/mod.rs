@@ -4,20 +4,20 @@
 //! rollback takes a discarded action's lines with it. When a run's end settles, each replica puts all the lines into the
 //! ending's row, and they then go wherever that goes.
 //!
-//! `reading` turns the lines into steps and events. A `search` finds runs by their `labels` and more, and
+//! `reading` turns the lines into steps and events. A [`Search`] finds runs by their [`Labels`] and more, and
 //! `activity` is what a leader says of its runs and calls at present.
 
 mod activity;
 mod durations;
-mod labels;
 mod line;
 mod reading;
-mod search;
 
 pub use activity::{Activity, EffectActivity, TroubledRun};
 pub use durations::RunDurations;
-pub use labels::Labels;
 pub use line::CallAttempts;
-pub(crate) use line::{Line, Rollback, Summary, TEXT_BYTES, append_lines_of};
+pub(crate) use line::{Line, Rollback, Summary, append_lines_of};
 pub use reading::{RunEvent, RunHistory, StepOutcome, StepRecord};
-pub use search::{Position, Search, Standing};
+pub use tidewater_sdk::{
+    labels::{Labels, TEXT_BYTES},
+    request::{Position, Search, Standing},
+};

@@ -11,6 +11,7 @@ mod watermark;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
+pub use tidewater_sdk::{ChainResult, Hop, Hops};
 
 pub use self::{
     coordinator::{Bookmark, Life, Order, Registration, Status, StatusReply},
@@ -27,7 +28,7 @@ pub(crate) use self::{
     watermark::HeardWatermarks,
 };
 use crate::{
-    Failure, HandlerId, Layout, Micros, NodeId, Point, Response, RunId, ShardId, ShardRequest, Slot, StepId, ThreadId,
+    Layout, Micros, NodeId, Point, Response, RunId, ShardId, ShardRequest, StepId, ThreadId,
     backup::{Ancestors, Doubt, Terms},
     codec,
     history::CallAttempts,
@@ -183,17 +184,6 @@ pub struct ClientId {
     pub ticket: u64,
 }
 
-/// One step of a chain, and where it runs.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Hop {
-    pub handler: HandlerId,
-    /// The key's root, until the chain is sent.
-    pub shard: ShardId,
-    pub slot: Slot,
-}
-
-pub type Hops = SmallVec<[Hop; 10]>;
-
 /// A chain on its way from one service to the next.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Handoff {
@@ -262,29 +252,6 @@ impl Handoff {
 pub struct Return {
     pub trail: Trail,
     pub result: ChainResult,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ChainResult<B = Bytes> {
-    pub succeeded: u32,
-    pub bytes_handed_on: u32,
-    /// The step that the outcome came from.
-    pub last: HandlerId,
-    pub outcome: Result<B, Failure>,
-}
-
-impl ChainResult {
-    pub(crate) fn size(&self) -> usize {
-        self.outcome.as_ref().map_or_else(Failure::size, Bytes::len)
-    }
-
-    /// Keeps what compensation needs: which steps succeeded, and whether an undo has its permit.
-    pub(crate) fn without_value(self) -> ChainResult {
-        if self.last == crate::application::QUEUE_STEP {
-            return self;
-        }
-        ChainResult { outcome: self.outcome.map(|_| Bytes::new()).map_err(Failure::without_value), ..self }
-    }
 }
 
 /// Whose chain this is, and what it has gathered on its way.

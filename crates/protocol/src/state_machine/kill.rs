@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{HandlerId, ShardId, SignalId, Slot};
+use crate::{ShardId, SignalId, Slot, application::UndosLeft};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Kill {
@@ -23,17 +23,6 @@ pub struct Address {
     pub root: ShardId,
     pub slot: Slot,
     pub key: String,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct UndosLeft {
-    pub not_run: Vec<HandlerId>,
-    /// Each is owed if the step at this position has succeeded.
-    pub pending: Vec<(u32, HandlerId)>,
-    /// Each is itself the step at this position, and has been sent.
-    pub sent: Vec<(u32, HandlerId)>,
-    /// Each failed as the step at this position.
-    pub failed: Vec<(u32, HandlerId)>,
 }
 
 impl Kill {

@@ -31,7 +31,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 pub use eviction::{EvictedRun, Eviction, Resident, Sleep, Stored, Subscriber};
 pub use holders::{Holder, is_holder_row};
-pub use kill::{Address, Kill, UndosLeft};
+pub use kill::{Address, Kill};
 use numbered::Numbered;
 pub use record::{
     Aging, Caller, DedupRecord, EndedRun, Ending, GivenInput, Item, Items, Origin, Record, Start, Write, Writes,

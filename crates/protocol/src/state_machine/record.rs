@@ -319,11 +319,10 @@ pub struct Start {
 }
 
 impl Start {
-    /// Below any table's name.
-    pub const KEYS: &'static [u8] = &[0];
+    pub const KEYS: &'static [u8] = crate::row_key::RUN_KEYS;
 
     pub fn key(workflow: HandlerId, id: &str) -> Bytes {
-        [Self::KEYS, &workflow.0.to_le_bytes(), id.as_bytes()].concat().into()
+        crate::row_key::of_run(workflow, id)
     }
 
     pub fn workflow(&self) -> HandlerId {

@@ -135,7 +135,7 @@ impl Workflows {
             let (time, key) = (run.summary.time(run.progress.phase.has_ended()), &run.start.key);
             let is_wanted = search.wants_run(time, key, &run.summary.labels)
                 && search.wants_standing(run.progress.standing(), search.standing.and_then(|_| run.detail(env)));
-            if !is_wanted && search.may_have_wanted(key, &run.summary, || run.progress.standing()) {
+            if !is_wanted && run.summary.may_have_matched(search, key, || run.progress.standing()) {
                 tag.merge(&run.progress.tag);
             }
             is_wanted.then_some((Reverse(time), key, id))

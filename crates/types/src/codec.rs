@@ -1,0 +1,87 @@
+//! The compact encoding of the runtime's own messages and log records. An application's values are JSON.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+/// Bytes that are not a value of the expected type.
+pub type DecodeError = postcard::Error;
+
+pub fn encode<T: Serialize + ?Sized>(value: &T) -> Bytes {
+    // One allocation of the exact size is the cheapest kind of `Bytes`.
+    with_small(value, Bytes::copy_from_slice).unwrap_or_else(|| {
+        let mut bytes = Vec::with_capacity(1 << 10);
+        append(value, &mut bytes);
+        // A head is kept for seconds, and up to half of its room would be unused.
+        if bytes.capacity() > 64 << 10 {
+            bytes.shrink_to_fit();
+        }
+        bytes.into()
+    })
+}
+
+/// Lends the encoding, without allocating, if that has 256 bytes at most.
+pub fn with_small<T: Serialize + ?Sized, R>(value: &T, borrower: impl FnOnce(&[u8]) -> R) -> Option<R> {
+    postcard::to_slice(value, &mut [0; 256]).ok().map(|bytes| borrower(bytes))
+}
+
+pub fn append<T: Serialize + ?Sized>(value: &T, bytes: &mut Vec<u8>) {
+    postcard::serialize_with_flavor(value, Appending(bytes)).expect("values have a known length");
+}
+
+struct Appending<'a>(&'a mut Vec<u8>);
+
+impl postcard::ser_flavors::Flavor for Appending<'_> {
+    type Output = ();
+
+    #[inline(always)]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.0.push(byte);
+        Ok(())
+    }
+
+    /// Most numbers take a byte or two, which are not worth a call to copy.
+    #[inline(always)]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        match *bytes {
+            [one] => self.0.push(one),
+            [one, two] => self.0.extend_from_slice(&[one, two]),
+            [one, two, three] => self.0.extend_from_slice(&[one, two, three]),
+            _ => self.0.extend_from_slice(bytes),
+        }
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
+    }
+}
+
+/// How many bytes the value encodes to.
+pub fn size<T: Serialize + ?Sized>(value: &T) -> usize {
+    postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default()).expect("values have a known length")
+}
+
+pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
+    postcard::from_bytes(bytes)
+}
+
+/// Decodes the first value, and leaves what follows it. After an error it leaves nothing.
+pub fn take<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> Result<T, DecodeError> {
+    let (value, rest) = postcard::take_from_bytes(std::mem::take(bytes))?;
+    *bytes = rest;
+    Ok(value)
+}
+
+/// Decodes values that were appended one after another, stopping after the first error.
+pub fn decode_all<'a, T: Deserialize<'a>>(mut bytes: &'a [u8]) -> impl Iterator<Item = Result<T, DecodeError>> {
+    std::iter::from_fn(move || (!bytes.is_empty()).then(|| take(&mut bytes)))
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_large_encoding_keeps_no_unused_room() {
+        let encoded = Vec::from(super::encode(&vec![vec![0u8; 1_000]; 1_100]));
+        assert_eq!(encoded.capacity(), encoded.len());
+    }
+}

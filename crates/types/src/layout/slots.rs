@@ -1,0 +1,142 @@
+//! Which shard owns a key, in a service that may have grown.
+//!
+//! This is linear hashing. A key's hash picks one of the service's first shards, its *root*, and a *slot* within it.
+//! A shard splits by giving away the slots that have the next bit set, so a key only ever moves down a family tree.
+
+use super::{Layout, ServiceLayout};
+use crate::ShardId;
+
+/// The byte of a key's hash that says where the key goes when its shard splits.
+pub type Slot = u8;
+
+/// How many bits of a slot a shard has been told apart by. It goes up by one with each split.
+pub type Depth = u8;
+
+/// The slots that end in certain bits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Slots {
+    mask: u8,
+    bits: u8,
+}
+
+impl Slots {
+    /// Whether it ends in these bits.
+    pub fn contains(self, slot: Slot) -> bool {
+        slot & self.mask == self.bits
+    }
+
+    /// The one slot that a shard never gives away.
+    pub fn anchor(self) -> Slot {
+        self.bits
+    }
+}
+
+/// The number of the key's root among the `roots` that its service began with, and its slot.
+fn root_and_slot(key: &str, roots: usize) -> (usize, Slot) {
+    let hash = xxhash_rust::xxh3::xxh3_64(key.as_bytes());
+    ((hash % roots as u64) as usize, (hash / roots as u64) as Slot)
+}
+
+/// Which of a service's `shards` owns `key`, if it never grew. A client can use it to go straight to the owner.
+pub fn shard_number(key: &str, shards: usize) -> usize {
+    root_and_slot(key, shards).0
+}
+
+/// Which shard owns `key` once a service that began with `roots` has grown to `shards`.
+pub fn grown_shard_number(key: &str, roots: usize, shards: usize) -> usize {
+    let (root, slot) = root_and_slot(key, roots);
+    let owner_at = |depth: u32| root + roots * (usize::from(slot) % (1 << depth));
+    (0..=Slot::BITS).map(owner_at).take_while(|&number| number < shards).last().unwrap_or(root)
+}
+
+impl Layout {
+    /// The shard of `service` that owns `key` once every split in this layout is done, if there is such a service.
+    pub fn shard_of(&self, service: &str, key: &str) -> Option<ShardId> {
+        let ServiceLayout { shards, roots, .. } = self.service(service)?;
+        Some(
+            shards[if shards.len() == *roots {
+                shard_number(key, *roots)
+            } else {
+                grown_shard_number(key, *roots, shards.len())
+            }],
+        )
+    }
+
+    /// The key's root and slot. They never change, so a workflow's code sees nothing of a split.
+    pub fn address_of(&self, service: &str, key: &str) -> Option<(ShardId, Slot)> {
+        let host = || self.service(crate::host_of(key)).filter(|_| service == crate::BUILT_IN_SERVICE);
+        let service = self.service(service).or_else(host)?;
+        let (root, slot) = root_and_slot(key, service.roots);
+        Some((service.shards[root], slot))
+    }
+
+    /// The key's slot in this shard's service.
+    pub fn slot_of(&self, shard: ShardId, key: &str) -> Slot {
+        root_and_slot(key, self.service_of(shard).roots).1
+    }
+
+    /// What a shard owns at this depth. At depth zero a root owns all, and any other shard nothing yet.
+    pub fn slots(&self, shard: ShardId, depth: Depth) -> Slots {
+        let bits = (self.shard(shard).number / self.service_of(shard).roots) as u8;
+        Slots { mask: ((1u16 << depth.min(8)) - 1) as u8, bits }
+    }
+
+    /// The shard that this one is split from, and the depth that the parent has until then.
+    pub fn parent(&self, shard: ShardId) -> Option<(ShardId, Depth)> {
+        let (service, number) = (self.service_of(shard), self.shard(shard).number);
+        let depth = (number / service.roots).checked_ilog2()?;
+        Some((service.shards[number - (service.roots << depth)], depth as Depth))
+    }
+
+    /// The shard that this one was itself, or through its ancestors, split from.
+    pub fn root(&self, shard: ShardId) -> ShardId {
+        let service = self.service_of(shard);
+        service.shards[self.shard(shard).number % service.roots]
+    }
+
+    /// The shards that this one has split off by the time that it has this depth, oldest first.
+    pub fn children(&self, shard: ShardId, depth: Depth) -> impl Iterator<Item = ShardId> {
+        let born_at = self.parent(shard).map_or(0, |(_, depth)| depth + 1);
+        (born_at..depth).filter_map(move |depth| self.child(shard, depth))
+    }
+
+    /// The child that took this slot from a shard that now has this depth, if one did.
+    pub fn heir(&self, shard: ShardId, depth: Depth, slot: Slot) -> Option<ShardId> {
+        let Slots { mask, bits } = self.slots(shard, depth);
+        let parted_at = ((slot ^ bits) & mask).trailing_zeros() as Depth;
+        // A slot that parts from the shard's own bits was never its to give.
+        (parted_at < depth && bits >> parted_at == 0).then(|| self.child(shard, parted_at))?
+    }
+
+    fn child(&self, shard: ShardId, depth: Depth) -> Option<ShardId> {
+        let service = self.service_of(shard);
+        service.shards.get(self.shard(shard).number + (service.roots << depth.min(8))).copied()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn keys() -> impl Iterator<Item = String> {
+        (0..2_000).map(|number| format!("key{number}"))
+    }
+
+    #[test]
+    fn one_more_shard_takes_keys_from_its_parent_alone() {
+        for shards in 3..30 {
+            let parent = shards - (3 << (shards / 3usize).ilog2());
+            let moves =
+                keys().map(|key| (grown_shard_number(&key, 3, shards), grown_shard_number(&key, 3, shards + 1)));
+            let moved: Vec<_> = moves.filter(|(before, after)| before != after).collect();
+            assert!(!moved.is_empty() && moved.iter().all(|&moved| moved == (parent, shards)), "{shards}");
+        }
+    }
+
+    #[test]
+    fn a_service_that_has_doubled_is_as_one_that_began_at_that_size() {
+        for shards in [3, 6, 12, 768] {
+            assert!(keys().all(|key| grown_shard_number(&key, 3, shards) == shard_number(&key, shards)), "{shards}");
+        }
+    }
+}

@@ -1,0 +1,21 @@
+//! The plain data that Tidewater's SDK and its protocol share.
+//!
+//! A [`Layout`] says where shards and keys are, and a [`Catalog`] what an application declares. `step_keys` take each
+//! step's key to its handler, and `row_key` says how that key's rows are stored. `codec` encodes them all.
+
+pub mod catalog;
+pub mod codec;
+mod hop;
+#[warn(missing_docs)]
+pub mod layout;
+pub mod names;
+pub mod row_key;
+pub mod step_keys;
+
+pub use catalog::{Catalog, ManifestDigest, ManifestError, Remote, StoredManifests};
+pub use hop::{Hop, Hops};
+pub use layout::*;
+pub use names::*;
+pub use row_key::RowName;
+pub use step_keys::Keys;
+pub use tidewater_worker_protocol as frames;

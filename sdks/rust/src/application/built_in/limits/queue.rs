@@ -1,0 +1,321 @@
+//! One limit's permits, and the runs that wait for them, as rows under the key `SERVICE/NAME` or `SERVICE/NAME/KEY`.
+//!
+//! Each request is a *ticket*. The tickets form a doubly linked list in the order of their coming, with the holders ahead of
+//! the waiters, so every operation touches a few rows however long the queue is.
+//!
+//! A rate is a sliding window. A use counts from its grant until a period after its release, since the call may happen at any
+//! moment between the two. So calls that an outage has held up cannot go out together with later ones.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    HandlerId, MILLISECOND, Micros, SECOND, ShardId, Slot, State, StepId, Table, access::Refusal,
+    application::BUILT_IN_SERVICE, frames::Limit,
+};
+
+pub(super) const STEP_NAME: &str = "limit";
+#[doc(hidden)]
+pub const QUEUE_STEP: HandlerId = HandlerId::of(BUILT_IN_SERVICE, STEP_NAME);
+
+#[doc(hidden)]
+pub static LIMIT_QUEUES: Table<LimitQueue> = Table::new(".tidewater limits");
+/// Both are by the ids of the steps that asked.
+static TICKETS: Table<Ticket> = Table::nested(".tidewater tickets");
+static RELEASED_EARLY: Table<bool> = Table::nested(".tidewater early releases");
+
+const GRANTS_IN_A_STEP: usize = 64;
+const PROBES_IN_A_STEP: u32 = 32;
+/// A holder is probed after an eighth of the time for which it has had its permit, within these bounds.
+const LEAST_PROBE_PAUSE: Micros = SECOND / 2;
+const LONGEST_PAUSE: Micros = 30 * SECOND;
+/// Released uses leave the window in so many batches for each period, which keeps the row small.
+const BATCHES: Micros = 50;
+
+/// What the step is given beside its input.
+#[derive(Serialize, Deserialize)]
+#[doc(hidden)]
+pub struct Conditions {
+    /// `None` if the leader's catalog lacks it.
+    pub limit: Option<Limit>,
+    /// The shard's age, which no wrong or jumping clock can hurry.
+    pub now: Micros,
+}
+
+/// A position is that of the same run's `Acquire`.
+#[derive(PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(in crate::application) enum Operation {
+    Acquire {
+        by: Address,
+        uses: u32,
+    },
+    /// The holder keeps its place, and its uses count as released.
+    Begin(u32),
+    Release(u32),
+    /// `gone` are tickets whose runs have ended, each with whether it was told of its permit. With `hands_over`, the
+    /// dispatcher asks for a successor and no more work.
+    Dispatch {
+        gone: Vec<(StepId, bool)>,
+        hands_over: bool,
+    },
+}
+
+/// Where a run can be reached.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(in crate::application) struct Address {
+    pub workflow: u32,
+    pub id: String,
+    pub root: ShardId,
+    pub slot: Slot,
+}
+
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub(in crate::application) struct Answer {
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_granted: bool,
+    /// What the step's run must do for the dispatcher.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub alert: Option<Alert>,
+    /// For the dispatcher, which ends without it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub work: Option<Work>,
+}
+
+/// Each has the dispatcher's id.
+#[derive(PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(in crate::application) enum Alert {
+    Start(String),
+    Wake(String),
+}
+
+#[derive(PartialEq, Serialize, Deserialize)]
+pub(in crate::application) struct Work {
+    pub grants: Vec<(StepId, Address)>,
+    pub probes: Vec<(StepId, Address)>,
+    pub pause: Micros,
+}
+
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+#[doc(hidden)]
+pub struct LimitQueue {
+    pub holders: u32,
+    pub waiters: u64,
+    /// The holders' uses that count against the rate.
+    held_uses: u64,
+    /// When released uses leave the window, and how many.
+    released_uses: Vec<(Micros, u64)>,
+    first: Option<StepId>,
+    last: Option<StepId>,
+    first_waiter: Option<StepId>,
+    next_to_probe: Option<StepId>,
+    probes_at: Micros,
+    dispatcher: Option<Dispatcher>,
+}
+
+#[derive(PartialEq, Serialize, Deserialize)]
+struct Dispatcher {
+    id: String,
+    /// `None` until its first step.
+    wakes_at: Option<Micros>,
+}
+
+#[derive(PartialEq, Serialize, Deserialize)]
+struct Ticket {
+    by: Address,
+    uses: u32,
+    granted_at: Option<Micros>,
+    previous: Option<StepId>,
+    next: Option<StepId>,
+}
+
+pub(super) fn run(state: &mut State, operation: Operation, Conditions { limit, now }: Conditions) -> Answer {
+    let (key, step) = (state.key(), state.step().expect("a query is given no conditions"));
+    // A step or a workflow whose limit was removed is simply free. But code that names a limiter relies on it.
+    if let (None, Operation::Acquire { .. }, Some((end, _))) = (limit, &operation, key.match_indices('/').nth(1)) {
+        let why = format!("waits for a build that declares the limiter `{}`", &key[..end]);
+        state.refuse(Refusal { why, is_loss: false });
+    }
+    let queue = state.get(&LIMIT_QUEUES, key).unwrap_or_default();
+    let mut open = OpenQueue { state, queue, limit: limit.unwrap_or_default(), now };
+    open.queue.released_uses.retain(|&(leaves_at, _)| leaves_at > now);
+    let mut answer = Answer::default();
+    match operation {
+        Operation::Acquire { by, uses } => answer.is_granted = open.acquire(step, by, uses),
+        Operation::Begin(position) => open.begin(StepId { position, ..step }),
+        Operation::Release(position) => open.release(StepId { position, ..step }),
+        Operation::Dispatch { gone, hands_over } => answer.work = open.dispatch(gone, hands_over),
+    }
+    answer.alert = open.alert(step);
+    open.save();
+    answer
+}
+
+struct OpenQueue<'a, 's> {
+    state: &'a mut State<'s>,
+    queue: LimitQueue,
+    limit: Limit,
+    now: Micros,
+}
+
+impl OpenQueue<'_, '_> {
+    fn acquire(&mut self, id: StepId, by: Address, uses: u32) -> bool {
+        if self.state.get(&RELEASED_EARLY, &id.to_text()).is_some() {
+            self.state.delete(&RELEASED_EARLY, &id.to_text());
+            return false;
+        }
+        let previous = self.queue.last.replace(id);
+        self.edit(previous, |last| last.next = Some(id));
+        self.queue.first.get_or_insert(id);
+        self.queue.waiters += 1;
+        let mut ticket = Ticket { by, uses, granted_at: None, previous, next: None };
+        let is_granted = *self.queue.first_waiter.get_or_insert(id) == id && self.try_to_grant(&mut ticket);
+        self.state.put(&TICKETS, &id.to_text(), &ticket);
+        is_granted
+    }
+
+    /// For the first waiter.
+    fn try_to_grant(&mut self, ticket: &mut Ticket) -> bool {
+        if self.free_at(ticket.uses) != Some(self.now) {
+            return false;
+        }
+        let queue = &mut self.queue;
+        (ticket.granted_at, queue.first_waiter) = (Some(self.now), ticket.next);
+        (queue.holders, queue.waiters) = (queue.holders + 1, queue.waiters - 1);
+        queue.held_uses += u64::from(ticket.uses);
+        queue.probes_at = queue.probes_at.min(self.now + LEAST_PROBE_PAUSE);
+        true
+    }
+
+    /// When a permit for so many uses may next be free, unless that takes a release.
+    fn free_at(&self, uses: u32) -> Option<Micros> {
+        let LimitQueue { holders, held_uses, released_uses, .. } = &self.queue;
+        if self.limit.concurrency.is_some_and(|most| *holders >= most.get()) {
+            return None;
+        }
+        let Some(most) = self.limit.rate.map(|rate| u64::from(rate.count.get())) else { return Some(self.now) };
+        let in_window = held_uses + released_uses.iter().map(|(_, count)| count).sum::<u64>();
+        // A chain that has a step more often than the rate allows would otherwise never go.
+        let fits = in_window + most.min(uses.into()) <= most;
+        if fits { Some(self.now) } else { released_uses.iter().map(|&(leaves_at, _)| leaves_at).min() }
+    }
+
+    fn begin(&mut self, id: StepId) {
+        let mut uses = 0;
+        self.edit(Some(id), |ticket| uses = std::mem::take(&mut ticket.uses));
+        self.release_uses(uses, true);
+    }
+
+    fn release_uses(&mut self, uses: u32, may_have_been_used: bool) {
+        self.queue.held_uses -= u64::from(uses);
+        let Some(rate) = self.limit.rate.filter(|_| may_have_been_used && uses > 0) else { return };
+        let period = rate.period_ms.get().min(1 << 52) * MILLISECOND;
+        let leaves_at = (self.now + period).next_multiple_of(period / BATCHES);
+        match self.queue.released_uses.iter_mut().find(|(other, _)| *other == leaves_at) {
+            Some((_, count)) => *count += u64::from(uses),
+            None => self.queue.released_uses.push((leaves_at, uses.into())),
+        }
+    }
+
+    /// A run may give up a request that is still on its way.
+    fn release(&mut self, id: StepId) {
+        if !self.remove(id, true) {
+            self.state.put(&RELEASED_EARLY, &id.to_text(), &true);
+        }
+    }
+
+    /// Says whether there was such a ticket.
+    fn remove(&mut self, id: StepId, may_have_been_used: bool) -> bool {
+        let Some(Ticket { uses, granted_at, previous, next, .. }) = self.ticket(id) else { return false };
+        self.state.delete(&TICKETS, &id.to_text());
+        self.edit(previous, |ticket| ticket.next = next);
+        self.edit(next, |ticket| ticket.previous = previous);
+        let LimitQueue { first, last, first_waiter, next_to_probe, .. } = &mut self.queue;
+        for (pointer, neighbour) in [(first, next), (first_waiter, next), (next_to_probe, next), (last, previous)] {
+            if *pointer == Some(id) {
+                *pointer = neighbour;
+            }
+        }
+        if granted_at.is_some() {
+            self.queue.holders -= 1;
+            self.release_uses(uses, may_have_been_used);
+        } else {
+            self.queue.waiters -= 1;
+        }
+        true
+    }
+
+    fn dispatch(&mut self, gone: Vec<(StepId, bool)>, hands_over: bool) -> Option<Work> {
+        gone.into_iter().for_each(|(id, was_told)| _ = self.remove(id, was_told));
+        if hands_over || self.queue.waiters == 0 {
+            self.queue.dispatcher = None;
+            return None;
+        }
+        let (mut grants, mut wakes_at) = (vec![], self.now);
+        while let Some(id) = self.queue.first_waiter.filter(|_| grants.len() < GRANTS_IN_A_STEP) {
+            let mut ticket = self.ticket(id).expect("the list has only tickets that exist");
+            if !self.try_to_grant(&mut ticket) {
+                wakes_at = self.free_at(ticket.uses).unwrap_or(Micros::MAX);
+                break;
+            }
+            self.state.put(&TICKETS, &id.to_text(), &ticket);
+            grants.push((id, ticket.by));
+        }
+        let probes = if self.queue.probes_at <= self.now { self.choose_probes() } else { vec![] };
+        // With nobody waiting it stays a little, so that a queue which often empties does not need a new run each time.
+        let wakes_at = if self.queue.waiters == 0 { self.now + SECOND } else { wakes_at.min(self.queue.probes_at) };
+        self.queue.dispatcher.iter_mut().for_each(|dispatcher| dispatcher.wakes_at = Some(wakes_at));
+        Some(Work { grants, probes, pause: wakes_at - self.now })
+    }
+
+    /// A killed run releases nothing, so the holders are asked about in turn.
+    fn choose_probes(&mut self) -> Vec<(StepId, Address)> {
+        let (holders, mut probes) = (self.queue.holders, vec![]);
+        let mut pause = if holders > PROBES_IN_A_STEP { 0 } else { LONGEST_PAUSE };
+        for _ in 0..holders.min(PROBES_IN_A_STEP) {
+            let next = self.queue.next_to_probe.filter(|&id| Some(id) != self.queue.first_waiter);
+            let id = next.or(self.queue.first).expect("there is a holder");
+            let ticket = self.ticket(id).expect("the list has only tickets that exist");
+            let held_for = self.now.saturating_sub(ticket.granted_at.expect("holders come first"));
+            (self.queue.next_to_probe, pause) = (ticket.next, pause.min(held_for / 8));
+            probes.extend((held_for >= LEAST_PROBE_PAUSE).then_some((id, ticket.by)));
+        }
+        self.queue.probes_at = self.now + pause.max(LEAST_PROBE_PAUSE);
+        probes
+    }
+
+    /// Every run is told to start the dispatcher until that has made a step, since any one of them may be killed first.
+    fn alert(&mut self, step: StepId) -> Option<Alert> {
+        let uses = self.ticket(self.queue.first_waiter?)?.uses;
+        let (free_at, key) = (self.free_at(uses), self.state.key());
+        let appoint = || Dispatcher { id: format!("{key}#{}", step.to_text()), wakes_at: None };
+        match self.queue.dispatcher.get_or_insert_with(appoint) {
+            Dispatcher { id, wakes_at: None } => Some(Alert::Start(id.clone())),
+            Dispatcher { id, wakes_at: Some(wakes_at) } => {
+                *wakes_at = free_at.filter(|free_at| free_at < wakes_at)?;
+                Some(Alert::Wake(id.clone()))
+            }
+        }
+    }
+
+    fn save(self) {
+        let (key, queue) = (self.state.key(), &self.queue);
+        if queue.first.is_none() && queue.released_uses.is_empty() && queue.dispatcher.is_none() {
+            self.state.delete(&LIMIT_QUEUES, key);
+        } else {
+            self.state.put(&LIMIT_QUEUES, key, queue);
+        }
+    }
+
+    fn ticket(&mut self, id: StepId) -> Option<Ticket> {
+        self.state.get(&TICKETS, &id.to_text())
+    }
+
+    fn edit(&mut self, id: Option<StepId>, change: impl FnOnce(&mut Ticket)) {
+        if let Some((id, mut ticket)) = id.and_then(|id| Some((id, self.ticket(id)?))) {
+            change(&mut ticket);
+            self.state.put(&TICKETS, &id.to_text(), &ticket);
+        }
+    }
+}

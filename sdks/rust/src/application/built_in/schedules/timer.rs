@@ -1,0 +1,84 @@
+//! The workflow that serves one schedule until that is deleted. It asks the row what to do, does it, and sleeps.
+
+use std::future::pending;
+
+use bytes::Bytes;
+
+use super::{SCHEDULES, key_in, parts_of_schedule_key, rules::Plan};
+use crate::{
+    Awaitable, Failure, Flow, Handler, HandlerId, Purpose, State, WallTime, Workflow,
+    application::{
+        BUILT_IN_SERVICE, VALUE_BYTES,
+        built_in::message::{Envelope, RunMessage, WAKE},
+        route::{InputType, Route},
+    },
+    value::Reader,
+};
+
+/// Its input is the id of the schedule's last run, unless that is known to have ended.
+#[doc(hidden)]
+pub const TIMER: Workflow<Option<String>, ()> = Workflow::new(BUILT_IN_SERVICE, "schedule");
+
+/// Takes the timer's id, whether the last run has ended, and the time. Gives nothing once the schedule has been deleted.
+pub(super) const ADVANCE: Handler<(String, bool, WallTime), Option<Plan>> =
+    Handler::new(BUILT_IN_SERVICE, "advance-schedule", advance);
+
+/// Of its journal's lines and waits. Each waking from the store replays them all.
+const MOST_EVENTS: usize = 300;
+
+fn advance(state: &mut State, (timer, has_last_ended, now): (String, bool, WallTime)) -> Result<Option<Plan>, Failure> {
+    let key = state.key();
+    let Some(before) = state.get(&SCHEDULES, key).filter(|stored| stored.timer == timer) else { return Ok(None) };
+    let mut stored = before.clone();
+    let plan = stored.advance(parts_of_schedule_key(key)[2], has_last_ended, now);
+    if stored != before {
+        state.put(&SCHEDULES, key, &stored);
+    }
+    Ok(Some(plan))
+}
+
+pub(super) async fn serve(flow: Flow, mut last: Option<String>) -> Result<(), Failure> {
+    let key = key_in(flow.id());
+    let [service, name, _] = parts_of_schedule_key(key);
+    let workflow = (service, HandlerId::of(service, name));
+    while flow.exchange().usage.events() < MOST_EVENTS && flow.exchange().usage.bytes() < VALUE_BYTES {
+        let has_last_ended = match &last {
+            Some(run) => !send(&flow, workflow, run, RunMessage::Probe(None)).await?,
+            None => true,
+        };
+        let asked = (flow.id().into(), has_last_ended, flow.clock().await);
+        let Some(plan) = flow.call(&ADVANCE, key, &asked).await? else { return Ok(()) };
+        let input = Bytes::from(plan.input);
+        flow.join_all(plan.start.iter().map(|id| start(&flow, workflow, id, &input))).await;
+        last = plan.last;
+        if let Some(run) = last.as_ref().filter(|_| plan.cancels_last) {
+            send(&flow, workflow, run, RunMessage::Cancel).await?;
+        }
+        flow.race(flow.signal(&WAKE), sleep_until(&flow, plan.wake_at)).await;
+    }
+    flow.continue_as(&TIMER, &last).await
+}
+
+/// It can fail only if someone else has taken the id, and then that time has a run already.
+async fn start(flow: &Flow, (service, workflow): (&str, HandlerId), id: &str, input: &Bytes) {
+    let target = || flow.target(service, workflow, id, InputType::Child(Reader::of::<serde_json::Value>()));
+    _ = flow.accounted_for().run_child(flow.round(), target, id, || Ok(input.clone()), Purpose::Start).await;
+}
+
+/// Says whether the run is there, and has not ended.
+pub(super) async fn send(
+    flow: &Flow,
+    (service, workflow): (&str, HandlerId),
+    id: &str,
+    message: RunMessage,
+) -> Result<bool, Failure> {
+    let (input, route) = (Envelope::encode(workflow, id, message), Route::from(&flow.message_target(service, id)));
+    Ok(flow.clone().run_chain(flow.round(), Ok(input), route, vec![]).await?.1 == "true")
+}
+
+async fn sleep_until(flow: &Flow, time: Option<WallTime>) {
+    match time {
+        Some(time) => _ = flow.awaitable(Awaitable::Alarm(time), |_, granted| granted).await,
+        None => pending().await,
+    }
+}

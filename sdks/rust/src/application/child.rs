@@ -1,0 +1,152 @@
+//! Workflows that run other workflows.
+//!
+//! To its parent, a child is a chain of one step. So it starts, and its result comes back, before anything is saved.
+
+use std::{collections::BTreeMap, future::poll_fn};
+
+use bytes::Bytes;
+use futures_util::TryFutureExt;
+use serde::{Deserialize, Serialize};
+
+use super::{
+    Failure, Flow, Value, Workflow,
+    compensation::Round,
+    failure::{decode_result, encode},
+    in_worker::full_name,
+    route::{InputType, Target},
+};
+use crate::{Outcome, codec, row_key, value::Reader};
+
+/// The input of a step that is a workflow. Whatever its purpose, it first starts the child unless that exists, so the
+/// order in which two of these arrive does not matter.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[doc(hidden)]
+pub struct ChildStep {
+    pub id: String,
+    pub input: Bytes,
+    pub purpose: Purpose,
+    /// In a cancellation, the position of the step that waited for the child.
+    pub awaited_at: Option<u32>,
+    /// The parent's workflow and id, which a later run may have too.
+    pub parent_key: Bytes,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[doc(hidden)]
+pub enum Purpose {
+    Start,
+    AwaitEnd,
+    Cancel,
+}
+
+/// The children that have not answered yet, by position, each with the step that would cancel it.
+pub(super) type Children = BTreeMap<u32, Option<(Target, ChildStep)>>;
+
+/// A child whose parent waits for it. If the parent stops waiting, the child is cancelled.
+struct Awaited<'a>(&'a Flow, u32);
+
+impl Drop for Awaited<'_> {
+    fn drop(&mut self) {
+        self.0.cancel_child(self.1);
+    }
+}
+
+impl Flow {
+    /// Starts a workflow under `id`, or joins the one that has that id and an equal input, and waits for its end.
+    /// Cancelling this workflow cancels a child that it started, and only stops waiting for one that it joined.
+    pub fn child<Input: Value, Output: Value>(
+        &self,
+        workflow: &Workflow<Input, Output>,
+        id: &str,
+        input: &Input,
+    ) -> impl Future<Output = Result<Output, Failure>> {
+        let built = self.round();
+        async move {
+            let (position, output) = self.begin_child(built, workflow, id, input, Purpose::AwaitEnd).await?;
+            Ok(decode_result(&output, position))
+        }
+    }
+
+    /// Like [`child`](Self::child), but waits only until the workflow has started, and never cancels it.
+    pub fn spawn<Input: Value, Output: Value>(
+        &self,
+        workflow: &Workflow<Input, Output>,
+        id: &str,
+        input: &Input,
+    ) -> impl Future<Output = Result<(), Failure>> {
+        let built = self.round();
+        self.begin_child(built, workflow, id, input, Purpose::Start).map_ok(drop)
+    }
+
+    async fn begin_child<Input: Value, Output: Value>(
+        &self,
+        built: Round,
+        workflow: &Workflow<Input, Output>,
+        id: &str,
+        input: &Input,
+        purpose: Purpose,
+    ) -> Result<(u32, Bytes), Failure> {
+        if self.is_in_worker() {
+            let name = full_name(workflow.service, workflow.name);
+            return Box::pin(self.ask_for_child(built, (name, id), || encode(input), purpose)).await;
+        }
+        self.run_child(built, || self.child_target(workflow, id), id, || encode(input), purpose).await
+    }
+
+    /// Gives the child's position and its answer.
+    pub(super) async fn run_child(
+        &self,
+        built: Round,
+        target: impl FnOnce() -> Target,
+        id: &str,
+        input: impl FnOnce() -> Outcome,
+        purpose: Purpose,
+    ) -> Result<(u32, Bytes), Failure> {
+        self.begin_wait().await;
+        self.check_cancelled()?;
+        self.refuse_if(self.is_overtaken(built))?;
+        let step = self.child_step(id, input()?, purpose);
+        self.admit_child(id, &step.input).await;
+        let target = target();
+        let position = self.send(&target, codec::encode(&step));
+        let cancel = ChildStep { purpose: Purpose::Cancel, awaited_at: Some(position), ..step };
+        self.exchange().children.insert(position, (purpose == Purpose::AwaitEnd).then_some((target, cancel)));
+        let _awaited = Awaited(self, position);
+        Ok((position, self.answer_of_child(position).await?))
+    }
+
+    async fn answer_of_child(&self, position: u32) -> Outcome {
+        let retry = self.exchange().retry.clone();
+        retry.iter().for_each(|retry| retry.note_sent());
+        let result = poll_fn(|context| {
+            let polled = self.poll_result(position, context);
+            if polled.is_pending() && self.check_cancelled().is_err() {
+                self.cancel_child(position);
+            }
+            polled
+        })
+        .await;
+        retry.iter().for_each(|retry| retry.note_answer(result.succeeded > 0, &result.outcome));
+        self.exchange().hand_over([position]);
+        result.outcome.or_else(Failure::into_output)
+    }
+
+    pub(super) fn child_step(&self, id: &str, input: Bytes, purpose: Purpose) -> ChildStep {
+        let parent_key = row_key::of_run(self.shared.workflow, self.id());
+        ChildStep { id: id.into(), input, purpose, awaited_at: None, parent_key }
+    }
+
+    fn cancel_child(&self, position: u32) {
+        let cancel = self.exchange().children.get_mut(&position).and_then(Option::take);
+        cancel.into_iter().for_each(|(target, step)| _ = self.accounted_for().send(&target, codec::encode(&step)));
+    }
+
+    pub(super) fn cancel_children(&self) {
+        let positions: Vec<u32> = self.exchange().children.keys().copied().collect();
+        positions.into_iter().for_each(|position| self.cancel_child(position));
+    }
+
+    pub(super) fn child_target<Input: Value, Output>(&self, workflow: &Workflow<Input, Output>, id: &str) -> Target {
+        self.target(workflow.service, workflow.id, id, InputType::Child(Reader::of::<Input>()))
+    }
+}

@@ -1,0 +1,291 @@
+//! How a handler or a workflow says no.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Value,
+    door::{self, Guarded},
+    frames::{self, FailureKind},
+    value,
+};
+
+/// A reason goes into journals, endings and listings, and often quotes a value of any size.
+const REASON_BYTES: usize = 4 << 10;
+
+/// A refusal. It is remembered like any result, and stops a chain.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error("{reason}")]
+pub struct Failure {
+    reason: String,
+    keeps_writes: bool,
+    kind: Kind,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum Kind {
+    Terminal,
+    Defect,
+    Retryable,
+    Cancelled,
+    OverLimit,
+    InDoubt,
+    Killed,
+    DefectAfterCall,
+    OverLimitAfterCall,
+    /// A retryable refusal of a step that was not its chain's first, with that step's input. Code sees it as terminal.
+    HalfDone(Box<Bytes>),
+    /// A child has succeeded with this output, and has left something behind. The parent's code sees only the output.
+    DoneInDoubt(Box<Bytes>),
+    /// A retryable refusal of a step that may yet be run again under the same id. No code sees it.
+    Provisional,
+}
+
+impl Failure {
+    /// A final refusal, which drops whatever the handler wrote. A reason is cut short at 4 KiB.
+    pub fn new(reason: impl Into<String>) -> Failure {
+        Failure { reason: shorten(reason.into(), REASON_BYTES), keeps_writes: false, kind: Kind::Terminal }
+    }
+
+    /// A refusal that may pass, so that [`Flow::retry`](super::Flow::retry) tries again.
+    pub fn retryable(reason: impl Into<String>) -> Failure {
+        Failure { kind: Kind::Retryable, ..Failure::new(reason) }
+    }
+
+    /// Keeps the handler's writes, for a refusal that must itself be recorded, such as a declined card.
+    pub fn keeping_writes(self) -> Failure {
+        Failure { keeps_writes: true, ..self }
+    }
+
+    /// The words that it was made with.
+    pub fn reason(&self) -> &str {
+        &self.reason
+    }
+
+    /// Whether the code is at fault: it panicked, was given a value of another type, or made one that cannot be
+    /// encoded.
+    pub fn is_defect(&self) -> bool {
+        matches!(self.kind, Kind::Defect | Kind::DefectAfterCall)
+    }
+
+    /// Whether the same step may succeed if it is tried again. It is false for a chain of which some steps have succeeded,
+    /// since sending that again would repeat them.
+    pub fn is_retryable(&self) -> bool {
+        self.kind == Kind::Retryable
+    }
+
+    /// Whether the workflow, or a child of it, was cancelled.
+    pub fn is_cancelled(&self) -> bool {
+        self.kind == Kind::Cancelled
+    }
+
+    /// Whether a value was too large, or a run did more than one run may.
+    pub fn is_over_limit(&self) -> bool {
+        matches!(self.kind, Kind::OverLimit | Kind::OverLimitAfterCall)
+    }
+
+    /// Whether something may have been done all the same: an effect gave up, its answer could not be recorded, or a
+    /// workflow could not undo its steps.
+    pub fn is_in_doubt(&self) -> bool {
+        matches!(self.kind, Kind::InDoubt | Kind::DefectAfterCall | Kind::OverLimitAfterCall | Kind::DoneInDoubt(_))
+    }
+
+    /// Whether an operator killed the workflow, or a child of it. The reason says what was left behind.
+    pub fn is_killed(&self) -> bool {
+        self.kind == Kind::Killed
+    }
+
+    #[doc(hidden)]
+    pub fn in_doubt(reason: impl Into<String>) -> Failure {
+        Failure { kind: Kind::InDoubt, ..Failure::new(reason) }
+    }
+
+    /// Its reason is not cut short, since it lists what an operator must mend.
+    #[doc(hidden)]
+    pub fn killed(reason: String) -> Failure {
+        Failure { reason, keeps_writes: false, kind: Kind::Killed }
+    }
+
+    /// The outcome of a step that was closed before it ran. No workflow's code sees it.
+    #[doc(hidden)]
+    pub fn recalled() -> Failure {
+        Failure::killed("its run was killed before it ran".into())
+    }
+
+    #[doc(hidden)]
+    pub fn over_limit(reason: impl Into<String>) -> Failure {
+        Failure { kind: Kind::OverLimit, ..Failure::new(reason) }
+    }
+
+    #[doc(hidden)]
+    pub fn cancelled() -> Failure {
+        Failure { kind: Kind::Cancelled, ..Failure::new("cancelled") }
+    }
+
+    #[doc(hidden)]
+    pub fn defect(reason: impl Into<String>) -> Failure {
+        Failure { kind: Kind::Defect, ..Failure::new(reason) }
+    }
+
+    /// For the failure of a step that was given this `input` by the step before it.
+    #[doc(hidden)]
+    pub fn part_way(self, input: &Bytes) -> Failure {
+        if self.is_retryable() { Failure { kind: Kind::HalfDone(Box::new(input.clone())), ..self } } else { self }
+    }
+
+    /// The input from which a chain that was refused [part of the way](Self::part_way) may go on.
+    pub(crate) fn input_to_resume(&self) -> Option<&Bytes> {
+        if let Kind::HalfDone(input) = &self.kind { Some(input) } else { None }
+    }
+
+    /// How a parent is told of a child's success, if that child's ending lists work that may still stand.
+    #[doc(hidden)]
+    pub fn done_in_doubt(output: Bytes) -> Failure {
+        Failure { kind: Kind::DoneInDoubt(Box::new(output)), ..Failure::new("it has succeeded, with leftovers") }
+    }
+
+    /// Takes a [`done_in_doubt`](Self::done_in_doubt) for the success that it is.
+    #[doc(hidden)]
+    pub fn into_output(self) -> Result<Bytes, Failure> {
+        if let Kind::DoneInDoubt(output) = self.kind { Ok(*output) } else { Err(self) }
+    }
+
+    /// For a journal that has no room for values.
+    pub(crate) fn without_value(self) -> Failure {
+        match self.kind {
+            Kind::HalfDone(_) => self.for_good(),
+            Kind::DoneInDoubt(_) => Failure::done_in_doubt(Bytes::new()),
+            _ => self,
+        }
+    }
+
+    /// As the step itself gave it.
+    #[doc(hidden)]
+    pub fn of_step(self) -> Failure {
+        if self.input_to_resume().is_some() || self.is_provisional() {
+            Failure { kind: Kind::Retryable, ..self }
+        } else {
+            self
+        }
+    }
+
+    /// For the failure of a step that is being tried again in place.
+    #[doc(hidden)]
+    pub fn provisionally(self) -> Failure {
+        if self.is_retryable() { Failure { kind: Kind::Provisional, ..self } } else { self }
+    }
+
+    #[doc(hidden)]
+    pub fn is_provisional(&self) -> bool {
+        self.kind == Kind::Provisional
+    }
+
+    /// The same refusal, but one that nobody should try again.
+    pub(crate) fn for_good(self) -> Failure {
+        let may_pass = matches!(self.kind, Kind::Retryable | Kind::HalfDone(_));
+        if may_pass { Failure { kind: Kind::Terminal, ..self } } else { self }
+    }
+
+    pub(crate) fn size(&self) -> usize {
+        let value = if let Kind::HalfDone(value) | Kind::DoneInDoubt(value) = &self.kind { value.len() } else { 0 };
+        self.reason.len() + value
+    }
+
+    /// Too late to say that the step did not happen.
+    #[doc(hidden)]
+    pub fn after_call(self) -> Failure {
+        let kind = match self.kind {
+            Kind::Defect => Kind::DefectAfterCall,
+            Kind::OverLimit => Kind::OverLimitAfterCall,
+            _ => return self,
+        };
+        let reason = format!("the outside has answered, and may have acted, but that cannot be recorded: {self}");
+        Failure { kind, ..Failure::new(reason) }
+    }
+
+    /// Adds the lists of what a run has left behind, if there are any. It then must not pass for a clean refusal or
+    /// cancellation, after which a parent or a client would do the work again.
+    #[doc(hidden)]
+    pub fn leaving(self, lists: &str, has_defect: bool) -> Failure {
+        let kind = match self.kind {
+            _ if lists.is_empty() => return self,
+            Kind::Defect | Kind::DefectAfterCall => Kind::DefectAfterCall,
+            Kind::OverLimit | Kind::OverLimitAfterCall => Kind::OverLimitAfterCall,
+            Kind::Killed => Kind::Killed,
+            _ if has_defect => Kind::DefectAfterCall,
+            _ => Kind::InDoubt,
+        };
+        let own = shorten(self.reason, REASON_BYTES);
+        Failure { reason: format!("{}.{lists}", own.trim_end_matches('.')), keeps_writes: false, kind }
+    }
+
+    #[doc(hidden)]
+    pub fn keeps_writes(&self) -> bool {
+        self.keeps_writes
+    }
+
+    /// As a worker is told of it, or tells of it.
+    pub(crate) fn to_frame(&self) -> frames::Failure<'_> {
+        let kind = match self.kind {
+            Kind::Terminal | Kind::InDoubt | Kind::HalfDone(_) | Kind::DoneInDoubt(_) => FailureKind::Terminal,
+            Kind::Retryable | Kind::Provisional => FailureKind::Retryable,
+            Kind::Defect | Kind::DefectAfterCall => FailureKind::Defect,
+            Kind::Cancelled => FailureKind::Cancelled,
+            Kind::OverLimit | Kind::OverLimitAfterCall => FailureKind::OverLimit,
+            Kind::Killed => FailureKind::Killed,
+        };
+        let (in_doubt, keep_writes) = (self.is_in_doubt(), self.keeps_writes);
+        frames::Failure { kind, reason: self.reason().into(), in_doubt, keep_writes }
+    }
+}
+
+#[doc(hidden)]
+impl From<frames::Failure<'_>> for Failure {
+    fn from(frames::Failure { kind, reason, in_doubt, keep_writes }: frames::Failure) -> Failure {
+        let kind = match (kind, in_doubt) {
+            (FailureKind::Killed, _) => Kind::Killed,
+            (FailureKind::Defect, true) => Kind::DefectAfterCall,
+            (FailureKind::OverLimit, true) => Kind::OverLimitAfterCall,
+            (_, true) => Kind::InDoubt,
+            (FailureKind::Terminal, false) => Kind::Terminal,
+            (FailureKind::Retryable, false) => Kind::Retryable,
+            (FailureKind::Defect, false) => Kind::Defect,
+            (FailureKind::Cancelled, false) => Kind::Cancelled,
+            (FailureKind::OverLimit, false) => Kind::OverLimit,
+        };
+        Failure { kind, keeps_writes: keep_writes, ..Failure::new(reason.0) }
+    }
+}
+
+#[doc(hidden)]
+pub fn shorten(text: String, most_bytes: usize) -> String {
+    if text.len() <= most_bytes {
+        return text;
+    }
+    format!("{}…", &text[..text.floor_char_boundary(most_bytes - '…'.len_utf8())])
+}
+
+pub(crate) fn encode<T: Value>(value: &T) -> Result<Bytes, Failure> {
+    value::encode(value).map_err(|error| Failure::defect(error.to_string()))
+}
+
+pub(crate) fn encode_from_client<T: Value>(value: &T) -> Result<Bytes, Failure> {
+    value::encode_from_client(value).map_err(|error| Failure::defect(error.to_string()))
+}
+
+/// For what the application's code returns, which may panic both in being encoded and in being dropped.
+pub(crate) fn encode_and_drop<T: Value>(value: T) -> Result<Bytes, Failure> {
+    Guarded::new(value).with(encode)?
+}
+
+/// For the result of a step or child that has succeeded. A failure would tell the code that nothing was done, so one
+/// that cannot be read pauses the run, until a build that can read it takes over.
+pub(crate) fn decode_result<T: Value>(bytes: &[u8], position: u32) -> T {
+    value::decode(bytes).unwrap_or_else(|error| {
+        door::pass_on(Failure::defect(format!("step {position} has succeeded, but its result is {error}")))
+    })
+}
+
+pub(crate) fn decode<T: Value>(bytes: &[u8]) -> Result<T, Failure> {
+    value::decode(bytes).map_err(|error| Failure::defect(error.to_string()))
+}

@@ -1,0 +1,82 @@
+//! What an application is written with: handlers, effects, workflows and state. None of it shows a tag.
+
+mod branch;
+mod built_in;
+mod call_queue;
+mod chain;
+mod child;
+mod compensation;
+mod continuation;
+mod debts;
+mod effect;
+mod execution;
+mod failure;
+mod flow;
+mod handler;
+mod in_worker;
+mod inbox;
+mod label;
+mod leftovers;
+mod limits;
+mod linked;
+mod losers;
+mod parallel;
+mod patch;
+mod permits;
+#[doc(hidden)]
+pub mod proxy;
+mod registry;
+mod retry;
+mod route;
+mod signal;
+mod state;
+#[cfg(test)]
+mod tests;
+mod time;
+#[allow(missing_docs, reason = "only the simulator reads it")]
+mod transcript;
+mod turns;
+mod view;
+mod workflow;
+
+pub(crate) use branch::Relation;
+pub use built_in::{
+    limits::{Conditions, DISPATCHER, QUEUE_STEP},
+    message::WAKE,
+};
+pub use built_in::{
+    limits::{LIMIT_QUEUES, Limit, LimitQueue, Limiter},
+    message::{Envelope, RunMessage},
+    schedules,
+};
+pub use call_queue::{CallQueue, queued};
+pub use chain::{Chain, Step};
+pub use child::{ChildStep, Purpose};
+pub use continuation::Handover;
+pub use effect::{Effect, Idempotent, Outside, Unclear};
+pub use execution::{Execution, UndosLeft};
+pub use failure::Failure;
+pub use failure::shorten;
+pub use flow::Command;
+pub use flow::Flow;
+pub use handler::Handler;
+pub(crate) use handler::Pace;
+pub use in_worker::WorkerRuns;
+pub use inbox::{Awaitable, Occurrence};
+pub use leftovers::list;
+pub use leftovers::{Leftovers, SignalId};
+pub use limits::{VALUE_BYTES, check_size};
+pub use linked::LinkedCode;
+pub use parallel::Either;
+pub use permits::Permit;
+pub use registry::Application;
+pub(crate) use registry::written_answer;
+pub use retry::Retry;
+pub use signal::Signal;
+pub use state::{Counter, Pool, State, Table};
+pub use transcript::{Transcript, Use};
+pub use view::View;
+pub use workflow::Workflow;
+
+pub use crate::row_key::KEY_BYTES;
+use crate::{BUILT_IN_SERVICE, Value};

@@ -1,0 +1,294 @@
+//! A run's side of [limits on rate and concurrency](super::built_in::limits): asking for permits, and giving them back.
+//!
+//! The queue's step grants a permit at once, or its dispatcher does so later with an [`Occurrence::Permitted`]. In between the
+//! run has nothing under way, and may be evicted.
+//!
+//! A deploy may add or remove a limit at any time. So the journal says from which position on the run has heeded each one.
+
+use std::{collections::BTreeMap, future::poll_fn, sync::Arc, task::Poll};
+
+use bytes::Bytes;
+
+use super::{
+    Awaitable, BUILT_IN_SERVICE, Failure, Flow, Limiter, Occurrence, Purpose,
+    built_in::{
+        limits::{
+            DISPATCHER, QUEUE_STEP,
+            queue::{Address, Alert, Answer, Operation},
+        },
+        message::{Envelope, RunMessage},
+        to_json,
+    },
+    chain::Leg,
+    debts::Debt,
+    flow::{Exchange, KeptWaker},
+    in_worker::full_name,
+    losers::Unheard,
+    route::{InputType, Target},
+};
+use crate::{Catalog, ChainResult, HandlerId, catalog::Limits, codec, value::Reader};
+
+/// It leaves room in a row's key and in a dispatcher's id for what goes around it.
+const LONGEST_KEY: usize = 512;
+
+#[derive(Default)]
+pub(super) struct Permits {
+    /// `None` if the application has no limit.
+    declared: Option<Arc<Limits>>,
+    /// `None` until the run meets one.
+    books: Option<Box<Books>>,
+}
+
+#[derive(Default)]
+struct Books {
+    /// For each limited step or workflow, the name of its limit and the position from which the run heeds it.
+    heeded: BTreeMap<HandlerId, (String, u32)>,
+    /// The permits that were asked for and not yet given back, by the positions of those steps.
+    tickets: BTreeMap<u32, Ticket>,
+    /// By each chain's position, the tickets to give back when it returns.
+    of_chains: BTreeMap<u32, Vec<u32>>,
+    /// The positions of the steps whose results no code takes.
+    unawaited: Vec<u32>,
+}
+
+struct Ticket {
+    key: String,
+    /// `None` while it waits.
+    outcome: Option<Result<(), Failure>>,
+    /// The debts have an undo under the ticket's position, which is sent once the permit is granted.
+    is_for_undo: bool,
+}
+
+impl Permits {
+    pub fn follow(&mut self, catalog: &Catalog) {
+        let newest = catalog.limits();
+        if self.declared.as_ref().map(Arc::as_ptr) != newest.map(Arc::as_ptr) {
+            self.declared = newest.cloned();
+        }
+    }
+
+    /// Before a replay.
+    pub fn expect(&mut self, line: &Occurrence) {
+        if let Occurrence::Limited { code, name, from } = line {
+            self.books().heeded.insert(*code, (name.clone(), *from));
+        }
+    }
+
+    fn books(&mut self) -> &mut Books {
+        self.books.get_or_insert_default()
+    }
+
+    pub fn is_in_use(&self) -> bool {
+        self.books.is_some()
+    }
+
+    /// If not, none of this code needs a permit.
+    pub fn may_limit(&self, mut code: impl Iterator<Item = HandlerId>) -> bool {
+        self.is_in_use() || self.declared.as_ref().is_some_and(|declared| code.any(|id| declared.contains_key(&id)))
+    }
+
+    pub fn waits(&self) -> impl Iterator<Item = Awaitable> {
+        let tickets = self.books.iter().flat_map(|books| books.tickets.values());
+        tickets.filter(|ticket| ticket.outcome.is_none()).map(|ticket| Awaitable::Permit(ticket.key.clone()))
+    }
+
+    /// Whether the undo that the debts have under this position has yet to be sent.
+    pub fn holds_up_undo(&self, position: u32) -> bool {
+        self.books.as_ref().is_some_and(|books| books.tickets.contains_key(&position))
+    }
+}
+
+impl Exchange {
+    /// The name of the limit that holds for this step or workflow at the run's present position.
+    fn limit_on(&mut self, code: HandlerId) -> Option<String> {
+        if let Some((name, from)) = self.permits.books.as_ref().and_then(|books| books.heeded.get(&code)) {
+            return (*from <= self.next_position).then(|| name.clone());
+        }
+        let name = self.permits.declared.as_ref().filter(|_| !self.patches.is_replaying())?.get(&code)?.0.clone();
+        self.permits.books().heeded.insert(code, (name.clone(), self.next_position));
+        self.patches.add_fresh(Occurrence::Limited { code, name: name.clone(), from: self.next_position });
+        Some(name)
+    }
+}
+
+/// A place under a [`Limiter`]. Dropping it gives the place back, and so does the end of the run.
+#[must_use = "a permit is given back as soon as it is dropped"]
+pub struct Permit {
+    flow: Flow,
+    /// Its ticket's position, or in a worker its command's number. `None` once a chain has taken it over.
+    ticket: Option<u32>,
+}
+
+impl Drop for Permit {
+    fn drop(&mut self) {
+        match self.ticket {
+            Some(number) if self.flow.is_in_worker() => self.flow.commands().give_up(number),
+            Some(position) => self.flow.give_back(position),
+            None => {}
+        }
+    }
+}
+
+impl Permit {
+    /// A workflow's rate counts the beginnings of its runs, however long they last.
+    pub(super) fn note_begun(&self) {
+        let position = self.ticket.expect("no chain takes a workflow's permit");
+        let key = self.flow.exchange().permits.books().tickets[&position].key.clone();
+        self.flow.tell_queue(&key, &Operation::Begin(position));
+    }
+}
+
+impl Flow {
+    /// Waits for a place under the limiter's limit for `key`, behind the runs that asked earlier. A run that waits here
+    /// leaves memory, as a sleeping one does. It fails if the workflow is cancelled, or the key has over 512 bytes.
+    pub async fn acquire(&self, limiter: &Limiter, key: &str) -> Result<Permit, Failure> {
+        let name = full_name(limiter.service, limiter.name);
+        if self.is_in_worker() {
+            return Ok(Permit { ticket: Some(self.ask_for_permit(&name, key).await?), flow: self.clone() });
+        }
+        self.acquire_by_name(&name, key).await
+    }
+
+    pub(super) async fn acquire_by_name(&self, limiter: &str, key: &str) -> Result<Permit, Failure> {
+        self.begin_wait().await;
+        if key.len() > LONGEST_KEY {
+            return Err(Failure::over_limit(format!("a limiter's key may have {LONGEST_KEY} bytes at most")));
+        }
+        self.take_permit(format!("{limiter}/{key}"), 1).await
+    }
+
+    pub(super) fn may_need_permit_to_begin(&self) -> bool {
+        self.exchange().permits.may_limit([self.shared.workflow].into_iter())
+    }
+
+    /// Before a workflow's code first runs. A successor has work in hand, so it must get to hear of a cancellation.
+    pub(super) async fn permit_to_begin(&self) -> Result<Option<Permit>, Failure> {
+        let Some(name) = self.exchange().limit_on(self.shared.workflow) else { return Ok(None) };
+        let flow = Flow { is_shielded: self.exchange().is_successor, ..self.clone() };
+        flow.take_permit(name, 1).await.map(Some)
+    }
+
+    pub(super) fn may_need_permits(&self, leg: &Leg) -> bool {
+        self.exchange().permits.may_limit(leg.route.hops.iter().map(|hop| hop.handler))
+    }
+
+    /// Sends a chain once it has a permit for each limited step, and gives its position.
+    pub(super) async fn send_leg_in_turn(&self, leg: Leg, unheard: &mut Unheard<'_>) -> Result<u32, Failure> {
+        // All chains take their permits in one order, so that no two wait for each other.
+        let (mut needed, mut permits, asked) = (BTreeMap::<String, u32>::new(), vec![], self.round());
+        for name in leg.route.hops.iter().filter_map(|hop| self.exchange().limit_on(hop.handler)) {
+            *needed.entry(name).or_default() += 1;
+        }
+        for (name, uses) in needed {
+            permits.push(self.take_permit(name, uses).await?);
+        }
+        if permits.is_empty() {
+            return Ok(self.send_leg(leg, unheard));
+        }
+        self.begin_wait().await;
+        self.admit_chain(leg.route.hops.len(), 0, 0).await?;
+        self.check_cancelled()?;
+        if self.is_overtaken(asked) {
+            return Err(Failure::new("not sent: it was waiting for a permit when `compensate` went ahead"));
+        }
+        let position = self.send_leg(leg, unheard);
+        let tickets = permits.iter_mut().filter_map(|permit| permit.ticket.take()).collect();
+        self.exchange().permits.books().of_chains.insert(position, tickets);
+        Ok(position)
+    }
+
+    /// Sends an undo, or asks for its permit first. Gives the position under which it counts as sent.
+    pub(super) fn send_undo_in_turn(&self, debt: &Debt) -> u32 {
+        let limit = self.exchange().limit_on(debt.undo.hop.handler);
+        match limit {
+            Some(key) => self.ask_for_ticket(Ticket { key, outcome: None, is_for_undo: true }, 1),
+            None => self.send(&debt.undo, debt.input.clone()),
+        }
+    }
+
+    async fn take_permit(&self, key: String, uses: u32) -> Result<Permit, Failure> {
+        self.check_cancelled()?;
+        let position = self.ask_for_ticket(Ticket { key, outcome: None, is_for_undo: false }, uses);
+        let permit = Permit { flow: self.clone(), ticket: Some(position) };
+        poll_fn(|context| {
+            self.check_cancelled()?;
+            let exchange = &mut *self.exchange();
+            let outcome = exchange.permits.books().tickets[&position].outcome.clone();
+            exchange.wakers.extend(outcome.is_none().then(|| (position, KeptWaker::of(context))));
+            outcome.map_or(Poll::Pending, Poll::Ready)
+        })
+        .await?;
+        Ok(permit)
+    }
+
+    fn ask_for_ticket(&self, ticket: Ticket, uses: u32) -> u32 {
+        let (root, slot) = self.own_address();
+        let by = Address { workflow: self.shared.workflow.0, id: self.id().into(), root, slot };
+        let position = self.tell_queue(&ticket.key, &Operation::Acquire { by, uses });
+        self.exchange().permits.books().tickets.insert(position, ticket);
+        position
+    }
+
+    fn give_back(&self, position: u32) {
+        let ticket = self.exchange().permits.books().tickets.remove(&position).expect("a permit is given back once");
+        self.tell_queue(&ticket.key, &Operation::Release(position));
+    }
+
+    pub(super) fn tell_queue(&self, key: &str, operation: &Operation) -> u32 {
+        let target = self.target(BUILT_IN_SERVICE, QUEUE_STEP, key, InputType::Step(Reader::of::<Operation>()));
+        let position = self.accounted_for().send(&target, to_json(operation));
+        let is_awaited = matches!(operation, Operation::Dispatch { .. });
+        self.exchange().permits.books().unawaited.extend((!is_awaited).then_some(position));
+        position
+    }
+
+    fn send_unawaited(&self, target: &Target, input: Bytes) {
+        let position = self.accounted_for().send(target, input);
+        self.exchange().permits.books().unawaited.push(position);
+    }
+
+    /// Acts on any result as it is journaled, since the code may have stopped waiting for it. Says whether it is for no code.
+    pub(super) fn take_result_for_permits(&self, position: u32, result: &ChainResult) -> bool {
+        let tickets = self.exchange().permits.books().of_chains.remove(&position);
+        tickets.into_iter().flatten().for_each(|ticket| self.give_back(ticket));
+        if result.last == QUEUE_STEP {
+            match result.outcome.clone().and_then(|answer| super::failure::decode(&answer)) {
+                Ok(Answer { is_granted, alert, .. }) => {
+                    alert.into_iter().for_each(|alert| self.alert_dispatcher(alert));
+                    is_granted.then(|| self.decide_ticket(position, Ok(())));
+                }
+                Err(failure) => self.decide_ticket(position, Err(failure)),
+            }
+        }
+        self.exchange().permits.books().unawaited.extract_if(.., |other| *other == position).count() > 0
+    }
+
+    fn alert_dispatcher(&self, alert: Alert) {
+        match alert {
+            Alert::Start(id) => {
+                let step = self.child_step(&id, to_json(&()), Purpose::Start);
+                self.send_unawaited(&self.child_target(&DISPATCHER, &id), codec::encode(&step));
+            }
+            Alert::Wake(id) => {
+                let wake = Envelope::encode(DISPATCHER.id, &id, RunMessage::Wake);
+                self.send_unawaited(&self.message_target(BUILT_IN_SERVICE, &id), wake);
+            }
+        }
+    }
+
+    /// Does nothing if the run has given the ticket up.
+    pub(super) fn decide_ticket(&self, position: u32, outcome: Result<(), Failure>) {
+        let undo = {
+            let Exchange { permits, debts, .. } = &mut *self.exchange();
+            let Some(ticket) = permits.books().tickets.get_mut(&position) else { return };
+            ticket.outcome = Some(outcome);
+            ticket.is_for_undo.then(|| debts.take_sent(position)).flatten()
+        };
+        if let Some(debt) = undo {
+            let sent_at = self.send(&debt.undo, debt.input.clone());
+            let mut exchange = self.exchange();
+            exchange.debts.note_sent(sent_at, debt);
+            exchange.permits.books().of_chains.insert(sent_at, vec![position]);
+        }
+    }
+}

@@ -1,0 +1,247 @@
+//! What a run's worker has been told and has decided. It is sent whole to a worker that lacks the run, whose replay must
+//! then give the same commands.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use bytes::Bytes;
+use smallvec::SmallVec;
+
+use super::decision::{Command, Decision, Misfit, Names, Seed, Wait};
+use crate::{Labels, Outcome, application::limits::JOURNAL_BYTES, codec, frames};
+
+/// By the numbers of their commands.
+pub(super) type Results = SmallVec<[(u32, Outcome); 1]>;
+
+pub(super) struct Activation {
+    pub is_cancelled: bool,
+    pub results: Results,
+}
+
+#[doc(hidden)]
+pub struct History {
+    input: Bytes,
+    pub(super) decided: SmallVec<[(Activation, Arc<Decision>); 2]>,
+    /// It waits for its decision.
+    pub(super) open: Option<Activation>,
+    /// The open activation's decision, while it waits for its turn to be journaled.
+    accepted: Option<Arc<Decision>>,
+    /// How many commands that have results are journaled, and which of them the code still waits for.
+    pub(super) asked: u32,
+    pub(super) awaited: BTreeSet<u32>,
+    build: Option<Arc<str>>,
+}
+
+/// What the node chooses each time that it sends an activation, and journals with the decision.
+#[derive(Clone, Copy)]
+#[doc(hidden)]
+pub struct Terms {
+    pub time_ms: u64,
+    /// It counts only until the run has a decision.
+    pub seed: Seed,
+    /// Whether the worker is sent the whole history.
+    pub is_start: bool,
+}
+
+impl History {
+    /// Its first activation is open.
+    pub fn new(input: Bytes) -> History {
+        let open = Some(Activation { is_cancelled: false, results: Results::new() });
+        let (decided, accepted, asked, awaited, build) = Default::default();
+        History { input, decided, open, accepted, asked, awaited, build }
+    }
+
+    /// For a successor, before its first activation is sent.
+    pub(in crate::application) fn inherit(&mut self, is_cancelled: bool) {
+        self.open.iter_mut().for_each(|first| first.is_cancelled = is_cancelled);
+    }
+
+    pub fn is_deciding(&self) -> bool {
+        self.open.is_some()
+    }
+
+    pub fn needs_worker(&self) -> bool {
+        self.open.is_some() && self.accepted.is_none()
+    }
+
+    /// That of the last decision.
+    pub fn build(&self) -> Option<Arc<str>> {
+        self.build.clone()
+    }
+
+    /// The decision that should be journaled next.
+    pub fn accepted(&self) -> Option<&Arc<Decision>> {
+        self.accepted.as_ref().filter(|_| self.is_deciding())
+    }
+
+    /// Takes a journaled decision, and says whether one was due.
+    pub(in crate::application) fn deliver(&mut self, decision: &Arc<Decision>) -> bool {
+        let Some(activation) = self.open.take() else { return false };
+        self.build = decision.build.clone().or(self.build.take());
+        self.accepted = None;
+        self.decided.push((activation, decision.clone()));
+        true
+    }
+
+    /// The request for the open activation. It fails if a value is not one that every worker can parse.
+    pub fn request<'a>(
+        &'a self,
+        name: &'a str,
+        id: &'a str,
+        terms: Terms,
+    ) -> Result<frames::ToWorker<'a>, frames::Error> {
+        let open = self.open.as_ref().expect("an activation is open").to_frame(terms.time_ms);
+        if !terms.is_start {
+            return Ok(frames::ToWorker::Activate { activation: open? });
+        }
+        let seed = self.decided.first().and_then(|(_, first)| first.seed).unwrap_or(terms.seed);
+        let decided = self.decided.iter().map(|(activation, decision)| activation.to_frame(decision.time_ms));
+        Ok(frames::ToWorker::Start {
+            name: name.into(),
+            workflow_id: id.into(),
+            seed: frames::Text(format!("{:032x}", u128::from_be_bytes(seed)).into()),
+            input: frames::Value::new(&self.input)?,
+            patches: self.patches().map(|(name, _)| name.into()).collect(),
+            activations: decided.chain([open]).collect::<Result<_, _>>()?,
+        })
+    }
+
+    /// Checks a worker's reply to a [`request`](Self::request), and keeps its decision until that is journaled.
+    pub fn accept(
+        &mut self,
+        mut lists: Vec<Vec<frames::Command>>,
+        (terms, build): (Terms, &Arc<str>),
+        (names, labels): (Names, &Labels),
+    ) -> Result<(), Misfit> {
+        let (given, replayed) = (lists.len(), if terms.is_start { self.decided.len() } else { 0 });
+        let Some(fresh) = lists.pop().filter(|_| given == replayed + 1) else {
+            return Err(format!("its worker decided {given} activations of {}", replayed + 1));
+        };
+        if replayed > 0 {
+            self.check_replay(lists, names)?;
+        }
+        let mut asked = self.asked;
+        let commands = fresh.into_iter().map(|command| names.resolve(command, &mut asked));
+        let mut commands: Vec<_> = commands.collect::<Result<_, _>>()?;
+        self.check_ending(&commands, asked)?;
+        check_labels(labels, &commands)?;
+        if codec::size(&commands) > JOURNAL_BYTES {
+            commands = vec![Command::TooLarge];
+        }
+        let seed = self.decided.is_empty().then_some(terms.seed);
+        let build = (self.build.as_ref() != Some(build)).then(|| build.clone());
+        self.accepted = Some(Arc::new(Decision { time_ms: terms.time_ms, seed, build, commands }));
+        Ok(())
+    }
+
+    /// The code must either end, with its last command, or wait for something.
+    fn check_ending(&self, commands: &[Command], asked: u32) -> Result<(), &'static str> {
+        if let Some(end) = commands.iter().position(Command::is_ending) {
+            return if end + 1 == commands.len() { Ok(()) } else { Err("its worker sent commands after its end") };
+        }
+        let dropped: BTreeSet<u32> = dropped_by(commands).collect();
+        let mut awaited = self.awaited.iter().copied().chain(self.asked + 1..=asked);
+        if awaited.all(|number| dropped.contains(&number)) { Err("its code waits for nothing") } else { Ok(()) }
+    }
+
+    fn check_replay(&self, lists: Vec<Vec<frames::Command>>, names: Names) -> Result<(), Misfit> {
+        let (mut asked, mut patches) = (0, BTreeSet::new());
+        for (number, (list, (_, decision))) in (1..).zip(lists.into_iter().zip(&self.decided)) {
+            let mut journaled =
+                decision.commands.iter().filter(|it| !matches!(it, Command::Patch { .. }) && !it.is_for_show());
+            for command in list {
+                let replayed = names.resolve(command, &mut asked)?;
+                if let Command::Patch { name, .. } = replayed {
+                    patches.insert(name);
+                    continue;
+                } else if replayed.is_for_show() {
+                    continue;
+                }
+                let expected = journaled.next();
+                if !expected.is_some_and(|expected| expected.is_matched_by(&replayed)) {
+                    let expected = expected.map_or("no more".into(), |it| it.describe(names.catalog));
+                    return Err(misfit(number, &expected, &replayed.describe(names.catalog)));
+                }
+            }
+            if let Some(expected) = journaled.next() {
+                return Err(misfit(number, &expected.describe(names.catalog), "no more"));
+            }
+        }
+        match self.patches().find(|&(name, is_required)| is_required && !patches.contains(name)) {
+            Some((name, _)) => Err(format!("its journal has patch `{name}`, but its code does not")),
+            None => Ok(()),
+        }
+    }
+
+    /// The chains that the last decision gives up as the code succeeds, and that a later chain may have replaced: one that stands,
+    /// and has the key of one of their undos. An undo knows only its key and input, so it would take back that second try.
+    pub(super) fn replaced_chains(&self) -> Vec<u32> {
+        let Some((_, last)) = self.decided.last() else { return vec![] };
+        let given_up: BTreeSet<u32> = dropped_by(&last.commands).chain(self.awaited.iter().copied()).collect();
+        if given_up.is_empty() {
+            return vec![];
+        }
+        let dropped: BTreeSet<u32> = self.decided.iter().flat_map(|(_, it)| dropped_by(&it.commands)).collect();
+        let (mut number, mut candidates, mut last_uses) = (0, vec![], BTreeMap::new());
+        for (turn, (_, decision)) in self.decided.iter().enumerate() {
+            for command in &decision.commands {
+                number += u32::from(matches!(command, Command::Ask(..)));
+                let Command::Ask(_, Wait::Chain(steps)) = command else { continue };
+                let owners: Vec<_> = steps.hops.iter().map(|hop| hop.shard).zip(steps.keys.iter()).collect();
+                if given_up.contains(&number) {
+                    candidates.extend(steps.undos.iter().map(|&(step, _)| (number, turn, owners[step as usize])));
+                } else if !dropped.contains(&number) && number <= self.asked {
+                    last_uses.extend(owners.into_iter().map(|owner| (owner, turn)));
+                }
+            }
+        }
+        candidates.retain(|(_, turn, owner)| last_uses.get(owner) > Some(turn));
+        candidates.into_iter().map(|(number, ..)| number).collect()
+    }
+
+    /// Each with whether the code must know it.
+    fn patches(&self) -> impl Iterator<Item = (&str, bool)> {
+        self.decided.iter().flat_map(|(_, decision)| &decision.commands).filter_map(|command| match command {
+            Command::Patch { name, is_required } => Some((name.as_str(), *is_required)),
+            _ => None,
+        })
+    }
+}
+
+/// Were a decision with too many journaled, no mended code could take the run on.
+fn check_labels(before: &Labels, commands: &[Command]) -> Result<(), Misfit> {
+    let mut names: SmallVec<[&str; Labels::MOST]> = before.iter().map(|(name, _)| name).collect();
+    for command in commands {
+        if let Command::Label { name, .. } = command
+            && !names.contains(&name.as_str())
+        {
+            Labels::check_room(names.len(), name)?;
+            names.push(name);
+        }
+    }
+    Ok(())
+}
+
+fn dropped_by(commands: &[Command]) -> impl Iterator<Item = u32> {
+    commands.iter().filter_map(|command| if let Command::Drop(number) = command { Some(*number) } else { None })
+}
+
+fn misfit(decision: usize, journaled: &str, replayed: &str) -> Misfit {
+    let replayed = if journaled == replayed { "that with another key, input or undo" } else { replayed };
+    format!("in decision {decision} its journal has {journaled}, but its code now gives {replayed}")
+}
+
+impl Activation {
+    fn to_frame(&self, time_ms: u64) -> Result<frames::Activation<'_>, frames::Error> {
+        let results = self.results.iter().map(|(number, outcome)| {
+            let outcome = match outcome {
+                Ok(value) => Ok(frames::Value::new(value)?),
+                Err(failure) => Err(failure.to_frame()),
+            };
+            Ok(frames::CommandResult { number: *number, outcome })
+        });
+        Ok(frames::Activation(time_ms, self.is_cancelled, results.collect::<Result<_, frames::Error>>()?))
+    }
+}

@@ -1,0 +1,84 @@
+//! Where a chain goes, and a digest of that for replay to compare.
+
+use smallvec::SmallVec;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::{
+    Hop, Hops, ShardId,
+    step_keys::{KeysBuilder, carried_part},
+    value::Reader,
+};
+
+/// How to read what a step is sent.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum InputType {
+    Step(Reader),
+    /// The value is inside a [`ChildStep`](super::ChildStep).
+    Child(Reader),
+}
+
+/// Whose rows a step can reach: its shard, and a hash of its key.
+pub(super) type Owner = (ShardId, u64);
+
+/// One step, with its key. A hop alone cannot tell apart two keys that share a slot.
+#[derive(Clone)]
+pub(super) struct Target {
+    pub hop: Hop,
+    pub input_type: InputType,
+    /// With room for a UUID.
+    key: SmallVec<[u8; 40]>,
+    key_hash: u64,
+}
+
+impl Target {
+    pub fn new(hop: Hop, key: &str, input_type: InputType) -> Target {
+        Target { hop, input_type, key: carried_part(key).as_bytes().into(), key_hash: xxh3_64(key.as_bytes()) }
+    }
+
+    pub fn owner(&self) -> Owner {
+        (self.hop.shard, xxh3_64(&self.key))
+    }
+}
+
+#[derive(Clone, Default)]
+pub(super) struct Route {
+    pub hops: Hops,
+    pub keys: KeysBuilder,
+    /// Of each step's handler and key, in order.
+    pub digest: u64,
+    /// That of the first step.
+    pub input_type: Option<InputType>,
+}
+
+impl Route {
+    pub fn push(&mut self, &Target { hop, input_type, ref key, key_hash }: &Target) {
+        self.input_type.get_or_insert(input_type);
+        self.digest =
+            (self.digest ^ key_hash ^ u64::from(hop.handler.0)).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(29);
+        self.hops.push(hop);
+        self.keys.push(key);
+    }
+
+    pub fn owners(&self) -> Vec<Owner> {
+        let keys = self.keys.clone().build();
+        self.hops.iter().zip(keys.iter()).map(|(hop, key)| (hop.shard, xxh3_64(key.as_bytes()))).collect()
+    }
+
+    /// Leaves out the first steps. The input of the rest then comes from the journal, so no type need read it.
+    pub fn skip(&mut self, steps: usize) {
+        if steps > 0 {
+            self.hops.drain(..steps);
+            self.keys.skip(steps);
+            self.digest = self.digest.wrapping_add(steps as u64);
+            self.input_type = Some(InputType::Step(Reader::of::<serde_json::Value>()));
+        }
+    }
+}
+
+impl From<&Target> for Route {
+    fn from(target: &Target) -> Route {
+        let mut route = Route::default();
+        route.push(target);
+        route
+    }
+}

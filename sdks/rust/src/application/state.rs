@@ -1,0 +1,208 @@
+//! A handler's view of the rows that belong to its step's key: tables, and the escrow types for what strangers share.
+//!
+//! A row is named by that key, or nested under it. No step can reach another key's row, so no answer depends on which
+//! keys share a shard.
+
+use std::{fmt::Display, marker::PhantomData};
+
+use bytes::Bytes;
+
+use super::{Failure, Value};
+use crate::{
+    RowName, Scan, Slot, StepId,
+    access::{Access, Refusal},
+    door,
+    row_key::{self, KEY_BYTES, Kind},
+    value,
+};
+
+/// Values by name. An action that reads or writes a row depends on the action that last wrote it.
+pub struct Table<V> {
+    declared: Declared,
+    values: PhantomData<fn() -> V>,
+}
+
+/// How much of something is in use, by name, starting from zero. Takes that fit do not depend on one another.
+pub struct Counter(Declared);
+
+/// Which numbered items are taken, by name, starting from none. Takes of different items do not depend on one another.
+pub struct Pool(Declared);
+
+#[derive(Clone, Copy)]
+struct Declared {
+    table: &'static str,
+    kind: Kind,
+    is_nested: bool,
+}
+
+impl<V: Value> Table<V> {
+    /// Declares a table with one row for each key. A step may name only the row of its own key: any other pauses its run.
+    pub const fn new(name: &'static str) -> Self {
+        Table { declared: Declared { table: name, kind: Kind::Table, is_nested: false }, values: PhantomData }
+    }
+
+    /// Declares a table in which each key has rows of its own, under any names. Two keys that use one name have a row each.
+    pub const fn nested(name: &'static str) -> Self {
+        Table { declared: Declared { table: name, kind: Kind::Table, is_nested: true }, values: PhantomData }
+    }
+
+    /// The name that it was declared with, and that its rows are stored under.
+    pub const fn name(&self) -> &'static str {
+        self.declared.table
+    }
+
+    /// Asks a shard for the rows that follow this one.
+    #[doc(hidden)]
+    pub fn scan_after(&self, after: Option<RowName>) -> Scan {
+        Scan { table: self.name().into(), is_nested: self.declared.is_nested, after }
+    }
+}
+
+impl Counter {
+    /// Declares one counter for each key. A step may name only that of its own key: any other pauses its run.
+    pub const fn new(name: &'static str) -> Counter {
+        Counter(Declared { table: name, kind: Kind::Counter, is_nested: false })
+    }
+
+    /// Declares counters of which each key has its own, under any names. Two keys that use one name have a counter each.
+    pub const fn nested(name: &'static str) -> Counter {
+        Counter(Declared { table: name, kind: Kind::Counter, is_nested: true })
+    }
+}
+
+impl Pool {
+    /// Declares one pool for each key. A step may name only that of its own key: any other pauses its run.
+    pub const fn new(name: &'static str) -> Pool {
+        Pool(Declared { table: name, kind: Kind::Pool, is_nested: false })
+    }
+
+    /// Declares pools of which each key has its own, under any names. Two keys that use one name have a pool each.
+    pub const fn nested(name: &'static str) -> Pool {
+        Pool(Declared { table: name, kind: Kind::Pool, is_nested: true })
+    }
+}
+
+impl Refusal {
+    pub(super) fn of_loss(what: impl Display, error: &value::Error) -> Refusal {
+        Refusal { why: format!("waits for another build, since {what} is {error}"), is_loss: true }
+    }
+}
+
+/// What a handler reads and writes through. It reaches only the rows of the key that the step was sent to.
+pub struct State<'a> {
+    #[doc(hidden)]
+    pub access: &'a mut dyn Access,
+    #[doc(hidden)]
+    pub step: Option<StepId>,
+    #[doc(hidden)]
+    pub key: &'a str,
+    #[doc(hidden)]
+    pub slot: Slot,
+}
+
+impl<'a> State<'a> {
+    /// The step being carried out, or `None` in a query. No other step in the cluster's life has the same id.
+    pub fn step(&self) -> Option<StepId> {
+        self.step
+    }
+
+    /// The key that the step or query was sent to. Panics if it has over 1,024 bytes, as any use of a row then does.
+    pub fn key(&self) -> &'a str {
+        assert!(self.key.len() <= KEY_BYTES, "the step's key is longer than {KEY_BYTES} bytes");
+        self.key
+    }
+
+    /// Reads a row. If it is not settled yet, this action comes to depend on whoever wrote it.
+    pub fn get<V: Value>(&mut self, table: &Table<V>, name: &str) -> Option<V> {
+        let row = self.row(table.declared, name);
+        let bytes = self.access.get(&row)?;
+        match value::decode(&bytes) {
+            Ok(value) => Some(value),
+            Err(error) if error.is_loss() => {
+                self.refuse(Refusal::of_loss(format!("a row of `{}`", table.name()), &error))
+            }
+            Err(error) => panic!("a row of `{}` is {error}", table.name()),
+        }
+    }
+
+    /// Writes a row, in place of any that has this name.
+    pub fn put<V: Value>(&mut self, table: &Table<V>, name: &str, value: &V) {
+        let bytes = value::encode(value).unwrap_or_else(|error| panic!("cannot write to `{}`: {error}", table.name()));
+        let row = self.row(table.declared, name);
+        self.access.set(row, Some(bytes));
+    }
+
+    /// Removes a row, if there is one.
+    pub fn delete<V: Value>(&mut self, table: &Table<V>, name: &str) {
+        let row = self.row(table.declared, name);
+        self.access.set(row, None);
+    }
+
+    /// Adds `amount` to what is in use, unless that would pass `limit`.
+    #[must_use]
+    pub fn take(&mut self, counter: &Counter, name: &str, amount: u64, limit: u64) -> bool {
+        let (row, limit) = (self.row(counter.0, name), i64::try_from(limit).unwrap_or(i64::MAX));
+        i64::try_from(amount).is_ok_and(|amount| self.access.take(row, amount, limit))
+    }
+
+    /// Subtracts `amount` from what is in use, which may go below zero.
+    pub fn give_back(&mut self, counter: &Counter, name: &str, amount: u64) {
+        let row = self.row(counter.0, name);
+        self.access.give_back(row, i64::try_from(amount).expect("an amount fits 63 bits"));
+    }
+
+    /// The exact amount in use. This depends on every unsettled take, so it suits queries best.
+    pub fn used(&mut self, counter: &Counter, name: &str) -> i64 {
+        let row = self.row(counter.0, name);
+        self.access.used(&row)
+    }
+
+    /// Takes `count` free items from 1 to `capacity`, all or none.
+    #[must_use]
+    pub fn take_any(&mut self, pool: &Pool, name: &str, count: usize, capacity: u32) -> Option<Vec<u32>> {
+        let row = self.row(pool.0, name);
+        self.access.take_any(row, count, capacity)
+    }
+
+    /// Takes exactly these items, all or none.
+    #[must_use]
+    pub fn take_these(&mut self, pool: &Pool, name: &str, items: &[u32]) -> bool {
+        let row = self.row(pool.0, name);
+        self.access.take_these(row, items)
+    }
+
+    /// Frees those of the items that are taken.
+    pub fn put_back(&mut self, pool: &Pool, name: &str, items: &[u32]) {
+        let row = self.row(pool.0, name);
+        self.access.put_back(row, items);
+    }
+
+    /// How many items are taken. This depends on every unsettled take, so it suits queries best.
+    pub fn taken(&mut self, pool: &Pool, name: &str) -> u64 {
+        let row = self.row(pool.0, name);
+        self.access.taken(&row)
+    }
+
+    /// Ends the handler with no outcome, for what only another build can do right. A step's run pauses, and a query fails.
+    #[cold]
+    pub(crate) fn refuse(&mut self, refusal: Refusal) -> ! {
+        let failure = Failure::defect(&refusal.why);
+        self.access.refuse(refusal);
+        match door::pass_on::<std::convert::Infallible>(failure) {}
+    }
+
+    fn row(&mut self, Declared { table, kind, is_nested }: Declared, name: &str) -> Bytes {
+        let key = self.key;
+        row_key::check(table, name, key).unwrap_or_else(|why| panic!("{why}"));
+        if is_nested || name == key {
+            row_key::of(table, kind, name, self.slot, key)
+        } else {
+            let why = format!(
+                "was sent to the key `{key}`, and uses the row `{name}` of `{table}`, which is another key's. If keys share \
+                 that row, send all of its steps to the key `{name}`. If each key has rows of its own, declare `{table}` \
+                 with `{kind:?}::nested`"
+            );
+            self.refuse(Refusal { why, is_loss: false })
+        }
+    }
+}

@@ -1,0 +1,145 @@
+//! A record of one run of a handler, as the handler saw it.
+
+use bytes::Bytes;
+
+use crate::Outcome;
+use crate::access::{Access, Refusal};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Transcript {
+    /// In order, each with its row's key.
+    pub uses: Vec<(Bytes, Use)>,
+    pub outcome: Outcome,
+    pub input: Bytes,
+    /// The outside's; empty unless the step is an effect.
+    pub answer: Bytes,
+}
+
+/// One call to [`State`](super::State), and what it gave.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Use {
+    Get(Option<Bytes>),
+    Set(Option<Bytes>),
+    Take { amount: i64, limit: i64, granted: bool },
+    GiveBack(i64),
+    Used(i64),
+    TakeAny { count: usize, capacity: u32, granted: Option<Vec<u32>> },
+    TakeThese { items: Vec<u32>, granted: bool },
+    PutBack(Vec<u32>),
+    Taken(u64),
+}
+
+impl Use {
+    /// Whether it changes its row.
+    pub fn is_write(&self) -> bool {
+        match self {
+            Use::Get(_) | Use::Used(_) | Use::Taken(_) => false,
+            Use::Set(_) | Use::GiveBack(_) | Use::PutBack(_) => true,
+            Use::Take { granted, .. } | Use::TakeThese { granted, .. } => *granted,
+            Use::TakeAny { granted, .. } => granted.is_some(),
+        }
+    }
+
+    /// The call alone, with the default in place of what it gave.
+    pub(crate) fn without_answer(&self) -> Use {
+        match self.clone() {
+            Use::Get(_) => Use::Get(None),
+            Use::Take { amount, limit, .. } => Use::Take { amount, limit, granted: false },
+            Use::Used(_) => Use::Used(0),
+            Use::TakeAny { count, capacity, .. } => Use::TakeAny { count, capacity, granted: None },
+            Use::TakeThese { items, .. } => Use::TakeThese { items, granted: false },
+            Use::Taken(_) => Use::Taken(0),
+            write @ (Use::Set(_) | Use::GiveBack(_) | Use::PutBack(_)) => write,
+        }
+    }
+
+    /// How many bytes it takes.
+    pub fn size(&self) -> usize {
+        let held = match self {
+            Use::Get(Some(value)) | Use::Set(Some(value)) => value.len(),
+            Use::TakeAny { granted: Some(items), .. } | Use::TakeThese { items, .. } | Use::PutBack(items) => {
+                size_of_val(&items[..])
+            }
+            _ => 0,
+        };
+        size_of::<Use>() + held
+    }
+}
+
+impl Transcript {
+    pub fn record(
+        (input, answer): (&[u8], &[u8]),
+        access: &mut dyn Access,
+        handler: impl FnOnce(&mut dyn Access) -> Outcome,
+    ) -> Transcript {
+        let mut recorder = Recorder { access, uses: vec![] };
+        let outcome = handler(&mut recorder);
+        Transcript { uses: recorder.uses, outcome, input: input.to_vec().into(), answer: answer.to_vec().into() }
+    }
+
+    pub fn keeps_writes(&self) -> bool {
+        self.outcome.as_ref().err().is_none_or(|failure| failure.keeps_writes())
+    }
+}
+
+struct Recorder<'a> {
+    access: &'a mut dyn Access,
+    uses: Vec<(Bytes, Use)>,
+}
+
+impl Access for Recorder<'_> {
+    fn get(&mut self, key: &Bytes) -> Option<Bytes> {
+        let value = self.access.get(key);
+        self.uses.push((key.clone(), Use::Get(value.clone())));
+        value
+    }
+
+    fn set(&mut self, key: Bytes, value: Option<Bytes>) {
+        self.access.set(key.clone(), value.clone());
+        self.uses.push((key, Use::Set(value)));
+    }
+
+    fn take(&mut self, key: Bytes, amount: i64, limit: i64) -> bool {
+        let granted = self.access.take(key.clone(), amount, limit);
+        self.uses.push((key, Use::Take { amount, limit, granted }));
+        granted
+    }
+
+    fn give_back(&mut self, key: Bytes, amount: i64) {
+        self.access.give_back(key.clone(), amount);
+        self.uses.push((key, Use::GiveBack(amount)));
+    }
+
+    fn used(&mut self, key: &Bytes) -> i64 {
+        let used = self.access.used(key);
+        self.uses.push((key.clone(), Use::Used(used)));
+        used
+    }
+
+    fn take_any(&mut self, key: Bytes, count: usize, capacity: u32) -> Option<Vec<u32>> {
+        let granted = self.access.take_any(key.clone(), count, capacity);
+        self.uses.push((key, Use::TakeAny { count, capacity, granted: granted.clone() }));
+        granted
+    }
+
+    fn take_these(&mut self, key: Bytes, items: &[u32]) -> bool {
+        let granted = self.access.take_these(key.clone(), items);
+        self.uses.push((key, Use::TakeThese { items: items.into(), granted }));
+        granted
+    }
+
+    fn put_back(&mut self, key: Bytes, items: &[u32]) {
+        self.access.put_back(key.clone(), items);
+        self.uses.push((key, Use::PutBack(items.into())));
+    }
+
+    fn taken(&mut self, key: &Bytes) -> u64 {
+        let taken = self.access.taken(key);
+        self.uses.push((key.clone(), Use::Taken(taken)));
+        taken
+    }
+
+    fn refuse(&mut self, refusal: Refusal) {
+        self.access.refuse(refusal);
+    }
+}

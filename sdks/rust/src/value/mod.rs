@@ -1,0 +1,108 @@
+//! The encoding of an application's values: inputs, outputs, signals and rows.
+//!
+//! A value is JSON text, which `serde_json` writes and reads. Both directions are checked by a round trip: [`encode`]
+//! refuses a value that does not read back equal, and [`decode`] refuses text that the type would not keep whole.
+//! `docs/values.md` has the rules, and `journal/values.md` the reasons.
+
+mod canonical;
+mod compare;
+mod dropped;
+mod excerpts;
+mod json;
+mod loss;
+mod serializer;
+mod sorted_sets;
+#[cfg(test)]
+mod tests;
+mod writing;
+
+use std::any::type_name;
+
+use bytes::Bytes;
+pub use canonical::untyped_digest;
+pub use compare::{BodyDigest, is_same_value};
+pub use compare::{Reader, compact, is_part, is_same_json};
+pub use dropped::Removed;
+use serde::de::Error as _;
+
+use crate::door::{self, Guarded};
+
+/// Anything that can be an input, an output or a stored value.
+///
+/// It is kept as JSON, with any of serde's attributes. A value that would not read back equal, such as NaN, `Some(None)`
+/// or a map whose keys are pairs, is refused when it is written. Two inputs are the same if they are equal.
+pub trait Value: serde::Serialize + serde::de::DeserializeOwned + PartialEq + 'static {}
+
+impl<T: serde::Serialize + serde::de::DeserializeOwned + PartialEq + 'static> Value for T {}
+
+/// Why a value cannot be encoded, or why some bytes are not a value of the expected type.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{text}")]
+pub struct Error {
+    text: Box<str>,
+    is_loss: bool,
+}
+
+impl Error {
+    /// Whether the type can read the bytes, but only by dropping a field or rounding an integer. Work on such a value
+    /// waits for a build that keeps all of it.
+    pub fn is_loss(&self) -> bool {
+        self.is_loss
+    }
+}
+
+/// In arrays and objects. `serde_json` reads 127, and a reply puts a few around the value.
+const DEEPEST: usize = 100;
+
+/// A workflow must be able to put what it was sent inside values of its own, such as the input of an undo.
+pub const DEEPEST_FROM_A_CLIENT: usize = 64;
+
+/// The JSON of a value, if that reads back as an equal value.
+pub fn encode<T: Value>(value: &T) -> Result<Bytes, Error> {
+    encode_within(value, DEEPEST)
+}
+
+/// [`encode`] for a workflow's input or a signal.
+pub fn encode_from_client<T: Value>(value: &T) -> Result<Bytes, Error> {
+    encode_within(value, DEEPEST_FROM_A_CLIENT)
+}
+
+fn encode_within<T: Value>(value: &T, deepest: usize) -> Result<Bytes, Error> {
+    const CAUSES: &str = "look for a NaN, an infinity, `Some` of a null, or a field that is skipped or renamed";
+    // One allocation of the exact size is the cheapest kind of `Bytes` to keep.
+    let why = match writing::with_json(value, deepest, Bytes::copy_from_slice) {
+        Ok(text) => match reads_as(&text, value) {
+            Ok(true) => return Ok(text),
+            Ok(false) => {
+                format!("its JSON reads back as another value; {CAUSES}, or an untagged variant that another hides")
+            }
+            Err(why) => format!("its JSON does not read back ({why}); {CAUSES}"),
+        },
+        Err(why) => why.to_string(),
+    };
+    let text = format!("a value of type {} cannot be encoded: {why}", type_name::<T>()).into();
+    Err(Error { text, is_loss: false })
+}
+
+/// The value that some JSON holds, if the type keeps all of it.
+pub fn decode<T: Value>(bytes: &[u8]) -> Result<T, Error> {
+    let refusal = |why: String, is_loss| Error {
+        text: format!("not a value of type {}: {why}", type_name::<T>()).into(),
+        is_loss,
+    };
+    let value = Guarded::new(read::<T>(bytes).map_err(|why| refusal(why.to_string(), false))?);
+    match value.with(|value| loss::find(value, bytes)).unwrap_or_else(door::pass_on) {
+        None => Ok(value.consume(|value| value).unwrap_or_else(door::pass_on)),
+        Some(loss) => Err(refusal(loss, true)),
+    }
+}
+
+fn read<T: Value>(bytes: &[u8]) -> serde_json::Result<T> {
+    // Checking all the text at once is quicker than checking each string in it.
+    serde_json::from_str(str::from_utf8(bytes).map_err(serde_json::Error::custom)?)
+}
+
+/// The copy is guarded because the application never sees it, so a panic in dropping it must decide nothing.
+fn reads_as<T: Value>(text: &[u8], value: &T) -> serde_json::Result<bool> {
+    Ok(Guarded::new(read::<T>(text)?).with(|copy| copy == value).unwrap_or_else(door::pass_on))
+}

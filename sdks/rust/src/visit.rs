@@ -1,0 +1,152 @@
+//! Which of the application's code a thread is running, for another thread to see.
+//!
+//! The [`door`](crate::door) catches a panic, but not code that takes long, never returns or ends the process. The
+//! protocol has no clock within a turn, so its host watches for those. On a thread that nobody watches, as in the
+//! simulator, all of this does nothing.
+
+use std::{
+    cell::Cell,
+    sync::atomic::{
+        AtomicU32, AtomicU64,
+        Ordering::{Acquire, Relaxed, Release},
+    },
+};
+
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::{HandlerId, OutsideKind, ShardId, StepId};
+
+thread_local! {
+    static DOORWAY: Cell<Option<&'static Doorway>> = const { Cell::new(None) };
+}
+
+/// A piece of work for the application's code.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Errand {
+    pub shard: ShardId,
+    pub code: HandlerId,
+    /// A digest of the rest and of what the code is given. It has no run's number in it: a start that is lost with its
+    /// node comes again under another.
+    pub subject: u64,
+}
+
+impl Errand {
+    /// Stands for the code of an HTTP route.
+    pub const ROUTE: HandlerId = HandlerId(0);
+
+    /// An ingress answers it, and so no shard does.
+    pub fn of_request(head: &[&[u8]]) -> Errand {
+        Errand::new(ShardId(u16::MAX), Errand::ROUTE, head)
+    }
+
+    pub fn new(shard: ShardId, code: HandlerId, given: &[&[u8]]) -> Errand {
+        let subject = given.iter().fold(whose(shard, code), |digest, part| xxh3_64_with_seed(part, digest));
+        Errand { shard, code, subject }
+    }
+
+    /// Its intent is durable, so its step is the same for every leader.
+    pub fn of_call(shard: ShardId, effect: HandlerId, step: StepId, kind: OutsideKind) -> Errand {
+        let (run, rest) = (step.run, u64::from(step.position) << 32 | u64::from(step.run.home.0) << 8 | kind as u64);
+        Errand::new(shard, effect, &[[run.incarnation, run.serial, rest].map(u64::to_le_bytes).as_flattened()])
+    }
+
+    /// Shows the errand in this thread's doorway until the result is dropped.
+    #[must_use]
+    pub fn visit(self) -> impl Sized {
+        DOORWAY.get().filter(|doorway| doorway.whose.load(Relaxed) == 0).map(|doorway| {
+            step(&doorway.visits);
+            doorway.subject.store(self.subject, Relaxed);
+            doorway.whose.store(whose(self.shard, self.code), Release);
+            OnDrop(|| doorway.whose.store(0, Release))
+        })
+    }
+}
+
+/// Never zero.
+fn whose(shard: ShardId, code: HandlerId) -> u64 {
+    1 << 48 | u64::from(shard.0) << 32 | u64::from(code.0)
+}
+
+/// Until the result is dropped, the thread waits for the disk, and that is none of the application's doing.
+#[must_use]
+pub fn read_the_store() -> impl Sized {
+    DOORWAY.get().map(|doorway| {
+        step(&doorway.reads);
+        OnDrop(|| step(&doorway.reads))
+    })
+}
+
+/// Whether the shard's code has had more than its share of this turn.
+pub fn is_overdue(shard: ShardId) -> bool {
+    DOORWAY.get().is_some_and(|doorway| doorway.overdue.load(Relaxed) == u32::from(shard.0) + 1)
+}
+
+/// Only its own thread counts, so no locked instruction is needed.
+fn step(counter: &AtomicU64) {
+    counter.store(counter.load(Relaxed) + 1, Release);
+}
+
+struct OnDrop<F: FnMut()>(F);
+
+impl<F: FnMut()> Drop for OnDrop<F> {
+    fn drop(&mut self) {
+        self.0()
+    }
+}
+
+/// What one thread shows.
+#[derive(Default)]
+#[repr(align(128))]
+pub struct Doorway {
+    visits: AtomicU64,
+    /// Zero between visits.
+    whose: AtomicU64,
+    subject: AtomicU64,
+    /// Odd during a read.
+    reads: AtomicU64,
+    /// One more than the shard's number.
+    overdue: AtomicU32,
+}
+
+/// A visit, as seen from another thread.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Glimpse {
+    pub errand: Errand,
+    /// Tells this visit from the thread's others.
+    pub number: u64,
+    /// Changes whenever a read of the store begins or ends.
+    pub reads: u64,
+}
+
+impl Glimpse {
+    pub fn is_reading(&self) -> bool {
+        self.reads % 2 == 1
+    }
+}
+
+impl Doorway {
+    /// It is never freed, so that a signal's handler can always look.
+    pub fn open_on_this_thread() -> &'static Doorway {
+        let doorway = DOORWAY.get().unwrap_or_else(|| Box::leak(Box::default()));
+        DOORWAY.set(Some(doorway));
+        doorway
+    }
+
+    pub fn of_this_thread() -> Option<&'static Doorway> {
+        DOORWAY.get()
+    }
+
+    pub fn glimpse(&self) -> Option<Glimpse> {
+        let number = self.visits.load(Acquire);
+        let (whose, subject) = (self.whose.load(Acquire), self.subject.load(Acquire));
+        let errand = Errand { shard: ShardId((whose >> 32) as u16), code: HandlerId(whose as u32), subject };
+        let glimpse = Glimpse { errand, number, reads: self.reads.load(Acquire) };
+        (whose != 0 && self.visits.load(Acquire) == number).then_some(glimpse)
+    }
+
+    /// Has the shard put the rest of its work off, until this is called again.
+    pub fn set_overdue(&self, shard: Option<ShardId>) {
+        self.overdue.store(shard.map_or(0, |shard| u32::from(shard.0) + 1), Relaxed);
+    }
+}

@@ -1,0 +1,112 @@
+//! One attempt of an effect's `call` or `resolve`.
+
+use std::{pin::pin, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use futures_util::future::{Either, select};
+
+use super::{
+    JobState, Progress, Shared, WorkerEvent,
+    connection::{Connection, Open, write_failure, write_reply},
+};
+use crate::{
+    Failure, LinkedCode, OutsideCall, OutsideKind, RunId, ShardId, StepId, Unclear,
+    access::InputFault,
+    application::written_answer,
+    catalog::StepKind,
+    frames::{ToNode, ToWorker, Value},
+    visit::Errand,
+};
+
+/// An outside call, which the host runs to its end even if the connection closes.
+pub struct CallJob {
+    pub time_limit: Duration,
+    pub connection: u64,
+    /// The request's.
+    pub id: u32,
+    code: Arc<LinkedCode>,
+    call: OutsideCall,
+}
+
+impl CallJob {
+    /// For a host that drops the job, or gives up waiting for it.
+    pub fn unclear(&self, why: &str) -> Progress {
+        let mut frame = vec![];
+        write_reply(&mut frame, self.id, &ToNode::Unclear { why: why.into() });
+        Progress { connection: self.connection, id: self.id, frame, job: JobState::Call }
+    }
+
+    /// The call is dropped, and is unclear, if `timer` ends first. That should be after the time limit.
+    pub async fn run(self, timer: impl Future) -> Progress {
+        let CallJob { time_limit, connection, id, code, call } = self;
+        let answer = match select(pin!(code.call_outside(call)), pin!(timer)).await {
+            Either::Left((Ok(answer), _)) => answer.map_err(|unclear| unclear.to_string()),
+            Either::Left((Err(panic), _)) => Err(panic.to_string()),
+            Either::Right(_) => Err(Unclear::after(time_limit).to_string()),
+        };
+        let mut frame = vec![];
+        match answer.as_deref().map(as_value) {
+            Ok(Ok(value)) => _ = write_reply(&mut frame, id, &ToNode::Answer { value }),
+            Ok(Err(defect)) => write_failure(&mut frame, id, &defect),
+            Err(why) => _ = write_reply(&mut frame, id, &ToNode::Unclear { why: why.as_str().into() }),
+        }
+        Progress { connection, id, frame, job: JobState::Call }
+    }
+}
+
+fn as_value(answer: &[u8]) -> Result<Value<'_>, Failure> {
+    Value::new(written_answer(answer)?).map_err(|error| Failure::defect(error.to_string()))
+}
+
+impl Connection {
+    pub(super) fn begin_call(&mut self, id: u32, request: ToWorker, shared: &mut Shared) {
+        let (name, input, time_limit_ms, kind, listed_key, is_restored) = match request {
+            ToWorker::Call { name, input, time_limit_ms, idempotency_key, .. } => {
+                (name, input, time_limit_ms, OutsideKind::Call, idempotency_key.map(|key| key.to_string()), false)
+            }
+            ToWorker::Resolve { name, input, time_limit_ms, after_restore, .. } => {
+                (name, input, time_limit_ms, OutsideKind::Resolve, None, after_restore)
+            }
+            _ => unreachable!("the request is a call"),
+        };
+        let (name, input, code) = (&*name, input.as_str().as_bytes(), shared.application.code());
+        let (wanted, in_words) = match listed_key {
+            Some(_) => (StepKind::Idempotent, "idempotent"),
+            None => (StepKind::AtMostOnce, "at-most-once"),
+        };
+        let Some((effect, _)) = shared.find(name).filter(|&(_, found)| found == wanted) else {
+            let why = format!("this worker has no {in_words} effect `{name}`");
+            return self.send(id, &ToNode::Unfit { why: why.as_str().into() });
+        };
+        match code.read_input(effect, input) {
+            Err(InputFault::Loss(loss)) => {
+                return self.send(id, &ToNode::Unfit { why: format!("`{name}` {}", loss.why).as_str().into() });
+            }
+            Err(InputFault::Defect(defect)) if kind == OutsideKind::Call => {
+                return self.send(id, &ToNode::NotCalled { why: defect.reason().into() });
+            }
+            Err(InputFault::Defect(defect)) => return self.send(id, &ToNode::Unfit { why: defect.reason().into() }),
+            // A call that waits in the node is known not to have been made, and so survives this worker's death.
+            _ if kind == OutsideKind::Call && code.call_queue(effect).is_long() => return self.send(id, &ToNode::Busy),
+            _ => {}
+        }
+        // A worker is told neither the step nor the shard. Only the node's own key and watchdog go by them.
+        let (shard, time_limit) = (ShardId::COORDINATOR, Duration::from_millis(time_limit_ms));
+        let call = OutsideCall {
+            effect,
+            step: StepId { run: RunId::first(shard), position: 0 },
+            kind,
+            input: Bytes::copy_from_slice(input),
+            digest: 0,
+            listed_key,
+            is_restored,
+            errand: Errand::new(shard, effect, &[]),
+            time_limit,
+            begin_within: None,
+        };
+        let job = CallJob { time_limit, connection: self.number, id, code: code.clone(), call };
+        self.open.insert(id, Open::Call);
+        shared.calls_under_way += 1;
+        shared.events.push_back(WorkerEvent::Call(job));
+    }
+}

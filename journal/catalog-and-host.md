@@ -20,3 +20,16 @@ home's. An outside call leaves as an `Output`, and the node gives it to `LinkedC
 were in six tests, which also differ between two runs of one binary, as hash sets in their inputs make them.
 
 **Cost.** One more indirect call for each step. It was not measured.
+
+## A crate of its own, below the protocol
+
+The plan was an SDK *above* the protocol, once the engine no longer named it. Workers overturned that. A node runs every language's workflows on `Flow`, so that undos, retries and limits are written once.
+Schedules and limits are ordinary handlers too. So the engine needs the SDK for good.
+
+| option | verdict |
+|---|---|
+| Above the protocol, with an untyped `Flow` left in the engine | Each of `Flow`'s methods would be written twice, as a core and a typed wrapper. |
+| Only `value/` | It would leave `application/` free to name replicas and logs. |
+| **`sdks/rust` and `crates/types`, below the protocol** | Chosen. The SDK had named only a few of the engine's own types. Those moved down, and the watchdog's part of `LinkedCode` moved up. |
+
+**Cost.** A change to the SDK still rebuilds the engine. 48 items that only the engine uses became public, and are hidden from the documents.

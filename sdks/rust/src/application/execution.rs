@@ -50,6 +50,7 @@ impl Drop for Execution {
 /// The undos that a killed run leaves behind.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct UndosLeft {
+    /// Each is owed, and has not been sent.
     pub not_run: Vec<HandlerId>,
     /// Each is owed if the step at this position has succeeded.
     pub pending: Vec<(u32, HandlerId)>,

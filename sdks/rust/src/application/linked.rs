@@ -114,6 +114,7 @@ impl LinkedCode {
         pace.and_then(Result::ok).unwrap_or_default()
     }
 
+    /// Whether the effect's outside could be given this input.
     pub fn read_input(&self, effect: HandlerId, input: &[u8]) -> Result<(), InputFault> {
         self.enter_effect(effect, |code| (code.read_input)(input)).map_err(InputFault::Defect)?.map_err(|error| {
             if error.is_loss() {

@@ -92,6 +92,17 @@ fn start() -> Cluster {
 }
 
 #[test]
+fn a_time_whose_id_a_client_has_taken_counts_as_skipped() {
+    let mut cluster = start();
+    cluster.insist(&REPORT.start(cluster.layout(), "a@2030-01-01T00:00:05Z", &1, Until::Ended)).unwrap();
+    change(&mut cluster, "report/a", every(5, 0, Overlap::Skip, Missed::Latest));
+    run_to(&mut cluster, 12);
+    let stored = change(&mut cluster, "report/a", ScheduleChange::Pause).unwrap();
+    assert_eq!((stored.started, stored.skipped), (1, 1));
+    assert_eq!(stored.recent, ["a@2030-01-01T00:00:10Z"]);
+}
+
+#[test]
 fn a_schedule_is_paused_triggered_resumed_and_deleted() {
     let mut cluster = start();
     let changes = [

@@ -53,7 +53,7 @@ async fn capture(Operator(client): Operator) -> Result<Json<Captured>, Problem> 
             let captures = captures.into_iter().zip(held.iter().map(|&(_, ticket)| ticket)).collect();
             return Ok(Json(Captured { shape, captures }));
         }
-        Ok(_) => try_again("the cluster has just grown"),
+        Ok(_) => try_again("the cluster's machines, services or tokens have just changed"),
         Err(problem) => problem,
     };
     join_all(held.iter().map(|&(shard, ticket)| ask::<()>(&client, shard, BackupStep::Release { ticket }))).await;

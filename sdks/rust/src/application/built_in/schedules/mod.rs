@@ -162,7 +162,7 @@ pub fn scheduled_run_id(schedule: &str, occasion: &str) -> String {
 }
 
 pub(super) fn add_to(application: Application) -> Application {
-    let handlers = application.handler(&READ_SCHEDULE).handler(&WRITE).handler(&timer::ADVANCE);
+    let handlers = application.handler(&READ_SCHEDULE).handler(&WRITE).handler(&timer::ADVANCE).handler(&timer::SKIP);
     handlers.workflow(&CHANGE_SCHEDULE, change).workflow(&TIMER, timer::serve)
 }
 

@@ -111,6 +111,14 @@ impl StoredSchedule {
         }
     }
 
+    /// Corrects the counts for runs that a plan named, but whose ids others had taken.
+    pub(super) fn count_as_skipped(&mut self, runs: &[String]) {
+        self.recent.retain(|run| !runs.contains(run));
+        self.last.take_if(|(run, _)| runs.contains(run));
+        self.started = self.started.saturating_sub(runs.len() as u64);
+        self.skipped += runs.len() as u64;
+    }
+
     /// Moves the cursor past those of the times up to `horizon` that are not to run.
     fn pass_over_missed_times(&mut self, calendar: &Calendar, horizon: WallTime) {
         let through = match self.schedule.missed {

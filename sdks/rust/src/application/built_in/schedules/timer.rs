@@ -23,6 +23,9 @@ pub const TIMER: Workflow<Option<String>, ()> = Workflow::new(BUILT_IN_SERVICE, 
 pub(super) const ADVANCE: Handler<(String, bool, WallTime), Option<Plan>> =
     Handler::new(BUILT_IN_SERVICE, "advance-schedule", advance);
 
+/// Takes the timer's id, and the runs of its last plan that did not start.
+pub(super) const SKIP: Handler<(String, Vec<String>), ()> = Handler::new(BUILT_IN_SERVICE, "skip-scheduled-runs", skip);
+
 /// Of its journal's lines and waits. Each waking from the store replays them all.
 const MOST_EVENTS: usize = 300;
 
@@ -37,6 +40,15 @@ fn advance(state: &mut State, (timer, has_last_ended, now): (String, bool, WallT
     Ok(Some(plan))
 }
 
+fn skip(state: &mut State, (timer, runs): (String, Vec<String>)) -> Result<(), Failure> {
+    let key = state.key();
+    if let Some(mut stored) = state.get(&SCHEDULES, key).filter(|stored| stored.timer == timer) {
+        stored.count_as_skipped(&runs);
+        state.put(&SCHEDULES, key, &stored);
+    }
+    Ok(())
+}
+
 pub(super) async fn serve(flow: Flow, mut last: Option<String>) -> Result<(), Failure> {
     let key = key_in(flow.id());
     let [service, name, _] = parts_of_schedule_key(key);
@@ -49,8 +61,14 @@ pub(super) async fn serve(flow: Flow, mut last: Option<String>) -> Result<(), Fa
         let asked = (flow.id().into(), has_last_ended, flow.clock().await);
         let Some(plan) = flow.call(&ADVANCE, key, &asked).await? else { return Ok(()) };
         let input = Bytes::from(plan.input);
-        flow.join_all(plan.start.iter().map(|id| start(&flow, workflow, id, &input))).await;
-        last = plan.last;
+        let starts = flow.join_all(plan.start.iter().map(|id| start(&flow, workflow, id, &input))).await;
+        let taken = Vec::from_iter(
+            plan.start.into_iter().zip(starts).filter(|(_, has_started)| !has_started).map(|(id, _)| id),
+        );
+        last = plan.last.filter(|run| !taken.contains(run));
+        if !taken.is_empty() {
+            flow.call(&SKIP, key, &(flow.id().into(), taken)).await?;
+        }
         if let Some(run) = last.as_ref().filter(|_| plan.cancels_last) {
             send(&flow, workflow, run, RunMessage::Cancel).await?;
         }
@@ -59,10 +77,10 @@ pub(super) async fn serve(flow: Flow, mut last: Option<String>) -> Result<(), Fa
     flow.continue_as(&TIMER, &last).await
 }
 
-/// It can fail only if someone else has taken the id, and then that time has a run already.
-async fn start(flow: &Flow, (service, workflow): (&str, HandlerId), id: &str, input: &Bytes) {
+/// Gives `false` if someone else has taken the id.
+async fn start(flow: &Flow, (service, workflow): (&str, HandlerId), id: &str, input: &Bytes) -> bool {
     let target = || flow.target(service, workflow, id, InputType::Child(Reader::of::<serde_json::Value>()));
-    _ = flow.accounted_for().run_child(flow.round(), target, id, || Ok(input.clone()), Purpose::Start).await;
+    flow.accounted_for().run_child(flow.round(), target, id, || Ok(input.clone()), Purpose::Start).await.is_ok()
 }
 
 /// Says whether the run is there, and has not ended.

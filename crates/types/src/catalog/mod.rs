@@ -1,6 +1,6 @@
 //! What an application declares, as plain data: the names, kinds and limits of its steps.
 //!
-//! The engine asks the catalog for facts, and a [`CodeHost`](crate::code_host::CodeHost) to run code. So a node can route
+//! The engine asks the catalog for facts, and a `CodeHost` to run code. So a node can route
 //! and supervise a step without having its code. A thread's catalog is that of the node's own build, with the workers'
 //! manifests that its [`Layout`](crate::Layout) stores.
 

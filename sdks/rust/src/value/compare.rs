@@ -45,7 +45,7 @@ impl Reader {
         door::enter(|| (self.0.rewrite)(sent)).map_err(|panic| panic.to_string())?.map_err(|why| why.to_string())
     }
 
-    /// The [`canonical`] digest, or that of the plain JSON if this build cannot read all of it.
+    /// The `canonical` digest, or that of the plain JSON if this build cannot read all of it.
     pub fn digest(self, value: &[u8]) -> u64 {
         (self.0.digest)(value).or_else(|| Some(Json::parse(value)?.digest())).unwrap_or_else(|| xxh3_64(value))
     }

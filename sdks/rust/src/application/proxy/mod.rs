@@ -1,8 +1,8 @@
 //! The built-in workflow that stands in for one whose code is in a worker.
 //!
-//! It gathers results into an activation, waits for the worker's [`decision`], and makes each command one of its [`waits`]
+//! It gathers results into an activation, waits for the worker's `decision`, and makes each command one of its `waits`
 //! on an ordinary [`Flow`]. Decisions are journaled, so a rollback or a new leader replays the run with no worker. The
-//! [`history`] is what a worker needs to replay its own code.
+//! `history` is what a worker needs to replay its own code.
 //!
 //! The proxy cannot see which results the code has received. So it holds every one, as a join does, until the code ends or
 //! gives it up.

@@ -33,3 +33,5 @@ Schedules and limits are ordinary handlers too. So the engine needs the SDK for 
 | **`sdks/rust` and `crates/types`, below the protocol** | Chosen. The SDK had named only a few of the engine's own types. Those moved down, and the watchdog's part of `LinkedCode` moved up. |
 
 **Cost.** A change to the SDK still rebuilds the engine. 48 items that only the engine uses became public, and are hidden from the documents.
+
+**Checked.** 52 trace digests, from three seeds of each sweep, were the same before and after.

@@ -1339,3 +1339,8 @@ The fault was marked and not mended, and nobody else has judged that.
 
 `a_pool_of_a_million_scattered_items_deposes_no_leader` fails in half of its runs, and is now marked as [an open bug](bugs/large-takes-move-a-leader.md) that shows by chance. So it still runs, but **can no longer fail CI.**
 The fault was not mended, and nobody else has judged that.
+
+## The Rust SDK's crate
+
+Unit tests moved with their files, to `tidewater-sdk` and `tidewater-types`. Those of the catalog and of manifests build an `Application`, so they are now in the SDK's `application::tests`.
+One of them writes the limit on manifests as its value, 4 MiB, since the constant is private to the other crate. No assertion changed.

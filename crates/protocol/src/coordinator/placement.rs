@@ -69,7 +69,9 @@ impl Health {
         let has_lapsed = !self.is_alive(node);
         let pulse = &mut self.pulses[usize::from(node.0)];
         if pulse.boot.replace(status.boot) != Some(status.boot) {
-            (pulse.silences, pulse.alive_for) = (vec![0; status.threads.into()], 0);
+            // Otherwise each change of coordinator would make every node settle again.
+            let alive_for = if pulse.silent_for <= 3 * STATUS_INTERVAL { status.steady_for.min(SETTLING) } else { 0 };
+            (pulse.silences, pulse.alive_for) = (vec![0; status.threads.into()], alive_for);
         } else if has_lapsed || status.is_store_behind {
             pulse.alive_for = 0;
         }

@@ -28,6 +28,8 @@ pub struct Reporter {
     /// When it began and ended.
     last_pause: Option<(Micros, Micros)>,
     caught_up_since: Option<Micros>,
+    /// The first and the last of an unbroken series of replies.
+    steady: Option<(Micros, Micros)>,
 }
 
 impl Reporter {
@@ -64,12 +66,15 @@ impl Reporter {
         let served = led.iter().filter_map(|&(shard, replica)| {
             replica.last_service(context.now).map(|(incarnation, ago)| (shard, incarnation, ago))
         });
+        let is_disk_hung = flush_takes > LONGEST_FLUSH;
+        self.steady.take_if(|_| is_disk_hung || context.is_store_behind);
         let status = Status {
             boot: context.boot,
             thread: context.thread,
             threads: context.router.threads().len() as u8,
-            is_disk_hung: flush_takes > LONGEST_FLUSH,
+            is_disk_hung,
             is_store_behind: context.is_store_behind,
+            steady_for: context.now - self.steady_since(context.now),
             life: self.life(context),
             sent: context.wall_time(),
             empty,
@@ -87,6 +92,10 @@ impl Reporter {
             (self.last_pause, self.caught_up_since) = (Some((began, now)), None);
         }
         self.caught_up_since = is_caught_up.then(|| self.caught_up_since.unwrap_or(now));
+    }
+
+    fn steady_since(&self, now: Micros) -> Micros {
+        self.steady.filter(|(_, last)| now - last < LEAST_ABSENCE).map_or(now, |(first, _)| first)
     }
 
     fn life(&self, context: &Context) -> Life {
@@ -116,6 +125,7 @@ impl Reporter {
             return vec![];
         }
         (self.unanswered, self.bookmark, self.has_had_coordinator) = (0, reply.bookmark, true);
+        self.steady = Some((self.steady_since(context.now), context.now));
         reply.descriptors.into_iter().for_each(|descriptor| context.fates.learn_common_descriptor(descriptor));
         // Two rounds have passed, in which the coordinator heard of these changes and told every node.
         context.fates.retire_gossip(self.versions[0]);

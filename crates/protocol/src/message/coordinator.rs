@@ -61,6 +61,8 @@ pub struct Status {
     /// A node that saves nothing is of no more use to a shard than a dead one.
     pub is_disk_hung: bool,
     pub is_store_behind: bool,
+    /// How long coordinators have answered this thread without a break, while its store kept up. A new one cannot know.
+    pub steady_for: Micros,
     pub life: Life,
     /// By this the coordinator moves the times in the tallies to its own clock.
     pub sent: WallTime,

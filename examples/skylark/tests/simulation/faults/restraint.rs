@@ -146,7 +146,6 @@ fn a_machine_that_is_slow_whenever_it_leads_is_tried_less_and_less_often() {
 }
 
 #[test]
-#[should_panic(expected = "not every shard has gone back")] // Known issue: journal/bugs/late-handback.md
 fn a_machine_that_is_back_leads_nothing_until_it_has_caught_up_with_both_its_fellows() {
     let mut peak = Peak::new();
     let victim = peak.pick_victim();

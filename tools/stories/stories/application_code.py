@@ -95,7 +95,6 @@ def a_hundred_slow_steps_depose_no_leader(is_control):
     demand(incarnation() == before, "the leader was deposed")
 
 
-@known_issue("journal/bugs/large-takes-move-a-leader.md", "it has ended", by_chance=True)
 @story(seconds=30, cores=1)
 def a_pool_of_a_million_scattered_items_deposes_no_leader(is_control):
     """Twenty steps take 50,000 seats each, on one core. Control: they take 50."""

@@ -122,16 +122,21 @@ impl Transaction<'_> {
         (self.state_machine.rows.counter(key, self.store) + change).clamp(i64::MIN.into(), i64::MAX.into()) as i64
     }
 
-    pub(super) fn are_free(&mut self, key: &Bytes, items: &[u32]) -> bool {
+    pub(super) fn are_free(&mut self, key: &Bytes, sorted: &[u32]) -> bool {
         let own = self.own_marks(key);
-        let (mut takers, mut returners) = (vec![], vec![]);
-        for &item in items {
-            match self.last_marker(key, item).filter(|_| !own.contains_key(&item)) {
-                Some((number, true)) => takers.push((number, 1)),
-                Some((number, false)) => returners.push(number),
-                None if self.is_taken(key, item, &own) => return false,
-                None => {}
+        let marks = self.writers(key).and_then(|it| it.items.as_ref()).map(|it| it.last_marks_of(sorted));
+        let (mut takers, mut returners, mut unmarked) = (vec![], vec![], Items::new());
+        for (place, &item) in sorted.iter().enumerate() {
+            match (own.get(&item), marks.as_ref().and_then(|marks| marks[place])) {
+                (Some(true), _) => return false,
+                (Some(false), _) => {}
+                (None, Some((number, true))) => takers.push((number, 1)),
+                (None, Some((number, false))) => returners.push(number),
+                (None, None) => unmarked.push(item),
             }
+        }
+        if !unmarked.is_empty() && self.state_machine.rows.pool(key, self.store).places_in(&unmarked).next().is_some() {
+            return false;
         }
         if takers.is_empty() {
             returners.into_iter().for_each(|number| self.build_on(number));

@@ -76,6 +76,17 @@ impl TouchedItems {
         self.marks.get(&item).and_then(|marks| marks.last().copied()).max(self.wholes.iter().rev().find_map(mark_by))
     }
 
+    /// The [`last_mark`](Self::last_mark) of each item. To seek each in every large action would take ten times as long.
+    pub fn last_marks_of(&self, sorted: &[u32]) -> SmallVec<[Option<Mark>; 8]> {
+        let mut last = SmallVec::from_iter(sorted.iter().map(|item| self.marks.get(item)?.last().copied()));
+        for whole in &self.wholes {
+            for (set, taken) in [(&whole.taken, true), (&whole.returned, false)] {
+                set.places_in(sorted).for_each(|place| last[place] = Some((whole.number, taken)).max(last[place]));
+            }
+        }
+        last
+    }
+
     /// Each item, the action that marked it last, and whether that took it.
     pub fn last_marks(&self) -> impl Iterator<Item = (u32, u64, bool)> {
         let indexed = self.marks.iter().filter_map(|(&item, marks)| Some((item, *marks.last()?)));
@@ -116,6 +127,8 @@ mod tests {
             }
             assert_eq!(BTreeSet::from_iter(mixed.last_marks()), BTreeSet::from_iter(indexed.last_marks()));
             assert_eq!(mixed.last_marks().count(), indexed.last_marks().count());
+            let all = Vec::from_iter(0..40);
+            assert!(mixed.last_marks_of(&all).into_iter().eq(all.iter().map(|&item| indexed.last_mark(item))));
             assert!((0..40).all(|item| mixed.end_of_run(item).is_some() == indexed.end_of_run(item).is_some()));
         }
     }

@@ -204,7 +204,7 @@ impl Access for Transaction<'_> {
         let mut sorted = Items::from_slice(items);
         sorted.sort_unstable();
         let is_repeated = sorted.windows(2).any(|pair| pair[0] == pair[1]);
-        let all_free = !is_repeated && self.are_free(&key, items);
+        let all_free = !is_repeated && self.are_free(&key, &sorted);
         if all_free {
             self.mark(key, is_own, items.into(), true);
         }

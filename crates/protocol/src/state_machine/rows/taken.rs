@@ -37,6 +37,19 @@ impl Taken {
         self.get(item).is_some()
     }
 
+    /// The places in `sorted` of the items that this set holds, found in one pass over both.
+    pub fn places_in(&self, sorted: &[u32]) -> impl Iterator<Item = usize> {
+        let (mut leaf, mut place) = self.seek(sorted.first().map_or(0, |&first| u64::from(first) + 1));
+        let are_held = sorted.iter().map(|&item| u64::from(item)).map_while(move |item| {
+            while self.0.get(leaf)?.last()?.end <= item {
+                (leaf, place) = (leaf + 1, 0);
+            }
+            place += self.0[leaf][place..].iter().position(|range| item < range.end)?;
+            Some(self.0[leaf][place].start <= item)
+        });
+        are_held.enumerate().filter_map(|(place, is_held)| is_held.then_some(place))
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = &Range<u64>> {
         self.0.iter().flatten()
     }
@@ -133,6 +146,11 @@ mod tests {
             }
             assert!(taken.iter().cloned().flatten().eq(plain.iter().copied()));
             assert!((0..2_001).all(|item| taken.contains(item) == plain.contains(&item)));
+            for one_in in [1, 3, 500] {
+                let sought = Vec::from_iter((0..2_001).filter(|_| dice.u32(..one_in) == 0));
+                let places = (0..sought.len()).filter(|&place| plain.contains(&sought[place].into()));
+                assert!(taken.places_in(&sought).eq(places));
+            }
             taken = codec::decode(&codec::encode(&taken)).expect("no two ranges touch");
         }
     }

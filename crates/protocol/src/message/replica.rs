@@ -66,6 +66,8 @@ pub struct Report {
     pub may_vote: bool,
     /// Its disk is known to have lost something, and it has not caught up since.
     pub is_damaged: bool,
+    /// A flush has taken so long that it cannot be expected to save a vote.
+    pub is_disk_hung: bool,
     pub has_leader: bool,
     /// It may vote, and has working links to enough others that may, for an ordinary election.
     pub reaches_quorum: bool,

@@ -17,7 +17,7 @@ const COMPLAINTS_LAST: Micros = 15 * SECOND;
 const COMPLAINTS_FOR_AN_EXCUSE: Micros = 640 * MILLISECOND;
 
 /// A disk that takes longer counts as hung.
-const LONGEST_COMMIT: Micros = 10 * SECOND;
+pub(super) const LONGEST_COMMIT: Micros = 10 * SECOND;
 
 /// The head start of a voter in a better zone for leading. Its pre-vote and its vote may each have to cross a region.
 const TURNS_FOR_A_ZONE: usize = 8;

@@ -207,6 +207,8 @@ impl Replica {
             self.testify_if_deserted(context);
             self.consensus.tick(context);
             self.follow_consensus(context);
+        } else {
+            self.consensus.tick_disk_watch(context);
         }
         self.tell_unheard(context);
         self.with_leader(context, Leader::tick);

@@ -77,6 +77,51 @@ fn five_replicas_restart_after_a_power_cut_with_one_machine_gone_and_another_on_
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
+fn five_replicas_restart_after_a_power_cut_with_one_disk_hung_and_another_old() {
+    for (hung, aged) in (0..5).map(|hung| (NodeId(hung), NodeId((hung + 1) % 5))) {
+        let mut stage = on_five_machines();
+        let old_disk = stage.copy_disk(aged);
+        do_work(&mut stage);
+        cut_power(&mut stage, &[], |stage| {
+            stage.replace_disk(aged, old_disk);
+            stage.hold_flushes(hung);
+        });
+        stage.run_for(15 * SECOND);
+        assert!(do_work(&mut stage) < SECOND);
+        stage.heal_and_check_every_promise();
+    }
+}
+
+#[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
+fn five_replicas_go_on_when_one_disk_hangs_and_two_others_restart() {
+    for restarted in [[0, 1], [1, 2]] {
+        let (mut stage, leader_first) = with_nodes_of_their_own();
+        stage.hold_flushes(leader_first[4]);
+        do_work(&mut stage);
+        restarted.into_iter().for_each(|place| stage.crash(leader_first[place]));
+        restarted.into_iter().for_each(|place| stage.restart(leader_first[place]));
+        stage.run_for(15 * SECOND);
+        assert!(do_work(&mut stage) < SECOND);
+        stage.heal_and_check_every_promise();
+    }
+}
+
+#[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
+fn five_replicas_restart_after_a_power_cut_although_every_sync_takes_five_seconds() {
+    let (mut stage, members) = with_nodes_of_their_own();
+    do_work(&mut stage);
+    members.into_iter().for_each(|node| stage.crash(node));
+    members.into_iter().for_each(|node| stage.set_handicap(node, Some(Handicap::SlowDisk(5 * SECOND))));
+    members.into_iter().for_each(|node| stage.restart(node));
+    stage.run_for(90 * SECOND);
+    assert!(stage.reigns_of(ALPHA) > 1);
+    stage.heal_and_check_every_promise();
+}
+
+#[test]
 fn a_commit_on_three_disks_survives_when_one_of_them_is_gone_and_one_is_old() {
     let (mut stage, [gone, aged, holder, behind @ ..]) = with_nodes_of_their_own();
     let old_disk = stage.copy_disk(aged);

@@ -8,7 +8,9 @@ use crate::{
     context::Context,
     log::{EntryId, Members},
     message::{CatchUp, RaftKind, RaftMessage, ReplicaMessage, Report},
-    replication::{consensus::Consensus, membership::Register, proposer::Proposer, snapshot::offer},
+    replication::{
+        consensus::Consensus, failover::LONGEST_COMMIT, membership::Register, proposer::Proposer, snapshot::offer,
+    },
 };
 
 #[derive(Default)]
@@ -18,6 +20,7 @@ struct Admission {
     boot: u64,
     /// The entry that the replica must hold.
     entry: EntryId,
+    appended: Micros,
     /// This very boot voted in the recovery election that made the leader, which proves as much as the entry's commit
     /// would.
     has_voted: bool,
@@ -35,7 +38,7 @@ impl Admission {
 impl Admissions {
     pub fn admit_voter(&mut self, voter: NodeId, boot: u64, entry: EntryId, now: Micros) {
         let window = CatchUpWindow::default();
-        self.0.insert(voter, Admission { boot, entry, has_voted: true, reported: now, window });
+        self.0.insert(voter, Admission { boot, entry, appended: now, has_voted: true, reported: now, window });
     }
 
     /// Whether so many voters wait to be admitted that their entries can never commit. Only a recovery election helps then.
@@ -46,10 +49,19 @@ impl Admissions {
             })
         };
         let members = consensus.members();
+        // A voter whose disk hangs answers heartbeats, and acknowledges nothing.
+        let is_overdue = |it: &&Admission| {
+            it.is_current(consensus, context)
+                && it.entry.index > consensus.commit()
+                && context.now - it.appended > LONGEST_COMMIT + context.settings.election_span()
+        };
+        let is_hung = |voter: NodeId| {
+            !is_waiting(voter) && self.0.values().filter(is_overdue).any(|it| consensus.matched(voter) < it.entry.index)
+        };
         // One that is heard by a relay may be able to follow another leader, and must get this one's entries first.
         let is_silent = |voter: NodeId| {
-            context.health.is_unreachable(voter)
-                && context.now - context.last_heard(voter) > context.settings.election_span()
+            let is_unheard = context.now - context.last_heard(voter) > context.settings.election_span();
+            (context.health.is_unreachable(voter) && is_unheard) || is_hung(voter)
         };
         // A silent voter may return. That is the only hope, unless the election can do without it.
         let can_skip = members.recovery_voters().filter(|&voter| is_silent(voter)).count() <= members.skippable();
@@ -101,16 +113,16 @@ impl Recovery {
             return;
         }
         let known = self.admissions.0.get(&from).filter(|it| it.boot == report.boot && it.entry.term == term);
-        let (entry, has_voted, mut window) = match known {
-            Some(admission) => (admission.entry, admission.has_voted, admission.window),
+        let (entry, appended, has_voted, mut window) = match known {
+            Some(admission) => (admission.entry, admission.appended, admission.has_voted, admission.window),
             None if !register.knows_of_shard(consensus, context) => return,
-            None => (proposer.append_empty_entry(), false, CatchUpWindow::default()),
+            None => (proposer.append_empty_entry(), context.now, false, CatchUpWindow::default()),
         };
         let consensus = proposer.consensus;
         let append = entries_for(&report, &mut window, consensus, context);
         self.admissions
             .0
-            .insert(from, Admission { boot: report.boot, entry, has_voted, reported: context.now, window });
+            .insert(from, Admission { boot: report.boot, entry, appended, has_voted, reported: context.now, window });
         let is_proved = has_voted || entry.index <= consensus.commit();
         consensus.pause_replication(from, is_proved);
         if self.admissions.block_quorum(consensus, context) {

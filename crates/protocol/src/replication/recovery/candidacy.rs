@@ -85,8 +85,17 @@ impl Recovery {
         let is_overridden = self.overrides.in_force(consensus, context).is_some();
         let asked = if is_overridden { own.members.for_override_by(context.id) } else { own.members.clone() };
         let others = asked.recovery_voters().filter(|&voter| voter != context.id);
-        let reports: Vec<(NodeId, &Report)> = others.filter_map(|voter| heard(&voter)).collect();
         let is_voter = asked.is_recovery_voter(context.id);
+        // A voter whose disk hangs counts as silent, if the election can do without it.
+        let is_own_hung = is_voter && own.is_disk_hung;
+        let unable = others.clone().filter(|voter| heard(voter).is_none_or(|(_, report)| report.is_disk_hung));
+        let skips_hung = !is_overridden && unable.count() + usize::from(is_own_hung) <= most_skipped(&asked, consensus);
+        if skips_hung && is_own_hung {
+            return None;
+        }
+        let is_skipped = |node, report: &Report| skips_hung && report.is_disk_hung && asked.is_recovery_voter(node);
+        let heard = |node: &NodeId| heard(node).filter(|&(node, report)| !is_skipped(node, report));
+        let reports: Vec<(NodeId, &Report)> = others.filter_map(|voter| heard(&voter)).collect();
         let silent = asked.recovery_voters().count() - reports.len() - usize::from(is_voter);
         let is_complete = silent <= most_skipped(&asked, consensus);
         let report_of = |voter| if voter == context.id { Some(own) } else { heard(&voter).map(|(_, report)| report) };

@@ -137,6 +137,7 @@ impl Recovery {
             boot: self.boot,
             may_vote: self.may_vote,
             is_damaged: consensus.is_damaged(),
+            is_disk_hung: consensus.is_disk_hung(context),
             has_leader: self.has_leader(consensus, context),
             reaches_quorum: self.reaches_quorum(consensus, context),
             is_empty: self.is_empty,

@@ -33,6 +33,20 @@ After a zone's loss at 30,000 a second, that cost 18,400 refusals.
 - A machine that leads over twice the mean now gives shards back to a node that has been up for 1 s. The leader still waits for that node's probation of 2 s.
 - Shards whose own node is away are shared out as soon as one machine leads a third more than another. The coordinator cannot see probation, so it sends both orders, and the leader obeys the first that it can.
 
+## The refusals under random faults
+
+Twenty random faults at 30,000 a second once refused 6.6%, on a host that stole 103 core-seconds. These are single runs of `e897bacf`, with six nodes on eight cores of a host that was building on its others.
+
+| faults | rate | the median between faults, ms | result |
+|---|--:|--:|---|
+| random | 5,000 | 16 to over 200 | 2.3% refused, in the spells when the median was already high |
+| random | 4,000 | 12 to 36 | none refused, and a p99 of 362 ms, as the earlier build had |
+| a zone, then a reboot; twice | 4,000 | 14 to 23 | all served after 0.12 s, and after 0.32 and 0.67 s; none refused |
+
+So the refusals follow the lack of spare cores, and we found no fault in the failover to bisect. That does not rule one out at the full rate.
+In the slower reboot the coordinator lost its quorum too, and the other shards waited 0.4 s for its recovery election, since they must read the register.
+A new coordinator also [made every node settle again](bugs/late-handback.md) before it evened leaders out, which is mended.
+
 ## What is left
 
 - Spare cores. Nothing above can be judged against 15 ms until six nodes meet it with no fault.

@@ -24,7 +24,7 @@ That holds in each state, because the members before the newest change may still
 ## What else assumed three
 
 - **The pledge** named all the recovery voters. The request now says whom it skips, and those who grant it refuse that one their votes until its log has the new term. Without that the model loses a commit.
-  So a caller cannot ask five and take the first four answers. It asks all who report, and a replica that reports while its disk hangs holds the election up, as it does among three.
+  So a caller cannot ask five and take the first four answers. It asks all who report, but for [one whose disk hangs](#a-hung-disk).
 - **A bootstrap** skips nobody. All its disks look empty, so the count of bad disks says nothing.
 - **Known bad disks** halted a shard if they were a quorum. Now the skipped replica counts with them. Two empty disks of five are no reason to halt if the other three answer.
 - **Whether a call was made.** A leader calls only after a commit, which takes two of its four followers. So three denials are enough, where all were needed. Otherwise every open call would be closed
@@ -45,6 +45,19 @@ That one function replaced the numbering of zones as failure domains.
 
 The price of giving five to every new cluster that has room is that it can never shrink below five domains. Shrinking the coordinator is no way out: former members that still think of five would do without two machines,
 and only three would know of the move. So there is a flag.
+
+### A hung disk
+
+A replica whose disk hangs goes on reporting, so every election asked it and waited. The models let a caller skip any one voter, whatever that one is doing. So the choice bears only on time, and they needed no change.
+
+| option | verdict |
+|---|---|
+| Skip whoever did not grant the last election | It fails if the hung replica has the best log: it is then the caller, and nobody is asked. |
+| A hung replica stops reporting | Its reports tell of commits that the others may lack, and a slow disk may be needed. |
+| **Its report says that it hangs** | Chosen. It counts as silent, and does not stand, but only if the election can do without it. Disks that are all slow are therefore all asked. |
+
+The measure is the one by which a leader steps down for its own disk: 3.3 s, and twice what the flush before took. A leader gets no reports from a hung follower that may vote.
+So it counts one as silent if an entry that restarted voters wait for has gone unacknowledged for 10 s, and then steps down as it would for a dead one.
 
 ### Overrides
 

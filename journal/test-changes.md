@@ -1333,12 +1333,12 @@ Someone who made none of them read the changes to tests up to `e897bacf`. Two we
 ## A late handback
 
 `a_machine_that_is_back_leads_nothing_until_it_has_caught_up…` used to pass, and is now expected to fail in its last assertion: see [the bug](bugs/late-handback.md). Its steps and limits are unchanged, and a failure of its first assertion still fails it.
-The fault was marked and not mended, and nobody else has judged that.
+The fault has since been mended, and the mark is off.
 
 ## Large takes from a pool
 
 `a_pool_of_a_million_scattered_items_deposes_no_leader` fails in half of its runs, and is now marked as [an open bug](bugs/large-takes-move-a-leader.md) that shows by chance. So it still runs, but **can no longer fail CI.**
-The fault was not mended, and nobody else has judged that.
+The fault has since been mended, and the mark is off, so the story is as it was before.
 
 ## The Rust SDK's crate
 

@@ -8,8 +8,6 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | kind | bug |
 |---|---|
 | Hang | [A `HashSet` in a flattened enum's variant pauses a replay in a Rust worker](set-in-flattened-variant.md) |
-| Slowness | [A shard goes back late to a machine that has returned](late-handback.md) |
-| Slowness | [Large takes from a pool move a leader on a starved host](large-takes-move-a-leader.md) |
 | Hang | [One dead gateway of several holds up the checkouts that go to the others](one-gateway-of-several.md) |
 | Hang | [A task that a route has spawned can block its node's ingress for good, and nothing notices](routes-task-keeps-ingress.md) |
 | Hang | [A new shard that has never served halts if two of its founders' logs are damaged first](unfounded-shard-halts.md) |
@@ -269,6 +267,8 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Unsteady test | [Three tests of links and of the ingress failed on a crowded host](unsteady-lobby-tests.md) |
 | Unsteady test | [A test failed now and then because another had taken its stopped cluster's ports](unsteady-ports.md) |
 | Unsteady test | [The sweep of splits failed after one protocol change in seven](unsteady-split-sweep.md) |
+| Slowness | [A shard went back late to a machine that had returned](late-handback.md) |
+| Slowness | [Large takes from a pool moved a leader on a starved host](large-takes-move-a-leader.md) |
 
 ## Withdrawn with their promises
 

@@ -1,9 +1,29 @@
-# Large takes from a pool move a leader on a starved host
+# Large takes from a pool moved a leader on a starved host
 
-**Open.** Nothing is lost, and the run ends.
+**Mended.** Slowness.
 
-Three nodes share one core, and twenty steps take 50,000 items each. Both peers then find the leader's answers slow, and it hands over. In the one log that we read, that took 66 ms.
+## How it showed
 
-It showed in 6 of 12 runs of `3f452633`, and in 1 of 12 of `cf01327a`. Other tests were running on the same cores both times. It also showed once with a core to itself. We have not bisected it.
+Three nodes shared one core, and twenty steps took 50,000 items each. Both peers then found the leader's answers slow, and it handed over. With two such clusters on a core, that happened in 20 runs of 24.
 
-The test is `tools/stories/run a_pool_of_a_million`.
+## Cause
+
+Each item was sought twice in every large action that was still undecided. By `perf`, those searches were two thirds of the leader's thread. A starved host settles late, so each step cost more than the last.
+Followers do none of that work, so the leader stood out. And at about 14 ms of processor time a step was too short to be [excused](slow-step.md).
+
+We had suspected the pings' own class, which came at about the same time.
+
+## Fix
+
+A take's items are sorted anyway. They are now compared with each undecided action, and with the pool, in one pass over both, which ends at once if the set has nothing that far.
+
+To excuse shorter steps was the other option. But the kernel tells the watchdog of processor time in units of 10 ms, and more excuses would widen [another bug](excused-for-everything.md).
+A node that is starved enough still gives way: with three clusters on a core that builds also used, in 14 runs of 45, against 17 of 18 before.
+
+## Test
+
+`tools/stories/run a_pool_of_a_million`, which then passed 36 times of 36 with two clusters on a core. `taken.rs` and `touched.rs` compare the pass with the plain way.
+
+## Cost
+
+None.

@@ -44,7 +44,7 @@ impl<W: Workload> Run<W> {
             return None;
         }
         // A recovery election asks every voter that the best log names, since a bad disk could hide a commit. Of five
-        // replicas it does without one that is dead, but not without one that answers.
+        // replicas it does without one that is dead. That it does without a hung disk is left to the scenarios.
         let minority = self.cluster.layout().replicas_of(shard) / 2;
         let half_suspended = roster.suspended.filter(|_| !roster.is_recorded);
         let named = voters.iter().copied().chain(half_suspended.or(self.cluster.half_promoted(shard)));

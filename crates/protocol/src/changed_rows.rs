@@ -109,6 +109,7 @@ impl ChangedRows {
         block.extend_from_slice(&length.map_or(DELETED, |length| length as u32).to_le_bytes());
         block.extend_from_slice(key);
         value.into_iter().flatten().for_each(|part| block.extend_from_slice(part));
+        crate::prefetch(block.spare_capacity_mut());
         self.bytes += size;
         entry.insert(place);
     }

@@ -3,13 +3,13 @@
 
 use bytes::{Bytes, BytesMut};
 
-const BLOCK_BYTES: usize = 4 << 10;
+use crate::prefetch;
 
 /// What is left of the last block. A block is freed with the last of its values.
 #[derive(Clone, Debug, Default)]
-pub struct Packer(BytesMut);
+pub struct Packer<const BLOCK_BYTES: usize = { 4 << 10 }>(BytesMut);
 
-impl Packer {
+impl<const BLOCK_BYTES: usize> Packer<BLOCK_BYTES> {
     pub fn copy(&mut self, value: &[u8]) -> Bytes {
         if value.len() > BLOCK_BYTES / 4 {
             return Bytes::copy_from_slice(value);
@@ -17,6 +17,12 @@ impl Packer {
             self.0 = BytesMut::with_capacity(BLOCK_BYTES);
         }
         self.0.extend_from_slice(value);
-        self.0.split().freeze()
+        let copy = self.0.split().freeze();
+        // The next value is likely to be of the same size.
+        if self.0.capacity() < value.len() {
+            self.0 = BytesMut::with_capacity(BLOCK_BYTES);
+        }
+        prefetch(self.0.spare_capacity_mut());
+        copy
     }
 }

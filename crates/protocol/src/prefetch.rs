@@ -1,21 +1,24 @@
 //! Asking the processor for memory ahead of its use.
 //!
 //! A logged action or a changed row has left the cache by the time that it is settled or saved. Both are handled in
-//! batches, so their misses can overlap.
+//! batches, so their misses can overlap. A buffer that is filled slowly is cold too: a thread with a hundred replicas
+//! appends to more of them than the processor can follow.
 
 const LINE_BYTES: usize = 64;
 /// The processor sees by itself that a longer read goes on.
 const MOST_LINES: usize = 8;
 
-/// Begins to load the start of these bytes into the cache.
+/// Begins to load the start of this value into the cache.
 #[inline]
-pub fn prefetch(bytes: &[u8]) {
-    for _byte in bytes.iter().step_by(LINE_BYTES).chain(bytes.last()).take(MOST_LINES) {
+pub fn prefetch<T: ?Sized>(value: &T) {
+    let start = std::ptr::from_ref(value).cast::<i8>();
+    let lines = (start.addr() % LINE_BYTES + size_of_val(value)).div_ceil(LINE_BYTES);
+    for _line in (0..lines.min(MOST_LINES)).map(|line| start.wrapping_add(line * LINE_BYTES)) {
         #[cfg(target_arch = "x86_64")]
         // SAFETY: it is only a hint, and every x86-64 processor has it.
         unsafe {
             use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-            _mm_prefetch::<_MM_HINT_T0>(std::ptr::from_ref(_byte).cast());
+            _mm_prefetch::<_MM_HINT_T0>(_line);
         }
     }
 }

@@ -9,11 +9,12 @@ mod quorums;
 
 use std::collections::VecDeque;
 
-use bytes::BytesMut;
 pub use disk_record::DiskRecord;
 pub use entry::{Entry, EntryId, Payload};
 pub use lineage::Lineage;
 pub use members::Members;
+
+use crate::packer::Packer;
 
 /// Small entries are packed in blocks of this size. They stay for seconds, and would otherwise scatter the heap.
 const BLOCK_BYTES: usize = 16 << 10;
@@ -32,8 +33,7 @@ pub struct Log {
     last_change: u64,
     bytes: usize,
     appended_bytes: usize,
-    /// What is left of the last block.
-    block: BytesMut,
+    packer: Packer<BLOCK_BYTES>,
 }
 
 impl Log {
@@ -108,11 +108,7 @@ impl Log {
         if let Payload::Items(items) = &mut entry.payload
             && (1..BLOCK_BYTES / 8).contains(&items.len())
         {
-            if self.block.capacity() < items.len() {
-                self.block = BytesMut::with_capacity(BLOCK_BYTES);
-            }
-            self.block.extend_from_slice(items);
-            *items = self.block.split().freeze();
+            *items = self.packer.copy(items);
         }
         self.bytes += entry.size();
         self.appended_bytes += entry.size();

@@ -13,6 +13,7 @@ use crate::{Micros, Output, Settings, ShardId, ThreadId, codec, log::DiskRecord,
 
 /// While its own disk stalls, a leader goes on with its followers alone, until this much waits for that disk.
 const MOST_WAITING_BYTES: usize = 64 << 20;
+const KEPT_BUFFER_BYTES: usize = 128 << 10;
 
 /// One thread's way into the queue that it shares with the others.
 pub struct LogWriter {
@@ -196,8 +197,12 @@ impl FlushQueue {
             }
             self.in_flight.push_back(InFlight { started: now, began_alone, writers });
             (self.last_start, self.next_number, self.is_urgent) = (now, self.next_number + 1, false);
-            let room = Vec::with_capacity(self.waiting.len().min(1 << 16));
-            Output::Flush { number: self.next_number - 1, bytes: std::mem::replace(&mut self.waiting, room) }
+            // Records are appended one by one, and in a fresh buffer each would wait for a cache miss.
+            let bytes = match self.waiting.capacity() <= KEPT_BUFFER_BYTES {
+                true => self.waiting.drain(..).as_slice().to_vec(),
+                false => std::mem::replace(&mut self.waiting, Vec::with_capacity(KEPT_BUFFER_BYTES / 2)),
+            };
+            Output::Flush { number: self.next_number - 1, bytes }
         })
     }
 

@@ -32,7 +32,7 @@ The build before the new tables gave 0.391, 0.350 and 0.335 in the last row's tu
 
 ## A profile-guided build
 
-`tools/scripts/build-guided` builds with one codegen unit, and with the counts of 15 s of Skylark's load. The load that we measured it on is of the same kind.
+A script, since replaced by `tools/scripts/build-profiled`, built with one codegen unit, and with the counts of 15 s of Skylark's load. The load that we measured it on is of the same kind.
 
 | CPU ms a checkout, saturated | release | guided |
 |---|--:|--:|

@@ -30,6 +30,7 @@ use crate::{
     injected_faults, memory,
     net::{open_files::Files, socket},
     runtime::{
+        affinity,
         async_side::AsyncSide,
         clock::{self, Clock},
         cores::{self, Cores},
@@ -106,9 +107,6 @@ impl Host {
         injected_faults::watch_if_asked(&shape.layout.node(config.id).name)?;
         let file_limit = check_file_limit(socket::make_room_for_files()?, config.id, &shape.layout)?;
         let cores = Cores::of(config.id, &shape, config.threads);
-        if cores.has_spare {
-            tidewater_storage::confine_background_threads();
-        }
         let memory = memory::share(cores::nodes_on_host_of(config.id, &shape));
         let files = Files::new(file_limit, config.application.catalog());
         let handle = Handle::new(config.id, shape.clone(), cores.shard_threads, memory);
@@ -184,12 +182,21 @@ impl Host {
     /// `restart` may be called from a signal's handler, so it must not allocate. It is given a note, which is the
     /// `last_note` of the process that it starts.
     pub fn restart_with(&mut self, last_note: &[u8], restart: impl Fn(&[u8]) + Send + Sync + 'static) {
-        let restart: Restart = Arc::new(restart);
+        let restart: Restart = Arc::new(move |note| {
+            affinity::stop_monitor();
+            restart(note)
+        });
         watchdog::catch_aborts(restart.clone());
         self.restart = Some(restart);
         if let Ok(note) = codec::decode::<Note>(last_note) {
             note.take_up(&self.handle, self.config.application.catalog());
         }
+    }
+
+    /// Gives the shard threads cores of their own while they are busy, if the host has enough. This moves all of the
+    /// process's threads, so it is for a process that runs nothing but this node.
+    pub fn divide_cores(&self) {
+        affinity::start_monitor(self.cores);
     }
 
     /// Returns only when the node has been told to leave. The process must then end, or start anew, at once.
@@ -214,6 +221,7 @@ impl Host {
         if let Some(Err(error)) = self.kept_port.as_ref().map(socket::bequeath) {
             tracing::warn!("the ingress's port closes for the restart: {error}");
         }
+        affinity::stop_monitor();
         Departure::Restart
     }
 

@@ -10,7 +10,6 @@
 //!
 //! The [`log`] module has no thread or clock, so a simulator can run it over [`log::MemoryFiles`].
 
-mod background;
 mod disk;
 mod error;
 mod flush;
@@ -24,7 +23,6 @@ mod space;
 mod store;
 mod system;
 
-pub use background::{confine_background_threads, move_to_background_cores};
 pub use disk::{Disk, DiskConfig};
 pub use error::{DiskError, OpenError};
 pub use folder::{belongs_to, has_data, take_for_lost_if_empty};

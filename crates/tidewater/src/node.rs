@@ -109,6 +109,7 @@ pub fn run_node<R: Routes>(
     let token = Token::new(&secret.operator_token(), &secret.client_token());
     let checker = token.clone();
     host.serve_http(move |headers| checker.any_caller(headers).is_ok(), |handle| answerer(handle, token, routes))?;
+    host.divide_cores();
     Err(Error::System(match host.run() {
         Departure::Restart => rerun.with_note(&[]),
         Departure::Stop => stopping::end(),

@@ -24,7 +24,6 @@ impl Applying {
     pub fn start(beside: ThreadId, store: Box<dyn Store + Send>) -> io::Result<Applying> {
         let (queue, arriving) = mpsc::channel::<Vec<Batch>>();
         thread::Builder::new().name(format!("apply-{}", beside.0)).spawn(move || {
-            tidewater_storage::move_to_background_cores();
             let mut applier = Applier::new(store);
             arriving.into_iter().flatten().for_each(|batch| applier.apply(batch));
         })?;

@@ -1,5 +1,7 @@
 //! The node's threads: what each does, how it sleeps, and how the others reach it.
 
+#[cfg_attr(not(target_os = "linux"), path = "no_affinity.rs")]
+pub mod affinity;
 pub mod applying;
 pub mod async_side;
 pub mod calls;

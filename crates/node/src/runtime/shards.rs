@@ -19,6 +19,7 @@ use crate::{
     driver::Fault,
     net::workers::sockets::Sockets,
     runtime::{
+        affinity,
         applying::Applying,
         async_side::{Jobs, Reply},
         calls::OwedAnswer,
@@ -102,6 +103,7 @@ impl Shards {
         registry: Registry,
     ) -> Result<Shards, Fault> {
         let protocol = ShardThread::start(wiring.clock.now(), part, store)?;
+        affinity::register_shard_thread();
         let post = Post::of_this_thread();
         let doorway = post.doorway;
         wiring.posts.lock().push((wiring.thread, post));

@@ -1,6 +1,6 @@
 //! Whether a thread has time to spare, going by what the kernel says of it.
 
-use std::{fs::File, os::unix::fs::FileExt};
+use std::{fs::File, os::unix::fs::FileExt, time::Duration};
 
 use tidewater_protocol::{MILLISECOND, Micros};
 
@@ -11,7 +11,7 @@ const BUSY: f32 = 0.9;
 
 pub struct Utilization {
     /// Only Linux has it. Elsewhere no thread is ever found busy.
-    schedstat: Option<File>,
+    schedstat: Option<Schedstat>,
     last_look: Micros,
     used: Micros,
     share: f32,
@@ -19,7 +19,7 @@ pub struct Utilization {
 
 impl Utilization {
     pub fn of_this_thread(now: Micros) -> Utilization {
-        let schedstat = File::open("/proc/thread-self/schedstat").ok();
+        let schedstat = Schedstat::of_this_thread();
         Utilization { used: schedstat.as_ref().and_then(time_used).unwrap_or(0), schedstat, last_look: now, share: 0.0 }
     }
 
@@ -35,10 +35,23 @@ impl Utilization {
 }
 
 /// Time spent waiting for a core counts twice, since it shows that whatever more the thread took, another would lack.
-fn time_used(schedstat: &File) -> Option<Micros> {
-    let mut text = [0; 64];
-    let length = schedstat.read_at(&mut text, 0).ok()?;
-    let mut nanos = str::from_utf8(&text[..length]).ok()?.split(' ').map(|number| number.parse::<u64>().ok());
-    let (ran, waited) = (nanos.next()??, nanos.next()??);
-    Some((ran + 2 * waited) / 1_000)
+fn time_used(schedstat: &Schedstat) -> Option<Micros> {
+    schedstat.read().map(|[ran, waited]| (ran + 2 * waited).as_micros() as Micros)
+}
+
+/// The scheduler's account of one thread, which any thread may read.
+pub struct Schedstat(File);
+
+impl Schedstat {
+    pub fn of_this_thread() -> Option<Schedstat> {
+        File::open("/proc/thread-self/schedstat").ok().map(Schedstat)
+    }
+
+    /// How long the thread has run, and how long it has waited for a core. `None` once it has ended.
+    pub fn read(&self) -> Option<[Duration; 2]> {
+        let mut text = [0; 64];
+        let length = self.0.read_at(&mut text, 0).ok()?;
+        let mut nanos = str::from_utf8(&text[..length]).ok()?.split(' ').map(|number| number.parse().ok());
+        Some([nanos.next()??, nanos.next()??].map(Duration::from_nanos))
+    }
 }

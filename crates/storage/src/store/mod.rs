@@ -128,7 +128,6 @@ impl Shared {
     fn enter_thread(&self) {
         self.folder.delay.apply_to_this_thread();
         lower_thread_priority(PRIORITY_STEPS);
-        crate::move_to_background_cores();
     }
 
     fn is_stopping(&self) -> bool {

@@ -77,7 +77,8 @@ the [first](promise-check-1.md), [second](promise-check-2.md), [third](promise-c
 | [store-at-the-peak](store-at-the-peak.md) | What random ids and slow syncs cost the store, and what each change to it gained |
 | [tables](tables.md) | The store's own compressed tables, its syncs, and cold reads |
 | [cpu-profile](cpu-profile.md) | Where a checkout's CPU and a node's memory go, and what the allocator and a profile-guided build gain |
-| [merges-and-the-tail](merges-and-the-tail.md) | Why latency rose from the sixth minute of a run, and why background threads keep to a third of the cores |
+| [merges-and-the-tail](merges-and-the-tail.md) | Why latency rose from the sixth minute of a run, and the first remedy |
+| [cores-for-shard-threads](cores-for-shard-threads.md) | Why busy shard threads get cores of their own, why homes get threads of their own, and what limits the highest rate |
 | [holding-the-peak](holding-the-peak.md) | Where the default layout's time goes at 30,000 a second, and what pacing, compression and scheduling gain |
 | [shared-faults](shared-faults.md) | Keeping one replica's trouble from the others on its node |
 | [real-disks](real-disks.md) | Thirty busy nodes on one disk |

@@ -49,7 +49,7 @@ pub fn messages(mut bytes: &[u8]) -> Vec<Message> {
 }
 
 pub fn node_that_is_down(shape: Topology) -> Handle {
-    let handle = Handle::new(NodeId(0), shape, 1, 1 << 30);
+    let handle = Handle::new(NodeId(0), shape, 1, 1 << 30, |_| true);
     handle.0.announcer.own.get_or_init(|| (NodeId(0), Default::default()));
     handle
 }

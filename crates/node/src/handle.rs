@@ -61,8 +61,14 @@ pub(crate) struct Shared {
 }
 
 impl Handle {
-    pub(crate) fn new(node: NodeId, shape: Topology, threads: usize, memory: usize) -> Handle {
-        let router = Arc::new(Router::new(&shape.layout, node, threads));
+    pub(crate) fn new(
+        node: NodeId,
+        shape: Topology,
+        threads: usize,
+        memory: usize,
+        runs_workflows: impl Fn(&str) -> bool,
+    ) -> Handle {
+        let router = Arc::new(Router::new(&shape.layout, node, threads, runs_workflows));
         let mailboxes = Mailboxes::new(router.threads().len());
         let (refusals, shedding, quarantine, route_posts) = Default::default();
         Handle(Arc::new(Shared {
@@ -233,7 +239,7 @@ mod tests {
     fn ingress() -> Handle {
         let shop = ServicePlan { name: "shop".into(), shards: 1, nodes: 1, beside: None };
         let layout = Layout::plan(&["a", "b", "c"].map(String::from), &[shop]).unwrap();
-        Handle::new(NodeId(0), Topology { layout, places: vec![] }, 1, MEMORY)
+        Handle::new(NodeId(0), Topology { layout, places: vec![] }, 1, MEMORY, |_| true)
     }
 
     /// An ingress that sheds every start for the shop's only home.
@@ -334,7 +340,7 @@ mod tests {
         let shop = ServicePlan { name: "shop".into(), shards: 1, nodes: 1, beside: None };
         let layout = Layout::plan(&["a", "b", "c"].map(String::from), &[shop]).unwrap();
         let (request, home) = (BUY.start(&layout, "id", &(), Until::Ended), layout.shard_of("shop", "id").unwrap());
-        let handle = Handle::new(NodeId(0), Topology { layout, places: vec![] }, 1, MEMORY);
+        let handle = Handle::new(NodeId(0), Topology { layout, places: vec![] }, 1, MEMORY, |_| true);
         crowd::watch_on_this_thread();
         (0..3_000).for_each(|_| _ = crowd::count(true));
         let stays_saturated = || Instant::now() + Duration::from_secs(60);

@@ -109,7 +109,8 @@ impl Host {
         let cores = Cores::of(config.id, &shape, config.threads);
         let memory = memory::share(cores::nodes_on_host_of(config.id, &shape));
         let files = Files::new(file_limit, config.application.catalog());
-        let handle = Handle::new(config.id, shape.clone(), cores.shard_threads, memory);
+        let runs_workflows = |service: &str| config.application.catalog().runs_workflows(service);
+        let handle = Handle::new(config.id, shape.clone(), cores.shard_threads, memory, runs_workflows);
         handle.0.announcer.own.get_or_init(|| (config.id, config.application.catalog().clone()));
         handle.0.announcer.code.get_or_init(|| config.application.code().clone());
         let listener = Some(listen(place.listen, &config)?);

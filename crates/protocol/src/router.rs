@@ -7,6 +7,11 @@ use smallvec::SmallVec;
 
 use crate::{Layout, Message, NodeId, Request, ShardId, message::Notice};
 
+/// What each kind of replica is expected to cost its thread.
+const HOME_LOAD: usize = 10;
+const LEADER_LOAD: usize = 5;
+const FOLLOWER_LOAD: usize = 1;
+
 /// One of a node's [`ShardThread`](crate::ShardThread)s.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ThreadId(pub u8);
@@ -36,8 +41,8 @@ pub struct Router {
 
 impl Router {
     /// Deals out the shards that this node is to lead, and then those that it is to follow. Partners stay together, so
-    /// that a hop between them wakes nobody.
-    pub fn new(layout: &Layout, node: NodeId, threads: usize) -> Router {
+    /// that a hop between them wakes nobody. A home weighs the most, so other leaders keep off its thread if they can.
+    pub fn new(layout: &Layout, node: NodeId, threads: usize, runs_workflows: impl Fn(&str) -> bool) -> Router {
         let threads = threads.clamp(1, ThreadId::LIMIT);
         let is_led = |shard: ShardId| layout.shard(shard).preferred[0] == node;
         let mut router = Router { threads: threads as u8, shards: vec![] };
@@ -52,7 +57,11 @@ impl Router {
                 true => router.thread_of(partner).index(),
                 false => router.shard_threads().min_by_key(|&thread| loads[thread]).expect("there is a thread"),
             };
-            loads[thread] += if leads { 5 } else { 1 };
+            loads[thread] += match leads {
+                true if runs_workflows(&layout.services[layout.shard(shard).service].name) => HOME_LOAD,
+                true => LEADER_LOAD,
+                false => FOLLOWER_LOAD,
+            };
             router.shards[usize::from(shard.0)].0 = ThreadId(thread as u8);
         }
         router
@@ -116,5 +125,22 @@ impl Router {
                 deliver(thread, Message::Durable(own));
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ServicePlan;
+
+    #[test]
+    fn other_leaders_share_a_thread_before_one_joins_a_home() {
+        let plan = |name: &str| ServicePlan { name: name.into(), shards: 3, nodes: 0, beside: None };
+        let layout = Layout::plan(&["a", "b", "c"].map(String::from), &["home", "stock", "bank"].map(plan)).unwrap();
+        let leader = |shard| layout.shard(shard).preferred[0];
+        let node = layout.node_ids().find(|&node| node != leader(ShardId::COORDINATOR)).unwrap();
+        let router = Router::new(&layout, node, 3, |service| service == "home");
+        let led = layout.shard_ids().filter(|&shard| leader(shard) == node);
+        assert_eq!(led.map(|shard| router.thread_of(shard).0).collect::<Vec<_>>(), [1, 2, 2]);
     }
 }

@@ -42,6 +42,12 @@ pub fn plan_with_homes(homes: usize) -> Vec<ServicePlan> {
     services
 }
 
+/// A node with four or five threads for shards gives two of them to a home each, and the rest to the other services. A
+/// chain's hops then wait behind no workflow. `journal/cores-for-shard-threads.md` has the gain.
+pub fn plan_for_three_nodes_here() -> Vec<ServicePlan> {
+    if (24..36).contains(&cores_of_this_host()) { plan_with_homes(6) } else { plan_for_this_host() }
+}
+
 pub fn cores_of_this_host() -> usize {
     std::thread::available_parallelism().map_or(2, usize::from)
 }

@@ -57,7 +57,7 @@ fn boot_with(catalog: &Arc<Catalog>, id: NodeId, recovered: Recovered) -> Result
     let (layout, store) = (LAYOUT.clone(), Box::new(EmptyStore));
     let (catalog, code) = (catalog.clone(), APPLICATION.code().clone());
     let settings = Settings { checkpoint_interval: SECOND, ..Settings::default() };
-    let router = Arc::new(Router::new(&layout, id, 1));
+    let router = Arc::new(Router::new(&layout, id, 1, |_| false));
     let (node, mut parts) = Node::recover(
         Boot { id, layout, router, catalog, code, settings, cores: 1.0, memory: 1 << 30, seed: id.0.into() },
         recovered,

@@ -100,7 +100,7 @@ impl Cluster {
             (self.host(id).layout.clone(), self.linked_application(), self.settings.clone());
         let (least, most) = self.conditions.threads;
         let threads = if least < most { self.dice.within(least..=most) } else { least };
-        let router = Arc::new(Router::new(&layout, id, threads as usize));
+        let router = Arc::new(Router::new(&layout, id, threads as usize, |_| false));
         let cores = self.conditions.cores * router.threads().len().div_ceil(4) as f32;
         let (memory, seed) = (self.conditions.memory, self.dice.seed());
         let (catalog, code) = (application.catalog().clone(), application.code().clone());

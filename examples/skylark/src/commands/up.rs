@@ -41,7 +41,14 @@ pub fn run(mut arguments: Arguments) -> Result<(), Error> {
     let polling = arguments.workers.left_to_up().filter(|_| worker_cores::can_divide(&arguments.up));
     let workers = arguments.workers.find_programs(arguments.gateway.len(), arguments.await_steps, polling)?;
     arguments.up.threads = arguments.up.threads.or(polling.map(|_| worker_cores::THREADS_OF_A_NODE.into()));
-    let plan = polling.map_or_else(layout::plan_for_this_host, |_| layout::plan_with_homes(worker_cores::HOMES.into()));
+    let runs_linked_chains = workers.is_none() && !arguments.await_steps;
+    let plan = match polling {
+        Some(_) => layout::plan_with_homes(worker_cores::HOMES.into()),
+        None if runs_linked_chains && worker_cores::has_default_nodes(&arguments.up) => {
+            layout::plan_for_three_nodes_here()
+        }
+        None => layout::plan_for_this_host(),
+    };
     let application = application(NoGateway);
     let mut up = Up::prepare(&arguments.up, &application, &plan)?;
     let gateway = match arguments.gateway.as_slice() {

@@ -21,8 +21,14 @@ pub const HOMES: u8 = MACHINES * (THREADS_OF_A_NODE - 1);
 
 /// Whether the host is large enough, and the operator has left its division to `up`.
 pub fn can_divide(up: &UpArgs) -> bool {
-    let has_default_nodes = up.config.is_none() && up.nodes.is_none() && up.machines.is_none_or(|it| it == MACHINES);
-    has_default_nodes && up.threads.is_none() && layout::cores_of_this_host() >= LEAST_CORES
+    has_default_nodes(up) && layout::cores_of_this_host() >= LEAST_CORES
+}
+
+/// Whether `up` starts three nodes on this host, and chooses their threads.
+pub fn has_default_nodes(up: &UpArgs) -> bool {
+    let needs_more = up.replicas.replicas > Some(MACHINES) || up.zones > Some(MACHINES);
+    let has_three_machines = up.machines.map_or(!needs_more, |machines| machines == MACHINES);
+    has_three_machines && up.config.is_none() && up.nodes.is_none() && up.threads.is_none()
 }
 
 pub fn polling_workers(languages: Languages, service: &str) -> u8 {

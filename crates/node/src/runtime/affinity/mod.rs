@@ -25,7 +25,7 @@ use crate::runtime::{cores::Cores, utilization::Schedstat};
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// Of the cores. HTTP, outside calls and the store need the rest.
-const MOST_RESERVED: f32 = 0.6;
+const MOST_RESERVED: f32 = 0.65;
 const THIS_THREAD: Pid = Pid::from_raw(0);
 
 /// Affinities are changed only under this lock, and never while it holds nothing.

@@ -40,7 +40,7 @@ pub struct Hogs {
 impl Hogs {
     /// Enough of them to leave a seat-hold shard short of what it needs when the cluster takes `rate`.
     pub fn starve(pids: Vec<u32>, rate: f64) -> Result<Hogs> {
-        let victims = pids.into_iter().map(|pid| Ok((pid, allowed(pid)?))).collect::<Result<_>>()?;
+        let victims = pids.into_iter().map(|pid| Ok((pid, allowed_to_any_thread(pid)?))).collect::<Result<_>>()?;
         let mut hogs = Hogs { victims, loops: vec![] };
         let core = *allowed(std::process::id())?.last().expect("this process runs somewhere");
         hogs.victims.iter().try_for_each(|(pid, _)| confine(*pid, &[core]))?;
@@ -68,6 +68,13 @@ fn allowed(pid: u32) -> Result<Vec<usize>> {
         cores.extend(first.parse::<usize>()?..=last.parse()?);
     }
     Ok(cores)
+}
+
+/// A busy node divides its cores among its threads.
+fn allowed_to_any_thread(pid: u32) -> Result<Vec<usize>> {
+    let threads = std::fs::read_dir(format!("/proc/{pid}/task"))?.flatten();
+    let cores = threads.filter_map(|thread| allowed(thread.file_name().to_str()?.parse().ok()?).ok());
+    Ok(std::collections::BTreeSet::from_iter(cores.flatten()).into_iter().collect())
 }
 
 /// All of the process's threads.

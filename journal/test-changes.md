@@ -1344,3 +1344,9 @@ The fault has since been mended, and the mark is off, so the story is as it was 
 
 Unit tests moved with their files, to `tidewater-sdk` and `tidewater-types`. Those of the catalog and of manifests build an `Application`, so they are now in the SDK's `application::tests`.
 One of them writes the limit on manifests as its value, 4 MiB, since the constant is private to the other crate. No assertion changed.
+
+## Cores for shard threads
+
+| test | change | reason |
+|---|---|---|
+| `a_thread_that_is_confined_twice_has_the_last_third_of_the_cores_and_other_threads_keep_all` | Removed. | [The division of cores](cores-for-shard-threads.md) replaces the confinement of background threads. Its tests are in the node's `runtime::affinity`. |

@@ -98,6 +98,7 @@ the [first](promise-check-1.md), [second](promise-check-2.md), [third](promise-c
 | [replication-cost](replication-cost.md) | Raft's path, on a node with a hundred replicas |
 | [threads-under-load](threads-under-load.md) | Polling, shared writes and more shard threads, and why 12 nodes on one host still miss |
 | [crowded-nodes](crowded-nodes.md) | The main thread's budget, batches of Raft's messages, and a profile-guided build |
+| [crowded-main-thread](crowded-main-thread.md) | Prefetching, fewer wake-ups and a second thread on 12 nodes, and why the goal is still missed |
 | [many-instances](many-instances.md) | Hundreds of instances on one host |
 | [copysets](copysets.md) | Replicas in fixed groups of machines, against scattered |
 | [real-machines](real-machines.md) | What a real network taught |

@@ -43,7 +43,8 @@ Twenty random faults at 30,000 a second once refused 6.6%, on a host that stole 
 | random | 4,000 | 12 to 36 | none refused, and a p99 of 362 ms, as the earlier build had |
 | a zone, then a reboot; twice | 4,000 | 14 to 23 | all served after 0.12 s, and after 0.32 and 0.67 s; none refused |
 
-So the refusals follow the lack of spare cores, and we found no fault in the failover to bisect. That does not rule one out at the full rate.
+A later build, made without link-time optimisation, refused 1.5% at 4,000. Nearly all its checkouts were late before the first fault, against a fifth in the run that refused none.
+So the refusals seem to follow the lack of spare cores. We have not bisected them, and a fault at the full rate is not ruled out.
 In the slower reboot the coordinator lost its quorum too, and the other shards waited 0.4 s for its recovery election, since they must read the register.
 A new coordinator also [made every node settle again](bugs/late-handback.md) before it evened leaders out, which is mended.
 

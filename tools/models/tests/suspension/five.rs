@@ -102,3 +102,15 @@ fn the_old_five_restart_the_shard_unless_the_register_was_read_during_the_boots_
     registered.refute(Flaw::WitnessUnheard, COMMITS_LAST);
     registered.verify();
 }
+
+#[test]
+#[ignore = "takes minutes and gigabytes"]
+fn promoting_a_sixth_voter_survives_a_bad_disk_with_majorities() {
+    with_one_election(between(Members::FIVE, Members::SIXTH_CONFIRMED)).verify();
+}
+
+#[test]
+#[ignore = "takes minutes and gigabytes"]
+fn promoting_a_sixth_voter_survives_a_bad_disk_with_joint_quorums() {
+    Rejoin { is_joint: true, ..with_one_election(between(Members::FIVE, Members::SIXTH_CONFIRMED)) }.verify();
+}

@@ -130,7 +130,10 @@ impl InitClusterArgs {
             certificates = quoted(&Path::new(secret_name).with_extension("certificates").to_string_lossy()),
             ingress_names = toml::Value::from(self.ingress_names.clone()),
             base_port = self.base_port,
-            replicas = replicas.shards,
+            replicas = match self.replicas.replicas {
+                Some(count) => format!("replicas = {count}"),
+                None => "# replicas = 3    (a restored cluster keeps its backup's number)".into(),
+            },
             coordinator_replicas = replicas.coordinator,
             machines = self.machines().map(machine).collect::<String>(),
             leader_zone =

@@ -113,6 +113,7 @@ pub fn a_cluster_file_is_never_overwritten_and_its_secret_must_be_private() {
     init("127.0.0.2,127.0.0.3,127.0.0.4").ends_with(0, "Wrote");
     init("127.0.0.2,127.0.0.3,127.0.0.4").ends_with(1, "it exists");
     assert!(is_private(secret.as_ref()));
+    assert!(!fs::read_to_string(&file).unwrap().contains("\nreplicas ="), "a restore would take that as an order");
 
     site.run(&format!("up --config {file} --machine m7")).ends_with(2, "choose from m0, m1, m2");
     fs::set_permissions(&secret, fs::Permissions::from_mode(0o644)).unwrap();

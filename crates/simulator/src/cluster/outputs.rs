@@ -137,9 +137,7 @@ impl Cluster {
             Event::Stopped { shard, reason, .. } => panic!("{node:?} stopped its replica of {shard:?}: {reason}"),
             Event::Trace(Trace::Conflict(_)) => self.coverage.mark("step in conflict"),
             Event::Trace(Trace::CalledWorker { .. }) => return,
-            Event::Paused { why, .. }
-                if why.contains("waits for a worker") || why.contains("has had no clear answer") =>
-            {
+            Event::Paused { why, .. } if why.contains("waits for a worker") => {
                 self.coverage.mark("run held up by its workers");
                 return self.observe(node, Observation::HeldUp(why.clone()));
             }

@@ -25,8 +25,6 @@ use crate::{
 
 /// Before a call that no worker fits is offered to them again, unless another connects.
 const UNFIT_PAUSE: Micros = SECOND;
-/// Some seconds' worth. A worker does not tell an external system that is down from a bug in its own code.
-const ATTEMPTS_BEFORE_REPORT: u32 = 8;
 
 /// An attempt that waits for a worker.
 pub struct Unsent {
@@ -154,12 +152,6 @@ impl Effects {
         let step = *self.tickets.get(&ticket).filter(|_| reply.is_final())?;
         let call = self.open.get_mut(&step).expect("a call stays open until its answer is logged");
         let effect = next_hop(&call.chain).handler;
-        let mut note_unclear = |why: &str| {
-            let attempts = call.unclear_answers + 1;
-            let obstacle = || format!("has had no clear answer in {attempts} attempts: {}", Failure::new(why));
-            call.obstacle = (attempts >= ATTEMPTS_BEFORE_REPORT).then(obstacle);
-            Unclear::because(why)
-        };
         let (failure, not_before) = match reply {
             Reply::Message { message: ToNode::Failed { failure, .. }, .. } => {
                 (Some(Failure::from(failure).after_call()), 0)
@@ -180,13 +172,11 @@ impl Effects {
                 (None, context.now + UNFIT_PAUSE)
             }
             reply => {
+                call.obstacle = None;
                 let unclear = match &reply {
-                    Reply::Message { message: ToNode::Unclear { why }, .. } => note_unclear(why),
-                    Reply::Unknown(why) => note_unclear(why),
-                    _ => {
-                        call.obstacle = None;
-                        Unclear
-                    }
+                    Reply::Message { message: ToNode::Unclear { why }, .. } => Unclear::because(&**why),
+                    Reply::Unknown(why) => Unclear::because(why),
+                    _ => Unclear,
                 };
                 return self.outside_answered(ticket, Ok(answer_in(&reply).ok_or(unclear)), context);
             }

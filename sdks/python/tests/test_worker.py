@@ -339,3 +339,21 @@ async def test_a_call_is_turned_away_while_sixteen_are_queued():
         for id in range(1, 41):
             link.send(id, call)
         assert [await link.next(id) for id in range(1, 41)] == 40 * [["answer", True]]
+
+
+async def test_four_queued_calls_turn_the_next_away_only_if_no_other_is_under_way():
+    service, pool, outside = Service("s"), asyncio.Event(), asyncio.Event()
+
+    async def pay(must_queue, call):
+        return await (call.queued(pool.wait()) if must_queue else outside.wait())
+
+    service.at_most_once("pay", call=pay, resolve=pay)
+    async with connected(service) as link:
+        for id in range(1, 7):
+            link.send(id, ["call", "s/pay", "k", id > 1, 60000, None])
+            await link.ask(0, ["ping", id])
+        outside.set()
+        assert await link.next(1) == ["answer", True]
+        assert await link.ask(7, ["call", "s/pay", "k", True, 60000, None]) == ["busy"]
+        pool.set()
+        assert [await link.next(id) for id in range(2, 7)] == 5 * [["answer", True]]

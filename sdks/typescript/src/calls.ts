@@ -19,6 +19,8 @@ export type WireCall = [
 // A timer that is set for longer fires at once.
 export const LONGEST_TIMER_MS = 2 ** 31 - 1;
 const MOST_QUEUED = 16;
+/** For a worker that has no call past its queue. A crash of one node closes the queues of all its workers. */
+const MOST_QUEUED_AT_A_STANDSTILL = 4;
 
 /** An object literal's getters would be allocated as old, and keep each call alive until a full collection. */
 class Details implements Call {
@@ -66,7 +68,8 @@ export function attempt(connection: Connection, id: number, [verb, name, key, se
     connection.finish(id, [reply, shorten(`cannot read the input of \`${name}\`: ${messageOf(error)}`)]);
     return;
   }
-  if (verb === "call" && kind === "at-most-once" && (queuedCalls.get(name) ?? 0) >= MOST_QUEUED) {
+  const mostQueued = Math.min(Math.max(calls.size, MOST_QUEUED_AT_A_STANDSTILL), MOST_QUEUED);
+  if (verb === "call" && kind === "at-most-once" && (queuedCalls.get(name) ?? 0) >= mostQueued) {
     connection.finish(id, ["busy"]);
     return;
   }

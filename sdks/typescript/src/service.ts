@@ -159,6 +159,12 @@ function describeLimit({ concurrency, rate, perMs = 1000, ...others }: Limit): o
   return { concurrency: positive("concurrency", concurrency), rate: count && { count, period_ms } };
 }
 
+/** Plain JavaScript has no compiler to catch a misspelt option. */
+function checkOptions(name: string, options: object, known: string[]): void {
+  const unknown = Object.keys(options).find((it) => !known.includes(it));
+  if (unknown) throw new TypeError(`\`${name}\` has no option \`${unknown}\`; it takes ${known.join(", ")}`);
+}
+
 function checkedCode(name: string, code: unknown): Code {
   if (typeof code === "function") return code as Code;
   throw new TypeError(`\`${name}\` needs a function`);
@@ -245,6 +251,7 @@ export class Service {
   ): Step<In, Out>;
   handler(name: string, second: unknown, third?: unknown): Step<unknown, unknown> {
     const options = (third ? second : {}) as HandlerOptions<unknown, unknown>;
+    checkOptions(name, options, ["input", "output", "limit", "query", "readsOutside", "timeLimitMs"]);
     const step = this.#names.step(name, options);
     const settings = {
       query: Boolean(options.query),
@@ -264,6 +271,7 @@ export class Service {
   ): Workflow<In, Out>;
   workflow(name: string, second: unknown, third?: unknown): Workflow<unknown, unknown> {
     const options = (third ? second : {}) as WorkflowOptions<unknown, unknown>;
+    checkOptions(name, options, ["input", "output", "limit", "expose", "signals", "views"]);
     const workflow = this.#names.workflow(name, options);
     const signals = Object.fromEntries((options.signals ?? []).map((it) => [it.name, describe(it.schema)]));
     const views = options.views?.map((it) => [it.name, describe(it.schema)] as const);
@@ -354,6 +362,7 @@ export class Service {
 
 /** Declares a service. `shards` is for a cluster that does not have it yet. */
 export function service(name: string, options: { shards?: number } = {}): Service {
+  checkOptions(name, options, ["shards"]);
   return new Service(name, options.shards);
 }
 

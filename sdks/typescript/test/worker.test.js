@@ -266,3 +266,28 @@ test("a call is turned away while sixteen are queued", LIMIT, async (t) => {
   for (let id = 1; id <= 40; id++) link.send(id, call);
   for (let id = 1; id <= 40; id++) assert.deepEqual(await link.next(id), ["answer", true]);
 });
+
+test("four queued calls turn the next away only if no other is under way", LIMIT, async (t) => {
+  let open, answer;
+  const pool = new Promise((resolve) => (open = resolve));
+  const outside = new Promise((resolve) => (answer = resolve));
+  const pay = (mustQueue, { queued }) => (mustQueue ? queued(pool) : outside);
+  const it = service("s");
+  it.atMostOnce("pay", { call: pay, resolve: pay });
+  const link = await connected(t, it);
+  for (let id = 1; id <= 6; id++) {
+    link.send(id, ["call", "s/pay", "k", id > 1, 60000, null]);
+    await link.ask(0, ["ping", id]);
+  }
+  answer(true);
+  assert.deepEqual(await link.next(1), ["answer", true]);
+  assert.deepEqual(await link.ask(7, ["call", "s/pay", "k", true, 60000, null]), ["busy"]);
+  open(true);
+  for (let id = 2; id <= 6; id++) assert.deepEqual(await link.next(id), ["answer", true]);
+});
+
+test("a misspelt option of a handler, a workflow or a service is refused by name", () => {
+  assert.throws(() => service("s").workflow("w", { limits: { rate: 1 } }, () => 1), /no option `limits`/);
+  assert.throws(() => service("s").handler("h", { timeLimit: 5 }, () => 1), /no option `timeLimit`/);
+  assert.throws(() => service("s", { shard: 5 }), /no option `shard`/);
+});

@@ -18,8 +18,8 @@ const STALLED_AFTER: Micros = 100 * MILLISECOND;
 const SILENT_AFTER: Micros = 10 * SECOND;
 /// How long a worker that has answered `busy` is sent nothing.
 const BUSY_PAUSE: Micros = 20 * MILLISECOND;
-/// A worker that answers `busy` again this soon after a pause has a standing queue. That is expected to last as long
-/// again as it has so far, up to this.
+/// A worker that answers `busy` again this soon after a pause has a standing queue. That is expected to last three times
+/// as long as it has so far, which outlasts the next pause, up to this.
 const BACKED_UP_FOR: Micros = 200 * MILLISECOND;
 /// A worker that is passed over is seldom pinged, so its delay halves this often, until it is tried again.
 const DELAY_HALF_LIFE: Micros = 20 * MILLISECOND;
@@ -208,7 +208,7 @@ impl Connection {
         if now >= self.busy_until + BACKED_UP_FOR {
             self.busy_since = now;
         }
-        self.backed_up_until = now + BACKED_UP_FOR.min(now - self.busy_since);
+        self.backed_up_until = now + BACKED_UP_FOR.min(3 * (now - self.busy_since));
         self.busy_until = now + BUSY_PAUSE;
     }
 

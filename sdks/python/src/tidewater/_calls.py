@@ -17,6 +17,8 @@ if TYPE_CHECKING:
     from ._connection import Connection
 
 _MOST_QUEUED = 16
+# For a worker that has no call past its queue. A crash of one node closes the queues of all its workers.
+_MOST_QUEUED_AT_A_STANDSTILL = 4
 
 
 def attempt(connection: Connection, id: int, message: Json) -> None:
@@ -31,7 +33,8 @@ def attempt(connection: Connection, id: int, message: Json) -> None:
         reply = "unfit" if verb == "resolve" or isinstance(error, LossyValue) else "not-called"
         return connection.finish(id, (reply, shorten(f"cannot read the input of `{name}`: {error}")))
     queue = connection.worker._queued_calls[name]
-    if verb == "call" and kind == "at-most-once" and len(queue) >= _MOST_QUEUED:
+    most_queued = min(max(len(connection.worker._calls), _MOST_QUEUED_AT_A_STANDSTILL), _MOST_QUEUED)
+    if verb == "call" and kind == "at-most-once" and len(queue) >= most_queued:
         return connection.finish(id, ("busy",))
     call = Call(key, detail, _queue=queue) if verb == "call" else Call(key, after_restore=detail, _queue=queue)
     code = definition.call if verb == "call" else definition.resolve

@@ -14,6 +14,8 @@ use std::{
 
 /// A few keep the outside busy while the next intents are saved, and one that is stuck must not hold up the rest.
 const MOST_QUEUED: usize = 16;
+/// For a worker that has no call past its queue. A crash of one node closes the queues of all its workers.
+const MOST_QUEUED_AT_A_STANDSTILL: usize = 4;
 
 thread_local! {
     /// That of the effect whose outside is running on this thread.
@@ -46,6 +48,12 @@ impl CallQueue {
 
     pub(crate) fn is_long(&self) -> bool {
         self.0.as_ref().is_some_and(|length| length.load(Relaxed) >= MOST_QUEUED)
+    }
+
+    /// Whether several calls are queued, and they are all that the process has open.
+    pub(crate) fn is_at_a_standstill(&self, open_calls: usize) -> bool {
+        let least = open_calls.max(MOST_QUEUED_AT_A_STANDSTILL);
+        self.0.as_ref().is_some_and(|length| length.load(Relaxed) >= least)
     }
 
     /// Counts one call, unless its wait is over at once.

@@ -78,6 +78,8 @@ impl Connection {
             let why = format!("this worker has no {in_words} effect `{name}`");
             return self.send(id, &ToNode::Unfit { why: why.as_str().into() });
         };
+        let queue = code.call_queue(effect);
+        let is_at_risk = wanted == StepKind::AtMostOnce && queue.is_at_a_standstill(shared.calls_under_way);
         match code.read_input(effect, input) {
             Err(InputFault::Loss(loss)) => {
                 return self.send(id, &ToNode::Unfit { why: format!("`{name}` {}", loss.why).as_str().into() });
@@ -87,7 +89,7 @@ impl Connection {
             }
             Err(InputFault::Defect(defect)) => return self.send(id, &ToNode::Unfit { why: defect.reason().into() }),
             // A call that waits in the node is known not to have been made, and so survives this worker's death.
-            _ if kind == OutsideKind::Call && code.call_queue(effect).is_long() => return self.send(id, &ToNode::Busy),
+            _ if kind == OutsideKind::Call && (is_at_risk || queue.is_long()) => return self.send(id, &ToNode::Busy),
             _ => {}
         }
         // A worker is told neither the step nor the shard. Only the node's own key and watchdog go by them.

@@ -156,11 +156,11 @@ async fn and_still_ends_within_four_seconds() {
     assert!(took <= Duration::from_secs(4), "the stop took {took:?}");
 }
 
-#[tokio::test]
-async fn a_crash_while_the_gateway_is_away_closes_few_of_the_charges_that_wait_for_it() {
+async fn closed_by_a_crash_while_the_gateway_is_away(flags: &[&str]) -> usize {
     let socket = tokio::net::TcpSocket::new_v4().unwrap();
     socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
-    let flags = ["--shards", "1", "--no-restart", "--gateway", &format!("http://{}", socket.local_addr().unwrap())];
+    let gateway = format!("http://{}", socket.local_addr().unwrap());
+    let flags = [&["--shards", "1", "--no-restart", "--gateway", &gateway], flags].concat();
     let mut cluster = open_shop(&flags).await;
     let ids: Vec<_> = (0..100).map(|number| format!("k{number}")).collect();
     for id in &ids {
@@ -168,11 +168,26 @@ async fn a_crash_while_the_gateway_is_away_closes_few_of_the_charges_that_wait_f
     }
 
     for signal in [Signal::SIGSTOP, Signal::SIGKILL] {
-        cluster.info().nodes.iter().for_each(|node| kill(Pid::from_raw(node.pid as i32), signal).unwrap());
+        let info = cluster.info();
+        let pids = info.nodes.iter().map(|it| it.pid).chain(info.workers.iter().map(|it| it.pid));
+        pids.for_each(|pid| kill(Pid::from_raw(pid as i32), signal).unwrap());
     }
     tokio::spawn(Arc::new(FakeGateway::in_memory()).serve(socket.listen(256).unwrap()));
     cluster.resume(&flags).await;
     let outcomes = join_all(ids.iter().map(|id| cluster.api.outcome(id))).await;
-    let closed = outcomes.iter().filter(|outcome| outcome["status"] != "confirmed").count();
+    outcomes.iter().filter(|outcome| outcome["status"] != "confirmed").count()
+}
+
+#[tokio::test]
+async fn a_crash_while_the_gateway_is_away_closes_few_of_the_charges_that_wait_for_it() {
+    let closed = closed_by_a_crash_while_the_gateway_is_away(&[]).await;
+    assert!(closed <= 40, "{closed} of 100 were closed");
+}
+
+#[tokio::test]
+async fn a_crash_while_the_gateway_is_away_closes_as_few_charges_with_workers() {
+    let closed =
+        closed_by_a_crash_while_the_gateway_is_away(&["--workers", "rust", "--workers-per-service", "3"]).await;
+    eprintln!("CLOSED {closed}");
     assert!(closed <= 40, "{closed} of 100 were closed");
 }

@@ -184,7 +184,7 @@ fn a_frame_that_does_not_fit_the_conversation_closes_the_connection_and_leaves_a
 #[test]
 fn no_new_call_is_wanted_while_the_worker_keeps_answering_busy() {
     let mut rig = Rig::with_workers(1);
-    for has_caller_after_pause in [true, true, false, false] {
+    for has_caller_after_pause in [true, false, false, false] {
         let call = rig.send(AT_MOST_ONCE, 1).unwrap();
         let (worker, id) = rig.expect_frame(json!(["call", 1]));
         rig.say(worker, id, json!(["busy"]));

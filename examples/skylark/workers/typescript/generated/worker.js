@@ -244,6 +244,7 @@ function describe(schema) {
 // ../../../../sdks/typescript/src/calls.ts
 var LONGEST_TIMER_MS = 2 ** 31 - 1;
 var MOST_QUEUED = 16;
+var MOST_QUEUED_AT_A_STANDSTILL = 4;
 var Details = class {
   constructor(key, detail, aborter, queued) {
     this.queued = queued;
@@ -282,7 +283,8 @@ function attempt(connection, id, [verb, name, key, sent, limit, detail]) {
     connection.finish(id, [reply, shorten(`cannot read the input of \`${name}\`: ${messageOf(error)}`)]);
     return;
   }
-  if (verb === "call" && kind === "at-most-once" && (queuedCalls.get(name) ?? 0) >= MOST_QUEUED) {
+  const mostQueued = Math.min(Math.max(calls.size, MOST_QUEUED_AT_A_STANDSTILL), MOST_QUEUED);
+  if (verb === "call" && kind === "at-most-once" && (queuedCalls.get(name) ?? 0) >= mostQueued) {
     connection.finish(id, ["busy"]);
     return;
   }
@@ -668,6 +670,10 @@ function describeLimit({ concurrency, rate, perMs = 1e3, ...others }) {
   const count = positive("rate", rate);
   return { concurrency: positive("concurrency", concurrency), rate: count && { count, period_ms } };
 }
+function checkOptions(name, options2, known) {
+  const unknown = Object.keys(options2).find((it) => !known.includes(it));
+  if (unknown) throw new TypeError(`\`${name}\` has no option \`${unknown}\`; it takes ${known.join(", ")}`);
+}
 function checkedCode(name, code) {
   if (typeof code === "function") return code;
   throw new TypeError(`\`${name}\` needs a function`);
@@ -731,6 +737,7 @@ var Service = class {
   }
   handler(name, second, third) {
     const options2 = third ? second : {};
+    checkOptions(name, options2, ["input", "output", "limit", "query", "readsOutside", "timeLimitMs"]);
     const step = this.#names.step(name, options2);
     const settings = {
       query: Boolean(options2.query),
@@ -742,6 +749,7 @@ var Service = class {
   }
   workflow(name, second, third) {
     const options2 = third ? second : {};
+    checkOptions(name, options2, ["input", "output", "limit", "expose", "signals", "views"]);
     const workflow = this.#names.workflow(name, options2);
     const signals = Object.fromEntries((options2.signals ?? []).map((it) => [it.name, describe(it.schema)]));
     const views = options2.views?.map((it) => [it.name, describe(it.schema)]);
@@ -815,6 +823,7 @@ var Service = class {
   }
 };
 function service(name, options2 = {}) {
+  checkOptions(name, options2, ["shards"]);
   return new Service(name, options2.shards);
 }
 
@@ -2151,10 +2160,13 @@ import { setTimeout as sleep3 } from "node:timers/promises";
 
 // src/http.ts
 import { once as once3 } from "node:events";
+import { closeSync, openSync } from "node:fs";
 import { connect as connect2 } from "node:net";
+import { devNull } from "node:os";
 import { urlToHttpOptions } from "node:url";
 var IDLE_MS = 1500;
 var CONNECT_MS = 4e3;
+var RESERVED_DESCRIPTORS = 1024;
 var LONGEST_RESPONSE = 64 << 10;
 var READ_BUFFER2 = Buffer.allocUnsafe(16 << 10);
 function parseResponse(text, hasEnded) {
@@ -2245,6 +2257,14 @@ var Connection2 = class {
     }
   }
 };
+function growDescriptorTable() {
+  const opened = [];
+  try {
+    while (opened.length < RESERVED_DESCRIPTORS) opened.push(openSync(devNull, "r"));
+  } catch {
+  }
+  for (const descriptor of opened) closeSync(descriptor);
+}
 var HttpClient = class {
   #host;
   #port;
@@ -2257,6 +2277,7 @@ var HttpClient = class {
     this.#headers = `host: ${url.host}\r
 content-type: application/json\r
 `;
+    growDescriptorTable();
     setInterval(() => this.#idle = this.#idle.filter((it) => !it.closeIfStale()), IDLE_MS / 2).unref();
   }
   /** One that is open as far as anyone knows, to be used at once. */

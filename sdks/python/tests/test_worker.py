@@ -324,18 +324,19 @@ def test_a_list_of_services_is_refused_with_the_right_form():
 async def test_a_call_is_turned_away_while_sixteen_are_queued():
     service, pool = Service("s"), asyncio.Event()
 
-    async def pay(_, call):
-        return await call.queued(pool.wait())
+    async def pay(is_past_queue, call):
+        return await (pool.wait() if is_past_queue else call.queued(pool.wait()))
 
     service.at_most_once("pay", call=pay, resolve=pay)
     call = ["call", "s/pay", "k", None, 60000, None]
     async with connected(service, poll=0.004) as link:
+        link.send(99, ["call", "s/pay", "k", True, 60000, None])
         for id in range(1, 17):
             link.send(id, call)
         await link.ask(0, ["ping", 1])
         assert await link.ask(17, call) == ["busy"]
         pool.set()
-        assert [await link.next(id) for id in range(1, 17)] == 16 * [["answer", True]]
+        assert [await link.next(id) for id in [99, *range(1, 17)]] == 17 * [["answer", True]]
         for id in range(1, 41):
             link.send(id, call)
         assert [await link.next(id) for id in range(1, 41)] == 40 * [["answer", True]]

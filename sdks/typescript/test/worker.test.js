@@ -253,15 +253,17 @@ test("serve refuses a second service in the place of its options", async () => {
 test("a call is turned away while sixteen are queued", LIMIT, async (t) => {
   let open;
   const pool = new Promise((resolve) => (open = resolve));
-  const pay = (_, { queued }) => queued(pool);
+  const pay = (isPastQueue, { queued }) => (isPastQueue ? pool : queued(pool));
   const it = service("s");
   it.atMostOnce("pay", { call: pay, resolve: pay });
   const call = ["call", "s/pay", "k", null, 60000, null];
   const link = await connected(t, it, { pollMs: 4 });
+  link.send(99, ["call", "s/pay", "k", true, 60000, null]);
   for (let id = 1; id <= 16; id++) link.send(id, call);
   await link.ask(0, ["ping", 1]);
   assert.deepEqual(await link.ask(17, call), ["busy"]);
   open(true);
+  assert.deepEqual(await link.next(99), ["answer", true]);
   for (let id = 1; id <= 16; id++) assert.deepEqual(await link.next(id), ["answer", true]);
   for (let id = 1; id <= 40; id++) link.send(id, call);
   for (let id = 1; id <= 40; id++) assert.deepEqual(await link.next(id), ["answer", true]);

@@ -188,6 +188,5 @@ async fn a_crash_while_the_gateway_is_away_closes_few_of_the_charges_that_wait_f
 async fn a_crash_while_the_gateway_is_away_closes_as_few_charges_with_workers() {
     let closed =
         closed_by_a_crash_while_the_gateway_is_away(&["--workers", "rust", "--workers-per-service", "3"]).await;
-    eprintln!("CLOSED {closed}");
     assert!(closed <= 40, "{closed} of 100 were closed");
 }

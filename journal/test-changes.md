@@ -1350,3 +1350,8 @@ One of them writes the limit on manifests as its value, 4 MiB, since the constan
 | test | change | reason |
 |---|---|---|
 | `a_thread_that_is_confined_twice_has_the_last_third_of_the_cores_and_other_threads_keep_all` | Removed. | [The division of cores](cores-for-shard-threads.md) replaces the confinement of background threads. Its tests are in the node's `runtime::affinity`. |
+
+## Calls queued in workers
+
+- `no_new_call_is_wanted_while_the_worker_keeps_answering_busy` expects intents to be held after the second refusal, and not the third. That is stricter.
+- In Python and TypeScript, the test that a call is turned away while sixteen are queued now keeps one more call past the queue. Without one, a worker stops at four, which a new test shows.

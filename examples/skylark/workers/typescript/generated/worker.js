@@ -2160,13 +2160,10 @@ import { setTimeout as sleep3 } from "node:timers/promises";
 
 // src/http.ts
 import { once as once3 } from "node:events";
-import { closeSync, openSync } from "node:fs";
 import { connect as connect2 } from "node:net";
-import { devNull } from "node:os";
 import { urlToHttpOptions } from "node:url";
 var IDLE_MS = 1500;
 var CONNECT_MS = 4e3;
-var RESERVED_DESCRIPTORS = 1024;
 var LONGEST_RESPONSE = 64 << 10;
 var READ_BUFFER2 = Buffer.allocUnsafe(16 << 10);
 function parseResponse(text, hasEnded) {
@@ -2257,14 +2254,6 @@ var Connection2 = class {
     }
   }
 };
-function growDescriptorTable() {
-  const opened = [];
-  try {
-    while (opened.length < RESERVED_DESCRIPTORS) opened.push(openSync(devNull, "r"));
-  } catch {
-  }
-  for (const descriptor of opened) closeSync(descriptor);
-}
 var HttpClient = class {
   #host;
   #port;
@@ -2277,7 +2266,6 @@ var HttpClient = class {
     this.#headers = `host: ${url.host}\r
 content-type: application/json\r
 `;
-    growDescriptorTable();
     setInterval(() => this.#idle = this.#idle.filter((it) => !it.closeIfStale()), IDLE_MS / 2).unref();
   }
   /** One that is open as far as anyone knows, to be used at once. */

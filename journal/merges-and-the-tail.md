@@ -97,7 +97,7 @@ Builds took turns under one generator, in runs of 4 to 6 s. Stolen seconds are i
 | the same, with [six homes on their own threads](homes-apart.patch) | | 13.6 / 37 (15); 13.5 / 517 (23); 12.4 / 23 (6.4) |
 | 400 shards on twelve nodes | 497 / refused (39); 26 / 130 (5.6); 66 / 674 (18) | 44 / 594 (14); 213 / refused (30); 28 / 62 (0.2) |
 
-- **Overload shows no difference.** Each build has slow runs, and runs in which 4 to 11% get no answer: two of six before, and three of six now. We traced neither.
+- **Overload shows no difference.** Each build has slow runs, and runs in which 4 to 11% get no answer: two of six before, and three of six now. The latter were [the generator's fault](simpler-admission.md#requests-with-neither-an-answer-nor-a-refusal).
 - **Homes apart** again had lower medians for the time stolen, and again no quiet run, so they stay out.
 - **The comparison on twelve nodes is void.** In quiet runs of the new build alone, the medians were 33 and 40. With checkpoints at 40,000 rows they were 97 and 28, and with the WAL always compressed 40 and 27.
   That layout is saturated, and its runs differ more than these switches do.

@@ -102,7 +102,7 @@ pub enum Response {
     Done,
     /// The outcome is not known. The same request may be sent again.
     Unavailable(Unavailable),
-    /// Only for the host: the order has done nothing yet. It must be [aimed](Request::aimed) and asked again, but only if
+    /// Only for the host: the order has done nothing yet. It must be [aimed](crate::Request::aimed) and asked again, but only if
     /// its client is still waiting. One that has left may since have been refused elsewhere.
     TakeAim(Aim),
     /// Only for the ingress: a conflict with a run that ended so long ago that the id may soon be free.

@@ -131,7 +131,7 @@ impl Owner<'_> {
         Ok((self.row(&table, kind, row)?, used))
     }
 
-    /// Gives a use [without its answer](Use::without_answer).
+    /// Gives a use without its answer.
     pub fn take_question(self, question: Question) -> Result<RowUse, Failure> {
         use frames::Use as Frame;
         self.take_use(match question {

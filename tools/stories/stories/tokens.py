@@ -49,3 +49,6 @@ def a_revoked_token_is_refused_everywhere_and_for_good(is_control):
     demand(statuses(shop, new, path) == {404}, "the new token did not outlast a restart")
     listed = shop.command("tokens", "list").stdout.splitlines()[1:]
     demand([line.split() for line in listed] == [["3", "web", "never", "all"]], f"the list has {listed}")
+    codes = [shop.command("tokens", "revoke", it, must=False).returncode for it in ("web", "web", "shared", "wbe")]
+    demand(codes == [0, 0, 0, 1], f"a revocation, two repeats and a mistyped name exited with {codes}")
+    demand(within(10, lambda: statuses(shop, new, path) == {401}), "the token that was revoked last is accepted")

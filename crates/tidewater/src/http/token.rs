@@ -95,7 +95,9 @@ impl Token {
         }
         let (layout, id) = layout.zip(id_in(token)).ok_or_else(invalid)?;
         if id > layout.version {
-            return Err(Problem::new(StatusCode::SERVICE_UNAVAILABLE, "this node has not heard of this token yet"));
+            let why = "this node has not heard of this token yet; if that lasts, it is another cluster's, or was made after \
+                       the backup that this cluster was restored from";
+            return Err(Problem::new(StatusCode::SERVICE_UNAVAILABLE, why));
         }
         let is_it =
             |stored: &&ClientToken| stored.digest.as_bytes().ct_eq(blake3::hash(token).to_hex().as_bytes()).into();

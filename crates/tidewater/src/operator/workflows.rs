@@ -137,7 +137,7 @@ impl WorkflowCommand {
             Self::Signal(args) => args.send(),
             Self::View { one, view } => one.view(&view),
             Self::Cancel(one) => one.order("cancel", "It is cancelled, and ends once its steps are undone."),
-            Self::Resume(one) => one.order("resume", "It is running."),
+            Self::Resume(one) => one.order("resume", "It is resumed, and pauses again if the cause remains."),
             Self::Kill(KillArgs { one, abandon }) => one.kill(abandon),
         }
     }
@@ -147,12 +147,14 @@ impl SignalArgs {
     fn send(&self) -> Result<(), Error> {
         let (remote, value) = (self.one.target.remote()?, &self.value);
         let signal = format!("{}/signals/{}/{}", self.one.segments(), encode(&self.signal), encode(&self.signal_id));
-        let report = match &self.start {
+        let report: OrderReport = match &self.start {
             Some(input) => remote.put_json(&format!("/v1/workflows/{signal}/with-start"), &WithStart { input, value }),
             None => remote.put_json(&format!("/v1/runs/{signal}"), value),
-        };
-        self.one.print_delivery(report?, "It has the signal.");
-        Ok(())
+        }?;
+        let has_ended = report.delivery == Delivery::Ended;
+        self.one.print_delivery(report, "It has the signal.");
+        let why = "the signal was not delivered; `workflows show` tells whether an earlier try arrived";
+        if has_ended { Err(Error::Refused(why.into())) } else { Ok(()) }
     }
 }
 

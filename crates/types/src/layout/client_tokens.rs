@@ -38,14 +38,16 @@ impl Layout {
         next.without_expired_tokens(now)
     }
 
-    /// The next version, in which these tokens expire by then at the latest.
+    /// The next version, in which these tokens expire by then at the latest. They stay stored until the tokens next change,
+    /// so that a repeated revocation can be told from one with a mistyped name.
     pub fn with_tokens_expiring(&self, ids: &[u32], expires: WallTime, now: WallTime) -> Layout {
-        let mut next = self.next_version();
+        let mut next = self.next_version().without_expired_tokens(now);
         for &id in ids {
-            let token = next.client_tokens.entry(id).or_default();
+            let mut token = self.client_tokens.get(&id).cloned().unwrap_or_default();
             token.expires = Some(token.expires.unwrap_or(expires).min(expires));
+            next.client_tokens.insert(id, token);
         }
-        next.without_expired_tokens(now)
+        next
     }
 
     fn without_expired_tokens(mut self, now: WallTime) -> Layout {

@@ -131,6 +131,7 @@ fn an_operator_finds_a_waiting_workflow_and_cancels_or_signals_it() {
     );
     eventually("it has succeeded", || (show()["state"] == "succeeded").then_some(()));
     assert_eq!(moved(&bank), (2_000, 2_000));
+    assert_eq!(bank.operate("workflows signal bank/transfer june approval false --signal-id b").0, 1, "it has ended");
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! Making, listing and revoking clients' tokens.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use axum::{
     Json, Router,
@@ -102,11 +102,12 @@ async fn create(Operator(client): Operator, order: Body<TokenOrder>) -> Result<J
 async fn revoke(Operator(client): Operator, order: Body<Revocation>) -> Result<Json<Revoked>, Problem> {
     let Json(order) = order.map_err(|why| Problem::new(why.status(), why.body_text()))?;
     client.node().catch_up().await.map_err(ClientError::from)?;
-    let is_meant = |token: &TokenReport| token.client == order.client && order.id.is_none_or(|id| id == token.id);
-    let ids = Vec::from_iter(valid_tokens(client.layout()).into_iter().filter(is_meant).map(|token| token.id));
+    let mut meant = stored_tokens(client.layout());
+    meant.retain(|&id, token| token.client == order.client && order.id.is_none_or(|only| only == id));
+    let ids = Vec::from_iter(meant.into_keys());
     if ids.is_empty() {
         return Err(Problem::not_found(
-            "this client has no such token, or it is revoked already; `tokens list` shows them",
+            "this client has no such token, or it was revoked some time ago; `tokens list` shows them",
         ));
     }
     // A token that is revoked at once must not depend on any node's clock.
@@ -135,9 +136,15 @@ async fn silent_nodes(client: &Client) -> Result<Vec<String>, Problem> {
     Ok(nodes.filter(|(_, counters)| counters.is_none()).map(|(node, _)| node.name.clone()).collect())
 }
 
-fn valid_tokens(layout: &Layout) -> Vec<TokenReport> {
-    let (mut tokens, now) = (layout.client_tokens.clone(), wall_time());
+/// It includes the shared token, and those that were revoked last.
+fn stored_tokens(layout: &Layout) -> BTreeMap<u32, ClientToken> {
+    let mut tokens = layout.client_tokens.clone();
     tokens.entry(ClientToken::SHARED).or_default().client = SHARED.into();
+    tokens
+}
+
+fn valid_tokens(layout: &Layout) -> Vec<TokenReport> {
+    let (tokens, now) = (stored_tokens(layout), wall_time());
     let report = |(id, token): (u32, ClientToken)| TokenReport {
         id,
         client: token.client,

@@ -121,6 +121,7 @@ the [first](promise-check-1.md), [second](promise-check-2.md), [third](promise-c
 | [backup-layers](backup-layers.md) | Backups that outlast a change of leader and write only what is new, and restores onto other machines |
 | [restore-lists](restore-lists.md) | Which calls a restore doubts, and when that doubt ends |
 | [old-folders](old-folders.md) | Testing each build against the folders that a release wrote |
+| [http-clients](http-clients.md) | Gzip, CORS, half-closes and OpenTelemetry, off the checkout's path |
 | [observability](observability.md) | Watching a cluster without slowing it |
 | [incidents](incidents.md) | Who records that a machine was away, dating an outage that nobody saw, and the console |
 | [recovery-reports](recovery-reports.md) | Counting what a failover lost, and timing it |

@@ -1,64 +1,50 @@
-# Is HTTP the ceiling?
+# HTTP as clients speak it
 
-**Problem.** In the comparison, HTTP/1.1 clients that used any ingress reached 24,000 checkouts a second, against 56,000
-for HTTP/2 clients sent to the owner. Most real clients are of the first kind. The ingress and the gateway client each
-run on one thread for each node, so we suspected those threads, and meant to add more.
+A team that tried Tidewater with its own tools met four faults. A gzip body got a 400 that named no cause. No web page could call the cluster. A client that half-closed got no answer.
+And the trace exporter knew three `OTEL_` variables, so it could reach no collector that wants credentials, TLS or protobuf.
 
-But the two figures also came from two generators. So `skylark load` learnt `--http1`, which opens a connection for each
-request under way and uses them all in turn.
+## Half-closes
 
-    skylark up --dir /dev/shm/skylark &
-    skylark load --dir /dev/shm/skylark --rate 30000 --http1 --any-ingress
+TCP shows a half-close and a close alike, so answering the one means carrying on for a while after the other.
 
-These are single runs of 4 to 6 s on an otherwise idle 32-core Intel virtual machine, with almost no stolen time. Latencies are
-milliseconds to the gateway. A thread's share is of one core, and there are three threads of each kind.
+| option | result |
+|---|---|
+| hyper's `half_close(true)` | Rejected on reading its source. It stops reading during a request, so not even a reset frees a route that waits. `Line` also relies on that read to learn that the socket is empty. Without it, every signal over 32 KiB would get an unasked `100 Continue`, on which Node's `fetch` fails. |
+| That option, and a peek at the socket | It finds the socket empty while hyper holds an unread body, which reopens [a wrong answer](bugs/hung-up-order-acts.md). |
+| Tell the two apart with a `100 Continue` | A proxy passes a close on as a half-close, and would acknowledge it. |
+| **Hold the end of the stream back from hyper** | Chosen. hyper reads just as before. The end is passed on when the answer is written, after 10 s without progress, or at once if it cuts a body short. |
 
-| client | rate | p50 | p99 | ingress thread | gateway client thread |
-|---|--:|--:|--:|--:|--:|
-| HTTP/2, to the owner, while profiled | 30,000 | 10.0 | 13.4 | 40% | 29% |
-| HTTP/2, any ingress, while profiled | 30,000 | 9.9 | 14.8 | 42% | 30% |
-| HTTP/1.1, any ingress, while profiled | 30,000 | 9.8 | 26.6 | 41% | 30% |
-| the same | 45,000 | 10.5 | 19.3 | 55% | 34% |
-| the same | 60,000 | 11.5 | 24.5 | 60% | 39% |
-| HTTP/2, any ingress, no warm-up | 30,000 | 9.9 | 11.3 | 43% | 30% |
-| HTTP/1.1, any ingress, no warm-up | 30,000 | 9.9 | 12.3 | 40% | 29% |
-| HTTP/1.1, any ingress | 70,000 | 13.1 | 88.3 | 70% | 42% |
+Three things were missed in the first draft:
 
-The last three are of a later build, which touches its heap ahead of need. No measured request was refused.
+- The operator's commands and changes to schedules were safe from a client that had given up only because hyper dropped them. They now look for a hang-up themselves.
+- With TLS the stream can end before the socket does, so that look must ask about both.
+- A body that was cut short would have waited out the 10 s. Only its reader knows that, so `RequestBody` reports it.
 
-Then runs of 30 s at `3952955`, in turn, on a 32-core AMD virtual machine. Steal is in seconds, over all cores.
+The price: a start whose HTTP/1 client has left is now carried out, and holds its connection until it is answered.
 
-| client | rate | p50 | p99 | nodes' CPU ms | steal |
-|---|--:|---|---|---|---|
-| HTTP/2, to the owner | 30,000 | 10.7, 10.8, 10.7 | 14.8, 14.7, 14.8 | 0.612, 0.608, 0.605 | 1, 2, 2 |
-| HTTP/1.1, any ingress | 30,000 | 11.0, 10.8, 10.7 | 16.4, 15.6, 15.4 | 0.617, 0.620, 0.620 | 10, 2, 2 |
-| HTTP/2, to the owner | 50,000 | 12.9 | 27.2 | 0.398 | 1 |
-| HTTP/1.1, any ingress | 50,000 | 14.9 | 39.3 | 0.400 | 6 |
+## Gzip
 
-So such clients pay about 1 ms of p99 at 30,000 a second, which on that host is enough to miss 15. We did not separate
-the extra hop from the protocol.
+tower-http's layers were the first choice. CORS uses its layer as it is.
 
-## The guess was wrong
+- **Requests** use flate2 directly. By its source, the layer reads only a file's first member and drops what follows in the same chunk, refuses `GZIP`, and sends an empty 415.
+  It also makes a decoder before the token is checked. The ingress's budget counts bytes on the wire, so a compressed body is charged 128 KiB more.
+- **Responses** use the layer, but whole and on a blocking thread. As a stream, an answer has no length for the budget, and each client that stops reading keeps an encoder.
+  Prometheus accepts gzip, so each scrape would also have held up a thread that serves checkouts. `/metrics` of a small cluster goes from 34,743 bytes to 4,341.
 
-- **HTTP/1.1 costs the ingress no more than HTTP/2.** It makes more system calls, and has no frames or header tables.
-  Using any ingress adds about 0.01 ms of CPU to a checkout.
-- **The threads are not full when the host is.** A request costs the ingress 41 µs at 30,000 a second and 30 µs at
-  60,000, since more of them share each wake-up.
-- **The profile is flat.** Over HTTP/1.1, half is the kernel: sending, and going to sleep and waking. Outside it
-  no function takes 3%.
+## Traces
 
-So we added no threads, and changed nothing on this path. More threads would mean more wake-ups, which are the largest cost.
+The SDK makes the spans, with the timelines' own times, and `opentelemetry-otlp` sends them. Its clients would have added reqwest or a second TLS setup to every application, so it is given the ureq agent that backups use.
+gRPC would add tonic, and is left out. The sampler runs when the request comes, ahead of the rate limit. Left to the SDK, a ratio would have applied only to what the limit let through.
 
-## The ceiling was the comparison's generator
+## Costs
 
-That program is in Go, and is the gateway too. Beside it, our HTTP threads never passed 42%.
+A node's CPU for a checkout that validation refuses, so that only HTTP is timed. Release builds ran in turn, with 15 rounds of 30,000 pipelined HTTP/1.1 requests each, on reserved cores of a busy host.
 
-- It takes about 6 cores at 15,000 a second and 9.5 at 30,000. `skylark load` and the fake gateway take about 3 at 30,000.
-- At 30,000 a second its p99 was 40.0 ms. Timed at the moment of writing, its requests left 26.9 ms late at p99, and took
-  16.9 from there. Confined to ten threads, it gave 34.3, 22.4 and 14.3.
-- Stepping from idle to 15,000 a second gave a p99 of 110 ms. Linux stalls a process each time that its table of files
-  doubles, which the nodes already avoid (`latency.md`). With the table grown beforehand, and the later build, that step
-  gave 12.4 ms and the generator held 30,000 a second. It still could not send 60,000.
+| µs a request: best, median, worst | before | after |
+|---|---|---|
+| plain | 10.19, 11.35, 14.73 | 10.32, 11.53, 15.37 |
+| with `Accept-Encoding: gzip` | 11.21, 11.79, 16.58 | 10.35, 11.75, 15.93 |
 
-The peers run at a sixth of these rates or less, where the generator has room. So the comparison understates Tidewater's
-highest rate, and not theirs.
+The differences are within the noise. A small request enters no layer: it pays three header lookups, and saves the one for `traceparent` when nothing is traced.
+
+A cold unoptimised build of the `tidewater` crate's dependencies, with two jobs, went from 206 to 222 s of CPU, and from 106 to 114 s by the clock. That is one run of each, side by side on a busy host.

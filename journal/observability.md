@@ -48,8 +48,8 @@ A trace id in every message and record would cost each of nine hops some bytes a
 an exporter, and so a thread. But shards already time the runs whose serial number is a multiple of 16. So the ingress
 sends the home a small request just ahead of the start, the home picks such a serial, and the ingress gathers the
 timeline afterwards. No message between services changed. The price is that spans come late, are lost with a leader, and
-do not follow children or outside calls. The OpenTelemetry SDK is not used: the spans are already over when they are
-made, and writing them as JSON takes less code than configuring it.
+do not follow children or outside calls. At first the spans were written as JSON by hand, which took less code than
+configuring OpenTelemetry's SDK. They now [go through the SDK](http-clients.md#traces).
 
 ## One ingress answers for all
 

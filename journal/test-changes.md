@@ -1355,3 +1355,11 @@ One of them writes the limit on manifests as its value, 4 MiB, since the constan
 
 - `no_new_call_is_wanted_while_the_worker_keeps_answering_busy` expects intents to be held after the second refusal, and not the third. That is stricter.
 - In Python and TypeScript, the test that a call is turned away while sixteen are queued now keeps one more call past the queue. Without one, a worker stops at four, which a new test shows.
+
+## Gzip and OpenTelemetry
+
+| test | change | why |
+|---|---|---|
+| `a_body_as_an_editor_saves_it_is_the_same_input_and_a_compressed_one_is_told_why_not` | It loses its second half, and that half of its name. | Gzip is now taken. `clients::gzip_is_taken_…` demands 400 for damaged gzip, and 415 for other encodings. |
+| `only_a_well_formed_header_names_a_parent` | Replaced by `sampling_follows_a_well_formed_traceparent_within_the_rate`, with the same headers but one. | The parser is now the library's, which accepts a trace id of 16 digits. |
+| `a_sampled_caller_gets_a_span_…`, `a_bad_request_gets_a_problem_…` | They also check the service's name, and a byte order mark. | Stricter. |

@@ -1,7 +1,6 @@
 //! The `node` command: one node of a cluster that `up` has prepared.
 
 use std::{
-    convert::Infallible,
     net::IpAddr,
     path::PathBuf,
     sync::{Arc, atomic::Ordering::Relaxed},
@@ -9,18 +8,16 @@ use std::{
     time::Duration,
 };
 
-use hyper::service::{Service, service_fn};
 use tidewater_node::{ClusterKey, Departure, Host, NodeConfig, Stop};
 
 use crate::{
-    Application, Client, Error, Layout, NodeId, ShardId,
+    Application, Error, Layout, NodeId, ShardId,
     cluster::{Folder, PidFile, Place, Plan, Renewal, Stage, check_services, membership, peers},
-    http::{Ingress, Request, Routes, Token, WithWorkers, guarded, operator},
+    http::{Ingress, Routes, Token, server::answerer},
     own_path::own_path,
     remote::Remote,
     rerun::{Rerun, note_from_last_life},
-    stopping,
-    telemetry::{self, Tracer},
+    stopping, telemetry,
 };
 
 /// A node that was killed a moment ago may hold its pid file for this long.
@@ -108,7 +105,10 @@ pub fn run_node<R: Routes>(
     stopping::on_signal(&stop, host.signs_of_life()).map_err(Error::System)?;
     let token = Token::new(&secret.operator_token(), &secret.client_token());
     let checker = token.clone();
-    host.serve_http(move |headers| checker.any_caller(headers).is_ok(), |handle| answerer(handle, token, routes))?;
+    host.serve_http(
+        move |headers| checker.any_caller(headers).is_ok(),
+        |handle| answerer(handle, token, &plan.tuning.cors_origins, routes),
+    )?;
     host.divide_cores();
     Err(Error::System(match host.run() {
         Departure::Restart => rerun.with_note(&[]),
@@ -141,31 +141,4 @@ fn note_first_data(folder: &Folder, node: &str) -> Result<(), Error> {
         }
     };
     thread::Builder::new().name("first-data".into()).spawn(watch).map(drop).map_err(Error::System)
-}
-
-/// The library's routes and the application's together. It is public only for `tidewater-fuzzing`.
-#[doc(hidden)]
-pub fn answerer<R: Routes, Make: FnOnce(Ingress) -> R>(
-    node: tidewater_node::Handle,
-    token: Token,
-    routes: Make,
-) -> impl Service<Request, Response = crate::http::Response, Error = Infallible, Future: Send> + Clone + Send + use<R, Make>
-{
-    token.follow(&node);
-    let tracer = Tracer::from_environment(Client::new(node.clone()));
-    let ingress = Ingress { client: Client::new(node.clone()).traced_by(tracer), token };
-    let both = Arc::new((operator::routes(ingress.clone()), WithWorkers::new(routes(ingress.clone()), ingress), node));
-    // Boxed, since it is some kilobytes, and is moved several times before it runs.
-    service_fn(move |request| Box::pin(answer(both.clone(), request)))
-}
-
-async fn answer<R: Routes>(
-    both: Arc<(axum::Router, R, tidewater_node::Handle)>,
-    request: Request,
-) -> Result<crate::http::Response, Infallible> {
-    let (operator, application, node) = &*both;
-    if operator::owns(request.uri().path()) {
-        return Ok(operator.answer(request).await);
-    }
-    Ok(telemetry::observe(request, |request| guarded::answer(application, node, request)).await)
 }

@@ -221,6 +221,7 @@ impl<'a, Input> ScheduleHandle<'a, Input> {
         name: &str,
         change: (ScheduleChange, Option<u64>),
     ) -> Result<Result<Option<StoredSchedule>, Failure>, ClientError> {
+        crate::http::look_for_a_hang_up().await;
         match self.client.start(&CHANGE_SCHEDULE, &format!("{}#{name}", self.key()?), &change, Until::Ended).await? {
             Progress::Ended { result, .. } => Ok(result),
             Progress::Running => Err(Unavailable::TimedOut.into()),

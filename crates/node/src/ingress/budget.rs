@@ -24,6 +24,8 @@ const BYTES_OF_A_REQUEST: usize = 8 << 10;
 /// What a node's routers and a route's own future hold for it besides.
 const BYTES_OF_A_ROUTE: usize = 4 << 10;
 const BYTES_OF_A_HEADER: usize = 128;
+/// A few bytes of gzip can become the largest body that a generated route takes, and a copy of it.
+const BYTES_OF_A_COMPRESSED_BODY: usize = 128 << 10;
 /// As far as hyper lets the buffer for heads grow.
 pub const MOST_BUFFERED: usize = 128 << 10;
 /// Of a body that nobody reads. Those that are read have a lower limit.
@@ -184,9 +186,17 @@ impl Account {
             || (!has_body && self.books.lock().open == 0)
     }
 
+    /// Whether a request is open, or its answer is still being written.
+    pub fn is_answering(&self) -> bool {
+        let books = self.books.lock();
+        books.open > 0 || books.read_before_clog.is_some()
+    }
+
     pub fn charge_for<B>(self: &Arc<Self>, request: &hyper::Request<B>) -> Charge {
-        let headers =
-            request.headers().iter().map(|(name, value)| name.as_str().len() + value.len() + BYTES_OF_A_HEADER);
+        let headers = request.headers().iter().map(|(name, value)| {
+            let body = if name == hyper::header::CONTENT_ENCODING { BYTES_OF_A_COMPRESSED_BODY } else { 0 };
+            name.as_str().len() + value.len() + BYTES_OF_A_HEADER + body
+        });
         let target = request.uri().path_and_query().map_or(0, |it| it.as_str().len());
         let bytes = self.budget.request_bytes + 2 * target + headers.sum::<usize>();
         self.budget.open.fetch_add(1, Relaxed);

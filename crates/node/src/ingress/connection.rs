@@ -17,6 +17,7 @@ use super::{
     answer::Answer,
     budget::{Budget, MOST_BUFFERED, STREAM_WINDOW},
     guest::Guest,
+    half_close::HalfClose,
     watchdog::Watchdog,
 };
 
@@ -49,7 +50,8 @@ pub async fn serve<S, B>(
 {
     let (builder, watchdog) = (builder(Streams(guest.clone())), Arc::new(Watchdog::default()));
     let account = budget.open_account();
-    let stream = TokioIo::new(watchdog.watch(stream, account.clone()));
+    let half_close = guest.as_ref().map(|guest| HalfClose::new(guest.line.clone()));
+    let stream = TokioIo::new(watchdog.watch(stream, account.clone(), half_close));
     let (counting, examiner, payer) = (watchdog.clone(), guest.clone(), account.clone());
     let is_proved = || guest.as_deref().is_none_or(Guest::is_proved);
     let service = service_fn(move |mut request: Request<Incoming>| {

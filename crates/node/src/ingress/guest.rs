@@ -41,6 +41,11 @@ pub fn vouch_for(request: &Extensions) {
     request.get::<Arc<Guest>>().inspect(|guest| guest.visit.prove());
 }
 
+/// Whether a request, given by its extensions, came on a connection that has shown a token or been vouched for.
+pub fn is_authenticated(request: &Extensions) -> bool {
+    request.get::<Arc<Guest>>().is_none_or(|guest| guest.is_proved())
+}
+
 pub struct Guest {
     visit: Visit,
     credentials: Credentials,

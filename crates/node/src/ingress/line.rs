@@ -6,6 +6,7 @@
 
 use std::{
     io,
+    pin::Pin,
     sync::{
         Arc, OnceLock,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -24,7 +25,10 @@ use tokio::{
     time::sleep,
 };
 
-use super::probe::Probe;
+use super::{
+    half_close::{self, StreamEnd},
+    probe::Probe,
+};
 use crate::net::socket;
 
 /// Half of what a new socket takes in. With less unread, nothing is held back on the client's machine.
@@ -44,6 +48,7 @@ pub struct Line {
     /// Read off the first byte that hyper writes, since a stranger chooses those that it reads. HTTP/2 sends its settings
     /// before it takes in a frame. Until then, and in HTTP/1.1, there is one request at a time, which a place bounds.
     pub(super) is_http2: OnceLock<bool>,
+    pub(super) end: StreamEnd,
     reads: Mutex<Reads>,
     /// Whether a request of HTTP/1.1 is open, whose answer has not begun.
     takes_a_probe: AtomicBool,
@@ -154,6 +159,14 @@ impl Line {
         // One that is under way is older than a new question, and no answer to it.
         if probe.is_none() && self.is_in_question.load(Relaxed) {
             self.is_in_question.store(false, Relaxed);
+            let readiness = socket(stream).ready(Interest::READABLE).now_or_never().transpose()?;
+            if self.end.has_come.load(Relaxed) || readiness.is_some_and(|it| it.is_read_closed()) {
+                // A client that has only half-closed is told why it gets nothing more.
+                if self.takes_a_probe.load(Relaxed) {
+                    _ = Pin::new(stream).poll_write(context, half_close::refusal().as_bytes());
+                }
+                return Err(io::ErrorKind::ConnectionAborted.into());
+            }
             *probe = self.ask(socket(stream))?;
         }
         Ok(())
@@ -161,9 +174,6 @@ impl Line {
 
     /// Gives a probe if the socket cannot tell.
     fn ask(&self, socket: &TcpStream) -> io::Result<Option<Probe>> {
-        if socket.ready(Interest::READABLE).now_or_never().transpose()?.is_some_and(|it| it.is_read_closed()) {
-            return Err(io::ErrorKind::ConnectionAborted.into());
-        }
         let just_read = self.reads.lock().just_read;
         if self.is_http2.get() == Some(&true) || just_read + socket::unread(socket)? < NEARLY_FULL {
             Ok(None)

@@ -4,6 +4,7 @@ mod answer;
 pub mod budget;
 pub mod connection;
 mod guest;
+mod half_close;
 pub mod line;
 mod probe;
 #[cfg(all(test, feature = "slow"))]
@@ -14,8 +15,9 @@ use std::{convert::Infallible, error::Error, io, sync::Arc, time::Duration};
 
 use budget::Budget;
 use bytes::Bytes;
-pub use guest::{Credentials, vouch_for};
+pub use guest::{Credentials, is_authenticated, vouch_for};
 use guest::{Guest, Rationed};
+pub use half_close::note_body_pending;
 use hyper::{
     Request, Response,
     body::{Body, Incoming},

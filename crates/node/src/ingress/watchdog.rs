@@ -15,7 +15,7 @@ use std::{
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
-use super::budget::Account;
+use super::{budget::Account, half_close::HalfClose};
 
 /// A connection lasts at least this long without progress, and at most twice as long.
 pub const TIMEOUT: Duration = Duration::from_secs(60);
@@ -37,11 +37,17 @@ pub struct Watched<Stream> {
     stream: Stream,
     account: Arc<Account>,
     watchdog: Arc<Watchdog>,
+    half_close: Option<HalfClose>,
 }
 
 impl Watchdog {
-    pub fn watch<Stream>(self: &Arc<Self>, stream: Stream, account: Arc<Account>) -> Watched<Stream> {
-        Watched { stream, account, watchdog: self.clone() }
+    pub fn watch<Stream>(
+        self: &Arc<Self>,
+        stream: Stream,
+        account: Arc<Account>,
+        half_close: Option<HalfClose>,
+    ) -> Watched<Stream> {
+        Watched { stream, account, watchdog: self.clone(), half_close }
     }
 
     pub fn begin_request(self: &Arc<Self>) -> Unanswered {
@@ -61,10 +67,11 @@ impl Watchdog {
 }
 
 impl<Stream> Watched<Stream> {
-    fn note(&self, written: Poll<io::Result<usize>>) -> Poll<io::Result<usize>> {
+    fn note(&mut self, written: Poll<io::Result<usize>>) -> Poll<io::Result<usize>> {
         self.account.note_write(written.is_pending());
         if written.is_ready() {
             self.watchdog.has_written.store(true, Relaxed);
+            self.half_close.iter_mut().for_each(HalfClose::note_write);
         }
         written
     }
@@ -85,8 +92,19 @@ impl<Stream: AsyncRead + Unpin> AsyncRead for Watched<Stream> {
             return Poll::Pending;
         }
         let before = buffer.filled().len();
-        ready!(Pin::new(&mut self.stream).poll_read(context, buffer))?;
-        self.account.note_read(buffer.filled().len() - before);
+        let Watched { stream, account, half_close, .. } = &mut *self;
+        match ready!(Pin::new(stream).poll_read(context, buffer)) {
+            // The stream has ended without TLS's `close_notify`. HTTP's own framing shows whether a request was cut short.
+            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => {}
+            read => read?,
+        }
+        let bytes = buffer.filled().len() - before;
+        if bytes == 0
+            && let Some(half_close) = half_close
+        {
+            ready!(half_close.poll_end(account, context));
+        }
+        account.note_read(bytes);
         Poll::Ready(Ok(()))
     }
 }
@@ -111,7 +129,10 @@ impl<Stream: AsyncWrite + Unpin> AsyncWrite for Watched<Stream> {
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_flush(context)
+        let Watched { stream, account, half_close, .. } = &mut *self;
+        ready!(Pin::new(stream).poll_flush(context))?;
+        half_close.iter_mut().for_each(|it| it.note_flush(account, context));
+        Poll::Ready(Ok(()))
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {

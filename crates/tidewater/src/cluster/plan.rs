@@ -16,7 +16,7 @@ use tidewater_protocol::{
 };
 
 use super::{Certificates, Place, Topology, restored};
-use crate::Error;
+use crate::{Error, http::Origin};
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Plan {
@@ -65,6 +65,8 @@ pub struct Tuning {
     pub threads: Option<u64>,
     pub stop_notice_s: Option<u64>,
     pub listen: Option<IpAddr>,
+    #[serde(default)]
+    pub cors_origins: Vec<Origin>,
     pub no_speculation: bool,
     #[serde(default)]
     pub no_timelines: bool,
@@ -202,6 +204,7 @@ impl Tuning {
             threads: self.threads.or(fallback.threads),
             stop_notice_s: self.stop_notice_s.or(fallback.stop_notice_s),
             listen: self.listen.or(fallback.listen),
+            cors_origins: if self.cors_origins.is_empty() { fallback.cors_origins } else { self.cors_origins },
             no_speculation: self.no_speculation || fallback.no_speculation,
             no_timelines: self.no_timelines || fallback.no_timelines,
         }

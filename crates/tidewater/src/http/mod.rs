@@ -24,28 +24,34 @@
 
 mod api;
 pub mod client;
+mod compression;
+mod cors;
 mod deadline;
-pub(crate) mod guarded;
+mod guarded;
 mod no_body;
 pub(crate) mod operator;
 mod parameters;
 mod problem;
 pub mod reports;
+mod request_body;
 mod retry_after;
+pub(crate) mod server;
 mod token;
 
 pub use api::{Api, Json};
 pub(crate) use api::{WithStart, WithWorkers};
 pub use axum::{body::Body, http::StatusCode, response::Response};
+pub use cors::Origin;
 pub use problem::Problem;
+pub use request_body::{RequestBody, body_text};
 pub use tidewater_node::{look_for_a_hang_up, vouch_for};
 pub use token::{Caller, Token};
-use tower_service::Service;
+use tower::Service;
 
 use crate::Client;
 
 /// An HTTP request, with its body still to be read.
-pub type Request = hyper::Request<hyper::body::Incoming>;
+pub type Request = hyper::Request<RequestBody>;
 
 /// What an application builds its routes from.
 #[derive(Clone)]

@@ -15,6 +15,8 @@ impl<State: Send + Sync> FromRequest<State> for NoBody {
 
     async fn from_request(request: Request, state: &State) -> Result<NoBody, Problem> {
         let body = Bytes::from_request(request, state).await;
-        body.map(|_| NoBody).map_err(|refusal| Problem::new(refusal.status(), refusal.body_text()))
+        body.map(|_| NoBody).map_err(|refusal| {
+            Problem::new(refusal.status(), format!("this route takes no body: {}", refusal.body_text()))
+        })
     }
 }

@@ -98,6 +98,9 @@ impl Overrides {
             let stalled: Vec<String> =
                 shards.filter(|it| it.leader.is_none() && is_meant(&it.name)).map(|it| it.name).collect();
             if stalled.len() < fewest {
+                if let Some(first) = stalled.first() {
+                    eprintln!("shards that still have no leader: {}, such as {first}", stalled.len());
+                }
                 (fewest, deadline) = (stalled.len(), Instant::now() + self.patience);
             } else if Instant::now() > deadline {
                 return Ok(stalled.iter().map(|it| reasons.remove(it).unwrap_or_else(|| unheeded(it))).collect());

@@ -4,25 +4,21 @@
 //! from the shards. So a workflow that is not traced pays nothing.
 
 use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicU32, Ordering::Relaxed},
-    },
+    sync::Arc,
     time::{Duration, Instant},
 };
 
 use futures_util::future::{join, join_all};
+use opentelemetry::Context;
 use tidewater_protocol::{BeatKind, HandlerId, Request, Response, RunId, ShardId, ShardRequest, TimelineOf};
 use tokio::sync::mpsc;
 
-use super::{CALLER, otlp::Collector, parent::TraceParent};
+use super::{CALLER, collector::Collector, sampling::Sampling};
 use crate::{
     Client, ClientError,
     timelines::{beats, gather},
 };
 
-/// Traces that an ingress begins in a second, at most.
-const RATE: u32 = 20;
 const EXPORT_INTERVAL: Duration = Duration::from_secs(2);
 /// A workflow that runs for longer is exported as far as it has come.
 const TIMEOUT: Duration = Duration::from_secs(10);
@@ -32,18 +28,18 @@ const MOST_WAITING: usize = 256;
 pub struct Tracer(Arc<Shared>);
 
 struct Shared {
-    begun_this_second: AtomicU32,
+    sampling: Sampling,
     to_export: mpsc::Sender<Traced>,
 }
 
 /// The decision to trace one request.
 pub struct Trace<'a> {
     tracer: &'a Tracer,
-    parent: Option<TraceParent>,
+    parent: Context,
 }
 
 pub(super) struct Traced {
-    pub parent: Option<TraceParent>,
+    pub parent: Context,
     /// Such as `orders/place`.
     pub name: String,
     pub id: String,
@@ -59,25 +55,23 @@ impl Tracer {
     pub fn from_environment(client: Client) -> Option<Tracer> {
         let collector = Collector::from_environment()?;
         let (to_export, arriving) = mpsc::channel(MOST_WAITING);
-        let tracer = Tracer(Arc::new(Shared { begun_this_second: AtomicU32::new(0), to_export }));
+        let tracer = Tracer(Arc::new(Shared { sampling: Sampling::from_environment(), to_export }));
         tokio::spawn(tracer.clone().renew_allowance());
         tokio::spawn(export(client, collector, arriving));
         Some(tracer)
     }
 
-    /// Follows the caller's choice, within the rate. Of the callers who made none, it traces one a second.
     pub fn sample(&self) -> Option<Trace<'_>> {
-        let parent = CALLER.try_with(|caller| *caller).ok().flatten();
-        let allowed = parent.map_or(1, |parent| if parent.is_sampled { RATE } else { 0 });
-        let one_more = |begun| (begun < allowed).then_some(begun + 1);
-        self.0.begun_this_second.fetch_update(Relaxed, Relaxed, one_more).ok()?;
+        let sampling = &self.0.sampling;
+        let parent =
+            CALLER.try_with(|caller| sampling.sample(caller.as_ref())).unwrap_or_else(|_| sampling.sample(None))?;
         Some(Trace { tracer: self, parent })
     }
 
     async fn renew_allowance(self) {
         loop {
             tokio::time::sleep(Duration::from_secs(1)).await;
-            self.0.begun_this_second.store(0, Relaxed);
+            self.0.sampling.begin_second();
         }
     }
 }

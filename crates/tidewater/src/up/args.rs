@@ -4,7 +4,10 @@ use std::{net::IpAddr, path::PathBuf};
 
 use clap::value_parser;
 
-use crate::cluster::{Counts, ReplicaArgs, Tuning};
+use crate::{
+    cluster::{Counts, ReplicaArgs, Tuning},
+    http::Origin,
+};
 
 /// Flatten this into the application's `up` subcommand.
 #[derive(Clone, Debug, clap::Args)]
@@ -53,6 +56,9 @@ pub struct UpArgs {
     /// How long `/readyz` fails before a node stops or restarts [default: 5, or 1 on loopback]
     #[arg(long, value_parser = value_parser!(u64).range(Tuning::STOP_NOTICE_S))]
     pub stop_notice_s: Option<u64>,
+    /// Let web pages from these origins call the ingresses (CORS): `https://a.example,https://b.example`, or `*` [default: none]
+    #[arg(long, value_delimiter = ',')]
+    pub cors_origins: Vec<Origin>,
     /// Make each step wait for its own flush before its result moves on
     #[arg(long)]
     pub no_speculation: bool,
@@ -94,6 +100,7 @@ impl UpArgs {
             threads: self.threads,
             stop_notice_s: self.stop_notice_s,
             listen: self.listen,
+            cors_origins: self.cors_origins.clone(),
             no_speculation: self.no_speculation,
             no_timelines: self.no_timelines,
         }

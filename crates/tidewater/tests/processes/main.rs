@@ -2,6 +2,7 @@
 
 mod backup;
 mod catalog;
+mod clients;
 mod disks;
 mod encryption;
 mod files;
@@ -185,13 +186,17 @@ fn main() -> ExitCode {
         reshaping::a_restart_follows_a_link_that_has_been_turned_to_a_new_build,
         reshaping::a_restart_does_not_succeed_without_a_node_that_it_cannot_reach,
         reshaping::a_machine_that_slept_through_the_growth_catches_up_with_its_old_cluster_file,
-        retries::a_body_as_an_editor_saves_it_is_the_same_input_and_a_compressed_one_is_told_why_not,
+        retries::a_body_as_an_editor_saves_it_is_the_same_input,
         retries::a_body_keeps_every_digit_and_every_field_or_is_refused,
         retries::a_failure_that_may_have_left_work_behind_says_so,
         retries::an_ending_lists_its_unread_signals_over_http_and_on_the_command_line,
         retries::an_order_that_the_type_turns_into_something_else_is_not_taken_for_a_default,
         retries::an_unchanged_request_joins_though_its_default_is_the_time_or_the_next_build_cannot_read_it,
         strangers::floods_on_both_ports_move_no_leader_take_little_memory_and_keep_no_restarted_node_out,
+        clients::gzip_is_taken_within_each_routes_limit_and_a_refused_body_is_told_why,
+        clients::only_a_large_answer_to_a_client_that_accepts_gzip_is_compressed,
+        clients::cors_lets_in_only_the_configured_origins,
+        clients::a_client_that_half_closes_gets_its_result_or_is_told_why_its_order_was_dropped,
         watching::one_ingress_gives_the_metrics_of_every_node_but_only_to_the_operator,
         watching::an_ingress_without_a_quorum_is_alive_but_not_ready,
         watching::the_metrics_and_status_say_how_many_requests_were_refused_and_why,
@@ -200,6 +205,7 @@ fn main() -> ExitCode {
         watching::nor_do_characters_that_turn_text_round_or_cannot_be_seen,
         watching::a_run_can_be_asked_for_by_the_empty_id_that_a_child_may_have,
         watching::a_sampled_caller_gets_a_span_for_each_step_and_an_unsampled_one_gets_none,
+        watching::the_exporter_obeys_the_otel_variables,
         watching::the_stages_show_a_slow_disk_in_both_legs,
         watching::the_graph_of_a_recovery_leads_from_the_lost_work_to_the_shard_that_used_it,
         workers::every_step_counts_once_while_workers_are_killed_paused_and_replaced_and_a_node_is_killed,

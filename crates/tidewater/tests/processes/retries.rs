@@ -113,7 +113,7 @@ pub fn a_body_keeps_every_digit_and_every_field_or_is_refused() {
     says(put("wish/one/signals/amend/first", misspelt), 400, "the field `colors` is filled");
 }
 
-pub fn a_body_as_an_editor_saves_it_is_the_same_input_and_a_compressed_one_is_told_why_not() {
+pub fn a_body_as_an_editor_saves_it_is_the_same_input() {
     let site = Site::new();
     let (_up, info) = site.up("");
     let url = format!("{}/v1/workflows/orders/echo/one", info.ingress[0]);
@@ -122,11 +122,6 @@ pub fn a_body_as_an_editor_saves_it_is_the_same_input_and_a_compressed_one_is_to
         let (status, answer) = eventually("there is an answer", send);
         assert!(status == 200 && answer.contains(r#""output":{"units":7}"#), "{status}: {answer}");
     }
-    let request = ureq::put(&url).config().http_status_as_error(false).proxy(None).build();
-    let request = request.header("authorization", format!("Bearer {}", info.token)).header("content-encoding", "gzip");
-    let mut answer = request.send(&[0x1f, 0x8b, 8][..]).unwrap();
-    assert_eq!(answer.status(), 415);
-    assert!(answer.body_mut().read_to_string().unwrap().contains("uncompressed"));
 }
 
 pub fn an_ending_lists_its_unread_signals_over_http_and_on_the_command_line() {

@@ -15,9 +15,10 @@ use tidewater::{
 
 use crate::harness::{Process, Site, ask, eventually, http, replicas, signal};
 
-fn up_with(site: &Site, variable: &str) -> (Process, ClusterInfo) {
+fn up_with(site: &Site, variables: &str) -> (Process, ClusterInfo) {
     let (program, dir) = (std::env::current_exe().unwrap().display().to_string(), site.dir().display().to_string());
-    let mut up = Process::start(&["env", variable, &program, "up", "--dir", &dir].map(String::from));
+    let words = ["env"].into_iter().chain(variables.split(' ')).chain([&*program, "up", "--dir", &dir]);
+    let mut up = Process::start(&Vec::from_iter(words.map(String::from)));
     let info = site.ready(&mut up);
     (up, info)
 }
@@ -105,7 +106,9 @@ pub fn a_sampled_caller_gets_a_span_for_each_step_and_an_unsampled_one_gets_none
         request.header("traceparent", format!("00-{trace}-{caller}-{flags}")).send_empty().unwrap();
     }
 
-    let posted = next_post(&collector);
+    let posted: Value = serde_json::from_slice(&next_post(&collector).1).unwrap();
+    let resource = posted["resourceSpans"][0]["resource"]["attributes"].as_array().unwrap();
+    assert!(resource.iter().any(|it| it["key"] == "service.name" && it["value"]["stringValue"] == "tidewater"));
     let spans = posted["resourceSpans"][0]["scopeSpans"][0]["spans"].as_array().unwrap();
     let names: Vec<_> = spans.iter().map(|span| span["name"].as_str().unwrap()).collect();
     let steps = ["start", "stock/take", "stock/send (intent)", "stock/send (outside call)", "stock/send", "end"];
@@ -116,16 +119,41 @@ pub fn a_sampled_caller_gets_a_span_for_each_step_and_an_unsampled_one_gets_none
     assert!(spans[1..].iter().all(|span| span["parentSpanId"] == spans[0]["spanId"]));
 }
 
-fn next_post(collector: &TcpListener) -> Value {
+pub fn the_exporter_obeys_the_otel_variables() {
+    let (site, collector) = (Site::new(), TcpListener::bind("127.0.0.1:0").unwrap());
+    collector.set_nonblocking(true).unwrap();
+    let variables = format!(
+        "OTEL_EXPORTER_OTLP_TRACES_ENDPOINT=http://{}/v1/traces OTEL_EXPORTER_OTLP_PROTOCOL=http/protobuf \
+         OTEL_EXPORTER_OTLP_HEADERS=x-key=open%20sesame OTEL_EXPORTER_OTLP_COMPRESSION=gzip \
+         OTEL_RESOURCE_ATTRIBUTES=service.name=kite-shop,region=seaside OTEL_TRACES_SAMPLER=always_on",
+        collector.local_addr().unwrap()
+    );
+    let (_up, info) = up_with(&site, &variables);
+    let request = ureq::put(format!("{}/orders/unsampled", info.ingress[0])).config().proxy(None).build();
+    let request = request.header("traceparent", format!("00-{}-{}-00", "ab".repeat(16), "cd".repeat(8)));
+    request.header("tracestate", "vendor=state").send_empty().unwrap();
+
+    let ((head, compressed), mut message) = (next_post(&collector), vec![]);
+    for header in ["x-key: open sesame", "content-type: application/x-protobuf", "content-encoding: gzip"] {
+        assert!(head.iter().any(|line| line.eq_ignore_ascii_case(header)), "{header}: {head:?}");
+    }
+    flate2::bufread::GzDecoder::new(&compressed[..]).read_to_end(&mut message).unwrap();
+    for text in ["kite-shop", "seaside", "unsampled", "vendor=state", "stock/take"] {
+        assert!(String::from_utf8_lossy(&message).contains(text), "{text}");
+    }
+}
+
+fn next_post(collector: &TcpListener) -> (Vec<String>, Vec<u8>) {
     let (mut stream, _) = eventually("spans are posted", || collector.accept().ok());
     stream.set_nonblocking(false).unwrap();
     let mut reader = BufReader::new(&stream);
     let head: Vec<_> = (&mut reader).lines().map(Result::unwrap).take_while(|line| !line.is_empty()).collect();
     assert!(head[0].starts_with("POST /v1/traces "), "{head:?}");
     let length = head.iter().find_map(|line| line.to_lowercase().strip_prefix("content-length: ")?.parse().ok());
-    let body = serde_json::from_reader(reader.take(length.unwrap())).unwrap();
+    let mut body = vec![0; length.unwrap()];
+    reader.read_exact(&mut body).unwrap();
     stream.write_all(b"HTTP/1.1 200 OK\r\ncontent-length: 0\r\n\r\n").unwrap();
-    body
+    (head, body)
 }
 
 pub fn the_stages_show_a_slow_disk_in_both_legs() {

@@ -5,22 +5,22 @@ use std::time::Duration;
 use futures_util::TryStreamExt;
 use http_body_util::{BodyExt, LengthLimitError, Limited};
 use hyper::{
-    body::{Body, Incoming},
+    body::Body,
     header::{CONTENT_TYPE, HeaderValue},
 };
 use serde::{Serialize, de::DeserializeOwned};
-use tidewater::http::{Problem, Response, StatusCode};
+use tidewater::http::{Problem, RequestBody, Response, StatusCode, body_text};
 use tokio::time::timeout;
 
 const MOST_BYTES: usize = 64 << 10;
 const READ_TIME: Duration = Duration::from_secs(30);
 const DISCARD_TIME: Duration = Duration::from_secs(1);
 
-pub async fn read<T: DeserializeOwned>(body: &mut Incoming) -> Result<T, Problem> {
+pub async fn read<T: DeserializeOwned>(body: &mut RequestBody) -> Result<T, Problem> {
     parse(&read_bytes(body).await?)
 }
 
-async fn read_bytes(body: &mut Incoming) -> Result<Vec<u8>, Problem> {
+async fn read_bytes(body: &mut RequestBody) -> Result<Vec<u8>, Problem> {
     let too_large = || Problem::new(StatusCode::PAYLOAD_TOO_LARGE, "a body is at most 64 KiB");
     if body.size_hint().lower() > MOST_BYTES as u64 {
         return Err(too_large());
@@ -37,8 +37,8 @@ async fn read_bytes(body: &mut Incoming) -> Result<Vec<u8>, Problem> {
 
 fn parse<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Problem> {
     // Left to itself, serde would also take an array of the fields, and skip over bad UTF-8 in unknown ones.
-    match str::from_utf8(bytes) {
-        Ok(text) if text.trim_ascii_start().starts_with('{') => {
+    match body_text(bytes)? {
+        text if text.trim_ascii_start().starts_with('{') => {
             serde_json::from_str(text).map_err(|error| Problem::bad_request(format!("the body is malformed: {error}")))
         }
         _ => Err(Problem::bad_request("the body must be a JSON object, in UTF-8")),
@@ -47,7 +47,7 @@ fn parse<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Problem> {
 
 /// Reads the rest of a refused request. Closing a socket with unread bytes resets it, and the client could then
 /// lose the reply that says what was wrong.
-pub async fn discard(mut body: Incoming) {
+pub async fn discard(mut body: RequestBody) {
     timeout(DISCARD_TIME, async { while let Some(Ok(_)) = body.frame().await {} }).await.ok();
 }
 

@@ -1,10 +1,10 @@
 //! `/v1/checkouts/{id}`.
 
-use hyper::{HeaderMap, body::Incoming};
+use hyper::HeaderMap;
 use serde_json::json;
 use tidewater::{
     Client, ClientError, Layout, Progress, Until,
-    http::{Problem, Response, StatusCode},
+    http::{Problem, RequestBody, Response, StatusCode},
 };
 
 use super::{Reply, body, validate};
@@ -14,7 +14,7 @@ use crate::{
     workflows::checkout::{CHECKOUT, Ending},
 };
 
-pub async fn put(client: &Client, id: Id, headers: &HeaderMap, body: &mut Incoming) -> Reply {
+pub async fn put(client: &Client, id: Id, headers: &HeaderMap, body: &mut RequestBody) -> Reply {
     let order = validate::order(body::read(body).await?)?;
     let until = if prefers_async(headers) { Until::Accepted } else { Until::Ended };
     let progress = client.start(&CHECKOUT, &id, &order, until).await.map_err(|error| match error {

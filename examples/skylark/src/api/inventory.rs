@@ -1,9 +1,9 @@
 //! `/v1/flights/{id}`, `/v1/hotels/{id}`, `/v1/cars/{id}` and `/v1/travelers/{id}`.
 
-use hyper::{HeaderMap, body::Incoming};
+use hyper::HeaderMap;
 use tidewater::{
     Client, ClientError, Progress, Unavailable, Until,
-    http::{Problem, StatusCode, look_for_a_hang_up},
+    http::{Problem, RequestBody, StatusCode, look_for_a_hang_up},
 };
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -16,7 +16,7 @@ use crate::{
 
 /// The change is sent only once its turn is known here. So a try that is answered 503, or whose client has hung up,
 /// either changes nothing, or has an earlier turn than any request that comes after it.
-pub async fn put(client: &Client, kind: Kind, id: Id, headers: &HeaderMap, body: &mut Incoming) -> Reply {
+pub async fn put(client: &Client, kind: Kind, id: Id, headers: &HeaderMap, body: &mut RequestBody) -> Reply {
     let stock = validate::stock(body::read(body).await?)?;
     // Without a key each try is a change of its own, since a price may return to an earlier one.
     let this_try = format!("stock:{}", uuid::Uuid::new_v4().simple());

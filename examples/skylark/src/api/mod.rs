@@ -11,11 +11,10 @@ mod validate;
 use axum::response::IntoResponse;
 use hyper::{
     Method,
-    body::Incoming,
     header::{ALLOW, HeaderValue},
     http::request::Parts,
 };
-use tidewater::http::{Ingress, Problem, Request, Response, Routes, StatusCode};
+use tidewater::http::{Ingress, Problem, Request, RequestBody, Response, Routes, StatusCode};
 
 use crate::workflows::{checkout::CHECKOUT, inventory::Kind};
 
@@ -43,7 +42,7 @@ impl Routes for Api {
 }
 
 impl Api {
-    async fn route(&self, head: &Parts, body: &mut Incoming) -> Reply {
+    async fn route(&self, head: &Parts, body: &mut RequestBody) -> Reply {
         let Ingress { client, token, .. } = &self.0;
         let no_route = || Problem::not_found("there is no such route; docs/skylark.md lists them");
         let path = head.uri.path().strip_prefix("/v1/").ok_or_else(no_route)?;

@@ -25,8 +25,8 @@ async fn a_bad_request_gets_a_problem_and_changes_nothing() {
     api.get("/v1/flights/new").await.assert_problem(404);
     assert!(api.records("cart").await.is_empty());
 
-    // The longest id and the largest body are still good.
-    let mut body = order(json!({})).to_string();
+    // The longest id and the largest body are still good, and so is a byte order mark.
+    let mut body = format!("\u{feff}{}", order(json!({})));
     body.extend(std::iter::repeat_n(' ', (64 << 10) - body.len()));
     let request = api.request(Method::PUT, &format!("/v1/checkouts/{}", "aZ0._-xy".repeat(8))).body(body);
     assert_eq!(Reply::to(request).await.json(200)["status"], "confirmed");

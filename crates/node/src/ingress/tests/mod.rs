@@ -1,5 +1,6 @@
 //! Slow clients, on connections in memory and in virtual time.
 
+mod half_closes;
 mod hang_ups;
 mod memory;
 mod strangers;

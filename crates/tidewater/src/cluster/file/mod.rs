@@ -23,7 +23,7 @@ use tidewater_protocol::check_file_name;
 use toml::Spanned;
 
 use super::{Plan, Secret, Stage, Topology, Tuning, digest};
-use crate::Error;
+use crate::{Error, http::Origin};
 
 #[derive(Clone)]
 pub struct ClusterFile {
@@ -54,6 +54,8 @@ struct Contents {
     retention_hours: Option<Spanned<u64>>,
     threads: Option<Spanned<u64>>,
     stop_notice_s: Option<Spanned<u64>>,
+    #[serde(default)]
+    cors_origins: Vec<Origin>,
     replicas: Option<Spanned<usize>>,
     coordinator_replicas: Option<Spanned<usize>>,
     leader_zone: Option<Spanned<String>>,
@@ -203,6 +205,7 @@ impl ClusterFile {
             retention_hours: check(&self.contents.retention_hours, Tuning::RETENTION_HOURS)?,
             threads: check(&self.contents.threads, Tuning::THREADS)?,
             stop_notice_s: check(&self.contents.stop_notice_s, Tuning::STOP_NOTICE_S)?,
+            cors_origins: self.contents.cors_origins.clone(),
             ..Tuning::default()
         })
     }

@@ -5,8 +5,8 @@ use std::fmt::Display;
 use axum::{
     body::Bytes,
     extract::{FromRequest, Request},
-    http::{StatusCode, header::CONTENT_ENCODING},
 };
+use bytes::Buf;
 use serde_json::value::RawValue;
 use tidewater_protocol::{
     RunOrder, frames,
@@ -14,14 +14,15 @@ use tidewater_protocol::{
 };
 
 use super::{
-    Json,
+    Json, LARGEST_BODY_BYTES,
     schema::{self, Schema},
 };
-use crate::{ClientError, http::Problem};
+use crate::{
+    ClientError,
+    http::{Problem, body_text, request_body::explain},
+};
 
-const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
-
-/// A body that has arrived whole, and is not compressed. Or one field of such a body.
+/// A body that has arrived whole, and is UTF-8. Or one field of such a body.
 pub struct Body {
     bytes: Bytes,
     /// What a refusal calls it.
@@ -32,13 +33,9 @@ impl<S: Send + Sync> FromRequest<S> for Body {
     type Rejection = Problem;
 
     async fn from_request(request: Request, state: &S) -> Result<Body, Problem> {
-        let is_encoded = request.headers().get(CONTENT_ENCODING).is_some_and(|encoding| encoding != "identity");
-        let body = Bytes::from_request(request, state).await;
-        let body = body.map_err(|refusal| Problem::new(refusal.status(), refusal.body_text()))?;
-        if is_encoded {
-            let why = "a body with a `Content-Encoding` is not taken; send the JSON uncompressed";
-            return Err(Problem::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, why));
-        }
+        let mut body = Bytes::from_request(request, state).await.map_err(|why| explain(why, LARGEST_BODY_BYTES))?;
+        let byte_order_mark = body.len() - body_text(&body)?.len();
+        body.advance(byte_order_mark);
         Ok(Body { bytes: body, name: "the body" })
     }
 }
@@ -51,8 +48,7 @@ impl Body {
 
     /// A blank body stands for `null`, which is the JSON of `()`.
     fn json(&self) -> &[u8] {
-        let bytes = self.bytes.strip_prefix(BYTE_ORDER_MARK).unwrap_or(&self.bytes);
-        if bytes.trim_ascii().is_empty() { b"null" } else { bytes }
+        if self.bytes.trim_ascii().is_empty() { b"null" } else { &self.bytes }
     }
 
     fn malformed(&self, why: impl Display) -> Problem {

@@ -20,7 +20,7 @@ const PROBLEMS: [(&str, &str); 9] = [
     ("404", "No workflow or schedule has this id"),
     ("409", "The id belongs to a workflow with another input, or to a signal with another value"),
     ("413", "The body is too large"),
-    ("415", "The body is compressed"),
+    ("415", "The body is compressed with something other than gzip"),
     ("422", "The request was refused"),
     ("500", "The application's code is at fault"),
     ("503", "The outcome is not known; send the same request again"),

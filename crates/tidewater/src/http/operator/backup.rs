@@ -43,6 +43,7 @@ async fn capture(Operator(client): Operator) -> Result<Json<Captured>, Problem> 
     if let Some(down) = client.inspect().await?.iter().find(|it| it.leader.is_none() && shards.contains(&it.shard)) {
         return Err(try_again(&format!("{} has no leader", shape.layout.shard(down.shard).name)));
     }
+    crate::http::look_for_a_hang_up().await;
     let backup = getrandom::u64().expect("the system supplies randomness");
     let holds = shards.iter().map(|&shard| ask::<u64>(&client, shard, BackupStep::Hold { backup }));
     let held: Vec<(ShardId, u64)> = shards.iter().copied().zip(try_join_all(holds).await?).collect();

@@ -1,6 +1,10 @@
 //! The routes that every ingress serves to operators, whatever the application.
+//!
+//! A route that changes the cluster first looks for a hang-up, so that a command which waited in a frozen node does not act
+//! long after its operator gave up.
 
 pub mod backup;
+mod json_body;
 pub(super) mod limits;
 pub mod reshaping;
 pub(super) mod run_reports;
@@ -21,7 +25,7 @@ use axum::{
 use serde::de::{DeserializeOwned, IgnoredAny};
 
 use super::{
-    Ingress, Problem,
+    Ingress, Problem, look_for_a_hang_up,
     parameters::NoParameters,
     reports::{ClusterReport, CountersReport, RecoveriesReport, RecoveryReport},
 };
@@ -121,6 +125,7 @@ async fn override_shard(
     let shard = path.ok().and_then(|Path((service, number))| layout.service(&service)?.shards.get(number).copied());
     let shard = shard.ok_or_else(|| Problem::not_found("there is no such shard; `GET /v1/cluster` lists them"))?;
     let name = &layout.shard(shard).name;
+    look_for_a_hang_up().await;
     let (code, status) = match client.override_shard(shard, consent.even_in_doubt).await? {
         Ok(()) => (StatusCode::ACCEPTED, "ordered"),
         Err(tidewater_protocol::NotOverridden::HasLeader) => (StatusCode::OK, "has_leader"),

@@ -2,20 +2,17 @@
 
 use axum::{
     Json, Router,
-    extract::{
-        Path,
-        rejection::{JsonRejection, PathRejection},
-    },
+    extract::{Path, rejection::PathRejection},
     http::StatusCode,
     routing::{get, post},
 };
 use tidewater_protocol::{NodeId, Request, Response, RuntimeVersion, ShardRequest};
 
-use super::Operator;
+use super::{Operator, json_body::JsonBody};
 use crate::{
     Client, ClientError,
     cluster::{Proposal, Topology, peers::Founded},
-    http::{Ingress, Problem, reports::ClusterReport},
+    http::{Ingress, Problem, look_for_a_hang_up, reports::ClusterReport},
 };
 
 pub const INIT: &str = "/v1/cluster/init";
@@ -28,8 +25,6 @@ pub const RESTART: &str = "/v1/cluster/restart";
 
 /// Each node, with the `started_micros` of the process that is to restart.
 pub type RestartOrder = Vec<(NodeId, u64)>;
-
-type Body<T> = Result<Json<T>, JsonRejection>;
 
 pub fn routes() -> Router<Ingress> {
     Router::new()
@@ -47,6 +42,7 @@ pub fn routes() -> Router<Ingress> {
 
 /// Answers as `GET /v1/cluster` does. It must be sent again until the coordinator has a leader.
 async fn init(Operator(client): Operator) -> Result<Json<ClusterReport>, Problem> {
+    look_for_a_hang_up().await;
     let Response::Cluster(shards) = client.ask(Request::Init).await? else { return Err(mismatch()) };
     Ok(Json(ClusterReport::new(client.layout(), &shards)))
 }
@@ -59,8 +55,8 @@ async fn founded(Operator(client): Operator) -> Result<Json<Founded>, Problem> {
 }
 
 /// Answers with the shape in force afterwards, which is another's if that was proposed first.
-async fn grow(Operator(client): Operator, body: Body<Proposal>) -> Result<Json<Topology>, Problem> {
-    let (proposal, shape) = (read(body)?, client.node().shape());
+async fn grow(Operator(client): Operator, JsonBody(proposal): JsonBody<Proposal>) -> Result<Json<Topology>, Problem> {
+    let shape = client.node().shape();
     if proposal.layout_version > shape.layout.version + 1 {
         return Err(Problem::new(StatusCode::SERVICE_UNAVAILABLE, "this node lacks the edition before; try again"));
     } else if proposal.layout_version > shape.layout.version {
@@ -86,6 +82,7 @@ async fn drain(
     drained: bool,
 ) -> Result<Json<()>, Problem> {
     let nodes = nodes_on(&client, &machine?.0)?;
+    look_for_a_hang_up().await;
     match client.ask_coordinator(ShardRequest::Drain { nodes, drained }).await? {
         Response::Done => Ok(Json(())),
         Response::Conflict => {
@@ -101,6 +98,7 @@ async fn decommission(
     machine: Result<Path<String>, PathRejection>,
 ) -> Result<Json<bool>, Problem> {
     let nodes = nodes_on(&client, &machine?.0)?;
+    look_for_a_hang_up().await;
     match client.ask_coordinator(ShardRequest::Decommission { nodes }).await? {
         Response::Done => Ok(Json(true)),
         Response::Running => Ok(Json(false)),
@@ -114,16 +112,18 @@ fn nodes_on(client: &Client, machine: &str) -> Result<Vec<NodeId>, Problem> {
 }
 
 async fn rebalance(Operator(client): Operator) -> Result<Json<()>, Problem> {
+    look_for_a_hang_up().await;
     client.ask(Request::Rebalance).await?;
     Ok(Json(()))
 }
 
-async fn restart(Operator(client): Operator, body: Body<RestartOrder>) -> Result<Json<()>, Problem> {
-    Ok(Json(client.node().restart(read(body)?).await.map_err(ClientError::from)?))
+async fn restart(Operator(client): Operator, JsonBody(order): JsonBody<RestartOrder>) -> Result<Json<()>, Problem> {
+    Ok(Json(client.node().restart(order).await.map_err(ClientError::from)?))
 }
 
 /// Answers with the version in force. A drained node may be off, and must then be upgraded before it is started.
 async fn finish_upgrade(Operator(client): Operator) -> Result<Json<RuntimeVersion>, Problem> {
+    look_for_a_hang_up().await;
     let Json(drained) = drained(Operator(client.clone())).await?;
     loop {
         let shape = client.node().shape();
@@ -145,10 +145,6 @@ async fn finish_upgrade(Operator(client): Operator) -> Result<Json<RuntimeVersio
             return Ok(Json(RuntimeVersion::OWN));
         }
     }
-}
-
-fn read<T>(body: Body<T>) -> Result<T, Problem> {
-    body.map(|Json(body)| body).map_err(|rejection| Problem::new(rejection.status(), rejection.body_text()))
 }
 
 fn mismatch() -> Problem {

@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use axum::{
     Json, Router,
-    extract::rejection::JsonRejection,
     http::StatusCode,
     routing::{get, post},
 };
@@ -12,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_node::wall_time;
 use tidewater_protocol::{ClientToken, Layout, SECOND, frames::is_name};
 
-use super::Operator;
+use super::{Operator, json_body::JsonBody};
 use crate::{
     Client, ClientError,
     cluster::Topology,
@@ -70,8 +69,6 @@ pub struct TokenReport {
     pub expires_in_s: Option<u64>,
 }
 
-type Body<T> = Result<Json<T>, JsonRejection>;
-
 pub fn routes() -> Router<Ingress> {
     Router::new().route(TOKENS, get(list).post(create)).route(REVOKE, post(revoke))
 }
@@ -81,8 +78,7 @@ async fn list(Operator(client): Operator) -> Result<Json<Vec<TokenReport>>, Prob
     Ok(Json(valid_tokens(client.layout())))
 }
 
-async fn create(Operator(client): Operator, order: Body<TokenOrder>) -> Result<Json<NewToken>, Problem> {
-    let Json(order) = order.map_err(|why| Problem::new(why.status(), why.body_text()))?;
+async fn create(Operator(client): Operator, JsonBody(order): JsonBody<TokenOrder>) -> Result<Json<NewToken>, Problem> {
     client.node().catch_up().await.map_err(ClientError::from)?;
     order.check(&client).map_err(|why| Problem::new(StatusCode::UNPROCESSABLE_ENTITY, why))?;
     let stored =
@@ -99,8 +95,7 @@ async fn create(Operator(client): Operator, order: Body<TokenOrder>) -> Result<J
     }
 }
 
-async fn revoke(Operator(client): Operator, order: Body<Revocation>) -> Result<Json<Revoked>, Problem> {
-    let Json(order) = order.map_err(|why| Problem::new(why.status(), why.body_text()))?;
+async fn revoke(Operator(client): Operator, JsonBody(order): JsonBody<Revocation>) -> Result<Json<Revoked>, Problem> {
     client.node().catch_up().await.map_err(ClientError::from)?;
     let mut meant = stored_tokens(client.layout());
     meant.retain(|&id, token| token.client == order.client && order.id.is_none_or(|only| only == id));

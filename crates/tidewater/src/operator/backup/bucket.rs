@@ -9,11 +9,9 @@ use rusty_s3::{Credentials, S3Action, UrlStyle, actions::ListObjectsV2};
 use ureq::{
     Agent,
     http::{Request, StatusCode},
-    tls::{Certificate, TlsConfig},
 };
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(600);
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 /// Between the tries of a request that fails for a reason that may pass.
 const PAUSES_MS: [u64; 5] = [100, 400, 1_500, 3_000, 5_000];
 
@@ -49,7 +47,7 @@ impl Bucket {
         let bucket = bucket.ok_or_else(|| io::Error::other("its endpoint is not an http:// or https:// URL"))?;
         let keys = Credentials::from_env();
         let keys = keys.ok_or_else(|| io::Error::other("set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY"))?;
-        Ok(Bucket { bucket, prefix: format!("{prefix}/"), keys, agent: agent() })
+        Ok(Bucket { bucket, prefix: format!("{prefix}/"), keys, agent: crate::outbound::agent(REQUEST_TIMEOUT, None) })
     }
 
     pub fn list(&self) -> io::Result<BTreeSet<String>> {
@@ -128,21 +126,6 @@ impl Bucket {
         let mut response = self.agent.run(request.body(body)?)?;
         Ok((response.status(), response.body_mut().with_config().limit(u64::MAX).read_to_vec()?))
     }
-}
-
-fn agent() -> Agent {
-    let roots = rustls_native_certs::load_native_certs().certs;
-    let roots = roots.iter().map(|root| Certificate::from_der(root).to_owned());
-    let tls = TlsConfig::builder().root_certs(roots.into());
-    Agent::config_builder()
-        .proxy(None)
-        .max_redirects(0)
-        .http_status_as_error(false)
-        .timeout_connect(Some(CONNECT_TIMEOUT))
-        .timeout_global(Some(REQUEST_TIMEOUT))
-        .tls_config(tls.unversioned_rustls_crypto_provider(tidewater_node::cryptography()).build())
-        .build()
-        .into()
 }
 
 /// The rest of the answer is left out, since it may repeat the signed request with its session token.

@@ -81,3 +81,18 @@ scan name a child before the release is durable. That needs a scan of several pa
 Freezes first stopped growing at 5 s, so a split never ended behind slower calls. Doubling without end would stop the keys
 for ever longer behind an outside that is down. Leaving open calls to the child's `resolve` would close some, and a split
 must fail nobody. So a freeze grows past 5 s only to twice the slowest call that did end.
+
+## The speed of a split
+
+A batch had one turn's reading, 64 KiB of which half moves, and took a flush. Now the parent reads the next batch over many turns while the child saves the last.
+Batches double while they are saved promptly, and a node's splits and rebuilds divide the largest size among them. A child that starts over purges in every turn, where it did so once a tick.
+
+| `ci` build, 8 ms flush, rows of 2 KB, one run each | the shard | `grow` took | moved |
+|---|---|---|---|
+| before, on a busy machine | 300 MB | 45.6 s | 3.3 MB/s |
+| after, on eight quiet cores | 600 MB | 4.1 s | 73 MB/s |
+
+What the larger batches cost other requests in latency was not measured.
+
+A new leader of the parent still starts over, since only the old one knew which rows had changed after they were sent. Followers could note those keys too. But the old
+leader may have sent rows from entries that were then lost, such as a run's eviction, and no follower has seen those. So each batch would first have to be durable in the parent. Not built.

@@ -123,6 +123,9 @@ impl Leader {
     /// Goes on with whatever the barrier has released or the log has made room for. Says whether there was any.
     pub fn resume(&mut self, context: &mut Context) -> bool {
         self.workflows.begin_turn(context);
+        if self.split.has_rows_to_walk() {
+            self.split.use_turn(self.takes_work(context), &mut self.executor, context);
+        }
         self.split.resume(&mut self.effects, &mut self.workflows, &mut self.executor, context);
         self.split.move_unblocked_to(&mut self.held);
 

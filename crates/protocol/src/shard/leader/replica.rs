@@ -54,7 +54,7 @@ impl Leader {
 
     /// Whether it has put work off only to let the thread's other shards have a turn.
     pub fn wants_turn(&self) -> bool {
-        self.workflows.ran_out_of_time() || (self.allowance == 0 && self.holds_work())
+        self.workflows.ran_out_of_time() || (self.allowance == 0 && self.holds_work()) || self.split.wants_turn()
     }
 
     pub fn has_waiters(&self) -> bool {

@@ -9,7 +9,7 @@ use super::{
 };
 use crate::{
     MILLISECOND, Micros, SECOND, ShardId, Slots, SplitStage,
-    context::{Context, Environment},
+    context::{Context, Environment, Share},
     message::LeaderMessage,
     shard::{batch::take_about, effects::Effects, executor::Executor, workflows::Workflows},
     state_machine::{Attempt, Piece, ShareChange, Walk},
@@ -25,6 +25,9 @@ const LONGEST_SILENCE: Micros = 10 * SECOND;
 const PACE: usize = 3;
 const MOST_READS_IN_A_TURN: usize = 8;
 
+/// Batches grow while each is saved within this, beyond two flushes. So a narrow link gets small ones, and none is resent.
+const BATCH_TIME: Micros = 50 * MILLISECOND;
+
 pub struct Giving {
     child: ShardId,
     attempt: Attempt,
@@ -33,6 +36,12 @@ pub struct Giving {
     batches: u64,
     /// The last batch, until the child has saved it.
     unconfirmed: Option<Vec<Piece>>,
+    /// When that was first sent.
+    sent: Micros,
+    /// How much to read ahead even if the shard writes nothing.
+    batch_bytes: usize,
+    /// Of what the node's splits and rebuilds may have under way together.
+    share: Share,
     /// Rows for the next batch, and their size. They were read while the child was saving the last.
     read_ahead: (Vec<Piece>, usize),
     /// How much of what the shard has written has been made up for by reading ahead.
@@ -86,12 +95,37 @@ impl Giving {
         }
     }
 
+    /// Reads one turn's worth of the next batch, unless that is full. Says whether it did.
+    pub(super) fn fill_batch(&mut self, executor: &Executor, context: &mut Context) -> bool {
+        let (pieces, size) = &mut self.read_ahead;
+        match &mut self.stage {
+            Stage::Copying(walk) if !walk.is_over() && *size < self.batch_bytes => {
+                let read = next_rows(walk, self.moving, context.settings.chunk_bytes / 8, executor, context);
+                *size += read.iter().map(Piece::size).sum::<usize>();
+                pieces.extend(read);
+                true
+            }
+            _ => false,
+        }
+    }
+
+    /// The child has saved every batch so far.
+    fn confirm(&mut self, env: &Environment) {
+        self.has_begun = true;
+        if self.unconfirmed.take().is_some() {
+            let (chunk, is_quick) =
+                (env.settings.chunk_bytes, env.now - self.sent <= BATCH_TIME + 2 * env.settings.flush);
+            let wanted = if is_quick { (2 * self.batch_bytes).max(chunk / 8) } else { self.batch_bytes / 2 };
+            self.batch_bytes = wanted.min(4 * self.share.of(chunk));
+        }
+    }
+
     fn tell(&self, message: SplitMessage, context: &mut Context) {
         context.send_to_leader(self.child, LeaderMessage::Split(Box::new(message)));
     }
 
     fn send(&mut self, pieces: Vec<Piece>, context: &mut Context) {
-        (self.unconfirmed, self.batches) = (Some(pieces), self.batches + 1);
+        (self.unconfirmed, self.batches, self.sent) = (Some(pieces), self.batches + 1, context.now);
         self.send_again(context);
     }
 
@@ -125,7 +159,7 @@ impl Split {
         if attempt != giving.attempt {
             giving.tell(SplitMessage::Begin(giving.attempt), context);
         } else if batches == giving.batches {
-            (giving.has_begun, giving.unconfirmed) = (true, None);
+            giving.confirm(context);
         } else if batches + 1 == giving.batches {
             giving.send_again(context);
         }
@@ -137,9 +171,9 @@ impl Split {
         child: ShardId,
         effects: &mut Effects,
         executor: &mut Executor,
-        env: &Environment,
+        context: &Context,
     ) -> Box<Giving> {
-        let moving = env.layout.slots(child, executor.head().share.depth + 1);
+        let moving = context.layout.slots(child, executor.head().share.depth + 1);
         self.attempts += 1;
         effects.forget_longest_call();
         executor.watch_rows(Some(moving));
@@ -150,12 +184,15 @@ impl Split {
             stage: Stage::Copying(executor.state_machine().rows.walk()),
             batches: 0,
             unconfirmed: None,
+            sent: context.now,
+            batch_bytes: 0,
+            share: context.transfers.join(),
             read_ahead: (vec![], 0),
             bytes_matched: 0,
             has_begun: false,
-            heard: env.now,
+            heard: context.now,
             rounds: 0,
-            timeout: Giving::first_timeout(env),
+            timeout: Giving::first_timeout(context),
             deadline: 0,
         })
     }

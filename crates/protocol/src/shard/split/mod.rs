@@ -70,6 +70,8 @@ pub struct Split {
     released_at: Option<u64>,
     next_want: Micros,
     purging: Option<Walk>,
+    /// The last turn that [`Split::use_turn`] was given, and whether it found work.
+    last_turn: (Micros, bool),
 }
 
 impl Split {
@@ -87,6 +89,7 @@ impl Split {
             released_at,
             next_want: 0,
             purging: None,
+            last_turn: (0, false),
         }
     }
 
@@ -140,6 +143,28 @@ impl Split {
     /// Each of the three calls above may open slots, and must be followed by this.
     pub fn move_unblocked_to(&mut self, held: &mut Queue<LeaderMessage>) {
         held.append(&mut self.unblocked);
+    }
+
+    pub fn has_rows_to_walk(&self) -> bool {
+        self.giving.is_some() || self.purging.is_some()
+    }
+
+    /// Walks a few rows in each turn, so that a copy waits for no timer and holds no other work up for long.
+    pub fn use_turn(&mut self, may_log: bool, executor: &mut Executor, context: &mut Context) {
+        if self.last_turn.0 == context.now {
+            return;
+        }
+        // A child takes no rows until it has purged those of an abandoned attempt.
+        let must_purge = may_log && self.purging.is_some() && !executor.state_machine().is_serving(&context.layout);
+        if must_purge {
+            self.purge_some(executor, context);
+        }
+        let has_read = self.giving.as_mut().is_some_and(|giving| giving.fill_batch(executor, context));
+        self.last_turn = (context.now, must_purge || has_read);
+    }
+
+    pub fn wants_turn(&self) -> bool {
+        self.last_turn.1 && self.has_rows_to_walk()
     }
 
     pub fn has_unsaved_release(&self, executor: &Executor, fates: &Fates) -> bool {

@@ -1,5 +1,5 @@
 //! Deleting the rows of slots that a shard does not own: what it has given away, or got from an abandoned attempt.
-//! Scans leave them out already, so there is no hurry.
+//! Scans leave them out already, so a shard that serves is in no hurry.
 
 use super::{Split, change_share};
 use crate::{

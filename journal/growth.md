@@ -96,3 +96,10 @@ What the larger batches cost other requests in latency was not measured.
 
 A new leader of the parent still starts over, since only the old one knew which rows had changed after they were sent. Followers could note those keys too. But the old
 leader may have sent rows from entries that were then lost, such as a run's eviction, and no follower has seen those. So each batch would first have to be durable in the parent. Not built.
+
+Two designs for going on were weighed, on paper only:
+
+- **Compare digests,** as rsync does. It relies on nothing that the old leader knew. But the new one reads all that was copied again, which for small rows is most of the cost.
+- **A bookmark in the parent's log.** The parent logs each round of changed keys, with the key up to which the child has saved the walk. Every replica notes in memory the keys that
+  have changed since that round. A new leader sends those, and walks on from the bookmark; one that lacks them starts over. The child keeps its rows, and forgets its delegated ids.
+  An override must void the bookmark. Waiting for the parent's log adds a flush to the freeze, and needs several batches under way to keep the speed. This is the better of the two.

@@ -40,10 +40,10 @@ pub fn run(mut arguments: Arguments) -> Result<(), Error> {
     }
     let polling = arguments.workers.left_to_up().filter(|_| worker_cores::can_divide(&arguments.up));
     let workers = arguments.workers.find_programs(arguments.gateway.len(), arguments.await_steps, polling)?;
-    arguments.up.threads = arguments.up.threads.or(polling.map(|_| worker_cores::THREADS_OF_A_NODE.into()));
+    arguments.up.threads = arguments.up.threads.or(polling.map(|it| worker_cores::threads_of_a_node(it).into()));
     let runs_linked_chains = workers.is_none() && !arguments.await_steps;
     let plan = match polling {
-        Some(_) => layout::plan_with_homes(worker_cores::HOMES.into()),
+        Some(languages) => layout::plan_with_homes(worker_cores::homes(languages)),
         None if runs_linked_chains && worker_cores::has_default_nodes(&arguments.up) => {
             layout::plan_for_three_nodes_here()
         }

@@ -15,9 +15,19 @@ use crate::{
 /// Up to 22 threads poll. HTTP, the disk and the other workers need the rest.
 const LEAST_CORES: usize = 26;
 const MACHINES: u8 = 3;
-pub const THREADS_OF_A_NODE: u8 = 3;
+
+/// Three are too few for 20,000 checkouts a second, which only Rust workers reach.
+pub fn threads_of_a_node(languages: Languages) -> u8 {
+    match languages {
+        Languages::Rust => 4,
+        Languages::Mixed => 3,
+    }
+}
+
 /// One for each thread but the nodes' main ones.
-pub const HOMES: u8 = MACHINES * (THREADS_OF_A_NODE - 1);
+pub fn homes(languages: Languages) -> usize {
+    (MACHINES * (threads_of_a_node(languages) - 1)).into()
+}
 
 /// Whether the host is large enough, and the operator has left its division to `up`.
 pub fn can_divide(up: &UpArgs) -> bool {

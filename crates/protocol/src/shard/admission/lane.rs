@@ -44,8 +44,6 @@ pub struct Lane {
     rise: Micros,
     /// Runs done in a microsecond, lately.
     pub rate: f32,
-    /// How much longer than the quickest its runs usually take. One round's may all be alike by chance.
-    spread: f32,
     tally: Tally,
     window: Option<Window>,
     last_full: Micros,
@@ -163,7 +161,6 @@ impl Lane {
         }
         let queue = if home.is_busy { QUEUE_ON_A_BUSY_NODE } else { QUEUE }.max(self.least.saturating_sub(self.rise));
         self.least = round.least as Micros;
-        self.spread += (round.mean - round.least - self.spread) / 8.0;
         let own_least = self.least as i64 - common as i64;
         let change = own_least - std::mem::replace(&mut self.own_least, own_least);
         self.rise = self.rise.saturating_add_signed(change.min((queue / RISES) as i64));
@@ -173,7 +170,6 @@ impl Lane {
             self.rise = 0;
         } else if self.rise > queue && self.under_way * THIN >= home.under_way {
             let base = self.least.saturating_sub(self.rise) as f32;
-            let round = Round { mean: round.mean.max(round.least + self.spread), ..round };
             (self.window, self.last_full) = (Window::new(base, self.rate, &round, now), now);
         }
         self.window.is_some()

@@ -1,6 +1,6 @@
 # HTTP as clients speak it
 
-A team that tried Tidewater with its own tools met four faults. A gzip body got a 400 that named no cause. No web page could call the cluster. A client that half-closed got no answer.
+A trial of Tidewater with ordinary HTTP tools met four faults. A gzip body got a 400 that named no cause. No web page could call the cluster. A client that half-closed got no answer.
 And the trace exporter knew three `OTEL_` variables, so it could reach no collector that wants credentials, TLS or protobuf.
 
 ## Half-closes

@@ -1,7 +1,7 @@
 # Taking admission's mechanisms out, one at a time
 
 **Problem.** [Admission](admission.md) has many rules and six known issues, and an effect can now [declare its rate](rate-limits.md). So we meant to remove each rule that adds nothing to goodput or recovery, above all those that guess an external system's capacity.
-**Only one small rule costs nothing, and none has been removed.** The guesses protect effects that declare nothing, which is the default, and Skylark's charge is one.
+**Only one small rule costs nothing, and only that has been removed.** The guesses protect effects that declare nothing, which is the default, and Skylark's charge is one.
 
 [The trial's patch](simpler-admission.patch) applies to `e897bacf`. `WITHOUT=window,dry` switches rules off, and `SEED` varies the simulations.
 
@@ -31,7 +31,7 @@ Windows faced all the simulations of admission, and each other rule those that b
 | newest first while the queue grows; while refusing | `lifogrowing`; `liforefusing` | The same. | A p99 of 1,526 ms; of 1,058. |
 | the short queue after a refusal | `shortline` | The same. | Refusals take 1.5 s, and a tenth blame the wrong shard. |
 | the rules for thin lanes and busy nodes; weighing trips | `thin,busy`; `weigh` | The same. | None here. They were made for refusals that only real processes showed. |
-| **the smoothed spread of a lane's waits** | `spread` | The same, in 33 simulations. | None. **Its four lines can go.** |
+| **the smoothed spread of a lane's waits** | `spread` | The same, in 33 simulations. | None. **Removed.** |
 
 Several rows cost no goodput, and stayed all the same. [The guarantees](../docs/guarantees.md) say that the admitted take some hundreds of milliseconds, that later refusals come at once, and that other shards go on.
 The spread was also made for ten real machines, but [showed no gain there](admission.md#windows-refuse-with-room). We did not run those again.

@@ -1,6 +1,6 @@
 # Workers at 20,000 a second, and their queued calls
 
-**The goal was missed, and no change for speed was kept.** Figures are p50 / p99 in milliseconds to the gateway. Each is one run of 3 s on a quiet 32-core machine, most with every round trip and turn being timed. Every answer was checked.
+**The goal was missed, and only the fourth thread was kept.** Figures are p50 / p99 in milliseconds to the gateway. Each is one run of 3 s on a quiet 32-core machine, most with every round trip and turn being timed. Every answer was checked.
 
 ## Rust: the shard threads are full
 

@@ -19,7 +19,7 @@ use crate::door::{self, Guarded};
 ///
 /// ```
 /// # use serde::{Deserialize, Serialize};
-/// # use tidewater_protocol::Removed;
+/// # use tidewater_sdk::Removed;
 /// #[derive(PartialEq, Serialize, Deserialize)]
 /// struct Order {
 ///     amount: u32,

@@ -74,9 +74,12 @@ impl Bucket {
         self.send(self.bucket.put_object(Some(&self.keys), &self.key(name)), contents).map(drop)
     }
 
-    /// Fails if the object exists.
+    /// Fails if the object exists with other contents. With these, it is from an attempt whose answer was lost.
     pub fn put_new(&self, name: &str, contents: &[u8]) -> io::Result<()> {
-        self.put_with(name, ("if-none-match", "*"), contents).map(drop)
+        match self.put_with(name, ("if-none-match", "*"), contents) {
+            Err(why) if why.kind() == io::ErrorKind::AlreadyExists && self.get(name)? == contents => Ok(()),
+            put => put.map(drop),
+        }
     }
 
     /// The server makes the copy.
@@ -132,6 +135,46 @@ impl Bucket {
 fn refusal(status: StatusCode, answer: &[u8]) -> io::Error {
     let answer = String::from_utf8_lossy(answer);
     let field = |tag| answer.split_once(tag).and_then(|(_, rest)| rest.split('<').next()).unwrap_or_default();
-    let kind = if field("<Code>") == "NoSuchKey" { io::ErrorKind::NotFound } else { io::ErrorKind::Other };
+    let kind = match field("<Code>") {
+        "NoSuchKey" => io::ErrorKind::NotFound,
+        _ if status == StatusCode::PRECONDITION_FAILED => io::ErrorKind::AlreadyExists,
+        _ => io::ErrorKind::Other,
+    };
     io::Error::new(kind, format!("the server answers {status}. {} {}", field("<Code>"), field("<Message>")).trim_end())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{
+        io::{BufRead, BufReader, Write},
+        net::TcpListener,
+    };
+
+    use super::*;
+
+    /// A bucket that refuses every put because the object exists, and gives `stored` for every get.
+    fn bucket_that_has(stored: &'static str) -> Bucket {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap()).parse().unwrap();
+        thread::spawn(move || {
+            for mut stream in listener.incoming().map(Result::unwrap) {
+                let mut request = String::new();
+                BufReader::new(&stream).read_line(&mut request).unwrap();
+                let (status, body) = if request.starts_with("PUT") { (412, "") } else { (200, stored) };
+                let head = format!("HTTP/1.1 {status} -\r\nconnection: close\r\ncontent-length: {}", body.len());
+                write!(stream, "{head}\r\n\r\n{body}").unwrap();
+                _ = io::copy(&mut stream, &mut io::sink());
+            }
+        });
+        let bucket = rusty_s3::Bucket::new(url, UrlStyle::Path, "bucket", "region").unwrap();
+        let (keys, agent) = (Credentials::new("key", "secret"), crate::outbound::agent(REQUEST_TIMEOUT, None));
+        Bucket { bucket, prefix: "backup/".into(), keys, agent }
+    }
+
+    #[test]
+    fn a_new_object_that_exists_already_counts_as_put_only_if_its_contents_are_the_same() {
+        bucket_that_has("ours").put_new("manifest.json", b"ours").unwrap();
+        let refused = bucket_that_has("theirs").put_new("manifest.json", b"ours").unwrap_err();
+        assert_eq!(refused.kind(), io::ErrorKind::AlreadyExists);
+    }
 }

@@ -12,7 +12,7 @@ import pytest
 from shop import balances, shop
 from stand_in import connected, node, running, start
 
-from tidewater import Cluster, Refused, Service, Worker, _connection
+from tidewater import Cluster, Limit, Refused, Service, Worker, _connection
 
 ECHO = ["step", "shop/echo", "k", "r/0", {}, 1]
 
@@ -291,6 +291,8 @@ def test_mistakes_in_declarations_are_refused_at_once():
         service.pool("beds")
     with pytest.raises(ValueError, match="is no name"):
         Service("a/b")
+    with pytest.raises(ValueError, match="span of a `rate`"):
+        Limit(concurrency=2, per=3)
     with pytest.raises(TypeError, match="must be an async function"):
         service.handler(lambda state: None)
 

@@ -154,10 +154,13 @@ function describeLimit({ concurrency, rate, perMs = 1000, ...others }: Limit): o
   if ((concurrency ?? rate) === undefined || Object.keys(others).length > 0) {
     throw new TypeError("a limit needs `concurrency`, `rate` or both, and takes nothing else but `perMs`");
   }
+  if (rate === undefined && perMs !== 1000) throw new TypeError("`perMs` is the span of a `rate`, and there is none");
   const period_ms = positive("perMs", perMs, Number.MAX_SAFE_INTEGER);
   const count = positive("rate", rate);
   return { concurrency: positive("concurrency", concurrency), rate: count && { count, period_ms } };
 }
+
+const EFFECT_OPTIONS = ["input", "output", "limit", "answer", "record", "timeLimitMs", "smallResults", "call"];
 
 /** Plain JavaScript has no compiler to catch a misspelt option. */
 function checkOptions(name: string, options: object, known: string[]): void {
@@ -285,12 +288,14 @@ export class Service {
 
   /** An effect whose outside can say whether a call has arrived, and refuse it from then on if not. */
   atMostOnce<In, Answer, Out = Answer>(name: string, effect: AtMostOnce<In, Answer, Out>): Step<In, Out> {
+    checkOptions(name, effect, [...EFFECT_OPTIONS, "resolve"]);
     const settings = { kind: "at-most-once", attempts: null, deadline_ms: null, may_repeat_after_restore: false };
     return this.#effect(name, effect, checkedCode("resolve", effect.resolve), settings);
   }
 
   /** An effect whose outside drops repeated calls by a key. */
   idempotent<In, Answer, Out = Answer>(name: string, effect: Idempotent<In, Answer, Out>): Step<In, Out> {
+    checkOptions(name, effect, [...EFFECT_OPTIONS, "attempts", "deadlineMs", "mayRepeatAfterRestore"]);
     return this.#effect(name, effect, undefined, {
       kind: "idempotent",
       attempts: positive("attempts", effect.attempts),

@@ -293,3 +293,10 @@ test("a misspelt option of a handler, a workflow or a service is refused by name
   assert.throws(() => service("s").handler("h", { timeLimit: 5 }, () => 1), /no option `timeLimit`/);
   assert.throws(() => service("s", { shard: 5 }), /no option `shard`/);
 });
+
+test("a misspelt option of an effect is refused, and so is a span with no rate", () => {
+  const call = () => 1;
+  assert.throws(() => service("s").idempotent("e", { call, attempt: 3 }), /no option `attempt`/);
+  assert.throws(() => service("s").atMostOnce("e", { call, resolve: call, attempts: 3 }), /no option `attempts`/);
+  assert.throws(() => service("s").idempotent("e", { call, limit: { concurrency: 2, perMs: 5 } }), /span of a `rate`/);
+});

@@ -138,6 +138,8 @@ class Limit:
     def __init__(self, *, concurrency: int | None = None, rate: int | None = None, per: Span = 1) -> None:
         if concurrency is None and rate is None:
             raise ValueError("a limit needs `concurrency`, `rate` or both")
+        if rate is None and milliseconds(per) != milliseconds(1):
+            raise ValueError("`per` is the span of a `rate`, and this limit has none")
         if milliseconds(per) == 0:
             raise ValueError(f"`per` must be above zero, and is {per}")
         self._wire = {

@@ -666,10 +666,12 @@ function describeLimit({ concurrency, rate, perMs = 1e3, ...others }) {
   if ((concurrency ?? rate) === void 0 || Object.keys(others).length > 0) {
     throw new TypeError("a limit needs `concurrency`, `rate` or both, and takes nothing else but `perMs`");
   }
+  if (rate === void 0 && perMs !== 1e3) throw new TypeError("`perMs` is the span of a `rate`, and there is none");
   const period_ms = positive("perMs", perMs, Number.MAX_SAFE_INTEGER);
   const count = positive("rate", rate);
   return { concurrency: positive("concurrency", concurrency), rate: count && { count, period_ms } };
 }
+var EFFECT_OPTIONS = ["input", "output", "limit", "answer", "record", "timeLimitMs", "smallResults", "call"];
 function checkOptions(name, options2, known) {
   const unknown = Object.keys(options2).find((it) => !known.includes(it));
   if (unknown) throw new TypeError(`\`${name}\` has no option \`${unknown}\`; it takes ${known.join(", ")}`);
@@ -762,11 +764,13 @@ var Service = class {
   }
   /** An effect whose outside can say whether a call has arrived, and refuse it from then on if not. */
   atMostOnce(name, effect) {
+    checkOptions(name, effect, [...EFFECT_OPTIONS, "resolve"]);
     const settings = { kind: "at-most-once", attempts: null, deadline_ms: null, may_repeat_after_restore: false };
     return this.#effect(name, effect, checkedCode("resolve", effect.resolve), settings);
   }
   /** An effect whose outside drops repeated calls by a key. */
   idempotent(name, effect) {
+    checkOptions(name, effect, [...EFFECT_OPTIONS, "attempts", "deadlineMs", "mayRepeatAfterRestore"]);
     return this.#effect(name, effect, void 0, {
       kind: "idempotent",
       attempts: positive("attempts", effect.attempts),

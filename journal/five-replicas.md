@@ -101,7 +101,7 @@ It lost nothing, because acknowledgements wait for the number of a flush. But th
 silence with no reset, unsynced writes lost on three disks at once, and a cold boot. The smallest test is five replicas on nine machines, with one more for the load. Cut one site, reboot a machine of another 10 s later,
 and then cut all three and leave one machine off. `tools/independent` judges it from outside.
 
-**It held.** Build `e897bacf` ran on nine virtual machines of four cores, with TLS, a leader zone, 31 shards and 3,000 checkouts a second. Their round trip was about 2 ms. A cut dropped unsynced writes and closed no connection,
+**Nothing was lost, and the surviving zones went on serving.** Build `e897bacf` ran on nine virtual machines of four cores, with TLS, a leader zone, 31 shards and 3,000 checkouts a second. Their round trip was about 2 ms. A cut dropped unsynced writes and closed no connection,
 and the lost site was silent. But a machine's kernel did not boot again.
 
 | fault | waiting at the next samples, 5 s apart; about 250 with no fault |
@@ -115,3 +115,5 @@ No rule was broken, in 548,708 checkouts. 39 payments were closed. Of the checko
 **The first of the two runs failed,** with 1,499 checkouts that outlasted the zone's 49 s. It lost nothing either. Its clients used all nine ingresses. They wait 30 s at a silent one and then try the next, which for two ninths of them
 was in the same zone. That predicts 1,520. So the second run's clients used only the six ingresses of the other zones, as they would behind a load balancer, with the same faults and rules.
 We had not kept the first run's node logs, so its cause is inferred from that count and from the second run.
+An independent reading agreed that the first test was wrong, but found the second less strict: none of its clients had a request at an ingress that went silent.
+So the two runs show safety with all nine ingresses, and service only for clients of the surviving zones.

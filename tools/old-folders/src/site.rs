@@ -35,7 +35,9 @@ pub struct Site {
 
 impl Site {
     pub fn new(program: impl Into<PathBuf>) -> Site {
-        let first = std::process::id() as usize;
+        // A dropped site's nodes may still hold their ports, so the next site begins its search elsewhere.
+        static SITES: AtomicUsize = AtomicUsize::new(0);
+        let first = std::process::id() as usize + 101 * SITES.fetch_add(1, Relaxed);
         let mut leases = (first..first + 10_000).map(|at| format!("127.{}.{}.1:1999", 100 + at % 100, at / 100 % 256));
         let lease = leases.find_map(|address| UdpSocket::bind(address).ok()).expect("a loopback network is free");
         Site { program: program.into(), folder: TempDir::with_prefix("old-folder-").unwrap(), lease }

@@ -38,3 +38,8 @@ A stopped cluster holds no ports, and another lane's `up` could take them, so th
 
 `cargo check --target aarch64-apple-darwin --all-targets` passes, with Rust 1.96 and a stand-in for the C compiler. So the Rust type-checks, and nothing has been compiled from C, linked or run there.
 The only error was the watchdog's catching of aborts, which needs Linux's signal codes and now does nothing elsewhere.
+
+## With the SDK in a crate of its own
+
+In fresh clones of `940bfcd5`, on two cores each of a busy host, `cargo test` passed in 604 s and the demo in 667 s. Each ran once, with the dependencies already downloaded. The limit for the tests is 600 s.
+Their build takes about 770 s of CPU. The largest parts are the protocol at 120 s and the SDK's unit tests at 100, both optimised a little for the simulator's sake. Not optimising the SDK is the next thing to try.

@@ -1,5 +1,6 @@
 """Scores product reviews with a slow model server, and writes each to PostgreSQL exactly once."""
 
+import asyncio
 import os
 from dataclasses import dataclass
 
@@ -10,7 +11,15 @@ from tidewater import Call, Failure, Flow, Service, State, serve
 reviews = Service("reviews")
 
 model = httpx.AsyncClient(base_url=os.environ["MODEL_URL"], timeout=20, trust_env=False)
-database = AsyncConnectionPool(os.environ["DATABASE_URL"], open=False, check=AsyncConnectionPool.check_connection)
+# Hundreds of requests that wait inside httpx's pool would take the worker's whole core.
+model_places = asyncio.Semaphore(100)
+database = AsyncConnectionPool(
+    os.environ["DATABASE_URL"],
+    # A frozen worker's transaction would otherwise keep its locks for hours.
+    kwargs={"options": "-c idle_in_transaction_session_timeout=10s"},
+    open=False,
+    check=AsyncConnectionPool.check_connection,
+)
 
 
 @dataclass
@@ -33,7 +42,8 @@ class Published:
 @reviews.handler(reads_outside=True)
 async def score(state: State, review: Review) -> Scored:
     """Asking the model changes nothing, so it need not wait for the disk, and a crash may repeat it."""
-    response = await model.post("/score", json={"text": review.body})
+    async with model_places:
+        response = await model.post("/score", json={"text": review.body})
     verdict = response.raise_for_status().json()
     if verdict["is_spam"]:
         raise Failure("spam")

@@ -2,6 +2,7 @@
 
 import argparse
 import asyncio
+import contextvars
 import dataclasses
 import json
 import os
@@ -196,8 +197,56 @@ async def hold(flow, person: Person) -> Person:
     return person
 
 
+shared_waits = contextvars.ContextVar("shared waits")
+
+
+def build_chain(flow, input, steps, attempts):
+    chain = flow.chain(input, retry=attempts and Retry(attempts, first_pause=0.001))
+    for name, key, undo in steps:
+        chain = chain.step(step(name), key=key, undo=undo and step(undo))
+    return chain
+
+
+def wait_of(flow, operation):
+    """The flow's own waits and asyncio's combinators, with no code between them that would take their results."""
+    match operation:
+        case ["chain", *details]:
+            return build_chain(flow, *details)
+        case ["signal"]:
+            return flow.signal(note)
+        case ["shared", number]:
+            return shared_waits.get()[number]
+        case ["join", *parts]:
+            return asyncio.gather(*(wait_of(flow, it) for it in parts))
+        case ["limit", part]:
+            return asyncio.wait_for(wait_of(flow, part), 1)
+        case ["traced", part]:
+            task = asyncio.ensure_future(wait_of(flow, part))
+            task.add_done_callback(id)
+            return task
+    return run(flow, operation)
+
+
+async def read(flow, wait):
+    try:
+        flow.publish(progress, await wait)
+    except TimeoutError:
+        raise Failure("timed out") from None
+
+
 async def run(flow, operation):
     match operation:
+        case ["share", *waits]:
+            shared_waits.set([asyncio.ensure_future(wait_of(flow, it)) for it in waits])
+            return None
+        case ["read", wait]:
+            return await read(flow, wait_of(flow, wait))
+        case ["first", *waits]:
+            tasks = [asyncio.ensure_future(wait_of(flow, it)) for it in waits]
+            winners, losers = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+            for loser in losers:
+                loser.cancel()
+            return flow.publish(progress, [it.result() for it in winners if not (it.cancelled() or it.exception())])
         case ["quote", value]:
             return value
         case ["seq", *operations]:
@@ -219,11 +268,8 @@ async def run(flow, operation):
         case ["abandon", abandoned, awaited]:
             asyncio.create_task(run(flow, abandoned))  # noqa: RUF006
             return await run(flow, awaited)
-        case ["chain", input, steps, attempts]:
-            chain = flow.chain(input, retry=attempts and Retry(attempts, first_pause=0.001))
-            for name, key, undo in steps:
-                chain = chain.step(step(name), key=key, undo=undo and step(undo))
-            return await chain
+        case ["chain", *details]:
+            return await build_chain(flow, *details)
         case ["undo", name, key, input]:
             return flow.undo_with(step(name), input, key=key)
         case ["compensate"]:

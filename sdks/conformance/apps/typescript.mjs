@@ -136,7 +136,42 @@ const keys = flows.limiter("keys", { concurrency: 1 });
 /** Gives a handler for `catch` that passes other errors on. */
 const only = (kind, handle) => (error) => (error instanceof kind ? handle(error) : Promise.reject(error));
 
+const buildChain = (flow, input, steps, attempts) =>
+  steps.reduce(
+    (chain, [name, key, undo]) => chain.step(step(name), { key, undo: undo ? step(undo) : undefined }),
+    flow.chain(input, { retry: attempts ? { attempts, firstPauseMs: 1 } : undefined }),
+  );
+
+const sharedWaits = new WeakMap();
+
+/** The flow's own waits and the combinators, with no function between them that would take their results. */
+const WAITS = {
+  chain: (flow, ...details) => buildChain(flow, ...details).run(),
+  signal: (flow) => flow.signal(note),
+  shared: (flow, number) => sharedWaits.get(flow)[number],
+  join: (flow, ...parts) => Promise.all(parts.map((it) => waitOf(flow, it))),
+  limit: (flow, part) =>
+    isSide(part) ? flow.timeout(1000, waitOf(flow, part)) : Promise.race([waitOf(flow, part), flow.sleep(1000)]),
+  traced(flow, part) {
+    const wait = waitOf(flow, part);
+    wait.finally(() => null).catch(() => null);
+    return wait;
+  },
+};
+const isSide = ([name, part]) =>
+  name === "chain" || name === "signal" || (["limit", "traced"].includes(name) && isSide(part));
+const waitOf = (flow, [name, ...rest]) => (WAITS[name] ? WAITS[name](flow, ...rest) : run(flow, [name, ...rest]));
+const read = async (flow, wait) => flow.publish(progress, await wait) ?? null;
+
 const run = interpreter({
+  share: (flow, ...waits) =>
+    sharedWaits.set(
+      flow,
+      waits.map((it) => waitOf(flow, it)),
+    ) && null,
+  read: (flow, wait) => read(flow, waitOf(flow, wait)),
+  first: (flow, ...waits) =>
+    read(flow, flow.race(...waits.map((it) => (isSide(it) ? waitOf(flow, it) : () => read(flow, waitOf(flow, it)))))),
   all: (flow, ...list) => Promise.all(list.map((it) => run(flow, it))),
   race: (flow, ...sides) => flow.race(...sides.map((it) => () => run(flow, it))),
   timeout: (flow, span, work) => flow.timeout(span, () => run(flow, work)).catch(only(TimedOut, () => "timed out")),
@@ -144,11 +179,7 @@ const run = interpreter({
     void run(flow, abandoned);
     return run(flow, awaited);
   },
-  chain: (flow, input, steps, attempts) =>
-    steps.reduce(
-      (chain, [name, key, undo]) => chain.step(step(name), { key, undo: undo ? step(undo) : undefined }),
-      flow.chain(input, { retry: attempts ? { attempts, firstPauseMs: 1 } : undefined }),
-    ),
+  chain: buildChain,
   undo: (flow, name, key, input) => flow.undoWith(step(name), input, { key }) ?? null,
   compensate: (flow) => flow.compensate(),
   catch: (flow, work) =>

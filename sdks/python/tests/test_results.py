@@ -31,14 +31,9 @@ async def by_result(task):
     task.result()
 
 
-async def by_done(task):
-    assert task.done()
-
-
 LOOKS = [
     by_await,
     by_result,
-    by_done,
     asyncio.gather,
     asyncio.shield,
     lambda task: asyncio.wait([task]),

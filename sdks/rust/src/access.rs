@@ -32,6 +32,9 @@ pub struct Refusal {
 /// A handler's untyped way to its shard's rows, which tracks what its action depends on. The keys are those of
 /// [`row_key`](crate::row_key).
 pub trait Access {
+    fn is_in_worker(&self) -> bool {
+        false
+    }
     fn get(&mut self, key: &Bytes) -> Option<Bytes>;
     fn set(&mut self, key: Bytes, value: Option<Bytes>);
     fn take(&mut self, key: Bytes, amount: i64, limit: i64) -> bool;

@@ -7,7 +7,7 @@
 use std::{
     cell::Cell,
     sync::atomic::{
-        AtomicU32, AtomicU64,
+        AtomicBool, AtomicU32, AtomicU64,
         Ordering::{Acquire, Relaxed, Release},
     },
 };
@@ -51,12 +51,18 @@ impl Errand {
         Errand::new(shard, effect, &[[run.incarnation, run.serial, rest].map(u64::to_le_bytes).as_flattened()])
     }
 
+    /// The same work once it has [read something unsaved](note_unsaved_read). A rollback may take away the cause of its crash.
+    pub fn on_unsaved_rows(self) -> Errand {
+        Errand { subject: !self.subject, ..self }
+    }
+
     /// Shows the errand in this thread's doorway until the result is dropped.
     #[must_use]
     pub fn visit(self) -> impl Sized {
         DOORWAY.get().filter(|doorway| doorway.whose.load(Relaxed) == 0).map(|doorway| {
             step(&doorway.visits);
             doorway.subject.store(self.subject, Relaxed);
+            doorway.has_read_unsaved.store(false, Relaxed);
             doorway.whose.store(whose(self.shard, self.code), Release);
             OnDrop(|| doorway.whose.store(0, Release))
         })
@@ -75,6 +81,11 @@ pub fn read_the_store() -> impl Sized {
         step(&doorway.reads);
         OnDrop(|| step(&doorway.reads))
     })
+}
+
+/// The code that this thread is running has been shown work that may yet be rolled back.
+pub fn note_unsaved_read() {
+    DOORWAY.get().into_iter().for_each(|doorway| doorway.has_read_unsaved.store(true, Release));
 }
 
 /// Whether the shard's code has had more than its share of this turn.
@@ -103,6 +114,7 @@ pub struct Doorway {
     /// Zero between visits.
     whose: AtomicU64,
     subject: AtomicU64,
+    has_read_unsaved: AtomicBool,
     /// Odd during a read.
     reads: AtomicU64,
     /// One more than the shard's number.
@@ -141,6 +153,7 @@ impl Doorway {
         let number = self.visits.load(Acquire);
         let (whose, subject) = (self.whose.load(Acquire), self.subject.load(Acquire));
         let errand = Errand { shard: ShardId((whose >> 32) as u16), code: HandlerId(whose as u32), subject };
+        let errand = if self.has_read_unsaved.load(Acquire) { errand.on_unsaved_rows() } else { errand };
         let glimpse = Glimpse { errand, number, reads: self.reads.load(Acquire) };
         (whose != 0 && self.visits.load(Acquire) == number).then_some(glimpse)
     }

@@ -6,6 +6,7 @@ const desk = service("desk");
 const count = desk.value<number>("count");
 const measure = desk.handler("measure", (_, word: string) => word.length);
 const double = desk.handler("double", (_, amount: number) => 2 * amount);
+const read = desk.handler("read", (state) => state.get(count));
 const approve = signal<boolean>("approve");
 
 desk.handler("write", (state) => {
@@ -25,6 +26,9 @@ desk.workflow("mistaken", async (flow) => {
   await flow.chain("word").step(measure, { key }).step(double, { key, undo: double });
   // @ts-expect-error: the flow could not tell which waits to withdraw
   await flow.race(flow.sleep(1), Promise.all([flow.signal(approve)]));
+  // @ts-expect-error: the handler's `undefined` arrives as null
+  const stored: number | undefined = await flow.call(read, { key });
+  await flow.call(double, stored ?? 0, { key });
 
   const first: number | boolean = await flow.race(flow.chain(1).step(double, { key }), () => flow.signal(approve));
   return first;

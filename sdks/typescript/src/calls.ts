@@ -1,10 +1,12 @@
 /** Makes one attempt of an effect's `call` or `resolve`. */
 
+import { AsyncResource } from "node:async_hooks";
+
 import type { Connection } from "./connection.js";
 import { Abandoned, defect, Failure, type Logger, messageOf, report, shorten, toWire } from "./failure.js";
-import type { Json } from "./json.js";
+import { type Json, wholeKey } from "./json.js";
 import { atRest } from "./rest.js";
-import { LossyValue, read, write } from "./schema.js";
+import { LossyValue, readStable, write } from "./schema.js";
 import type { Call, Definition } from "./service.js";
 
 export type WireCall = [
@@ -42,7 +44,7 @@ class Details implements Call {
   }
 
   get key(): string {
-    if (this.#key !== null) return this.#key;
+    if (this.#key !== null) return wholeKey(this.#key);
     throw new Error("the step's key is not known, since its run was killed while it was paused");
   }
 
@@ -62,7 +64,7 @@ export function attempt(connection: Connection, id: number, [verb, name, key, se
   }
   let input: unknown;
   try {
-    input = read(definition.input, sent);
+    input = readStable(definition.input, sent);
   } catch (error) {
     const reply = verb === "resolve" || error instanceof LossyValue ? "unfit" : "not-called";
     connection.finish(id, [reply, shorten(`cannot read the input of \`${name}\`: ${messageOf(error)}`)]);
@@ -109,7 +111,7 @@ async function countWhile<T>(wait: PromiseLike<T>, counts: Map<string, number>, 
 async function replyOf({ name, answer }: Definition, code: () => unknown, logger: Logger): Promise<unknown[]> {
   let value: unknown;
   try {
-    value = await code();
+    value = await new AsyncResource("call").runInAsyncScope(code);
   } catch (error) {
     return error instanceof Failure ? ["failed", [], toWire(error)] : ["unclear", report(logger, name, error)];
   }

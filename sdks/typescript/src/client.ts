@@ -14,6 +14,7 @@ import { checkedText, type Json, parse, stringify } from "./json.js";
 import { type Schedule, scheduleOf, type ScheduleSettings } from "./schedules.js";
 import { validate, write } from "./schema.js";
 import { positive, type Signal, type Step, type View, type Workflow } from "./service.js";
+import { reset, secureAgent, Turns } from "./sockets.js";
 
 // An ingress answers within about ten seconds, even for a workflow that goes on.
 const LONGEST_ANSWER_MS = 15_000;
@@ -61,6 +62,10 @@ export class ClientError extends Error {}
 /** No ingress answered in time. The outcome is not known, and the same request may be sent again. */
 export class Unavailable extends ClientError {
   override name = "Unavailable";
+  /** With this id, any client can send the signal again, and the run takes it once. */
+  signalId?: string;
+  /** With this id, any client can send the trigger again, and it queues one run. */
+  triggerId?: string;
 }
 
 /** The cluster refused the request. After a 4xx nothing has changed. */
@@ -109,6 +114,8 @@ interface Request {
   method: string;
   path: string;
   body?: string;
+  /** An ingress holds a wait for a run's end open, so the patience cuts no try of that short. */
+  isWait?: boolean;
 }
 
 interface Response {
@@ -194,6 +201,7 @@ export class Client {
   readonly #silenceMs: number;
   readonly #patienceMs: number;
   readonly #logger: Logger;
+  readonly #turns = new Turns();
 
   /** `cluster` may be the path that `loadCluster` takes. By default it is the path in `TIDEWATER_CLUSTER`. */
   constructor(cluster?: Cluster | string, options: ClientOptions = {}) {
@@ -205,7 +213,7 @@ export class Client {
       throw new TypeError("the token is empty, or has a space, a line break or another character that no token has");
     }
     const plain = new http.Agent({ keepAlive: true });
-    const secure = new https.Agent({ keepAlive: true, ...tlsOptions(found) });
+    const secure = secureAgent(tlsOptions(found));
     this.#ingress = found.ingress.map((url) => {
       return { url: new URL(url), agent: url.startsWith("https") ? secure : plain, heardAt: -1, probe: undefined };
     });
@@ -245,10 +253,14 @@ export class Client {
     workflow: Workflow<never, unknown>,
     { name, schema }: Signal<T>,
     value: NoInfer<T>,
-    { id, signal, signalId = randomUUID() }: RunOptions & { signalId?: string },
+    { id, signal, signalId }: RunOptions & { signalId?: string },
   ): Promise<Delivery> {
-    const path = `${pathOf(workflow, id)}/signals/${name}/${segment(signalId)}`;
-    const receipt = await this.#request({ method: "PUT", path, body: stringify(write(schema, value)) }, signal);
+    const request = {
+      target: pathOf(workflow, id),
+      route: `/signals/${name}/{id}`,
+      body: stringify(write(schema, value)),
+    };
+    const receipt = await this.#putOnce(request, "signalId", signalId, signal);
     return (receipt as { delivery: Delivery }).delivery;
   }
 
@@ -291,11 +303,12 @@ export class Client {
     input: NoInfer<In>,
     { name, schema }: Signal<T>,
     value: NoInfer<T>,
-    { id, signal, signalId = randomUUID() }: RunOptions & { signalId?: string },
+    { id, signal, signalId }: RunOptions & { signalId?: string },
   ): Promise<Delivery> {
-    const path = `${pathOf(workflow, id)}/signals/${name}/${segment(signalId)}/with-start`;
     const body = stringify({ input: write(workflow.input, input), value: write(schema, value) });
-    return ((await this.#request({ method: "PUT", path, body }, signal)) as { delivery: Delivery }).delivery;
+    const request = { target: pathOf(workflow, id), route: `/signals/${name}/{id}/with-start`, body };
+    const receipt = await this.#putOnce(request, "signalId", signalId, signal);
+    return (receipt as { delivery: Delivery }).delivery;
   }
 
   /** What a running workflow has last published, if anything. One that has ended throws `Rejected`. */
@@ -348,10 +361,11 @@ export class Client {
   /** Queues one more run for each `triggerId`, and gives that run's id. It may not have started yet. */
   async triggerSchedule(
     workflow: Workflow<never, unknown>,
-    { id, signal, triggerId = randomUUID() }: RunOptions & { triggerId?: string },
+    { id, signal, triggerId }: RunOptions & { triggerId?: string },
   ): Promise<string> {
-    const path = `${schedulePath(workflow, id)}/triggers/${segment(triggerId)}`;
-    return ((await this.#request({ method: "PUT", path }, signal)) as { run_id: string }).run_id;
+    const request = { target: schedulePath(workflow, id), route: "/triggers/{id}" };
+    const receipt = await this.#putOnce(request, "triggerId", triggerId, signal);
+    return (receipt as { run_id: string }).run_id;
   }
 
   /** Does nothing if there is no such schedule. The runs that have started go on. */
@@ -366,11 +380,20 @@ export class Client {
     { id, signal }: RunOptions,
   ): Promise<Status<Out>> {
     const body = stringify(write(workflow.input, input));
-    return statusOf(workflow, await this.#request({ method: "PUT", path: pathOf(workflow, id) + query, body }, signal));
+    return statusOf(
+      workflow,
+      await this.#request({ isWait: query === "", method: "PUT", path: pathOf(workflow, id) + query, body }, signal),
+    );
   }
 
   async #get<Out>(workflow: Workflow<never, Out>, query: string, { id, signal }: RunOptions): Promise<Status<Out>> {
-    return statusOf(workflow, await this.#request({ method: "GET", path: pathOf(workflow, id) + query }, signal));
+    return statusOf(
+      workflow,
+      await this.#request(
+        { isWait: query === "?wait=true", method: "GET", path: pathOf(workflow, id) + query },
+        signal,
+      ),
+    );
   }
 
   async #output<Out>(workflow: Workflow<never, Out>, status: Status<Out>, options: RunOptions): Promise<Out> {
@@ -383,27 +406,57 @@ export class Client {
     return status.output;
   }
 
-  async #request(request: Request, outer: AbortSignal | undefined): Promise<Json> {
-    let cause = "no answer";
-    const ask = async (signal: AbortSignal): Promise<Response> => {
-      for (let tries = 1; ; tries++) {
-        const [ingress] = this.#ingress as [Ingress];
-        let pause = tries % this.#ingress.length === 0 ? 250 : 0;
-        try {
-          const response = await this.#try(ingress, request, signal);
-          if (![502, 503, 504].includes(response.status)) return response;
-          cause = `${ingress.url.origin}: ${rejection(response).message}`;
-          if (/^\d{1,6}$/.test(response.retryAfter ?? "")) pause = 1000 * Number(response.retryAfter);
-        } catch (error) {
-          signal.throwIfAborted();
-          cause = `${ingress.url.origin}: ${messageOf(error)}`;
-        }
-        // Another request may have moved on already.
-        if (this.#ingress[0] === ingress) this.#ingress.push(...this.#ingress.splice(0, 1));
-        await sleep(pause * (1 + Math.random() / 4), undefined, { signal });
+  /** Sends a request under an id that makes it safe to repeat. A caller who is told to repeat it is told the id too. */
+  async #putOnce(
+    { target, route, ...content }: { target: string; route: string; body?: string },
+    option: "signalId" | "triggerId",
+    given: string | undefined,
+    signal: AbortSignal | undefined,
+  ): Promise<Json> {
+    const id = given ?? randomUUID();
+    try {
+      return await this.#request(
+        { method: "PUT", path: target + route.replace("{id}", () => segment(id)), ...content },
+        signal,
+      );
+    } catch (error) {
+      if (error instanceof Unavailable) {
+        error[option] = id;
+        error.message += `. To count once, a repeat needs ${option}: ${JSON.stringify(id)}`;
       }
+      throw error;
+    }
+  }
+
+  #request(request: Request, outer: AbortSignal | undefined): Promise<Json> {
+    return this.#turns.take(() => this.#insist(request, outer));
+  }
+
+  async #insist(request: Request, outer: AbortSignal | undefined): Promise<Json> {
+    let [cause, tries, pause] = ["no answer", 0, 0];
+    const tryNext = async (signal: AbortSignal | undefined): Promise<Response | undefined> => {
+      if (tries++ > 0) await sleep(pause * (1 + Math.random() / 4), undefined, { signal });
+      const [ingress] = this.#ingress as [Ingress];
+      pause = tries % this.#ingress.length === 0 ? 250 : 0;
+      try {
+        const response = await this.#try(ingress, request, signal);
+        if (![502, 503, 504].includes(response.status)) return response;
+        cause = `${ingress.url.origin}: ${rejection(response).message}`;
+        if (/^\d{1,6}$/.test(response.retryAfter ?? "")) pause = 1000 * Number(response.retryAfter);
+      } catch (error) {
+        signal?.throwIfAborted();
+        cause = `${ingress.url.origin}: ${messageOf(error)}`;
+      }
+      // Another request may have moved on already.
+      if (this.#ingress[0] === ingress) this.#ingress.push(...this.#ingress.splice(0, 1));
+      return undefined;
     };
-    const response = await within(this.#patienceMs, outer, ask).catch(() => {
+    const ask = async (signal: AbortSignal): Promise<Response> => (await tryNext(signal)) ?? ask(signal);
+    const wait = async (deadline = Infinity): Promise<Response> => {
+      if (performance.now() > deadline) throw new Error(cause);
+      return (await tryNext(outer)) ?? wait(Math.min(deadline, performance.now() + this.#patienceMs));
+    };
+    const response = await (request.isWait ? wait() : within(this.#patienceMs, outer, ask)).catch(() => {
       outer?.throwIfAborted();
       throw new Unavailable(
         `the outcome is not known, and the same request may be sent again. The last try met ${cause}`,
@@ -414,7 +467,7 @@ export class Client {
   }
 
   /** Aborting closes the connection, so that the ingress stops acting on a try that has been given up. */
-  #try(ingress: Ingress, request: Request, outer: AbortSignal): Promise<Response> {
+  #try(ingress: Ingress, request: Request, outer: AbortSignal | undefined): Promise<Response> {
     return within(LONGEST_ANSWER_MS, outer, async (signal, abort) => {
       const watch = setInterval(() => {
         const since = performance.now() - this.#silenceMs;
@@ -443,7 +496,14 @@ export class Client {
     const { url, agent } = ingress;
     const options = { method, path: url.pathname.replace(/\/$/, "") + path, headers: this.#headers, agent };
     const sending = (url.protocol === "https:" ? https : http).request(url, options);
-    const abort = (): void => void sending.destroy(new Error("aborted"));
+    const abort = (): void => {
+      reset(sending.socket);
+      sending.destroy(new Error("aborted"));
+    };
+    // A refusal can be whole while the body is still being written. Node then reports the write's error on the socket.
+    sending.on("socket", (socket) => {
+      if (!sending.reusedSocket) socket.on("error", () => undefined);
+    });
     signal.addEventListener("abort", abort);
     try {
       const response = await new Promise<http.IncomingMessage>((resolve, reject) => {

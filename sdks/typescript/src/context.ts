@@ -2,55 +2,103 @@
  * Tracks, through V8's promise hooks, whose code is running and which results have reached it.
  *
  * A result passes from an async function to whoever awaits that function. One that never arrives at the workflow's own
- * end went to a function that was abandoned, and the node must be told, or a charge would be hidden.
+ * end went to a function that was abandoned. That is an inference, so it only names a step, and never undoes one.
  */
 
 import { promiseHooks } from "node:v8";
 
-import type { Branch, Run } from "./run.js";
+import type { Branch } from "./branch.js";
 
 /** A set of commands' results, in which bit N stands for command N. */
 export type Results = bigint;
 
-interface Context {
-  owner: Branch | Run;
+/** What is known of one promise, and of the code that runs to settle it. */
+export interface Context {
+  owner: Branch;
+  serial: number;
   results: Results;
-  /** That of the promise which this one reacts to, until it has reacted. */
+  /** The results that this promise does not pass on, since they belong to members that its combinator discarded. */
+  discarded: Results;
+  /** The context of the promise which this one reacts to, until it has reacted. */
   awaited: Context | undefined;
+  /** Whether the promise comes from `then` or `await`, and not from a constructor or an async function. */
+  isReaction: boolean;
+  isSettled: boolean;
+  /** How often code has asked for the value. */
+  reads: number;
+  /** The context of the promise that the engine looked at next. `for await` wraps that one without telling the hooks. */
+  wrapped: Context | undefined;
+  /** The context of the code that made the promise. It is kept only within a race. */
+  origin: Context | undefined;
+  /** Another branch, one of whose older promises has been resolved with this one, for as long as this is pending. */
+  adopter: Branch | undefined;
 }
 
 const CONTEXT = Symbol("workflow context");
 
 type Tracked = Promise<unknown> & { [CONTEXT]?: Context };
 
+let serial = 0;
 let current: Context | undefined;
+let newest: Context | undefined;
 /**
  * The promise that the running code settled as its last act, as an async function does when it ends. Any other that it
  * settles, such as a semaphore's, says nothing of its results.
  */
 let returnedTo: Context | undefined;
 
-/** Starts the tracking, which slows every promise of the process a little. */
-export function trackPromises(): void {
+function newContext(owner: Branch, awaited?: Tracked): Context {
+  const context: Context = {
+    owner,
+    serial: serial++,
+    results: resultsReceived(),
+    discarded: 0n,
+    awaited: awaited?.[CONTEXT],
+    isReaction: awaited !== undefined,
+    isSettled: false,
+    reads: 0,
+    wrapped: undefined,
+    origin: owner === owner.run.root ? undefined : current,
+    adopter: undefined,
+  };
+  current?.owner.addContext(context);
+  return context;
+}
+
+/** Starts the tracking, which slows every promise of the process a little. Workflows' plain promises get `prototype`. */
+export function trackPromises(prototype: object): void {
   promiseHooks.createHook({
-    init(promise: Tracked, awaited: Tracked | undefined) {
+    init(promise: Tracked, parent: Tracked | undefined) {
       if (!current) return;
-      promise[CONTEXT] = { owner: current.owner, results: current.results, awaited: awaited?.[CONTEXT] };
+      if (Object.getPrototypeOf(promise) === Promise.prototype) Object.setPrototypeOf(promise, prototype);
+      newest = promise[CONTEXT] = newContext(current.owner, parent);
       returnedTo = undefined;
+      const { awaited } = newest;
+      const isAdoption = awaited && !current.isReaction && current.serial < awaited.serial;
+      if (isAdoption && !awaited.isSettled && !awaited.owner.contains(current.owner)) awaited.adopter = current.owner;
     },
     before(promise: Tracked) {
       current = promise[CONTEXT];
-      returnedTo = undefined;
+      returnedTo = newest = undefined;
       if (!current?.awaited) return;
-      add(current, current.awaited.results);
+      add(current, passedOnBy(current.awaited));
       current.awaited = undefined;
     },
     settled(promise: Tracked) {
-      if (current && promise[CONTEXT] !== current) returnedTo = promise[CONTEXT];
+      const context = promise[CONTEXT];
+      if (current && context !== current) returnedTo = context;
+      if (!context) return;
+      if (context === current) add(context, passedOnBy(context.wrapped));
+      context.isSettled = true;
+      noteIfShared(context);
+      context.adopter = context.wrapped = undefined;
     },
     after() {
-      if (current) add(returnedTo, current.results);
-      current = returnedTo = undefined;
+      if (current && returnedTo) {
+        add(returnedTo, current.results);
+        noteIfShared(returnedTo);
+      }
+      current = returnedTo = newest = undefined;
     },
   });
   // The hooks see only promises, so a workflow's other microtasks are made into those.
@@ -65,14 +113,41 @@ function add(context: Context | undefined, results: Results): void {
   if (context && results !== 0n) context.results |= results;
 }
 
-export function currentOwner(): Branch | Run | undefined {
-  return current?.owner;
+function passedOnBy(context: Context | undefined): Results {
+  if (!context) return 0n;
+  return context.discarded === 0n ? context.results : context.results & ~context.discarded;
+}
+
+export function currentContext(): Context | undefined {
+  return current;
+}
+
+export function contextOf(promise: Tracked): Context | undefined {
+  return promise[CONTEXT];
+}
+
+/** Is called whenever the engine is about to react to this promise. */
+export function noteLookAt(promise: Tracked): void {
+  if (newest && !newest.isReaction) newest.wrapped = promise[CONTEXT];
+  newest = undefined;
+}
+
+/** Resolving one promise with another is no read. */
+export function countRead(promise: Tracked): void {
+  const context = promise[CONTEXT];
+  if (!context || !current?.isReaction) return;
+  context.reads++;
+  noteIfShared(context);
+}
+
+function noteIfShared({ isSettled, reads, owner, results }: Context): void {
+  if (isSettled && reads > 1) owner.run.sharedResults |= results;
 }
 
 /** Calls the code, which belongs to `owner` with all that it sets off. */
-export function runAs<T>(owner: Branch | Run, code: () => T): T {
+export function runAs<T>(owner: Branch, code: () => T): T {
   const outer = current;
-  current = { owner, results: resultsReceived(), awaited: undefined };
+  current = Object.assign(newContext(owner), { isReaction: true });
   try {
     return code();
   } finally {
@@ -87,7 +162,7 @@ export function resultsReceived(): Results {
 
 /** The results that reach the code which awaits this settled promise. */
 export function resultsIn(promise: Tracked): Results {
-  return promise[CONTEXT]?.results ?? 0n;
+  return passedOnBy(promise[CONTEXT]);
 }
 
 export function addResults(promise: Tracked, results: Results): void {

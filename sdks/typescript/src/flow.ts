@@ -2,6 +2,8 @@
 
 import { createHash } from "node:crypto";
 
+import { Branch } from "./branch.js";
+import { TASK_OF, wrapCombinators } from "./combinators.js";
 import { runAs, trackPromises } from "./context.js";
 import {
   Abandoned,
@@ -16,7 +18,7 @@ import {
   toWire,
 } from "./failure.js";
 import { checkedText, type Json } from "./json.js";
-import { type Branch, Run } from "./run.js";
+import { Run } from "./run.js";
 import { LossyValue, read, type Schema, write } from "./schema.js";
 import {
   checkedName,
@@ -28,7 +30,7 @@ import {
   type View,
   type Workflow,
 } from "./service.js";
-import { Task, TASK_OF, wrapCombinators } from "./task.js";
+import { PlainPromise, sidesOfRaces, Task } from "./task.js";
 
 const SHIELDED = 1;
 const ACCOUNTED_FOR = 2;
@@ -69,8 +71,6 @@ interface Shared {
   id: string;
   seed: string;
   input: Schema<unknown> | undefined;
-  journaledPatches: string[];
-  patches?: Map<string, boolean>;
   draws: number;
   hasNamedUndo: boolean;
   /** How often named undos were run. A chain from before one of those must not be sent after it. */
@@ -186,14 +186,16 @@ export class Flow {
   /** Begins a chain of steps. It takes half the hops of calling each in turn, and one activation in all. */
   chain<In>(input: In, { retry }: { retry?: Retry | undefined } = {}): Chain<In, In> {
     const builtAt = this.#shared.compensations;
-    const policy = retry && {
-      attempts: retry.attempts === Infinity ? ENDLESS : (positive("attempts", retry.attempts) ?? 10),
-      first_pause_ms: wholeMilliseconds(retry.firstPauseMs ?? 100),
-      longest_pause_ms: wholeMilliseconds(retry.longestPauseMs ?? 60_000),
-    };
+    const policy = !retry
+      ? null
+      : {
+          attempts: retry.attempts === Infinity ? ENDLESS : (positive("attempts", retry.attempts) ?? 10),
+          first_pause_ms: wholeMilliseconds(retry.firstPauseMs ?? 100),
+          longest_pause_ms: wholeMilliseconds(retry.longestPauseMs ?? 60_000),
+        };
     const send: Send = (first, steps, last) =>
       builtAt === this.#shared.compensations
-        ? this.#run.open("chain", [this.#flags, first, steps, policy ?? null], last.name, last.output)
+        ? this.#run.open("chain", [this.#flags, first, steps, policy], last.name, last.output)
         : Task.of(Promise.reject(new Failure("not sent, since an undo that may be for it has already run")));
     return new Chain(send, input, []);
   }
@@ -246,7 +248,7 @@ export class Flow {
 
   /** Shows this value to the clients that read the view, once all that led to it is durable. */
   publish<T>(view: View<T>, value: NoInfer<T>): void {
-    this.#run.command(["publish", view.name, write(view.schema, value)]);
+    if (!this.#run.hasLost) this.#run.command(["publish", view.name, write(view.schema, value)]);
   }
 
   /** Waits in turn for a place under the limit for `key`, does the work, and gives the place back. */
@@ -336,33 +338,22 @@ export class Flow {
    * `A-Za-z0-9._-`, and a run has at most eight: code that breaks either rule pauses its run.
    */
   label(name: string, value: string): void {
-    this.#run.command(["label", checkedText(name), checkedText(value)]);
+    if (!this.#run.hasLost) this.#run.command(["label", checkedText(name), checkedText(value)]);
   }
 
   /** Whether to take the new side of a change. It is false only for a run that got this far without it. */
   patched(name: string): boolean {
-    return this.#patch(name, { mayBeNew: true, isRequired: true });
+    return this.#run.patch(checkedName(name), { mayBeNew: true, isRequired: true });
   }
 
   /** Stands where `patched` stood, to take a change back. It is true only for a run that took the new side. */
   wasPatched(name: string): boolean {
-    return this.#patch(name, { mayBeNew: false, isRequired: false });
+    return this.#run.patch(checkedName(name), { mayBeNew: false, isRequired: false });
   }
 
   /** Stands where `patched` stood once the old side is gone, until the runs that met `patched` have ended. */
   retirePatch(name: string): void {
-    this.#patch(name, { mayBeNew: true, isRequired: false });
-  }
-
-  #patch(name: string, { mayBeNew, isRequired }: { mayBeNew: boolean; isRequired: boolean }): boolean {
-    const patches = (this.#shared.patches ??= new Map<string, boolean>());
-    let answer = patches.get(checkedName(name));
-    if (answer === undefined) {
-      answer = this.#shared.journaledPatches.includes(name) || (mayBeNew && !this.#run.isReplaying);
-      patches.set(name, answer);
-      if (answer) this.#run.command(["patch", name, isRequired]);
-    }
-    return answer;
+    this.#run.patch(checkedName(name), { mayBeNew: true, isRequired: false });
   }
 
   #draw(): Buffer {
@@ -390,16 +381,14 @@ export class Flow {
       const decide = (value: unknown): void => {
         if (isDecided) return;
         giveUp(true, task);
-        race.settle(task.state === "fulfilled" && !task.withdrawn, value, () => {
-          task.see();
-        });
+        race.settle(task.state === "fulfilled" && !task.revocation, value, [task]);
       };
-      task.unseen().then(decide, decide);
+      task.held().then(decide, decide);
     }
     race.giveUp = (isAwaitedElsewhere) => {
       const abandoned = new Abandoned("this race has lost another");
-      if (race.state !== "pending") race.withdrawn = race.isSeen ? undefined : abandoned;
-      else if (isAwaitedElsewhere) race.settle(false, abandoned, () => undefined);
+      if (race.state !== "pending") race.revoke(abandoned);
+      else if (isAwaitedElsewhere) race.settle(false, abandoned);
       giveUp(isAwaitedElsewhere);
     };
     return race;
@@ -407,11 +396,11 @@ export class Flow {
 
   #begin(side: Side<unknown>): Task<unknown> {
     if (typeof side !== "function") return side instanceof Task ? side : side.run();
-    const branch: Branch = { run: this.#run, parent: this.#run.branch, tasks: [], hasLost: false };
+    const branch = new Branch(this.#run, this.#run.branch);
     const work = runAs(branch, async () => side());
+    sidesOfRaces.add(work);
     return Task.of(work, () => {
-      branch.hasLost = true;
-      for (const task of branch.tasks) task.giveUp?.(false);
+      branch.lose();
     });
   }
 }
@@ -425,11 +414,11 @@ export function begin(definition: Definition, [id, seed, sent, journaledPatches]
   const { name, input, output, code } = definition;
   if (!hasBegunAny) {
     hasBegunAny = true;
-    trackPromises();
+    trackPromises(PlainPromise.prototype);
     wrapCombinators();
   }
   const main = async (): Promise<void> => {
-    const shared = { run, id, seed, input, journaledPatches, draws: 0, hasNamedUndo: false, compensations: 0 };
+    const shared = { run, id, seed, input, draws: 0, hasNamedUndo: false, compensations: 0 };
     let value: unknown;
     try {
       value = read(input, sent);
@@ -454,6 +443,6 @@ export function begin(definition: Definition, [id, seed, sent, journaledPatches]
       run.pause(`cannot write the output of \`${name}\`: ${messageOf(error)}`);
     }
   };
-  const run = new Run(name, () => void main());
+  const run = new Run(name, logger, journaledPatches, () => void main());
   return run;
 }

@@ -22,6 +22,7 @@ export type {
   Limit,
   Limiter,
   Schemas,
+  Sent,
   Service,
   Signal,
   Step,

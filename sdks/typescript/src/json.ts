@@ -8,11 +8,14 @@ export type Integer = number | bigint;
 export type Json = null | boolean | number | bigint | string | Json[] | { [key: string]: Json };
 
 const DEEPEST = 100;
+const LONGEST_KEY = 1024;
 const TOO_LONG = 10n ** 308n;
 
 // No integer of fewer digits is rounded, so most frames take the engine's own parser and writer.
 const LONG_DIGITS = /\d{16}/;
-const STRING_OR_NUMBER = /"[^"\\]*(?:\\.[^"\\]*)*"|-?\d+(\.\d+)?([eE][+-]?\d+)?/g;
+const QUOTE_OR_NUMBER = /"|-?\d+(\.\d+)?([eE][+-]?\d+)?/g;
+// A pattern for a whole string would overflow the stack on one with millions of escapes.
+const PART_OF_STRING = /[^"\\]*(?:\\.[^"\\]*){0,1000}/y;
 const MARK = randomUUID();
 
 /** A value does not fit its schema, or JSON would change it. */
@@ -34,11 +37,27 @@ export class BadValue extends Error {
   }
 }
 
+function endOfString(text: string, start: number): number {
+  for (let from = start; ; from = PART_OF_STRING.lastIndex) {
+    PART_OF_STRING.lastIndex = from;
+    PART_OF_STRING.test(text);
+    if (PART_OF_STRING.lastIndex === from) return from;
+  }
+}
+
 export function parse(text: string): Json {
   if (!LONG_DIGITS.test(text)) return JSON.parse(text) as Json;
-  const marked = text.replace(STRING_OR_NUMBER, (token, fraction?: string, exponent?: string) =>
-    token.startsWith('"') || fraction || exponent || Number.isSafeInteger(Number(token)) ? token : `"${MARK}${token}"`,
-  );
+  let [marked, copied] = ["", 0];
+  for (let match; (match = QUOTE_OR_NUMBER.exec(text));) {
+    const { 0: token, 1: fraction, 2: exponent, index } = match;
+    if (token === '"') {
+      QUOTE_OR_NUMBER.lastIndex = endOfString(text, index + 1) + 1;
+    } else if (!fraction && !exponent && !Number.isSafeInteger(Number(token))) {
+      marked += `${text.slice(copied, index)}"${MARK}${token}"`;
+      copied = index + token.length;
+    }
+  }
+  marked += text.slice(copied);
   if (marked.length === text.length) return JSON.parse(text) as Json;
   return JSON.parse(marked, (_, value: unknown) =>
     typeof value === "string" && value.startsWith(MARK) ? BigInt(value.slice(MARK.length)) : value,
@@ -62,7 +81,9 @@ function exactly(value: unknown): string {
   if (typeof value === "number" && Math.abs(value) > Number.MAX_SAFE_INTEGER) return value.toExponential();
   if (typeof value !== "object" || value === null) return JSON.stringify(value);
   if (Array.isArray(value)) return `[${value.map(exactly).join()}]`;
-  const fields = Object.entries(value).map(([key, item]) => `${JSON.stringify(key)}:${exactly(item)}`);
+  const fields = Object.entries(value)
+    .filter(([, item]) => item !== undefined)
+    .map(([key, item]) => `${JSON.stringify(key)}:${exactly(item)}`);
   return `{${fields.join()}}`;
 }
 
@@ -74,6 +95,12 @@ export function checkedText(value: unknown): string {
   if (typeof value !== "string") throw new BadValue(`expected a string, and found ${typeof value}`);
   if (!value.isWellFormed()) throw new BadValue("the text has a lone surrogate");
   return value;
+}
+
+/** The node cuts a longer key short, so two keys could pass for one. */
+export function wholeKey(key: string): string {
+  if (Buffer.byteLength(key) > LONGEST_KEY) throw new RangeError(`the step's key is longer than ${LONGEST_KEY} bytes`);
+  return key;
 }
 
 /** A deep copy, as it would be read back. A field that is `undefined` is left out. */

@@ -16,3 +16,11 @@ export function atRest(callback: () => void): void {
     });
   });
 }
+
+// The global one is replaced by one that makes promises, which the hooks would take for the workflow's own.
+const queueNatively = queueMicrotask;
+
+/** Calls back once the microtasks that are queued next have run, and have set off `turns - 1` more each. */
+export function afterTurns(turns: number, callback: () => void): void {
+  queueNatively(turns === 0 ? callback : afterTurns.bind(undefined, turns - 1, callback));
+}

@@ -1,15 +1,21 @@
 /** One run's suspended code, which is given one result at a time, and comes to rest after each. */
 
-import { addResults, currentOwner, resultsReceived, runAs } from "./context.js";
-import { Abandoned, fromWire, messageOf, shorten, type WireFailure } from "./failure.js";
+import { AsyncResource } from "node:async_hooks";
+
+import { Branch } from "./branch.js";
+import { addResults, currentContext, resultsReceived, runAs } from "./context.js";
+import { Abandoned, fromWire, type Logger, messageOf, shorten, type WireFailure } from "./failure.js";
 import type { Json } from "./json.js";
-import { atRest } from "./rest.js";
+import { afterTurns, atRest } from "./rest.js";
 import { read, type Schema } from "./schema.js";
-import { Task } from "./task.js";
+import { type Access, Task } from "./task.js";
 
 export type Activation = [time: number, isCancelled: boolean, results: [number, boolean, Json][]];
 
 const WORK = new Set(["chain", "child", "spawn", "send-signal"]);
+const REPLAY_SLICE_MS = 20;
+/** The SDK's own patch. Keeping branches apart changes the order in which their code runs. */
+const SEPARATE_BRANCHES = "tidewater.branches";
 
 interface Wait {
   name: string;
@@ -20,15 +26,15 @@ interface Wait {
   kind: string;
 }
 
-/** A function that is one side of a race, with the tasks that it and its own branches have begun. */
-export interface Branch {
-  run: Run;
-  parent: Branch | undefined;
-  tasks: Task<unknown>[];
-  hasLost: boolean;
+interface Held {
+  isWork: boolean;
+  access?: Access;
 }
 
 export class Run {
+  readonly root: Branch = new Branch(this);
+  /** The results that several pieces of code have awaited. */
+  sharedResults = 0n;
   time = 0;
   isCancelled = false;
   isReplaying = false;
@@ -39,17 +45,22 @@ export class Run {
   #number = 0;
   #begin: (() => void) | undefined;
   readonly #waits = new Map<number, Wait>();
-  /** The commands whose results have come, and have not been shown to the code. */
-  readonly #unseen = new Set<number>();
+  /** The commands whose results have come, and have been neither taken nor revoked. */
+  readonly #held = new Map<number, Held>();
   /** The work whose results some code has had, which may be in a function that nobody awaits. */
   readonly #heard = new Set<number>();
   /** The commands whose permits are held. */
   #permits: Set<number> | undefined;
+  readonly #journaledPatches: string[];
+  #patches: Map<string, boolean> | undefined;
 
   constructor(
     readonly name: string,
+    readonly logger: Logger,
+    journaledPatches: string[],
     begin: () => void,
   ) {
+    this.#journaledPatches = journaledPatches;
     this.#begin = begin;
   }
 
@@ -57,8 +68,18 @@ export class Run {
   activate(activations: Activation[], done: (decisions: unknown[]) => void): void {
     const decisions: unknown[] = [];
     let next = 0;
+    let pauseAt = performance.now() + REPLAY_SLICE_MS;
     const advance = (): void => {
       for (let activation; (activation = activations[decisions.length]); next = 0) {
+        if (next === 0 && decisions.length > 0 && performance.now() > pauseAt) {
+          // A long replay lets pings and other work in between.
+          this.#isActive = false;
+          setImmediate(() => {
+            pauseAt = performance.now() + REPLAY_SLICE_MS;
+            advance();
+          });
+          return;
+        }
         [this.time, this.isCancelled] = activation;
         this.isReplaying = decisions.length < activations.length - 1;
         this.#isActive = true;
@@ -83,7 +104,7 @@ export class Run {
   #start(): boolean {
     const begin = this.#begin;
     this.#begin = undefined;
-    if (begin) runAs(this, begin);
+    if (begin) runAs(this.root, AsyncResource.bind(begin));
     return begin !== undefined;
   }
 
@@ -92,15 +113,11 @@ export class Run {
     if (!wait) return false;
     this.#waits.delete(number);
     const isWork = wait.isWork[hasSucceeded ? 0 : 1];
-    if (isWork) addResults(wait.task, 1n << BigInt(number));
-    if (isWork || (hasSucceeded && wait.kind === "signal")) this.#unseen.add(number);
+    if (isWork || (hasSucceeded && wait.kind === "signal")) this.#hold(number, wait.task, isWork);
     if (hasSucceeded && wait.kind === "acquire") (this.#permits ??= new Set()).add(number);
     try {
       const result = hasSucceeded ? read(wait.schema, value) : fromWire(value as unknown as WireFailure);
-      wait.task.settle(hasSucceeded, result, () => {
-        this.#unseen.delete(number);
-        if (isWork) this.#heard.add(number);
-      });
+      wait.task.settle(hasSucceeded, result);
     } catch (error) {
       // A failure would tell the code that nothing was done.
       this.pause(`what came from \`${wait.name}\` cannot be read: ${messageOf(error)}`);
@@ -108,15 +125,47 @@ export class Run {
     return true;
   }
 
-  get branch(): Branch | undefined {
-    const branch = currentOwner();
-    return branch instanceof Run || branch?.run !== this ? undefined : branch;
+  #hold(number: number, task: Task<unknown>, isWork: boolean): void {
+    addResults(task, 1n << BigInt(number));
+    const held: Held = { isWork };
+    this.#held.set(number, held);
+    task.onAccess = (access) => {
+      if (access === "taken") {
+        this.#held.delete(number);
+        this.#heard.add(number);
+        // An `await` takes two turns to resume its code. A signal is listed if the run ends before that.
+        if (!isWork) afterTurns(2, () => this.#heard.delete(number));
+      } else if (held.access !== "glimpsed") {
+        held.access = access;
+      }
+    };
+  }
+
+  /** The branch of the calling code. */
+  get branch(): Branch {
+    const branch = currentContext()?.owner;
+    return branch?.run === this ? branch : this.root;
   }
 
   /** Whether the calling code is on a side of a race that has been lost. */
   get hasLost(): boolean {
-    for (let branch = this.branch; branch; branch = branch.parent) if (branch.hasLost) return true;
-    return false;
+    return this.branch.hasLost;
+  }
+
+  patch(name: string, { mayBeNew, isRequired }: { mayBeNew: boolean; isRequired: boolean }): boolean {
+    const patches = (this.#patches ??= new Map<string, boolean>());
+    let answer = patches.get(name);
+    if (answer === undefined) {
+      answer = this.#journaledPatches.includes(name) || (mayBeNew && !this.isReplaying);
+      patches.set(name, answer);
+      if (answer) this.command(["patch", name, isRequired]);
+    }
+    return answer;
+  }
+
+  /** Is asked only where a side of a race shares a promise with other code. */
+  separatesBranches(): boolean {
+    return this.patch(SEPARATE_BRANCHES, { mayBeNew: true, isRequired: false });
   }
 
   /** Pauses the run if its code was woken by something that a replay would not repeat. */
@@ -150,17 +199,20 @@ export class Run {
       const abandoned = (): Error => new Abandoned(`the wait for \`${name}\` has lost a race`);
       if (this.#waits.delete(number)) {
         this.command(["drop", number]);
-        if (isAwaitedElsewhere) task.settle(false, abandoned(), () => undefined);
-      } else if (this.#unseen.delete(number)) {
+        if (isAwaitedElsewhere) task.settle(false, abandoned());
+      } else if (this.#held.has(number)) {
+        // A step that a plain promise passes on is left to the run's end. A signal must reach the next wait.
+        if (this.#held.get(number)?.access && !(kind === "signal" && this.separatesBranches())) return;
+        this.#held.delete(number);
         this.command(["drop", number]);
-        task.withdrawn = abandoned();
-      } else if (this.#heard.delete(number)) {
+        task.revoke(abandoned());
+      } else if (!isAwaitedElsewhere && this.#heard.delete(number)) {
         this.command(["lost", number]);
       } else if (this.#permits?.delete(number)) {
         this.command(["drop", number]);
       }
     };
-    for (let branch = this.branch; branch; branch = branch.parent) branch.tasks.push(task);
+    this.branch.addTask(task);
     return task;
   }
 
@@ -168,7 +220,15 @@ export class Run {
   end(command: unknown[]): void {
     const received = resultsReceived();
     for (const number of this.#heard) if (!((received >> BigInt(number)) & 1n)) this.command(["lost", number]);
-    for (const number of [...this.#waits.keys(), ...this.#unseen].sort((a, b) => a - b)) this.command(["drop", number]);
+    const revoked = [...this.#waits.keys()];
+    for (const [number, { access, isWork }] of this.#held) {
+      // Only a successor could read a signal again.
+      const mayBeReliedOn = access === "glimpsed" && (isWork || command[0] === "continue-as");
+      if (mayBeReliedOn && !isWork) this.command(["patch", "tidewater: lost signals are listed", false]);
+      if (mayBeReliedOn) this.command(["lost", number]);
+      else revoked.push(number);
+    }
+    for (const number of revoked.sort((a, b) => a - b)) this.command(["drop", number]);
     this.command(command);
     this.isOver = true;
   }

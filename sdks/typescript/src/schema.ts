@@ -1,11 +1,24 @@
 /** Reads and writes values by an optional schema, and notices when the schema would lose something. */
 
+import { isDeepStrictEqual } from "node:util";
+
+import { atAnotherTime } from "./clock.js";
 import { BadValue, copy, type Json } from "./json.js";
 
 interface Issue {
   readonly message: string;
   readonly path?: readonly (PropertyKey | { readonly key: PropertyKey })[] | undefined;
 }
+
+/** Standard Schema has no codes, so these are what Zod, Valibot and ArkType say of a strict object's unknown fields. */
+interface Details extends Issue {
+  readonly code?: unknown;
+  readonly expected?: unknown;
+  readonly keys?: readonly string[];
+  readonly errors?: readonly (readonly Issue[])[];
+}
+
+type Path = PropertyKey[];
 
 type Validated<T> = { readonly value: T; readonly issues?: undefined } | { readonly issues: readonly Issue[] };
 
@@ -32,18 +45,52 @@ export function retiring<T>(schema: Schema<T>, ...fields: string[]): Schema<T> {
   return wrapped;
 }
 
+function attempt<T>(schema: Schema<T>, value: Json): Validated<T> {
+  const result = schema["~standard"].validate(value);
+  if (!(result instanceof Promise)) return result;
+  result.catch(() => undefined);
+  throw new BadValue("the schema must not be async");
+}
+
+function pathOf(issue: Issue | undefined): Path {
+  return Array.from(issue?.path ?? [], (part) => (typeof part === "object" ? part.key : part));
+}
+
+function located(error: BadValue, path: Path): BadValue {
+  return path.reduceRight((it, part) => it.at(part), error);
+}
+
+function unknownFields(issue: Details): Path[] {
+  const path = pathOf(issue);
+  if (issue.code === "unrecognized_keys") return (issue.keys ?? []).map((key) => [...path, key]);
+  if (issue.code !== "invalid_union") return issue.expected === "never" || issue.expected === "removed" ? [path] : [];
+  const members = (issue.errors ?? []).map((issues) => issues.map(unknownFields));
+  const fitting = members.filter((fields) => fields.every((it) => it.length > 0)).map((fields) => fields.flat());
+  const [best = []] = fitting.sort((one, other) => one.length - other.length);
+  return best.map((inner) => [...path, ...inner]);
+}
+
+/** Removes the field, and says whether it was filled. */
+function remove(value: unknown, [first, ...rest]: Path): boolean {
+  if (typeof value !== "object" || value === null || first === undefined || !Object.hasOwn(value, first)) return false;
+  const field: unknown = Reflect.get(value, first);
+  return rest.length ? remove(field, rest) : Reflect.deleteProperty(value, first) && field !== null;
+}
+
+/** A strict object's unknown fields are left out, so that they are judged as any other object's are. */
 export function validate<T>(schema: Schema<T> | undefined, value: Json): T {
   if (!schema) return value as T;
-  const result = schema["~standard"].validate(value);
-  if (result instanceof Promise) {
-    result.catch(() => undefined);
-    throw new BadValue("the schema must not be async");
+  let result = attempt(schema, value);
+  const unknown = result.issues && Array.from(result.issues).flatMap(unknownFields);
+  if (unknown?.length) {
+    const known = copy(value);
+    const [filled] = unknown.filter((path) => remove(known, path));
+    result = attempt(schema, known);
+    if (result.issues && filled) throw located(new LossyValue("the schema lacks this field"), filled);
   }
   if (!result.issues) return result.value;
   const [issue] = result.issues;
-  const error = new BadValue(issue?.message ?? "it does not fit the schema");
-  for (const part of [...(issue?.path ?? [])].reverse()) error.at(typeof part === "object" ? part.key : part);
-  throw error;
+  throw located(new BadValue(issue?.message ?? "it does not fit the schema"), pathOf(issue));
 }
 
 /** The result may share parts with `value`. */
@@ -58,6 +105,23 @@ export function write(schema: Schema<unknown> | undefined, value: unknown): Json
   const written = copy(value ?? null);
   if (schema) compare(written, validate(schema, written), "", retiredFields.get(schema), true);
   return written;
+}
+
+function hasDefaults(before: Json | undefined, after: unknown): boolean {
+  if (before === after || after === undefined || after === null) return false;
+  if (before === undefined || before === null) return true;
+  if (typeof before !== "object" || typeof after !== "object") return false;
+  return Object.entries(after).some(([key, item]) => hasDefaults((before as Record<string, Json>)[key], item));
+}
+
+/** Each attempt of an effect reads its input anew, so a default must not be random, or come from the clock. */
+export function readStable<T>(schema: Schema<T> | undefined, value: Json): T {
+  const first = read(schema, value);
+  if (!schema || !hasDefaults(value, first)) return first;
+  const second = atAnotherTime(() => attempt(schema, value));
+  // A check against the clock may fail at that time, which says nothing of the defaults.
+  if (isDeepStrictEqual(first, second.issues ? validate(schema, value) : second.value)) return first;
+  throw new BadValue("a field is missing whose default would differ at each reading, so its sender must fill it in");
 }
 
 function compare(
@@ -90,10 +154,30 @@ function compare(
   }
 }
 
+interface Description {
+  properties?: Record<string, { default?: unknown } | null>;
+  required?: string[];
+}
+
+/** Has the ingress demand each field whose default differs between two descriptions of one schema. */
+function requireUnstable(one: unknown, other: unknown): void {
+  if (typeof one !== "object" || one === null || typeof other !== "object" || other === null) return;
+  const description = one as Description;
+  for (const [name, field] of Object.entries(description.properties ?? {})) {
+    if (!field || isDeepStrictEqual(field.default, (other as Description).properties?.[name]?.default)) continue;
+    delete field.default;
+    (description.required ??= []).push(name);
+  }
+  for (const [key, part] of Object.entries(one)) requireUnstable(part, Reflect.get(other, key));
+}
+
 /** A schema that cannot describe itself allows anything at the ingress, and is still checked in the worker. */
 export function describe(schema: Schema<unknown> | undefined): object {
   try {
-    return schema?.["~standard"].jsonSchema?.input(DESCRIBING) ?? {};
+    const described = (): object => schema?.["~standard"].jsonSchema?.input(DESCRIBING) ?? {};
+    const description = described();
+    requireUnstable(description, atAnotherTime(described));
+    return description;
   } catch {
     return {};
   }

@@ -1,7 +1,7 @@
 /** A handler's view of its key's state. It answers from hints, and notes each use for the node to validate. */
 
 import { Abandoned, defect, messageOf, shorten, type WireFailure } from "./failure.js";
-import { checkedText, copy, type Integer, type Json, narrowed } from "./json.js";
+import { checkedText, copy, type Integer, type Json, narrowed, wholeKey } from "./json.js";
 import { LossyValue, read, type Schema, write } from "./schema.js";
 import type { Handler } from "./task.js";
 
@@ -106,6 +106,8 @@ class Watched<T> implements Promise<T> {
     this.#promise = promise;
     this.#state = state;
     state.unawaited++;
+    // A read may fail before the code awaits it, which Node would take for an unhandled rejection.
+    promise.catch(() => undefined);
   }
 
   then<A = T, B = never>(succeeded?: Handler<T, A>, failed?: Handler<unknown, B>): Promise<A | B> {
@@ -133,6 +135,8 @@ export class State {
   verdict: Reply | undefined;
   /** @internal How many reads have not been awaited. A promise is truthy, so `if (state.take(…))` would always pass. */
   unawaited = 0;
+  /** @internal */
+  hasRead = false;
   readonly #service: string;
   readonly #hints: Hints;
   readonly #send: (message: unknown) => void;
@@ -140,11 +144,11 @@ export class State {
   #written: Map<string, Found> | undefined;
   #changes: Map<string, Integer> | undefined;
   #answers: { resolve(value: Json): void; reject(error: Error): void }[] | undefined;
+  #lastAnswer: Promise<Json> | undefined;
   #aborter: AbortController | undefined;
   #isStopped = false;
+  readonly #key: string;
 
-  /** The key that the step was sent to. */
-  readonly key: string;
   /** No other step in the cluster's life has this id. It is null in a query. */
   readonly stepId: string | null;
 
@@ -153,8 +157,13 @@ export class State {
     this.#send = send;
     this.#service = service;
     this.#hints = hints;
-    this.key = key;
+    this.#key = key;
     this.stepId = stepId;
+  }
+
+  /** The key that the step was sent to. It throws if that has over 1,024 bytes. */
+  get key(): string {
+    return wholeKey(this.#key);
   }
 
   /** No other run in the cluster's life has this id. A step and its undo share it. */
@@ -181,12 +190,16 @@ export class State {
         else found = (await this.#ask(["get", own.name, own.row])) as Found;
         (this.#read ??= new Map()).set(own.id, found);
       }
-      return found.length ? this.decode("a row", own.name, row.schema, copy(found[0])) : undefined;
+      return found.length ? this.decode("a row", own.name, row.schema, copy(found[0]), true) : undefined;
     });
   }
 
-  /** Writes a copy of the value. */
+  /** Writes a copy of the value. `undefined` removes the row, and so is what `get` then gives. */
   set<T>(row: Row<T>, value: NoInfer<T>): void {
+    if (value === undefined) {
+      this.delete(row);
+      return;
+    }
     const own = this.#own(row);
     const written = write(row.schema, value);
     (this.#written ??= new Map()).set(own.id, [written]);
@@ -276,14 +289,20 @@ export class State {
   }
 
   /** @internal */
-  decode<T>(what: string, owner: string, schema: Schema<T> | undefined, value: Json): T {
+  decode<T>(what: string, owner: string, schema: Schema<T> | undefined, value: Json, isStored = false): T {
     try {
       return read(schema, value);
     } catch (error) {
       const why = shorten(`cannot read ${what} of \`${owner}\`: ${messageOf(error)}`);
-      this.verdict ??= error instanceof LossyValue ? ["unfit", why] : ["failed", defect(why)];
+      // Some build has written a stored value, and so can read it.
+      this.verdict ??= isStored || error instanceof LossyValue ? ["unfit", why] : ["failed", defect(why)];
       throw error;
     }
+  }
+
+  /** @internal The last read that the node has yet to answer. */
+  get openRead(): Promise<unknown> | undefined {
+    return this.isOpen && this.#answers?.length ? this.#lastAnswer : undefined;
   }
 
   /** @internal */
@@ -316,6 +335,7 @@ export class State {
   }
 
   #counted<T>(read: () => Promise<T>): Promise<T> {
+    this.hasRead = true;
     return new Watched(read(), this);
   }
 
@@ -327,7 +347,7 @@ export class State {
         throw new TypeError("pass what `value`, `counter`, `pool` or a table's `at` returned");
       throw new Error(`\`${part.name}\` belongs to \`${part.service}\`, and this step to \`${this.#service}\``);
     }
-    return part.row === this.key ? new Part(part.service, part.name, null) : part;
+    return part.row === this.#key ? new Part(part.service, part.name, null) : part;
   }
 
   #total(counter: Part): Integer | undefined {
@@ -344,6 +364,7 @@ export class State {
     this.uses = [];
     this.#hints.sent = {};
     this.#hints.left = undefined;
-    return new Promise((resolve, reject) => (this.#answers ??= []).push({ resolve, reject }));
+    this.#lastAnswer = new Promise((resolve, reject) => (this.#answers ??= []).push({ resolve, reject }));
+    return this.#lastAnswer;
   }
 }

@@ -1,8 +1,11 @@
 /** Runs handlers. A single step is a line of one. */
 
+import { AsyncResource } from "node:async_hooks";
+
 import type { Connection } from "./connection.js";
 import { defect, failureIn, type Logger, report, toWire } from "./failure.js";
 import { BadValue, type Json } from "./json.js";
+import { atRest } from "./rest.js";
 import { write } from "./schema.js";
 import type { Definition } from "./service.js";
 import { type Hints, type Reply, State, type WireHints } from "./state.js";
@@ -60,15 +63,17 @@ export class Line {
       this.#running = { id, state };
       let reply: Reply;
       try {
-        const value = state.decode("the input", name, definition.input, input);
-        const output = await (answer === undefined
-          ? definition.code(state, value)
-          : definition.code(state, value, state.decode("the answer", name, definition.answer, answer)));
+        const values = [state.decode("the input", name, definition.input, input)];
+        if (answer !== undefined) values.push(state.decode("the answer", name, definition.answer, answer));
+        // A scope of its own keeps what the handler puts in an `AsyncLocalStorage` from other steps.
+        const output = await new AsyncResource("step").runInAsyncScope(definition.code, undefined, state, ...values);
         reply = ["done", write(definition.output, output)];
       } catch (error) {
         if (!state.isOpen) return;
         reply = state.verdict ?? replyTo(error, definition, logger);
       }
+      const hasWrites = reply[0] === "done" || (reply[0] === "failed" && reply[1].keep_writes === true);
+      if (hasWrites && state.hasRead) await letReadsFinish(state);
       if (!state.isOpen) return;
       if (state.unawaited && reply[0] !== "again") {
         reply = ["failed", defect(`\`${name}\` did not await one of its reads or takes of the state`)];
@@ -80,6 +85,14 @@ export class Line {
       connection.finish(id, kind === "done" || kind === "failed" ? [kind, state.uses, outcome] : reply);
     }
   }
+}
+
+/** A function that the handler has not awaited may be between a read and a write, and must not be logged by half. */
+async function letReadsFinish(state: State): Promise<void> {
+  do {
+    await state.openRead?.catch(() => undefined);
+    await new Promise<void>(atRest);
+  } while (state.openRead);
 }
 
 function replyTo(error: unknown, { name, settings }: Definition, logger: Logger): Reply {

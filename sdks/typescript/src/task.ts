@@ -1,15 +1,121 @@
 /**
- * Promises that know whether the workflow's code has had their results. The node must be told of a result that never
- * reaches the code, or a charge would be hidden and a signal lost.
+ * Promises that know whether the workflow's code has had their results.
+ *
+ * A result is held until the code takes it, or until it is revoked. Only revoking has the node undo a step or give a
+ * signal back, and a revoked result never yields its value.
  */
 
-import { addResults, currentOwner, resultsIn } from "./context.js";
+import type { Branch } from "./branch.js";
+import { type Context, contextOf, countRead, currentContext, noteLookAt } from "./context.js";
 
 type Settlers = [resolve: (value: never) => void, reject: (reason: unknown) => void];
 export type Handler<In, Out> = ((value: In) => Out | PromiseLike<Out>) | null;
 
+/**
+ * How far a result has got. An exposed one is also in a plain promise, from `catch`. A glimpse, by `finally`, tells
+ * the code that the result has come, so its step is named, and never undone.
+ */
+export type Access = "exposed" | "glimpsed" | "taken";
+
+/** Code that waits for a task. */
+interface Reader {
+  context: Context | undefined;
+  onSuccess: Access;
+  onFailure: Access;
+  isServed: boolean;
+}
+
 function ignore(): void {
   // A task may fail long before the code awaits it, which Node would otherwise take for an unhandled rejection.
+}
+
+/** While this is set, reacting to a promise gives the workflow's code no value. */
+let isHolding = false;
+
+export function holding<T>(react: () => T): T {
+  const wasHolding = isHolding;
+  isHolding = true;
+  try {
+    return react();
+  } finally {
+    isHolding = wasHolding;
+  }
+}
+
+/** The tasks whose values the promises from `catch` and `finally` pass on. */
+const sources = new WeakMap<Promise<unknown>, Task<unknown>>();
+
+export function taskBehind(promise: Promise<unknown>): Task<unknown> | undefined {
+  return promise instanceof Task ? promise : sources.get(promise);
+}
+
+function passingOn<T>(from: Promise<unknown>, derived: Promise<T>): Promise<T> {
+  const source = taskBehind(from);
+  if (source && !source.revocation) sources.set(derived, source);
+  return derived;
+}
+
+/** Puts the handler off for as long as its branch is stopped. */
+function unlessStopped<In, Out>(handler: Handler<In, Out> | undefined, isDue = () => false): Handler<In, Out> {
+  if (typeof handler !== "function") return null;
+  return (value) => {
+    const branch = currentContext()?.owner;
+    return !isDue() && branch?.isStopped ? branch.whenAwaited().then(() => handler(value)) : handler(value);
+  };
+}
+
+/** The promises of the functions that are sides of a race. Only their race awaits them. */
+export const sidesOfRaces = new WeakSet<Promise<unknown>>();
+
+function noteAwaited(promise: Promise<unknown>): void {
+  const [context, by] = [contextOf(promise), currentContext()?.owner];
+  if (context && by && context.owner !== by && !sidesOfRaces.has(promise)) context.owner.noteAwaited(context, by);
+}
+
+/** Whether the running code is a side of a race, and the promise is from outside it. */
+function isForeign(promise: Promise<unknown>): boolean {
+  const branch = currentContext()?.owner;
+  return !isHolding && !!branch && !branch.contains(contextOf(promise)?.owner) && branch.run.separatesBranches();
+}
+
+/** The class that every plain promise of a workflow's code is given. */
+export class PlainPromise<T> extends Promise<T> {
+  static override get [Symbol.species](): PromiseConstructor {
+    return Promise;
+  }
+
+  static {
+    // The engine reads `constructor` before it reacts to a promise in any way. An `await` calls `then` only if that is
+    // not `Promise`.
+    Reflect.defineProperty(this.prototype, "constructor", {
+      get(this: Promise<unknown>) {
+        noteLookAt(this);
+        noteAwaited(this);
+        if (!isHolding) {
+          countRead(this);
+          sources.get(this)?.addReader("taken", "taken");
+        }
+        return sources.get(this)?.revocation || isForeign(this) ? PlainPromise : Promise;
+      },
+    });
+  }
+
+  override then<A = T, B = never>(succeeded?: Handler<T, A>, failed?: Handler<unknown, B>): Promise<A | B> {
+    const revocation = sources.get(this)?.revocation;
+    if (revocation) return Promise.reject(revocation).then(succeeded, failed);
+    if (isForeign(this)) [succeeded, failed] = [unlessStopped(succeeded), unlessStopped(failed)];
+    const react = (): Promise<A | B> => super.then(succeeded, failed);
+    return typeof succeeded === "function" ? react() : passingOn(this, holding(react));
+  }
+
+  override finally(settled?: (() => void) | null): Promise<T> {
+    return sources.has(this) ? glimpse(this, () => super.finally(settled)) : super.finally(settled);
+  }
+}
+
+function glimpse<T>(promise: Promise<T>, react: () => Promise<T>): Promise<T> {
+  taskBehind(promise)?.addReader("glimpsed", "glimpsed");
+  return passingOn(promise, holding(react));
 }
 
 /** A promise that comes straight from a flow, so that a race which it loses can withdraw it. */
@@ -17,17 +123,27 @@ export class Task<T> extends Promise<T> {
   /** @internal A combinator's task has none. */
   giveUp: ((isAwaitedElsewhere: boolean) => void) | undefined;
   /** @internal */
-  state: "pending" | "fulfilled" | "rejected" = "pending";
+  onAccess: (access: Access) => void = ignore;
   /** @internal */
-  isSeen = false;
-  /** @internal Set once the node has been told that the code never had the result. */
-  withdrawn: Error | undefined;
-  #isAwaited = false;
-  #onSeen: () => void = ignore;
+  state: "pending" | "fulfilled" | "rejected" = "pending";
+  #isTaken = false;
+  #revocation: Error | undefined;
+  #readers: Reader[] = [];
+  /** The tasks whose results this one passes on. */
+  #parts: Task<unknown>[] = [];
   readonly #settle: Settlers;
 
   static override get [Symbol.species](): PromiseConstructor {
     return Promise;
+  }
+
+  static {
+    Reflect.defineProperty(this.prototype, "constructor", {
+      get(this: Promise<unknown>) {
+        noteLookAt(this);
+        return Task;
+      },
+    });
   }
 
   /** @internal */
@@ -43,90 +159,92 @@ export class Task<T> extends Promise<T> {
     return Object.assign(new Task<T>().follow(promise), { giveUp });
   }
 
+  /** @internal A branch that has not lost, and that owns this task or awaits it. */
+  get wantedBy(): Branch | undefined {
+    const waiting = this.#readers.filter((reader) => reader.onSuccess === "taken").map((reader) => reader.context);
+    return [contextOf(this), ...waiting].find((context) => context?.owner.hasLost === false)?.owner;
+  }
+
+  /** @internal What the code gets in place of a result that has been revoked, wholly or in part. */
+  get revocation(): Error | undefined {
+    if (!this.#isTaken) for (const part of this.#parts) this.#revocation ??= part.revocation;
+    return this.#revocation;
+  }
+
   /** @internal */
-  settle(hasSucceeded: boolean, value: unknown, onSeen: () => void): void {
-    [this.state, this.#onSeen] = [hasSucceeded ? "fulfilled" : "rejected", onSeen];
-    if (this.#isAwaited) this.see();
+  revoke(why: Error): void {
+    if (!this.#isTaken) this.#revocation = why;
+  }
+
+  /** @internal */
+  settle(hasSucceeded: boolean, value: unknown, parts: Task<unknown>[] = []): void {
+    [this.state, this.#parts] = [hasSucceeded ? "fulfilled" : "rejected", parts];
+    for (const reader of this.#readers.splice(0)) this.#serve(reader);
     this.#settle[hasSucceeded ? 0 : 1](value as never);
   }
 
   /** @internal Settles as the promise does. `parts` gives the tasks whose results that passes on. */
   follow(promise: PromiseLike<unknown>, parts?: (hasSucceeded: boolean) => Task<unknown>[]): this {
     const settle = (hasSucceeded: boolean) => (value: unknown) => {
-      const passedOn = parts?.(hasSucceeded) ?? [];
-      this.settle(hasSucceeded, value, () => {
-        for (const part of passedOn) part.see();
-      });
+      this.settle(hasSucceeded, value, parts?.(hasSucceeded));
     };
     promise.then(settle(true), settle(false));
     return this;
   }
 
   /** @internal The same result, for a combinator, which holds it and does not show it to the code yet. */
-  unseen(): Promise<T> {
-    return this.withdrawn ? Promise.reject(this.withdrawn) : super.then();
+  held(): Promise<T> {
+    return this.revocation ? Promise.reject(this.revocation) : super.then();
   }
 
-  /** @internal */
-  see(): void {
-    if (this.isSeen || this.withdrawn) return;
-    this.isSeen = true;
-    this.#onSeen();
+  /** @internal Notes that the running code waits for the result. */
+  addReader(onSuccess: Access, onFailure: Access): Reader {
+    const reader = { context: currentContext(), onSuccess, onFailure, isServed: false };
+    if (onSuccess === "taken") countRead(this);
+    if (this.state === "pending") this.#readers.push(reader);
+    else this.#serve(reader);
+    return reader;
+  }
+
+  #serve(reader: Reader): void {
+    reader.isServed = !reader.context?.owner.isStopped;
+    if (reader.isServed) this.#access(this.state === "fulfilled" ? reader.onSuccess : reader.onFailure);
+  }
+
+  #access(access: Access): void {
+    if (this.#isTaken || this.revocation) return;
+    this.#isTaken = access === "taken";
+    this.onAccess(access);
+    for (const part of this.#parts) part.#access(access);
   }
 
   override then<A = T, B = never>(succeeded?: Handler<T, A>, failed?: Handler<unknown, B>): Promise<A | B> {
-    if (this.withdrawn) return this.unseen().then(succeeded, failed);
-    this.#isAwaited = true;
-    if (this.state !== "pending") this.see();
-    return super.then(succeeded, failed);
-  }
-}
-
-/** Something that makes a task when it is awaited, as a chain does. */
-export const TASK_OF: unique symbol = Symbol("task of");
-
-type Parts = (tasks: Task<unknown>[], hasSucceeded: boolean) => Task<unknown>[];
-
-const settled = (tasks: Task<unknown>[]): Task<unknown>[] => tasks.filter((task) => task.state !== "pending");
-const rejected = (tasks: Task<unknown>[]): Task<unknown>[] => tasks.filter((task) => task.state === "rejected");
-
-/** Whose results each combinator passes on, at the moment when it settles. */
-const PASSED_ON = {
-  all: (tasks, hasSucceeded) => (hasSucceeded ? tasks : rejected(tasks).slice(0, 1)),
-  allSettled: (tasks) => tasks,
-  any: (tasks) => [...rejected(tasks), ...tasks.filter((task) => task.state === "fulfilled").slice(0, 1)],
-  race: (tasks) => settled(tasks).slice(0, 1),
-} satisfies Record<string, Parts>;
-
-function promiseOf(value: unknown): Promise<unknown> {
-  if (value instanceof Task) return value;
-  const isChain = typeof value === "object" && value !== null && TASK_OF in value;
-  return isChain ? (value[TASK_OF] as () => Task<unknown>)() : Promise.resolve(value);
-}
-
-/**
- * Wraps `Promise.all`, `allSettled`, `any` and `race`, since a task cannot tell those from an `await`. They do as before
- * unless a workflow's code calls them.
- */
-export function wrapCombinators(): void {
-  for (const [name, parts] of Object.entries<Parts>(PASSED_ON)) {
-    const native = Reflect.get(Promise, name) as (this: unknown, values: unknown) => Promise<unknown>;
-    Reflect.set(Promise, name, function (this: unknown, values: Iterable<unknown>): Promise<unknown> {
-      if (!currentOwner() || !(Symbol.iterator in (Object(values) as object))) return native.call(this, values);
-      const all = Array.from(values, promiseOf);
-      const tasks = all.filter((it): it is Task<unknown> => it instanceof Task);
-      const whole = native.call(
-        this,
-        all.map((it) => (it instanceof Task ? it.unseen() : it)),
+    const accessBy = (handler: unknown): Access => (typeof handler === "function" && !isHolding ? "taken" : "exposed");
+    const reader = this.addReader(accessBy(succeeded), accessBy(failed));
+    const fail = (reason: unknown): B | PromiseLike<B> => {
+      if (typeof failed !== "function") throw reason;
+      return failed(reason);
+    };
+    const succeed = (value: T): A | B | PromiseLike<A | B> => {
+      if (this.revocation) return fail(this.revocation);
+      return typeof succeeded === "function" ? succeeded(value) : (value as unknown as A);
+    };
+    const whenServed = <In, Out>(handler: (value: In) => Out | PromiseLike<Out>): Handler<In, Out> =>
+      unlessStopped(
+        (value: In) => {
+          if (!reader.isServed) this.#serve(reader);
+          return handler(value);
+        },
+        () => reader.isServed,
       );
-      const combined = new Task();
-      return combined.follow(whole, (hasSucceeded) => {
-        const passedOn = parts(tasks, hasSucceeded);
-        // The hooks see only the element that settled the whole.
-        const isEarly = name === "race" || name === (hasSucceeded ? "any" : "all");
-        for (const part of isEarly ? passedOn : all) addResults(combined, resultsIn(part));
-        return passedOn;
-      });
-    });
+    const derived = super.then(
+      whenServed<T, A | B>(succeed),
+      whenServed((reason) => fail(this.revocation ?? reason)),
+    );
+    return typeof succeeded === "function" ? derived : passingOn(this, derived);
+  }
+
+  override finally(settled?: (() => void) | null): Promise<T> {
+    return glimpse(this, () => super.finally(settled));
   }
 }

@@ -1,6 +1,6 @@
 /** A worker: keeps a connection to a seed and to each endpoint, until it is told to stop. */
 
-import { createHash, randomBytes } from "node:crypto";
+import { randomBytes } from "node:crypto";
 import { once, setMaxListeners } from "node:events";
 import { createRequire } from "node:module";
 import net from "node:net";
@@ -10,7 +10,9 @@ import tls from "node:tls";
 import { LONGEST_TIMER_MS } from "./calls.js";
 import { type Cluster, find, hostAndPort, named, needsTls, tlsOptions } from "./cluster.js";
 import { Connection, type Owner } from "./connection.js";
-import { Abandoned, failureIn, type Logger, messageOf } from "./failure.js";
+import { buildLabel } from "./build-label.js";
+import { contextOf } from "./context.js";
+import { Abandoned, failureIn, type Logger, messageOf, report } from "./failure.js";
 import { Host } from "./host.js";
 import { withLocalCluster } from "./local.js";
 import { Polling } from "./polling.js";
@@ -26,7 +28,7 @@ const READ_BUFFER = Buffer.allocUnsafe(64 << 10);
 export interface WorkerOptions {
   /** A cluster, or the path that `loadCluster` takes. By default the path in `TIDEWATER_CLUSTER`. */
   cluster?: Cluster | string;
-  /** A label for the code. By default `TIDEWATER_BUILD`, or a digest of the declared functions. */
+  /** A label for the code. By default `TIDEWATER_BUILD`, or a digest of the loaded files. */
   build?: string;
   /** The cluster's name for this machine. By default `TIDEWATER_MACHINE`. */
   machine?: string;
@@ -59,9 +61,12 @@ export class Refused extends Error {
 let runningWorkers = 0;
 
 /** A workflow may await a failed branch only later, or never. Any other rejection ends the process, as it always does. */
-function spareFailures(reason: unknown): void {
-  const isExpected = reason instanceof Abandoned || failureIn(reason) !== undefined;
-  if (!isExpected && process.listenerCount("unhandledRejection") === 1) throw reason;
+function spareFailures(reason: unknown, promise: Promise<unknown>): void {
+  if (reason instanceof Abandoned || failureIn(reason)) return;
+  const run = contextOf(promise)?.owner.run;
+  // Node decides when this is called, so it must not affect the run.
+  if (run) report(run.logger, run.name, reason);
+  else if (process.listenerCount("unhandledRejection") === 1) throw reason;
 }
 
 function spareWarning(): void {
@@ -98,8 +103,6 @@ export class Worker {
       throw new TypeError("a worker needs one or more services, with different names");
     }
     const definitions = new Map(all.flatMap((it) => [...it.definitions]));
-    const sources = [...definitions.values()].flatMap((it) => [it.code, it.call, it.resolve].map(String));
-    const digest = createHash("sha256").update(JSON.stringify([described, sources]));
     if (options.wrap) for (const [name, it] of definitions) definitions.set(name, options.wrap(it));
 
     this.#cluster = find(options.cluster);
@@ -115,7 +118,7 @@ export class Worker {
     setMaxListeners(0, this.#stopping.signal);
 
     const { version } = createRequire(import.meta.url)("../package.json") as { version: string };
-    const build = options.build ?? process.env.TIDEWATER_BUILD ?? digest.digest("hex").slice(0, 12);
+    const build = options.build ?? process.env.TIDEWATER_BUILD ?? buildLabel(described);
     this.#owner = {
       hello: {
         token: this.#cluster.workerToken ?? "",

@@ -1,8 +1,7 @@
 import assert from "node:assert/strict";
-import { execFileSync, spawn } from "node:child_process";
+import { spawn } from "node:child_process";
 import { once } from "node:events";
-import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
-import { tmpdir } from "node:os";
+import { writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 import { fileURLToPath } from "node:url";
@@ -11,15 +10,10 @@ import { Refused, serve, service, Worker } from "tidewater";
 
 import { balances, shop } from "../build/examples/shop.js";
 import { needsTls } from "../dist/cluster.js";
+import { certificate, folder } from "./files.js";
 import { connected, LIMIT, node, Queue, running, start } from "./stand-in.js";
 
 const ECHO = ["step", "shop/echo", "k", "r/0", {}, 1];
-
-function folder(t) {
-  const made = mkdtempSync(join(tmpdir(), "tidewater-"));
-  t.after(() => rmSync(made, { recursive: true }));
-  return made;
-}
 
 async function runStep(t, code, input = null) {
   const it = service("s");
@@ -182,15 +176,6 @@ test("a branch that fails before it is awaited does not end a real process", LIM
     [[["fail", failure]]],
   ]);
 });
-
-function certificate(t, address) {
-  const [file, key] = ["node.pem", "node.key"].map((name) => join(folder(t), name));
-  const command = "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=node -addext".split(" ");
-  execFileSync("openssl", [...command, `subjectAltName=IP:${address}`, "-out", file, "-keyout", key], {
-    stdio: "pipe",
-  });
-  return { file, cert: readFileSync(file), key: readFileSync(key) };
-}
 
 test("a worker speaks TLS to a node of its authority", LIMIT, async (t) => {
   const made = certificate(t, "127.0.0.1");

@@ -90,7 +90,13 @@ test("a function that has lost a race sends nothing when something else wakes it
     await outsider;
   };
   const [, decisions] = await decide(t, code, [2, true, null], [1, true, null]);
-  assert.deepEqual(decisions.slice(1), [[], [["return", null]]]);
+  assert.deepEqual(decisions.slice(1), [
+    [],
+    [
+      ["patch", "tidewater.branches", false],
+      ["return", null],
+    ],
+  ]);
 });
 
 test("awaiting a task that has lost a race pauses the run", LIMIT, async (t) => {

@@ -147,6 +147,10 @@ fn a_standing_order_is_a_schedule_and_an_approval_can_start_its_transfer() {
     let (_, listed) = bank.ask_with(&bank.info.client_token, "GET", "/v1/schedules", Value::Null);
     assert_eq!(listed["schedules"][0]["runs_started"], 1);
     assert_eq!(bank.operate("schedules delete bank/transfer rent").1["existed"], true);
+    assert_eq!(bank.operate("schedules delete bank/transfer rent").1["existed"], false);
+    for _ in 0..2 {
+        assert_eq!(bank.operate("schedules delete bank/transfer rant").0, 1);
+    }
     assert_eq!(bank.operate("schedules resume bank/transfer rent").0, 1);
 
     let approve = |input, value| {

@@ -11,6 +11,7 @@ from typing import TYPE_CHECKING
 
 from ._failure import Failure, defect, report, shorten, to_wire
 from ._json import BadValue, Codec, Json, LossyValue
+from ._round_trip import read_stable
 from ._service import Call, Code, Definition
 
 if TYPE_CHECKING:
@@ -28,7 +29,7 @@ def attempt(connection: Connection, id: int, message: Json) -> None:
     if not definition or definition.settings.get("kind") != kind:
         return connection.finish(id, ("unfit", f"this worker has no {kind} effect `{name}`"))
     try:
-        input = definition.declared._input.read(input)
+        input = read_stable(definition.declared._input, input)
     except BadValue as error:
         reply = "unfit" if verb == "resolve" or isinstance(error, LossyValue) else "not-called"
         return connection.finish(id, (reply, shorten(f"cannot read the input of `{name}`: {error}")))
@@ -58,7 +59,7 @@ def attempt(connection: Connection, id: int, message: Json) -> None:
             end(("unclear", f"`{name}` was cancelled"))
 
     timer = connection.loop.call_later(time_limit_ms / 1000, give_up)
-    task = connection.loop.create_task(run())
+    task = connection.loop.create_task(run(), context=connection.worker._new_context())
     connection.worker._calls.add(task)
     return None
 
@@ -79,6 +80,9 @@ def _on_own_thread(code: Code, arguments: tuple[object, ...]) -> asyncio.Future[
         if outcome.set_running_or_notify_cancel():
             try:
                 outcome.set_result(code.function(*arguments))
+            except StopIteration as error:
+                # asyncio lets no future hold this exception.
+                outcome.set_exception(RuntimeError(f"the code raised {error!r}"))
             except BaseException as error:
                 outcome.set_exception(error)
 

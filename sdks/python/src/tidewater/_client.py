@@ -5,10 +5,11 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import json
+import os
 import random
 import threading
 import uuid
-from collections.abc import Coroutine
+from collections.abc import Coroutine, Iterator
 from dataclasses import dataclass
 from typing import TYPE_CHECKING, Any, Generic, Literal, Self, TypeVar, Unpack
 from urllib.parse import quote
@@ -17,6 +18,7 @@ from ._cluster import Where, find
 from ._failure import log
 from ._history import History, RunFilter, RunSummary, history_of, query_of, summary_of
 from ._json import Json, dumps, text
+from ._pool import Pool
 from ._schedules import Schedule, ScheduleSettings, schedule_of
 from ._service import Signal, Step, View, Workflow
 
@@ -35,6 +37,9 @@ Delivery = Literal["durable", "ended"]
 # An ingress answers within about ten seconds, even for a workflow that goes on.
 _LONGEST_ANSWER_SECONDS = 15
 _LONGEST_PAGE = 1000
+# A burst is sent this many at a time, or the loop would be too busy to hear that an ingress is alive. A request makes
+# way for the next once it is answered, or has waited so long.
+_MOST_BEGINNING, _BEGINNING_SECONDS = 64, 0.1
 
 
 class ClientError(Exception):
@@ -43,6 +48,23 @@ class ClientError(Exception):
 
 class Unavailable(ClientError):
     """No ingress answered in time. The outcome is not known, and the same request may be sent again."""
+
+    signal_id: str | None = None
+    """With this id, any client can send the signal again, and the run takes it once."""
+    trigger_id: str | None = None
+    """With this id, any client can send the trigger again, and it queues one run."""
+
+
+@contextlib.contextmanager
+def _id_for(parameter: str, given: str | None) -> Iterator[str]:
+    """The id that makes a request safe to repeat. A caller who is told to repeat it is told the id too."""
+    id = uuid.uuid4().hex if given is None else given
+    try:
+        yield id
+    except Unavailable as error:
+        setattr(error, parameter, id)
+        error.args = (f"{error}. To count once, a repeat needs {parameter}={id!r}",)
+        raise
 
 
 class Rejected(ClientError):
@@ -98,16 +120,12 @@ def _path(workflow: Workflow[Any, Any], id: str) -> str:
     return f"/v1/workflows/{workflow.name}/{_segment(id)}"
 
 
-def _signal_path(workflow: Workflow[Any, Any], id: str, signal: Signal[Any], signal_id: str | None) -> str:
-    return f"{_path(workflow, id)}/signals/{signal.name}/{_given_or_new(signal_id)}"
+def _signal_path(workflow: Workflow[Any, Any], id: str, signal: Signal[Any], signal_id: str) -> str:
+    return f"{_path(workflow, id)}/signals/{signal.name}/{_segment(signal_id)}"
 
 
 def _schedule_path(workflow: Workflow[Any, Any], id: str) -> str:
     return f"/v1/schedules/{workflow.name}/{_segment(id)}"
-
-
-def _given_or_new(id: str | None) -> str:
-    return _segment(uuid.uuid4().hex if id is None else id)
 
 
 def _status(workflow: Workflow[Any, Out], answer: Json) -> Status[Out]:
@@ -153,8 +171,8 @@ class AsyncClient:
         import httpx
 
         self._silences = httpx.TransportError, TimeoutError
-        limits = httpx.Limits(max_connections=None, max_keepalive_connections=64)
-        self._http = httpx.AsyncClient(verify=found._tls(), timeout=None, limits=limits, trust_env=False)
+        self._http = Pool(found._tls())
+        self._turns = asyncio.Semaphore(_MOST_BEGINNING)
 
     async def __aenter__(self) -> Self:
         return self
@@ -166,11 +184,11 @@ class AsyncClient:
         for probe in self._probes.values():
             probe.cancel()
         await asyncio.gather(*self._probes.values(), return_exceptions=True)
-        await self._http.aclose()
+        await self._http.close()
 
     async def run(self, workflow: Workflow[In, Out], input: In = _NO_INPUT, *, id: str) -> Out:
         """Starts a run, or joins the one with this id and input, and gives its output. Raises `RunFailed`."""
-        answer = await self._request("PUT", _path(workflow, id), dumps(workflow._input.write(input, 0)))
+        answer = await self._request("PUT", _path(workflow, id), dumps(workflow._input.write(input, 0)), is_wait=True)
         return await self._output(workflow, id, _status(workflow, answer))
 
     async def start(self, workflow: Workflow[In, Out], input: In = _NO_INPUT, *, id: str) -> Status[Out]:
@@ -190,8 +208,10 @@ class AsyncClient:
         self, workflow: Workflow[Any, Any], signal: Signal[T], value: T, *, id: str, signal_id: str | None = None
     ) -> Delivery:
         """A run takes one signal for each `signal_id`. Pass your own if you may send this one again."""
-        path = _signal_path(workflow, id, signal, signal_id)
-        delivery: Delivery = (await self._request("PUT", path, dumps(signal._codec.write(value, 0))))["delivery"]
+        body = dumps(signal._codec.write(value, 0))
+        with _id_for("signal_id", signal_id) as signal_id:
+            path = _signal_path(workflow, id, signal, signal_id)
+            delivery: Delivery = (await self._request("PUT", path, body))["delivery"]
         return delivery
 
     async def cancel(self, workflow: Workflow[Any, Any], *, id: str) -> Delivery:
@@ -231,9 +251,10 @@ class AsyncClient:
         signal_id: str | None = None,
     ) -> Delivery:
         """Like `signal`, but if nothing has this id, it first starts the workflow with `input`, in one durable step."""
-        path = f"{_signal_path(workflow, id, signal, signal_id)}/with-start"
         body = {"input": workflow._input.write(input, 0), "value": signal._codec.write(value, 0)}
-        delivery: Delivery = (await self._request("PUT", path, dumps(body)))["delivery"]
+        with _id_for("signal_id", signal_id) as signal_id:
+            path = f"{_signal_path(workflow, id, signal, signal_id)}/with-start"
+            delivery: Delivery = (await self._request("PUT", path, dumps(body)))["delivery"]
         return delivery
 
     async def view(self, workflow: Workflow[Any, Any], view: View[T], *, id: str) -> T | None:
@@ -272,8 +293,9 @@ class AsyncClient:
 
     async def trigger_schedule(self, workflow: Workflow[Any, Any], *, id: str, trigger_id: str | None = None) -> str:
         """Queues one more run for each `trigger_id`, and gives that run's id. It may not have started yet."""
-        path = f"{_schedule_path(workflow, id)}/triggers/{_given_or_new(trigger_id)}"
-        return str((await self._request("PUT", path))["run_id"])
+        with _id_for("trigger_id", trigger_id) as trigger_id:
+            path = f"{_schedule_path(workflow, id)}/triggers/{_segment(trigger_id)}"
+            return str((await self._request("PUT", path))["run_id"])
 
     async def delete_schedule(self, workflow: Workflow[Any, Any], *, id: str) -> None:
         """Does nothing if there is no such schedule. The runs that have started go on."""
@@ -281,7 +303,7 @@ class AsyncClient:
 
     async def _output(self, workflow: Workflow[Any, Out], id: str, status: Status[Out]) -> Out:
         while status.state == "running":
-            status = _status(workflow, await self._request("GET", f"{_path(workflow, id)}?wait=true"))
+            status = _status(workflow, await self._request("GET", f"{_path(workflow, id)}?wait=true", is_wait=True))
         if status.state != "succeeded":
             raise RunFailed(status)
         if status.leftovers or status.unread_signals:
@@ -289,11 +311,20 @@ class AsyncClient:
             log.warning("`%s` %r has succeeded, and left behind: %s", workflow.name, id, left)
         return status.output  # type: ignore[return-value]
 
-    async def _request(self, method: str, path: str, body: str | None = None) -> Json:
-        cause, tries = "no answer", 0
+    async def _request(self, method: str, path: str, body: str | None = None, *, is_wait: bool = False) -> Json:
+        await self._turns.acquire()
+        with contextlib.ExitStack() as turn:
+            turn.callback(self._turns.release)
+            turn.callback(asyncio.get_running_loop().call_later(_BEGINNING_SECONDS, turn.close).cancel)
+            return await self._insist(method, path, body, is_wait=is_wait)
+
+    async def _insist(self, method: str, path: str, body: str | None, *, is_wait: bool) -> Json:
+        """An ingress holds a wait for a run's end open, so the patience cuts no try of that short."""
+        cause, tries, loop = "no answer", 0, asyncio.get_running_loop()
+        deadline = float("inf")
         with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(self._patience):
-                while True:
+            async with asyncio.timeout(None if is_wait else self._patience):
+                while loop.time() < deadline:
                     index, tries = self._current, tries + 1
                     base = self._ingress[index]
                     pause = 0.25 if tries % len(self._ingress) == 0 else 0.0
@@ -309,6 +340,7 @@ class AsyncClient:
                         cause = f"{base}: {_rejection(response)}"
                         if (asked := response.headers.get("Retry-After", "")).isdecimal():
                             pause = int(asked)
+                    deadline = min(deadline, loop.time() + self._patience)
                     # Another request may have moved on already.
                     if self._current == index:
                         self._current = (index + 1) % len(self._ingress)
@@ -338,7 +370,7 @@ class AsyncClient:
         async def probe() -> None:
             with contextlib.suppress(*self._silences):
                 async with asyncio.timeout(self._silence):
-                    await self._http.get(f"{base}/healthz")
+                    await self._http.request("GET", f"{base}/healthz")
                 self._heard_at[base] = asyncio.get_running_loop().time()
 
         if base not in self._probes or self._probes[base].done():
@@ -350,10 +382,26 @@ class Client:
     """An `AsyncClient` for code that is not async. Threads may share one."""
 
     def __init__(self, cluster: Where = None, *, silence: float = 1, patience: float = 30) -> None:
-        self._inner = AsyncClient(cluster, silence=silence, patience=patience)
+        self._settings = find(cluster), silence, patience
+        self._restarting = threading.Lock()
+        self._start()
+
+    @property
+    def _inner(self) -> AsyncClient:
+        # A forked child has neither the loop's thread, nor connections of its own.
+        if self._process != os.getpid():
+            with self._restarting:
+                if self._process != os.getpid():
+                    self._start()
+        return self._client
+
+    def _start(self) -> None:
+        cluster, silence, patience = self._settings
+        self._client = AsyncClient(cluster, silence=silence, patience=patience)
         self._loop = asyncio.new_event_loop()
         self._thread = threading.Thread(target=self._loop.run_forever, name="tidewater-client", daemon=True)
         self._thread.start()
+        self._process = os.getpid()
 
     def __enter__(self) -> Self:
         return self
@@ -371,7 +419,7 @@ class Client:
             await asyncio.gather(*others, return_exceptions=True)
             await self._inner.close()
 
-        if not self._loop.is_closed():
+        if self._process == os.getpid() and not self._loop.is_closed():
             self._wait(wind_up())
             self._loop.call_soon_threadsafe(self._loop.stop)
             self._thread.join()

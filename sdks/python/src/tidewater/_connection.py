@@ -3,12 +3,15 @@
 from __future__ import annotations
 
 import asyncio
+import functools
+import time
 from typing import TYPE_CHECKING
 
 from . import _calls, _flow
 from ._failure import log
 from ._frames import Frames, FrameTooLarge
 from ._json import Json
+from ._run import Run
 from ._steps import Line
 
 if TYPE_CHECKING:
@@ -16,6 +19,7 @@ if TYPE_CHECKING:
 
 VERSION = 1
 _SILENT_SECONDS = 10
+_REPLAY_SLICE_SECONDS = 0.02
 
 
 class Connection(Frames):
@@ -123,7 +127,10 @@ class Connection(Frames):
                 line.begin()
             elif kind == "activate":
                 _, activation = message
-                self._activate(id, [activation])
+                if run := self.worker._runs.pop((self, id), None):
+                    self._activate(id, run, [activation], [])
+                else:
+                    self.finish(id, ("miss",))
             elif kind == "start":
                 self._start(id, *message[1:])
             elif kind in ("call", "resolve"):
@@ -142,20 +149,21 @@ class Connection(Frames):
             self.finish(id, ("unfit", f"this worker has no workflow `{name}`"))
             return
         self.worker._forget(self, id)
-        self.worker._runs[self, id] = _flow.begin(definition, workflow_id, seed, input, patches, activations[0][0])
-        self._activate(id, activations)
+        begin = functools.partial(_flow.begin, definition, workflow_id, seed, input, patches, activations[0][0])
+        self._activate(id, self.worker._new_context().run(begin), activations, [])
 
-    def _activate(self, id: int, activations: Json) -> None:
-        run = self.worker._runs.get((self, id))
-        if run is None:
-            self.finish(id, ("miss",))
-            return
-        last = len(activations) - 1
-        commands = [run.activate(it, is_replaying=number < last) for number, it in enumerate(activations)]
-        if run.is_over:
-            self.worker._forget(self, id)
+    def _activate(self, id: int, run: Run, activations: Json, commands: list[Json]) -> None:
+        """Goes on after the activations that have their `commands`. A long replay lets other work in between."""
+        pause_at = time.monotonic() + _REPLAY_SLICE_SECONDS
+        while (number := len(commands)) < len(activations):
+            if time.monotonic() > pause_at:
+                self.loop.call_soon(self._activate, id, run, activations, commands)
+                return
+            commands.append(run.activate(activations[number], is_replaying=number < len(activations) - 1))
+        if run.is_over or self.closed.is_set():
+            run.close()
         else:
-            self.worker._keep(self, id)
+            self.worker._keep(self, id, run)
         self.finish(id, ("unfit", run.unfit) if run.unfit else ("decision", commands))
 
     def _cancel(self, id: int) -> None:

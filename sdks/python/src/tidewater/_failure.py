@@ -1,5 +1,6 @@
 """How code refuses, and how refusals and exceptions are told to a node."""
 
+import functools
 import logging
 
 from ._json import Json
@@ -16,6 +17,9 @@ class Failure(Exception):
     although it fails, as for a declined card.
     """
 
+    # For a subclass with a constructor of its own, such as a dataclass.
+    kind, keep_writes, in_doubt = "terminal", False, False
+
     def __init__(self, reason: str, *, retryable: bool = False, keep_writes: bool = False) -> None:
         super().__init__(reason)
         self.reason = str(reason)
@@ -24,6 +28,10 @@ class Failure(Exception):
         self.keep_writes = keep_writes
         self.in_doubt = False
         """Whether some of the work may have been done all the same."""
+
+    @functools.cached_property
+    def reason(self) -> str:
+        return str(self) or repr(self)
 
 
 class Cancelled(Failure):
@@ -51,11 +59,13 @@ def to_wire(failure: Failure) -> Json:
     return wire
 
 
-def failure_in(error: BaseException) -> Failure | None:
+def failure_in(error: BaseException, *, counts_timeouts: bool = False) -> Failure | None:
     """A `TaskGroup` wraps its tasks' failures. The first stands for them all, unless one is another exception."""
     if isinstance(error, BaseExceptionGroup):
-        failures = [failure_in(it) for it in error.exceptions]
+        failures = [failure_in(it, counts_timeouts=counts_timeouts) for it in error.exceptions]
         return None if None in failures else failures[0]
+    if counts_timeouts and isinstance(error, TimeoutError) and not isinstance(error, Failure):
+        return Failure("timed out")
     return error if isinstance(error, Failure) else None
 
 

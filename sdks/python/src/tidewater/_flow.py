@@ -8,7 +8,7 @@ import hashlib
 import uuid
 from collections.abc import Coroutine, Generator
 from contextlib import AbstractAsyncContextManager
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
 from typing import Any, Generic, NoReturn, TypeVar, overload
 
@@ -27,7 +27,7 @@ _EPOCH = datetime.fromtimestamp(0, UTC)
 _ENDLESS = 2**32 - 1
 
 # Other hints are not cached, since unions of one set of types are equal in any order, and are read in their own.
-_codec_of_class = functools.cache(codec_of)
+_codec_of_class = functools.cache(functools.partial(codec_of, writes_unset=True))
 
 
 @dataclass(frozen=True, slots=True)
@@ -54,8 +54,6 @@ class _Shared:
     run: Run
     id: str
     input: Codec
-    journaled_patches: list[str]
-    patches: dict[str, bool] = field(default_factory=dict)
     draws: int = 0
     has_named_undo: bool = False
     compensations: int = 0
@@ -291,23 +289,15 @@ class Flow:
 
     def patched(self, name: str) -> bool:
         """Whether to take the new side of a change. It is false only for a run that got this far without it."""
-        return self._patch(name, may_be_new=True, is_required=True)
+        return self._run.patch(checked_name(name), may_be_new=True, is_required=True)
 
     def was_patched(self, name: str) -> bool:
         """Stands where `patched` stood, to take a change back. It is true only for a run that took the new side."""
-        return self._patch(name, may_be_new=False, is_required=False)
+        return self._run.patch(checked_name(name), may_be_new=False, is_required=False)
 
     def retire_patch(self, name: str) -> None:
         """Stands where `patched` stood once the old side is gone, until the runs that met `patched` have ended."""
-        self._patch(name, may_be_new=True, is_required=False)
-
-    def _patch(self, name: str, *, may_be_new: bool, is_required: bool) -> bool:
-        shared = self._shared
-        if checked_name(name) not in shared.patches:
-            shared.patches[name] = name in shared.journaled_patches or (may_be_new and not self._run.is_replaying)
-            if shared.patches[name]:
-                self._run.command("patch", name, is_required)
-        return shared.patches[name]
+        self._run.patch(checked_name(name), may_be_new=True, is_required=False)
 
     def _draw(self) -> bytes:
         self._shared.draws += 1
@@ -326,8 +316,8 @@ class Flow:
 
 def begin(definition: Definition, id: str, seed: str, input: Json, patches: list[str], time_ms: int) -> Run:
     """Makes a run whose code starts at its first activation."""
-    run = Run(definition.declared.name, seed, time_ms)  # type: ignore[abstract]
-    run.create_task(_main(definition, Flow(_Shared(run, id, definition.declared._input, patches)), input))
+    run = Run(definition.declared.name, seed, patches, time_ms)  # type: ignore[abstract]
+    run.create_task(_main(definition, Flow(_Shared(run, id, definition.declared._input)), input))
     return run
 
 
@@ -342,11 +332,9 @@ async def _main(definition: Definition, flow: Flow, input: Json) -> None:
     try:
         output = await code.function(*arguments)
     except (Exception, BaseExceptionGroup, SystemExit, asyncio.CancelledError) as error:
-        if failure := failure_in(error):
+        # An `asyncio.timeout` that the code lets through is an outcome, and no other build would do better.
+        if failure := failure_in(error, counts_timeouts=True):
             run.end("fail", to_wire(failure))
-        elif isinstance(error, TimeoutError):
-            # An `asyncio.timeout` that the code lets through is an outcome, and no other build would do better.
-            run.end("fail", to_wire(Failure("timed out")))
         elif not run.is_over:
             run.pause(report(run.name, error))
         return None

@@ -1,17 +1,22 @@
 """JSON's own types, and what every conversion to and from them shares."""
 
+import contextlib
 import dataclasses
 import json
 import math
 import types
 from collections.abc import Callable
+from contextvars import ContextVar
 from typing import Any, TypeAlias
 
 Json: TypeAlias = Any
 """What `json.loads` gives."""
 
 DEEPEST = 100
+_LONGEST_KEY = 1024
 _TOO_LONG = 10**308
+OVERLOOKS_FORBID = ContextVar("overlooks forbid", default=False)
+_TAKES_WHOLE_FLOATS = ContextVar("takes whole floats", default=False)
 
 # `JSONEncoder.encode` would make this anew for each value: compact, with no escapes beyond need and no NaN.
 _encode = json.encoder.c_make_encoder(  # type: ignore[attr-defined]
@@ -75,12 +80,41 @@ def text(value: object, _depth: int = 0) -> str:
     return value
 
 
+def whole_key(key: str) -> str:
+    """The node cuts a longer key short, so two keys could pass for one."""
+    if len(key.encode()) > _LONGEST_KEY:
+        raise LookupError(f"the step's key is longer than {_LONGEST_KEY} bytes")
+    return key
+
+
 def _integer(value: object, _depth: int = 0) -> int:
     if type(value) is not int:
+        if type(value) is float and value.is_integer() and abs(value) < 2**53 and _TAKES_WHOLE_FLOATS.get():
+            return int(value)
         raise mismatch("int", value)
     if not -_TOO_LONG < value < _TOO_LONG:
         raise BadValue("the integer has over 308 digits")
     return value
+
+
+def taking_whole_floats(codec: Codec) -> Codec:
+    """For what clients send: JSON Schema, and so the ingress, takes `5.0` for an integer."""
+    return with_second_reading(codec, _TAKES_WHOLE_FLOATS)
+
+
+def with_second_reading(codec: Codec, leniency: ContextVar[bool]) -> Codec:
+    """The exact reading comes first, since the leniency could let a union's wrong member fit."""
+
+    def read(value: Json) -> object:
+        with contextlib.suppress(BadValue):
+            return codec.read(value)
+        token = leniency.set(True)
+        try:
+            return codec.read(value)
+        finally:
+            leniency.reset(token)
+
+    return Codec(read, codec.write, codec.schema)
 
 
 def _float(value: object, _depth: int = 0) -> float:

@@ -1,29 +1,51 @@
-"""Converts pydantic models, through their own methods alone, so that pydantic is optional."""
+"""Converts pydantic models. This module is imported only for one, so that pydantic is optional."""
 
+import dataclasses
+import functools
+from collections import defaultdict, deque
+from collections.abc import Iterator
 from typing import Any
 
-from ._json import BadValue, Codec, Json, LossyValue, dropped, dumps, mismatch, plain, retired_in, sort_set
+import pydantic
+from pydantic.json_schema import GenerateJsonSchema
+
+from ._defaults import DEMANDS_UNSTABLE, is_unstable, unfilled
+from ._json import (
+    OVERLOOKS_FORBID,
+    BadValue,
+    Codec,
+    Json,
+    LossyValue,
+    dropped,
+    dumps,
+    mismatch,
+    plain,
+    retired_in,
+    sort_set,
+)
 
 _EXACT_IN_A_FLOAT = 2**53
 
 
-def model_codec(kind: Any, *, keeps_fields: bool) -> Codec:
-    schema = {"$id": f"urn:tidewater:{kind.__name__}"} | kind.model_json_schema()
-    has_sets = "uniqueItems" in dumps(schema)
+class _Schemas(GenerateJsonSchema):
+    def field_is_required(self, field: Any, total: bool) -> bool:
+        factory = field["schema"].get("default_factory")
+        return super().field_is_required(field, total) or bool(factory and is_unstable(factory))
 
-    validate = kind.model_validate_json
+
+def model_codec(kind: Any, *, keeps_fields: bool, writes_unset: bool) -> Codec:
+    schema = {"$id": f"urn:tidewater:{kind.__name__}"} | kind.model_json_schema(schema_generator=_Schemas)
 
     def dump(value: Any) -> Json:
         return value.model_dump(mode="json", by_alias=True, round_trip=True, warnings="error")
 
     def read(value: Json) -> object:
         try:
-            model = validate(dumps(value))
+            model = _validate(kind, value)
             rewritten = dump(model) if keeps_fields else value
         except Exception as error:
             raise BadValue(str(error)) from error
-        if rewritten != value:
-            _check_kept(value, rewritten, model)
+        _check_kept(value, rewritten, model)
         return model
 
     def write(value: object, depth: int) -> Json:
@@ -31,53 +53,131 @@ def model_codec(kind: Any, *, keeps_fields: bool) -> Codec:
             raise mismatch(kind.__name__, value)
         try:
             written = plain(dump(value), depth)
-            is_same = validate(dumps(written)) == value
         except Exception as error:
             raise BadValue(str(error)) from error
-        if not is_same:
-            raise BadValue(f"this {kind.__name__} would come back as another value")
-        return _sort_sets(written, value) if has_sets else written
+        return _tidy(written, value, writes_unset)
 
     return Codec(read, write, schema)
 
 
-def _check_kept(before: Json, after: Json, model: object) -> None:
+def _validate(kind: Any, value: Json) -> object:
+    """Overlooks `extra="forbid"`, so that an unknown field is judged as it is in any other model."""
+    try:
+        return kind.model_validate_json(dumps(value))
+    except pydantic.ValidationError as error:
+        kinds = {it["type"] for it in error.errors()}
+        if not OVERLOOKS_FORBID.get() or kinds.isdisjoint(["extra_forbidden", "unexpected_keyword_argument"]):
+            raise
+    return kind.model_validate_json(dumps(value), extra="ignore")
+
+
+@dataclasses.dataclass(frozen=True)
+class _Field:
+    attribute: str
+    read_as: tuple[str, ...]
+    has_unstable_default: bool
+
+
+@functools.cache
+def _fields_of(kind: Any) -> dict[str, _Field]:
+    """The fields of a model or a dataclass, by the names that they are written under."""
+    fields = {}
+    declared = getattr(kind, "__pydantic_fields__", None) or getattr(kind, "model_fields", None)
+    for attribute, field in (declared or getattr(kind, "__dataclass_fields__", {})).items():
+        alias = getattr(field, "validation_alias", None)
+        read_as = tuple(name for name in getattr(alias, "choices", [alias]) if isinstance(name, str))
+        has_unstable_default = callable(field.default_factory) and is_unstable(field.default_factory)
+        written_as = getattr(field, "serialization_alias", None) or attribute
+        fields[written_as] = _Field(attribute, (*read_as, attribute), has_unstable_default)
+    return fields
+
+
+def _unwrapped(model: Any) -> Any:
+    return _unwrapped(model.root) if isinstance(model, pydantic.RootModel) else model
+
+
+def _parts(model: Any, written: list[Json] | dict[str, Json]) -> list[Any]:
+    """What each item or field of `written` was made from, in order, as far as that is known."""
+    if isinstance(model, dict | list | tuple | set | frozenset | deque) and len(model) == len(written):
+        return list(model.values() if isinstance(model, dict) else model)
+    if type(written) is list:
+        return [None] * len(written)
+    fields = _fields_of(model.__class__)
+    return [getattr(model, fields[name].attribute if name in fields else name, None) for name in written]
+
+
+def _check_kept(before: Json, after: Json, model: Any) -> None:
     """Raises if `after`, which `model` wrote, lacks something of `before`, which it read."""
+    if before == after:
+        return
+    model = _unwrapped(model)
     if type(before) is dict and type(after) is dict:
-        for name, item in before.items():
-            if name in after:
-                try:
-                    _check_kept(item, after[name], _part(model, name))
-                except BadValue as error:
-                    raise error.at(name) from None
-            elif item is not None and name not in retired_in(type(model)):
-                raise dropped(type(model), name)
+        _check_fields(before, after, model)
     elif type(before) is list and type(after) is list:
-        if isinstance(model, set | frozenset):
-            return
-        if len(before) != len(after):
+        is_set, parts = isinstance(model, set | frozenset), _parts(model, after)
+        if len(before) != len(after) and not (is_set and after):
             raise LossyValue("the list would change its length")
-        for index, item in enumerate(before):
-            _check_kept(item, after[index], model[index] if isinstance(model, list | tuple) else None)
-    elif type(before) is int and abs(before) > _EXACT_IN_A_FLOAT and type(after) is float and before != after:
+        for item, index in zip(before, _likeliest(before, after) if is_set else range(len(after)), strict=True):
+            _check_kept(item, after[index], parts[index])
+    elif type(before) is int and abs(before) > _EXACT_IN_A_FLOAT and type(after) is float:
         raise LossyValue("a float would round this integer")
 
 
-def _part(model: object, name: str) -> object:
-    """The attribute or entry of a pydantic value that is written under this name."""
-    if isinstance(model, dict):
-        return next((it for key, it in model.items() if str(key) == name), None) if name not in model else model[name]
-    for attribute, field in getattr(type(model), "model_fields", {}).items():
-        if field.serialization_alias == name:
-            return getattr(model, attribute)
-    return getattr(model, name, None)
+def _check_fields(before: dict[str, Json], after: dict[str, Json], model: Any) -> None:
+    renamed, parts = {}, dict(zip(after, _parts(model, after), strict=True))
+    for name, field in _fields_of(model.__class__).items():
+        given = next((it for it in field.read_as if it in before), None)
+        if field.attribute in getattr(model, "model_fields_set", [field.attribute] if given else []):
+            renamed[given] = name
+        elif field.has_unstable_default and DEMANDS_UNSTABLE.get():
+            raise unfilled(name)
+    for name, item in before.items():
+        if (kept := name if name in after else renamed.get(name, name)) in after:
+            try:
+                _check_kept(item, after[kept], parts[kept])
+            except BadValue as error:
+                raise error.at(name) from None
+        elif item is not None and name not in retired_in(type(model)):
+            raise dropped(type(model), name)
 
 
-def _sort_sets(written: Json, model: object) -> Json:
-    if type(written) is dict:
-        return {name: _sort_sets(item, _part(model, name)) for name, item in written.items()}
-    if type(written) is list and isinstance(model, set | frozenset):
-        return sort_set(written)
-    if type(written) is list and isinstance(model, list | tuple) and len(model) == len(written):
-        return list(map(_sort_sets, written, model))
-    return written
+def _likeliest(items: list[Json], members: list[Json]) -> Iterator[int]:
+    """For each item of a stored set, the place of the member that is most like it."""
+    holders: defaultdict[object, list[int]] = defaultdict(list)
+    traits = [_traits(member) for member in members]
+    for place, own in enumerate(traits):
+        for trait in own:
+            holders[trait].append(place)
+    for sought in map(_traits, items):
+        candidates = min((holders[trait] for trait in sought if trait in holders), key=len, default=[0])
+        yield min(candidates, key=lambda place: len(traits[place] ^ sought))
+
+
+def _traits(value: Json, path: tuple[str, ...] = ()) -> frozenset[object]:
+    """The scalars and the subtrees of a value, by their paths. Nulls and the order of lists do not count."""
+    if type(value) is dict:
+        parts = [_traits(item, (*path, name)) for name, item in value.items() if item is not None]
+    elif type(value) is list:
+        parts = [_traits(len(value), path), *(_traits(item, (*path, "")) for item in value)]
+    else:
+        return frozenset([(path, value)])
+    return frozenset([frozenset(parts)]).union(*parts)
+
+
+def _tidy(written: Json, model: Any, writes_unset: bool) -> Json:
+    """Sorts the sets, innermost first, and leaves out the nulls of unset fields, so that those come back unset."""
+    if type(written) not in (list, dict):
+        return written
+    model = _unwrapped(model)
+    parts = _parts(model, written)
+    if type(written) is list:
+        # Equal members of a set must be the same JSON, or its order would differ.
+        is_set = isinstance(model, set | frozenset)
+        items = [_tidy(item, part, writes_unset or is_set) for item, part in zip(written, parts, strict=True)]
+        return sort_set(items) if is_set else items
+    tidied = {name: _tidy(item, part, writes_unset) for (name, item), part in zip(written.items(), parts, strict=True)}
+    if isinstance(model, pydantic.BaseModel) and not writes_unset:
+        for name, field in _fields_of(model.__class__).items():
+            if field.attribute not in model.model_fields_set and tidied.get(name) is None:
+                tidied.pop(name, None)
+    return tidied

@@ -4,15 +4,19 @@ The loop has no clock and no I/O. Its timers are the node's, and it is given one
 """
 
 import asyncio
+import contextlib
 import contextvars
+import functools
 import sys
 from collections import deque
-from collections.abc import Callable, Coroutine, Iterable
-from typing import Any, NoReturn
+from collections.abc import AsyncGenerator, Callable, Coroutine
+from typing import Any, NoReturn, TypeAlias
 
 from ._failure import Failure, failure_in, from_wire, log, report, shorten
+from ._futures import GIVEN_UP, Gathering, Holder, Relay, Task, awaited_by, is_bare
+from ._generators import finalize
 from ._json import Json
-from ._results import Holder, is_relay, outer_of
+from ._results import Numbers, Results, each
 from ._service import LATEST_MS, milliseconds
 
 # `asyncio.sleep` is a timer with this callback. Any other timer is a timeout.
@@ -23,17 +27,21 @@ _CLOSING_ROUNDS = 16
 
 SHIELDED, ACCOUNTED_FOR = 1, 2
 
-_FLOW_MODULE = f"{__package__}._flow"
+# The SDK's own patch. In a journal without it, the code may have read a result after giving it up.
+_REVOCATION = "tidewater.revocation"
+# Likewise: in such a journal, the clean-up of a generator could send nothing.
+_CLEAN_UP = "tidewater.clean-up"
+
+_MAKES_A_GATHER = asyncio.tasks._GatheringFuture.__init__.__code__  # type: ignore[attr-defined]
+
+Claim: TypeAlias = tuple[str, ...]
+"""What a command keeps from a later one until it is dropped: a signal's name, or a step with an undo and its key."""
 
 
-def _is_bare(work: object) -> bool:
-    """Whether awaiting this runs no code of the workflow's own."""
-    frame = getattr(work, "cr_frame", None) or getattr(work, "gi_frame", None)
-    module = frame.f_globals.get("__name__") if frame else type(work).__module__
-    if frame and module == "asyncio.tasks":
-        # `wait_for`, and the wrapper that makes a chain a coroutine, await their first argument.
-        return frame.f_code.co_argcount > 0 and _is_bare(frame.f_locals[frame.f_code.co_varnames[0]])
-    return module == _FLOW_MODULE
+def _claims_of(kind: str, details: Json) -> list[Claim]:
+    if kind == "chain":
+        return [(step, key) for step, key, undo in details[2] if undo]
+    return [(details[1],)] if kind == "signal" else []
 
 
 def _is_called_by_gather() -> bool:
@@ -43,31 +51,19 @@ def _is_called_by_gather() -> bool:
     return frame.f_code is asyncio.gather.__code__
 
 
-class _Task(Holder, asyncio.Task[Any]):
-    """Hashes by its number, so that the sets inside `asyncio.wait` and `TaskGroup` have one order in every process."""
-
-    _hash: int
-    run: "Run"
-
-    def __hash__(self) -> int:
-        return self._hash
-
-    def cancel(self, msg: Any = None) -> bool:
-        if not asyncio.Future.done(self):
-            self.run.give_up(self)
-        return super().cancel(msg)
-
-
 class _Timer(asyncio.TimerHandle):
-    __slots__ = ("number", "owner", "sleeper")
+    __slots__ = ("number", "owner", "results_before", "sleeper")
     number: int
-    owner: object
+    owner: Holder | None
+    results_before: Numbers
     sleeper: asyncio.Future[Any] | None
 
 
 class Run(asyncio.AbstractEventLoop):
-    def __init__(self, name: str, seed: str, time_ms: int) -> None:
+    def __init__(self, name: str, seed: str, patches: list[str], time_ms: int) -> None:
         self.name, self.seed = name, seed
+        self._journaled_patches = patches
+        self._patches: dict[str, bool] = {}
         self.time_ms = self._began_ms = time_ms
         self.is_cancelled = self.is_replaying = self.is_over = False
         self.unfit: str | None = None
@@ -76,12 +72,17 @@ class Run(asyncio.AbstractEventLoop):
         self._waits: dict[int, asyncio.Future[Json] | _Timer] = {}
         self._number = 0
         self._firing: _Timer | None = None
-        self._main: _Task | None = None
-        self._holders: list[Holder] = []
-        self._tasks: list[_Task] = []
+        self.results = Results()
+        self.completions: dict[Any, list[Holder]] = {}
+        """The futures that have entered each queue of `as_completed`, which from Python 3.13 can yield them unread."""
+        self._claims: dict[int, list[Claim]] = {}
+        self._given_up: dict[Claim, list[Holder]] = {}
+        self._just_cancelled: list[Holder] = []
+        self._main: Task | None = None
+        self._tasks: list[Task] = []
         self._prune_at = 64
         # All runs' tasks share one set inside asyncio, where equal hashes would make each insertion a linear search.
-        self._next_hash = int(seed[:14], 16)
+        self._last_task = self._last_future = int(seed[:14], 16)
 
     def activate(self, activation: Json, *, is_replaying: bool) -> list[Json]:
         """Gives the code one result at a time, lets it come to rest after each, and returns its commands."""
@@ -89,7 +90,8 @@ class Run(asyncio.AbstractEventLoop):
             return []
         self.time_ms, self.is_cancelled, results = activation
         self.is_replaying = is_replaying
-        outer = asyncio._get_running_loop()
+        outer, hooks = asyncio._get_running_loop(), sys.get_asyncgen_hooks()
+        sys.set_asyncgen_hooks(None, functools.partial(finalize, self))
         asyncio._set_running_loop(self)
         try:
             self._rest()
@@ -99,6 +101,7 @@ class Run(asyncio.AbstractEventLoop):
                     self._rest()
         finally:
             asyncio._set_running_loop(outer)
+            sys.set_asyncgen_hooks(*hooks)
         if not self.is_over and not self._waits:
             self.pause(f"`{self.name}` waits for something that is not from its flow")
         commands, self.commands = self.commands, []
@@ -121,13 +124,26 @@ class Run(asyncio.AbstractEventLoop):
         ready = self._ready
         while ready and not self.is_over:
             if not (handle := ready.popleft())._cancelled:
-                handle._run()
+                # A task keeps this exception for its awaiters, and also raises it into its loop.
+                with contextlib.suppress(SystemExit):
+                    handle._run()
+            if not ready:
+                self._report_cancelled()
 
     def command(self, *command: Json) -> None:
         if asyncio._get_running_loop() is not self:
             raise RuntimeError("a flow can be used only by its own workflow's code")
+        if (task := self._current()) and task.closes_generator and not self.patch(_CLEAN_UP, is_required=False):
+            raise RuntimeError("this run's journal has no commands from a generator that was left early")
         if not self.is_over:
             self.commands.append(command)
+
+    def patch(self, name: str, *, may_be_new: bool = True, is_required: bool = True) -> bool:
+        if name not in self._patches:
+            self._patches[name] = name in self._journaled_patches or (may_be_new and not self.is_replaying)
+            if self._patches[name]:
+                self.command("patch", name, is_required)
+        return self._patches[name]
 
     def _open(self, wait: asyncio.Future[Json] | _Timer, kind: str, *details: Json) -> int:
         self.command(kind, self._number + 1, *details)
@@ -138,7 +154,19 @@ class Run(asyncio.AbstractEventLoop):
     async def result_of(self, kind: str, *details: Json) -> Json:
         """Sends a command and waits for its result. Cancelling the wait drops the command."""
         result: asyncio.Future[Json] = asyncio.Future(loop=self)
+        task, claims = self._current(), _claims_of(kind, details)
+        if task:
+            task.leave_groups()
+        for claim in claims:
+            for holder in self._given_up.pop(claim, ()):
+                self._revoke_unless_seen(holder)
         number = self._open(result, kind, *details)
+        assert task
+        task.asked |= 1 << number
+        if task.is_bare:
+            self._claims[number] = claims
+        if task.is_discarded:
+            self._revoke(task.asked)
         try:
             value = await result
         except asyncio.CancelledError:
@@ -147,13 +175,13 @@ class Run(asyncio.AbstractEventLoop):
         except Failure:
             # A chain may have done something before the step that failed.
             if kind == "chain" and len(details[2]) > 1:
-                self._receiver().receive(number, is_work=True)
+                self._hand_over(number, task, is_work=True)
             raise
         finally:
             # A failure's traceback has this frame, so the future would be left to the garbage collector.
             del result
         if kind not in ("sleep", "compensate"):
-            self._receiver().receive(number, is_work=kind != "signal")
+            self._hand_over(number, task, is_work=kind != "signal")
         return value
 
     async def acquire(self, *details: Json) -> int:
@@ -169,45 +197,71 @@ class Run(asyncio.AbstractEventLoop):
 
     def release(self, number: int) -> None:
         self._waits.pop(number, None)
-        self._tell("drop", [number])
+        self._tell("drop", 1 << number)
 
-    def _receiver(self) -> Holder:
+    def _current(self) -> Holder | None:
         return asyncio.current_task(self)  # type: ignore[return-value]
 
-    def give_up(self, task: _Task) -> None:
-        """Names the results that a cancellation throws away, so that a failed run cannot hide a charge among them."""
-        if self._firing and self._firing.owner is task:
-            since = self._firing.number
-        elif task is not self._main:
-            since = 0
+    def _hand_over(self, number: int, task: Holder, *, is_work: bool) -> None:
+        self.results.held |= 1 << number
+        self.results.unreported |= is_work << number
+        task.receive(1 << number)
+        if task.is_discarded:
+            self._revoke(task.asked)
+
+    def _revoke(self, numbers: Numbers) -> None:
+        """Drops the results that have come, and the open commands that would be in the way of later ones."""
+        self._tell("drop", self.results.revoke(numbers))
+        for number in each(numbers):
+            if self._claims[number] and isinstance(wait := self._waits.get(number), asyncio.Future):
+                self._drop(number)
+                wait.cancel(GIVEN_UP)
+
+    def discard(self, part: Holder) -> None:
+        """Is called for each part of a failed `gather`, but for the one whose failure that passes on."""
+        if isinstance(part, Gathering):
+            self.give_up(part)
+        elif part.is_anonymous:
+            part.is_discarded = True
+            self._revoke(part.asked)
+            for inner in part.parts:
+                self.discard(inner)
+
+    def give_up(self, holder: Holder) -> None:
+        """The code may still hold this future, and can read it until it asks for the same signal or step again."""
+        for part in holder.tree():
+            for number in each(part.asked):
+                for claim in self._claims.get(number, ()):
+                    self._given_up.setdefault(claim, []).append(holder)
+
+    def _revoke_unless_seen(self, holder: Holder) -> None:
+        if holder.waiters > 1:
+            return
+        come = awaited = 0
+        for part in holder.tree():
+            come |= part.asked & part.results & ~self.results.revoked
+            awaited |= sum(1 << number for number in each(part.asked) if number in self._waits)
+        if come | awaited and self.results.are_unseen(come) and self.patch(_REVOCATION, is_required=False):
+            self._revoke(come | awaited)
+
+    def note_cancelled(self, holder: Holder) -> None:
+        if self._firing and self._firing.owner is holder:
+            # `asyncio.timeout` cancels its own task, which keeps only the results from before the block.
+            holder.leave_groups()
+            self._tell("lost", self.results.lose(holder.results & ~self._firing.results_before))
         else:
-            # Only a `TaskGroup` cancels the main task, and that keeps what it had before.
-            return
-        task.take_from_groups()
-        self._tell("lost", [number for number in task.heard if number > since])
-        task.heard = [number for number in task.heard if number <= since]
+            self._just_cancelled.append(holder)
 
-    def _tell(self, kind: str, numbers: Iterable[int]) -> None:
+    def _report_cancelled(self) -> None:
+        """Waits until the code rests, since a task may catch its cancellation."""
+        while self._just_cancelled:
+            holder = self._just_cancelled.pop()
+            if asyncio.Future.cancelled(holder):
+                self.commands[:0] = [("lost", number) for number in each(self.results.lose(holder.asked))]
+
+    def _tell(self, kind: str, numbers: Numbers) -> None:
         if not self.is_over:
-            self.commands += [(kind, number) for number in sorted(numbers)]
-
-    def _relay(self, callback: Callable[[Any], object], inner: asyncio.Future[Any]) -> None:
-        """Runs a callback of `gather` or `shield`, and moves the results that it passes on or throws away."""
-        outer = outer_of(callback)
-        was_done = outer.done()
-        callback(inner)
-        if not outer.done():
-            return
-        children = [inner] if was_done else getattr(outer, "_children", [inner])
-        holders = [child for child in children if isinstance(child, Holder) and child.done()]
-        if not was_done:
-            self._holders.append(outer)
-            has_succeeded = not outer.cancelled() and outer._exception is None
-            outer.take_from(*(child for child in holders if has_succeeded or child is inner))
-        for child in holders:
-            if child.is_anonymous:
-                self._tell("drop", [number for number, _ in child.unseen])
-                child.unseen = ()
+            self.commands += [(kind, number) for number in each(numbers)]
 
     def _drop(self, number: int) -> None:
         if self._waits.pop(number, None) and not self.is_over:
@@ -217,13 +271,22 @@ class Run(asyncio.AbstractEventLoop):
         """Ends the code, and first gives up every result that has not reached it."""
         if self.is_over:
             return
-        if self._waits or self._holders:
-            enders = (self._main, self._receiver())
-            for ender in filter(None, enders):
-                ender.take_from_groups()
-            others = [holder for holder in self._holders if holder not in enders]
-            self._tell("lost", [number for holder in others for number in holder.heard])
-            self._tell("drop", [*self._waits, *(number for holder in others for number, _ in holder.unseen)])
+        for task in self._tasks:
+            task.leave_groups()
+        for queue, holders in self.completions.items():
+            for holder in set(holders).difference(queue._queue):
+                self.results.glimpsed |= holder.results
+        self._report_cancelled()
+        received = 0
+        for ender in filter(None, (self._main, self._current())):
+            received |= ender.results
+        self._tell("lost", self.results.lose(~received))
+        if command[0] == "continue-as" and self.results.held & self.results.glimpsed:
+            # The code may have counted a signal that it has glimpsed, so that one is listed and not handed on.
+            self.commands.append(("patch", "tidewater: lost signals are listed", False))
+            self._tell("lost", self.results.held & self.results.glimpsed)
+            self.results.take(self.results.glimpsed)
+        self._tell("drop", self.results.revoke(self.results.held) | sum(1 << number for number in self._waits))
         self.commands.append(command)
         self.is_over = True
 
@@ -242,17 +305,27 @@ class Run(asyncio.AbstractEventLoop):
         if len(self._tasks) > 1 or not all(map(asyncio.Future.done, self._tasks)):
             self._unwind()
         self._tasks.clear()
-        self._holders.clear()
+        self._given_up.clear()
+        self._just_cancelled.clear()
+        self.completions.clear()
         self._main = None
         self._waits.clear()
         self._ready.clear()
+
+    def close_generator(self, generator: AsyncGenerator[Any, Any]) -> None:
+        # The order of a set of tasks follows their numbers, so this task takes none of those.
+        task = Task.__new__(Task)
+        self._adopt(task, [])
+        task.is_bare, task.closes_generator = False, True
+        Task.__init__(task, generator.aclose(), loop=self)
+        self._tasks.append(task)
 
     def _unwind(self) -> None:
         outer = asyncio._get_running_loop()
         asyncio._set_running_loop(self)
         try:
             for _ in range(_CLOSING_ROUNDS):
-                if not [task for task in self._tasks if task.cancel()]:
+                if not [task for task in self._tasks if asyncio.Task.cancel(task)]:
                     break
                 for _ in range(_CLOSING_ROUNDS):
                     ready, self._ready = self._ready, deque()
@@ -264,35 +337,43 @@ class Run(asyncio.AbstractEventLoop):
 
     # The rest is what asyncio asks of a loop.
 
-    def create_task(self, coro: Coroutine[Any, Any, Any], **options: Any) -> _Task:  # type: ignore[override]
+    def create_task(self, coro: Coroutine[Any, Any, Any], **options: Any) -> Task:  # type: ignore[override]
         if len(self._tasks) >= self._prune_at:
-            self._tasks = [task for task in self._tasks if not asyncio.Future.done(task)]
-            self._holders = [it for it in self._holders if it.heard or it.unseen or not asyncio.Future.done(it)]
-            self._prune_at = 64 + len(self._tasks) + len(self._holders)
-        task = _Task.__new__(_Task)
-        task._hash = self._next_hash = self._next_hash + 1
-        task.run, task.heard = self, []
-        _Task.__init__(task, coro, loop=self, **options)
+            self._tasks = [task for task in self._tasks if task.groups or not asyncio.Future.done(task)]
+            self._prune_at = 64 + 2 * len(self._tasks)
+        task = Task.__new__(Task)
+        self._last_task += 1
+        task.run, task.number = self, self._last_task
+        task.is_bare = self._main is not None and is_bare(coro)
+        if task.is_bare:
+            task.parts = awaited_by(coro)
+            task.is_anonymous = _is_called_by_gather()
+            if (maker := self._current()) and maker.is_bare:
+                # In Python 3.11, `wait_for` puts its argument in a task.
+                task.is_anonymous, task.is_discarded, maker.parts = True, maker.is_discarded, [task]
+        Task.__init__(task, coro, loop=self, **options)
         self._tasks.append(task)
-        if self._main is None:
-            self._main = task
-            return task
-        self._holders.append(task)
-        task.is_bare = _is_bare(coro)
-        task.is_anonymous = task.is_bare and _is_called_by_gather()
+        self._main = self._main or task
         return task
 
     def create_future(self) -> asyncio.Future[Any]:
-        future = Holder(loop=self)
-        future.heard = []
+        caller = sys._getframe(1)
+        if caller.f_code is asyncio.shield.__code__:
+            return self._adopt(Relay(loop=self), [caller.f_locals["inner"]])
+        return self._adopt(Holder(loop=self), [])
+
+    def _adopt(self, future: Holder, parts: list[object]) -> Holder:
+        self._last_future -= 1
+        future.run, future.number = self, self._last_future
+        future.parts = [part for part in parts if isinstance(part, Holder)]
+        for part in future.parts:
+            part.waiters += isinstance(part, Gathering)
         return future
 
     def call_soon(  # type: ignore[override]
         self, callback: Callable[..., object], *args: Any, context: contextvars.Context | None = None
     ) -> asyncio.Handle:
-        if args and is_relay(callback):
-            callback, args = self._relay, (callback, args[0])
-        elif args and isinstance(args[0], Holder):
+        if args and isinstance(args[0], Holder):
             args[0].note_callback(callback)
         self._ready.append(handle := asyncio.Handle(callback, args, self, context))
         return handle
@@ -301,7 +382,10 @@ class Run(asyncio.AbstractEventLoop):
         self, delay: float, callback: Callable[..., object], *args: Any, context: contextvars.Context | None = None
     ) -> asyncio.TimerHandle:
         timer = _Timer(self.time() + delay, callback, args, self, context)
-        timer.owner = asyncio.current_task(self)
+        timer.owner = self._current()
+        if timer.owner:
+            timer.owner.leave_groups()
+            timer.results_before = timer.owner.results
         timer.sleeper = args[0] if callback is _ENDS_A_SLEEP else None
         timer.number = self._open(timer, "sleep", 0 if timer.sleeper else SHIELDED, self.after(milliseconds(delay)))
         return timer
@@ -331,6 +415,11 @@ class Run(asyncio.AbstractEventLoop):
             log.error("a task of `%s` raised an exception that nothing awaited", self.name, exc_info=error)
 
     def get_debug(self) -> bool:
+        # `gather` does not ask the loop for its future. This call is all that the loop hears of it.
+        if (caller := sys._getframe(1)).f_code is _MAKES_A_GATHER:
+            outer = caller.f_locals["self"]
+            outer.__class__ = Gathering
+            self._adopt(outer, caller.f_locals["children"])
         return False
 
     def is_running(self) -> bool:

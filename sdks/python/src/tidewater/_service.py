@@ -12,7 +12,7 @@ from dataclasses import dataclass, field
 from datetime import timedelta
 from typing import TYPE_CHECKING, Any, Generic, Protocol, TypeAlias, TypeVar, overload
 
-from ._json import Codec, Json
+from ._json import Codec, Json, taking_whole_floats, whole_key
 from ._state import Counter, Pool, Row, State, Table
 from ._values import codec_of
 
@@ -73,8 +73,10 @@ def _arity(code: Callable[..., Any], shape: str, allowed: tuple[int, ...], *, ma
 class _Typed:
     """Types are looked up at their first use, so that a hint may name a class that is defined further down."""
 
-    def __init__(self, service: str, name: str, types: Callable[[], tuple[Any, Any]]) -> None:
-        self.service = service
+    def __init__(
+        self, service: str, name: str, types: Callable[[], tuple[Any, Any]], *, is_elsewhere: bool = False
+    ) -> None:
+        self.service, self._is_elsewhere = service, is_elsewhere
         self.name = f"{service}/{checked_name(name)}"
         self._types = types
 
@@ -83,11 +85,11 @@ class _Typed:
 
     @functools.cached_property
     def _input(self) -> Codec:
-        return codec_of(self._types()[0])
+        return taking_whole_floats(codec_of(self._types()[0], writes_unset=self._is_elsewhere))
 
     @functools.cached_property
     def _output(self) -> Codec:
-        return codec_of(self._types()[1])
+        return codec_of(self._types()[1], writes_unset=True)
 
     @functools.cached_property
     def _output_for_clients(self) -> Codec:
@@ -113,7 +115,10 @@ class Signal(Generic[T]):
     def __init__(self: Signal[Any], name: str, type: object) -> None: ...
     def __init__(self, name: str, type: object = None) -> None:
         self.name = checked_name(name)
-        self._codec = codec_of(type)
+        self._type, self._codec = type, taking_whole_floats(codec_of(type, writes_unset=True))
+
+    def _note_read_here(self) -> None:
+        self._codec = taking_whole_floats(codec_of(self._type))
 
 
 class View(Generic[T]):
@@ -125,7 +130,7 @@ class View(Generic[T]):
     def __init__(self: View[Any], name: str, type: object = Any) -> None: ...
     def __init__(self, name: str, type: object = Any) -> None:
         self.name = checked_name(name)
-        self._type, self._codec = type, codec_of(type)
+        self._type, self._codec = type, codec_of(type, writes_unset=True)
 
     @functools.cached_property
     def _codec_for_clients(self) -> Codec:
@@ -183,7 +188,7 @@ class Call:
         """The key that the step was sent to. `resolve` should go by its input, since a killed run may lack its keys."""
         if self._key is None:
             raise LookupError("the step's key is not known, since its run was killed while it was paused")
-        return self._key
+        return whole_key(self._key)
 
 
 @dataclass(frozen=True, slots=True)
@@ -211,7 +216,7 @@ class Definition:
 
     def describe(self) -> Json:
         if self.call:
-            self.answer = codec_of(_hints(self.call.function)[1])
+            self.answer = codec_of(_hints(self.call.function)[1], writes_unset=True)
         entry = {"input": self.declared._input.schema, "output": self.declared._output.schema, **self.settings}
         if self.section == "workflows":
             entry["signals"] = {signal.name: signal._codec.schema for signal in self.signals}
@@ -256,7 +261,7 @@ class Elsewhere:
     def step(self, name: str, input: object = Any, output: object = Any) -> Step[Any, Any]: ...
     def step(self, name: str, input: object = Any, output: object = Any) -> Step[Any, Any]:
         """One of its handlers or effects."""
-        return Step(self.name, name, lambda: (input, output))
+        return Step(self.name, name, lambda: (input, output), is_elsewhere=True)
 
     @overload
     def workflow(self, name: str, input: type[In], output: type[Out]) -> Workflow[In, Out]: ...
@@ -264,7 +269,7 @@ class Elsewhere:
     def workflow(self, name: str, input: object = Any, output: object = Any) -> Workflow[Any, Any]: ...
     def workflow(self, name: str, input: object = Any, output: object = Any) -> Workflow[Any, Any]:
         """One of its workflows."""
-        return Workflow(self.name, name, lambda: (input, output))
+        return Workflow(self.name, name, lambda: (input, output), is_elsewhere=True)
 
     def limiter(self, name: str) -> Limiter:
         """One of its limiters."""
@@ -390,6 +395,8 @@ class Service:
         def declare(function: Callable[..., Any]) -> Any:
             definition = self._declare(Workflow, "workflows", function, name, {"exposed": bool(expose)}, limit)
             definition.signals.extend(signals)
+            for signal in definition.signals:
+                signal._note_read_here()
             definition.views.extend(views)
             return definition.declared
 

@@ -8,7 +8,7 @@ from dataclasses import dataclass, replace
 from typing import Any, Generic, Self, TypeVar
 
 from ._failure import defect, shorten, to_wire
-from ._json import BadValue, Codec, Json, LossyValue, text
+from ._json import BadValue, Codec, Json, LossyValue, text, whole_key
 
 T = TypeVar("T")
 
@@ -110,6 +110,7 @@ class State:
         "_hints",
         "_id",
         "_is_open",
+        "_key",
         "_read",
         "_send",
         "_service",
@@ -117,15 +118,13 @@ class State:
         "_uses",
         "_verdict",
         "_written",
-        "key",
         "step_id",
     )
 
     def __init__(
         self, send: Callable[[int, Json], None], request: int, service: str, key: str, step: str | None, hints: Hints
     ) -> None:
-        self.key = key
-        """The key that the step was sent to."""
+        self._key = key
         self.step_id = step
         """No other step in the cluster's life has this id. It is `None` in a query."""
         self._send, self._id, self._service, self._hints = send, request, service, hints
@@ -139,6 +138,11 @@ class State:
         self._answers: deque[asyncio.Future[Json]] | None = None
         # The reply that a row which cannot be read forces, even if the code catches the exception.
         self._verdict: Json = None
+
+    @property
+    def key(self) -> str:
+        """The key that the step was sent to. It raises if that has over 1,024 bytes."""
+        return whole_key(self._key)
 
     @property
     def run_id(self) -> str:
@@ -165,7 +169,7 @@ class State:
             else:
                 self._uses.append(("get", *name))
             self._read[name] = found
-        return self._decode(f"a row of `{row.name}`", row.codec, found[0]) if found else None
+        return self._decode(f"a row of `{row.name}`", row.codec, found[0], is_stored=True) if found else None
 
     def set(self, row: Row[T], value: T) -> None:
         """Writes a copy of the value."""
@@ -258,7 +262,7 @@ class State:
             raise RuntimeError("this step is over, and its state cannot be used")
         if part.service != self._service:
             raise ValueError(f"`{part.name}` belongs to `{part.service}`, and this step to `{self._service}`")
-        return replace(part, row=None) if part.row == self.key else part
+        return replace(part, row=None) if part.row == self._key else part
 
     def _total(self, counter: Counter) -> int | None:
         hinted = self._hints.counters.get(counter.name) if counter.row is None else None
@@ -271,13 +275,14 @@ class State:
     def _offer(self, pool: Pool) -> list[int]:
         return self._hints.pools.get(pool.name, []) if pool.row is None else []
 
-    def _decode(self, what: str, codec: Codec, value: Json) -> Any:
+    def _decode(self, what: str, codec: Codec, value: Json, *, is_stored: bool = False) -> Any:
         try:
             return codec.read(value)
         except BadValue as error:
             why = shorten(f"cannot read {what}: {error}")
-            is_lossy = isinstance(error, LossyValue)
-            self._verdict = self._verdict or (("unfit", why) if is_lossy else ("failed", to_wire(defect(why))))
+            # Some build has written a stored value, and so can read it.
+            waits = is_stored or isinstance(error, LossyValue)
+            self._verdict = self._verdict or (("unfit", why) if waits else ("failed", to_wire(defect(why))))
             raise
 
     def _ask(self, *question: Json) -> asyncio.Future[Json]:
@@ -294,6 +299,9 @@ class State:
             raise ValueError("a value came that no read had asked for")
         if not (answer := self._answers.popleft()).done():
             answer.set_result(value)
+
+    def _open_reads(self) -> list[asyncio.Future[Json]]:
+        return [answer for answer in self._answers or () if not answer.done()]
 
     def _close(self) -> None:
         self._is_open = False

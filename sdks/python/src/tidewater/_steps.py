@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 from collections import deque
+from contextvars import ContextVar
 from typing import TYPE_CHECKING, Any
 
 from ._failure import defect, failure_in, report, shorten, to_wire
@@ -13,9 +14,12 @@ from ._state import Hints, State
 if TYPE_CHECKING:
     from ._connection import Connection
 
+_STEP: ContextVar[State] = ContextVar("step")
+_MOST_EXTRA_TURNS = 16
+
 
 class Line:
-    """One key's steps, each `[id, name, step, input]` and perhaps an answer. One task runs them in order."""
+    """One key's steps, each `[id, name, step, input]` and perhaps an answer. They run in order, in a task each."""
 
     __slots__ = ("_connection", "_hints", "_key", "_state", "_steps", "_task")
 
@@ -25,14 +29,18 @@ class Line:
         self._task: asyncio.Task[None] | None = None
 
     def begin(self) -> None:
-        """Runs the steps at once, until one waits, as `eager_start` does from Python 3.12. That saves a turn."""
+        """Runs the first step at once, until it waits, as `eager_start` does from Python 3.12. That saves a turn."""
         loop = self._connection.loop
         ready: Any = getattr(loop, "_ready", ())
-        self._task = task = loop.create_task(self._run())
+        task = self._begin_next()
         # Another thread may have queued a callback meanwhile, and other kinds of loop hide their queues.
         if ready and getattr((first_step := ready[-1])._callback, "__self__", None) is task:
             ready.remove(first_step)
             first_step._run()
+
+    def _begin_next(self) -> asyncio.Task[None]:
+        self._task = self._connection.loop.create_task(self._run(), context=self._connection.worker._new_context())
+        return self._task
 
     def hear(self, id: int, value: Json) -> None:
         if self._state is None or self._state._id != id:
@@ -47,8 +55,8 @@ class Line:
         self._state = None
         if self._task:
             self._task.cancel()
-        # The rest get a new task, since the handler may ignore its cancellation.
-        self._task = self._connection.loop.create_task(self._run())
+        # The rest do not wait, since the handler may ignore its cancellation.
+        self._begin_next()
 
     async def _run(self) -> None:
         connection = self._connection
@@ -60,6 +68,7 @@ class Line:
                 continue
             declared, code = definition.declared, definition.code
             state = self._state = State(connection.send, id, declared.service, self._key, step, self._hints)
+            _STEP.set(state)
             try:
                 if code.arity == 1:
                     output = await code.function(state)
@@ -74,17 +83,34 @@ class Line:
                 if not state._is_open:
                     return
                 reply = state._verdict or _reply_to(error, name, definition.settings.get("reads_outside", False))
+            has_writes = reply[0] == "done" or (reply[0] == "failed" and "keep_writes" in reply[1])
+            if has_writes:
+                await _let_own_tasks_rest(state)
             if not state._is_open:
                 return
             if state._unawaited and reply[0] != "again":
                 reply = "failed", to_wire(defect(f"`{name}` did not await one of its reads or takes of the state"))
             kind, outcome = state._verdict or reply
             state._close()
-            self._state = None
+            self._state = self._task = None
             if self._steps:
                 state._leave(keeps_writes=kind == "done" or (kind == "failed" and "keep_writes" in outcome))
+                self._begin_next()
             connection.finish(id, (kind, state._uses, outcome) if kind in ("done", "failed") else (kind, outcome))
-        self._task = None
+            return
+
+
+async def _let_own_tasks_rest(state: State) -> None:
+    """A task that the handler has not awaited may be about to use the state, and half its work must not be logged."""
+    ready: Any = getattr(asyncio.get_running_loop(), "_ready", ())
+    while state._is_open:
+        for _ in range(_MOST_EXTRA_TURNS):
+            if not any(handle._context.get(_STEP) is state for handle in tuple(ready)):
+                break
+            await asyncio.sleep(0)
+        if not (reads := state._open_reads()):
+            return
+        await asyncio.wait(reads)
 
 
 def _reply_to(error: BaseException, name: str, reads_outside: bool) -> Json:

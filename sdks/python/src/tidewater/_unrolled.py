@@ -27,6 +27,16 @@ _PART = """
             {part} = {part}_codec.{verb}({part}{depth})"""
 
 
+def scalars_first(fields: dict[str, Codec]) -> list[str]:
+    """The order to convert fields in, so that a tag rules out a member of a union before its subtree is read."""
+
+    def may_nest(name: str) -> bool:
+        schema = fields[name].schema
+        return "enum" not in schema and schema.get("type") in (None, "array", "object")
+
+    return sorted(fields, key=may_nest)
+
+
 def unroll(codec: Codec, kind: type, fields: dict[str, Codec]) -> None:
     """Speeds the codec up for a value with exactly these fields. `kind` is a dataclass, or `dict` for a TypedDict."""
     if fields:
@@ -42,10 +52,10 @@ def _generate(verb: str, codec: Codec, kind: type, fields: dict[str, Codec]) -> 
     else:
         is_usual = "type(value) is dict and value.keys() == names" if is_from_dict else "type(value) is kind"
     scope = {"in_general": getattr(codec, verb), "kind": kind, "names": fields.keys()}
-    parts, whole = "", ""
+    parts, whole = {}, ""
     for number, (name, field) in enumerate(fields.items()):
         part, scope[f"part{number}_codec"] = f"part{number}", field
-        parts += _PART.format(
+        parts[name] = _PART.format(
             part=part,
             name=name,
             verb=verb,
@@ -57,5 +67,6 @@ def _generate(verb: str, codec: Codec, kind: type, fields: dict[str, Codec]) -> 
     scope |= {"BadValue": BadValue, "refused": refused}
     is_usual += depth and f" and depth < {DEEPEST}"
     whole = f"{{{whole}}}" if is_to_dict else f"kind({whole})"
-    exec(_FUNCTION.format(depth=depth, is_usual=is_usual, parts=parts, whole=whole), scope)
+    ordered = "".join(parts[name] for name in scalars_first(fields))
+    exec(_FUNCTION.format(depth=depth, is_usual=is_usual, parts=ordered, whole=whole), scope)
     return scope["convert"]

@@ -11,7 +11,9 @@ from collections import abc
 from collections.abc import Callable
 from typing import Any
 
+from ._defaults import DEMANDS_UNSTABLE, is_unstable, unfilled
 from ._json import (
+    OVERLOOKS_FORBID,
     SCALARS,
     BadValue,
     Codec,
@@ -25,9 +27,10 @@ from ._json import (
     retired_in,
     sort_set,
     text,
+    with_second_reading,
 )
-from ._models import model_codec
-from ._unrolled import unroll
+from ._round_trip import with_round_trips
+from ._unrolled import scalars_first, unroll
 
 _AS_TEXT: dict[object, tuple[Callable[[str], object], Callable[[Any], str]]] = {
     datetime.datetime: (datetime.datetime.fromisoformat, datetime.datetime.isoformat),
@@ -35,18 +38,6 @@ _AS_TEXT: dict[object, tuple[Callable[[str], object], Callable[[Any], str]]] = {
     decimal.Decimal: (decimal.Decimal, str),
     uuid.UUID: (uuid.UUID, str),
 }
-
-
-def _checked(codec: Codec) -> Codec:
-    """Reads each write back, for types whose own code or ambiguity could change a value."""
-
-    def write(value: object, depth: int) -> Json:
-        written = codec.write(value, depth)
-        if codec.read(written) != value:
-            raise BadValue(f"this {type(value).__name__} would come back as another value")
-        return written
-
-    return Codec(codec.read, write, codec.schema)
 
 
 def _as_text(kind: type) -> Codec:
@@ -63,7 +54,7 @@ def _as_text(kind: type) -> Codec:
             raise mismatch(kind.__name__, value)
         return show(value)
 
-    return _checked(Codec(read, write, {"type": "string"}))
+    return Codec(read, write, {"type": "string"})
 
 
 def _choice(members: abc.Iterable[object]) -> Codec:
@@ -164,28 +155,63 @@ def _optional(inner: Codec) -> Codec:
     )
 
 
-def _union(choices: list[Codec]) -> Codec:
-    def first_of(attempts: list[Callable[..., Any]]) -> Callable[..., Any]:
-        def convert(*arguments: object) -> object:
-            errors = []
-            for attempt in attempts:
-                try:
-                    return attempt(*arguments)
-                except BadValue as error:
-                    # A traceback would have this frame, and so make a cycle.
-                    errors.append(error.with_traceback(None))
+def _dropped(before: Json, after: Json) -> abc.Iterator[Json]:
+    if type(before) is dict and type(after) is dict:
+        for name, item in before.items():
+            yield from _dropped(item, after[name]) if name in after else [item]
+    elif type(before) is list and type(after) is list:
+        for pair in zip(before, after, strict=False):
+            yield from _dropped(*pair)
+
+
+def _union(choices: list[Codec], *, keeps_fields: bool) -> Codec:
+    def fitting(convert: Callable[[Codec], object]) -> abc.Iterator[tuple[Codec, object]]:
+        errors = []
+        for choice in choices:
+            try:
+                yield choice, convert(choice)
+            except BadValue as error:
+                # A traceback would have this frame, and so make a cycle.
+                errors.append(error.with_traceback(None))
+        if len(errors) == len(choices):
             lossy = [error for error in errors if isinstance(error, LossyValue)]
             raise lossy[0] if lossy else BadValue("; or ".join(map(str, errors)))
 
-        return convert
+    def read(value: Json) -> object:
+        def losses(reading: tuple[Codec, object]) -> tuple[int, int]:
+            fields = list(_dropped(value, reading[0].write(reading[1], 0)))
+            return len(fields) - fields.count(None), len(fields)
 
-    read, write = first_of([it.read for it in choices]), first_of([it.write for it in choices])
-    return _checked(Codec(read, write, {"anyOf": [choice.schema for choice in choices]}))
+        readings = fitting(lambda choice: choice.read(value))
+        if keeps_fields and not OVERLOOKS_FORBID.get():
+            return next(readings)[1]
+        # Where unknown fields are overlooked, a member with fewer fields would take another's values.
+        first, *others = readings
+        return min(first, *others, key=losses)[1] if others else first[1]
+
+    def write(value: object, depth: int) -> Json:
+        return next(fitting(lambda choice: choice.write(value, depth)))[1]
+
+    return Codec(read, write, {"anyOf": [choice.schema for choice in choices]})
+
+
+def _required_keys(kind: Any) -> set[str]:
+    """A TypedDict's own `__required_keys__` overlooks the markers in hints that are text."""
+    required = set(kind.__required_keys__)
+    for name, hint in typing.get_type_hints(kind, include_extras=True).items():
+        while typing.get_origin(hint) is typing.Annotated:
+            hint = typing.get_args(hint)[0]
+        if typing.get_origin(hint) is typing.Required:
+            required.add(name)
+        elif typing.get_origin(hint) is typing.NotRequired:
+            required.discard(name)
+    return required
 
 
 class _Builder:
-    def __init__(self, *, keeps_fields: bool) -> None:
-        self.keeps_fields = keeps_fields
+    def __init__(self, *, keeps_fields: bool, writes_unset: bool) -> None:
+        self.keeps_fields, self.writes_unset = keeps_fields, writes_unset
+        self.has_models = False
         self.begun: dict[type, Codec] = {}
 
     def build(self, hint: Any) -> Codec:
@@ -207,7 +233,8 @@ class _Builder:
         if origin in (typing.Union, types.UnionType):
             # An integer would otherwise be read as a float that comes before it.
             others = sorted((it for it in arguments if it is not types.NoneType), key=lambda it: it is float)
-            inner = self.build(others[0]) if len(others) == 1 else _union([self.build(it) for it in others])
+            members = [self.build(it) for it in others]
+            inner = members[0] if len(members) == 1 else _union(members, keeps_fields=self.keeps_fields)
             return _optional(inner) if len(others) < len(arguments) else inner
         if origin is tuple and arguments and arguments[-1] is not Ellipsis:
             return _tuple([self.build(it) for it in arguments])
@@ -219,7 +246,10 @@ class _Builder:
             if issubclass(hint, enum.Enum):
                 return _choice(hint)
             if hasattr(hint, "model_validate_json"):
-                return model_codec(hint, keeps_fields=self.keeps_fields)
+                from ._models import model_codec
+
+                self.has_models = True
+                return model_codec(hint, keeps_fields=self.keeps_fields, writes_unset=self.writes_unset)
             if dataclasses.is_dataclass(hint) or typing.is_typeddict(hint):
                 return self.begun.get(hint) or self.record(hint)
         raise TypeError(f"{hint!r} has no JSON form. Use a dataclass, a pydantic model or a type that JSON has")
@@ -227,34 +257,45 @@ class _Builder:
     def record(self, kind: Any) -> Codec:
         """A dataclass or a TypedDict."""
         is_dict, hints = typing.is_typeddict(kind), typing.get_type_hints(kind)
+        unstable: set[str] = set()
         if is_dict:
-            names, required = list(hints), set(kind.__required_keys__)
+            names, required = list(hints), _required_keys(kind)
         else:
             declared = dataclasses.fields(kind)
             if not all(it.init for it in declared):
                 raise TypeError(f"{kind.__name__} has a field with `init=False`, which cannot be read back")
             names = [it.name for it in declared]
             required = {it.name for it in declared if it.default is it.default_factory is dataclasses.MISSING}
+            if self.keeps_fields:
+                unstable = {
+                    it.name for it in declared if callable(it.default_factory) and is_unstable(it.default_factory)
+                }
         fields: dict[str, Codec] = {}
         retired, keeps_fields = retired_in(kind), self.keeps_fields
 
         def read(value: Json) -> object:
             if type(value) is not dict:
                 raise mismatch(f"an object for {kind.__name__}", value)
-            parts = {}
+            # What can rule out a member of a union comes first, or a tree would be read once for each at every level.
             for name, item in value.items():
-                if field := fields.get(name):
-                    try:
-                        parts[name] = field.read(item)
-                    except BadValue as error:
-                        raise error.at(name) from None
-                elif item is not None and keeps_fields and name not in retired:
+                if name not in fields and item is not None and keeps_fields and name not in retired:
                     raise dropped(kind, name)
-            if len(parts) < len(fields):
-                for name in required - parts.keys():
+            parts: dict[str, object] = dict.fromkeys(name for name in value if name in fields)
+            for name in names:
+                if name in parts:
+                    continue
+                if name in unstable and DEMANDS_UNSTABLE.get():
+                    raise unfilled(name)
+                if name in required:
                     if name not in nullable:
                         raise BadValue("the field is missing").at(name)
                     parts[name] = None
+            for name in reading_order:
+                if name in value:
+                    try:
+                        parts[name] = fields[name].read(value[name])
+                    except BadValue as error:
+                        raise error.at(name) from None
             try:
                 return kind(**parts)
             except Exception as error:
@@ -274,23 +315,30 @@ class _Builder:
                 raise error.at(name) from None
             return written
 
-        codec = unchecked = Codec(read, write, {})
-        if hasattr(kind, "__post_init__") and kind.__eq__ is not object.__eq__:
-            codec = _checked(codec)
+        codec = Codec(read, write, {})
         # A type that holds itself finds this, with a schema that allows anything.
         self.begun[kind] = codec
         fields.update({name: self.build(hints[name]) for name in names})
-        unroll(unchecked, dict if is_dict else kind, fields)
+        reading_order = scalars_first(fields)
+        unroll(codec, dict if is_dict else kind, fields)
         nullable = {name for name, field in fields.items() if {"type": "null"} in field.schema.get("anyOf", ())}
         codec.schema = {
             "type": "object",
             "properties": {name: {} for name in sorted(retired)} | {name: it.schema for name, it in fields.items()},
-            "required": sorted(required - nullable),
+            "required": sorted(required - nullable | unstable),
             "additionalProperties": {"type": "null"},
         }
         return codec
 
 
-def codec_of(hint: Any, *, keeps_fields: bool = True) -> Codec:
-    """Without `keeps_fields`, unknown fields are ignored. That suits a client, which writes nothing back."""
-    return _Builder(keeps_fields=keeps_fields).build(hint)
+def codec_of(hint: Any, *, keeps_fields: bool = True, writes_unset: bool = False) -> Codec:
+    """Without `keeps_fields`, unknown fields are ignored. That suits a client, which writes nothing back.
+
+    With `writes_unset`, a model's unset fields are written even if they are null, as another type may need them.
+    """
+    builder = _Builder(keeps_fields=keeps_fields, writes_unset=writes_unset)
+    codec = builder.build(hint)
+    if builder.has_models:
+        codec = with_second_reading(codec, OVERLOOKS_FORBID)
+    is_json = hint in (Any, object, None, *SCALARS)
+    return codec if is_json or not keeps_fields else with_round_trips(codec)

@@ -8,6 +8,9 @@ import threading
 from collections.abc import Iterator
 
 _TICKS = 15
+# Code that holds the interpreter's lock also stops the watching thread. The timer for that case cannot tell a blocked
+# process from a paused one, so it waits longer.
+_EXTRA_SECONDS = 15
 
 
 @contextlib.contextmanager
@@ -18,6 +21,7 @@ def exiting_if_blocked(seconds: float) -> Iterator[None]:
         # Counting ticks, and not time, spares a process that was paused.
         missed = 0
         while missed < _TICKS:
+            faulthandler.dump_traceback_later(seconds + _EXTRA_SECONDS, file=2, exit=True)
             has_turned.clear()
             loop.call_soon_threadsafe(has_turned.set)
             if is_over.wait(seconds / _TICKS):
@@ -30,6 +34,8 @@ def exiting_if_blocked(seconds: float) -> Iterator[None]:
         finally:
             os._exit(1)
 
+    # A forked child would wait at its exit for the timer's thread, which it lacks.
+    os.register_at_fork(before=faulthandler.cancel_dump_traceback_later)
     watcher = threading.Thread(target=watch, name="tidewater-watchdog", daemon=True)
     watcher.start()
     try:
@@ -37,3 +43,4 @@ def exiting_if_blocked(seconds: float) -> Iterator[None]:
     finally:
         is_over.set()
         watcher.join()
+        faulthandler.cancel_dump_traceback_later()

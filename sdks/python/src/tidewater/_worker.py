@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+import contextvars
+import decimal
 import hashlib
 import inspect
 import itertools
@@ -11,8 +13,8 @@ import random
 import secrets
 import signal
 import sys
+import threading
 from collections import OrderedDict, defaultdict
-from collections.abc import Iterable
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -24,11 +26,12 @@ from ._json import Json, dumps
 from ._local import local_cluster
 from ._polling import Polling
 from ._run import Run
-from ._service import Definition, Service
+from ._service import Service
 from ._version import VERSION
 from ._watchdog import exiting_if_blocked
 
 _FIRST_PAUSE, _LONGEST_PAUSE, _DIAL_SECONDS = 0.02, 1.0, 2.0
+_CLEAN_UP_SECONDS = 10
 
 
 class Refused(Exception):
@@ -43,12 +46,12 @@ class _Alone:
     has_begun: bool = False
 
 
-def _build_of(definitions: Iterable[Definition], services: Json) -> str:
-    """A digest of the manifest, and of the files that hold its functions."""
-    codes = [code for it in definitions for code in (it.code, it.call, it.resolve) if code]
-    files = {getattr(inspect.getmodule(code.function), "__file__", None) for code in codes}
+def _build_of(services: Json) -> str:
+    """A digest of the manifest, and of the loaded source files that are not the standard library's."""
+    modules = [it for name, it in list(sys.modules.items()) if name.partition(".")[0] not in sys.stdlib_module_names]
+    files = {str(inspect.getattr_static(module, "__file__", "")) for module in modules}
     digest = hashlib.sha256(dumps(services).encode())
-    for content in sorted(Path(file).read_bytes() for file in files if file and Path(file).is_file()):
+    for content in sorted(Path(file).read_bytes() for file in files if file.endswith(".py") and Path(file).is_file()):
         digest.update(content)
     return digest.hexdigest()[:12]
 
@@ -85,7 +88,7 @@ class Worker:
         self._polling = Polling(poll) if poll else None
         self._definitions = {name: it for service in services for name, it in service._definitions.items()}
         described = {service.name: service._describe() for service in services}
-        build = build or os.environ.get("TIDEWATER_BUILD") or _build_of(self._definitions.values(), described)
+        build = build or os.environ.get("TIDEWATER_BUILD") or _build_of(described)
         self._manifest = {"build": build, "services": described}
 
         self._cluster = find(cluster)
@@ -114,9 +117,11 @@ class Worker:
         self._alone: _Alone | None = None
         self._stopping = asyncio.Event()
         self._refusal: str | None = None
+        self._context = contextvars.copy_context()
 
     async def run(self) -> None:
         """Serves until `stop` has been called and the open work is done. Raises `Refused` if the cluster says so."""
+        self._context = contextvars.copy_context()
         self._dialers[None] = asyncio.create_task(self._dial(None))
         try:
             await self._stopping.wait()
@@ -144,6 +149,13 @@ class Worker:
     @property
     def _is_stopping(self) -> bool:
         return self._stopping.is_set()
+
+    def _new_context(self) -> contextvars.Context:
+        """For one step, call or run, so that nothing which its code sets reaches another's."""
+        context = self._context.copy()
+        # `decimal` keeps one mutable object in its variable.
+        context.run(lambda: decimal.setcontext(decimal.getcontext().copy()))
+        return context
 
     async def _drain(self) -> None:
         for connection in list(self._connections):
@@ -214,8 +226,8 @@ class Worker:
             self._alone = None
         self._move_alone()
 
-    def _keep(self, connection: Connection, id: int) -> None:
-        self._runs.move_to_end((connection, id))
+    def _keep(self, connection: Connection, id: int, run: Run) -> None:
+        self._runs[connection, id] = run
         if len(self._runs) > self._cached_runs:
             self._runs.popitem(last=False)[1].close()
 
@@ -254,6 +266,13 @@ class Worker:
             self._move_alone()
 
 
+def _forget_signals() -> None:
+    """A forked child would pass its own SIGTERM on to the worker, through the descriptor that they share."""
+    signal.set_wakeup_fd(-1)
+    signal.signal(signal.SIGTERM, signal.SIG_DFL)
+    signal.signal(signal.SIGINT, signal.default_int_handler)
+
+
 def serve(*services: Service, cluster: Where = None, longest_block: float | None = 15, **options: Any) -> None:
     """Runs a `Worker`, which takes the same options, until SIGTERM or SIGINT. A second signal stops it at once.
 
@@ -274,8 +293,23 @@ def serve(*services: Service, cluster: Where = None, longest_block: float | None
 
         for number in signal.SIGTERM, signal.SIGINT:
             loop.add_signal_handler(number, stop)
+        os.register_at_fork(after_in_child=_forget_signals)
         with exiting_if_blocked(longest_block) if longest_block else contextlib.nullcontext():
             await worker.run()
 
+    def exit_at_once(status: int) -> None:
+        log.warning("this worker is ending without the threads and tasks of calls that have passed their time limits")
+        stack.close()
+        os._exit(status)
+
     with contextlib.ExitStack() as stack:
-        asyncio.run(main(named(cluster) or stack.enter_context(local_cluster())))
+        runner, status = asyncio.Runner(), 1
+        try:
+            runner.run(main(named(cluster) or stack.enter_context(local_cluster())))
+            status = 0
+        finally:
+            # Closing waits for every task, and for the threads of `asyncio.to_thread`.
+            timer = threading.Timer(_CLEAN_UP_SECONDS, exit_at_once, [status])
+            timer.start()
+            runner.close()
+            timer.cancel()

@@ -8,7 +8,6 @@ use futures_util::FutureExt;
 use super::{
     Effect, Failure, Flow, Handler, Value,
     compensation::Round,
-    debts::Undos,
     failure::{decode, decode_result},
     in_worker::full_name,
     losers::Unheard,
@@ -128,8 +127,9 @@ impl<First: Value, Last: Value> IntoFuture for Chain<First, Last> {
     fn into_future(self) -> Self::IntoFuture {
         let Chain { flow, built, input, route, undos, named, .. } = self;
         flow.exchange().has_begun_chain = true;
-        let read = |result: Result<(Option<u32>, Bytes), Failure>| match result? {
-            (Some(last), output) => Ok(decode_result(&output, last)),
+        let is_in_worker = flow.is_in_worker();
+        let read = move |result: Result<(Option<u32>, Bytes), Failure>| match result? {
+            (Some(last), output) => Ok(decode_result(&output, last, is_in_worker)),
             (None, input) => decode(&input),
         };
         if flow.is_in_worker() {
@@ -151,25 +151,22 @@ impl Flow {
     ) -> impl Future<Output = Result<(Option<u32>, Bytes), Failure>> {
         async move {
             self.begin_wait().await;
-            self.wait_for_undos_of_losers(&route).await;
-            let (input, steps, is_overtaken) = (input?, route.hops.len(), self.is_overtaken(built));
+            self.wait_for_undos_of_losers(Some(&route)).await;
+            let (input, steps, overtaking) = (input?, route.hops.len(), self.overtaking(built));
             self.admit_chain(steps, undos.len(), input.len()).await?;
             if steps == 0 {
                 return Ok((None, input));
             }
             self.check_cancelled()?;
-            self.refuse_if(is_overtaken)?;
-            let (mut unheard, retry) = (Unheard::new(&self), self.exchange().retry.clone());
+            self.refuse_if(overtaking)?;
+            let (unheard, retry) = (Unheard::new(&self), self.exchange().retry.clone());
             let leg = Leg { route, input: input.clone(), undos, input_of_undos: input };
             let (last, outcome) = match retry {
                 // Boxed, so that other chains do not carry the room for it.
-                Some(retry) => Box::pin(self.run_with_retries(leg, &retry, &mut unheard)).await,
+                Some(retry) => unheard.during(Box::pin(self.run_with_retries(leg, built, &retry, &unheard))).await,
                 None => {
-                    let position = match self.may_need_permits(&leg) {
-                        true => Box::pin(self.send_leg_in_turn(leg, &mut unheard)).await?,
-                        false => self.send_leg(leg, &mut unheard),
-                    };
-                    let result = self.result(position).await;
+                    let position = self.send_only_try(leg, built, &unheard).await?;
+                    let result = unheard.during(self.result(position)).await;
                     self.exchange().debts.settle(position, result.succeeded);
                     (position + steps as u32 - 1, result.outcome)
                 }
@@ -198,19 +195,5 @@ impl Leg {
         self.input = input;
         self.undos.retain(|(step, _)| *step >= steps);
         self.undos.iter_mut().for_each(|(step, _)| *step -= steps);
-    }
-}
-
-impl Flow {
-    /// Gives its position.
-    pub(super) fn send_leg(&self, Leg { route, input, undos, input_of_undos }: Leg, unheard: &mut Unheard) -> u32 {
-        let (steps, position) = (route.hops.len(), self.send(route, input));
-        let mut exchange = self.exchange();
-        exchange.usage.chain_left(position, steps);
-        if !undos.is_empty() {
-            exchange.debts.expect(Undos { position, input: input_of_undos, undos });
-        }
-        unheard.add(position);
-        position
     }
 }

@@ -10,6 +10,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Failure, Flow, Value, Workflow,
+    branch::Own,
+    child_twins::ChildInput,
     compensation::Round,
     failure::{decode_result, encode},
     in_worker::full_name,
@@ -61,10 +63,11 @@ impl Flow {
         input: &Input,
     ) -> impl Future<Output = Result<Output, Failure>> {
         let built = self.round();
-        async move {
+        let future = async move {
             let (position, output) = self.begin_child(built, workflow, id, input, Purpose::AwaitEnd).await?;
-            Ok(decode_result(&output, position))
-        }
+            Ok(decode_result(&output, position, self.is_in_worker()))
+        };
+        Own { future }
     }
 
     /// Like [`child`](Self::child), but waits only until the workflow has started, and never cancels it.
@@ -75,7 +78,7 @@ impl Flow {
         input: &Input,
     ) -> impl Future<Output = Result<(), Failure>> {
         let built = self.round();
-        self.begin_child(built, workflow, id, input, Purpose::Start).map_ok(drop)
+        Own { future: self.begin_child(built, workflow, id, input, Purpose::Start).map_ok(drop) }
     }
 
     async fn begin_child<Input: Value, Output: Value>(
@@ -102,13 +105,15 @@ impl Flow {
         input: impl FnOnce() -> Outcome,
         purpose: Purpose,
     ) -> Result<(u32, Bytes), Failure> {
-        self.begin_wait().await;
-        self.check_cancelled()?;
-        self.refuse_if(self.is_overtaken(built))?;
+        self.prepare_to_ask(built).await?;
         let step = self.child_step(id, input()?, purpose);
         self.admit_child(id, &step.input).await;
         let target = target();
+        let child = ChildInput { workflow: target.hop.handler, input: step.input.clone() };
+        let passes_losers = self.clear_child(built, &child, purpose).await?;
         let position = self.send(&target, codec::encode(&step));
+        self.exchange().enter_last_command(&[], Some(&step));
+        self.exchange().ledger.entry(position).into_iter().for_each(|child| child.has_passed_losers = passes_losers);
         let cancel = ChildStep { purpose: Purpose::Cancel, awaited_at: Some(position), ..step };
         self.exchange().children.insert(position, (purpose == Purpose::AwaitEnd).then_some((target, cancel)));
         let _awaited = Awaited(self, position);
@@ -120,7 +125,7 @@ impl Flow {
         retry.iter().for_each(|retry| retry.note_sent());
         let result = poll_fn(|context| {
             let polled = self.poll_result(position, context);
-            if polled.is_pending() && self.check_cancelled().is_err() {
+            if polled.is_pending() && self.exchange().inbox.is_cancelled && !self.is_shielded {
                 self.cancel_child(position);
             }
             polled
@@ -138,7 +143,13 @@ impl Flow {
 
     fn cancel_child(&self, position: u32) {
         let cancel = self.exchange().children.get_mut(&position).and_then(Option::take);
-        cancel.into_iter().for_each(|(target, step)| _ = self.accounted_for().send(&target, codec::encode(&step)));
+        if let Some((target, step)) = cancel {
+            self.accounted_for().send(&target, codec::encode(&step));
+            self.exchange()
+                .cancelled_children
+                .insert(position, ChildInput { workflow: target.hop.handler, input: step.input });
+            self.exchange().ledger.entry(position).into_iter().for_each(|child| child.is_cancelled = true);
+        }
     }
 
     pub(super) fn cancel_children(&self) {

@@ -28,7 +28,16 @@ pub(super) type Round = u32;
 #[derive(Default)]
 pub(super) struct Rounds {
     pub latest: Round,
+    pub latest_with_undos: Round,
     pub latest_with_named_undos: Round,
+}
+
+/// The undos that have gone ahead of a request.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Overtaking {
+    None,
+    ChainedUndos,
+    NamedUndos,
 }
 
 impl Flow {
@@ -72,16 +81,22 @@ impl Flow {
     async fn run_undos(&self) {
         let (named, first_naming, horizon) = {
             let exchange = self.exchange();
-            (exchange.debts.named, exchange.debts.first_naming(), exchange.next_position)
+            (exchange.debts.named.len(), exchange.debts.first_naming(), exchange.next_position)
         };
         let round = self.exchange().begin_round();
+        if self.exchange().debts.may_owe_any() {
+            self.exchange().rounds.latest_with_undos = round;
+        }
         if let Some(first) = first_naming {
             self.exchange().rounds.latest_with_named_undos = round;
             self.wait_for_queued_chains().await;
             self.wait_for_each(|exchange| exchange.last_under_way(first, horizon)).await;
         }
         self.wait_for_each(Exchange::settle_abandoned).await;
-        let due = self.exchange().debts.take_due(named);
+        // A chain that is under way may yet succeed, which it must not do with its first steps undone.
+        let is_any_resumed = self.exchange().debts.owes_for_resumed_chain();
+        let spares_resumed = is_any_resumed && self.follows_v23();
+        let due = self.exchange().debts.take_due(named, spares_resumed);
         self.exchange().begin_round();
         self.send_undos(due);
         self.wait_for_each(|exchange| exchange.debts.last_sent()).await;
@@ -115,7 +130,7 @@ impl Flow {
     }
 
     /// Waits until `next` gives no further position that is under way. It takes no result: others may wait for those.
-    async fn wait_for_each(&self, next: impl Fn(&mut Exchange) -> Option<u32>) {
+    pub(super) async fn wait_for_each(&self, next: impl Fn(&mut Exchange) -> Option<u32>) {
         poll_fn(|context| {
             let exchange = &mut *self.exchange();
             let Some(position) = next(exchange) else { return Poll::Ready(()) };
@@ -136,7 +151,10 @@ impl Flow {
         if self.is_in_worker() {
             return self.tell_of_undo(full_name(service, step.name_in_service()), key, &input);
         }
-        self.name_undo(self.target(service, handler, key, InputType::Step(Reader::of::<S::Input>())), input);
+        let reader = Reader::of::<S::Input>();
+        let undo = self.target(service, handler, key, InputType::Step(reader));
+        let input = self.first_input_of(&undo, input, reader);
+        self.name_undo(undo, input);
     }
 
     pub(super) fn name_undo(&self, undo: Target, input: Bytes) {
@@ -147,7 +165,16 @@ impl Flow {
 
     /// Fails if the workflow has been cancelled. Every step, child, sleep and wait for a signal begins with this.
     pub fn check_cancelled(&self) -> Result<(), Failure> {
-        if self.exchange().inbox.is_cancelled && !self.is_shielded { Err(Failure::cancelled()) } else { Ok(()) }
+        self.cancel_if(|exchange| exchange.inbox.is_cancelled)
+    }
+
+    pub(super) fn cancel_if(&self, is_cancelled: impl FnOnce(&Exchange) -> bool) -> Result<(), Failure> {
+        let exchange = &mut *self.exchange();
+        if self.is_shielded || !is_cancelled(exchange) {
+            return Ok(());
+        }
+        exchange.has_met_cancellation = true;
+        Err(Failure::cancelled())
     }
 
     /// A handle that takes no notice of cancellation, for work that must be finished once it is begun.
@@ -167,18 +194,28 @@ impl Flow {
         self.exchange().rounds.latest
     }
 
-    /// Whether undos that may be meant for it have gone ahead of a request that was built in this round, and is first
-    /// polled now. What a retry builds is as old as that retry.
-    pub(super) fn is_overtaken(&self, built: Round) -> bool {
-        let exchange = self.exchange();
-        let built = exchange.retry.as_ref().map_or(built, |retry| retry.oldest_round().min(built));
-        built < exchange.rounds.latest_with_named_undos
+    /// For a request that was built in this round, and is first polled now. What a retry builds is as old as that retry.
+    pub(super) fn overtaking(&self, built: Round) -> Overtaking {
+        let Exchange { retry, rounds, .. } = &*self.exchange();
+        match retry.as_ref().map_or(built, |retry| retry.oldest_round().min(built)) {
+            built if built < rounds.latest_with_named_undos => Overtaking::NamedUndos,
+            built if built < rounds.latest_with_undos => Overtaking::ChainedUndos,
+            _ => Overtaking::None,
+        }
     }
 
-    /// Takes what [`is_overtaken`](Self::is_overtaken) said.
-    pub(super) fn refuse_if(&self, is_overtaken: bool) -> Result<(), Failure> {
-        if is_overtaken && (self.is_in_worker() || self.patched(NO_STEP_AFTER_ITS_UNDO)) {
-            return Err(Failure::new("not sent: it had not been awaited yet when `compensate` went ahead"));
+    pub(super) fn is_overtaken_by_named_undos(&self, built: Round) -> bool {
+        self.overtaking(built) == Overtaking::NamedUndos
+    }
+
+    pub(super) fn refuse_if(&self, overtaking: Overtaking) -> Result<(), Failure> {
+        let is_refused = match overtaking {
+            Overtaking::None => false,
+            Overtaking::ChainedUndos => self.follows_v23(),
+            Overtaking::NamedUndos => self.is_in_worker() || self.patched(NO_STEP_AFTER_ITS_UNDO),
+        };
+        if is_refused {
+            return Err(Failure::not_sent("it had not been awaited yet when `compensate` went ahead"));
         }
         Ok(())
     }

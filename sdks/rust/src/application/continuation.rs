@@ -86,7 +86,7 @@ impl Exchange {
         self.is_successor = true;
         for signal in &handover.unread {
             self.usage.add_line(signal.size());
-            self.inbox.inherit(signal.clone());
+            self.inbox.add(signal.clone());
         }
         (self.inbox.latest, self.inbox.is_cancelled) = (handover.latest_time, handover.is_cancelled);
         self.history.iter_mut().for_each(|history| history.inherit(handover.is_cancelled));

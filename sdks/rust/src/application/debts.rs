@@ -8,6 +8,7 @@ use bytes::Bytes;
 
 use super::{
     Failure, Retry,
+    ledger::{Ledger, Moment, Twin},
     route::{Owner, Target},
 };
 use crate::{ChainResult, HandlerId};
@@ -28,10 +29,20 @@ pub(super) struct Debts {
     pending: Vec<Undos>,
     /// The positions of those among them that nobody waits for any more.
     pub(super) abandoned: Vec<u32>,
-    /// How many undos have been named apart from any chain.
-    pub(super) named: u32,
-    /// The positions of the steps whose chain's own undos have been sent.
-    undone: BTreeSet<u32>,
+    /// The positions of all the chains that have lost, with undos or without.
+    lost: BTreeSet<u32>,
+    /// Those of the abandoned chains whose effects the code keeps. Only a compensation undoes them.
+    kept: BTreeSet<u32>,
+    /// Those of the chains for whose sake a loser's undo is held back.
+    twins: BTreeSet<u32>,
+    /// Those of the earlier tries of each chain that has a later try under way.
+    pub(super) resumed: BTreeSet<u32>,
+    /// The undos that have been named apart from any chain, in order.
+    pub(super) named: Vec<NamedUndo>,
+    /// The hashes of their keys.
+    pub(super) named_keys: BTreeSet<u64>,
+    /// The steps whose chain's own undos have been sent, by chain and number, and when each was last.
+    undone: BTreeMap<(u32, u32), Moment>,
     /// The positions of abandoned chains that may have undos to send since the code last came to rest.
     losers: BTreeSet<u32>,
     /// The positions of abandoned chains, by whom their undos go to. An entry stays until a step for that owner finds it done.
@@ -44,19 +55,21 @@ pub(super) struct Debts {
 pub(super) struct Debt {
     pub undo: Target,
     pub input: Bytes,
-    /// Set while it is not known whether the step that it undoes is over.
-    naming: Option<Naming>,
+    /// Its place among the named undos, while it is not known whether the step that it undoes is over.
+    naming: Option<usize>,
     /// Where it was last sent, and what came of that.
     failure: Option<(u32, Failure)>,
-    /// For a chain's own undo, the positions of that chain and of the step that it undoes.
+    /// For a chain's own undo, that chain's position and the number of the step that it undoes.
     undoes: Option<(u32, u32)>,
     /// How often it has been sent because its chain was abandoned.
     tries_as_loser: u32,
+    /// Set while it is a loser's, and is held back.
+    twin: Option<Twin>,
 }
 
 impl Debt {
     fn new(undo: Target, input: Bytes) -> Debt {
-        Debt { undo, input, naming: None, failure: None, undoes: None, tries_as_loser: 0 }
+        Debt { undo, input, naming: None, failure: None, undoes: None, tries_as_loser: 0, twin: None }
     }
 
     fn is_for(&self, chain: u32) -> bool {
@@ -76,11 +89,11 @@ impl Debt {
     }
 }
 
-#[derive(Clone, Copy)]
-struct Naming {
-    number: u32,
-    /// Of the run's next step at the time.
-    position: u32,
+pub(super) struct NamedUndo {
+    pub owner: Owner,
+    pub named_at: Moment,
+    /// When it was first sent.
+    pub sent_at: Option<Moment>,
 }
 
 /// The undos of the chain at one position, each with the number of the step that it undoes.
@@ -116,8 +129,10 @@ impl Debts {
     }
 
     pub(super) fn name(&mut self, undo: Target, input: Bytes, position: u32) {
-        self.owed.push(Debt { naming: Some(Naming { number: self.named, position }), ..Debt::new(undo, input) });
-        self.named += 1;
+        let naming = Some(self.named.len());
+        self.named_keys.insert(undo.owner().1);
+        self.named.push(NamedUndo { owner: undo.owner(), named_at: position, sent_at: None });
+        self.owed.push(Debt { naming, ..Debt::new(undo, input) });
     }
 
     pub(super) fn cannot_keep(&mut self, undo: HandlerId) {
@@ -126,7 +141,7 @@ impl Debts {
 
     /// The position at which the oldest undo was named whose step is not known.
     pub(super) fn first_naming(&self) -> Option<u32> {
-        self.owed.iter().find_map(|debt| Some(debt.naming?.position))
+        self.owed.iter().find_map(|debt| Some(self.named[debt.naming?].named_at))
     }
 
     pub(super) fn expect(&mut self, undos: Undos) {
@@ -140,15 +155,57 @@ impl Debts {
         }
     }
 
+    /// Likewise for the undos that were named with that chain's key and input.
+    pub(super) fn keep_named_input(&mut self, key: u64, input: &Bytes, first: &Bytes) {
+        let mut named = self.owed.iter_mut().filter(|debt| debt.naming.is_some() && debt.input == input);
+        named.rfind(|debt| debt.undo.owner().1 == key).into_iter().for_each(|debt| debt.input = first.clone());
+    }
+
     /// The code is gone, though a future that it leaked may never have been dropped.
     pub(super) fn abandon_all(&mut self) {
         self.abandoned = self.pending.iter().map(|undos| undos.position).collect();
         self.losers.extend(&self.abandoned);
+        self.lost.extend(self.abandoned.iter().filter(|position| !self.kept.contains(position)));
+        self.resumed.clear();
+    }
+
+    /// The code will never receive the result of the chain at this position, but relies on its effects.
+    pub(super) fn keep(&mut self, position: u32) {
+        self.kept.insert(position);
     }
 
     /// The code will never receive the result of the chain at this position.
     pub(super) fn abandon(&mut self, position: u32) {
         self.abandoned.extend(self.pending.iter().any(|undos| undos.position == position).then_some(position));
+        if self.kept.contains(&position) {
+            return;
+        }
+        self.lost.insert(position);
+        self.note_loser(position);
+        self.review_losers_behind(position);
+    }
+
+    /// For a chain that has come back or has lost, and may be a twin.
+    fn review_losers_behind(&mut self, twin: u32) {
+        if self.twins.remove(&twin) {
+            let release = |debt: &mut Debt| Some(debt.twin.take_if(|it| it.chain == twin).and(debt.undoes)?.0);
+            for (chain, owner) in self.owed.iter_mut().filter_map(|debt| Some((release(debt)?, debt.undo.owner()))) {
+                self.losers.insert(chain);
+                self.losers_by_owner.entry(owner).or_default().insert(chain);
+            }
+        }
+    }
+
+    pub(super) fn has_lost(&self, chain: u32) -> bool {
+        self.lost.contains(&chain)
+    }
+
+    /// How many chains have lost so far.
+    pub(super) fn losses(&self) -> usize {
+        self.lost.len()
+    }
+
+    fn note_loser(&mut self, position: u32) {
         self.losers.insert(position);
         let pending = self.pending.iter().filter(|undos| undos.position == position).flat_map(|undos| &undos.undos);
         let settled = self.owed.iter().chain(self.sent.values()).filter(|debt| debt.is_for(position));
@@ -161,12 +218,30 @@ impl Debts {
         !self.losers_by_owner.is_empty()
     }
 
+    /// Takes the hashes of keys.
+    pub(super) fn has_loser_among(&self, keys: &BTreeSet<u64>) -> bool {
+        self.losers_by_owner.keys().any(|(_, key)| keys.contains(key))
+    }
+
+    /// Whether an abandoned chain's undo may yet reach any owner.
+    pub(super) fn is_undoing_any_loser(&mut self, results: &[(u32, ChainResult)]) -> bool {
+        while let Some(&owner) = self.losers_by_owner.keys().next() {
+            if self.is_undoing_loser_of(owner, results) {
+                return true;
+            }
+        }
+        false
+    }
+
     /// Whether an abandoned chain's undo may yet reach this owner. `results` has the chains that are back and not settled.
     pub(super) fn is_undoing_loser_of(&mut self, owner: Owner, results: &[(u32, ChainResult)]) -> bool {
         let Some(mut chains) = self.losers_by_owner.remove(&owner) else { return false };
         let may_succeed = |chain, step| results.iter().all(|(at, result)| *at != chain || step < result.succeeded);
         let may_retry = self.retried_losers <= MOST_RETRIED_UNDOS;
-        let will_be_sent = |debt: &Debt| debt.tries_as_loser == 0 || (may_retry && debt.is_loser_to_retry());
+        let will_be_sent = |debt: &Debt| match debt.twin {
+            Some(twin) => !twin.has_succeeded,
+            None => debt.tries_as_loser == 0 || (may_retry && debt.is_loser_to_retry()),
+        };
         chains.retain(|&chain| {
             self.pending().any(|(at, step, _)| at == chain && may_succeed(chain, step))
                 || self.owed.iter().any(|debt| debt.is_for(chain) && will_be_sent(debt))
@@ -182,10 +257,11 @@ impl Debts {
     }
 
     pub(super) fn take_news_of_losers(&mut self) -> BTreeSet<u32> {
+        self.losers.retain(|position| !self.kept.contains(position));
         std::mem::take(&mut self.losers)
     }
 
-    /// Forgets the undos of the chains that have been abandoned since this news was taken, and puts that back.
+    /// Forgets the undos of the chains that have lost since this news was taken, and puts that back.
     pub(super) fn forgive_new_losers(&mut self, earlier_news: BTreeSet<u32>) {
         let chains = std::mem::replace(&mut self.losers, earlier_news);
         self.pending.retain(|undos| !chains.contains(&undos.position));
@@ -199,16 +275,38 @@ impl Debts {
             || self.owed.iter().chain(self.sent.values()).any(|debt| debt.is_for_any(chains))
     }
 
-    /// The undos that [`owes_for`](Self::owes_for) has found.
-    pub(super) fn take_due_for(&mut self, chains: &BTreeSet<u32>, back: &[(u32, u32)]) -> Vec<Debt> {
+    /// Takes the losers that are back, each with how many of its steps succeeded.
+    pub(super) fn settle_losers(&mut self, back: &[(u32, u32)]) {
         for &(position, succeeded) in back {
             self.settle(position, succeeded);
             self.abandoned.retain(|&other| other != position);
         }
+    }
+
+    /// The undos owed for these `chains` that would reverse a twin too, by their places among all that are owed.
+    pub(super) fn find_twins(&self, chains: &BTreeSet<u32>, ledger: &mut Ledger) -> Vec<(usize, Twin)> {
+        let may_stand = |chain, step| !self.lost.contains(&chain) && !self.undone.contains_key(&(chain, step));
+        let mut twin_of =
+            |debt: &Debt| ledger.twin_of(debt.undoes?, (debt.undo.owner(), debt.undo.hop.handler), may_stand);
+        let due = self.owed.iter().enumerate().filter(|(_, debt)| debt.is_for_any(chains));
+        due.filter_map(|(place, debt)| Some((place, twin_of(debt)?))).collect()
+    }
+
+    /// Takes what [`find_twins`](Self::find_twins) has found. Those undos stay owed, and are due if the twin fails or loses.
+    pub(super) fn hold_back(&mut self, found: Vec<(usize, Twin)>) {
+        for (place, twin) in found {
+            (self.owed[place].twin, self.owed[place].tries_as_loser) = (Some(twin), 0);
+            self.twins.insert(twin.chain);
+        }
+    }
+
+    /// The undos that are owed for these `chains`, and are not held back.
+    pub(super) fn take_due_for(&mut self, chains: &BTreeSet<u32>) -> Vec<Debt> {
         // `compensate` has sent these, and the code may not call it again if they are refused.
         let under_way = self.sent.values_mut().filter(|debt| debt.is_for_any(chains));
         under_way.for_each(|debt| debt.tries_as_loser = debt.tries_as_loser.max(1));
-        self.owed.extract_if(.., |debt| debt.is_for_any(chains)).map(Debt::tried_as_loser).collect()
+        let due = self.owed.extract_if(.., |debt| debt.is_for_any(chains) && debt.twin.is_none());
+        due.map(Debt::tried_as_loser).collect()
     }
 
     /// The fewest tries among the losers' undos that should be sent again, if there are any.
@@ -227,13 +325,8 @@ impl Debts {
         due
     }
 
-    /// How many steps have had their chain's own undo sent.
-    pub(super) fn undone_steps(&self) -> usize {
-        self.undone.len()
-    }
-
-    pub(super) fn has_sent_undo_of(&self, step: u32) -> bool {
-        self.undone.contains(&step)
+    pub(super) fn undone_at(&self, step: (u32, u32)) -> Option<Moment> {
+        self.undone.get(&step).copied()
     }
 
     /// Owes the undos of the chain's steps that succeeded. Gives their input, if it has any undos.
@@ -241,10 +334,9 @@ impl Debts {
         let found = self.pending.iter().rposition(|undos| undos.position == position)?;
         let Undos { input, undos, .. } = self.pending.remove(found);
         let owed = undos.into_iter().filter(|(step, _)| *step < succeeded as usize);
-        self.owed.extend(owed.map(|(step, undo)| Debt {
-            undoes: Some((position, position + step as u32)),
-            ..Debt::new(undo, input.clone())
-        }));
+        self.owed.extend(
+            owed.map(|(step, undo)| Debt { undoes: Some((position, step as u32)), ..Debt::new(undo, input.clone()) }),
+        );
         Some(input)
     }
 
@@ -252,14 +344,25 @@ impl Debts {
         self.owed.len()
     }
 
+    /// Whether a compensation that begins now may have any undo to send.
+    pub(super) fn may_owe_any(&self) -> bool {
+        !self.owed.is_empty() || !self.abandoned.is_empty()
+    }
+
+    pub(super) fn owes_for_resumed_chain(&self) -> bool {
+        !self.resumed.is_empty() && self.owed.iter().any(|debt| debt.is_for_any(&self.resumed))
+    }
+
     /// All that is owed, but for what was named after the first so many: their steps may be under way.
-    pub(super) fn take_due(&mut self, named: u32) -> Vec<Debt> {
-        self.owed.extract_if(.., |debt| debt.naming.is_none_or(|naming| naming.number < named)).collect()
+    pub(super) fn take_due(&mut self, named: usize, spares_resumed: bool) -> Vec<Debt> {
+        let is_spared = |debt: &Debt| spares_resumed && debt.is_for_any(&self.resumed);
+        self.owed.extract_if(.., |debt| debt.naming.is_none_or(|place| place < named) && !is_spared(debt)).collect()
     }
 
     pub(super) fn note_sent(&mut self, position: u32, debt: Debt) {
-        self.undone.extend(debt.undoes.map(|(_, step)| step));
-        self.sent.insert(position, Debt { naming: None, ..debt });
+        debt.naming.into_iter().for_each(|place| self.named[place].sent_at = Some(position));
+        self.undone.extend(debt.undoes.map(|step| (step, position)));
+        self.sent.insert(position, Debt { naming: None, twin: None, ..debt });
     }
 
     /// For an undo that has waited for a permit, and is now sent from another position.
@@ -275,6 +378,7 @@ impl Debts {
     pub(super) fn take_result(&mut self, position: u32, result: &ChainResult) -> bool {
         let Some(debt) = self.sent.remove(&position) else {
             self.losers.extend(self.abandoned.contains(&position).then_some(position));
+            self.review_losers_behind(position);
             return false;
         };
         if let Err(failure) = &result.outcome {

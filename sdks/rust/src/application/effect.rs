@@ -115,7 +115,7 @@ pub trait Idempotent<Input, Answer>: Send + Sync + 'static {
     }
 
     /// No attempt begins later than this after the step reached its shard, and the step fails instead. One that is
-    /// under way is waited for. A new leader starts the time again.
+    /// under way is waited for. A new leader starts the time again, unless attempts are failing already.
     fn deadline(&self) -> Option<Duration> {
         None
     }

@@ -18,7 +18,7 @@ use super::{
     Awaitable, Command, Failure, Flow, Handover, Leftovers, Occurrence, SignalId,
     flow::KeptWaker,
     proxy::{History, Names, Terms},
-    route::InputType,
+    route::{InputType, owners},
 };
 use crate::{
     Catalog, ChainResult, HandlerId, Labels, Layout, Outcome, WallTime,
@@ -78,8 +78,10 @@ impl Execution {
         let next_in_turn = exchange.usage.chain_returned(position, &result);
         let result = if exchange.usage.drops_values() { result.without_value() } else { result };
         exchange.children.remove(&position);
+        exchange.cancelled_children.remove(position);
         if !is_taken && !exchange.debts.take_result(position, &result) {
-            exchange.ledger.enter(position, command, &result);
+            let now = exchange.next_position;
+            exchange.ledger.enter(position, command, &result, now);
             exchange.results.push((position, result));
         }
         let (waker, watchers) = (exchange.wakers.remove(&position), exchange.watchers.remove(&position));
@@ -97,6 +99,9 @@ impl Execution {
         if let Occurrence::Decided(decision) = occurrence {
             exchange.usage.add_decision(crate::codec::size(decision));
             return exchange.history.as_mut().is_some_and(|history| history.deliver(decision));
+        }
+        if let Occurrence::Granted { awaitable: Awaitable::Permit(limit), .. } = occurrence {
+            return exchange.history.as_mut().is_some_and(|history| history.heed(limit));
         }
         let mut woken = vec![];
         if matches!(occurrence, Occurrence::Cancelled { .. }) {
@@ -165,6 +170,28 @@ impl Execution {
         self.flow.exchange().retry_in_place(position)
     }
 
+    /// Has the next refusal of each step that holds a permit count as final, so that the permit is given back.
+    pub fn stop_limited_retries_in_place(&self) {
+        let super::flow::Exchange { endless_retries, permits, .. } = &mut *self.flow.exchange();
+        endless_retries.retain(|&position, _| !permits.are_held_for(position));
+    }
+
+    /// Says whether the first activation must wait, because a deploy has limited the workflow since the run started.
+    pub fn hold_for_new_limit(&self, catalog: &Catalog) -> bool {
+        let (workflow, version) = (self.flow.shared.workflow, self.flow.layout().runtime_version);
+        let super::flow::Exchange { history: Some(history), permits, .. } = &mut *self.flow.exchange() else {
+            return false;
+        };
+        if history.new_limit.is_none()
+            && history.is_unbegun()
+            && !permits.is_in_use()
+            && version >= crate::RuntimeVersion::V23
+        {
+            history.new_limit = catalog.limits().and_then(|limits| limits.get(&workflow)).map(|it| it.0.clone());
+        }
+        history.new_limit.is_some()
+    }
+
     /// `None` unless its code is in workers.
     pub fn history(&self) -> Option<RefMut<'_, History>> {
         RefMut::filter_map(self.flow.exchange(), |exchange| exchange.history.as_deref_mut()).ok()
@@ -181,6 +208,10 @@ impl Execution {
         exchange.history.as_mut().expect("its code is in workers").accept(commands, asked, (names, &exchange.labels))
     }
 
+    pub fn tickets(&self) -> Vec<(u32, String)> {
+        self.flow.exchange().permits.tickets()
+    }
+
     /// The latest that the code has seen.
     pub fn latest_time(&self) -> WallTime {
         self.flow.exchange().inbox.latest
@@ -195,6 +226,9 @@ impl Execution {
     pub fn next_due(&self) -> Option<(WallTime, u32, Awaitable)> {
         if self.history().is_some_and(|history| history.accepted().is_some()) {
             return Some((0, 0, Awaitable::Decision));
+        }
+        if let Some(limit) = self.history().and_then(|history| history.new_limit.clone()) {
+            return Some((0, 0, Awaitable::Permit(limit)));
         }
         self.flow.exchange().inbox.next_due().map(|(time, number, awaitable)| (time, number, awaitable.clone()))
     }
@@ -223,7 +257,23 @@ impl Execution {
     /// The code is about to go over ground that it, or other code, has covered before.
     pub fn begin_replay<'a>(&mut self, journal: impl Iterator<Item = &'a Occurrence>) {
         let exchange = &mut *self.flow.exchange();
-        exchange.patches.begin_replay(journal.inspect(|line| exchange.permits.expect(line)));
+        exchange.patches.begin_replay(journal.inspect(|line| {
+            exchange.permits.expect(line);
+            exchange.undo_inputs.expect(line);
+            if let Occurrence::CancelledAt { position } = line {
+                exchange.cancelled_at = Some(*position);
+            }
+        }));
+    }
+
+    /// For a journal whose cancellation no code has seen. Mended code meets the lines before it first, and must begin
+    /// nothing on them beyond the so many `steps` that the journal has.
+    pub fn expect_cancellation(&mut self, steps: u32) {
+        if self.flow.layout().runtime_version >= crate::RuntimeVersion::V23 {
+            let mut exchange = self.flow.exchange();
+            exchange.cancelled_at = Some(steps);
+            exchange.patches.add_fresh(Occurrence::CancelledAt { position: steps });
+        }
     }
 
     pub fn is_replaying(&self) -> bool {
@@ -264,7 +314,9 @@ impl Execution {
         self.future = None;
         let (outcome, exchange) = (ending?, self.flow.exchange());
         let has_ended = exchange.next_input.is_none();
-        Ok(has_ended.then(|| outcome.map_err(|failure| exchange.with_leftovers(failure, catalog))))
+        Ok(has_ended.then(|| {
+            outcome.map_err(|failure| exchange.with_leftovers(failure, catalog, self.flow.layout().runtime_version))
+        }))
     }
 
     /// Whether the code has called `continue_as`, and has since seen all of its steps come back.
@@ -292,7 +344,12 @@ impl Execution {
     /// not what this build would have done. A child has no undos, and knows its own input.
     pub fn keep_first_input(&mut self, position: u32, command: &mut Command, first: Bytes) {
         if let InputType::Step(_) = command.input_type {
-            self.flow.exchange().debts.keep_input(position, &first);
+            let exchange = &mut *self.flow.exchange();
+            exchange.debts.keep_input(position, &first);
+            if let Some((_, key)) = owners(&command.hops, &command.keys).next() {
+                exchange.debts.keep_named_input(key, &command.input, &first);
+                exchange.undo_inputs.note_first_input(key, &command.input, &first);
+            }
             command.input = first;
         }
     }

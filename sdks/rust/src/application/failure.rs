@@ -13,6 +13,9 @@ use crate::{
 /// A reason goes into journals, endings and listings, and often quotes a value of any size.
 const REASON_BYTES: usize = 4 << 10;
 
+/// Begins the reason of work that the runtime or an SDK has refused to send.
+pub(super) const NOT_SENT: &str = "not sent: ";
+
 /// A refusal. It is remembered like any result, and stops a chain.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[error("{reason}")]
@@ -39,6 +42,8 @@ enum Kind {
     DoneInDoubt(Box<Bytes>),
     /// A retryable refusal of a step that may yet be run again under the same id. No code sees it.
     Provisional,
+    /// A run was cancelled after work that has no undo.
+    CancelledInDoubt,
 }
 
 impl Failure {
@@ -76,7 +81,7 @@ impl Failure {
 
     /// Whether the workflow, or a child of it, was cancelled.
     pub fn is_cancelled(&self) -> bool {
-        self.kind == Kind::Cancelled
+        matches!(self.kind, Kind::Cancelled | Kind::CancelledInDoubt)
     }
 
     /// Whether a value was too large, or a run did more than one run may.
@@ -87,7 +92,14 @@ impl Failure {
     /// Whether something may have been done all the same: an effect gave up, its answer could not be recorded, or a
     /// workflow could not undo its steps.
     pub fn is_in_doubt(&self) -> bool {
-        matches!(self.kind, Kind::InDoubt | Kind::DefectAfterCall | Kind::OverLimitAfterCall | Kind::DoneInDoubt(_))
+        matches!(
+            self.kind,
+            Kind::InDoubt
+                | Kind::DefectAfterCall
+                | Kind::OverLimitAfterCall
+                | Kind::DoneInDoubt(_)
+                | Kind::CancelledInDoubt
+        )
     }
 
     /// Whether an operator killed the workflow, or a child of it. The reason says what was left behind.
@@ -125,6 +137,10 @@ impl Failure {
     #[doc(hidden)]
     pub fn defect(reason: impl Into<String>) -> Failure {
         Failure { kind: Kind::Defect, ..Failure::new(reason) }
+    }
+
+    pub(super) fn not_sent(why: &str) -> Failure {
+        Failure::new([NOT_SENT, why].concat())
     }
 
     /// For the failure of a step that was given this `input` by the step before it.
@@ -186,6 +202,11 @@ impl Failure {
         if may_pass { Failure { kind: Kind::Terminal, ..self } } else { self }
     }
 
+    /// Whether this passes on a failure that had this reason, as it is or with more words around it.
+    pub(crate) fn quotes(&self, reason: &str) -> bool {
+        if reason.is_empty() { self.reason.is_empty() } else { self.reason.contains(reason) }
+    }
+
     pub(crate) fn size(&self) -> usize {
         let value = if let Kind::HalfDone(value) | Kind::DoneInDoubt(value) = &self.kind { value.len() } else { 0 };
         self.reason.len() + value
@@ -219,6 +240,11 @@ impl Failure {
         Failure { reason: format!("{}.{lists}", own.trim_end_matches('.')), keeps_writes: false, kind }
     }
 
+    /// For a cancellation that [`leaving`](Self::leaving) has put in doubt. Runtime version 22 cannot read it.
+    pub(super) fn still_cancelled(self) -> Failure {
+        if self.is_in_doubt() { Failure { kind: Kind::CancelledInDoubt, ..self } } else { self }
+    }
+
     #[doc(hidden)]
     pub fn keeps_writes(&self) -> bool {
         self.keeps_writes
@@ -230,7 +256,7 @@ impl Failure {
             Kind::Terminal | Kind::InDoubt | Kind::HalfDone(_) | Kind::DoneInDoubt(_) => FailureKind::Terminal,
             Kind::Retryable | Kind::Provisional => FailureKind::Retryable,
             Kind::Defect | Kind::DefectAfterCall => FailureKind::Defect,
-            Kind::Cancelled => FailureKind::Cancelled,
+            Kind::Cancelled | Kind::CancelledInDoubt => FailureKind::Cancelled,
             Kind::OverLimit | Kind::OverLimitAfterCall => FailureKind::OverLimit,
             Kind::Killed => FailureKind::Killed,
         };
@@ -280,8 +306,8 @@ pub(crate) fn encode_and_drop<T: Value>(value: T) -> Result<Bytes, Failure> {
 
 /// For the result of a step or child that has succeeded. A failure would tell the code that nothing was done, so one
 /// that cannot be read pauses the run, until a build that can read it takes over.
-pub(crate) fn decode_result<T: Value>(bytes: &[u8], position: u32) -> T {
-    value::decode(bytes).unwrap_or_else(|error| {
+pub(crate) fn decode_result<T: Value>(bytes: &[u8], position: u32, is_in_worker: bool) -> T {
+    super::sent_values::decode_sent(bytes, is_in_worker).unwrap_or_else(|error| {
         door::pass_on(Failure::defect(format!("step {position} has succeeded, but its result is {error}")))
     })
 }

@@ -14,21 +14,23 @@ use smallvec::SmallVec;
 
 use super::{
     Chain, ChildStep, Failure, Step, Value,
-    branch::Branch,
+    branch::{Branch, Holder},
     child::Children,
+    child_twins::CancelledChildren,
     compensation::Rounds,
     debts::Debts,
     failure::encode,
     handler::address,
     in_worker::Commands,
     inbox::Inbox,
-    leftovers::Ledger,
+    ledger::Ledger,
     limits::Usage,
     patch::Patches,
     permits::Permits,
     proxy::History,
     retry::{EndlessRetry, RetryScope},
     route::{InputType, Route, Target},
+    undo_inputs::UndoInputs,
 };
 use crate::{ChainResult, HandlerId, Hop, Hops, Keys, Labels, Layout, ShardId, codec, door::Guarded, value::Reader};
 
@@ -64,6 +66,8 @@ pub(super) struct Exchange {
     pub watchers: BTreeMap<u32, Vec<KeptWaker>>,
     /// Of the chains that wait for a loser's undo.
     pub behind_losers: Vec<KeptWaker>,
+    /// Of the children, which wait for all such undos.
+    pub behind_all_losers: Vec<KeptWaker>,
     /// That of the code which is being polled, and how many races and joins have begun.
     pub branch: Branch,
     pub forks: u64,
@@ -73,14 +77,20 @@ pub(super) struct Exchange {
     pub endless_retries: BTreeMap<u32, EndlessRetry>,
     /// Set when a chain is made a future, which is how a join tells that one of its sides is nothing but a chain.
     pub has_begun_chain: bool,
-    /// For each join, by its number, the positions of those chains whose results it holds.
-    pub held: BTreeMap<u64, Vec<u32>>,
+    /// For each join, the positions of the chains and children whose results it holds.
+    pub held: BTreeMap<Holder, Vec<u32>>,
     pub rounds: Rounds,
+    /// The position from which no unshielded work begins, if the run was cancelled while it was paused.
+    pub cancelled_at: Option<u32>,
+    /// Whether a cancellation has failed any of the code's waits or requests.
+    pub has_met_cancellation: bool,
     /// Set once the code has called `continue_as`.
     pub next_input: Option<Bytes>,
     pub is_successor: bool,
     pub children: Children,
+    pub cancelled_children: CancelledChildren,
     pub debts: Debts,
+    pub undo_inputs: UndoInputs,
     pub inbox: Inbox,
     pub ledger: Ledger,
     pub patches: Patches,
@@ -185,7 +195,7 @@ impl Flow {
         self.shared.layout.is_none()
     }
 
-    fn layout(&self) -> &Layout {
+    pub(super) fn layout(&self) -> &Layout {
         self.shared.layout.as_ref().expect("the run is in a node")
     }
 
@@ -219,7 +229,7 @@ impl Flow {
         position
     }
 
-    pub(super) fn result(&self, position: u32) -> impl Future<Output = ChainResult> {
+    pub(super) fn result(&self, position: u32) -> impl Future<Output = ChainResult> + Unpin {
         poll_fn(move |context| self.poll_result(position, context))
     }
 

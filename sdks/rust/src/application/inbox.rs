@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Failure, Flow, SignalId,
+    branch::Holder,
     flow::{Exchange, KeptWaker},
     proxy::Decision,
     shorten,
@@ -71,9 +72,29 @@ pub enum Occurrence {
     Permitted {
         position: u32,
     },
+    /// The run was cancelled while it was paused, and had then sent the steps before this position. It wakes no code.
+    CancelledAt {
+        position: u32,
+    },
+    /// Linked code has named an undo, whose step and key have this digest. It wakes no code.
+    UndoNamed {
+        digest: u64,
+        input: Bytes,
+    },
 }
 
 impl Occurrence {
+    /// Otherwise it is a mark that a replay reads before it begins.
+    pub fn wakes_code(&self) -> bool {
+        !matches!(
+            self,
+            Occurrence::Patched { .. }
+                | Occurrence::Limited { .. }
+                | Occurrence::CancelledAt { .. }
+                | Occurrence::UndoNamed { .. }
+        )
+    }
+
     /// How many bytes of a client's own it holds.
     pub(crate) fn size(&self) -> usize {
         if let Occurrence::Signal { name, id, value } = self { name.len() + id.len() + value.len() } else { 0 }
@@ -88,8 +109,14 @@ pub(super) struct Inbox {
     unread: VecDeque<UnreadSignal>,
     /// The name of the newest signal, until it is taken or every wait for it has been woken.
     on_offer: Option<String>,
-    /// Signals that a join has taken and not yet handed to the code, oldest first, each with that join's number.
-    held: Vec<(u64, UnreadSignal)>,
+    /// Signals that a join has taken and not yet handed to the code, oldest first, each with that join.
+    held: Vec<(Holder, UnreadSignal)>,
+    /// Signals that went into the output of a join's side, which was then dropped. Code may have acted on them, so they are
+    /// listed and not given back.
+    pub(super) discarded: Vec<SignalId>,
+    /// How many signals have come, and how many had when the run was cancelled.
+    pub(super) arrivals: u32,
+    pub(super) arrivals_before_cancellation: u32,
     /// The waits that have yet to hear that signals were given back.
     to_wake: Vec<KeptWaker>,
     /// Set by `continue_as`. Other branches may be polled before the code is dropped, and what they took would be lost.
@@ -108,10 +135,17 @@ type ReadSignal = fn(&[u8]) -> Result<(), String>;
 pub struct UnreadSignal {
     pub name: String,
     pub id: String,
-    value: Bytes,
+    pub(super) value: Bytes,
+    /// How many signals had come to this run before it.
+    #[serde(skip)]
+    pub(super) arrival: u32,
 }
 
 impl UnreadSignal {
+    pub(super) fn to_id(&self) -> SignalId {
+        SignalId { name: self.name.clone(), id: shorten(self.id.clone(), KEY_BYTES) }
+    }
+
     pub fn size(&self) -> usize {
         self.name.len() + self.id.len() + self.value.len()
     }
@@ -135,18 +169,20 @@ impl Inbox {
                 woken.extend(waiting.waker.take());
             }
             Occurrence::Signal { name, id, value } => {
-                self.unread.push_back(UnreadSignal { name: name.clone(), id: id.clone(), value: value.clone() });
+                self.add(UnreadSignal { name: name.clone(), id: id.clone(), value: value.clone(), arrival: 0 });
                 self.on_offer = Some(name.clone());
                 woken.extend(self.next_taker());
             }
             Occurrence::Cancelled { .. } => {
-                self.is_cancelled = true;
+                (self.is_cancelled, self.arrivals_before_cancellation) = (true, self.arrivals);
                 woken.extend(self.awaitables.values_mut().filter_map(|waiting| waiting.waker.take()));
             }
             Occurrence::Patched { .. }
             | Occurrence::Decided(_)
             | Occurrence::Limited { .. }
-            | Occurrence::Permitted { .. } => {}
+            | Occurrence::Permitted { .. }
+            | Occurrence::CancelledAt { .. }
+            | Occurrence::UndoNamed { .. } => {}
         }
         true
     }
@@ -212,31 +248,36 @@ impl Inbox {
 
     pub fn unread_ids(&self) -> Vec<SignalId> {
         let unread = self.held.iter().map(|(_, signal)| signal).chain(&self.unread);
-        unread.map(|it| SignalId { name: it.name.clone(), id: shorten(it.id.clone(), KEY_BYTES) }).collect()
+        self.discarded.iter().cloned().chain(unread.map(UnreadSignal::to_id)).collect()
     }
 
-    pub(super) fn inherit(&mut self, signal: UnreadSignal) {
-        self.unread.push_back(signal);
+    pub(super) fn add(&mut self, signal: UnreadSignal) {
+        self.unread.push_back(UnreadSignal { arrival: self.arrivals, ..signal });
+        self.arrivals += 1;
     }
 
-    /// For the workflow's code, or else for the `join` with this number.
-    pub(super) fn take_signal(&mut self, sought: &str, join: Option<u64>) -> Option<Bytes> {
+    pub(super) fn has_to_take(&self, sought: &str) -> bool {
+        !self.is_sealed && self.unread.iter().any(|signal| signal.name == sought)
+    }
+
+    pub(super) fn take_signal(&mut self, sought: &str) -> Option<UnreadSignal> {
         let oldest = self.unread.iter().position(|signal| signal.name == sought).filter(|_| !self.is_sealed)?;
         if oldest + 1 == self.unread.len() {
             self.on_offer = None;
         }
-        let signal = self.unread.remove(oldest)?;
-        self.held.extend(join.map(|join| (join, signal.clone())));
-        Some(signal.value)
+        self.unread.remove(oldest)
     }
 
     /// The signals that this join has taken, oldest first.
-    pub(super) fn take_held_by(&mut self, join: u64) -> Vec<UnreadSignal> {
+    pub(super) fn take_held_by(&mut self, join: Holder) -> Vec<UnreadSignal> {
         self.held.extract_if(.., |(holder, _)| *holder == join).map(|(_, signal)| signal).collect()
     }
 
-    /// Puts them back ahead of the signals that came after them.
-    pub(super) fn give_back(&mut self, signals: Vec<UnreadSignal>) {
+    pub(super) fn hold(&mut self, join: Holder, signal: UnreadSignal) {
+        self.held.push((join, signal));
+    }
+
+    fn put_in_front(&mut self, signals: Vec<UnreadSignal>) {
         signals.into_iter().rev().for_each(|signal| self.unread.push_front(signal));
         let waits = self.awaitables.values_mut().rev().filter(|it| matches!(it.awaitable, Awaitable::Signal(_)));
         self.to_wake.extend(waits.filter_map(|waiting| waiting.waker.take()));
@@ -253,6 +294,15 @@ impl Drop for AwaitGuard<'_> {
 }
 
 impl Flow {
+    /// Makes signals unread again, each in the place that it came in.
+    pub(super) fn give_signals_back(&self, signals: Vec<UnreadSignal>) {
+        self.exchange().inbox.put_in_front(signals);
+        let is_in_order = self.exchange().inbox.unread.iter().is_sorted_by_key(|signal| signal.arrival);
+        if !is_in_order && self.follows_v23() {
+            self.exchange().inbox.unread.make_contiguous().sort_by_key(|signal| signal.arrival);
+        }
+    }
+
     /// Waits until `take` makes something of the inbox and of the value granted so far, or the run is cancelled.
     pub(super) async fn awaitable<T>(
         &self,
@@ -306,7 +356,8 @@ impl fmt::Display for Occurrence {
         match self {
             Occurrence::Granted { awaitable, .. } => awaitable.fmt(formatter),
             Occurrence::Signal { name, id, .. } => write!(formatter, "signal `{name}` with id `{id}`"),
-            Occurrence::Cancelled { .. } => write!(formatter, "cancellation"),
+            Occurrence::UndoNamed { .. } => write!(formatter, "an undo's input"),
+            Occurrence::Cancelled { .. } | Occurrence::CancelledAt { .. } => write!(formatter, "cancellation"),
             Occurrence::Patched { name, .. } => write!(formatter, "patch `{name}`"),
             Occurrence::Decided(_) => Awaitable::Decision.fmt(formatter),
             Occurrence::Limited { name, .. } => write!(formatter, "the limit `{name}`"),

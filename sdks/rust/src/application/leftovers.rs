@@ -1,12 +1,9 @@
 //! What a run leaves for someone to put right. A failure that names any of it is in doubt.
-//!
-//! Every result is entered here as it is journaled, so nothing depends on what the code does with a `Failure`.
 
 use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
 
-use super::{Command, Failure, branch::Branch, flow::Exchange, shorten};
-use crate::{Catalog, ChainResult, HandlerId};
+use super::{Failure, flow::Exchange, shorten, standing::Ground};
+use crate::{Catalog, HandlerId, RuntimeVersion};
 
 /// All the lists together must fit in an ending, which may be as large as any output.
 const LIST_BYTES: usize = 200 << 10;
@@ -47,78 +44,34 @@ impl Leftovers {
     }
 }
 
-#[derive(Default)]
-pub(super) struct Ledger {
-    /// The lists that the run's predecessors have left.
-    pub inherited: String,
-    /// Set if the code has succeeded, and the run fails all the same because its output cannot be kept.
-    pub is_output_refused: bool,
-    /// How many steps and children have succeeded.
-    successes: usize,
-    /// The steps and children that ended in doubt, by position.
-    doubts: Vec<(u32, HandlerId, Failure)>,
-    /// The successes that the code has not received, in the order of their positions.
-    unheard: SmallVec<[Done; 1]>,
-    /// The successes that it received on one side of a race. If that side loses, the rest of the code never learns of them.
-    in_races: Vec<(Branch, Done)>,
-}
-
-/// The steps of one chain that have succeeded, or one child that has.
-struct Done {
-    position: u32,
-    steps: SmallVec<[HandlerId; 10]>,
-}
-
-impl Done {
-    fn steps(&self) -> impl Iterator<Item = (u32, HandlerId)> {
-        (self.position..).zip(self.steps.iter().copied())
-    }
-}
-
-impl Ledger {
-    pub fn enter(&mut self, position: u32, command: &Command, result: &ChainResult) {
-        self.successes += result.succeeded as usize;
-        if command.is_accounted_for {
-            return;
-        }
-        if let Err(failure) = &result.outcome
-            && (failure.is_in_doubt() || failure.is_killed())
-        {
-            self.doubts.push((position + result.succeeded, result.last, failure.clone()));
-        }
-        if result.succeeded > 0 {
-            let steps = command.hops.iter().take(result.succeeded as usize).map(|hop| hop.handler).collect();
-            let place = self.unheard.partition_point(|done| done.position < position);
-            self.unheard.insert(place, Done { position, steps });
-        }
-    }
-
-    /// The workflow's own code, on this `branch`, has received the result of the chain at this position.
-    pub fn hear(&mut self, position: u32, branch: &Branch) {
-        let Ok(place) = self.unheard.binary_search_by_key(&position, |done| done.position) else { return };
-        let done = self.unheard.remove(place);
-        self.in_races.extend(branch.is_in_race().then(|| (branch.clone(), done)));
-    }
-}
-
 impl Exchange {
     /// For a run whose code has failed, and whose steps and undos are all back.
-    pub(super) fn with_leftovers(&self, failure: Failure, catalog: &Catalog) -> Failure {
+    pub(super) fn with_leftovers(&self, failure: Failure, catalog: &Catalog, version: RuntimeVersion) -> Failure {
+        // A worker that passes on a child's cancellation in doubt gives back only the doubt.
+        let as_cancelled = failure.clone().still_cancelled();
+        let is_of_child = self.ledger.doubts.iter().any(|(.., doubt)| *doubt == as_cancelled);
+        let failure = if is_of_child { as_cancelled } else { failure };
         let doubts = match &self.ledger.doubts[..] {
             // The failure says so itself.
             [(.., passed_on)] if *passed_on == failure => &[],
             all => all,
         };
         let not_run = self.debts.not_run().map(|undo| format!("`{}`", catalog.name_of(undo)));
+        let [unheard, after_undos, _, with_no_undo] = self.standing_steps(Some(&failure), catalog);
         let lists = [
             list_doubts(doubts, catalog),
             list("Undos not run", not_run),
             self.failed_undos(catalog),
-            self.unheard_steps(catalog),
+            unheard,
+            after_undos,
             self.steps_of_refused_success(),
-            of_earlier_runs(&self.ledger.inherited),
         ];
-        failure.leaving(&lists.concat(), self.debts.failures().any(|(.., why)| why.is_defect()))
+        let (lists, earlier) = (lists.concat(), of_earlier_runs(&self.ledger.inherited));
+        let is_cancelled = failure.is_cancelled() && lists.is_empty() && earlier.is_empty();
+        let failure = if self.would_repeat_steps(&failure) { failure.for_good() } else { failure };
+        let has_defect = self.debts.failures().any(|(.., why)| why.is_defect());
+        let failure = failure.leaving(&[lists, with_no_undo, earlier].concat(), has_defect);
+        if is_cancelled && version >= RuntimeVersion::V23 { failure.still_cancelled() } else { failure }
     }
 
     /// For a run that has ended. A failure has its lists in its reason.
@@ -132,18 +85,20 @@ impl Exchange {
     }
 
     pub(super) fn lists_for_successor(&self, catalog: &Catalog) -> String {
-        shorten(self.own_lists(catalog) + &self.ledger.inherited, INHERITED_BYTES)
+        let signals = self.inbox.discarded.iter().map(|signal| format!("`{}` with id `{}`", signal.name, signal.id));
+        let signals = list("Signals that only a dropped join had", signals);
+        shorten(self.own_lists(catalog) + &signals + &self.ledger.inherited, INHERITED_BYTES)
     }
 
     /// Of a run whose code has not failed, and so owes no undos.
     fn own_lists(&self, catalog: &Catalog) -> String {
         let doubts = list_doubts(&self.ledger.doubts, catalog);
-        doubts + &self.failed_undos(catalog) + &self.unheard_steps(catalog)
+        doubts + &self.failed_undos(catalog) + &self.standing_steps(None, catalog).concat()
     }
 
     /// Code names no undo for a step after which it cannot fail, so such steps are not its own affair.
     fn steps_of_refused_success(&self) -> String {
-        match self.ledger.successes.saturating_sub(self.debts.undone_steps()) {
+        match self.ledger.steps().filter(|step| self.stands(step)).count() {
             standing @ 1.. if self.ledger.is_output_refused => {
                 format!(" Its code had succeeded, and {standing} of its steps may still stand.")
             }
@@ -157,19 +112,23 @@ impl Exchange {
         list("Undos that failed", failed)
     }
 
-    /// An undo that was named apart from its chain may be for any step, so it clears none of these.
-    fn unheard_steps(&self, catalog: &Catalog) -> String {
-        // A loop that polls a handler is often raced against a timer, and its reads are nothing to put right.
-        let lost = self.ledger.in_races.iter().filter(|(branch, _)| branch.has_lost()).flat_map(|(_, it)| it.steps());
-        let lost = lost.filter(|&(_, step)| catalog.is_effect(step) || catalog.is_workflow(step));
-        let steps = self.ledger.unheard.iter().flat_map(Done::steps).chain(lost);
-        let standing = steps.filter(|&(position, _)| !self.debts.has_sent_undo_of(position));
-        let heading = if self.usage.is_breached() {
+    fn standing_steps(&self, failure: Option<&Failure>, catalog: &Catalog) -> [String; 4] {
+        let steps = self.steps_to_name(failure, catalog);
+        let of_unheard = if self.usage.is_breached() {
             "Done too late for the code to name their undos"
         } else {
             "Done, though the code gave up waiting"
         };
-        list(heading, standing.map(|(position, step)| name(position, step, catalog)))
+        let headings = [
+            (Ground::Unheard, of_unheard),
+            (Ground::AfterUndo, "May have acted after their undos"),
+            (Ground::Reversed, "May have been reversed by a loser's undo"),
+            (Ground::NoUndo, "Done, with no undo"),
+        ];
+        headings.map(|(wanted, heading)| {
+            let steps = steps.iter().filter(|(ground, _)| *ground == wanted);
+            list(heading, steps.map(|(_, step)| name(step.position, step.handler, catalog)))
+        })
     }
 }
 

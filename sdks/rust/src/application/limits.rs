@@ -92,7 +92,17 @@ impl Usage {
 
     /// Whether a retry without end must spare the journal. Until then its run can sleep outside memory between tries.
     pub fn is_long(&self) -> bool {
-        self.lines >= JOURNAL_LINES / 10 || self.bytes() >= JOURNAL_BYTES / 10
+        self.is_long_with(0)
+    }
+
+    pub(super) fn is_long_with(&self, more_bytes: usize) -> bool {
+        self.lines >= JOURNAL_LINES / 10 || self.bytes().saturating_add(more_bytes) >= JOURNAL_BYTES / 10
+    }
+
+    /// For a result that a worker is given. The node enforces the limits.
+    pub(super) fn count_line(&mut self, bytes: usize) {
+        self.lines += 1;
+        self.journal_bytes += bytes;
     }
 
     /// Whether the values of further results should be left out: there is no room for them, and no code to read them.
@@ -122,8 +132,7 @@ impl Usage {
         if !self.has_room_for_line(bytes) {
             self.overflow_journal();
         }
-        self.lines += 1;
-        self.journal_bytes += bytes;
+        self.count_line(bytes);
     }
 
     /// It counts as a wait and not as a line, so that a run has as many results in a worker as it has when linked.
@@ -241,7 +250,11 @@ impl Flow {
                 let polled = code.as_mut().poll(&mut Context::from_waker(&waker));
                 let is_over =
                     polled.is_ready() || !(woken.0.load(Relaxed) || self.offer_signal_again() || self.offer_turn());
-                if is_over || !self.exchange().usage.add_waits(1) {
+                if !is_over && self.exchange().usage.add_waits(1) {
+                    continue;
+                }
+                let is_waiting = polled.is_pending() && self.exchange().next_input.is_none();
+                if !(is_waiting && self.undo_losers(&mut undo_pause, context)) {
                     break polled.map(|ending| ending.unwrap_or_else(door::pass_on));
                 }
             };
@@ -249,8 +262,6 @@ impl Flow {
                 // What the code has returned, if it has, is dropped as the rest of it is.
                 drop(Guarded::new(polled));
                 return Poll::Ready(Ok(None));
-            } else if polled.is_pending() {
-                self.undo_losers(&mut undo_pause, context);
             }
             let Some(breach) = self.exchange().usage.breach.clone() else { return polled.map_ok(Some) };
             if !std::mem::replace(&mut has_cancelled, true) {
@@ -324,8 +335,8 @@ impl Flow {
         poll_fn(|context| {
             let usage = &mut self.exchange().usage;
             if usage.turns.is_overtaken(number) {
-                let reason = "not sent: it was set aside while it waited for its turn, and `compensate` went ahead";
-                return Poll::Ready(Err(Failure::new(reason)));
+                let reason = "it was set aside while it waited for its turn, and `compensate` went ahead";
+                return Poll::Ready(Err(Failure::not_sent(reason)));
             }
             let may_go = usage.turns.try_to_take(number, usage.has_room_for_chain(), context);
             if may_go { Poll::Ready(Ok(())) } else { Poll::Pending }

@@ -35,8 +35,7 @@ pub(super) enum Code {
 pub(super) struct EffectCode {
     pub record: RunStep,
     pub call: CallOutside,
-    pub read_input: fn(&[u8]) -> Result<(), value::Error>,
-    pub fits_answer: fn(&[u8]) -> bool,
+    pub read_input: fn(&[u8], bool) -> Result<(), value::Error>,
 }
 
 #[derive(Clone)]
@@ -115,14 +114,16 @@ impl LinkedCode {
     }
 
     /// Whether the effect's outside could be given this input.
-    pub fn read_input(&self, effect: HandlerId, input: &[u8]) -> Result<(), InputFault> {
-        self.enter_effect(effect, |code| (code.read_input)(input)).map_err(InputFault::Defect)?.map_err(|error| {
-            if error.is_loss() {
-                InputFault::Loss(Refusal::of_loss("its input", &error))
-            } else {
-                InputFault::Defect(Failure::defect(error.to_string()))
-            }
-        })
+    pub fn read_input(&self, effect: HandlerId, input: &[u8], is_in_worker: bool) -> Result<(), InputFault> {
+        self.enter_effect(effect, |code| (code.read_input)(input, is_in_worker)).map_err(InputFault::Defect)?.map_err(
+            |error| {
+                if error.is_loss() {
+                    InputFault::Loss(Refusal::of_loss("its input", &error))
+                } else {
+                    InputFault::Defect(Failure::defect(error.to_string()))
+                }
+            },
+        )
     }
 
     /// A run of the errand's workflow, of which no code has run yet. `None` if this build lacks the workflow.
@@ -137,11 +138,6 @@ impl LinkedCode {
     /// The digest of what a step's input means.
     pub fn digest_of(&self, id: HandlerId, input: &[u8]) -> u64 {
         self.entries.get(&id).map_or(0, |entry| entry.input.digest(input))
-    }
-
-    /// Whether this build would have written the effect's answer just so.
-    pub fn would_write_answer(&self, effect: HandlerId, answer: &[u8]) -> Result<bool, Failure> {
-        self.enter_effect(effect, |code| (code.fits_answer)(answer))
     }
 
     /// Whether so many of the effect's calls wait unsent that a crash would close too many.

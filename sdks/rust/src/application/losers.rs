@@ -3,9 +3,11 @@
 //! No code can rely on such a chain, so its own undos are sent as soon as it is back, however the run ends. A result
 //! that the code has received is left alone, even on the losing side of a race: the code may have kept it.
 //!
-//! An undo knows nothing but its key and input, so it would also take back a second try. Later steps for that key wait for it.
+//! An undo knows nothing but its key and input, so it would also take back a second try. Later steps for that key wait for it,
+//! and so do later children. A loser whose second try did not wait is not undone while that twin stands.
 
 use std::{
+    cell::RefCell,
     future::poll_fn,
     pin::Pin,
     task::{Context, Poll},
@@ -14,9 +16,13 @@ use std::{
 use smallvec::SmallVec;
 
 use super::{
-    Flow, Retry,
+    Flow, Relation, Retry,
+    branch::{Branch, Holder, Work},
     flow::{Exchange, KeptWaker},
+    inbox::UnreadSignal,
+    proxy::LOST_SIGNALS_ARE_LISTED,
     route::Route,
+    signal::Source,
 };
 
 /// A patch of the runtime's own. These undos take positions, which a journal from an earlier build has given to other steps.
@@ -27,50 +33,133 @@ const SIGNALS_ARE_GIVEN_BACK: &str = "tidewater: joins give signals back";
 /// The positions of chains whose results are on their way to the code. Dropping it abandons them.
 pub(super) struct Unheard<'a> {
     flow: &'a Flow,
-    positions: SmallVec<[u32; 4]>,
+    positions: RefCell<SmallVec<[u32; 4]>>,
+    polled_on: RefCell<Branch>,
 }
 
 impl<'a> Unheard<'a> {
     pub fn new(flow: &'a Flow) -> Unheard<'a> {
-        Unheard { flow, positions: SmallVec::new() }
+        Unheard { flow, positions: RefCell::default(), polled_on: RefCell::default() }
     }
 
-    pub fn add(&mut self, position: u32) {
-        self.positions.push(position);
+    pub fn add(&self, position: u32) {
+        self.positions.borrow_mut().push(position);
+    }
+
+    /// Notes where the wait is polled, which tells whether a race has only borrowed it.
+    pub fn during<F: Future + Unpin>(&self, mut wait: F) -> impl Future<Output = F::Output> {
+        poll_fn(move |context| {
+            self.polled_on.replace(self.flow.exchange().branch.clone());
+            Pin::new(&mut wait).poll(context)
+        })
+    }
+
+    /// The chain was cut off between two tries, and its failure will not tell the code of the steps that were done.
+    pub fn leave_unheard(&self) {
+        self.positions.take();
     }
 
     /// The future that has waited for them is about to return.
-    pub fn hand_over(mut self) {
-        self.flow.exchange().hand_over(std::mem::take(&mut self.positions));
+    pub fn hand_over(self) {
+        self.flow.exchange().hand_over(self.positions.take());
     }
 }
 
 impl Drop for Unheard<'_> {
     fn drop(&mut self) {
-        self.positions.iter().for_each(|&position| self.flow.exchange().debts.abandon(position));
+        for position in self.positions.take() {
+            if self.polled_on.get_mut().is_outlived(self.flow.round()) && self.flow.follows_v23() {
+                self.flow.exchange().debts.keep(position);
+            }
+            self.flow.exchange().debts.abandon(position);
+        }
     }
 }
 
-/// The same for a join, by its number. It holds the results of its chains, and its signals, until all of its sides are done.
-pub(super) struct Join<'a>(pub &'a Flow, pub u64);
+/// The same for a join. It holds the results of its sides, and their signals, until all of them are done.
+pub(super) struct Join<'a> {
+    pub flow: &'a Flow,
+    number: u64,
+    /// Around all its sides. It follows the join to wherever that is polled.
+    whole: Branch,
+    /// Those that may have code of the workflow's.
+    sides: Vec<Branch>,
+}
 
-impl Join<'_> {
-    pub fn hand_over(self) {
-        let mut exchange = self.0.exchange();
-        exchange.inbox.take_held_by(self.1);
-        let mut held = exchange.held.remove(&self.1).unwrap_or_default();
-        held.sort_unstable();
-        exchange.hand_over(held.into_iter().rev());
+impl<'a> Join<'a> {
+    pub fn begin(flow: &'a Flow) -> Join<'a> {
+        let whole = flow.exchange().branch.fork(0, Relation::Alone, Work::Nested);
+        Join { flow, number: flow.next_fork(), whole, sides: vec![] }
+    }
+
+    /// Runs the future that polls its sides.
+    pub fn run<F: Future + Unpin>(&self, mut sides: F) -> impl Future<Output = F::Output> {
+        poll_fn(move |context| self.flow.within(&self.whole, || Pin::new(&mut sides).poll(context)))
+    }
+
+    pub fn add_side(&mut self, work: Work) -> Branch {
+        let side = self.whole.fork(self.number, Relation::Joined, work);
+        self.sides.extend((work != Work::Single).then(|| side.clone()));
+        side
+    }
+
+    fn holders(&self) -> [Holder; 2] {
+        [false, true].map(|is_nested| Holder { join: self.number, is_nested })
+    }
+
+    pub fn hand_over(mut self) {
+        let exchange = &mut *self.flow.exchange();
+        for holder in self.holders() {
+            exchange.inbox.take_held_by(holder).into_iter().for_each(|signal| exchange.hand_over_signal(signal));
+            let mut held = exchange.held.remove(&holder).unwrap_or_default();
+            held.sort_unstable();
+            exchange.hand_over(held.into_iter().rev());
+        }
+        self.sides.drain(..).for_each(|side| exchange.branch.add_signals(side.take_signals()));
+    }
+
+    /// No code has seen what it holds, so signals go back to the inbox, and chains are undone.
+    fn revoke(&self, holder: Holder) {
+        let flow = self.flow;
+        let signals = flow.exchange().inbox.take_held_by(holder);
+        let holds_any = !signals.is_empty() || flow.exchange().held.contains_key(&holder);
+        if holds_any && holder.is_nested && !flow.follows_v23() {
+            flow.exchange().inbox.discarded.extend(signals.iter().map(UnreadSignal::to_id));
+            let held = flow.exchange().held.remove(&holder).unwrap_or_default();
+            return flow.exchange().in_worker.iter_mut().for_each(|it| held.iter().for_each(|&number| it.lose(number)));
+        }
+        if !signals.is_empty() && flow.patched(SIGNALS_ARE_GIVEN_BACK) {
+            flow.give_signals_back(signals);
+        }
+        if holds_any && self.whole.is_outlived(flow.round()) && flow.follows_v23() {
+            flow.exchange().keep_held_by(holder);
+        }
+        flow.exchange().abandon_held_by(holder);
+    }
+
+    /// The code on a side that is done may have kept what it received, so that is only named.
+    fn discard_outputs(&self) {
+        let done: Vec<_> = self.sides.iter().filter(|side| side.is_done()).collect();
+        let signals: Vec<_> = done.iter().flat_map(|side| side.take_signals()).collect();
+        if self.flow.is_in_worker() && !signals.is_empty() {
+            self.flow.retire_patch(LOST_SIGNALS_ARE_LISTED);
+        }
+        let Exchange { inbox, in_worker, .. } = &mut *self.flow.exchange();
+        for signal in signals {
+            match signal.source {
+                Source::Inbox(id) => inbox.discarded.push(id),
+                Source::Command(number) => in_worker.iter_mut().for_each(|commands| commands.lose(number)),
+            }
+        }
+        done.iter().for_each(|side| side.lose());
+        in_worker.iter_mut().filter(|_| !done.is_empty()).for_each(|commands| commands.tell_of_losses(self.number));
     }
 }
 
 impl Drop for Join<'_> {
     fn drop(&mut self) {
-        let signals = self.0.exchange().inbox.take_held_by(self.1);
-        if !signals.is_empty() && self.0.patched(SIGNALS_ARE_GIVEN_BACK) {
-            self.0.exchange().inbox.give_back(signals);
-        }
-        self.0.exchange().abandon_held_by(self.1);
+        self.holders().into_iter().for_each(|holder| self.revoke(holder));
+        self.discard_outputs();
     }
 }
 
@@ -78,17 +167,30 @@ impl Exchange {
     /// Gives results to whatever is polling: a join, or else the workflow's own code. In a worker, commands' numbers stand for
     /// positions.
     pub(super) fn hand_over(&mut self, positions: impl IntoIterator<Item = u32>) {
-        match self.branch.join_of_bare_side() {
-            Some(join) => self.held.entry(join).or_default().extend(positions),
-            None if let Some(commands) = &mut self.in_worker => {
-                positions.into_iter().for_each(|number| commands.hear(number, &self.branch, self.forks));
+        let holder = self.branch.holder();
+        for position in positions {
+            if let Some(holder) = holder {
+                self.held.entry(holder).or_default().push(position);
+            } else if let Some(commands) = &mut self.in_worker {
+                commands.hear(position, &self.branch, self.forks);
+            } else {
+                self.ledger.hear(position, &self.branch);
+                self.ledger.note_received(position, self.next_position);
             }
-            None => positions.into_iter().for_each(|position| self.ledger.hear(position, &self.branch)),
+        }
+    }
+
+    /// The code keeps the effects of the chains that this join holds, though it is about to abandon them.
+    pub(super) fn keep_held_by(&mut self, join: Holder) {
+        let Some(held) = self.held.get_mut(&join) else { return };
+        match &mut self.in_worker {
+            Some(commands) => commands.lose_all_but_signals(held),
+            None => held.iter().for_each(|&position| self.debts.keep(position)),
         }
     }
 
     /// The code will never receive the results that this join holds.
-    pub(super) fn abandon_held_by(&mut self, join: u64) {
+    pub(super) fn abandon_held_by(&mut self, join: Holder) {
         for position in self.held.remove(&join).into_iter().flatten() {
             match &mut self.in_worker {
                 Some(commands) => commands.give_up(position),
@@ -103,11 +205,10 @@ impl Exchange {
 pub(super) struct UndoPause(Option<Pin<Box<dyn Future<Output = ()>>>>);
 
 impl Flow {
-    /// Called whenever the code has come to rest.
-    pub(super) fn undo_losers(&self, pause: &mut UndoPause, context: &mut Context) {
-        if self.exchange().debts.has_news_of_losers() {
-            self.send_undos_of_losers();
-        }
+    /// Called whenever the code has come to rest. Says whether it has woken any of the code.
+    pub(super) fn undo_losers(&self, pause: &mut UndoPause, context: &mut Context) -> bool {
+        let has_news = self.exchange().debts.has_news_of_losers();
+        let mut woken = if has_news { self.send_undos_of_losers() } else { vec![] };
         let tries = if pause.0.is_none() { self.exchange().debts.tries_of_refused_losers() } else { None };
         if let Some(tries) = tries {
             let flow = self.clone();
@@ -118,9 +219,16 @@ impl Flow {
             let due = self.exchange().debts.take_refused_losers();
             self.send_undos(due);
         }
+        if !self.exchange().behind_all_losers.is_empty() && !self.is_behind_losers(None) {
+            woken.append(&mut self.exchange().behind_all_losers);
+        }
+        let is_any_woken = !woken.is_empty();
+        woken.into_iter().try_for_each(KeptWaker::wake).unwrap_or_else(crate::door::pass_on);
+        is_any_woken
     }
 
-    fn send_undos_of_losers(&self) {
+    /// Gives the wakers of the work that may have waited for an undo which is not coming.
+    fn send_undos_of_losers(&self) -> Vec<KeptWaker> {
         let (losers, back, is_any_due) = {
             let Exchange { debts, results, .. } = &mut *self.exchange();
             let losers = debts.take_news_of_losers();
@@ -129,24 +237,46 @@ impl Flow {
             let is_any_due = debts.owes_for(&losers, &back);
             (losers, back, is_any_due)
         };
-        if !is_any_due || self.patched(LOSERS_ARE_UNDONE) {
-            let due = self.exchange().debts.take_due_for(&losers, &back);
-            self.send_undos(due);
+        if is_any_due && !self.undoes_losers() {
+            return vec![];
+        }
+        let twins = {
+            let Exchange { debts, ledger, .. } = &mut *self.exchange();
+            debts.settle_losers(&back);
+            debts.find_twins(&losers, ledger)
+        };
+        let mut woken = vec![];
+        if !twins.is_empty() && self.follows_v23() {
+            self.exchange().debts.hold_back(twins);
+            woken = std::mem::take(&mut self.exchange().behind_losers);
+        }
+        let due = self.exchange().debts.take_due_for(&losers);
+        self.send_undos(due);
+        woken
+    }
+
+    pub(super) fn undoes_losers(&self) -> bool {
+        self.patched(LOSERS_ARE_UNDONE)
+    }
+
+    /// Whether a loser's undo is still to come for any of the route's keys, or with no route for any key.
+    pub(super) fn is_behind_losers(&self, route: Option<&Route>) -> bool {
+        let Exchange { debts, results, .. } = &mut *self.exchange();
+        match route {
+            _ if !debts.has_losers_to_undo() => false,
+            Some(route) => route.owners().into_iter().any(|owner| debts.is_undoing_loser_of(owner, results)),
+            None => debts.is_undoing_any_loser(results),
         }
     }
 
-    /// Waits until no loser's undo is still to come for any of the route's keys.
-    pub(super) async fn wait_for_undos_of_losers(&self, route: &Route) {
+    /// Waits until the route [is not behind them](Self::is_behind_losers).
+    pub(super) async fn wait_for_undos_of_losers(&self, route: Option<&Route>) {
         poll_fn(|context| {
-            let is_behind = {
-                let Exchange { debts, results, .. } = &mut *self.exchange();
-                debts.has_losers_to_undo()
-                    && route.owners().into_iter().any(|it| debts.is_undoing_loser_of(it, results))
-            };
-            if !is_behind || !self.patched(LOSERS_ARE_UNDONE) {
+            if !self.is_behind_losers(route) || !self.undoes_losers() {
                 return Poll::Ready(());
             }
-            let waiting = &mut self.exchange().behind_losers;
+            let Exchange { behind_losers, behind_all_losers, .. } = &mut *self.exchange();
+            let waiting = if route.is_some() { behind_losers } else { behind_all_losers };
             if !waiting.last().is_some_and(|last| last.will_wake(context)) {
                 waiting.push(KeptWaker::of(context));
             }

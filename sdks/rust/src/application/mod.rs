@@ -5,6 +5,7 @@ mod built_in;
 mod call_queue;
 mod chain;
 mod child;
+mod child_twins;
 mod compensation;
 mod continuation;
 mod debts;
@@ -12,10 +13,12 @@ mod effect;
 mod execution;
 mod failure;
 mod flow;
+mod gate;
 mod handler;
 mod in_worker;
 mod inbox;
 mod label;
+mod ledger;
 mod leftovers;
 mod limits;
 mod linked;
@@ -28,7 +31,9 @@ pub mod proxy;
 mod registry;
 mod retry;
 mod route;
+mod sent_values;
 mod signal;
+mod standing;
 mod state;
 #[cfg(test)]
 mod tests;
@@ -36,12 +41,14 @@ mod time;
 #[allow(missing_docs, reason = "only the simulator reads it")]
 mod transcript;
 mod turns;
+mod undo_inputs;
 mod view;
 mod workflow;
 
 pub(crate) use branch::Relation;
 pub use built_in::{
-    limits::{Conditions, DISPATCHER, QUEUE_STEP},
+    limits::{Conditions, DISPATCHER, FORFEIT, QUEUE_STEP},
+    longest_sleep,
     message::WAKE,
 };
 pub use built_in::{

@@ -6,6 +6,10 @@
 use smallvec::SmallVec;
 
 use super::{Flow, Occurrence};
+use crate::RuntimeVersion;
+
+/// The runtime's own patch, for all that runtime version 23 does differently in a run.
+const RULES_OF_V23: &str = "tidewater: runtime version 23";
 
 #[derive(Default)]
 pub(super) struct Patches {
@@ -80,6 +84,19 @@ fn claim(journaled: &mut Vec<(String, bool)>, name: &str) -> bool {
 }
 
 impl Flow {
+    /// Whether this run follows the rules of runtime version 23. The answer is journaled and holds for the whole run, so
+    /// ask only where the two versions would differ.
+    ///
+    /// A node of version 22 pauses a run whose journal has this patch, so no run gets it before `finish-upgrade`. A
+    /// worker's patches mean nothing to a node, and need not wait.
+    pub(super) fn follows_v23(&self) -> bool {
+        if self.is_in_worker() || self.layout().runtime_version >= RuntimeVersion::V23 {
+            self.patched(RULES_OF_V23)
+        } else {
+            self.was_patched(RULES_OF_V23)
+        }
+    }
+
     /// Whether to take the new side of a change. It is false only for a run that got this far under code without the
     /// change, and it stays the same for the whole run.
     pub fn patched(&self, name: &'static str) -> bool {

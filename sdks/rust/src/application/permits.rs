@@ -5,7 +5,7 @@
 //!
 //! A deploy may add or remove a limit at any time. So the journal says from which position on the run has heeded each one.
 
-use std::{collections::BTreeMap, future::poll_fn, sync::Arc, task::Poll};
+use std::{collections::BTreeMap, future::poll_fn, pin::pin, sync::Arc, task::Poll};
 
 use bytes::Bytes;
 
@@ -23,7 +23,6 @@ use super::{
     debts::Debt,
     flow::{Exchange, KeptWaker},
     in_worker::full_name,
-    losers::Unheard,
     route::{InputType, Target},
 };
 use crate::{Catalog, ChainResult, HandlerId, catalog::Limits, codec, value::Reader};
@@ -55,8 +54,15 @@ struct Ticket {
     key: String,
     /// `None` while it waits.
     outcome: Option<Result<(), Failure>>,
-    /// The debts have an undo under the ticket's position, which is sent once the permit is granted.
-    is_for_undo: bool,
+    user: User,
+}
+
+/// Who waits for a ticket.
+#[derive(Clone, Copy)]
+enum User {
+    Code,
+    /// The debts have an undo under the ticket's position.
+    Undo,
 }
 
 impl Permits {
@@ -87,9 +93,19 @@ impl Permits {
         self.is_in_use() || self.declared.as_ref().is_some_and(|declared| code.any(|id| declared.contains_key(&id)))
     }
 
+    /// The position of each request that has not been given back, with the key of its queue.
+    pub fn tickets(&self) -> Vec<(u32, String)> {
+        self.books.iter().flat_map(|books| &books.tickets).map(|(&position, it)| (position, it.key.clone())).collect()
+    }
+
     pub fn waits(&self) -> impl Iterator<Item = Awaitable> {
         let tickets = self.books.iter().flat_map(|books| books.tickets.values());
         tickets.filter(|ticket| ticket.outcome.is_none()).map(|ticket| Awaitable::Permit(ticket.key.clone()))
+    }
+
+    /// Whether the chain at this position has any.
+    pub fn are_held_for(&self, position: u32) -> bool {
+        self.books.as_ref().is_some_and(|books| books.of_chains.contains_key(&position))
     }
 
     /// Whether the undo that the debts have under this position has yet to be sent.
@@ -161,54 +177,71 @@ impl Flow {
         self.exchange().permits.may_limit([self.shared.workflow].into_iter())
     }
 
-    /// Before a workflow's code first runs. A successor has work in hand, so it must get to hear of a cancellation.
+    pub(super) fn limit_on_workflow(&self) -> Option<String> {
+        self.exchange().limit_on(self.shared.workflow)
+    }
+
+    /// Before a workflow's code first runs.
     pub(super) async fn permit_to_begin(&self) -> Result<Option<Permit>, Failure> {
-        let Some(name) = self.exchange().limit_on(self.shared.workflow) else { return Ok(None) };
-        let flow = Flow { is_shielded: self.exchange().is_successor, ..self.clone() };
-        flow.take_permit(name, 1).await.map(Some)
+        let Some(limit) = self.limit_on_workflow() else { return Ok(None) };
+        self.wait_to_begin(limit).await
+    }
+
+    /// A successor has work in hand, so its code must get to hear of a cancellation, and begins with no permit for that. But one
+    /// that was cancelled from its start waits, or shielded code could continue past the limit for ever.
+    pub(super) async fn wait_to_begin(&self, limit: String) -> Result<Option<Permit>, Failure> {
+        let is_successor = self.exchange().is_successor;
+        let flow = Flow { is_shielded: is_successor, ..self.clone() };
+        let was_cancelled = self.exchange().inbox.is_cancelled;
+        let mut permit = pin!(flow.take_permit(limit, 1));
+        poll_fn(|context| {
+            let (polled, is_cancelled) = (permit.as_mut().poll(context), self.exchange().inbox.is_cancelled);
+            let stops_waiting = polled.is_pending() && is_cancelled && !was_cancelled && self.follows_v23();
+            if stops_waiting { Poll::Ready(Ok(None)) } else { polled.map_ok(Some) }
+        })
+        .await
     }
 
     pub(super) fn may_need_permits(&self, leg: &Leg) -> bool {
         self.exchange().permits.may_limit(leg.route.hops.iter().map(|hop| hop.handler))
     }
 
-    /// Sends a chain once it has a permit for each limited step, and gives its position.
-    pub(super) async fn send_leg_in_turn(&self, leg: Leg, unheard: &mut Unheard<'_>) -> Result<u32, Failure> {
+    /// Waits until it has a permit for each limited step.
+    pub(super) async fn take_permits(&self, leg: &Leg) -> Result<Vec<Permit>, Failure> {
         // All chains take their permits in one order, so that no two wait for each other.
-        let (mut needed, mut permits, asked) = (BTreeMap::<String, u32>::new(), vec![], self.round());
+        let (mut needed, mut permits) = (BTreeMap::<String, u32>::new(), vec![]);
         for name in leg.route.hops.iter().filter_map(|hop| self.exchange().limit_on(hop.handler)) {
             *needed.entry(name).or_default() += 1;
         }
         for (name, uses) in needed {
             permits.push(self.take_permit(name, uses).await?);
         }
-        if permits.is_empty() {
-            return Ok(self.send_leg(leg, unheard));
+        Ok(permits)
+    }
+
+    /// The permits are given back when the chain at this position returns.
+    pub(super) fn keep_permits_for(&self, position: u32, mut permits: Vec<Permit>) {
+        if !permits.is_empty() {
+            self.keep_tickets_for(position, permits.iter_mut().filter_map(|permit| permit.ticket.take()).collect());
         }
-        self.begin_wait().await;
-        self.admit_chain(leg.route.hops.len(), 0, 0).await?;
-        self.check_cancelled()?;
-        if self.is_overtaken(asked) {
-            return Err(Failure::new("not sent: it was waiting for a permit when `compensate` went ahead"));
-        }
-        let position = self.send_leg(leg, unheard);
-        let tickets = permits.iter_mut().filter_map(|permit| permit.ticket.take()).collect();
+    }
+
+    fn keep_tickets_for(&self, position: u32, tickets: Vec<u32>) {
         self.exchange().permits.books().of_chains.insert(position, tickets);
-        Ok(position)
     }
 
     /// Sends an undo, or asks for its permit first. Gives the position under which it counts as sent.
     pub(super) fn send_undo_in_turn(&self, debt: &Debt) -> u32 {
         let limit = self.exchange().limit_on(debt.undo.hop.handler);
         match limit {
-            Some(key) => self.ask_for_ticket(Ticket { key, outcome: None, is_for_undo: true }, 1),
+            Some(key) => self.ask_for_ticket(Ticket { key, outcome: None, user: User::Undo }, 1),
             None => self.send(&debt.undo, debt.input.clone()),
         }
     }
 
     async fn take_permit(&self, key: String, uses: u32) -> Result<Permit, Failure> {
         self.check_cancelled()?;
-        let position = self.ask_for_ticket(Ticket { key, outcome: None, is_for_undo: false }, uses);
+        let position = self.ask_for_ticket(Ticket { key, outcome: None, user: User::Code }, uses);
         let permit = Permit { flow: self.clone(), ticket: Some(position) };
         poll_fn(|context| {
             self.check_cancelled()?;
@@ -278,17 +311,22 @@ impl Flow {
 
     /// Does nothing if the run has given the ticket up.
     pub(super) fn decide_ticket(&self, position: u32, outcome: Result<(), Failure>) {
-        let undo = {
-            let Exchange { permits, debts, .. } = &mut *self.exchange();
-            let Some(ticket) = permits.books().tickets.get_mut(&position) else { return };
-            ticket.outcome = Some(outcome);
-            ticket.is_for_undo.then(|| debts.take_sent(position)).flatten()
-        };
-        if let Some(debt) = undo {
-            let sent_at = self.send(&debt.undo, debt.input.clone());
+        let user = {
             let mut exchange = self.exchange();
-            exchange.debts.note_sent(sent_at, debt);
-            exchange.permits.books().of_chains.insert(sent_at, vec![position]);
+            let Some(ticket) = exchange.permits.books().tickets.get_mut(&position) else { return };
+            ticket.outcome = Some(outcome);
+            ticket.user
+        };
+        match user {
+            User::Code => {}
+            User::Undo => self.send_permitted_undo(position),
         }
+    }
+
+    fn send_permitted_undo(&self, ticket: u32) {
+        let Some(debt) = self.exchange().debts.take_sent(ticket) else { return };
+        let sent_at = self.send(&debt.undo, debt.input.clone());
+        self.exchange().debts.note_sent(sent_at, debt);
+        self.keep_tickets_for(sent_at, vec![ticket]);
     }
 }

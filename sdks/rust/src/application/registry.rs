@@ -11,6 +11,7 @@ use super::{
     Unclear, Value, Workflow,
     failure::{decode, encode, encode_and_drop},
     linked::{BeginWorkflow, CallOutside, Code, EffectCode, RunStep},
+    sent_values::decode_sent,
 };
 use crate::{
     HandlerId, OutsideCall, OutsideKind,
@@ -120,8 +121,7 @@ impl Application {
         let code = EffectCode {
             record: run,
             call,
-            read_input: |input| value::decode::<Input>(input).map(drop),
-            fits_answer: |answer| decode::<Answer>(answer).and_then(encode_and_drop).is_ok_and(|it| it == answer),
+            read_input: |input, is_in_worker| decode_sent::<Input>(input, is_in_worker).map(drop),
         };
         let declaration = Declaration { has_small_results: effect.has_small_results, ..declaration };
         self.register::<Input>(effect.service, declaration, Code::Effect(code))
@@ -143,7 +143,7 @@ impl Application {
                     false => None,
                 };
                 permit.iter().for_each(Permit::note_begun);
-                let returned = flow.within_limits(code(flow.clone(), decode_workflow_input(&input)?)).await;
+                let returned = flow.within_limits(code(flow.clone(), decode_workflow_input(&input, &flow)?)).await;
                 let encode = |output| Guarded::new(output).with(encode).unwrap_or_else(door::pass_on);
                 flow.conclude(returned.map(|output| output.map(encode))).await
             })
@@ -172,11 +172,11 @@ impl Application {
     pub(super) fn built_in_step<Input: Value, Given: serde::de::DeserializeOwned + 'static, Output: Value>(
         self,
         name: &str,
-        run: fn(&mut State, Input, Given) -> Output,
+        run: fn(&mut State, Input, Given) -> Result<Output, Failure>,
     ) -> Self {
         let run: RunStep = Box::new(move |state, input, given| {
             let given = crate::codec::decode(given).map_err(|_| Failure::defect("this step is not a query"))?;
-            encode(&run(state, decode(input)?, given))
+            encode(&run(state, decode(input)?, given)?)
         });
         let declaration = Declaration::new(BUILT_IN_SERVICE, name, StepKind::Handler);
         self.register::<Input>(BUILT_IN_SERVICE, declaration, Code::Handler(run, Default::default()))
@@ -245,16 +245,20 @@ impl Application {
 }
 
 fn decode_step_input<Input: Value>(input: &[u8], state: &mut State) -> Result<Input, Failure> {
-    decode_input(input, |loss| state.refuse(loss))
+    judge_input(decode_sent(input, state.access.is_in_worker()), |loss| state.refuse(loss))
 }
 
 /// An input that this build would drop part of pauses the run.
-fn decode_workflow_input<Input: Value>(input: &[u8]) -> Result<Input, Failure> {
-    decode_input(input, |loss| door::pass_on(Failure::defect(format!("it {}", loss.why))))
+fn decode_workflow_input<Input: Value>(input: &[u8], flow: &Flow) -> Result<Input, Failure> {
+    flow.check_input_is_stable::<Input>(input)?;
+    judge_input(flow.decode_sent(input), |loss| door::pass_on(Failure::defect(format!("it {}", loss.why))))
 }
 
-fn decode_input<Input: Value>(input: &[u8], on_loss: impl FnOnce(Refusal) -> Failure) -> Result<Input, Failure> {
-    value::decode(input).map_err(|error| {
+fn judge_input<Input>(
+    decoded: Result<Input, value::Error>,
+    on_loss: impl FnOnce(Refusal) -> Failure,
+) -> Result<Input, Failure> {
+    decoded.map_err(|error| {
         if error.is_loss() {
             on_loss(Refusal::of_loss("its input", &error))
         } else {

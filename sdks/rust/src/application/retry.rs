@@ -1,8 +1,24 @@
 //! Trying a step again after a refusal that may pass, without repeating the steps that succeeded.
 
-use std::{cell::Cell, future::poll_fn, iter::successors, pin::pin, rc::Rc, time::Duration};
+use std::{
+    cell::{Cell, RefCell},
+    future::poll_fn,
+    iter::successors,
+    pin::pin,
+    rc::Rc,
+    task::Poll,
+    time::Duration,
+};
 
-use super::{Failure, Flow, chain::Leg, compensation::Round, flow::Exchange, losers::Unheard};
+use super::{
+    Failure, Flow, Relation,
+    branch::{Own, Work},
+    chain::Leg,
+    compensation::Round,
+    flow::Exchange,
+    gate::Try,
+    losers::Unheard,
+};
 use crate::{ChainResult, Outcome};
 
 /// A patch of the runtime's own. A journal from an earlier build may hold an attempt that was begun again.
@@ -48,6 +64,8 @@ pub(super) struct EndlessRetry {
     retry: Retry,
     tries: u32,
     round: Round,
+    /// How many chains had lost when it was sent. The next try may have to wait for a later loser's undo.
+    losses: usize,
     is_shielded: bool,
 }
 
@@ -60,13 +78,34 @@ impl Drop for InPlace<'_> {
     }
 }
 
+/// Keeps `compensate` from undoing the tries at these positions while the rest of their chain is under way.
+struct Resumed<'a>(&'a Flow, &'a [u32]);
+
+impl<'a> Resumed<'a> {
+    fn new(flow: &'a Flow, earlier_tries: &'a [u32]) -> Resumed<'a> {
+        flow.exchange().debts.resumed.extend(earlier_tries);
+        Resumed(flow, earlier_tries)
+    }
+}
+
+impl Drop for Resumed<'_> {
+    fn drop(&mut self) {
+        self.1.iter().for_each(|position| _ = self.0.exchange().debts.resumed.remove(position));
+    }
+}
+
 impl Exchange {
+    /// A new leader cannot know when a limited step was last tried, so that step's next try takes a permit of its own.
+    fn may_try_in_place(&self, position: u32) -> bool {
+        self.usage.is_long() && !(self.patches.is_replaying() && self.permits.are_held_for(position))
+    }
+
     /// `None` once anything has happened that ends a retry at its next pause.
     pub(super) fn retry_in_place(&self, position: u32) -> Option<(Retry, u32)> {
-        let EndlessRetry { retry, tries, round, is_shielded } = self.endless_retries.get(&position)?;
+        let EndlessRetry { retry, tries, round, losses, is_shielded } = self.endless_retries.get(&position)?;
         let is_over =
             (self.inbox.is_cancelled && !is_shielded) || self.usage.is_breached() || self.rounds.latest != *round;
-        (!is_over).then_some((*retry, *tries))
+        (!is_over && self.debts.losses() == *losses).then_some((*retry, *tries))
     }
 }
 
@@ -78,7 +117,9 @@ pub(super) struct RetryScope {
     pub attempt: Cell<u32>,
     /// How many of its chains and children are under way, or have done something.
     pub standing: Cell<u32>,
-    /// Whether one of them, or an undo, has given the code a retryable failure.
+    /// The retryable failures that those, or undos, have given the code of this attempt.
+    refusals: RefCell<Vec<Failure>>,
+    /// Whether there was any such failure, even in an inner retry. Runtime version 22 goes by this alone.
     was_refused: Cell<bool>,
     /// When the retry was built, or when its own attempts last named an undo or compensated.
     round: Cell<Round>,
@@ -112,7 +153,16 @@ impl RetryScope {
 
     /// For one that a step, a child or an undo gives the code.
     pub fn note_failure(&self, failure: &Failure) {
-        self.with_outer().for_each(|scope| scope.was_refused.update(|was| was || failure.is_retryable()));
+        if failure.is_retryable() {
+            self.refusals.borrow_mut().push(failure.clone());
+            self.with_outer().for_each(|scope| scope.was_refused.set(true));
+        }
+    }
+
+    /// The last attempt's refusals may be in what the retry gives the code around it.
+    fn end<T>(&self, result: T) -> T {
+        self.outer.iter().for_each(|outer| outer.refusals.borrow_mut().extend(self.refusals.take()));
+        result
     }
 }
 
@@ -129,27 +179,54 @@ impl Flow {
         mut attempt: impl FnMut() -> Attempt,
     ) -> impl Future<Output = Result<T, Failure>> {
         let round = Cell::new(self.round());
-        async move {
+        let future = async move {
             self.begin_wait().await;
-            let (outer, (standing, was_refused)) = (self.exchange().retry.clone(), Default::default());
-            let scope = Rc::new(RetryScope { outer, retry, attempt: Cell::new(1), standing, was_refused, round });
+            let (outer, (standing, refusals, was_refused)) = (self.exchange().retry.clone(), Default::default());
+            let scope =
+                Rc::new(RetryScope { outer, retry, attempt: Cell::new(1), standing, refusals, was_refused, round });
             loop {
                 let failure = {
                     let mut work = pin!(self.within_retry(&scope, || attempt().into_future()));
-                    match poll_fn(|context| self.within_retry(&scope, || work.as_mut().poll(context))).await {
+                    let result = poll_fn(|context| {
+                        self.within_attempt::<Attempt, _>(|| self.within_retry(&scope, || work.as_mut().poll(context)))
+                    });
+                    match result.await {
                         Err(failure) if failure.is_retryable() => failure,
-                        result => return result,
+                        result => return scope.end(result),
                     }
                 };
-                let (was_refused, standing) = (scope.was_refused.take(), scope.standing.take());
-                if was_refused && standing > 0 && (self.is_in_worker() || self.patched(RETRIES_GO_ON)) {
-                    return Err(failure.for_good());
+                if self.would_repeat_steps(&scope, &failure) {
+                    return scope.end(Err(failure.for_good()));
                 } else if !self.pause_before_retry(retry, scope.attempt.get()).await? {
-                    return Err(failure);
+                    return scope.end(Err(failure));
                 }
+                scope.refusals.take();
                 scope.attempt.update(|number| number + 1);
             }
+        };
+        Own { future }
+    }
+
+    /// Whether an attempt has failed by passing on a refusal, after steps that another attempt would repeat.
+    fn would_repeat_steps(&self, scope: &RetryScope, failure: &Failure) -> bool {
+        let (was_refused, standing) = (scope.was_refused.take(), scope.standing.take());
+        let is_passed_on = || scope.refusals.borrow().iter().any(|refusal| failure.quotes(refusal.reason()));
+        was_refused
+            && standing > 0
+            && (self.is_in_worker() || self.patched(RETRIES_GO_ON))
+            && (is_passed_on() || !self.follows_v23())
+    }
+
+    /// Keeps a join around the retry from holding the results that the attempt's own code receives.
+    fn within_attempt<Attempt, T>(&self, poll: impl FnOnce() -> Poll<T>) -> Poll<T> {
+        let outer = self.exchange().branch.clone();
+        if outer.holder().is_none() || Work::of::<Attempt>() != Work::Opaque {
+            return poll();
         }
+        let side = outer.fork(0, Relation::Alone, Work::Opaque);
+        let polled = self.within(&side, poll);
+        outer.add_signals(side.take_signals());
+        polled
     }
 
     fn within_retry<T>(&self, scope: &Rc<RetryScope>, code: impl FnOnce() -> T) -> T {
@@ -172,22 +249,32 @@ impl Flow {
     pub(super) async fn run_with_retries(
         &self,
         mut leg: Leg,
+        built: Round,
         scope: &RetryScope,
-        unheard: &mut Unheard<'_>,
+        unheard: &Unheard<'_>,
     ) -> (u32, Outcome) {
         scope.note_sent();
         let (round, mut tries, mut has_done_any) = (self.round(), scope.attempt.get(), false);
+        let (mut this_try, mut earlier_tries) = (Try { built, is_resumed: false }, vec![]);
+        let cut_off = |failure| {
+            unheard.leave_unheard();
+            Err(failure)
+        };
         let (last, outcome) = loop {
-            let position = match self.send_leg_in_turn(leg.clone(), unheard).await {
+            let position = match self.send_try(leg.clone(), this_try, unheard).await {
                 Ok(position) => position,
-                Err(failure) => break (0, Err(failure)),
+                Err(failure) => break (0, cut_off(failure)),
             };
-            let _in_place = (scope.retry.is_endless() && self.exchange().usage.is_long()).then(|| {
-                let endless = EndlessRetry { retry: scope.retry, tries, round, is_shielded: self.is_shielded };
+            let _in_place = (scope.retry.is_endless() && self.exchange().may_try_in_place(position)).then(|| {
+                let (losses, is_shielded) = (self.exchange().debts.losses(), self.is_shielded);
+                let endless = EndlessRetry { retry: scope.retry, tries, round: built, losses, is_shielded };
                 self.exchange().endless_retries.insert(position, endless);
                 InPlace(self, position)
             });
+            let resumed = Resumed::new(self, &earlier_tries);
             let ChainResult { succeeded, outcome, .. } = self.result(position).await;
+            drop(resumed);
+            earlier_tries.extend((succeeded > 0).then_some(position));
             let (last, was_resumed) = (position + leg.route.hops.len() as u32 - 1, has_done_any);
             has_done_any |= succeeded > 0;
             // A replay may have put the input that the chain first left with in its place.
@@ -202,10 +289,11 @@ impl Flow {
             }
             match self.prepare_to_go_on(&leg, scope.retry, tries).await {
                 // After a compensation, what the earlier steps did may be gone.
-                Ok(true) if self.round() == round => tries += 1,
+                Ok(true) if self.round() == round && (round == built || !self.follows_v23()) => tries += 1,
                 Ok(_) => break (last, outcome.map_err(Failure::for_good)),
-                Err(failure) => break (last, Err(failure)),
+                Err(failure) => break (last, cut_off(failure)),
             }
+            this_try.is_resumed = true;
         };
         scope.note_answer(has_done_any, &outcome);
         (last, outcome)

@@ -4,7 +4,7 @@ use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
-    Hop, Hops, ShardId,
+    Hop, Hops, Keys, ShardId,
     step_keys::{KeysBuilder, carried_part},
     value::Reader,
 };
@@ -19,6 +19,11 @@ pub(crate) enum InputType {
 
 /// Whose rows a step can reach: its shard, and a hash of its key.
 pub(super) type Owner = (ShardId, u64);
+
+/// Those of a chain's steps.
+pub(super) fn owners(hops: &[Hop], keys: &Keys) -> impl Iterator<Item = Owner> {
+    hops.iter().zip(keys.iter()).map(|(hop, key)| (hop.shard, xxh3_64(key.as_bytes())))
+}
 
 /// One step, with its key. A hop alone cannot tell apart two keys that share a slot.
 #[derive(Clone)]
@@ -60,8 +65,7 @@ impl Route {
     }
 
     pub fn owners(&self) -> Vec<Owner> {
-        let keys = self.keys.clone().build();
-        self.hops.iter().zip(keys.iter()).map(|(hop, key)| (hop.shard, xxh3_64(key.as_bytes()))).collect()
+        owners(&self.hops, &self.keys.clone().build()).collect()
     }
 
     /// Leaves out the first steps. The input of the rest then comes from the journal, so no type need read it.

@@ -1,14 +1,9 @@
 //! Messages from outside to a running workflow.
 
-use std::{
-    any::type_name,
-    marker::PhantomData,
-    pin::Pin,
-    task::{Context, Poll},
-};
+use std::marker::PhantomData;
 
-use super::{Awaitable, Failure, Flow, Value};
-use crate::{door, value};
+use super::{Awaitable, Failure, Flow, SignalId, Value, branch::SignalWait, flow::Exchange, inbox::UnreadSignal};
+use crate::{Outcome, door, value};
 
 /// Names a kind of message that a workflow can wait for.
 pub struct Signal<V> {
@@ -33,39 +28,58 @@ impl Flow {
     /// race takes none. One that this build cannot read pauses the run, since its sender has been told that it is safe.
     pub fn signal<V: Value>(&self, signal: &Signal<V>) -> impl Future<Output = Result<V, Failure>> {
         let name = signal.name;
-        let wait = async move {
-            let join = self.exchange().branch.join_of_bare_side();
+        let future = async move {
             let sent = if self.is_in_worker() {
                 Box::pin(self.ask_for_signal(name)).await?
             } else {
-                let read = |sent: &[u8]| value::decode::<V>(sent).map(drop).map_err(|error| error.to_string());
+                let read = |sent: &[u8]| value::decode_stored::<V>(sent).map(drop).map_err(|error| error.to_string());
                 self.exchange().inbox.note_reader(name, read);
-                self.awaitable(Awaitable::Signal(name.into()), |inbox, _| inbox.take_signal(name, join)).await?
+                self.take_signal(name).await?
             };
-            Ok(value::decode(&sent)
+            Ok(self
+                .decode_sent(&sent)
                 .unwrap_or_else(|error| door::pass_on(Failure::defect(format!("signal `{name}` is {error}")))))
         };
-        SignalWait { wait }
+        SignalWait { future }
+    }
+
+    async fn take_signal(&self, name: &str) -> Outcome {
+        self.awaitable(Awaitable::Signal(name.into()), |inbox, _| inbox.has_to_take(name).then_some(())).await?;
+        let exchange = &mut *self.exchange();
+        let signal = exchange.inbox.take_signal(name).expect("it was there in this poll");
+        let value = signal.value.clone();
+        exchange.hand_over_signal(signal);
+        Ok(value)
     }
 }
 
-pin_project_lite::pin_project! {
-    /// Gives the future of [`Flow::signal`] a name.
-    struct SignalWait<F> {
-        #[pin]
-        wait: F,
+impl Exchange {
+    /// Gives a signal to whatever is polling: a join, or else the workflow's own code.
+    pub(super) fn hand_over_signal(&mut self, signal: UnreadSignal) {
+        if let Some(join) = self.branch.holder() {
+            self.inbox.hold(join, signal);
+        } else if self.branch.is_in_join() {
+            self.branch.add_signals([TakenSignal::new(Source::Inbox(signal.to_id()), &signal.value)]);
+        }
     }
 }
 
-impl<F: Future> Future for SignalWait<F> {
-    type Output = F::Output;
-
-    fn poll(self: Pin<&mut Self>, context: &mut Context) -> Poll<F::Output> {
-        self.project().wait.poll(context)
-    }
+/// A signal that code on a side of a join has received.
+#[derive(Debug)]
+pub(super) struct TakenSignal {
+    pub source: Source,
+    pub has_value: bool,
 }
 
-/// Whether `Work` is a wait for a signal and nothing more. `TypeId` cannot tell, since the type is generic and borrows.
-pub(super) fn is_signal_wait<Work>() -> bool {
-    type_name::<Work>().starts_with(type_name::<SignalWait<()>>().trim_end_matches("()>"))
+#[derive(Debug)]
+pub(super) enum Source {
+    Inbox(SignalId),
+    /// In a worker, the command with this number.
+    Command(u32),
+}
+
+impl TakenSignal {
+    pub fn new(source: Source, value: &[u8]) -> TakenSignal {
+        TakenSignal { source, has_value: value != b"null" }
+    }
 }

@@ -116,12 +116,10 @@ impl<'a> State<'a> {
     pub fn get<V: Value>(&mut self, table: &Table<V>, name: &str) -> Option<V> {
         let row = self.row(table.declared, name);
         let bytes = self.access.get(&row)?;
-        match value::decode(&bytes) {
+        match value::decode_stored(&bytes) {
             Ok(value) => Some(value),
-            Err(error) if error.is_loss() => {
-                self.refuse(Refusal::of_loss(format!("a row of `{}`", table.name()), &error))
-            }
-            Err(error) => panic!("a row of `{}` is {error}", table.name()),
+            // Some build has written the row, and so can read it.
+            Err(error) => self.refuse(Refusal::of_loss(format!("a row of `{}`", table.name()), &error)),
         }
     }
 

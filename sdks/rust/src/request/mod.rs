@@ -73,6 +73,15 @@ pub enum ShardRequest {
     Activity,
     /// For the coordinator. Answers `Incidents`.
     Incidents,
+    /// A `Drain` or a `Decommission` that acts only if no other has come since it fetched its aim. From runtime version 23.
+    AimedDrain { nodes: Vec<NodeId>, change: DrainChange, aim: Option<Aim> },
+}
+
+/// What a [`ShardRequest::AimedDrain`] does to its nodes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DrainChange {
+    Drain { drained: bool },
+    Decommission,
 }
 
 /// Asks for a table's rows that come `after` this one.
@@ -86,7 +95,7 @@ pub struct Scan {
 impl Request {
     /// The same order, for when it has been answered `Response::TakeAim`.
     pub fn aimed(mut self, taken: Aim) -> Request {
-        if let Request::Shard(_, ShardRequest::Order { aim, .. }) = &mut self {
+        if let Request::Shard(_, ShardRequest::Order { aim, .. } | ShardRequest::AimedDrain { aim, .. }) = &mut self {
             *aim = Some(taken);
         }
         self
@@ -94,6 +103,30 @@ impl Request {
 }
 
 impl ShardRequest {
+    /// Whether it takes an aim, and has not been given this one.
+    pub fn lacks_aim(&self, given: Aim) -> bool {
+        matches!(self, ShardRequest::Order { aim, .. } | ShardRequest::AimedDrain { aim, .. } if *aim != Some(given))
+    }
+
+    /// The same request, in the form that must fetch an aim if it has one.
+    pub fn with_need_of_aim(self) -> ShardRequest {
+        let (nodes, change) = match self {
+            ShardRequest::Drain { nodes, drained } => (nodes, DrainChange::Drain { drained }),
+            ShardRequest::Decommission { nodes } => (nodes, DrainChange::Decommission),
+            other => return other,
+        };
+        ShardRequest::AimedDrain { nodes, change, aim: None }
+    }
+
+    /// The reverse of [`with_need_of_aim`](Self::with_need_of_aim).
+    pub fn without_need_of_aim(self) -> ShardRequest {
+        let ShardRequest::AimedDrain { nodes, change, .. } = self else { return self };
+        match change {
+            DrainChange::Drain { drained } => ShardRequest::Drain { nodes, drained },
+            DrainChange::Decommission => ShardRequest::Decommission { nodes },
+        }
+    }
+
     /// The workflow that it is about, and its id.
     pub fn subject(&self) -> Option<(HandlerId, &str)> {
         match self {
@@ -109,6 +142,7 @@ impl ShardRequest {
             | ShardRequest::Recoveries
             | ShardRequest::Incidents
             | ShardRequest::Drain { .. }
+            | ShardRequest::AimedDrain { .. }
             | ShardRequest::Drained
             | ShardRequest::LayoutAfter(_)
             | ShardRequest::Decommission { .. }
@@ -187,7 +221,7 @@ impl RunOrder {
     }
 }
 
-/// One execution of one run under one leader: the only one that an order with this aim may change.
+/// An order's precondition: the state that its leader was in when the order first reached it.
 ///
 /// Copies of an order can be on their way for any time. Without an aim, one might be refused because its run has not
 /// started or is paused, and another arrive later and act.
@@ -195,6 +229,7 @@ impl RunOrder {
 pub struct Aim {
     pub home: ShardId,
     pub incarnation: Incarnation,
+    /// Stands for that state. Only the leader can read it.
     pub execution: u64,
 }
 

@@ -7,10 +7,10 @@
 
 use std::cell::Cell;
 
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error as _};
 
-use super::{DEEPEST, Value, excerpts::Excerpts, json::Json, read, reads_as, writing::with_json};
+use super::{DEEPEST, Value, excerpts::Excerpts, json::Json, read, reads_as, rewrite, writing::with_json};
 use crate::door::{self, Guarded};
 
 /// The type of a field that has been removed on purpose. It reads anything, and keeps nothing.
@@ -56,10 +56,9 @@ const MOST_READINGS: usize = 256;
 const LEAST_LENGTH: usize = 4096;
 /// In a longer array, it costs less to try an item's fields than to look for what was written for it.
 const MOST_ITEMS_MATCHED: usize = 64;
-/// How many names are tried in the whole of a long value, before its excerpts.
-const NAMES_TRIED_IN_THE_WHOLE: usize = 16;
 
 /// What the search needs of a type, so that it is compiled only once.
+#[derive(Clone, Copy)]
 pub(super) struct Reading {
     rewrite: fn(&[u8]) -> Option<Json>,
     ignores: fn(&[u8], &[u8]) -> serde_json::Result<bool>,
@@ -67,14 +66,8 @@ pub(super) struct Reading {
 
 impl Reading {
     pub fn of<T: Value>() -> Reading {
-        Reading { rewrite: rewrite::<T>, ignores: ignores::<T> }
+        Reading { rewrite: |text| Json::parse(&rewrite::<T>(text)?), ignores: ignores::<T> }
     }
-}
-
-/// What the type writes for a text that it has read.
-fn rewrite<T: Value>(text: &[u8]) -> Option<Json> {
-    let value = Guarded::new(read::<T>(text).ok()?);
-    value.with(|value| with_json(value, DEEPEST, Json::parse).ok()?).unwrap_or_else(door::pass_on)
 }
 
 /// Whether the type takes no notice of the [`SUBSTITUTE`] that `changed` has, and `text` has not.
@@ -91,8 +84,8 @@ pub(super) fn find(given: &Json, kept: &Json, length: usize, reading: Reading) -
     if is_within(given, kept) {
         return None;
     }
-    let search = Search { reading, bytes_left: Cell::new(MOST_READINGS * length.max(LEAST_LENGTH)) };
-    search.check_value(given, kept).err()
+    let search = || Search { reading, bytes_left: Cell::new(MOST_READINGS * length.max(LEAST_LENGTH)) };
+    search().check_value(given, kept, &search()).err()
 }
 
 struct Search {
@@ -102,21 +95,33 @@ struct Search {
 
 impl Search {
     /// Trying each field in the whole of a long list would take the square of its length, so they are tried in excerpts.
-    fn check_value(&self, given: &Json, kept: &Json) -> Result<(), String> {
+    /// An untagged enum may read an excerpt as another variant, so `uncut` also tries each name in each long part as it is.
+    fn check_value(&self, given: &Json, kept: &Json, uncut: &Search) -> Result<(), String> {
+        uncut.check_names(given, kept)?;
         let written: FxHashSet<_> = scalar_fields(kept).collect();
-        let mut names = FxHashSet::default();
-        // An untagged enum may read an excerpt as another variant. It then writes other fields, or else it reads one
-        // without writing it, which trying that name in the whole shows up.
-        self.check_fields(given, kept, &mut |name, field| {
-            let is_written = field.scalar().is_some_and(|scalar| written.contains(&(name, scalar)));
-            !is_written && names.len() < NAMES_TRIED_IN_THE_WHOLE && names.insert(name)
-        })?;
-        let rewrite = |excerpt: &Json| {
-            let is_alike = |kept: &Json| scalar_fields(kept).all(|field| field.1 == "\"\"" || written.contains(&field));
-            Ok((self.reading.rewrite)(self.text_of(excerpt)?.as_bytes()).filter(is_alike))
-        };
+        let is_alike = |kept: &Json| scalar_fields(kept).all(|field| field.1 == "\"\"" || written.contains(&field));
+        let rewrite = |text: String| (self.reading.rewrite)(text.as_bytes()).filter(is_alike);
         let check = |excerpt: &Json, kept: &Json| self.check_fields(excerpt, kept, &mut |_, _| true);
-        if (Excerpts { rewrite: &rewrite, check: &check }).cover(given)? { Ok(()) } else { check(given, kept) }
+        let excerpts = Excerpts {
+            rewrite: &|excerpt| Ok(rewrite(self.text_of(excerpt)?)),
+            check: &check,
+            check_uncut: &|part| rewrite(part.to_string()).map_or(Ok(()), |kept| uncut.check_names(part, &kept)),
+        };
+        if excerpts.cover(given)? { Ok(()) } else { check(given, kept) }
+    }
+
+    /// Tries one field of each name that is written less often than it was given, as far as the allowance goes.
+    fn check_names(&self, given: &Json, kept: &Json) -> Result<(), String> {
+        let mut missing = FxHashMap::<_, isize>::default();
+        for (whole, count) in [(given, 1), (kept, -1)] {
+            for (name, field) in whole.descendants().flat_map(Json::fields) {
+                *missing.entry((name, field.scalar())).or_default() += count;
+            }
+        }
+        let (mut names, affordable) = (FxHashSet::default(), self.bytes_left.get() / given.to_string().len());
+        self.check_fields(given, kept, &mut |name, field| {
+            missing[&(name, field.scalar())] > 0 && names.len() < affordable && names.insert(name)
+        })
     }
 
     /// Tries each chosen field that may be missing from `kept`.

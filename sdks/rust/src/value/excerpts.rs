@@ -16,6 +16,8 @@ pub(super) struct Excerpts<'a> {
     pub rewrite: &'a dyn Fn(&Json) -> Result<Option<Json>, String>,
     /// Is given each excerpt, and what is written for it.
     pub check: &'a dyn Fn(&Json, &Json) -> Result<(), String>,
+    /// Is given each long part uncut, with as little around it as an excerpt has.
+    pub check_uncut: &'a dyn Fn(&Json) -> Result<(), String>,
 }
 
 impl Excerpts<'_> {
@@ -30,7 +32,11 @@ impl Excerpts<'_> {
         let Some(kept) = (self.rewrite)(&excerpt)? else { return Ok(false) };
         (self.check)(&excerpt, &kept)?;
         for (place, child) in children(part).filter(|(place, child)| place.of(&frame) != Some(child)) {
-            if !self.cover_part(child, &|child| around(place.filled(frame.clone(), child)))? {
+            let around = |child| around(place.filled(frame.clone(), child));
+            if child.scalar().is_none() && !is_short(child) {
+                (self.check_uncut)(&around(child.clone()))?;
+            }
+            if !self.cover_part(child, &around)? {
                 return Ok(false);
             }
         }

@@ -1,4 +1,4 @@
-//! What a type loses of the JSON that it reads: a filled field that it ignores, or digits of an integer.
+//! What a type loses of the JSON that it reads: a filled field that it ignores, or digits of a number.
 //!
 //! The value is written again, and the two texts are compared. They are nearly always the same bytes.
 
@@ -12,14 +12,29 @@ use super::{
     writing::with_json,
 };
 
+/// The numbers that must keep every digit.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Exact {
+    Integers,
+    AllNumbers,
+}
+
+/// Whether a type has refused an unknown field, or a whole float for an integer. Only serde's text tells.
+pub(super) fn is_refusal_to_lose(error: &serde_json::Error, exact: Exact) -> bool {
+    let why = error.to_string();
+    let float = why.strip_prefix("invalid type: floating point `").and_then(|it| it.split_once(".0`, expected "));
+    let is_widened = float.is_some_and(|(_, kind)| matches!(kind.as_bytes(), [b'u' | b'i', b'0'..=b'9' | b's', ..]));
+    why.starts_with("unknown field `") || (is_widened && exact == Exact::AllNumbers)
+}
+
 /// Says what was lost when `text` was read as `value`.
-pub(super) fn find<T: Value>(value: &T, text: &[u8]) -> Option<String> {
-    let compare = |kept: &[u8]| if kept == text { None } else { compare(text, kept, Reading::of::<T>()) };
+pub(super) fn find<T: Value>(value: &T, text: &[u8], exact: Exact) -> Option<String> {
+    let compare = |kept: &[u8]| if kept == text { None } else { compare(text, kept, Reading::of::<T>(), exact) };
     with_json(value, DEEPEST, compare).unwrap_or_else(|_| compare(b"null"))
 }
 
 #[cold]
-fn compare(given_text: &[u8], kept: &[u8], reading: Reading) -> Option<String> {
+fn compare(given_text: &[u8], kept: &[u8], reading: Reading, exact: Exact) -> Option<String> {
     if unordered_hash(given_text) == unordered_hash(kept) {
         return None;
     }
@@ -27,11 +42,12 @@ fn compare(given_text: &[u8], kept: &[u8], reading: Reading) -> Option<String> {
         return Some("it is nested too deeply".into());
     };
     let dropped = dropped::find(&given, &kept, given_text.len(), reading);
-    dropped.or_else(|| rounded_integer(&given, &kept).map(|integer| format!("the integer {integer} would be rounded")))
+    let kind = |number| if is_float(number) { "number" } else { "integer" };
+    dropped.or_else(|| rounded(&given, &kept, exact).map(|it| format!("the {} {it} would be rounded", kind(it))))
 }
 
 /// The same for any order within each array and object. It spares a value that holds a hash map from being parsed.
-fn unordered_hash(text: &[u8]) -> u64 {
+pub(super) fn unordered_hash(text: &[u8]) -> u64 {
     let (mut enclosing, mut sum, mut entry) = (Vec::new(), 0u64, 0);
     let (mut start, mut in_string, mut bytes) = (0, false, text.iter().enumerate());
     while let Some((index, &byte)) = bytes.next() {
@@ -59,9 +75,9 @@ fn unordered_hash(text: &[u8]) -> u64 {
     xxh3_64_with_seed(text[start..].trim_ascii(), entry)
 }
 
-/// An integer that has gone, while a float that it rounds to has appeared. One that the type has turned into anything
+/// A number that has gone, while a float that it rounds to has appeared. One that the type has turned into anything
 /// else, such as text or another unit, is not rounded.
-fn rounded_integer<'a>(given: &'a Json, kept: &Json) -> Option<&'a str> {
+fn rounded<'a>(given: &'a Json, kept: &Json, exact: Exact) -> Option<&'a str> {
     let numbers = |whole| Json::descendants(whole).filter_map(Json::number);
     let mut surplus = FxHashMap::<Option<String>, isize>::default();
     for (whole, count) in [(given, 1), (kept, -1)] {
@@ -73,6 +89,7 @@ fn rounded_integer<'a>(given: &'a Json, kept: &Json) -> Option<&'a str> {
     };
     let appeared: FxHashSet<u64> =
         numbers(kept).filter(|number| is_float(number) && surplus_of(number) < 0).flat_map(roundings).collect();
-    let mut gone = given.descendants().filter_map(Json::number).filter(|it| !is_float(it) && surplus_of(it) > 0);
-    gone.find(|integer| roundings(integer).any(|float| appeared.contains(&float)))
+    let must_stay = |number: &&str| exact == Exact::AllNumbers || !is_float(number);
+    let mut gone = given.descendants().filter_map(Json::number).filter(must_stay).filter(|it| surplus_of(it) > 0);
+    gone.find(|number| roundings(number).any(|float| appeared.contains(&float)))
 }

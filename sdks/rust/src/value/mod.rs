@@ -4,6 +4,7 @@
 //! refuses a value that does not read back equal, and [`decode`] refuses text that the type would not keep whole.
 //! `docs/values.md` has the rules, and `journal/values.md` the reasons.
 
+mod buffered_sets;
 mod canonical;
 mod compare;
 mod dropped;
@@ -25,6 +26,7 @@ pub use compare::{Reader, compact, is_part, is_same_json};
 pub use dropped::Removed;
 use serde::de::Error as _;
 
+use self::loss::Exact;
 use crate::door::{self, Guarded};
 
 /// Anything that can be an input, an output or a stored value.
@@ -44,8 +46,8 @@ pub struct Error {
 }
 
 impl Error {
-    /// Whether the type can read the bytes, but only by dropping a field or rounding an integer. Work on such a value
-    /// waits for a build that keeps all of it.
+    /// Whether the type lacks a field of the value, or would round a number. Work on such a value waits for a build that
+    /// keeps all of it.
     pub fn is_loss(&self) -> bool {
         self.is_loss
     }
@@ -70,7 +72,14 @@ pub fn encode_from_client<T: Value>(value: &T) -> Result<Bytes, Error> {
 fn encode_within<T: Value>(value: &T, deepest: usize) -> Result<Bytes, Error> {
     const CAUSES: &str = "look for a NaN, an infinity, `Some` of a null, or a field that is skipped or renamed";
     // One allocation of the exact size is the cheapest kind of `Bytes` to keep.
-    let why = match writing::with_json(value, deepest, Bytes::copy_from_slice) {
+    let copy = |text: &[u8], was_buffered: bool| match was_buffered {
+        false => Bytes::copy_from_slice(text),
+        true => {
+            let is_equal = |other: &[u8]| reads_as(other, value).unwrap_or(false);
+            buffered_sets::sort(text, &|| rewrite::<T>(text), &is_equal).into()
+        }
+    };
+    let why = match writing::with_text(value, deepest, copy) {
         Ok(text) => match reads_as(&text, value) {
             Ok(true) => return Ok(text),
             Ok(false) => {
@@ -84,14 +93,30 @@ fn encode_within<T: Value>(value: &T, deepest: usize) -> Result<Bytes, Error> {
     Err(Error { text, is_loss: false })
 }
 
-/// The value that some JSON holds, if the type keeps all of it.
+/// The value that some JSON holds, if the type keeps all of it. A fraction is read as the nearest float.
 pub fn decode<T: Value>(bytes: &[u8]) -> Result<T, Error> {
+    decode_keeping(bytes, Exact::Integers)
+}
+
+/// [`decode`] for a value that a build has written, and whose every digit that build may rely on.
+pub fn decode_stored<T: Value>(bytes: &[u8]) -> Result<T, Error> {
+    decode_keeping(bytes, Exact::AllNumbers)
+}
+
+/// Whether two readings of the JSON are unequal.
+pub(crate) fn varies<T: Value>(bytes: &[u8]) -> bool {
+    let differs = |first: &T| reads_as(bytes, first).is_ok_and(|is_equal| !is_equal);
+    read::<T>(bytes).is_ok_and(|first| Guarded::new(first).with(differs).unwrap_or_else(door::pass_on))
+}
+
+fn decode_keeping<T: Value>(bytes: &[u8], exact: Exact) -> Result<T, Error> {
     let refusal = |why: String, is_loss| Error {
         text: format!("not a value of type {}: {why}", type_name::<T>()).into(),
         is_loss,
     };
-    let value = Guarded::new(read::<T>(bytes).map_err(|why| refusal(why.to_string(), false))?);
-    match value.with(|value| loss::find(value, bytes)).unwrap_or_else(door::pass_on) {
+    let unreadable = |why: serde_json::Error| refusal(why.to_string(), loss::is_refusal_to_lose(&why, exact));
+    let value = Guarded::new(read::<T>(bytes).map_err(unreadable)?);
+    match value.with(|value| loss::find(value, bytes, exact)).unwrap_or_else(door::pass_on) {
         None => Ok(value.consume(|value| value).unwrap_or_else(door::pass_on)),
         Some(loss) => Err(refusal(loss, true)),
     }
@@ -100,6 +125,12 @@ pub fn decode<T: Value>(bytes: &[u8]) -> Result<T, Error> {
 fn read<T: Value>(bytes: &[u8]) -> serde_json::Result<T> {
     // Checking all the text at once is quicker than checking each string in it.
     serde_json::from_str(str::from_utf8(bytes).map_err(serde_json::Error::custom)?)
+}
+
+/// What the type writes for a text that it has read.
+fn rewrite<T: Value>(text: &[u8]) -> Option<Vec<u8>> {
+    let value = Guarded::new(read::<T>(text).ok()?);
+    value.with(|value| writing::with_json(value, DEEPEST, <[u8]>::to_vec).ok()).unwrap_or_else(door::pass_on)
 }
 
 /// The copy is guarded because the application never sees it, so a panic in dropping it must decide nothing.

@@ -8,7 +8,7 @@ use std::fmt::Display;
 use serde::ser::{self, Error as _, Serialize, Serializer};
 use serde_json::{Error, Result};
 
-use super::sorted_sets::{is_hash_set, sort_and_join};
+use super::sorted_sets::{is_buffer, is_hash_set, sort_and_join};
 
 type Name = &'static str;
 
@@ -20,6 +20,7 @@ pub(super) struct Writer<'a> {
     depth: usize,
     /// `serde_json` limits only what it reads, and a stack overflow would end the process.
     deepest: usize,
+    pub has_met_buffer: bool,
 }
 
 /// An array or an object that is being written.
@@ -32,7 +33,7 @@ pub(super) struct Compound<'a, 'text> {
 
 impl<'text> Writer<'text> {
     pub fn new(text: &'text mut Vec<u8>, deepest: usize) -> Self {
-        Writer { text, depth: 0, deepest }
+        Writer { text, depth: 0, deepest, has_met_buffer: false }
     }
 
     #[inline]
@@ -255,6 +256,7 @@ impl ser::SerializeMap for Compound<'_, '_> {
 
     fn serialize_value<T: Serialize + ?Sized>(&mut self, value: &T) -> Result<()> {
         self.writer.text.push(b':');
+        self.writer.has_met_buffer |= is_buffer::<T>();
         value.serialize(&mut *self.writer)
     }
 

@@ -19,9 +19,19 @@ pub(super) fn with_json<R>(
     deepest: usize,
     borrower: impl FnOnce(&[u8]) -> R,
 ) -> serde_json::Result<R> {
+    with_text(value, deepest, |text, _| borrower(text))
+}
+
+/// Likewise, and says whether serde has [buffered](super::buffered_sets) any part of the value.
+pub(super) fn with_text<R>(
+    value: &impl Serialize,
+    deepest: usize,
+    borrower: impl FnOnce(&[u8], bool) -> R,
+) -> serde_json::Result<R> {
     let mut buffer = SPARE.take();
-    let written = value.serialize(&mut Writer::new(&mut buffer, deepest));
-    let result = written.map(|()| borrower(&buffer));
+    let mut writer = Writer::new(&mut buffer, deepest);
+    let was_buffered = value.serialize(&mut writer).map(|()| writer.has_met_buffer);
+    let result = was_buffered.map(|was_buffered| borrower(&buffer, was_buffered));
     buffer.clear();
     buffer.shrink_to(SPARE_BYTES);
     SPARE.set(buffer);

@@ -32,6 +32,7 @@ pub struct Step {
 pub struct Attempt {
     pub step: Step,
     pub view: StateView,
+    pub passes: u32,
     /// Whether the node has been sent writes to log.
     pub keeps_writes: bool,
     /// Of the pass that gave the outcome, if the step is traced.
@@ -40,12 +41,13 @@ pub struct Attempt {
 
 impl Attempt {
     pub fn new(step: Step, known: super::state_view::Known) -> Attempt {
-        Attempt { step, view: StateView::new(known), keeps_writes: false, transcript: None }
+        Attempt { step, view: StateView::new(known), passes: 0, keeps_writes: false, transcript: None }
     }
 
     /// Runs the handler, and writes either a `read` or the final reply.
     pub fn pass(&mut self, code: &LinkedCode, ask: Option<Ask>, out: &mut Vec<u8>) {
         let Step { id, handler, pace, step, ref key, ref input, ref answer, .. } = self.step;
+        self.passes += 1;
         let mut pass = Pass::begin(&mut self.view, id, ask);
         // A slot only says where the node stores a nested row, and never leaves the worker.
         let run =

@@ -206,6 +206,10 @@ fn unwind() {
 }
 
 impl Access for Pass<'_, '_> {
+    fn is_in_worker(&self) -> bool {
+        true
+    }
+
     fn get(&mut self, key: &Bytes) -> Option<Bytes> {
         if let Some((_, Use::Set(own))) = self.view.written.iter().rfind(|(row, _)| row == key) {
             return own.clone();

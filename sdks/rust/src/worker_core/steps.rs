@@ -4,7 +4,7 @@ use std::{
     collections::VecDeque,
     sync::{
         Arc,
-        mpsc::{Receiver, channel},
+        mpsc::{Receiver, TryRecvError, channel},
     },
 };
 
@@ -21,10 +21,13 @@ use crate::{
     frames::{Hints, LineStep, ToNode},
 };
 
+/// A quick handler is run again after each read, which takes quadratic time. After so many, it gets a thread to wait on.
+const MOST_PASSES: u32 = 32;
+
 /// The steps that have not begun, in order.
 pub type Line = VecDeque<Step>;
 
-/// An attempt of a handler that is declared slow.
+/// An attempt of a handler that is declared slow, or that reads many rows.
 pub struct StepJob {
     connection: u64,
     code: Arc<LinkedCode>,
@@ -35,6 +38,10 @@ pub struct StepJob {
 impl StepJob {
     /// Runs the handler once. It blocks in each read, until what it has reported has reached the core and been answered.
     pub fn run(mut self, mut report: impl FnMut(Progress)) {
+        // It has been cancelled while it waited for a thread.
+        if self.values.try_recv() == Err(TryRecvError::Disconnected) {
+            return report(self.into_progress(vec![]));
+        }
         let (connection, Step { id, serial, .. }, mut frame) = (self.connection, &self.attempt.step, vec![]);
         let (id, serial) = (*id, *serial);
         let mut ask = |frame| {
@@ -162,7 +169,7 @@ impl Connection {
     /// Gives the rest of the line back, with what is left to it, if the step has ended.
     fn run_attempt(&mut self, mut attempt: Box<Attempt>, rest: Line, shared: &mut Shared) -> Option<(Line, Known)> {
         let (code, Step { id, serial, pace, .. }) = (shared.application.code(), &attempt.step);
-        if !pace.is_slow() {
+        if !pace.is_slow() && attempt.passes < MOST_PASSES {
             attempt.pass(code, None, &mut self.output);
             return self.after_pass(attempt, rest, shared);
         }

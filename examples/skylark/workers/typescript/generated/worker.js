@@ -3,6 +3,9 @@
 // src/main.ts
 import { parseArgs } from "node:util";
 
+// ../../../../sdks/typescript/src/calls.ts
+import { AsyncResource } from "node:async_hooks";
+
 // ../../../../sdks/typescript/src/failure.ts
 import { inspect } from "node:util";
 var Failure = class extends Error {
@@ -63,25 +66,14 @@ function report(logger, name, error) {
   }
 }
 
-// ../../../../sdks/typescript/src/rest.ts
-var waiting = [];
-function atRest(callback) {
-  if (waiting.push(callback) > 1) return;
-  queueMicrotask(() => {
-    const callbacks = waiting;
-    waiting = [];
-    process.nextTick(() => {
-      for (const callback2 of callbacks) callback2();
-    });
-  });
-}
-
 // ../../../../sdks/typescript/src/json.ts
 import { randomUUID } from "node:crypto";
 var DEEPEST = 100;
+var LONGEST_KEY = 1024;
 var TOO_LONG = 10n ** 308n;
 var LONG_DIGITS = /\d{16}/;
-var STRING_OR_NUMBER = /"[^"\\]*(?:\\.[^"\\]*)*"|-?\d+(\.\d+)?([eE][+-]?\d+)?/g;
+var QUOTE_OR_NUMBER = /"|-?\d+(\.\d+)?([eE][+-]?\d+)?/g;
+var PART_OF_STRING = /[^"\\]*(?:\\.[^"\\]*){0,1000}/y;
 var MARK = randomUUID();
 var BadValue = class extends Error {
   name = "BadValue";
@@ -98,12 +90,26 @@ var BadValue = class extends Error {
     return this;
   }
 };
+function endOfString(text, start) {
+  for (let from = start; ; from = PART_OF_STRING.lastIndex) {
+    PART_OF_STRING.lastIndex = from;
+    PART_OF_STRING.test(text);
+    if (PART_OF_STRING.lastIndex === from) return from;
+  }
+}
 function parse(text) {
   if (!LONG_DIGITS.test(text)) return JSON.parse(text);
-  const marked = text.replace(
-    STRING_OR_NUMBER,
-    (token, fraction, exponent) => token.startsWith('"') || fraction || exponent || Number.isSafeInteger(Number(token)) ? token : `"${MARK}${token}"`
-  );
+  let [marked, copied] = ["", 0];
+  for (let match; match = QUOTE_OR_NUMBER.exec(text); ) {
+    const { 0: token, 1: fraction, 2: exponent, index } = match;
+    if (token === '"') {
+      QUOTE_OR_NUMBER.lastIndex = endOfString(text, index + 1) + 1;
+    } else if (!fraction && !exponent && !Number.isSafeInteger(Number(token))) {
+      marked += `${text.slice(copied, index)}"${MARK}${token}"`;
+      copied = index + token.length;
+    }
+  }
+  marked += text.slice(copied);
   if (marked.length === text.length) return JSON.parse(text);
   return JSON.parse(
     marked,
@@ -123,7 +129,7 @@ function exactly(value) {
   if (typeof value === "number" && Math.abs(value) > Number.MAX_SAFE_INTEGER) return value.toExponential();
   if (typeof value !== "object" || value === null) return JSON.stringify(value);
   if (Array.isArray(value)) return `[${value.map(exactly).join()}]`;
-  const fields = Object.entries(value).map(([key, item]) => `${JSON.stringify(key)}:${exactly(item)}`);
+  const fields = Object.entries(value).filter(([, item]) => item !== void 0).map(([key, item]) => `${JSON.stringify(key)}:${exactly(item)}`);
   return `{${fields.join()}}`;
 }
 function narrowed(integer) {
@@ -133,6 +139,10 @@ function checkedText(value) {
   if (typeof value !== "string") throw new BadValue(`expected a string, and found ${typeof value}`);
   if (!value.isWellFormed()) throw new BadValue("the text has a lone surrogate");
   return value;
+}
+function wholeKey(key) {
+  if (Buffer.byteLength(key) > LONGEST_KEY) throw new RangeError(`the step's key is longer than ${LONGEST_KEY} bytes`);
+  return key;
 }
 function copy(value, depth = 0) {
   switch (typeof value) {
@@ -183,23 +193,86 @@ function copyObject(object, depth) {
   return made;
 }
 
+// ../../../../sdks/typescript/src/rest.ts
+var waiting = [];
+function atRest(callback) {
+  if (waiting.push(callback) > 1) return;
+  queueMicrotask(() => {
+    const callbacks = waiting;
+    waiting = [];
+    process.nextTick(() => {
+      for (const callback2 of callbacks) callback2();
+    });
+  });
+}
+var queueNatively = queueMicrotask;
+function afterTurns(turns, callback) {
+  queueNatively(turns === 0 ? callback : afterTurns.bind(void 0, turns - 1, callback));
+}
+
+// ../../../../sdks/typescript/src/schema.ts
+import { isDeepStrictEqual } from "node:util";
+
+// ../../../../sdks/typescript/src/clock.ts
+var LEAP_MS = 34567891234;
+function atAnotherTime(code) {
+  const native = Date;
+  const now = () => native.now() - LEAP_MS;
+  globalThis.Date = new Proxy(native, {
+    construct: (target, parameters) => Reflect.construct(target, parameters.length ? parameters : [now()]),
+    get: (target, property) => property === "now" ? now : Reflect.get(target, property)
+  });
+  try {
+    return code();
+  } finally {
+    globalThis.Date = native;
+  }
+}
+
 // ../../../../sdks/typescript/src/schema.ts
 var DESCRIBING = { target: "draft-2020-12", libraryOptions: { unrepresentable: "any" } };
 var LossyValue = class extends BadValue {
 };
 var retiredFields = /* @__PURE__ */ new WeakMap();
+function attempt(schema, value) {
+  const result = schema["~standard"].validate(value);
+  if (!(result instanceof Promise)) return result;
+  result.catch(() => void 0);
+  throw new BadValue("the schema must not be async");
+}
+function pathOf(issue) {
+  return Array.from(issue?.path ?? [], (part) => typeof part === "object" ? part.key : part);
+}
+function located(error, path) {
+  return path.reduceRight((it, part) => it.at(part), error);
+}
+function unknownFields(issue) {
+  const path = pathOf(issue);
+  if (issue.code === "unrecognized_keys") return (issue.keys ?? []).map((key) => [...path, key]);
+  if (issue.code !== "invalid_union") return issue.expected === "never" || issue.expected === "removed" ? [path] : [];
+  const members = (issue.errors ?? []).map((issues) => issues.map(unknownFields));
+  const fitting = members.filter((fields) => fields.every((it) => it.length > 0)).map((fields) => fields.flat());
+  const [best = []] = fitting.sort((one, other) => one.length - other.length);
+  return best.map((inner) => [...path, ...inner]);
+}
+function remove(value, [first, ...rest]) {
+  if (typeof value !== "object" || value === null || first === void 0 || !Object.hasOwn(value, first)) return false;
+  const field = Reflect.get(value, first);
+  return rest.length ? remove(field, rest) : Reflect.deleteProperty(value, first) && field !== null;
+}
 function validate(schema, value) {
   if (!schema) return value;
-  const result = schema["~standard"].validate(value);
-  if (result instanceof Promise) {
-    result.catch(() => void 0);
-    throw new BadValue("the schema must not be async");
+  let result = attempt(schema, value);
+  const unknown = result.issues && Array.from(result.issues).flatMap(unknownFields);
+  if (unknown?.length) {
+    const known = copy(value);
+    const [filled] = unknown.filter((path) => remove(known, path));
+    result = attempt(schema, known);
+    if (result.issues && filled) throw located(new LossyValue("the schema lacks this field"), filled);
   }
   if (!result.issues) return result.value;
   const [issue] = result.issues;
-  const error = new BadValue(issue?.message ?? "it does not fit the schema");
-  for (const part of [...issue?.path ?? []].reverse()) error.at(typeof part === "object" ? part.key : part);
-  throw error;
+  throw located(new BadValue(issue?.message ?? "it does not fit the schema"), pathOf(issue));
 }
 function read(schema, value) {
   const result = validate(schema, value);
@@ -210,6 +283,19 @@ function write(schema, value) {
   const written2 = copy(value ?? null);
   if (schema) compare(written2, validate(schema, written2), "", retiredFields.get(schema), true);
   return written2;
+}
+function hasDefaults(before, after) {
+  if (before === after || after === void 0 || after === null) return false;
+  if (before === void 0 || before === null) return true;
+  if (typeof before !== "object" || typeof after !== "object") return false;
+  return Object.entries(after).some(([key, item]) => hasDefaults(before[key], item));
+}
+function readStable(schema, value) {
+  const first = read(schema, value);
+  if (!schema || !hasDefaults(value, first)) return first;
+  const second = atAnotherTime(() => attempt(schema, value));
+  if (isDeepStrictEqual(first, second.issues ? validate(schema, value) : second.value)) return first;
+  throw new BadValue("a field is missing whose default would differ at each reading, so its sender must fill it in");
 }
 function compare(before, after, path, retired, isWriting) {
   if (before === after || before === null) return;
@@ -233,9 +319,22 @@ function compare(before, after, path, retired, isWriting) {
     }
   }
 }
+function requireUnstable(one, other) {
+  if (typeof one !== "object" || one === null || typeof other !== "object" || other === null) return;
+  const description = one;
+  for (const [name, field] of Object.entries(description.properties ?? {})) {
+    if (!field || isDeepStrictEqual(field.default, other.properties?.[name]?.default)) continue;
+    delete field.default;
+    (description.required ??= []).push(name);
+  }
+  for (const [key, part] of Object.entries(one)) requireUnstable(part, Reflect.get(other, key));
+}
 function describe(schema) {
   try {
-    return schema?.["~standard"].jsonSchema?.input(DESCRIBING) ?? {};
+    const described = () => schema?.["~standard"].jsonSchema?.input(DESCRIBING) ?? {};
+    const description = described();
+    requireUnstable(description, atAnotherTime(described));
+    return description;
   } catch {
     return {};
   }
@@ -259,7 +358,7 @@ var Details = class {
   #key;
   #aborter;
   get key() {
-    if (this.#key !== null) return this.#key;
+    if (this.#key !== null) return wholeKey(this.#key);
     throw new Error("the step's key is not known, since its run was killed while it was paused");
   }
   /** Making a signal costs more than the rest of a call, so one is made only for code that uses it. */
@@ -267,7 +366,7 @@ var Details = class {
     return this.#aborter.signal;
   }
 };
-function attempt(connection, id, [verb, name, key, sent, limit, detail]) {
+function attempt2(connection, id, [verb, name, key, sent, limit, detail]) {
   const { definitions, logger, calls, queuedCalls } = connection.host;
   const definition = definitions.get(name);
   const kind = verb === "call" && detail !== null ? "idempotent" : "at-most-once";
@@ -277,7 +376,7 @@ function attempt(connection, id, [verb, name, key, sent, limit, detail]) {
   }
   let input;
   try {
-    input = read(definition.input, sent);
+    input = readStable(definition.input, sent);
   } catch (error) {
     const reply = verb === "resolve" || error instanceof LossyValue ? "unfit" : "not-called";
     connection.finish(id, [reply, shorten(`cannot read the input of \`${name}\`: ${messageOf(error)}`)]);
@@ -320,7 +419,7 @@ async function countWhile(wait, counts, name) {
 async function replyOf({ name, answer }, code, logger) {
   let value;
   try {
-    value = await code();
+    value = await new AsyncResource("call").runInAsyncScope(code);
   } catch (error) {
     return error instanceof Failure ? ["failed", [], toWire(error)] : ["unclear", report(logger, name, error)];
   }
@@ -438,6 +537,7 @@ var Watched = class {
     this.#promise = promise;
     this.#state = state;
     state.unawaited++;
+    promise.catch(() => void 0);
   }
   then(succeeded, failed) {
     if (this.#state) this.#state.unawaited--;
@@ -447,8 +547,8 @@ var Watched = class {
   catch(failed) {
     return this.then(void 0, failed);
   }
-  finally(settled2) {
-    return this.then().finally(settled2);
+  finally(settled) {
+    return this.then().finally(settled);
   }
 };
 var State = class {
@@ -460,6 +560,8 @@ var State = class {
   verdict;
   /** @internal How many reads have not been awaited. A promise is truthy, so `if (state.take(…))` would always pass. */
   unawaited = 0;
+  /** @internal */
+  hasRead = false;
   #service;
   #hints;
   #send;
@@ -467,10 +569,10 @@ var State = class {
   #written;
   #changes;
   #answers;
+  #lastAnswer;
   #aborter;
   #isStopped = false;
-  /** The key that the step was sent to. */
-  key;
+  #key;
   /** No other step in the cluster's life has this id. It is null in a query. */
   stepId;
   /** @internal */
@@ -478,8 +580,12 @@ var State = class {
     this.#send = send;
     this.#service = service2;
     this.#hints = hints;
-    this.key = key;
+    this.#key = key;
     this.stepId = stepId;
+  }
+  /** The key that the step was sent to. It throws if that has over 1,024 bytes. */
+  get key() {
+    return wholeKey(this.#key);
   }
   /** No other run in the cluster's life has this id. A step and its undo share it. */
   get runId() {
@@ -503,11 +609,15 @@ var State = class {
         else found = await this.#ask(["get", own.name, own.row]);
         (this.#read ??= /* @__PURE__ */ new Map()).set(own.id, found);
       }
-      return found.length ? this.decode("a row", own.name, row.schema, copy(found[0])) : void 0;
+      return found.length ? this.decode("a row", own.name, row.schema, copy(found[0]), true) : void 0;
     });
   }
-  /** Writes a copy of the value. */
+  /** Writes a copy of the value. `undefined` removes the row, and so is what `get` then gives. */
   set(row, value) {
+    if (value === void 0) {
+      this.delete(row);
+      return;
+    }
     const own = this.#own(row);
     const written2 = write(row.schema, value);
     (this.#written ??= /* @__PURE__ */ new Map()).set(own.id, [written2]);
@@ -588,14 +698,18 @@ var State = class {
     });
   }
   /** @internal */
-  decode(what, owner, schema, value) {
+  decode(what, owner, schema, value, isStored = false) {
     try {
       return read(schema, value);
     } catch (error) {
       const why = shorten(`cannot read ${what} of \`${owner}\`: ${messageOf(error)}`);
-      this.verdict ??= error instanceof LossyValue ? ["unfit", why] : ["failed", defect(why)];
+      this.verdict ??= isStored || error instanceof LossyValue ? ["unfit", why] : ["failed", defect(why)];
       throw error;
     }
+  }
+  /** @internal The last read that the node has yet to answer. */
+  get openRead() {
+    return this.isOpen && this.#answers?.length ? this.#lastAnswer : void 0;
   }
   /** @internal */
   hear(value) {
@@ -624,6 +738,7 @@ var State = class {
     });
   }
   #counted(read2) {
+    this.hasRead = true;
     return new Watched(read2(), this);
   }
   /** Checks that the step may use the part. One that the key names gets a single spelling, for the caches. */
@@ -634,7 +749,7 @@ var State = class {
         throw new TypeError("pass what `value`, `counter`, `pool` or a table's `at` returned");
       throw new Error(`\`${part.name}\` belongs to \`${part.service}\`, and this step to \`${this.#service}\``);
     }
-    return part.row === this.key ? new Part(part.service, part.name, null) : part;
+    return part.row === this.#key ? new Part(part.service, part.name, null) : part;
   }
   #total(counter) {
     const total = hinted(counter, this.#hints.sent.counters);
@@ -648,7 +763,8 @@ var State = class {
     this.uses = [];
     this.#hints.sent = {};
     this.#hints.left = void 0;
-    return new Promise((resolve2, reject) => (this.#answers ??= []).push({ resolve: resolve2, reject }));
+    this.#lastAnswer = new Promise((resolve2, reject) => (this.#answers ??= []).push({ resolve: resolve2, reject }));
+    return this.#lastAnswer;
   }
 };
 
@@ -888,7 +1004,7 @@ async function runningIn(folder) {
 }
 
 // ../../../../sdks/typescript/src/worker.ts
-import { createHash as createHash2, randomBytes } from "node:crypto";
+import { randomBytes } from "node:crypto";
 import { once as once2, setMaxListeners } from "node:events";
 import { createRequire as createRequire2 } from "node:module";
 import net2 from "node:net";
@@ -898,31 +1014,138 @@ import tls from "node:tls";
 // ../../../../sdks/typescript/src/flow.ts
 import { createHash } from "node:crypto";
 
+// ../../../../sdks/typescript/src/branch.ts
+var Branch = class {
+  constructor(run, parent) {
+    this.run = run;
+    this.#parent = parent;
+  }
+  run;
+  /** The commands of this branch and of those inside it. */
+  #tasks = [];
+  #parent;
+  #hasLost = false;
+  /** The contexts that this branch's code has made, oldest first. */
+  #contexts = [];
+  /** The promises of this branch that other code awaits, each with that code's branch. */
+  #awaited = [];
+  #stopped = [];
+  get hasLost() {
+    return this.#hasLost || (this.#parent?.hasLost ?? false);
+  }
+  /** A loser is not resumed, unless other code waits for a promise of its, as through a shared lock or a memo. */
+  get isStopped() {
+    return this.hasLost && !this.#isAwaited() && this.run.separatesBranches();
+  }
+  #isAwaited() {
+    return this.#awaited.some(([context, by]) => !context.isSettled && !by.hasLost);
+  }
+  /** Settles once other code waits for this stopped branch. */
+  whenAwaited() {
+    return new Promise((resolve2) => this.#stopped.push(resolve2));
+  }
+  noteAwaited(context, by) {
+    if (context.isSettled || this.contains(by) || by.hasLost) return;
+    this.#awaited.push([context, by]);
+    for (const resume of this.#stopped.splice(0)) resume();
+    this.#parent?.noteAwaited(context, by);
+  }
+  contains(other) {
+    return !this.#parent || other !== void 0 && (other === this || this.contains(other.#parent));
+  }
+  addContext(context) {
+    if (this.#parent) this.#contexts.push(context);
+  }
+  addTask(task) {
+    if (!this.#parent) return;
+    this.#tasks.push(task);
+    this.#parent.addTask(task);
+  }
+  lose() {
+    this.#handOverJobs();
+    this.#hasLost = true;
+    for (const task of this.#tasks.splice(0)) {
+      const heir = task.wantedBy;
+      if (heir && this.run.separatesBranches()) heir.addTask(task);
+      else task.giveUp?.(false);
+    }
+  }
+  /**
+   * A queue, such as a limiter's, starts each job from the end of the last, and so in that job's branch. Such a job goes
+   * to the branch that waits for it, with all that the queue has set off since.
+   */
+  #handOverJobs() {
+    const heirs = /* @__PURE__ */ new Map();
+    for (const context of this.#contexts.splice(0)) {
+      const { adopter, origin, owner } = context;
+      if (adopter && !adopter.hasLost && this.run.separatesBranches()) heirs.set(origin, adopter);
+      const heir = heirs.get(origin);
+      if (!heir) continue;
+      heirs.set(context, heir);
+      heir.addContext(context);
+      if (owner === this) context.owner = heir;
+      else owner.#parent = heir;
+    }
+  }
+};
+
 // ../../../../sdks/typescript/src/context.ts
 import { promiseHooks } from "node:v8";
 var CONTEXT = /* @__PURE__ */ Symbol("workflow context");
+var serial = 0;
 var current;
+var newest;
 var returnedTo;
-function trackPromises() {
+function newContext(owner, awaited) {
+  const context = {
+    owner,
+    serial: serial++,
+    results: resultsReceived(),
+    discarded: 0n,
+    awaited: awaited?.[CONTEXT],
+    isReaction: awaited !== void 0,
+    isSettled: false,
+    reads: 0,
+    wrapped: void 0,
+    origin: owner === owner.run.root ? void 0 : current,
+    adopter: void 0
+  };
+  current?.owner.addContext(context);
+  return context;
+}
+function trackPromises(prototype) {
   promiseHooks.createHook({
-    init(promise, awaited) {
+    init(promise, parent) {
       if (!current) return;
-      promise[CONTEXT] = { owner: current.owner, results: current.results, awaited: awaited?.[CONTEXT] };
+      if (Object.getPrototypeOf(promise) === Promise.prototype) Object.setPrototypeOf(promise, prototype);
+      newest = promise[CONTEXT] = newContext(current.owner, parent);
       returnedTo = void 0;
+      const { awaited } = newest;
+      const isAdoption = awaited && !current.isReaction && current.serial < awaited.serial;
+      if (isAdoption && !awaited.isSettled && !awaited.owner.contains(current.owner)) awaited.adopter = current.owner;
     },
     before(promise) {
       current = promise[CONTEXT];
-      returnedTo = void 0;
+      returnedTo = newest = void 0;
       if (!current?.awaited) return;
-      add2(current, current.awaited.results);
+      add2(current, passedOnBy(current.awaited));
       current.awaited = void 0;
     },
     settled(promise) {
-      if (current && promise[CONTEXT] !== current) returnedTo = promise[CONTEXT];
+      const context = promise[CONTEXT];
+      if (current && context !== current) returnedTo = context;
+      if (!context) return;
+      if (context === current) add2(context, passedOnBy(context.wrapped));
+      context.isSettled = true;
+      noteIfShared(context);
+      context.adopter = context.wrapped = void 0;
     },
     after() {
-      if (current) add2(returnedTo, current.results);
-      current = returnedTo = void 0;
+      if (current && returnedTo) {
+        add2(returnedTo, current.results);
+        noteIfShared(returnedTo);
+      }
+      current = returnedTo = newest = void 0;
     }
   });
   const native = queueMicrotask;
@@ -934,12 +1157,32 @@ function trackPromises() {
 function add2(context, results) {
   if (context && results !== 0n) context.results |= results;
 }
-function currentOwner() {
-  return current?.owner;
+function passedOnBy(context) {
+  if (!context) return 0n;
+  return context.discarded === 0n ? context.results : context.results & ~context.discarded;
+}
+function currentContext() {
+  return current;
+}
+function contextOf(promise) {
+  return promise[CONTEXT];
+}
+function noteLookAt(promise) {
+  if (newest && !newest.isReaction) newest.wrapped = promise[CONTEXT];
+  newest = void 0;
+}
+function countRead(promise) {
+  const context = promise[CONTEXT];
+  if (!context || !current?.isReaction) return;
+  context.reads++;
+  noteIfShared(context);
+}
+function noteIfShared({ isSettled, reads, owner, results }) {
+  if (isSettled && reads > 1) owner.run.sharedResults |= results;
 }
 function runAs(owner, code) {
   const outer = current;
-  current = { owner, results: resultsReceived(), awaited: void 0 };
+  current = Object.assign(newContext(owner), { isReaction: true });
   try {
     return code();
   } finally {
@@ -950,7 +1193,7 @@ function resultsReceived() {
   return current?.results ?? 0n;
 }
 function resultsIn(promise) {
-  return promise[CONTEXT]?.results ?? 0n;
+  return passedOnBy(promise[CONTEXT]);
 }
 function addResults(promise, results) {
   add2(promise[CONTEXT], results);
@@ -959,20 +1202,96 @@ function addResults(promise, results) {
 // ../../../../sdks/typescript/src/task.ts
 function ignore() {
 }
+var isHolding = false;
+function holding(react) {
+  const wasHolding = isHolding;
+  isHolding = true;
+  try {
+    return react();
+  } finally {
+    isHolding = wasHolding;
+  }
+}
+var sources = /* @__PURE__ */ new WeakMap();
+function taskBehind(promise) {
+  return promise instanceof Task ? promise : sources.get(promise);
+}
+function passingOn(from, derived) {
+  const source = taskBehind(from);
+  if (source && !source.revocation) sources.set(derived, source);
+  return derived;
+}
+function unlessStopped(handler, isDue = () => false) {
+  if (typeof handler !== "function") return null;
+  return (value) => {
+    const branch = currentContext()?.owner;
+    return !isDue() && branch?.isStopped ? branch.whenAwaited().then(() => handler(value)) : handler(value);
+  };
+}
+var sidesOfRaces = /* @__PURE__ */ new WeakSet();
+function noteAwaited(promise) {
+  const [context, by] = [contextOf(promise), currentContext()?.owner];
+  if (context && by && context.owner !== by && !sidesOfRaces.has(promise)) context.owner.noteAwaited(context, by);
+}
+function isForeign(promise) {
+  const branch = currentContext()?.owner;
+  return !isHolding && !!branch && !branch.contains(contextOf(promise)?.owner) && branch.run.separatesBranches();
+}
+var PlainPromise = class _PlainPromise extends Promise {
+  static get [Symbol.species]() {
+    return Promise;
+  }
+  static {
+    Reflect.defineProperty(this.prototype, "constructor", {
+      get() {
+        noteLookAt(this);
+        noteAwaited(this);
+        if (!isHolding) {
+          countRead(this);
+          sources.get(this)?.addReader("taken", "taken");
+        }
+        return sources.get(this)?.revocation || isForeign(this) ? _PlainPromise : Promise;
+      }
+    });
+  }
+  then(succeeded, failed) {
+    const revocation = sources.get(this)?.revocation;
+    if (revocation) return Promise.reject(revocation).then(succeeded, failed);
+    if (isForeign(this)) [succeeded, failed] = [unlessStopped(succeeded), unlessStopped(failed)];
+    const react = () => super.then(succeeded, failed);
+    return typeof succeeded === "function" ? react() : passingOn(this, holding(react));
+  }
+  finally(settled) {
+    return sources.has(this) ? glimpse(this, () => super.finally(settled)) : super.finally(settled);
+  }
+};
+function glimpse(promise, react) {
+  taskBehind(promise)?.addReader("glimpsed", "glimpsed");
+  return passingOn(promise, holding(react));
+}
 var Task = class _Task extends Promise {
   /** @internal A combinator's task has none. */
   giveUp;
   /** @internal */
-  state = "pending";
+  onAccess = ignore;
   /** @internal */
-  isSeen = false;
-  /** @internal Set once the node has been told that the code never had the result. */
-  withdrawn;
-  #isAwaited = false;
-  #onSeen = ignore;
+  state = "pending";
+  #isTaken = false;
+  #revocation;
+  #readers = [];
+  /** The tasks whose results this one passes on. */
+  #parts = [];
   #settle;
   static get [Symbol.species]() {
     return Promise;
+  }
+  static {
+    Reflect.defineProperty(this.prototype, "constructor", {
+      get() {
+        noteLookAt(this);
+        return _Task;
+      }
+    });
   }
   /** @internal */
   constructor() {
@@ -985,84 +1304,151 @@ var Task = class _Task extends Promise {
   static of(promise, giveUp = ignore) {
     return Object.assign(new _Task().follow(promise), { giveUp });
   }
+  /** @internal A branch that has not lost, and that owns this task or awaits it. */
+  get wantedBy() {
+    const waiting2 = this.#readers.filter((reader) => reader.onSuccess === "taken").map((reader) => reader.context);
+    return [contextOf(this), ...waiting2].find((context) => context?.owner.hasLost === false)?.owner;
+  }
+  /** @internal What the code gets in place of a result that has been revoked, wholly or in part. */
+  get revocation() {
+    if (!this.#isTaken) for (const part of this.#parts) this.#revocation ??= part.revocation;
+    return this.#revocation;
+  }
   /** @internal */
-  settle(hasSucceeded, value, onSeen) {
-    [this.state, this.#onSeen] = [hasSucceeded ? "fulfilled" : "rejected", onSeen];
-    if (this.#isAwaited) this.see();
+  revoke(why) {
+    if (!this.#isTaken) this.#revocation = why;
+  }
+  /** @internal */
+  settle(hasSucceeded, value, parts = []) {
+    [this.state, this.#parts] = [hasSucceeded ? "fulfilled" : "rejected", parts];
+    for (const reader of this.#readers.splice(0)) this.#serve(reader);
     this.#settle[hasSucceeded ? 0 : 1](value);
   }
   /** @internal Settles as the promise does. `parts` gives the tasks whose results that passes on. */
   follow(promise, parts) {
     const settle = (hasSucceeded) => (value) => {
-      const passedOn = parts?.(hasSucceeded) ?? [];
-      this.settle(hasSucceeded, value, () => {
-        for (const part of passedOn) part.see();
-      });
+      this.settle(hasSucceeded, value, parts?.(hasSucceeded));
     };
     promise.then(settle(true), settle(false));
     return this;
   }
   /** @internal The same result, for a combinator, which holds it and does not show it to the code yet. */
-  unseen() {
-    return this.withdrawn ? Promise.reject(this.withdrawn) : super.then();
+  held() {
+    return this.revocation ? Promise.reject(this.revocation) : super.then();
   }
-  /** @internal */
-  see() {
-    if (this.isSeen || this.withdrawn) return;
-    this.isSeen = true;
-    this.#onSeen();
+  /** @internal Notes that the running code waits for the result. */
+  addReader(onSuccess, onFailure) {
+    const reader = { context: currentContext(), onSuccess, onFailure, isServed: false };
+    if (onSuccess === "taken") countRead(this);
+    if (this.state === "pending") this.#readers.push(reader);
+    else this.#serve(reader);
+    return reader;
+  }
+  #serve(reader) {
+    reader.isServed = !reader.context?.owner.isStopped;
+    if (reader.isServed) this.#access(this.state === "fulfilled" ? reader.onSuccess : reader.onFailure);
+  }
+  #access(access) {
+    if (this.#isTaken || this.revocation) return;
+    this.#isTaken = access === "taken";
+    this.onAccess(access);
+    for (const part of this.#parts) part.#access(access);
   }
   then(succeeded, failed) {
-    if (this.withdrawn) return this.unseen().then(succeeded, failed);
-    this.#isAwaited = true;
-    if (this.state !== "pending") this.see();
-    return super.then(succeeded, failed);
+    const accessBy = (handler) => typeof handler === "function" && !isHolding ? "taken" : "exposed";
+    const reader = this.addReader(accessBy(succeeded), accessBy(failed));
+    const fail = (reason) => {
+      if (typeof failed !== "function") throw reason;
+      return failed(reason);
+    };
+    const succeed = (value) => {
+      if (this.revocation) return fail(this.revocation);
+      return typeof succeeded === "function" ? succeeded(value) : value;
+    };
+    const whenServed = (handler) => unlessStopped(
+      (value) => {
+        if (!reader.isServed) this.#serve(reader);
+        return handler(value);
+      },
+      () => reader.isServed
+    );
+    const derived = super.then(
+      whenServed(succeed),
+      whenServed((reason) => fail(this.revocation ?? reason))
+    );
+    return typeof succeeded === "function" ? derived : passingOn(this, derived);
+  }
+  finally(settled) {
+    return glimpse(this, () => super.finally(settled));
   }
 };
+
+// ../../../../sdks/typescript/src/combinators.ts
 var TASK_OF = /* @__PURE__ */ Symbol("task of");
-var settled = (tasks) => tasks.filter((task) => task.state !== "pending");
-var rejected = (tasks) => tasks.filter((task) => task.state === "rejected");
-var PASSED_ON = {
-  all: (tasks, hasSucceeded) => hasSucceeded ? tasks : rejected(tasks).slice(0, 1),
-  allSettled: (tasks) => tasks,
-  any: (tasks) => [...rejected(tasks), ...tasks.filter((task) => task.state === "fulfilled").slice(0, 1)],
-  race: (tasks) => settled(tasks).slice(0, 1)
+var ENDS_EARLY = {
+  all: (hasSucceeded) => !hasSucceeded,
+  allSettled: () => false,
+  any: (hasSucceeded) => hasSucceeded,
+  race: () => true
 };
 function promiseOf(value) {
   if (value instanceof Task) return value;
   const isChain = typeof value === "object" && value !== null && TASK_OF in value;
-  return isChain ? value[TASK_OF]() : Promise.resolve(value);
+  return isChain ? value[TASK_OF]() : holding(() => Promise.resolve(value));
+}
+function resultsOf(members) {
+  return members.reduce((results, member) => results | resultsIn(member), 0n);
+}
+function combine(members, native, endsEarly) {
+  let decisive;
+  const hold = (member) => {
+    const held = member instanceof Task ? member.held() : member;
+    const note = (hasSucceeded) => () => {
+      if (endsEarly(hasSucceeded)) decisive ??= member;
+    };
+    held.then(note(true), note(false));
+    return held;
+  };
+  const whole = holding(() => native(members.map(hold)));
+  const [combined, before] = [new Task(), resultsReceived()];
+  return combined.follow(whole, () => {
+    const passedOn = decisive ? [decisive] : members;
+    addResults(combined, resultsOf(passedOn));
+    const context = contextOf(combined);
+    if (context && decisive) {
+      const kept = before | context.owner.run.sharedResults | (taskBehind(decisive) ? resultsIn(decisive) : 0n);
+      context.discarded = resultsOf(members.filter((member) => member !== decisive)) & ~kept;
+    }
+    return passedOn.flatMap((member) => taskBehind(member) ?? []);
+  });
 }
 function wrapCombinators() {
-  for (const [name, parts] of Object.entries(PASSED_ON)) {
+  for (const [name, endsEarly] of Object.entries(ENDS_EARLY)) {
     const native = Reflect.get(Promise, name);
     Reflect.set(Promise, name, function(values2) {
-      if (!currentOwner() || !(Symbol.iterator in Object(values2))) return native.call(this, values2);
-      const all = Array.from(values2, promiseOf);
-      const tasks = all.filter((it) => it instanceof Task);
-      const whole = native.call(
-        this,
-        all.map((it) => it instanceof Task ? it.unseen() : it)
-      );
-      const combined = new Task();
-      return combined.follow(whole, (hasSucceeded) => {
-        const passedOn = parts(tasks, hasSucceeded);
-        const isEarly = name === "race" || name === (hasSucceeded ? "any" : "all");
-        for (const part of isEarly ? passedOn : all) addResults(combined, resultsIn(part));
-        return passedOn;
-      });
+      if (!currentContext() || !(Symbol.iterator in Object(values2))) return native.call(this, values2);
+      return combine(Array.from(values2, promiseOf), (held) => native.call(this, held), endsEarly);
     });
   }
 }
 
 // ../../../../sdks/typescript/src/run.ts
+import { AsyncResource as AsyncResource2 } from "node:async_hooks";
 var WORK = /* @__PURE__ */ new Set(["chain", "child", "spawn", "send-signal"]);
-var Run = class _Run {
-  constructor(name, begin2) {
+var REPLAY_SLICE_MS = 20;
+var SEPARATE_BRANCHES = "tidewater.branches";
+var Run = class {
+  constructor(name, logger, journaledPatches, begin2) {
     this.name = name;
+    this.logger = logger;
+    this.#journaledPatches = journaledPatches;
     this.#begin = begin2;
   }
   name;
+  logger;
+  root = new Branch(this);
+  /** The results that several pieces of code have awaited. */
+  sharedResults = 0n;
   time = 0;
   isCancelled = false;
   isReplaying = false;
@@ -1073,18 +1459,29 @@ var Run = class _Run {
   #number = 0;
   #begin;
   #waits = /* @__PURE__ */ new Map();
-  /** The commands whose results have come, and have not been shown to the code. */
-  #unseen = /* @__PURE__ */ new Set();
+  /** The commands whose results have come, and have been neither taken nor revoked. */
+  #held = /* @__PURE__ */ new Map();
   /** The work whose results some code has had, which may be in a function that nobody awaits. */
   #heard = /* @__PURE__ */ new Set();
   /** The commands whose permits are held. */
   #permits;
+  #journaledPatches;
+  #patches;
   /** Calls back with a list of commands for each activation. All but the last are replayed. */
   activate(activations, done) {
     const decisions = [];
     let next = 0;
+    let pauseAt = performance.now() + REPLAY_SLICE_MS;
     const advance = () => {
       for (let activation; activation = activations[decisions.length]; next = 0) {
+        if (next === 0 && decisions.length > 0 && performance.now() > pauseAt) {
+          this.#isActive = false;
+          setImmediate(() => {
+            pauseAt = performance.now() + REPLAY_SLICE_MS;
+            advance();
+          });
+          return;
+        }
         [this.time, this.isCancelled] = activation;
         this.isReplaying = decisions.length < activations.length - 1;
         this.#isActive = true;
@@ -1108,7 +1505,7 @@ var Run = class _Run {
   #start() {
     const begin2 = this.#begin;
     this.#begin = void 0;
-    if (begin2) runAs(this, begin2);
+    if (begin2) runAs(this.root, AsyncResource2.bind(begin2));
     return begin2 !== void 0;
   }
   #deliver(number, hasSucceeded, value) {
@@ -1116,28 +1513,52 @@ var Run = class _Run {
     if (!wait) return false;
     this.#waits.delete(number);
     const isWork = wait.isWork[hasSucceeded ? 0 : 1];
-    if (isWork) addResults(wait.task, 1n << BigInt(number));
-    if (isWork || hasSucceeded && wait.kind === "signal") this.#unseen.add(number);
+    if (isWork || hasSucceeded && wait.kind === "signal") this.#hold(number, wait.task, isWork);
     if (hasSucceeded && wait.kind === "acquire") (this.#permits ??= /* @__PURE__ */ new Set()).add(number);
     try {
       const result = hasSucceeded ? read(wait.schema, value) : fromWire(value);
-      wait.task.settle(hasSucceeded, result, () => {
-        this.#unseen.delete(number);
-        if (isWork) this.#heard.add(number);
-      });
+      wait.task.settle(hasSucceeded, result);
     } catch (error) {
       this.pause(`what came from \`${wait.name}\` cannot be read: ${messageOf(error)}`);
     }
     return true;
   }
+  #hold(number, task, isWork) {
+    addResults(task, 1n << BigInt(number));
+    const held = { isWork };
+    this.#held.set(number, held);
+    task.onAccess = (access) => {
+      if (access === "taken") {
+        this.#held.delete(number);
+        this.#heard.add(number);
+        if (!isWork) afterTurns(2, () => this.#heard.delete(number));
+      } else if (held.access !== "glimpsed") {
+        held.access = access;
+      }
+    };
+  }
+  /** The branch of the calling code. */
   get branch() {
-    const branch = currentOwner();
-    return branch instanceof _Run || branch?.run !== this ? void 0 : branch;
+    const branch = currentContext()?.owner;
+    return branch?.run === this ? branch : this.root;
   }
   /** Whether the calling code is on a side of a race that has been lost. */
   get hasLost() {
-    for (let branch = this.branch; branch; branch = branch.parent) if (branch.hasLost) return true;
-    return false;
+    return this.branch.hasLost;
+  }
+  patch(name, { mayBeNew, isRequired }) {
+    const patches = this.#patches ??= /* @__PURE__ */ new Map();
+    let answer = patches.get(name);
+    if (answer === void 0) {
+      answer = this.#journaledPatches.includes(name) || mayBeNew && !this.isReplaying;
+      patches.set(name, answer);
+      if (answer) this.command(["patch", name, isRequired]);
+    }
+    return answer;
+  }
+  /** Is asked only where a side of a race shares a promise with other code. */
+  separatesBranches() {
+    return this.patch(SEPARATE_BRANCHES, { mayBeNew: true, isRequired: false });
   }
   /** Pauses the run if its code was woken by something that a replay would not repeat. */
   checkActive() {
@@ -1166,24 +1587,33 @@ var Run = class _Run {
       const abandoned = () => new Abandoned(`the wait for \`${name}\` has lost a race`);
       if (this.#waits.delete(number)) {
         this.command(["drop", number]);
-        if (isAwaitedElsewhere) task.settle(false, abandoned(), () => void 0);
-      } else if (this.#unseen.delete(number)) {
+        if (isAwaitedElsewhere) task.settle(false, abandoned());
+      } else if (this.#held.has(number)) {
+        if (this.#held.get(number)?.access && !(kind === "signal" && this.separatesBranches())) return;
+        this.#held.delete(number);
         this.command(["drop", number]);
-        task.withdrawn = abandoned();
-      } else if (this.#heard.delete(number)) {
+        task.revoke(abandoned());
+      } else if (!isAwaitedElsewhere && this.#heard.delete(number)) {
         this.command(["lost", number]);
       } else if (this.#permits?.delete(number)) {
         this.command(["drop", number]);
       }
     };
-    for (let branch = this.branch; branch; branch = branch.parent) branch.tasks.push(task);
+    this.branch.addTask(task);
     return task;
   }
   /** Ends the code, and first gives up every result that has not reached the caller. */
   end(command) {
     const received = resultsReceived();
     for (const number of this.#heard) if (!(received >> BigInt(number) & 1n)) this.command(["lost", number]);
-    for (const number of [...this.#waits.keys(), ...this.#unseen].sort((a, b) => a - b)) this.command(["drop", number]);
+    const revoked = [...this.#waits.keys()];
+    for (const [number, { access, isWork }] of this.#held) {
+      const mayBeReliedOn = access === "glimpsed" && (isWork || command[0] === "continue-as");
+      if (mayBeReliedOn && !isWork) this.command(["patch", "tidewater: lost signals are listed", false]);
+      if (mayBeReliedOn) this.command(["lost", number]);
+      else revoked.push(number);
+    }
+    for (const number of revoked.sort((a, b) => a - b)) this.command(["drop", number]);
     this.command(command);
     this.isOver = true;
   }
@@ -1275,12 +1705,12 @@ var Flow = class _Flow {
   /** Begins a chain of steps. It takes half the hops of calling each in turn, and one activation in all. */
   chain(input, { retry } = {}) {
     const builtAt = this.#shared.compensations;
-    const policy = retry && {
+    const policy = !retry ? null : {
       attempts: retry.attempts === Infinity ? ENDLESS : positive("attempts", retry.attempts) ?? 10,
       first_pause_ms: wholeMilliseconds(retry.firstPauseMs ?? 100),
       longest_pause_ms: wholeMilliseconds(retry.longestPauseMs ?? 6e4)
     };
-    const send = (first, steps, last) => builtAt === this.#shared.compensations ? this.#run.open("chain", [this.#flags, first, steps, policy ?? null], last.name, last.output) : Task.of(Promise.reject(new Failure("not sent, since an undo that may be for it has already run")));
+    const send = (first, steps, last) => builtAt === this.#shared.compensations ? this.#run.open("chain", [this.#flags, first, steps, policy], last.name, last.output) : Task.of(Promise.reject(new Failure("not sent, since an undo that may be for it has already run")));
     return new Chain(send, input, []);
   }
   /** Adds any step to the undos. Name it before the step that it undoes, which may then not have happened. */
@@ -1319,7 +1749,7 @@ var Flow = class _Flow {
   }
   /** Shows this value to the clients that read the view, once all that led to it is durable. */
   publish(view2, value) {
-    this.#run.command(["publish", view2.name, write(view2.schema, value)]);
+    if (!this.#run.hasLost) this.#run.command(["publish", view2.name, write(view2.schema, value)]);
   }
   /** Waits in turn for a place under the limit for `key`, does the work, and gives the place back. */
   async withPermit(limiter, { key }, work) {
@@ -1393,29 +1823,19 @@ var Flow = class _Flow {
    * `A-Za-z0-9._-`, and a run has at most eight: code that breaks either rule pauses its run.
    */
   label(name, value) {
-    this.#run.command(["label", checkedText(name), checkedText(value)]);
+    if (!this.#run.hasLost) this.#run.command(["label", checkedText(name), checkedText(value)]);
   }
   /** Whether to take the new side of a change. It is false only for a run that got this far without it. */
   patched(name) {
-    return this.#patch(name, { mayBeNew: true, isRequired: true });
+    return this.#run.patch(checkedName(name), { mayBeNew: true, isRequired: true });
   }
   /** Stands where `patched` stood, to take a change back. It is true only for a run that took the new side. */
   wasPatched(name) {
-    return this.#patch(name, { mayBeNew: false, isRequired: false });
+    return this.#run.patch(checkedName(name), { mayBeNew: false, isRequired: false });
   }
   /** Stands where `patched` stood once the old side is gone, until the runs that met `patched` have ended. */
   retirePatch(name) {
-    this.#patch(name, { mayBeNew: true, isRequired: false });
-  }
-  #patch(name, { mayBeNew, isRequired }) {
-    const patches = this.#shared.patches ??= /* @__PURE__ */ new Map();
-    let answer = patches.get(checkedName(name));
-    if (answer === void 0) {
-      answer = this.#shared.journaledPatches.includes(name) || mayBeNew && !this.#run.isReplaying;
-      patches.set(name, answer);
-      if (answer) this.#run.command(["patch", name, isRequired]);
-    }
-    return answer;
+    this.#run.patch(checkedName(name), { mayBeNew: true, isRequired: false });
   }
   #draw() {
     this.#run.checkActive();
@@ -1440,27 +1860,25 @@ var Flow = class _Flow {
       const decide = (value) => {
         if (isDecided) return;
         giveUp(true, task);
-        race.settle(task.state === "fulfilled" && !task.withdrawn, value, () => {
-          task.see();
-        });
+        race.settle(task.state === "fulfilled" && !task.revocation, value, [task]);
       };
-      task.unseen().then(decide, decide);
+      task.held().then(decide, decide);
     }
     race.giveUp = (isAwaitedElsewhere) => {
       const abandoned = new Abandoned("this race has lost another");
-      if (race.state !== "pending") race.withdrawn = race.isSeen ? void 0 : abandoned;
-      else if (isAwaitedElsewhere) race.settle(false, abandoned, () => void 0);
+      if (race.state !== "pending") race.revoke(abandoned);
+      else if (isAwaitedElsewhere) race.settle(false, abandoned);
       giveUp(isAwaitedElsewhere);
     };
     return race;
   }
   #begin(side) {
     if (typeof side !== "function") return side instanceof Task ? side : side.run();
-    const branch = { run: this.#run, parent: this.#run.branch, tasks: [], hasLost: false };
+    const branch = new Branch(this.#run, this.#run.branch);
     const work = runAs(branch, async () => side());
+    sidesOfRaces.add(work);
     return Task.of(work, () => {
-      branch.hasLost = true;
-      for (const task of branch.tasks) task.giveUp?.(false);
+      branch.lose();
     });
   }
 };
@@ -1469,11 +1887,11 @@ function begin(definition, [id, seed, sent, journaledPatches], logger) {
   const { name, input, output, code } = definition;
   if (!hasBegunAny) {
     hasBegunAny = true;
-    trackPromises();
+    trackPromises(PlainPromise.prototype);
     wrapCombinators();
   }
   const main = async () => {
-    const shared = { run, id, seed, input, journaledPatches, draws: 0, hasNamedUndo: false, compensations: 0 };
+    const shared = { run, id, seed, input, draws: 0, hasNamedUndo: false, compensations: 0 };
     let value;
     try {
       value = read(input, sent);
@@ -1497,7 +1915,7 @@ function begin(definition, [id, seed, sent, journaledPatches], logger) {
       run.pause(`cannot write the output of \`${name}\`: ${messageOf(error)}`);
     }
   };
-  const run = new Run(name, () => void main());
+  const run = new Run(name, logger, journaledPatches, () => void main());
   return run;
 }
 
@@ -1568,6 +1986,7 @@ var FrameWriter = class {
 };
 
 // ../../../../sdks/typescript/src/steps.ts
+import { AsyncResource as AsyncResource3 } from "node:async_hooks";
 var Line = class {
   #connection;
   #key;
@@ -1613,13 +2032,16 @@ var Line = class {
       this.#running = { id, state };
       let reply;
       try {
-        const value = state.decode("the input", name, definition.input, input);
-        const output = await (answer === void 0 ? definition.code(state, value) : definition.code(state, value, state.decode("the answer", name, definition.answer, answer)));
+        const values2 = [state.decode("the input", name, definition.input, input)];
+        if (answer !== void 0) values2.push(state.decode("the answer", name, definition.answer, answer));
+        const output = await new AsyncResource3("step").runInAsyncScope(definition.code, void 0, state, ...values2);
         reply = ["done", write(definition.output, output)];
       } catch (error) {
         if (!state.isOpen) return;
         reply = state.verdict ?? replyTo(error, definition, logger);
       }
+      const hasWrites = reply[0] === "done" || reply[0] === "failed" && reply[1].keep_writes === true;
+      if (hasWrites && state.hasRead) await letReadsFinish(state);
       if (!state.isOpen) return;
       if (state.unawaited && reply[0] !== "again") {
         reply = ["failed", defect(`\`${name}\` did not await one of its reads or takes of the state`)];
@@ -1632,6 +2054,12 @@ var Line = class {
     }
   }
 };
+async function letReadsFinish(state) {
+  do {
+    await state.openRead?.catch(() => void 0);
+    await new Promise(atRest);
+  } while (state.openRead);
+}
 function replyTo(error, { name, settings }, logger) {
   const failure = failureIn(error);
   if (failure) return ["failed", toWire(failure)];
@@ -1822,7 +2250,7 @@ var Connection = class {
       }
     } else {
       expect((kind === "call" || kind === "resolve") && message.length === 6, kind);
-      attempt(this, id, message);
+      attempt2(this, id, message);
     }
   }
   #runLine(key, hints, steps) {
@@ -1837,6 +2265,20 @@ var Connection = class {
     });
   }
 };
+
+// ../../../../sdks/typescript/src/build-label.ts
+import { createHash as createHash2 } from "node:crypto";
+import { Session } from "node:inspector";
+function buildLabel(manifest) {
+  const [session, hashes] = [new Session(), new Array()];
+  session.connect();
+  session.on("Debugger.scriptParsed", ({ params }) => {
+    if (params.url.startsWith("file:")) hashes.push(params.hash);
+  });
+  session.post("Debugger.enable");
+  session.disconnect();
+  return createHash2("sha256").update(JSON.stringify([manifest, hashes.sort()])).digest("hex").slice(0, 12);
+}
 
 // ../../../../sdks/typescript/src/host.ts
 var Host = class {
@@ -1945,9 +2387,11 @@ var Refused = class extends Error {
   name = "Refused";
 };
 var runningWorkers = 0;
-function spareFailures(reason) {
-  const isExpected = reason instanceof Abandoned || failureIn(reason) !== void 0;
-  if (!isExpected && process.listenerCount("unhandledRejection") === 1) throw reason;
+function spareFailures(reason, promise) {
+  if (reason instanceof Abandoned || failureIn(reason)) return;
+  const run = contextOf(promise)?.owner.run;
+  if (run) report(run.logger, run.name, reason);
+  else if (process.listenerCount("unhandledRejection") === 1) throw reason;
 }
 function spareWarning() {
 }
@@ -1977,8 +2421,6 @@ var Worker2 = class {
       throw new TypeError("a worker needs one or more services, with different names");
     }
     const definitions = new Map(all.flatMap((it) => [...it.definitions]));
-    const sources = [...definitions.values()].flatMap((it) => [it.code, it.call, it.resolve].map(String));
-    const digest = createHash2("sha256").update(JSON.stringify([described, sources]));
     if (options2.wrap) for (const [name, it] of definitions) definitions.set(name, options2.wrap(it));
     this.#cluster = find(options2.cluster);
     this.#seeds = this.#cluster.workerAddresses ?? [];
@@ -1992,7 +2434,7 @@ var Worker2 = class {
     this.#host = new Host(definitions, options2.logger ?? console, options2.cachedRuns ?? 1e4, polling);
     setMaxListeners(0, this.#stopping.signal);
     const { version } = createRequire2(import.meta.url)("../package.json");
-    const build = options2.build ?? process.env.TIDEWATER_BUILD ?? digest.digest("hex").slice(0, 12);
+    const build = options2.build ?? process.env.TIDEWATER_BUILD ?? buildLabel(described);
     this.#owner = {
       hello: {
         token: this.#cluster.workerToken ?? "",

@@ -37,6 +37,19 @@ async fn interpret(flow: &Flow, operation: &Value) -> Outcome {
             }
             results.into()
         }
+        ("read", [wait]) => flow.publish(&PROGRESS, &run(flow, wait).await?).into(),
+        ("first", [left, right]) => run(flow, &json!(["read", ["race", left, right]])).await?,
+        ("limit", [wait]) => run(flow, &json!(["timeout", 1000, wait])).await?,
+        ("traced", [wait]) => run(flow, wait).await?,
+        ("join", [left, right]) => {
+            let (left, right) = match (parts(left).0, parts(right).0) {
+                ("signal", "signal") => flow.join(flow.signal(&NOTE), flow.signal(&NOTE)).await,
+                ("signal", _) => flow.join(flow.signal(&NOTE), run(flow, &json!(["read", right]))).await,
+                _ => flow.join(run(flow, &json!(["read", left])), run(flow, &json!(["read", right]))).await,
+            };
+            flow.publish(&PROGRESS, &json!([left.as_ref().ok(), right.as_ref().ok()]));
+            json!([left?, right?])
+        }
         ("all", operations) => {
             flow.join_all(operations.iter().map(|it| run(flow, it))).await.into_iter().collect::<Outcome>()?
         }

@@ -11,6 +11,7 @@ use super::{BUILT_IN_SERVICE, to_json};
 use crate::{
     Failure, Flow, Handler, HandlerId, RunId, Signal, StepId, Value, Workflow,
     application::{
+        branch::Own,
         failure::encode,
         in_worker::full_name,
         route::{InputType, Route, Target},
@@ -82,7 +83,7 @@ impl Flow {
     ) -> impl Future<Output = Result<(), Failure>> + use<Input, Output, V> {
         let (flow, built, workflow, id) = (self.clone(), self.round(), *workflow, id.to_owned());
         let (name, value) = (signal.name(), encode(value));
-        async move {
+        let future = async move {
             if flow.is_in_worker() {
                 return flow.ask_to_signal(built, (full_name(workflow.service, workflow.name), &id), name, value).await;
             }
@@ -90,7 +91,8 @@ impl Flow {
             let route = Route::from(&flow.target(workflow.service, DELIVER.id(), &id, input_type));
             let input = value.map(|value| Envelope::encode_signal(workflow.id, &id, name, &value));
             flow.run_chain(built, input, route, vec![]).map_ok(drop).await
-        }
+        };
+        Own { future }
     }
 
     /// Where a message of the runtime's own must go to reach the run with this id.

@@ -12,9 +12,19 @@ use bytes::Bytes;
 use serde::Serialize;
 
 use super::{Application, BUILT_IN_SERVICE};
+use crate::{HandlerId, Micros};
 
 pub(super) fn add_to(application: Application) -> Application {
     schedules::add_to(limits::add_to(application.handler(&message::DELIVER)))
+}
+
+/// For the runtime's own workflows, which take no harm from being woken early. An alarm that lies further ahead was set by a
+/// wall clock that has since gone back.
+#[doc(hidden)]
+pub fn longest_sleep(workflow: HandlerId) -> Option<Micros> {
+    let sleeps =
+        [(limits::DISPATCHER.id, limits::queue::LONGEST_PAUSE), (schedules::TIMER.id, schedules::LONGEST_SLEEP)];
+    sleeps.into_iter().find(|&(id, _)| id == workflow).map(|(_, sleep)| sleep)
 }
 
 pub(super) fn to_json(plain_data: &impl Serialize) -> Bytes {

@@ -7,14 +7,14 @@
 mod runs;
 mod waits;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde_json::value::{RawValue, to_raw_value};
 use sha2::{Digest, Sha256};
 
 pub use self::runs::WorkerRuns;
 pub(super) use self::waits::full_name;
-use super::{branch::Branch, flow::KeptWaker};
+use super::{branch::Branch, flow::KeptWaker, signal::TakenSignal};
 #[cfg(doc)]
 use crate::Flow;
 use crate::{
@@ -29,8 +29,12 @@ pub(super) struct Commands {
     asked: u32,
     /// By number, until the code takes the result or stops waiting.
     open: BTreeMap<u32, Open>,
-    /// The results that the code has received on one side of a race, each with how many races and joins had begun.
-    in_races: Vec<(u64, Branch, u32)>,
+    /// The results that the code has received on one side of a race or a join, each with how many races and joins had begun.
+    in_forks: Vec<(u64, Branch, u32)>,
+    /// The signals that joins hold, by the numbers of their commands.
+    signals: BTreeMap<u32, TakenSignal>,
+    /// The numbers of the chains whose undos the next `compensate` is sure to run.
+    undoable: BTreeSet<u32>,
     /// How many undos the code has named, and how many of them a finished `compensate` has covered.
     named_undos: (u32, u32),
     seed: String,
@@ -56,19 +60,36 @@ impl Commands {
 
     /// The code will never receive this command's result.
     pub fn give_up(&mut self, number: u32) {
+        self.signals.remove(&number);
+        self.undoable.remove(&number);
         self.push(&Command::Drop { number });
+    }
+
+    /// The run's ending must name what this command did or took, which is neither undone nor given back.
+    pub fn lose(&mut self, number: u32) {
+        self.signals.remove(&number);
+        self.push(&Command::Lost { number });
+    }
+
+    /// Leaves the signals' numbers in the list.
+    pub fn lose_all_but_signals(&mut self, numbers: &mut Vec<u32>) {
+        let work: Vec<_> = numbers.extract_if(.., |number| !self.signals.contains_key(number)).collect();
+        work.into_iter().for_each(|number| self.lose(number));
     }
 
     /// The workflow's own code, on this `branch`, has received the result.
     pub fn hear(&mut self, number: u32, branch: &Branch, forks: u64) {
-        self.in_races.extend(branch.is_in_race().then(|| (forks, branch.clone(), number)));
+        match self.signals.remove(&number) {
+            Some(signal) => branch.add_signals(branch.is_in_join().then_some(signal)),
+            None => self.in_forks.extend(branch.is_in_fork().then(|| (forks, branch.clone(), number))),
+        }
     }
 
-    /// Tells the node what the loser of the race with this number had received.
-    pub fn end_race(&mut self, race: u64) {
-        let since = self.in_races.partition_point(|(forks, ..)| *forks < race);
-        let lost: Vec<_> = self.in_races.extract_if(since.., |(_, branch, _)| branch.has_lost()).collect();
-        lost.into_iter().for_each(|(.., number)| self.push(&Command::Lost { number }));
+    /// Tells the node what the lost sides of the race or join with this number had received.
+    pub fn tell_of_losses(&mut self, fork: u64) {
+        let since = self.in_forks.partition_point(|(forks, ..)| *forks < fork);
+        let lost: Vec<_> = self.in_forks.extract_if(since.., |(_, branch, _)| branch.has_lost()).collect();
+        lost.into_iter().for_each(|(.., number)| self.lose(number));
     }
 
     pub fn draw(&mut self) -> u64 {

@@ -105,8 +105,10 @@ impl Run {
 
     /// Lets the code come to rest on one result.
     fn deliver(&mut self, CommandResult { number, outcome }: CommandResult) -> Result<(), Failure> {
+        let outcome = outcome.map(copy).map_err(Failure::from);
+        self.flow.exchange().usage.count_line(outcome.as_ref().map_or_else(Failure::size, Bytes::len));
         let waker = self.flow.commands().open.get_mut(&number).and_then(|open| {
-            open.outcome = Some(outcome.map(copy).map_err(Failure::from));
+            open.outcome = Some(outcome);
             open.waker.take()
         });
         let Some(waker) = waker else { return Ok(()) };

@@ -1,13 +1,19 @@
 //! What each method of [`Flow`] does in a worker.
 
-use std::{cell::RefMut, future::poll_fn, num::NonZeroU32, task::Poll};
+use std::{cell::RefMut, future::poll_fn, iter::repeat, num::NonZeroU32, task::Poll};
 
 use bytes::Bytes;
 
 use super::{Commands, Open};
 use crate::{
     Failure, Flow, MILLISECOND, Outcome, Purpose, Retry, WallTime,
-    application::{compensation::Round, flow::KeptWaker, retry::RetryScope},
+    application::{
+        branch::Branch,
+        compensation::Round,
+        flow::KeptWaker,
+        retry::RetryScope,
+        signal::{Source, TakenSignal},
+    },
     door,
     frames::{self, Command, Flags, Text, Value},
 };
@@ -23,13 +29,23 @@ pub(super) fn value(bytes: &[u8]) -> Value<'_> {
 }
 
 /// Drops the command, unless its result has been taken.
-struct Asked<'a>(&'a Flow, u32);
+struct Asked<'a> {
+    flow: &'a Flow,
+    number: u32,
+    has_undos: bool,
+    polled_on: Branch,
+}
 
 impl Drop for Asked<'_> {
     fn drop(&mut self) {
-        let mut commands = self.0.commands();
-        if commands.open.remove(&self.1).is_some() {
-            commands.give_up(self.1);
+        if self.flow.commands().open.remove(&self.number).is_none() {
+            return;
+        }
+        // The code keeps the effects of a chain that a race has only borrowed.
+        if self.has_undos && self.polled_on.is_outlived(self.flow.round()) && self.flow.follows_v23() {
+            self.flow.commands().lose(self.number);
+        } else {
+            self.flow.commands().give_up(self.number);
         }
     }
 }
@@ -46,34 +62,39 @@ impl Flow {
     /// Sends a command, and gives its number and its result.
     async fn ask<'a>(&self, mut command: impl FnMut(u32, Flags) -> Command<'a>) -> (u32, Outcome) {
         loop {
-            let asked = {
+            let mut asked = {
                 let number = self.commands().asked + 1;
                 let (command, commands) = (command(number, self.flags()), &mut *self.commands());
                 commands.asked = number;
                 commands.push(&command);
                 let is_signal = matches!(command, Command::Signal { .. });
                 commands.open.insert(number, Open { is_signal, ..Open::default() });
-                Asked(self, number)
+                let has_undo = |frames::Hop(.., undo): &frames::Hop| undo.is_some();
+                let has_undos = matches!(&command, Command::Chain { steps, .. } if steps.iter().any(has_undo));
+                Asked { flow: self, number, has_undos, polled_on: Branch::default() }
             };
             let taken = poll_fn(|context| {
+                asked.polled_on = self.exchange().branch.clone();
                 let mut commands = self.commands();
-                match commands.open.get_mut(&asked.1) {
+                match commands.open.get_mut(&asked.number) {
                     Some(Open { outcome: None, waker, .. }) => {
                         *waker = Some(KeptWaker::of(context));
                         Poll::Pending
                     }
-                    _ => Poll::Ready(commands.open.remove(&asked.1).and_then(|open| open.outcome)),
+                    _ => Poll::Ready(commands.open.remove(&asked.number).and_then(|open| open.outcome)),
                 }
             });
             // Otherwise the code had set this wait aside, and its signal was given back.
             if let Some(outcome) = taken.await {
-                return (asked.1, outcome);
+                self.commands().undoable.extend((asked.has_undos && outcome.is_ok()).then_some(asked.number));
+                return (asked.number, outcome);
             }
         }
     }
 
     /// Likewise for work that must be named if the code never receives its result.
     async fn ask_for_work<'a>(&self, command: impl FnMut(u32, Flags) -> Command<'a>) -> (u32, Outcome) {
+        self.exchange().branch.forget_signals();
         let (number, outcome) = self.ask(command).await;
         self.exchange().hand_over([number]);
         (number, outcome)
@@ -92,7 +113,7 @@ impl Flow {
             return Ok((None, input));
         }
         self.check_cancelled()?;
-        self.refuse_if(self.is_overtaken(built))?;
+        self.refuse_if(self.overtaking(built))?;
         let (input, scope) = (value(&input), self.exchange().retry.clone());
         let (number, outcome) = match scope {
             Some(scope) => Box::pin(self.ask_with_retries(input, steps, &scope)).await,
@@ -111,27 +132,36 @@ impl Flow {
     }
 
     /// Only the node has the input of a later step, so it makes all the tries of a chain that has several. And only the node can
-    /// keep a retry without end out of the journal.
+    /// keep a retry without end out of a long journal.
     async fn ask_with_retries(
         &self,
         input: Value<'_>,
         steps: Vec<frames::Hop<'_>>,
         scope: &RetryScope,
     ) -> (u32, Outcome) {
+        let tries = scope.attempt.get();
+        let is_long = self.exchange().usage.is_long_with(input.as_str().len().saturating_mul(tries as usize));
+        let is_in_place = || scope.retry.is_endless() && (is_long || scope.standing.get() > 0 || !self.follows_v23());
+        let retry = (steps.len() > 1 || is_in_place()).then(|| tries_from(tries, scope.retry));
         scope.note_sent();
-        let (round, mut tries) = (self.round(), scope.attempt.get());
-        let retry = (steps.len() > 1 || scope.retry.is_endless()).then(|| tries_from(tries, scope.retry));
-        let (number, outcome) = loop {
-            let chain = |number, flags| Command::Chain { number, flags, input, steps: steps.clone(), retry };
-            let (number, outcome) = self.ask_for_work(chain).await;
-            if retry.is_some() || scope.standing.get() <= 1 || !outcome.as_ref().is_err_and(Failure::is_retryable) {
-                break (number, outcome);
+        let (number, outcome) = match retry {
+            Some(_) => {
+                self.ask_for_work(|number, flags| Command::Chain { number, flags, input, steps: steps.clone(), retry })
+                    .await
             }
-            match self.pause_before_retry(scope.retry, tries).await {
-                // After a compensation, what the attempt's earlier steps did may be gone.
-                Ok(true) if self.round() == round => tries += 1,
-                Ok(_) => break (number, outcome.map_err(Failure::for_good)),
-                Err(failure) => break (number, Err(failure)),
+            None => {
+                // Later tries have the same input, so the node may make those of a retry without end.
+                let mut retries = [None]
+                    .into_iter()
+                    .chain(repeat(scope.retry.is_endless().then(|| tries_from(tries + 1, scope.retry))));
+                let chain = |number, flags| Command::Chain {
+                    number,
+                    flags,
+                    input,
+                    steps: steps.clone(),
+                    retry: retries.next().flatten(),
+                };
+                self.ask_until_taken(chain, scope, || true).await
             }
         };
         let is_retryable = outcome.as_ref().is_err_and(Failure::is_retryable);
@@ -141,6 +171,28 @@ impl Flow {
         // The node does not say how far a chain got before a final refusal.
         scope.note_answer(steps.len() > 1 && !is_retryable, &outcome);
         (number, outcome)
+    }
+
+    /// Asks for one step, and again where it stands if it is refused after other steps of the attempt.
+    async fn ask_until_taken<'a>(
+        &self,
+        mut command: impl FnMut(u32, Flags) -> Command<'a>,
+        scope: &RetryScope,
+        may_go_on: impl Fn() -> bool,
+    ) -> (u32, Outcome) {
+        let (round, mut tries) = (self.round(), scope.attempt.get());
+        loop {
+            let (number, outcome) = self.ask_for_work(&mut command).await;
+            if scope.standing.get() <= 1 || !outcome.as_ref().is_err_and(Failure::is_retryable) || !may_go_on() {
+                break (number, outcome);
+            }
+            match self.pause_before_retry(scope.retry, tries).await {
+                // After a compensation, what the attempt's earlier steps did may be gone.
+                Ok(true) if self.round() == round => tries += 1,
+                Ok(_) => break (number, outcome.map_err(Failure::for_good)),
+                Err(failure) => break (number, Err(failure)),
+            }
+        }
     }
 
     /// As [`run_child`](Self::run_child).
@@ -179,13 +231,11 @@ impl Flow {
             signal: signal.into(),
             value,
         };
-        self.ask_within_attempt(command).await.map(drop)
-    }
-
-    async fn prepare_to_ask(&self, built: Round) -> Result<(), Failure> {
-        self.begin_wait().await;
-        self.check_cancelled()?;
-        self.refuse_if(self.is_overtaken(built))
+        let Some(scope) = self.exchange().retry.clone() else { return self.ask_for_work(command).await.1.map(drop) };
+        scope.note_sent();
+        let (_, outcome) = Box::pin(self.ask_until_taken(command, &scope, || self.follows_v23())).await;
+        scope.note_answer(false, &outcome);
+        outcome.map(drop)
     }
 
     /// For work that a retry around it must know of, and cannot try again by itself.
@@ -219,7 +269,8 @@ impl Flow {
         self.check_cancelled()?;
         let (number, outcome) = self.ask(|number, flags| Command::Signal { number, flags, name: name.into() }).await;
         let mut exchange = self.exchange();
-        if exchange.branch.join_of_bare_side().is_some() {
+        if let (Ok(value), Some(commands)) = (&outcome, &mut exchange.in_worker) {
+            commands.signals.insert(number, TakenSignal::new(Source::Command(number), value));
             exchange.hand_over([number]);
         }
         outcome
@@ -236,6 +287,9 @@ impl Flow {
     pub(in crate::application) async fn ask_for_compensation(&self) -> Result<(), Failure> {
         let round = self.exchange().begin_round();
         let (named, covered) = self.commands().named_undos;
+        if !std::mem::take(&mut self.commands().undoable).is_empty() {
+            self.exchange().rounds.latest_with_undos = round;
+        }
         if named > covered {
             self.exchange().rounds.latest_with_named_undos = round;
         }

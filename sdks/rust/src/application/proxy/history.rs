@@ -9,7 +9,10 @@ use std::{
 use bytes::Bytes;
 use smallvec::SmallVec;
 
-use super::decision::{Command, Decision, Misfit, Names, Seed, Wait};
+use super::{
+    decision::{Command, Decision, Misfit, Names, Seed, Wait},
+    given_up::GivenUp,
+};
 use crate::{Labels, Outcome, application::limits::JOURNAL_BYTES, codec, frames};
 
 /// By the numbers of their commands.
@@ -32,6 +35,9 @@ pub struct History {
     pub(super) asked: u32,
     pub(super) awaited: BTreeSet<u32>,
     build: Option<Arc<str>>,
+    /// A limit that the workflow has got before its code began: while that waits to be journaled, and once it is.
+    pub(in crate::application) new_limit: Option<String>,
+    pub(super) heeded_limit: Option<String>,
 }
 
 /// What the node chooses each time that it sends an activation, and journals with the decision.
@@ -50,7 +56,17 @@ impl History {
     pub fn new(input: Bytes) -> History {
         let open = Some(Activation { is_cancelled: false, results: Results::new() });
         let (decided, accepted, asked, awaited, build) = Default::default();
-        History { input, decided, open, accepted, asked, awaited, build }
+        History { input, decided, open, accepted, asked, awaited, build, new_limit: None, heeded_limit: None }
+    }
+
+    pub(in crate::application) fn is_unbegun(&self) -> bool {
+        self.decided.is_empty()
+    }
+
+    /// Takes the journal's line for a new limit, and says whether it came in time.
+    pub(in crate::application) fn heed(&mut self, limit: &str) -> bool {
+        (self.new_limit, self.heeded_limit) = (None, Some(limit.into()));
+        self.is_unbegun()
     }
 
     /// For a successor, before its first activation is sent.
@@ -119,12 +135,14 @@ impl History {
         let Some(fresh) = lists.pop().filter(|_| given == replayed + 1) else {
             return Err(format!("its worker decided {given} activations of {}", replayed + 1));
         };
-        if replayed > 0 {
-            self.check_replay(lists, names)?;
-        }
+        let given_up = (replayed > 0).then(|| self.check_replay(lists, names)).transpose()?;
         let mut asked = self.asked;
         let commands = fresh.into_iter().map(|command| names.resolve(command, &mut asked));
         let mut commands: Vec<_> = commands.collect::<Result<_, _>>()?;
+        if let Some(given_up) = given_up {
+            let journaled = self.decided.iter().flat_map(|(_, decision)| &decision.commands);
+            commands = given_up.reconcile(journaled, commands)?;
+        }
         self.check_ending(&commands, asked)?;
         check_labels(labels, &commands)?;
         if codec::size(&commands) > JOURNAL_BYTES {
@@ -146,17 +164,19 @@ impl History {
         if awaited.all(|number| dropped.contains(&number)) { Err("its code waits for nothing") } else { Ok(()) }
     }
 
-    fn check_replay(&self, lists: Vec<Vec<frames::Command>>, names: Names) -> Result<(), Misfit> {
-        let (mut asked, mut patches) = (0, BTreeSet::new());
+    /// Compares a replay's commands with the journal's, in order. Returns what the replay gave up, which has no fixed place.
+    fn check_replay(&self, lists: Vec<Vec<frames::Command>>, names: Names) -> Result<GivenUp, Misfit> {
+        let (mut asked, mut patches, mut given_up) = (0, BTreeSet::new(), GivenUp::default());
         for (number, (list, (_, decision))) in (1..).zip(lists.into_iter().zip(&self.decided)) {
-            let mut journaled =
-                decision.commands.iter().filter(|it| !matches!(it, Command::Patch { .. }) && !it.is_for_show());
+            let mut journaled = decision.commands.iter().filter(|it| {
+                !matches!(it, Command::Patch { .. } | Command::Drop(_) | Command::Lost(_)) && !it.is_for_show()
+            });
             for command in list {
                 let replayed = names.resolve(command, &mut asked)?;
                 if let Command::Patch { name, .. } = replayed {
                     patches.insert(name);
                     continue;
-                } else if replayed.is_for_show() {
+                } else if replayed.is_for_show() || given_up.note(&replayed) {
                     continue;
                 }
                 let expected = journaled.next();
@@ -171,21 +191,24 @@ impl History {
         }
         match self.patches().find(|&(name, is_required)| is_required && !patches.contains(name)) {
             Some((name, _)) => Err(format!("its journal has patch `{name}`, but its code does not")),
-            None => Ok(()),
+            None => Ok(given_up),
         }
     }
 
-    /// The chains that the last decision gives up as the code succeeds, and that a later chain may have replaced: one that stands,
-    /// and has the key of one of their undos. An undo knows only its key and input, so it would take back that second try.
-    pub(super) fn replaced_chains(&self) -> Vec<u32> {
+    /// The chains that the last decision gives up as the code succeeds, and that a later chain may have replaced or built on: one
+    /// that stands, and has the key of one of their undos. Each says whether that was more than a read beside it: the later step
+    /// has an undo, or was asked for once the chain was back.
+    pub(super) fn replaced_chains(&self) -> Vec<(u32, bool)> {
         let Some((_, last)) = self.decided.last() else { return vec![] };
         let given_up: BTreeSet<u32> = dropped_by(&last.commands).chain(self.awaited.iter().copied()).collect();
         if given_up.is_empty() {
             return vec![];
         }
         let dropped: BTreeSet<u32> = self.decided.iter().flat_map(|(_, it)| dropped_by(&it.commands)).collect();
-        let (mut number, mut candidates, mut last_uses) = (0, vec![], BTreeMap::new());
-        for (turn, (_, decision)) in self.decided.iter().enumerate() {
+        let (mut number, mut candidates, mut back_in) = (0, vec![], BTreeMap::new());
+        let (mut last_uses, mut last_writes) = (BTreeMap::new(), BTreeMap::new());
+        for (turn, (activation, decision)) in self.decided.iter().enumerate() {
+            back_in.extend(activation.results.iter().map(|(number, _)| (*number, turn)));
             for command in &decision.commands {
                 number += u32::from(matches!(command, Command::Ask(..)));
                 let Command::Ask(_, Wait::Chain(steps)) = command else { continue };
@@ -193,12 +216,16 @@ impl History {
                 if given_up.contains(&number) {
                     candidates.extend(steps.undos.iter().map(|&(step, _)| (number, turn, owners[step as usize])));
                 } else if !dropped.contains(&number) && number <= self.asked {
+                    last_writes.extend(steps.undos.iter().map(|&(step, _)| (owners[step as usize], turn)));
                     last_uses.extend(owners.into_iter().map(|owner| (owner, turn)));
                 }
             }
         }
         candidates.retain(|(_, turn, owner)| last_uses.get(owner) > Some(turn));
-        candidates.into_iter().map(|(number, ..)| number).collect()
+        let is_built_on = |number, owner| back_in.get(&number).is_some_and(|back| last_uses[&owner] >= *back);
+        let judge =
+            |(number, turn, owner)| (number, last_writes.get(&owner) > Some(&turn) || is_built_on(number, owner));
+        candidates.into_iter().map(judge).collect()
     }
 
     /// Each with whether the code must know it.
@@ -224,7 +251,7 @@ fn check_labels(before: &Labels, commands: &[Command]) -> Result<(), Misfit> {
     Ok(())
 }
 
-fn dropped_by(commands: &[Command]) -> impl Iterator<Item = u32> {
+pub(super) fn dropped_by(commands: &[Command]) -> impl Iterator<Item = u32> {
     commands.iter().filter_map(|command| if let Command::Drop(number) = command { Some(*number) } else { None })
 }
 

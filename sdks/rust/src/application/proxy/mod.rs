@@ -7,7 +7,9 @@
 //! The proxy cannot see which results the code has received. So it holds every one, as a join does, until the code ends or
 //! gives it up.
 
+mod activation;
 mod decision;
+mod given_up;
 mod history;
 #[cfg(test)]
 mod tests;
@@ -22,6 +24,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use smallvec::SmallVec;
 
 pub use self::decision::Decision;
 pub use self::{
@@ -30,11 +33,20 @@ pub use self::{
 };
 use self::{
     decision::{Command, Wait},
-    history::Activation,
+    history::{Activation, dropped_by},
     waits::Waits,
 };
-use super::{Execution, Failure, Flow, Permit, branch::Branch, inbox::UnreadSignal, route::InputType};
+use super::{
+    Execution, Failure, Flow, Permit,
+    branch::{Branch, Holder},
+    inbox::UnreadSignal,
+    route::InputType,
+};
 use crate::{Layout, MILLISECOND, Outcome, frames::Flags, visit::Errand};
+
+/// The patch by which a worker says that it means `lost` of a signal. A Rust worker of runtime version 22 sends that for signals
+/// which its code has read.
+pub(super) const LOST_SIGNALS_ARE_LISTED: &str = "tidewater: lost signals are listed";
 
 impl Execution {
     /// For a workflow whose code is in workers.
@@ -42,9 +54,9 @@ impl Execution {
         Execution::new(errand, id, layout.clone(), |flow| {
             flow.exchange().history = Some(Box::new(History::new(input)));
             Box::pin(async move {
-                let permit = match flow.may_need_permit_to_begin() {
-                    true => Box::pin(wait_for_turn(&flow)).await?,
-                    false => None,
+                let permit = match limit_before_code(&flow).await {
+                    Some(limit) => Box::pin(wait_for_turn(&flow, limit)).await?,
+                    None => None,
                 };
                 let returned = flow.within_limits(follow_decisions(&flow, permit.as_ref())).await;
                 flow.conclude(returned.map(|output| output.map(Ok))).await
@@ -53,10 +65,22 @@ impl Execution {
     }
 }
 
+/// The workflow's limit, if it has one at the run's start or gets one before the first decision.
+async fn limit_before_code(flow: &Flow) -> Option<String> {
+    let mut at_start = flow.limit_on_workflow();
+    poll_fn(|_| {
+        let mut exchange = flow.exchange();
+        let history = exchange.history.as_mut().expect("a proxy has a history");
+        let limit = at_start.take().or(history.heeded_limit.take());
+        if limit.is_none() && history.is_unbegun() { Poll::Pending } else { Poll::Ready(limit) }
+    })
+    .await
+}
+
 /// Holds the first activation back until the run has its workflow's permit.
-async fn wait_for_turn(flow: &Flow) -> Result<Option<Permit>, Failure> {
+async fn wait_for_turn(flow: &Flow, limit: String) -> Result<Option<Permit>, Failure> {
     let first = flow.exchange().history.as_mut().and_then(|history| history.open.take());
-    let permit = flow.permit_to_begin().await?;
+    let permit = flow.wait_to_begin(limit).await?;
     let exchange = &mut *flow.exchange();
     let first = first.map(|first| Activation { is_cancelled: exchange.inbox.is_cancelled, ..first });
     exchange.history.as_mut().expect("a proxy has a history").open = first;
@@ -91,12 +115,38 @@ struct Proxy<'a> {
     signal_waits: BTreeMap<String, BTreeSet<u32>>,
     /// The signals that the worker has been given, by their waits' numbers, each with its activation's.
     signals_given: BTreeMap<u32, (usize, UnreadSignal)>,
+    /// Whether the worker has decided on an activation that says that the run is cancelled.
+    has_told_of_cancellation: bool,
+    /// The numbers of the chains that have undos.
+    undoable: BTreeSet<u32>,
+    /// Those of the commands that were lost while open, in a run of runtime version 22. They go on, and no code gets their results.
+    unawaited: Vec<u32>,
+    lists_lost_signals: bool,
 }
 
 impl<'a> Proxy<'a> {
     fn new(flow: &'a Flow) -> Proxy<'a> {
-        let (waits, applied, signal_waits, signals_given) = Default::default();
-        Proxy { flow, waits, applied, signal_waits, signals_given }
+        let (
+            waits,
+            applied,
+            signal_waits,
+            signals_given,
+            has_told_of_cancellation,
+            undoable,
+            unawaited,
+            lists_lost_signals,
+        ) = Default::default();
+        Proxy {
+            flow,
+            waits,
+            applied,
+            signal_waits,
+            signals_given,
+            has_told_of_cancellation,
+            undoable,
+            unawaited,
+            lists_lost_signals,
+        }
     }
 
     fn history(&self) -> RefMut<'a, History> {
@@ -106,14 +156,23 @@ impl<'a> Proxy<'a> {
     /// Gives the command that ends the code.
     fn poll(&mut self) -> Poll<Command> {
         self.waits.poll_woken(self.flow);
-        let decided =
-            self.history().decided.get(self.applied).map(|(activation, decision)| {
-                (activation.results.first().map(|(number, _)| *number), decision.clone())
-            });
-        if let Some((first_result, decision)) = decided {
+        let decided = self.history().decided.get(self.applied).map(|(activation, decision)| {
+            let numbers: SmallVec<[u32; 2]> = activation.results.iter().map(|(number, _)| *number).collect();
+            (numbers, activation.is_cancelled, decision.clone())
+        });
+        if let Some((numbers, is_cancelled, decision)) = decided {
             self.applied += 1;
-            first_result.into_iter().for_each(|number| self.note_any_signal_given(number));
-            if let Some(ending) = self.apply(&decision) {
+            if is_cancelled {
+                self.has_told_of_cancellation = true;
+            }
+            if let Some(&first) = numbers.first() {
+                self.note_any_signal_given(first);
+                // The code has had the first result before it asked for anything, and the others only perhaps.
+                self.note_received(first);
+            }
+            let ending = self.apply(&decision);
+            numbers.into_iter().skip(1).for_each(|number| self.note_received(number));
+            if let Some(ending) = ending {
                 return Poll::Ready(ending.clone());
             }
             self.waits.poll_woken(self.flow);
@@ -126,39 +185,15 @@ impl<'a> Proxy<'a> {
         Poll::Pending
     }
 
-    fn open_activation(&mut self) {
-        let mut results = std::mem::take(&mut self.waits.arrived);
-        results.insert_many(0, self.take_signal().map(|(number, value)| (number, Ok(value))));
-        if !results.is_empty() {
-            let is_cancelled = self.flow.exchange().inbox.is_cancelled;
-            let mut history = self.history();
-            results.iter().for_each(|(number, _)| _ = history.awaited.remove(number));
-            history.open = Some(Activation { is_cancelled, results });
-        }
-    }
-
-    /// The oldest signal that is waited for, for the oldest such wait. A second could overtake it, were that wait dropped.
-    fn take_signal(&mut self) -> Option<(u32, Bytes)> {
-        if self.signal_waits.is_empty() {
-            return None;
-        }
-        let (number, value) = {
-            let exchange = &mut *self.flow.exchange();
-            let awaited = &exchange.history.as_ref().filter(|_| !exchange.usage.is_breached())?.awaited;
-            let (name, number) = exchange.inbox.unread().find_map(|signal| {
-                let waits = self.signal_waits.get_mut(&signal.name)?;
-                let number = std::iter::from_fn(|| waits.pop_first()).find(|number| awaited.contains(number))?;
-                Some((signal.name.clone(), number))
-            })?;
-            (number, exchange.inbox.take_signal(&name, Some(number.into()))?)
-        };
-        self.waits.end(number);
-        Some((number, value))
+    fn note_received(&self, number: u32) {
+        let exchange = &mut *self.flow.exchange();
+        let held = exchange.held.get(&Holder::of_command(number)).into_iter().flatten();
+        held.for_each(|&position| exchange.ledger.note_received(position, exchange.next_position));
     }
 
     /// From now on a kill does not list it as unread.
     fn note_any_signal_given(&mut self, number: u32) {
-        let signal = self.flow.exchange().inbox.take_held_by(number.into()).pop();
+        let signal = self.flow.exchange().inbox.take_held_by(Holder::of_command(number)).pop();
         self.signals_given.extend(signal.map(|signal| (number, (self.applied, signal))));
     }
 
@@ -167,8 +202,13 @@ impl<'a> Proxy<'a> {
         self.flow.reach(decision.time_ms.saturating_mul(MILLISECOND));
         if let Some(Command::Return(_) | Command::ContinueAs(_)) = decision.commands.last() {
             let replaced = self.history().replaced_chains();
-            replaced.into_iter().for_each(|number| self.give_up_without_undos(number));
+            for (number, is_beyond_a_read) in replaced {
+                if is_beyond_a_read || !self.flow.follows_v23() {
+                    self.give_up_without_undos(number);
+                }
+            }
         }
+        self.give_up_losers_first(decision);
         let mut given_back = BTreeMap::new();
         for command in &decision.commands {
             match command {
@@ -182,7 +222,8 @@ impl<'a> Proxy<'a> {
                 }
                 Command::Label { name, value } => self.flow.label(name, value),
                 Command::Publish { name, value } => self.flow.set_view(name, value.clone()),
-                Command::Lost(number) => self.hear(*number, &Branch::lost()),
+                Command::Patch { name, .. } => self.lists_lost_signals |= name == LOST_SIGNALS_ARE_LISTED,
+                Command::Lost(number) => self.lose(*number),
                 // What the decision gave up is not known, so no result counts as received.
                 Command::TooLarge => {
                     let asked = self.history().asked;
@@ -192,9 +233,19 @@ impl<'a> Proxy<'a> {
             }
         }
         if !given_back.is_empty() {
-            self.flow.exchange().inbox.give_back(given_back.into_values().collect());
+            self.flow.give_signals_back(given_back.into_values().collect());
         }
         decision.commands.last().filter(|last| last.is_ending())
+    }
+
+    /// Has a second try wait for the first's undo, even if the worker lists the drop of the first after it.
+    fn give_up_losers_first(&mut self, decision: &Decision) {
+        let first_ask = decision.commands.iter().position(|command| matches!(command, Command::Ask(..)));
+        for number in dropped_by(&decision.commands[first_ask.unwrap_or(decision.commands.len())..]) {
+            if self.undoable.contains(&number) && self.flow.follows_v23() {
+                self.give_up(number);
+            }
+        }
     }
 
     fn begin(&mut self, flags: Flags, wait: &Wait) {
@@ -206,6 +257,8 @@ impl<'a> Proxy<'a> {
         };
         if let Wait::Signal(name) = wait {
             self.signal_waits.entry(name.clone()).or_default().insert(number);
+        } else if matches!(wait, Wait::Chain(steps) if !steps.undos.is_empty()) {
+            self.undoable.insert(number);
         }
         self.waits.begin(number, wait, &self.flow.with(flags));
     }
@@ -214,7 +267,7 @@ impl<'a> Proxy<'a> {
     fn give_up(&mut self, number: u32) {
         self.history().awaited.remove(&number);
         self.waits.end(number);
-        self.flow.exchange().abandon_held_by(number.into());
+        self.flow.exchange().abandon_held_by(Holder::of_command(number));
     }
 
     /// Its steps stand, and the run's ending names them.
@@ -224,10 +277,22 @@ impl<'a> Proxy<'a> {
         self.flow.exchange().debts.forgive_new_losers(others);
     }
 
-    fn hear(&self, number: u32, branch: &Branch) {
+    /// The run's ending names what this command did or took, which is neither undone nor given back.
+    fn lose(&mut self, number: u32) {
+        let is_open = self.history().awaited.contains(&number);
+        if is_open && self.flow.follows_v23() {
+            self.waits.keep_effects(number, self.flow);
+            self.flow.exchange().keep_held_by(Holder::of_command(number));
+            return self.give_up(number);
+        } else if is_open {
+            return self.unawaited.push(number);
+        }
         let exchange = &mut *self.flow.exchange();
-        let held = exchange.held.remove(&number.into());
-        held.into_iter().flatten().for_each(|position| exchange.ledger.hear(position, branch));
+        if self.lists_lost_signals {
+            exchange.inbox.discarded.extend(self.signals_given.remove(&number).map(|(_, signal)| signal.to_id()));
+        }
+        let held = exchange.held.remove(&Holder::of_command(number));
+        held.into_iter().flatten().for_each(|position| exchange.ledger.hear(position, &Branch::lost()));
     }
 }
 
@@ -241,6 +306,7 @@ impl Drop for Proxy<'_> {
         let undecided = undecided.into_iter().flat_map(|activation| activation.results).map(|(number, _)| number);
         awaited.into_iter().chain(undecided).for_each(|number| self.give_up(number));
         let exchange = &mut *self.flow.exchange();
+        self.unawaited.iter().for_each(|&number| _ = exchange.held.remove(&Holder::of_command(number)));
         let held = std::mem::take(&mut exchange.held).into_values().flatten();
         held.rev().for_each(|position| exchange.ledger.hear(position, &Branch::default()));
     }

@@ -13,15 +13,12 @@ use std::{
 use bytes::Bytes;
 use futures_util::TryFutureExt;
 
-use super::{
-    decision::{Steps, Wait},
-    history::Results,
-};
+use super::decision::{Steps, Wait};
 use crate::{
     Awaitable, Flow, Hop, Outcome, Permit, Purpose,
     application::{
         Relation,
-        branch::Branch,
+        branch::{self, Branch, Own},
         route::{InputType, Route, Target},
     },
     value::Reader,
@@ -37,9 +34,18 @@ pub(super) struct Waits {
     open: BTreeMap<u32, Open>,
     woken: Queue,
     /// The results that no activation has had yet, in the order of their coming.
-    pub arrived: Results,
+    pub arrived: VecDeque<Arrived>,
     /// For each `acquire` that has not been dropped.
     permits: BTreeMap<u32, Rc<RefCell<Option<Permit>>>>,
+}
+
+/// The result of one command.
+pub(super) struct Arrived {
+    pub number: u32,
+    pub outcome: Outcome,
+    /// How many signals had come before it, and whether a cancellation had.
+    pub after_signals: u32,
+    pub is_after_cancellation: bool,
 }
 
 struct Open {
@@ -59,8 +65,7 @@ impl Wake for Enqueue {
 impl Waits {
     /// Each command is the bare side of a join that has its number. So its result is held, and does not count as received.
     pub fn begin(&mut self, number: u32, wait: &Wait, flow: &Flow) {
-        let side = Branch::default().fork(number.into(), Relation::Joined)();
-        side.mark_as_bare();
+        let side = Branch::default().fork(number.into(), Relation::Joined, branch::Work::Single);
         let waker = Arc::new(Enqueue(number, self.woken.clone())).into();
         let work = work_of(wait, flow.clone(), || self.permits.entry(number).or_default().clone());
         self.open.insert(number, Open { work, side, waker });
@@ -78,15 +83,22 @@ impl Waits {
         let Some(Open { work, side, waker }) = self.open.get_mut(&number) else { return };
         if let Poll::Ready(outcome) = flow.within(side, || work.as_mut().poll(&mut Context::from_waker(waker))) {
             self.open.remove(&number);
-            self.arrived.push((number, outcome));
+            let inbox = &flow.exchange().inbox;
+            let (after_signals, is_after_cancellation) = (inbox.arrivals, inbox.is_cancelled);
+            self.arrived.push_back(Arrived { number, outcome, after_signals, is_after_cancellation });
         }
+    }
+
+    /// If the command is a chain that is still open, [`end`](Self::end) leaves its effects standing.
+    pub fn keep_effects(&self, number: u32, flow: &Flow) {
+        self.open.get(&number).into_iter().for_each(|open| open.side.outlive(flow.round()));
     }
 
     /// Drops the command's future, or its result, or its permit.
     pub fn end(&mut self, number: u32) {
         self.permits.remove(&number);
         if self.open.remove(&number).is_none() {
-            self.arrived.retain(|(other, _)| *other != number);
+            self.arrived.retain(|other| other.number != number);
         }
     }
 }
@@ -102,7 +114,7 @@ fn work_of(wait: &Wait, flow: Flow, place_for_permit: impl FnOnce() -> Rc<RefCel
             None => Box::pin(run_chain(steps, flow)),
             Some(retry) => {
                 let steps = steps.clone();
-                Box::pin(async move { flow.retry(retry, || run_chain(&steps, flow.clone())).await })
+                Box::pin(async move { flow.retry(retry, || Own { future: run_chain(&steps, flow.clone()) }).await })
             }
         },
         &Wait::Sleep { until_ms } => {

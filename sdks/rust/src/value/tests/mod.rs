@@ -6,6 +6,7 @@ mod properties;
 mod short_tuples;
 mod skipped_fields;
 mod stored_digests;
+mod type_changes;
 
 use std::{
     collections::{BTreeMap, HashMap, HashSet},

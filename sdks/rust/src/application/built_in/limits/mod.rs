@@ -5,6 +5,7 @@
 //! permits on, and takes back those of killed runs. [`permits`](crate::application::permits) is the side of the runs.
 
 mod dispatcher;
+mod forfeit;
 pub(in crate::application) mod queue;
 
 use std::{
@@ -15,6 +16,7 @@ use std::{
 pub use self::queue::{LIMIT_QUEUES, LimitQueue};
 pub use self::{
     dispatcher::DISPATCHER,
+    forfeit::FORFEIT,
     queue::{Conditions, QUEUE_STEP},
 };
 use crate::{Application, Step, Value, Workflow, frames};
@@ -80,5 +82,9 @@ impl Application {
 }
 
 pub(super) fn add_to(application: Application) -> Application {
-    application.built_in_step(queue::STEP_NAME, queue::run).workflow(&DISPATCHER, dispatcher::dispatch)
+    let run = |state: &mut crate::State, operation, conditions| Ok(queue::run(state, operation, conditions));
+    application
+        .built_in_step(queue::STEP_NAME, run)
+        .workflow(&DISPATCHER, dispatcher::dispatch)
+        .workflow(&FORFEIT, forfeit::forfeit)
 }

@@ -27,9 +27,11 @@ const GRANTS_IN_A_STEP: usize = 64;
 const PROBES_IN_A_STEP: u32 = 32;
 /// A holder is probed after an eighth of the time for which it has had its permit, within these bounds.
 const LEAST_PROBE_PAUSE: Micros = SECOND / 2;
-const LONGEST_PAUSE: Micros = 30 * SECOND;
+pub(in crate::application) const LONGEST_PAUSE: Micros = 30 * SECOND;
 /// Released uses leave the window in so many batches for each period, which keeps the row small.
 const BATCHES: Micros = 50;
+/// How far a failover may set the shard's age back.
+const MOST_AGE_LOST: Micros = SECOND;
 
 /// What the step is given beside its input.
 #[derive(Serialize, Deserialize)]
@@ -52,6 +54,8 @@ pub(in crate::application) enum Operation {
     /// The holder keeps its place, and its uses count as released.
     Begin(u32),
     Release(u32),
+    /// Takes back the ticket of a run that has been killed, if that is still there.
+    Forfeit(StepId),
     /// `gone` are tickets whose runs have ended, each with whether it was told of its permit. With `hands_over`, the
     /// dispatcher asks for a successor and no more work.
     Dispatch {
@@ -140,11 +144,19 @@ pub(super) fn run(state: &mut State, operation: Operation, Conditions { limit, n
     let queue = state.get(&LIMIT_QUEUES, key).unwrap_or_default();
     let mut open = OpenQueue { state, queue, limit: limit.unwrap_or_default(), now };
     open.queue.released_uses.retain(|&(leaves_at, _)| leaves_at > now);
+    // A deploy may have shortened the period since they were released.
+    if let Some(latest) = open.end_of_period() {
+        open.queue
+            .released_uses
+            .iter_mut()
+            .for_each(|(leaves_at, _)| *leaves_at = (latest + MOST_AGE_LOST).min(*leaves_at));
+    }
     let mut answer = Answer::default();
     match operation {
         Operation::Acquire { by, uses } => answer.is_granted = open.acquire(step, by, uses),
         Operation::Begin(position) => open.begin(StepId { position, ..step }),
         Operation::Release(position) => open.release(StepId { position, ..step }),
+        Operation::Forfeit(ticket) => _ = open.remove(ticket, true),
         Operation::Dispatch { gone, hands_over } => answer.work = open.dispatch(gone, hands_over),
     }
     answer.alert = open.alert(step);
@@ -207,11 +219,15 @@ impl OpenQueue<'_, '_> {
         self.release_uses(uses, true);
     }
 
+    /// When a use that is released now leaves the window.
+    fn end_of_period(&self) -> Option<Micros> {
+        let period = self.limit.rate?.period_ms.get().min(1 << 52) * MILLISECOND;
+        Some((self.now + period).next_multiple_of(period / BATCHES))
+    }
+
     fn release_uses(&mut self, uses: u32, may_have_been_used: bool) {
         self.queue.held_uses -= u64::from(uses);
-        let Some(rate) = self.limit.rate.filter(|_| may_have_been_used && uses > 0) else { return };
-        let period = rate.period_ms.get().min(1 << 52) * MILLISECOND;
-        let leaves_at = (self.now + period).next_multiple_of(period / BATCHES);
+        let Some(leaves_at) = self.end_of_period().filter(|_| may_have_been_used && uses > 0) else { return };
         match self.queue.released_uses.iter_mut().find(|(other, _)| *other == leaves_at) {
             Some((_, count)) => *count += u64::from(uses),
             None => self.queue.released_uses.push((leaves_at, uses.into())),
@@ -269,7 +285,7 @@ impl OpenQueue<'_, '_> {
         Some(Work { grants, probes, pause: wakes_at - self.now })
     }
 
-    /// A killed run releases nothing, so the holders are asked about in turn.
+    /// A killed run may release nothing, so the holders are asked about in turn.
     fn choose_probes(&mut self) -> Vec<(StepId, Address)> {
         let (holders, mut probes) = (self.queue.holders, vec![]);
         let mut pause = if holders > PROBES_IN_A_STEP { 0 } else { LONGEST_PAUSE };

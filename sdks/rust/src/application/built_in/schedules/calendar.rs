@@ -25,8 +25,7 @@ impl Calendar {
         if expression.len() > LONGEST_EXPRESSION || !expression.is_ascii() {
             return Err(format!("a cron expression has at most {LONGEST_EXPRESSION} characters, all of them ASCII"));
         }
-        // As in Vixie cron, `30 2,14 * * *` runs twice on the days when the clocks change.
-        let cron = CronParser::builder().fixed_time_rule(FixedTimeRule::NoWildcard).build().parse(expression);
+        let cron = CronParser::builder().fixed_time_rule(fixed_time_rule(expression)).build().parse(expression);
         let cron =
             cron.map_err(|why| format!("`{expression}` is not a cron expression such as `30 2 * * MON-FRI`: {why}"))?;
         let zone = TimeZoneDatabase::bundled().get(time_zone).ok().filter(|zone| !zone.is_unknown());
@@ -45,6 +44,15 @@ impl Calendar {
 
     fn zoned(&self, time: WallTime) -> Option<ZonedDateTime> {
         Some(timestamp(time)?.to_zoned_datetime(self.zone.clone()))
+    }
+}
+
+/// As in Vixie cron, only an hour or a minute that begins with `*` makes an interval, which goes on evenly when the clocks change.
+fn fixed_time_rule(expression: &str) -> FixedTimeRule {
+    let fields = Vec::from_iter(expression.split_whitespace());
+    match fields[usize::from(fields.len() > 5)..] {
+        [minute, hour, ..] if !minute.starts_with('*') && !hour.starts_with('*') => FixedTimeRule::All,
+        _ => FixedTimeRule::NoWildcard,
     }
 }
 

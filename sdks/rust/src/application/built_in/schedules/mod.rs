@@ -7,6 +7,7 @@
 //! A run's id is the schedule's id and its time. So a time that a restored cluster meets again is known by the restore's list.
 
 mod calendar;
+mod leaps;
 mod rules;
 #[cfg(test)]
 mod tests;
@@ -16,10 +17,11 @@ use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 
-use self::calendar::Calendar;
+pub(super) use self::timer::LONGEST_SLEEP;
 pub use self::timer::TIMER;
+use self::{calendar::Calendar, leaps::Leaps};
 use super::{BUILT_IN_SERVICE, message::RunMessage};
-use crate::{Application, Failure, Flow, Handler, State, Table, WallTime, Workflow};
+use crate::{Application, Failure, Flow, Handler, HandlerId, State, Step, Table, Value, WallTime, Workflow};
 
 /// When to start a workflow, and with which input.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -109,6 +111,23 @@ pub struct StoredSchedule {
     /// How many times were left out by the rule for overlaps, and by that for missed times.
     pub skipped: u64,
     pub missed: u64,
+    #[serde(default, skip_serializing_if = "Leaps::is_empty")]
+    leaps: Leaps,
+}
+
+/// What the leader of a schedule's row gives the steps that change it. Their runs' homes may have other clocks.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+#[doc(hidden)]
+pub struct ScheduleClock {
+    pub now: WallTime,
+    /// When the cluster began, if that was from a backup.
+    pub restored_at: Option<WallTime>,
+    /// Whether every node can keep the row's `leaps`.
+    pub keeps_leaps: bool,
+}
+
+impl ScheduleClock {
+    pub const STEPS: [HandlerId; 2] = [WRITE.id(), timer::ADVANCE.id()];
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -129,6 +148,15 @@ pub static SCHEDULES: Table<StoredSchedule> = Table::new(".tidewater schedules")
 /// How often each schedule has been changed. It outlives a deletion, or a late copy of a request could bring the schedule back.
 static VERSIONS: Table<u64> = Table::new(".tidewater schedule versions");
 
+/// A version counts in its upper half the changes that have found no schedule.
+const IDLE_CHANGE: u64 = 1 << 32;
+
+/// Whether there is, or ever was, a schedule whose key has this version.
+#[doc(hidden)]
+pub fn has_ever_existed(version: u64) -> bool {
+    !version.is_multiple_of(IDLE_CHANGE)
+}
+
 /// Gives the version too.
 #[doc(hidden)]
 pub const READ_SCHEDULE: Handler<(), (u64, Option<StoredSchedule>)> =
@@ -145,8 +173,12 @@ type Conditional = (ScheduleChange, Option<u64>);
 pub const CHANGE_SCHEDULE: Workflow<Conditional, Option<StoredSchedule>> =
     Workflow::new(BUILT_IN_SERVICE, "change-schedule");
 
-const WRITE: Handler<(Conditional, WallTime), Option<StoredSchedule>> =
-    Handler::new(BUILT_IN_SERVICE, "write-schedule", write);
+const WRITE: Handler<(Conditional, WallTime), Option<StoredSchedule>> = step_with_clock("write-schedule");
+
+/// Only names a step. Its code is registered apart, since that takes a [`ScheduleClock`] too.
+const fn step_with_clock<Input: Value, Output: Value>(name: &'static str) -> Handler<Input, Output> {
+    Handler::new(BUILT_IN_SERVICE, name, |_, _| Err(Failure::defect("this step is not a query")))
+}
 
 /// The service, the workflow and the id in a schedule's key.
 #[doc(hidden)]
@@ -162,7 +194,9 @@ pub fn scheduled_run_id(schedule: &str, occasion: &str) -> String {
 }
 
 pub(super) fn add_to(application: Application) -> Application {
-    let handlers = application.handler(&READ_SCHEDULE).handler(&WRITE).handler(&timer::ADVANCE).handler(&timer::SKIP);
+    let handlers = application.handler(&READ_SCHEDULE).handler(&timer::SKIP);
+    let handlers = handlers.built_in_step(WRITE.name_in_service(), write);
+    let handlers = handlers.built_in_step(timer::ADVANCE.name_in_service(), timer::advance);
     handlers.workflow(&CHANGE_SCHEDULE, change).workflow(&TIMER, timer::serve)
 }
 
@@ -171,27 +205,36 @@ fn key_in(id: &str) -> &str {
 }
 
 async fn change(flow: Flow, change: Conditional) -> Result<Option<StoredSchedule>, Failure> {
+    let is_deletion = change.0 == ScheduleChange::Delete;
     let stored = flow.call(&WRITE, key_in(flow.id()), &(change, flow.clock().await)).await?;
-    if let Some(StoredSchedule { timer, .. }) = &stored
+    if let Some(StoredSchedule { timer, last, .. }) = &stored
         && !timer::send(&flow, (BUILT_IN_SERVICE, TIMER.id), timer, RunMessage::Wake).await?
     {
-        flow.spawn(&TIMER, timer, &None).await?;
+        // One that was abandoned must know of the last run. One that has ended by a deletion refuses that other input.
+        let last = last.as_ref().map(|(run, _)| run.clone()).filter(|_| !is_deletion);
+        let spawned = flow.spawn(&TIMER, timer, &last).await;
+        if last.is_none() {
+            spawned?;
+        }
     }
     Ok(stored)
 }
 
 fn write(
     state: &mut State,
-    ((change, version), now): (Conditional, WallTime),
+    ((change, version), _): (Conditional, WallTime),
+    clock: ScheduleClock,
 ) -> Result<Option<StoredSchedule>, Failure> {
-    let key = state.key();
+    let (key, now) = (state.key(), clock.now);
+    let stored = state.get(&SCHEDULES, key);
     if let Some(version) = version {
         if state.get(&VERSIONS, key).unwrap_or(0) != version {
             return Err(Failure::retryable("another change of the schedule came first"));
         }
-        state.put(&VERSIONS, key, &(version + 1));
+        let is_idle = stored.is_none() && !matches!(change, ScheduleChange::Put(_));
+        state.put(&VERSIONS, key, &version.wrapping_add(if is_idle { IDLE_CHANGE } else { 1 }));
     }
-    let mut stored = match (state.get(&SCHEDULES, key), &change, state.step()) {
+    let mut stored = match (stored, &change, state.step()) {
         (Some(stored), ..) => stored,
         (None, ScheduleChange::Put(schedule), Some(step)) => {
             StoredSchedule::new(schedule.clone(), format!("{key}#{}", step.to_text()), now)
@@ -201,7 +244,7 @@ fn write(
     if change == ScheduleChange::Delete {
         state.delete(&SCHEDULES, key);
     } else {
-        stored.apply(parts_of_schedule_key(key)[2], change, now)?;
+        stored.at(clock, |stored| stored.apply(parts_of_schedule_key(key)[2], change, now))?;
         state.put(&SCHEDULES, key, &stored);
     }
     Ok(Some(stored))

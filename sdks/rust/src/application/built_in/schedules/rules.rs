@@ -5,7 +5,7 @@ use std::iter::successors;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Missed, Overlap, Schedule, ScheduleChange, StoredSchedule,
+    Missed, Overlap, Schedule, ScheduleChange, ScheduleClock, StoredSchedule,
     calendar::{Calendar, to_text},
     scheduled_run_id,
 };
@@ -36,8 +36,25 @@ pub(super) struct Plan {
 
 impl StoredSchedule {
     pub(super) fn new(schedule: Schedule<String>, timer: String, now: WallTime) -> StoredSchedule {
-        let (is_paused, queued, last, recent, started, skipped, missed) = Default::default();
-        StoredSchedule { schedule, is_paused, timer, cursor: now, queued, last, recent, started, skipped, missed }
+        let (is_paused, queued, last, recent, started, skipped, missed, leaps) = Default::default();
+        StoredSchedule {
+            schedule,
+            is_paused,
+            timer,
+            cursor: now,
+            queued,
+            last,
+            recent,
+            started,
+            skipped,
+            missed,
+            leaps,
+        }
+    }
+
+    /// Tells this schedule from an earlier one with its id, which was deleted.
+    pub fn life(&self) -> &str {
+        self.timer.rsplit_once('#').map_or("", |(_, step)| step)
     }
 
     /// As RFC 3339. A paused schedule has none.
@@ -51,26 +68,57 @@ impl StoredSchedule {
     }
 
     fn times<'a>(&self, calendar: &'a Calendar) -> impl Iterator<Item = WallTime> + use<'a> {
-        successors(calendar.next_after(self.cursor), |&time| calendar.next_after(time))
+        let leaps = self.leaps.clone();
+        let next_after = move |&time: &WallTime| {
+            let mut next = calendar.next_after(time)?;
+            while let Some(end) = leaps.end_of_used(next) {
+                next = calendar.next_after(end)?;
+            }
+            Some(next)
+        };
+        successors(next_after(&self.cursor), next_after)
     }
 
-    /// The times that pass in a pause are not missed, and nor are those that a new expression would have had. The cursor never
-    /// goes back, whatever the clocks do, so no time comes twice.
+    /// Makes a `change`, once the cursor allows for a clock that has come back, and for a restore.
+    pub(super) fn at<T>(&mut self, clock: ScheduleClock, change: impl FnOnce(&mut Self) -> T) -> T {
+        if clock.now + GRACE < self.cursor && self.leaps.go_back(self.cursor, clock.now) {
+            self.cursor = clock.now;
+            self.last.iter_mut().for_each(|(_, since)| *since = clock.now);
+        }
+        // The lost cluster may have run any time up to then, so only a schedule that asks for all runs them again.
+        if let Some(restored_at) =
+            clock.restored_at.filter(|&it| self.cursor < it && it <= clock.now && self.schedule.missed != Missed::All)
+            && let Some(calendar) = self.calendar()
+        {
+            self.miss_times(&calendar, restored_at);
+        }
+        let changed = change(self);
+        if !clock.keeps_leaps {
+            self.leaps = Default::default();
+        }
+        changed
+    }
+
+    /// The times that pass in a pause are not missed, and nor are those that a new expression would have had. No change takes
+    /// the cursor back, so no time comes twice.
     pub(super) fn apply(&mut self, id: &str, change: ScheduleChange, now: WallTime) -> Result<(), Failure> {
         match change {
             ScheduleChange::Put(new) => {
                 if (&new.cron, &new.time_zone) != (&self.schedule.cron, &self.schedule.time_zone) {
-                    self.cursor = self.cursor.max(now);
+                    self.close_times(id, now);
                 }
                 self.schedule = new;
             }
             ScheduleChange::Pause if !self.is_paused => {
-                // A trigger has been acknowledged, and stays. Its id has no colon, and a time has.
+                self.close_times(id, now);
+                // A trigger has been acknowledged, and stays.
                 let before = self.queued.len();
-                self.queued.retain(|run| !run[id.len()..].contains(':'));
+                self.queued.retain(|run| is_triggered(run, id));
                 (self.is_paused, self.skipped) = (true, self.skipped + (before - self.queued.len()) as u64);
             }
             ScheduleChange::Resume if self.is_paused => (self.is_paused, self.cursor) = (false, self.cursor.max(now)),
+            ScheduleChange::Trigger(trigger)
+                if self.queued.iter().chain(&self.recent).any(|run| *run == scheduled_run_id(id, &trigger)) => {}
             ScheduleChange::Trigger(_) if self.queued.len() >= 2 * MOST_QUEUED => {
                 return Err(Failure::new(
                     "too many of this schedule's runs are queued; try later, with another trigger id",
@@ -84,19 +132,29 @@ impl StoredSchedule {
 
     /// Deals with the times up to `now`. The runs that the plan names count as started.
     pub(super) fn advance(&mut self, id: &str, has_last_ended: bool, now: WallTime) -> Plan {
+        let calendar = self.calendar();
+        let overtaking_time = |last: &Option<(String, WallTime)>| {
+            last.as_ref().and_then(|&(_, since)| calendar.as_ref()?.last_up_to(now).filter(|&time| time > since))
+        };
+        // Times that fall due together run in turn. A later one cancels them all, so they count as started before it.
+        let cancels = self.schedule.overlap == Overlap::Cancel;
+        let due = calendar.as_ref().and_then(|it| self.times(it).next()).filter(|&time| cancels && time <= now);
+        if let Some(((_, since), due)) = self.last.as_mut().zip(due) {
+            *since = (due - 1).max(*since);
+        }
+        let is_overtaken = cancels && overtaking_time(&self.last).is_some();
+        let overtaken_through = self.last.as_ref().map(|&(_, since)| since).filter(|_| is_overtaken);
         self.last.take_if(|_| has_last_ended);
-        let next_time = self.calendar().and_then(|calendar| {
-            self.pass_over_missed_times(&calendar, now.saturating_sub(GRACE));
-            self.queue_due_times(id, &calendar, now)
-        });
+        let next_time = calendar.as_ref().and_then(|calendar| self.take_due_times(id, calendar, now));
         let free = match self.schedule.overlap {
             Overlap::Allow => self.queued.len(),
             _ => self.queued.len().min(self.last.is_none().into()),
         };
         let start: Vec<String> = self.queued.drain(..free).collect();
         for run in &start {
+            let since = overtaken_through.filter(|&time| *run <= scheduled_run_id(id, &to_text(time))).unwrap_or(now);
             self.recent.push_front(run.clone());
-            (self.last, self.started) = (Some((run.clone(), now)), self.started + 1);
+            (self.last, self.started) = (Some((run.clone(), since)), self.started + 1);
         }
         self.recent.truncate(RECENT_RUNS);
         let awaited = self.last.as_ref().filter(|_| !self.queued.is_empty());
@@ -106,7 +164,9 @@ impl StoredSchedule {
             input: if start.is_empty() { String::new() } else { self.schedule.input.clone() },
             start,
             last: self.last.as_ref().map(|(run, _)| run.clone()),
-            cancels_last: awaited.is_some() && self.schedule.overlap == Overlap::Cancel,
+            cancels_last: cancels
+                && awaited.is_some()
+                && (overtaking_time(&self.last).is_some() || self.queued.iter().any(|run| is_triggered(run, id))),
             wake_at: next_time.filter(|_| self.queued.len() < MOST_QUEUED).into_iter().chain(probe_at).min(),
         }
     }
@@ -119,6 +179,21 @@ impl StoredSchedule {
         self.skipped += runs.len() as u64;
     }
 
+    /// Before a change after which the times up to `now` can fall due no more. Each is queued or counted.
+    fn close_times(&mut self, id: &str, now: WallTime) {
+        if let Some(calendar) = self.calendar() {
+            self.take_due_times(id, &calendar, now);
+            self.miss_times(&calendar, now);
+        }
+        self.cursor = self.cursor.max(now);
+    }
+
+    /// Gives the first time that it leaves.
+    fn take_due_times(&mut self, id: &str, calendar: &Calendar, now: WallTime) -> Option<WallTime> {
+        self.pass_over_missed_times(calendar, now.saturating_sub(GRACE));
+        self.queue_due_times(id, calendar, now)
+    }
+
     /// Moves the cursor past those of the times up to `horizon` that are not to run.
     fn pass_over_missed_times(&mut self, calendar: &Calendar, horizon: WallTime) {
         let through = match self.schedule.missed {
@@ -127,6 +202,13 @@ impl StoredSchedule {
             Missed::Latest => calendar.last_up_to(horizon).map_or(0, |latest| latest - 1),
             Missed::Skip => horizon,
         };
+        if through > self.cursor {
+            self.leaps.note_missed((self.cursor, through));
+        }
+        self.miss_times(calendar, through);
+    }
+
+    fn miss_times(&mut self, calendar: &Calendar, through: WallTime) {
         self.missed += self.times(calendar).take(MOST_COUNTED).take_while(|&time| time <= through).count() as u64;
         self.cursor = self.cursor.max(through);
     }
@@ -148,4 +230,9 @@ impl StoredSchedule {
         }
         None
     }
+}
+
+/// A trigger's id has no colon, and a time has.
+fn is_triggered(run: &str, schedule: &str) -> bool {
+    !run[schedule.len()..].contains(':')
 }

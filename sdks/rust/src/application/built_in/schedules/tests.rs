@@ -110,6 +110,41 @@ fn each_rule_for_overlaps_starts_the_runs_that_it_names() {
     }
 }
 
+fn advance_by(stored: &mut StoredSchedule, now: &str, restored_at: Option<&str>) -> Vec<String> {
+    let clock = ScheduleClock { now: at(now), restored_at: restored_at.map(at), keeps_leaps: true };
+    stored.at(clock, |stored| stored.advance("s", true, clock.now)).start
+}
+
+#[test]
+fn times_that_a_wrong_clock_leapt_over_still_come_and_those_that_it_ran_do_not() {
+    let mut stored = hourly(Overlap::Allow, Missed::Latest);
+    assert_eq!(advance_by(&mut stored, "2027-01-01T04:30:00Z", None), ["s@2027-01-01T04:00:00Z"]);
+    assert!(advance_by(&mut stored, "2027-01-01T00:40:00Z", None).is_empty());
+    assert!(advance_by(&mut stored, "2027-01-01T04:35:00Z", None).is_empty());
+    assert!(advance_by(&mut stored, "2027-01-01T00:45:00Z", None).is_empty());
+    let runs = [1, 2, 3, 4, 5].map(|hour| advance_by(&mut stored, &format!("2027-01-01T0{hour}:00:00Z"), None).len());
+    assert_eq!(runs, [1, 1, 1, 0, 1]);
+}
+
+#[test]
+fn times_before_a_restore_run_again_only_if_all_missed_times_do() {
+    for (rule, again) in [(Missed::Latest, 0), (Missed::Skip, 0), (Missed::All, 2)] {
+        let (mut stored, restored_at) = (hourly(Overlap::Allow, rule), Some("2027-01-01T02:00:20Z"));
+        assert_eq!(advance_by(&mut stored, "2027-01-01T02:00:30Z", restored_at).len(), again);
+        assert_eq!(advance_by(&mut stored, "2027-01-01T03:00:00Z", restored_at).len(), 1);
+        assert_eq!(stored.missed, 2 - again as u64);
+    }
+}
+
+#[test]
+fn times_that_fell_due_together_are_cancelled_only_by_a_later_time() {
+    let mut stored = hourly(Overlap::Cancel, Missed::All);
+    let steps = [(true, "03:30:00"), (false, "04:00:00"), (true, "04:00:01"), (true, "04:00:02"), (true, "04:00:03")];
+    let cancels =
+        steps.map(|(has_ended, time)| stored.advance("s", has_ended, at(&format!("2027-01-01T{time}Z"))).cancels_last);
+    assert_eq!(cancels, [false, true, true, true, false]);
+}
+
 #[test]
 fn a_long_outage_is_made_up_for_in_full_with_a_bounded_queue() {
     let (mut stored, now) = (hourly(Overlap::Skip, Missed::All), at("2027-01-21T00:30:00Z"));

@@ -4,9 +4,9 @@ use std::future::pending;
 
 use bytes::Bytes;
 
-use super::{SCHEDULES, key_in, parts_of_schedule_key, rules::Plan};
+use super::{SCHEDULES, ScheduleClock, key_in, parts_of_schedule_key, rules::Plan, step_with_clock};
 use crate::{
-    Awaitable, Failure, Flow, Handler, HandlerId, Purpose, State, WallTime, Workflow,
+    Awaitable, Failure, Flow, Handler, HandlerId, Micros, Purpose, SECOND, State, WallTime, Workflow,
     application::{
         BUILT_IN_SERVICE, VALUE_BYTES,
         built_in::message::{Envelope, RunMessage, WAKE},
@@ -19,9 +19,9 @@ use crate::{
 #[doc(hidden)]
 pub const TIMER: Workflow<Option<String>, ()> = Workflow::new(BUILT_IN_SERVICE, "schedule");
 
-/// Takes the timer's id, whether the last run has ended, and the time. Gives nothing once the schedule has been deleted.
-pub(super) const ADVANCE: Handler<(String, bool, WallTime), Option<Plan>> =
-    Handler::new(BUILT_IN_SERVICE, "advance-schedule", advance);
+/// Takes the timer's id, whether the last run has ended, and the time at the timer's home. Gives nothing once the schedule
+/// has been deleted.
+pub(super) const ADVANCE: Handler<(String, bool, WallTime), Option<Plan>> = step_with_clock("advance-schedule");
 
 /// Takes the timer's id, and the runs of its last plan that did not start.
 pub(super) const SKIP: Handler<(String, Vec<String>), ()> = Handler::new(BUILT_IN_SERVICE, "skip-scheduled-runs", skip);
@@ -29,11 +29,21 @@ pub(super) const SKIP: Handler<(String, Vec<String>), ()> = Handler::new(BUILT_I
 /// Of its journal's lines and waits. Each waking from the store replays them all.
 const MOST_EVENTS: usize = 300;
 
-fn advance(state: &mut State, (timer, has_last_ended, now): (String, bool, WallTime)) -> Result<Option<Plan>, Failure> {
+pub(in crate::application) const LONGEST_SLEEP: Micros = 600 * SECOND;
+
+pub(super) fn advance(
+    state: &mut State,
+    (timer, has_last_ended, asked_at): (String, bool, WallTime),
+    clock: ScheduleClock,
+) -> Result<Option<Plan>, Failure> {
     let key = state.key();
     let Some(before) = state.get(&SCHEDULES, key).filter(|stored| stored.timer == timer) else { return Ok(None) };
     let mut stored = before.clone();
-    let plan = stored.advance(parts_of_schedule_key(key)[2], has_last_ended, now);
+    let mut plan = stored.at(clock, |it| it.advance(parts_of_schedule_key(key)[2], has_last_ended, clock.now));
+    // The timer sleeps by its home's clock. A small lag is taken for the step's journey, and not for a slow clock.
+    let is_same_clock = (asked_at..asked_at + SECOND / 4).contains(&clock.now);
+    let home_now = if is_same_clock { clock.now } else { asked_at };
+    plan.wake_at = plan.wake_at.map(|time| home_now + time.saturating_sub(clock.now).min(LONGEST_SLEEP));
     if stored != before {
         state.put(&SCHEDULES, key, &stored);
     }

@@ -1,0 +1,103 @@
+"""Checks that a value reads back as it was written, and that two readings of it agree."""
+
+import asyncio
+import dataclasses
+import datetime
+import types
+import typing
+from typing import Any
+
+from ._defaults import DEMANDS_UNSTABLE
+from ._json import BadValue, Codec, Json
+
+
+def _is_checked() -> bool:
+    """False in a workflow whose journal has passed such a value, since its replay must do the same."""
+    patch = getattr(asyncio._get_running_loop(), "patch", None)
+    return patch is None or patch("tidewater.values", is_required=False)
+
+
+def read_stable(codec: Codec, value: Json) -> object:
+    """Refuses a value that its type would fill in differently at the next reading."""
+    token = DEMANDS_UNSTABLE.set(True)
+    try:
+        first, second = codec.read(value), codec.read(value)
+    finally:
+        DEMANDS_UNSTABLE.reset(token)
+    if first != second and codec.write(first, 0) != codec.write(second, 0):
+        _demand_same(first, second, "is another value at each reading, so its sender must fill it in")
+    return first
+
+
+def with_round_trips(codec: Codec) -> Codec:
+    def write(value: object, depth: int) -> Json:
+        written = codec.write(value, depth)
+        try:
+            back = codec.read(written)
+        except BadValue as error:
+            raise BadValue(f"this {type(value).__name__} could not be read back: {error}") from error
+        _demand_same(value, back, "would come back as another value")
+        return written
+
+    return Codec(codec.read, write, codec.schema)
+
+
+def _demand_same(one: object, other: object, problem: str) -> None:
+    try:
+        _compare(one, other, problem)
+    except BadValue:
+        if _is_checked():
+            raise
+
+
+def _compare(one: Any, other: Any, problem: str, *, is_class_open: bool = True) -> None:
+    """`==` overlooks types and time zones, and a class may have none."""
+    if one is other:
+        return
+    kind = type(one)
+    if kind is not type(other):
+        is_same = (not is_class_open or (kind is int and type(other) is float)) and one == other
+    elif (parts := _parts_of(one)) is not None:
+        others, fields = _parts_of(other) or {}, getattr(kind, "model_fields", {})
+        if is_same := parts.keys() == others.keys():
+            for name, part in parts.items():
+                field = fields.get(name)
+                try:
+                    is_open = _leaves_class_open(field.annotation) if field else is_class_open
+                    _compare(part, others[name], problem, is_class_open=is_open)
+                except BadValue as error:
+                    raise error.at(name) from None
+            if isinstance(one, dict):
+                _compare(set(one), set(other), problem, is_class_open=is_class_open)
+    elif isinstance(one, datetime.datetime | datetime.time) and _has_rules(one.tzinfo) and one.tzinfo != other.tzinfo:
+        raise BadValue(f"the time zone {one.tzinfo} would come back as a fixed offset. Keep UTC, and the zone's name")
+    else:
+        is_same = one == other
+    if not is_same:
+        raise BadValue(f"this {kind.__name__} {problem}")
+
+
+def _leaves_class_open(hint: object) -> bool:
+    """pydantic validates no default, so a model may hold an equal value of another class than its hint asks for."""
+    members = [it for it in typing.get_args(hint) if it is not types.NoneType]
+    is_union = typing.get_origin(hint) in (typing.Union, types.UnionType) and len(members) > 1
+    return hint is Any or hint is object or is_union or any(map(_leaves_class_open, members))
+
+
+def _has_rules(zone: datetime.tzinfo | None) -> bool:
+    return zone is not None and zone.utcoffset(None) is None
+
+
+def _parts_of(value: Any) -> dict[Any, Any] | None:
+    if isinstance(value, dict):
+        return value
+    if isinstance(value, list | tuple):
+        return dict(enumerate(value))
+    if isinstance(value, set | frozenset):
+        return {member: member for member in value}
+    if dataclasses.is_dataclass(value):
+        return {field.name: getattr(value, field.name) for field in dataclasses.fields(value)}
+    if hasattr(value, "model_validate_json"):
+        fields = {name: value.__dict__.get(name) for name in type(value).model_fields}
+        return fields | (value.model_extra or {}) | (value.__pydantic_private__ or {})
+    return None

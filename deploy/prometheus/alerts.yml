@@ -49,7 +49,10 @@ groups:
   - name: tidewater-cluster
     rules:
       - alert: TidewaterNotScraped
-        expr: absent(tidewater_node_up)
+        # A cluster counts for as long as Prometheus has its job, and has heard from it within a week.
+        expr: >
+          absent(tidewater_node_up)
+          or (max by (job) (up) and max by (job) (max_over_time(tidewater_node_up[1w])) unless max by (job) (tidewater_node_up))
         for: 2m
         labels: { severity: critical }
         annotations:

@@ -22,6 +22,8 @@ pub struct NodeConfig {
     /// The IP address to listen on, if it is not that of the node's place.
     pub listen_on: Option<IpAddr>,
     pub data: PathBuf,
+    /// See [`DiskConfig::witness`](tidewater_storage::DiskConfig::witness).
+    pub witness: Option<PathBuf>,
     /// Its `flush` is also the delay that the disk adds to every flush.
     pub settings: Settings,
     /// How many threads run shards. `None` suits them to the cores that the node has.

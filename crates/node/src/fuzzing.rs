@@ -32,6 +32,7 @@ pub fn greet(mut bytes: &[u8]) {
         names: vec![],
         layout_version: Default::default(),
         tenancies: Default::default(),
+        confirmed: Default::default(),
     };
     assert!(!matches!(Handshake::new(&identity, None).advance(&identity, &mut bytes, |_| {}), Ok(Some(_))));
 }

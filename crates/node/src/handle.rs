@@ -10,7 +10,8 @@ use std::{
 
 use parking_lot::Mutex;
 use tidewater_protocol::{
-    NodeId, Offence, Quarantine, Request, Response, Router, ShardId, ShardRequest, ThreadId, Unavailable,
+    NodeId, Offence, Quarantine, Request, Response, Router, RuntimeVersion, ShardId, ShardRequest, ThreadId,
+    Unavailable,
     visit::{Doorway, Errand},
 };
 use tokio::sync::oneshot;
@@ -18,6 +19,7 @@ use tokio::sync::oneshot;
 use crate::{
     Counters, Topology,
     cluster::{announcing::Announcer, topology::Shapes},
+    ingress::line::Line,
     memory::transit::Transit,
     metrics::refusals::Refusals,
     net::workers::directory::Directory,
@@ -36,6 +38,8 @@ const PATIENCE_WITH_A_STALL: Duration = Duration::from_secs(5);
 
 /// An order needs a new aim whenever its run is replayed just before it arrives.
 const MOST_AIMS: usize = 3;
+/// A try counts as older than a refusal only by this much. Less may be the time that the aim took to come.
+const AGE_MARGIN: Duration = Duration::from_millis(200);
 
 #[derive(Clone)]
 pub struct Handle(pub(crate) Arc<Shared>);
@@ -58,6 +62,7 @@ pub(crate) struct Shared {
     pub workers: Directory,
     node: NodeId,
     pub is_leaving: AtomicBool,
+    has_ended_waits: AtomicBool,
 }
 
 impl Handle {
@@ -86,12 +91,21 @@ impl Handle {
             workers: Directory::default(),
             node,
             is_leaving: AtomicBool::new(false),
+            has_ended_waits: AtomicBool::new(false),
         }))
     }
 
     /// Answers in bounded time.
     pub async fn request(&self, request: Request) -> Response {
-        if matches!(request, Request::Shard(_, ShardRequest::Order { .. })) {
+        let request = match request {
+            Request::Shard(ShardId::COORDINATOR, request)
+                if self.shape().layout.runtime_version >= RuntimeVersion::V23 =>
+            {
+                Request::Shard(ShardId::COORDINATOR, request.with_need_of_aim())
+            }
+            request => request,
+        };
+        if matches!(request, Request::Shard(_, ShardRequest::Order { .. } | ShardRequest::AimedDrain { .. })) {
             return self.counted(Box::pin(self.give_order(request)).await);
         }
         let Request::Shard(root, ShardRequest::Start { ref id, .. }) = request else {
@@ -113,14 +127,24 @@ impl Handle {
 
     /// It is aimed here, in the future that is dropped when its client hangs up. Without an aim it can never act.
     async fn give_order(&self, mut order: Request) -> Response {
+        let began = Instant::now();
         for _ in 0..=MOST_AIMS {
-            match self.pass_on(order.clone()).await {
-                Response::TakeAim(aim) => order = order.aimed(aim),
+            let (aim, since_refusal) = match self.pass_on(order.clone()).await {
+                Response::TakeAim(aim) => (aim, None),
+                Response::TakeAimAfterRefusal { aim, since } => (aim, Some(Duration::from_micros(since))),
+                refusal @ (Response::NotFound | Response::Answer(Err(_))) => return told_to_the_route(refusal),
                 response => return response,
-            }
+            };
+            let aimed = Instant::now();
             look_for_a_hang_up().await;
+            // A process that was frozen reads a request long after its machine has got it.
+            let arrived = Line::of_this_route().and_then(|line| line.last_arrival()).map_or(began, |it| it.min(began));
+            if since_refusal.is_some_and(|since| aimed - arrived > since + AGE_MARGIN) {
+                break;
+            }
+            order = order.aimed(aim);
         }
-        Response::Unavailable(Unavailable::TimedOut)
+        told_to_the_route(Response::Unavailable(Unavailable::TimedOut))
     }
 
     fn counted(&self, response: Response) -> Response {
@@ -161,11 +185,19 @@ impl Handle {
             tokio::select! {
                 biased;
                 answer = &mut answer => return answer.map_err(|_| Unavailable::NodeDown),
-                () = mailbox.progress.stall.notified() => if asked.elapsed() >= PATIENCE_WITH_A_STALL {
-                    return Err(Unavailable::TimedOut);
-                },
+                () = mailbox.progress.stall.notified() => {
+                    if asked.elapsed() >= PATIENCE_WITH_A_STALL || self.0.has_ended_waits.load(Relaxed) {
+                        return Err(Unavailable::TimedOut);
+                    }
+                }
             }
         }
+    }
+
+    /// Has the open requests time out, so that their routes can answer before the process ends.
+    pub(crate) fn end_waits(&self) {
+        self.0.has_ended_waits.store(true, Relaxed);
+        self.0.router.threads().for_each(|thread| self.0.mailboxes.of(thread).progress.stall.notify_waiters());
     }
 
     /// Every node's counters in the layout's order, with `None` for a node that does not answer within a second.
@@ -221,6 +253,12 @@ impl Handle {
         let (reply, answer) = reply::channel();
         self.exchange(ThreadId::MAIN, Envelope::ForMain(envelope(reply)), answer).await
     }
+}
+
+/// A route that has heard a refusal may give its order again, and that is a new try.
+fn told_to_the_route(refusal: Response) -> Response {
+    Line::of_this_route().inspect(|line| line.note_refusal());
+    refusal
 }
 
 #[cfg(test)]

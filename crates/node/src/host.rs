@@ -289,13 +289,14 @@ impl Host {
     }
 
     fn open_disk(&mut self) -> Result<(Disk, Recovered), StartError> {
-        let NodeConfig { id, key, data, settings, .. } = &self.config;
+        let NodeConfig { id, key, data, witness, settings, .. } = &self.config;
         let config = DiskConfig {
             folder: data.clone(),
             cluster: key.cluster.clone(),
             node: self.handle.shape().layout.node(*id).name.clone(),
             flush_delay: Duration::from_micros(settings.flush),
             memory: self.memory,
+            witness: witness.clone(),
         };
         let open = if self.has_had_disk { Disk::reopen } else { Disk::open };
         let is_held = |error: &OpenError| matches!(error, OpenError::Locked { .. });

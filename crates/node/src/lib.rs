@@ -27,7 +27,7 @@ mod watchdog;
 
 pub use cluster::{
     announcing::{Announced, NotAnnounced},
-    generation::Generations,
+    generation::{Generations, Oustings},
     topology::{Place, Topology},
 };
 pub use config::{ClusterKey, Membership, NodeConfig, Stop};

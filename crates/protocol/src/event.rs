@@ -27,6 +27,10 @@ pub enum Event {
         shard: ShardId,
         loss: Loss,
     },
+    /// These nodes are decommissioned, and hold no replica.
+    Decommissioned {
+        nodes: Vec<NodeId>,
+    },
     /// A replica has dropped its state, and rejoins like one with an empty disk.
     Damaged {
         shard: ShardId,

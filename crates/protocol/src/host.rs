@@ -193,4 +193,6 @@ pub struct Recovered {
     pub put_back: Vec<(ShardId, Bytes)>,
     /// How long ago a node last ran on this disk, if that shows. It only dates incidents.
     pub down_for: Option<Micros>,
+    /// The node has saved that it is decommissioned. It runs no replica, whatever its disk holds.
+    pub is_decommissioned: bool,
 }

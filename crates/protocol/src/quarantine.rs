@@ -4,7 +4,8 @@
 //! Nothing is saved: a ping carries a digest of the sender's verdicts, and a peer that has others sends them all. So they
 //! last as long as any node does.
 //!
-//! Nothing here bears on safety. A verdict pauses a run or fails a step, just as a panic would.
+//! A verdict pauses a run or fails a step, just as a panic would. It cannot say what the code had read, so a crash
+//! [on unsaved rows](Errand::on_unsaved_rows) fails nothing: that step is tried again on saved ones.
 
 use std::{
     collections::BTreeMap,
@@ -123,9 +124,14 @@ impl Quarantine {
     pub(crate) fn ruling_on(&self, errand: Errand, now: Micros) -> Option<Ruling> {
         let entries = (self.digest() != 0).then(|| self.entries())?;
         let entry = entries.get(&errand.subject)?;
+        // Those that were accused together get their second tries one by one.
+        let ahead =
+            || entries.range(..errand.subject).filter(|(_, other)| other.verdict == entry.verdict).count() as Micros;
         match (entry.verdict.standing, entry.age(now)) {
             (Standing::Guilty(offence), age) => Some(Ruling { offence, age, is_final: true }),
-            (Standing::Suspected(offence), age @ ..SECOND_TRY_AFTER) => Some(Ruling { offence, age, is_final: false }),
+            (Standing::Suspected(offence), age) if age < SECOND_TRY_AFTER + ahead() * LONGEST_VISIT => {
+                Some(Ruling { offence, age, is_final: false })
+            }
             _ => None,
         }
     }
@@ -135,6 +141,13 @@ impl Quarantine {
         self.ruling_on(errand, now).filter(|ruling| ruling.age < REFUSED_FOR)
     }
 
+    /// The age of the errand's verdict, final or not, unless it has been released or is too old to count.
+    pub(crate) fn age_of(&self, errand: impl FnOnce() -> Errand, now: Micros) -> Option<Micros> {
+        let subject = (self.digest() != 0).then(errand)?.subject;
+        let age = self.entries().get(&subject).filter(|it| it.verdict.standing != Standing::Released)?.age(now);
+        (age < SUSPECTED_FOR).then_some(age)
+    }
+
     pub fn convict(&self, errand: Errand, offence: Offence, now: Micros) {
         self.decide(errand.subject, self.standing_after(errand, offence, now), now);
     }
@@ -142,7 +155,16 @@ impl Quarantine {
     /// It changes nothing here. However many peers learn these, they count as one offence each.
     pub fn verdicts_if_convicted(&self, accused: &[(Errand, Offence)], now: Micros) -> Verdicts {
         let version = self.next_version();
-        let verdict = |errand, offence| Verdict { version, standing: self.standing_after(errand, offence, now) };
+        let is_guilty = |errand, offence| self.standing_after(errand, offence, now) == Standing::Guilty(offence);
+        // One death proves only that one of several is guilty.
+        let is_clear = accused.iter().filter(|&&(errand, offence)| is_guilty(errand, offence)).count() == 1;
+        let verdict = |errand, offence| {
+            let is_final = is_clear && is_guilty(errand, offence);
+            Verdict {
+                version,
+                standing: if is_final { Standing::Guilty(offence) } else { Standing::Suspected(offence) },
+            }
+        };
         Verdicts(accused.iter().map(|&(errand, offence)| (errand.subject, verdict(errand, offence), 0)).collect())
     }
 
@@ -242,6 +264,40 @@ mod tests {
         assert_eq!([0, SECOND_TRY_AFTER].map(is_final_at), [Some(false), None]);
         quarantine.convict(errand(0), Offence::Abort, SECOND_TRY_AFTER);
         assert_eq!(is_final_at(SECOND_TRY_AFTER), Some(true));
+    }
+
+    fn die_accusing(quarantine: &Quarantine, accused: &[usize], now: Micros) {
+        let accused: Vec<_> = accused.iter().map(|&number| (errand(number), Offence::Greed)).collect();
+        quarantine.learn(quarantine.verdicts_if_convicted(&accused, now), now);
+    }
+
+    fn is_convicted(quarantine: &Quarantine, number: usize, now: Micros) -> bool {
+        quarantine.ruling_on(errand(number), now).is_some_and(|ruling| ruling.is_final)
+    }
+
+    #[test]
+    fn two_steps_that_were_both_running_at_two_deaths_are_tried_one_by_one_before_either_is_convicted() {
+        let quarantine = Quarantine::default();
+        die_accusing(&quarantine, &[0, 1], 0);
+        die_accusing(&quarantine, &[0, 1], 0);
+        assert_eq!([0, 1].map(|number| is_convicted(&quarantine, number, 0)), [false, false]);
+
+        let may_run = |&number: &usize| quarantine.ruling_on(errand(number), SECOND_TRY_AFTER).is_none();
+        let [first] = (0..2).filter(may_run).collect::<Vec<_>>()[..] else { panic!("they are tried together") };
+        die_accusing(&quarantine, &[first, 2], SECOND_TRY_AFTER);
+        assert_eq!(
+            [first, 1 - first, 2].map(|it| is_convicted(&quarantine, it, SECOND_TRY_AFTER)),
+            [true, false, false]
+        );
+    }
+
+    /// The peers learn just the same if the step's memory has had its node killed twice.
+    #[test]
+    #[should_panic(expected = "an innocent step has failed")] // Known issue: journal/bugs/innocent-code-is-convicted.md
+    fn a_step_that_takes_much_memory_is_not_convicted_of_two_kills_from_outside() {
+        let quarantine = Quarantine::default();
+        [0, SECOND_TRY_AFTER].into_iter().for_each(|now| die_accusing(&quarantine, &[0], now));
+        assert!(!is_convicted(&quarantine, 0, SECOND_TRY_AFTER), "an innocent step has failed");
     }
 
     #[test]

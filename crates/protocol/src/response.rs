@@ -113,6 +113,12 @@ pub enum Response {
     SignalIdTaken(Bytes),
     Activity(Box<Activity>),
     Incidents(Vec<Incident>),
+    /// As `TakeAim`, but the same order was refused so long ago. A try that had reached the ingress by then must not be aimed,
+    /// since its client may have given it up unheard. From runtime version 23.
+    TakeAimAfterRefusal {
+        aim: Aim,
+        since: Micros,
+    },
 }
 
 /// Why a request got no answer. It may be sent again.

@@ -44,6 +44,8 @@ pub struct Settings {
     pub trace: bool,
     /// If the cluster was restored, how many shards the backup had. They are never founded, whatever the disks lack.
     pub restored_shards: usize,
+    /// When the cluster began, if that was from a backup.
+    pub restored_at: Option<crate::WallTime>,
 }
 
 impl Default for Settings {
@@ -67,6 +69,7 @@ impl Default for Settings {
             timelines: true,
             trace: false,
             restored_shards: 0,
+            restored_at: None,
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 
-use crate::{Failure, ShardId, Store, StoreError, StoreView, codec::DecodeError, door, visit};
+use crate::{ShardId, Store, StoreError, StoreView, codec::DecodeError, visit};
 
 /// Reads the store, and keeps its failures for the thread to find. Until it has, it logs and sends nothing.
 ///
@@ -12,40 +12,33 @@ pub struct StoreReader {
     failures: Vec<StoreError>,
     /// Large caches that have been let go, to be freed away from this thread.
     garbage: Vec<Box<dyn Send>>,
-    /// Whether a read of a cold row ends the handler that is running.
-    is_impatient: bool,
-    cold_key: Option<Bytes>,
+    /// While a handler runs: the rows for which it has had to wait.
+    cold_keys: Option<Vec<Bytes>>,
 }
 
 impl StoreReader {
     pub fn new(store: Box<dyn Store>) -> StoreReader {
-        StoreReader { store, failures: vec![], garbage: vec![], is_impatient: false, cold_key: None }
+        StoreReader { store, failures: vec![], garbage: vec![], cold_keys: None }
     }
 
     pub fn get(&mut self, shard: ShardId, key: &[u8]) -> Option<Bytes> {
         let _reading = visit::read_the_store();
-        let read = if self.is_impatient && !std::thread::panicking() {
-            self.store.try_get(shard, key).unwrap_or_else(|| self.end_handler(key))
-        } else {
-            self.store.get(shard, key)
-        };
+        let warm = self.cold_keys.as_mut().and_then(|cold_keys| {
+            let read = self.store.try_get(shard, key);
+            cold_keys.extend(read.is_none().then(|| Bytes::copy_from_slice(key)));
+            read
+        });
+        let read = warm.unwrap_or_else(|| self.store.get(shard, key));
         self.check(read).flatten()
     }
 
-    #[cold]
-    fn end_handler<T>(&mut self, cold_key: &[u8]) -> T {
-        (self.is_impatient, self.cold_key) = (false, Some(Bytes::copy_from_slice(cold_key)));
-        door::pass_on(Failure::retryable("a row is being read from the disk"))
+    /// Lists the reads that wait for the disk, until [`take_cold_keys`](Self::take_cold_keys).
+    pub fn list_cold_keys(&mut self) {
+        self.cold_keys = Some(vec![]);
     }
 
-    /// Until [`take_cold_key`](Self::take_cold_key), a read of a cold row unwinds. So all reads must come from a handler.
-    pub fn stop_at_cold_rows(&mut self) {
-        self.is_impatient = true;
-    }
-
-    pub fn take_cold_key(&mut self) -> Option<Bytes> {
-        self.is_impatient = false;
-        self.cold_key.take()
+    pub fn take_cold_keys(&mut self) -> Vec<Bytes> {
+        self.cold_keys.take().unwrap_or_default()
     }
 
     /// `None` if the row is cold.

@@ -22,7 +22,8 @@ impl Coverage {
         self.0.get(what).copied().unwrap_or(0)
     }
 
-    pub(crate) fn merge(&mut self, other: &Coverage) {
+    /// Adds the counts of another sweep.
+    pub fn merge(&mut self, other: &Coverage) {
         other.0.iter().for_each(|(what, times)| self.add(what, *times));
     }
 }

@@ -1,6 +1,9 @@
 //! Growing, draining and restarting a cluster that is at work: first with nothing else wrong, and then in a storm.
 
-use std::sync::Arc;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use tidewater_protocol::{
     Action, Cause, Event, Growth, Layout, MILLISECOND, Micros, NodeId, OutsideKind, SECOND, ServicePlan, Settings,
@@ -74,12 +77,23 @@ impl Busy {
             if let Action::Advance { run, cause: Cause::Kill, .. } = **action { Some(run) } else { None }
         };
         let killed: Vec<_> = self.cluster.history().events(0).filter_map(killed).collect();
+        let (mut callers, mut arrived) = (BTreeMap::new(), BTreeSet::new());
         for sighting in self.cluster.history().iter() {
             let is_harm = match &sighting.observation {
                 Observation::Reported(Event::Trace(Trace::Discarded { .. })) => true,
                 Observation::Answered { response, .. } => matches!(response, Response::Unavailable(_)),
+                Observation::CalledOutside(call) if call.kind == OutsideKind::Call => {
+                    callers.insert(call.step, sighting.node);
+                    false
+                }
+                Observation::ReachedOutside(step) => {
+                    arrived.insert(*step);
+                    false
+                }
+                // A successor asks for the answer to a call that has arrived, which closes nothing.
                 Observation::CalledOutside(call) => {
-                    call.kind == OutsideKind::Resolve && !killed.contains(&call.step.run)
+                    let is_inherited = arrived.contains(&call.step) && callers.get(&call.step) != Some(&sighting.node);
+                    !is_inherited && !killed.contains(&call.step.run)
                 }
                 _ => false,
             };

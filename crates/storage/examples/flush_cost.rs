@@ -33,6 +33,7 @@ fn main() {
         node: node.to_string(),
         flush_delay: Duration::from_millis(delay.parse().unwrap()),
         memory: 0,
+        witness: None,
     };
     let uses_ring = way == "ring";
     let configs = (0..nodes.parse().unwrap()).map(config);

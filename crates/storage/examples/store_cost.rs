@@ -61,8 +61,14 @@ fn resident_megabytes() -> Option<u64> {
 
 fn open(folder: &std::path::Path, memory: usize) -> Disk {
     let (name, host) = (String::from("measurement"), thread::current());
-    let config =
-        DiskConfig { folder: folder.into(), cluster: name.clone(), node: name, flush_delay: Duration::ZERO, memory };
+    let config = DiskConfig {
+        folder: folder.into(),
+        cluster: name.clone(),
+        node: name,
+        flush_delay: Duration::ZERO,
+        memory,
+        witness: None,
+    };
     Disk::open(config, Arc::new(move || host.unpark())).unwrap().0
 }
 

@@ -29,6 +29,9 @@ pub struct DiskConfig {
     pub flush_delay: Duration,
     /// The node's memory in bytes, from which the store's filters and cache are sized. Zero gives the least.
     pub memory: usize,
+    /// A folder outside the data folder, in which to note the last flush. Without it, a log that is an old copy or has
+    /// lost its last flushes passes for sound.
+    pub witness: Option<PathBuf>,
 }
 
 /// An open data folder. Only opening and dropping it wait for the disk.
@@ -59,7 +62,7 @@ impl Disk {
         let failed = |error| OpenError::from_io(config.folder.clone(), error);
         let last_used = last_use::read(&config.folder).ok();
         let folder = Arc::new(DataFolder::claim(&config, may_be_new)?);
-        let (flusher, log) = Flusher::open(folder.clone(), wake.clone()).map_err(failed)?;
+        let (flusher, log) = Flusher::open(folder.clone(), config.witness.as_deref(), wake.clone()).map_err(failed)?;
         let (store, put_back) = SettledStore::open(folder.clone(), config.memory, wake).map_err(failed)?;
         // Whatever was missed because the folder was away would pass for never saved.
         folder.check_in_place().map_err(failed)?;

@@ -78,9 +78,7 @@ impl Fault {
     /// For an error in reading a saved file. Disks and file systems report rot by refusing to read it.
     pub fn of_read(error: impl Into<Fault>) -> Fault {
         match error.into() {
-            Fault::Disk(error) if matches!(Errno::from_io_error(&error), Some(Errno::IO | Errno::BADMSG)) => {
-                Fault::Damage(format!("a file cannot be read: {error}"))
-            }
+            Fault::Disk(error) if is_corruption(&error) => Fault::Damage(format!("a file cannot be read: {error}")),
             other => other,
         }
     }
@@ -88,6 +86,15 @@ impl Fault {
     /// That alone says nothing of the saved bytes: their whole folder may be away.
     pub fn is_not_found(&self) -> bool {
         matches!(self, Fault::Disk(error) if error.kind() == io::ErrorKind::NotFound)
+    }
+}
+
+fn is_corruption(error: &io::Error) -> bool {
+    match Errno::from_io_error(error) {
+        Some(Errno::IO | Errno::BADMSG) => true,
+        #[cfg(target_os = "linux")]
+        Some(Errno::UCLEAN) => true,
+        _ => false,
     }
 }
 

@@ -130,6 +130,15 @@ impl DataFolder {
         self.write_identity()
     }
 
+    /// For a log with a file that can be neither copied nor removed. A crash part way leaves a log with no mark, which
+    /// counts as damaged too.
+    pub fn replace_log(&self, why: &str) -> io::Result<()> {
+        self.check_in_place()?;
+        self.set_aside.take(&self.log(), LOG, why)?;
+        create_subfolder(&self.log())?;
+        mark::write(&self.log(), Some(0))
+    }
+
     fn write_identity(&self) -> io::Result<()> {
         sealed_file::replace(&self.path, IDENTITY, self.identity(FORMAT).as_bytes())
     }

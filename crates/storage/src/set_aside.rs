@@ -53,6 +53,15 @@ impl SetAsideFolder {
         self.move_in(&draft, what, why)
     }
 
+    pub fn newest(&self, what: &str) -> Option<PathBuf> {
+        let is_such = |(number, path): &(u64, PathBuf)| *path == self.place_of(*number, what);
+        self.items().ok()?.into_iter().filter(is_such).max().map(|(_, path)| path)
+    }
+
+    fn place_of(&self, number: u64, what: &str) -> PathBuf {
+        self.path.join(format!("{number:03}-{what}"))
+    }
+
     /// Moves a folder here.
     pub fn take(&self, folder: &Path, what: &str, why: &str) -> io::Result<()> {
         let _turn = locked(&self.turn);
@@ -62,7 +71,7 @@ impl SetAsideFolder {
     fn move_in(&self, folder: &Path, what: &str, why: &str) -> io::Result<()> {
         create_subfolder(&self.path)?;
         let number = self.items()?.into_iter().map(|(number, _)| number).max().map_or(1, |last| last + 1);
-        let place = self.path.join(format!("{number:03}-{what}"));
+        let place = self.place_of(number, what);
         fs::rename(folder, &place)?;
         sync_folder(&self.path)?;
         folder.parent().map_or(Ok(()), sync_folder)?;

@@ -218,6 +218,13 @@ impl Client {
         if is_same(&first, sent.as_deref())? { Ok(Delivery::Durable) } else { Err(ClientError::Conflict) }
     }
 
+    /// For a sender that has no type for the signal.
+    pub(crate) async fn deliver_json_signal(&self, signal: Request) -> Result<Delivery, ClientError> {
+        let is_same =
+            |first: &[u8], sent: Option<&[u8]>| Ok(sent.is_some_and(|sent| value::is_same_value(first, sent)));
+        self.deliver_signal_with(signal, is_same).await
+    }
+
     /// Fails the workflow's waits and all its later steps, so that it compensates and ends.
     pub async fn cancel<Input: Value, Output: Value>(
         &self,

@@ -78,6 +78,11 @@ pub fn run_node<R: Routes>(
     }
 
     let (stop, shape) = (Stop { notice: plan.stop_notice(), ..Stop::default() }, plan.shape());
+    let has_missed_restore = plan.stage == Stage::Draft && plan.settings().restored_shards > 0;
+    let local_plan = crate::http::operator::reshaping::LocalPlan {
+        has_missed_restore,
+        retention_hours: plan.tuning.retention_hours,
+    };
     // Asked now, because the answer is another once a new build has taken the path.
     let program = own_path()?;
     let config = NodeConfig {
@@ -86,6 +91,7 @@ pub fn run_node<R: Routes>(
         membership: membership::take_up(&folder, &plan, id, place.listen)?,
         key: ClusterKey { cluster: plan.cluster, secret: secret.link_key(), tls },
         data: data.clone(),
+        witness: Some(folder.witness()),
         threads: plan.tuning.threads.map(|count| count as usize),
         application: Arc::new(application),
         stop: stop.clone(),
@@ -107,7 +113,7 @@ pub fn run_node<R: Routes>(
     let checker = token.clone();
     host.serve_http(
         move |headers| checker.any_caller(headers).is_ok(),
-        |handle| answerer(handle, token, &plan.tuning.cors_origins, routes),
+        |handle| answerer(handle, token, &plan.tuning.cors_origins, local_plan, routes),
     )?;
     host.divide_cores();
     Err(Error::System(match host.run() {

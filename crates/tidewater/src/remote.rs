@@ -1,6 +1,9 @@
 //! Calls the operator's routes of a running cluster, from outside it.
 
-use std::time::Duration;
+use std::{
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+    time::Duration,
+};
 
 use serde::{Serialize, de::DeserializeOwned};
 use ureq::{
@@ -11,12 +14,18 @@ use ureq::{
 use crate::{
     Error,
     cluster::{Certificates, Folder, Plan, Secret},
+    http::reports::ClusterReport,
 };
+
+/// How many ingresses are heard before a command takes a failure for the whole cluster's.
+const OPINIONS: usize = 3;
 
 pub struct Remote {
     agent: Agent,
     /// This machine's own come first.
     ingresses: Vec<String>,
+    /// Each request begins with the ingress that last answered, so that a frozen one costs only one timeout.
+    preferred: AtomicUsize,
     token: String,
 }
 
@@ -39,6 +48,7 @@ impl Remote {
         Ok(Remote {
             agent: config.build().into(),
             ingresses: places.iter().filter_map(|place| plan.ingress_url(place)).collect(),
+            preferred: 0.into(),
             token: secret.operator_token(),
         })
     }
@@ -48,9 +58,28 @@ impl Remote {
         let alone = |url: &String| Remote {
             agent: self.agent.clone(),
             ingresses: vec![url.clone()],
+            preferred: 0.into(),
             token: self.token.clone(),
         };
         self.ingresses.iter().map(alone)
+    }
+
+    /// A node that is cut off from its peers sees no leader for the coordinator. The other ingresses are then asked, and
+    /// the one that sees the most leaders gets the later requests too.
+    pub fn cluster_report(&self) -> Result<ClusterReport, Error> {
+        const PATH: &str = "/v1/cluster";
+        let leaders = |report: &ClusterReport| report.shards.iter().filter(|it| it.leader.is_some()).count();
+        let mut best: ClusterReport = self.get(PATH)?;
+        let asked = self.preferred.load(Relaxed);
+        for (place, other) in self.each_ingress().enumerate().filter(|&(place, _)| place != asked).take(OPINIONS) {
+            if best.shards.first().is_some_and(|coordinator| coordinator.leader.is_some()) {
+                break;
+            } else if let Some(better) = other.get(PATH).ok().filter(|report| leaders(report) > leaders(&best)) {
+                best = better;
+                self.preferred.store(place, Relaxed);
+            }
+        }
+        Ok(best)
     }
 
     pub fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, Error> {
@@ -88,11 +117,14 @@ impl Remote {
 
     /// Tries each ingress in turn, but stops once a few have been reached and could not say.
     fn fetch(&self, method: http::Method, path: &str, body: &str) -> Result<Vec<u8>, Error> {
-        const OPINIONS: usize = 3;
         let (mut failure, mut opinions) = (String::new(), 0);
-        for ingress in &self.ingresses {
+        let in_turn = self.ingresses.iter().enumerate().cycle().skip(self.preferred.load(Relaxed));
+        for (place, ingress) in in_turn.take(self.ingresses.len()) {
             failure = match self.send(&method, &format!("{ingress}{path}"), body) {
-                Ok((status, body)) if status.is_success() => return Ok(body),
+                Ok((status, body)) if status.is_success() => {
+                    self.preferred.store(place, Relaxed);
+                    return Ok(body);
+                }
                 Ok((
                     http::StatusCode::BAD_REQUEST
                     | http::StatusCode::NOT_FOUND
@@ -155,7 +187,12 @@ mod tests {
             BufReader::new(&stream).lines().find(|line| line.as_ref().unwrap().is_empty());
             write!(stream, "HTTP/1.1 200 OK\r\ncontent-length: {BYTES}\r\n\r\n{}", "x".repeat(BYTES)).ok();
         });
-        let remote = Remote { agent: Agent::config_builder().proxy(None).build().into(), ingresses, token: "".into() };
+        let remote = Remote {
+            agent: Agent::config_builder().proxy(None).build().into(),
+            ingresses,
+            preferred: 0.into(),
+            token: "".into(),
+        };
         assert_eq!(remote.get_bytes("/part").unwrap().len(), BYTES);
     }
 }

@@ -11,8 +11,8 @@ use serde_json::value::RawValue;
 use tidewater_protocol::{
     BUILT_IN_SERVICE, codec, frames,
     schedules::{
-        CHANGE_SCHEDULE, READ_SCHEDULE, SCHEDULES, ScheduleChange, StoredSchedule, parts_of_schedule_key,
-        scheduled_run_id,
+        CHANGE_SCHEDULE, READ_SCHEDULE, SCHEDULES, ScheduleChange, StoredSchedule, has_ever_existed,
+        parts_of_schedule_key, scheduled_run_id,
     },
     value,
 };
@@ -185,9 +185,10 @@ impl<'a, Input> ScheduleHandle<'a, Input> {
     /// Has it start one more run for each `trigger_id`, as soon as its rule for overlaps allows. Gives that run's id.
     pub async fn trigger(&self, trigger_id: &str) -> Result<String, ClientError> {
         check_trigger_id(trigger_id).map_err(refusal)?;
-        // A change's outcome is kept under its id, so a trigger must not be used up while there is no schedule.
-        self.read().await?.1.ok_or(ClientError::NotFound)?;
-        let outcome = self.send(trigger_id, (ScheduleChange::Trigger(trigger_id.into()), None)).await?;
+        // A change's outcome is kept under its id, so that names the life of the schedule which the trigger is for.
+        let stored = self.read().await?.1.ok_or(ClientError::NotFound)?;
+        let name = format!("{trigger_id}@{}", stored.life());
+        let outcome = self.send(&name, (ScheduleChange::Trigger(trigger_id.into()), None)).await?;
         Ok(scheduled_run_id(&self.report(outcome.map_err(ClientError::Refused)?)?.id, trigger_id))
     }
 
@@ -197,6 +198,11 @@ impl<'a, Input> ScheduleHandle<'a, Input> {
             Err(ClientError::NotFound) => Ok(false),
             outcome => outcome.map(|_| true),
         }
+    }
+
+    /// Tells a schedule that has been deleted from a mistyped id.
+    pub(crate) async fn has_ever_existed(&self) -> Result<bool, ClientError> {
+        Ok(has_ever_existed(self.read().await?.0))
     }
 
     /// This is a compare-and-set. So a try that has timed out cannot act after a later change.

@@ -7,7 +7,7 @@ imagePullSecrets: []
 clusterFile: ""
 # The Secret that has the cluster's secret and certificates. By default it is named as the release is.
 secretName: ""
-# Whether installing the chart begins a new, empty cluster. An upgrade never does.
+# Whether installing the chart begins a new, empty cluster. It does so once, and only within an hour of `init-cluster`.
 init: false
 
 storage:

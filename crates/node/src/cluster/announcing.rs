@@ -1,8 +1,8 @@
 //! Getting a connecting worker's manifest into the cluster's layout.
 //!
 //! A manifest that the layout lacks is proposed to the coordinator as the next version, and is then in force. One that it
-//! knows needs no coordinator. That one comes back into force only when no worker is left with the current one, as when a
-//! deploy is rolled back. So two builds that run side by side do not take turns.
+//! knows needs no coordinator. Of those, the newest that any worker has is in force. So two builds that run side by side do not take
+//! turns, and a deploy can be rolled back. One node may lack some workers for a while, so it asks the others before it goes back.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -22,7 +22,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use crate::{Handle, Topology, host::check_file_limit};
+use crate::{Counters, Handle, Topology, host::check_file_limit};
 
 /// A worker gives up on a node that is silent for 10 s.
 const COORDINATOR_TIMEOUT: Duration = Duration::from_secs(5);
@@ -58,7 +58,7 @@ pub struct Announced {
 impl Drop for Announced {
     fn drop(&mut self) {
         self.handle.0.announcer.connections.lock().remove(self.key);
-        if self.handle.to_reinstate().is_some() {
+        if !self.handle.to_reinstate().is_empty() {
             let handle = self.handle.clone();
             self.runtime.spawn(async move {
                 sleep(PAUSE).await;
@@ -83,6 +83,13 @@ struct Present {
     digests: BTreeMap<String, ManifestDigest>,
 }
 
+/// A known manifest of one service, which should be in force again.
+struct Reinstatement {
+    service: String,
+    manifest: Manifest,
+    goes_back: bool,
+}
+
 impl Handle {
     /// Returns once this node's layout has the manifest's services and names, and its threads have been sent that layout.
     /// Call it inside a runtime.
@@ -97,7 +104,7 @@ impl Handle {
         }
         let announced =
             Announced { handle: self.clone(), key: self.count(manifest), runtime: runtime::Handle::current() };
-        if self.to_reinstate().is_some() {
+        if !self.to_reinstate().is_empty() {
             _ = timeout(REINSTATING_TIMEOUT, tokio::spawn(self.clone().reinstate())).await;
         }
         Ok(announced)
@@ -195,28 +202,56 @@ impl Handle {
         sleep(Duration::from_micros(ALL_HAVE_DIALLED.saturating_sub(self.0.clock.now()))).await;
         loop {
             let turn = self.0.announcer.proposing.lock().await;
-            let Some(manifest) = self.to_reinstate() else { return };
-            let proposed = timeout(COORDINATOR_TIMEOUT, self.propose_manifest(&manifest)).await;
+            let proposed = timeout(COORDINATOR_TIMEOUT, self.try_to_reinstate()).await;
             drop(turn);
-            if matches!(proposed, Ok(Err(NotAnnounced { is_final: true, .. }))) || self.to_reinstate().is_none() {
+            if matches!(proposed, Ok(Err(NotAnnounced { is_final: true, .. }))) || self.to_reinstate().is_empty() {
                 return;
             }
             sleep(PAUSE).await;
         }
     }
 
-    /// The manifest of a service whose workers all have another than the one in force. Only a node that holds the service's
+    async fn try_to_reinstate(&self) -> Result<(), NotAnnounced> {
+        if self.to_reinstate().is_empty() {
+            return Ok(());
+        }
+        let counters = self.counters().await?;
+        for Reinstatement { service, manifest, goes_back } in self.to_reinstate() {
+            if !goes_back || self.sees_all_workers_of(&service, &counters) {
+                self.propose_manifest(&manifest).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether another machine has answered, and no node has a worker of the service that this one lacks.
+    fn sees_all_workers_of(&self, service: &str, counters: &[Option<Counters>]) -> bool {
+        let workers_at = |node: &Counters| -> BTreeSet<String> {
+            let workers = node.endpoints.values().flat_map(|endpoint| &endpoint.workers);
+            workers.filter(|worker| worker.services.contains(service)).map(|worker| worker.id.clone()).collect()
+        };
+        let Some(Some(own)) = counters.get(usize::from(self.own().0.0)) else { return false };
+        let (own, layout) = (workers_at(own), &self.shape().layout);
+        let is_elsewhere = |node| layout.node(node).machine != layout.node(self.own().0).machine;
+        layout.node_ids().zip(counters).any(|(node, counters)| counters.is_some() && is_elsewhere(node))
+            && counters.iter().flatten().all(|node| workers_at(node).is_subset(&own))
+    }
+
+    /// The services whose newest worker here has another manifest than the one in force. Only a node that holds a service's
     /// first shard judges that, since every worker of the service dials it.
-    fn to_reinstate(&self) -> Option<Manifest> {
+    fn to_reinstate(&self) -> Vec<Reinstatement> {
+        let held = self.0.workers.holdings_of(self.own().0);
         let (layout, connections) = (&self.shape().layout, self.0.announcer.connections.lock());
-        layout.manifests.iter().find_map(|(name, stored)| {
-            let sees_all = layout.shard(layout.service(name)?.shards[0]).preferred.contains(&self.own().0);
-            let workers = || connections.iter().map(|it| it.1).filter(|it| it.digests.contains_key(name));
-            let is_outdated = sees_all && !workers().any(|it| stored.is_current(it.digests[name]));
-            let manifest = &workers().next().filter(|_| is_outdated)?.manifest;
-            let services = [(name.clone(), manifest.services[name].clone())].into();
-            Some(Manifest { build: manifest.build.clone(), services })
-        })
+        let outdated = layout.manifests.iter().filter_map(|(name, stored)| {
+            let workers = connections.iter().filter_map(|(_, it)| Some((*it.digests.get(name)?, &it.manifest)));
+            let (digest, newest) = workers.max_by_key(|&(digest, _)| stored.age_order(digest))?;
+            (held.contains_key(&layout.service(name)?.shards[0]) && !stored.is_current(digest)).then(|| {
+                let services = [(name.clone(), newest.services[name].clone())].into();
+                let manifest = Manifest { build: newest.build.clone(), services };
+                Reinstatement { service: name.clone(), manifest, goes_back: !stored.is_newer_than_current(digest) }
+            })
+        });
+        outdated.collect()
     }
 
     /// The code of the node's own build.

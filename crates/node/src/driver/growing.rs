@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tidewater_protocol::{Input, Message, Micros, RuntimeVersion, ShardId};
 
 use super::{Driver, Fault, Frame};
-use crate::{Generations, Topology, net::links::handshake::Refusal};
+use crate::{Generations, Topology, cluster::generation::Ousted, net::links::handshake::Refusal};
 
 impl Driver<'_> {
     /// The shape is saved first, because from now on the node's disk may name its new shards and nodes.
@@ -35,8 +35,12 @@ impl Driver<'_> {
         // Every thread has it ahead of any request that is made in its light.
         self.give(now, Input::Grow(Arc::new(shape.layout.clone())));
         self.shards.send_envelopes();
+        let is_upgrade = shape.layout.runtime_version > self.host.handle.shape().layout.runtime_version;
         self.host.handle.0.shapes.add(shape);
         self.tell_links_the_shape();
+        if is_upgrade {
+            self.tell_links_the_tenancies(now);
+        }
         Ok(())
     }
 
@@ -74,7 +78,7 @@ impl Driver<'_> {
             Frame::Topology(shape) if !shape.layout.agrees_with(&self.host.handle.shape().layout) => {
                 Some(Refusal::OtherGrowth)
             }
-            Frame::Generations(heard)
+            Frame::Generations(heard) | Frame::Hosts(heard, _)
                 if heard.founding().is_other_than(self.host.config.membership.tenancies.founding()) =>
             {
                 Some(Refusal::OtherFounding)
@@ -84,12 +88,32 @@ impl Driver<'_> {
     }
 
     pub(super) fn take_tenancies(&mut self, now: Micros, heard: &Generations) -> Result<(), Fault> {
-        let (own, membership) = (self.host.config.id, &mut self.host.config.membership);
-        if let Some(merged) = membership.tenancies.merged(heard, own) {
-            (membership.save_tenancies)(&merged).map_err(Fault::Generations)?;
-            membership.tenancies = merged;
-            self.tell_links_the_tenancies(now);
+        let merged = self.host.config.membership.tenancies.merged(heard, self.host.config.id);
+        merged.map_or(Ok(()), |merged| self.change_tenancies(now, merged))
+    }
+
+    /// A new claim needs a new boot, which has no vote until it has caught up.
+    pub(super) fn take_ousting(&mut self, now: Micros, why: Ousted, was_dialled: bool) -> Result<(), Fault> {
+        let (own, membership) = (self.host.config.id, &self.host.config.membership);
+        let listen = self.host.handle.shape().places[usize::from(own.0)].listen;
+        let next = membership.tenancies.after_refusal(own, listen, why, was_dialled);
+        if !next.is_ousted(own) {
+            return self.save_tenancies(next).and(Err(Fault::ClaimedAgain));
+        } else if next != membership.tenancies {
+            tracing::error!("a peer has refused this host, which takes no further part: {}", Refusal::Replaced(why));
+            self.change_tenancies(now, next)?;
         }
+        Ok(())
+    }
+
+    pub(super) fn change_tenancies(&mut self, now: Micros, next: Generations) -> Result<(), Fault> {
+        self.save_tenancies(next).map(|()| self.tell_links_the_tenancies(now))
+    }
+
+    pub(super) fn save_tenancies(&mut self, next: Generations) -> Result<(), Fault> {
+        let membership = &mut self.host.config.membership;
+        (membership.save_tenancies)(&next).map_err(Fault::Generations)?;
+        membership.tenancies = next;
         Ok(())
     }
 
@@ -97,6 +121,10 @@ impl Driver<'_> {
         if self.host.config.membership.is_founded {
             // The disk may be a new one.
             self.save_as_founded(self.host.handle.clone().shape())?;
+        }
+        let membership = &self.host.config.membership;
+        if !membership.tenancies.is_empty() {
+            (membership.save_tenancies)(&membership.tenancies).map_err(Fault::Generations)?;
         }
         self.tell_links_the_shape();
         self.tell_links_the_tenancies(self.host.clock.now());
@@ -111,9 +139,14 @@ impl Driver<'_> {
     }
 
     fn tell_links_the_tenancies(&mut self, now: Micros) {
-        let tenancies = &self.host.config.membership.tenancies;
+        let tenancies = &mut self.host.config.membership.tenancies;
+        tenancies.is_version_23 = self.host.handle.shape().layout.runtime_version >= RuntimeVersion::V23;
         if !tenancies.is_empty() {
-            self.links.lock().settle(now, tenancies, &Frame::Generations(tenancies.clone()));
+            let preface = match tenancies.is_version_23 {
+                true => Frame::Hosts(tenancies.clone(), tenancies.oustings.decommissioned.clone()),
+                false => Frame::Generations(tenancies.clone()),
+            };
+            self.links.lock().settle(now, tenancies, &preface);
         }
     }
 }

@@ -10,6 +10,8 @@ use super::{Driver, Frame};
 /// crash. Each call has a time limit of its own.
 const TIMEOUT: Micros = 4 * SECOND;
 const TIMEOUT_FLUSHES: u64 = 12;
+/// A wait for a run could outlast that, so the waits that are still open so long after the ingress closes are ended.
+const WAITS_END_AFTER: Micros = 2_500 * MILLISECOND;
 /// Until word of the new leaders has spread, this node passes on what is sent to the old ones.
 const LINGER: Micros = 100 * MILLISECOND;
 
@@ -24,6 +26,7 @@ pub enum Departure {
 pub struct Leaving {
     notice_ends: Micros,
     has_closed_ingress: bool,
+    waits_end: Option<Micros>,
     /// When it last led something.
     led: Micros,
 }
@@ -45,7 +48,7 @@ impl Driver<'_> {
             let stop = &self.host.config.stop;
             let gives_notice = !stop.is_without_notice.load(SeqCst) && !self.host.is_ingress_closed();
             let notice_ends = now + if gives_notice { stop.notice.as_micros() as Micros } else { 0 };
-            self.leaving = Some(Leaving { notice_ends, has_closed_ingress: false, led: now });
+            self.leaving = Some(Leaving { notice_ends, has_closed_ingress: false, waits_end: None, led: now });
             self.host.handle.0.is_leaving.store(true, Relaxed);
             self.give(now, Input::Leave);
         }
@@ -67,6 +70,10 @@ impl Driver<'_> {
         let closes = if self.host.is_restarting { busy_until + LINGER } else { leaving.notice_ends };
         if now >= closes && !std::mem::replace(&mut leaving.has_closed_ingress, true) {
             self.host.close_ingress();
+            leaving.waits_end = Some(now + WAITS_END_AFTER + TIMEOUT_FLUSHES / 2 * self.host.config.settings.flush);
+        }
+        if leaving.waits_end.take_if(|end| now >= *end).is_some() {
+            self.host.handle.end_waits();
         }
         if now >= busy_until + TIMEOUT + TIMEOUT_FLUSHES * self.host.config.settings.flush {
             tracing::warn!(still_leads = leaving.led == now, "stopping, though the handover is not complete");

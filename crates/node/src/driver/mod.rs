@@ -1,17 +1,18 @@
 //! One boot of a node's main thread: the turns that serve the links and the disk, until something fails.
 
+mod decommissioning;
 mod growing;
 mod holdings;
 mod knocking;
 mod leaving;
 pub mod space;
 
-use std::{io, sync::Arc};
+use std::{collections::BTreeSet, io, sync::Arc};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidewater_protocol::{
-    Boot, Class, Detours, Input, Message, Micros, Node, NodeId, Output, Recovered, StoreError, ThreadId, codec,
+    Boot, Class, Detours, Event, Input, Message, Micros, Node, NodeId, Output, Recovered, StoreError, ThreadId, codec,
     message::{LONGEST_WAIT, Verdicts},
 };
 use tidewater_storage::{Disk, DiskError};
@@ -58,6 +59,8 @@ pub enum Frame {
     Will(Option<Verdicts>),
     AskHoldings,
     Holdings(Holdings),
+    /// In place of `Generations`, from runtime version 23 on: with the nodes that are decommissioned.
+    Hosts(Generations, BTreeSet<NodeId>),
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -72,6 +75,10 @@ pub enum Fault {
     Topology(io::Error),
     #[error("a node has a new host, and that cannot be saved: {0}")]
     Generations(io::Error),
+    #[error("its machine has run in another folder since this one, so it has claimed its place again")]
+    ClaimedAgain,
+    #[error("its machine is decommissioned, so it will run no replica; switch the machine off")]
+    Decommissioned,
     #[error("the operating system refused a resource: {0}")]
     System(#[from] io::Error),
     #[error("it panicked, which is a bug; please report the message above")]
@@ -94,6 +101,8 @@ pub struct Driver<'host> {
     thrift: MallocTrim,
     knocking: Knocking,
     short_nodes: ShortNodes,
+    /// Decommissioned peers that have booted with no replica.
+    emptied_peers: BTreeSet<NodeId>,
     subscriptions: Subscriptions,
     leaving: Option<Leaving>,
     node: Node,
@@ -132,6 +141,8 @@ impl<'host> Driver<'host> {
             memory: host.memory,
             seed: getrandom::u64().expect("the system supplies randomness"),
         };
+        let is_decommissioned = config.membership.tenancies.oustings.decommissioned.contains(&config.id);
+        let recovered = Recovered { is_decommissioned, ..recovered };
         let (node, parts) = Node::recover_with(boot, recovered, host.handle.0.quarantine.clone())?;
         // A host with cores to spare has memory to spare too, and its first second of load need not be slow.
         if cores.has_spare {
@@ -202,6 +213,7 @@ impl<'host> Driver<'host> {
             thrift: MallocTrim::default(),
             leaving: None,
             short_nodes: ShortNodes::default(),
+            emptied_peers: BTreeSet::new(),
             subscriptions: Subscriptions::default(),
             node,
             disk,
@@ -296,6 +308,9 @@ impl<'host> Driver<'host> {
             }
             match heard {
                 Heard::From(sender, _) if estranged.contains(&sender) => {}
+                Heard::From(sender, Frame::Message(_)) if self.may_hold_a_false_history(sender) => {
+                    self.links.lock().knock(sender, &Frame::Hello, &mut self.host.counters)
+                }
                 Heard::From(sender, Frame::Message(message)) => {
                     let Some(input) = self.detours.receive(sender, message, now) else { continue };
                     if let Input::Message { message, .. } = &input {
@@ -310,6 +325,8 @@ impl<'host> Driver<'host> {
                     }
                     self.give(now, input);
                 }
+                Heard::Ousted { why, was_dialled } => self.take_ousting(now, why, was_dialled)?,
+                Heard::Unconfirmed(peer) => self.links.lock().knock(peer, &Frame::Hello, &mut self.host.counters),
                 Heard::Gone(peer) => self.give(now, Input::Gone(peer)),
                 Heard::Lost(peer) => {
                     self.wills.carry_out(peer, &self.host.handle.0.quarantine, now);
@@ -319,7 +336,16 @@ impl<'host> Driver<'host> {
                 Heard::From(_, Frame::Topology(shape)) | Heard::Herald(Frame::Topology(shape)) => {
                     self.adopt(now, *shape)?
                 }
-                Heard::From(_, Frame::Generations(heard)) => self.take_tenancies(now, &heard)?,
+                Heard::From(sender, Frame::Generations(heard)) => {
+                    self.emptied_peers.remove(&sender);
+                    self.take_tenancies(now, &heard)?
+                }
+                Heard::From(sender, Frame::Hosts(heard, decommissioned)) => {
+                    self.emptied_peers.remove(&sender);
+                    self.emptied_peers.extend(decommissioned.get(&sender));
+                    self.take_tenancies(now, &heard)?;
+                    self.take_decommissioned(now, decommissioned)?
+                }
                 Heard::From(_, Frame::Hello) | Heard::Herald(_) => {}
                 Heard::From(_, Frame::Restart { started }) => self.restart(now, self.host.config.id, started),
                 Heard::From(from, Frame::AskHoldings) => self.subscribe_to_holdings(now, from),
@@ -412,6 +438,9 @@ impl<'host> Driver<'host> {
             Output::Fetch { shard, key, ticket } => self.disk.fetch(shard, key, ticket),
             Output::Store { shard, change } => self.disk.change(shard, change),
             Output::Dispose(garbage) => self.disk.dispose(garbage),
+            Output::Event(Event::Decommissioned { nodes }) => {
+                self.take_decommissioned(now, nodes.into_iter().collect())?
+            }
             Output::Event(event) => events::record(event, &handle.shape().layout, counters),
             Output::Local { .. }
             | Output::Apply(_)

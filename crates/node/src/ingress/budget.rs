@@ -70,6 +70,8 @@ struct Books {
     read_before_clog: Option<usize>,
     /// Buffers do not shrink, so the most that came between two requests counts for good.
     buffered: usize,
+    /// How many of the open requests have a body.
+    bodies: usize,
     /// How many requests are open, and how many of those began in the turn after so many bytes.
     open: usize,
     open_since: BTreeMap<usize, usize>,
@@ -81,6 +83,7 @@ pub struct Charge {
     bytes: usize,
     /// If it is for a request, its key in `open_since`.
     since: Option<usize>,
+    has_body: bool,
 }
 
 impl Budget {
@@ -122,7 +125,7 @@ impl Books {
     fn estimate(&self) -> usize {
         // There is no telling which of the bytes that came since the oldest open request are bodies. Each may be copied.
         let oldest = self.open_since.first_key_value().map_or(self.read, |(&since, _)| since);
-        let bodies = (self.read - oldest).min(self.open * STREAM_WINDOW);
+        let bodies = (self.read - oldest).min(self.bodies * STREAM_WINDOW);
         let clogged = self.read_before_clog.map_or(0, |before| (self.read - before) * GROWTH_WHEN_CLOGGED);
         BYTES_OF_A_CONNECTION + self.charges + 2 * (self.buffered + bodies) + clogged.min(MOST_WHEN_CLOGGED)
     }
@@ -192,7 +195,7 @@ impl Account {
         books.open > 0 || books.read_before_clog.is_some()
     }
 
-    pub fn charge_for<B>(self: &Arc<Self>, request: &hyper::Request<B>) -> Charge {
+    pub fn charge_for<B: hyper::body::Body>(self: &Arc<Self>, request: &hyper::Request<B>) -> Charge {
         let headers = request.headers().iter().map(|(name, value)| {
             let body = if name == hyper::header::CONTENT_ENCODING { BYTES_OF_A_COMPRESSED_BODY } else { 0 };
             name.as_str().len() + value.len() + BYTES_OF_A_HEADER + body
@@ -200,13 +203,15 @@ impl Account {
         let target = request.uri().path_and_query().map_or(0, |it| it.as_str().len());
         let bytes = self.budget.request_bytes + 2 * target + headers.sum::<usize>();
         self.budget.open.fetch_add(1, Relaxed);
+        let has_body = !request.body().is_end_stream();
         let since = self.update(|books| {
+            books.bodies += usize::from(has_body);
             (books.charges, books.open, books.read_before_request) =
                 (books.charges + bytes, books.open + 1, books.read);
             *books.open_since.entry(books.read_before_turn).or_default() += 1;
             books.read_before_turn
         });
-        Charge { account: self.clone(), bytes, since: Some(since) }
+        Charge { account: self.clone(), bytes, since: Some(since), has_body }
     }
 }
 
@@ -228,7 +233,7 @@ impl Charge {
     /// A further charge to the same account.
     pub fn another(&self, bytes: usize) -> Charge {
         self.account.update(|books| books.charges += bytes);
-        Charge { account: self.account.clone(), bytes, since: None }
+        Charge { account: self.account.clone(), bytes, since: None, has_body: false }
     }
 }
 
@@ -236,6 +241,7 @@ impl Drop for Charge {
     fn drop(&mut self) {
         self.account.update(|books| {
             books.charges -= self.bytes;
+            books.bodies -= usize::from(self.has_body);
             if let Some(since) = self.since {
                 books.open -= 1;
                 self.account.budget.open.fetch_sub(1, Relaxed);

@@ -166,6 +166,7 @@ impl<Stream: AsyncRead + Unpin> Rationed<Stream> {
         let before = buffer.filled().len();
         let read = self.stream()?.poll_read(context, buffer);
         let count = if read.is_ready() { Poll::Ready(buffer.filled().len() - before) } else { Poll::Pending };
+        self.line.pings.lock().note_read(&mut buffer.filled_mut()[before..]);
         self.line.note_read(count, (self.socket)(&mut self.stream));
         read
     }

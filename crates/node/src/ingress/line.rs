@@ -2,7 +2,7 @@
 //!
 //! In HTTP/1.1 it looks for the end of the stream only if nothing follows the request in hand, not even an empty line. So
 //! the socket itself is asked, and the client's machine too if the socket may be full. In HTTP/2 a reset is a frame like
-//! any other, so the connection must catch up first.
+//! any other, so the connection must catch up first, and the client is sent a PING.
 
 use std::{
     io,
@@ -13,7 +13,7 @@ use std::{
     },
     task::{Context, Poll},
     thread::{self, ThreadId},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use futures_util::FutureExt;
@@ -21,12 +21,14 @@ use parking_lot::Mutex;
 use tokio::{
     io::{AsyncWrite, Interest},
     net::TcpStream,
+    sync::Notify,
     task::yield_now,
-    time::sleep,
+    time::{sleep, timeout},
 };
 
 use super::{
     half_close::{self, StreamEnd},
+    ping::{self, Pings},
     probe::Probe,
 };
 use crate::net::socket;
@@ -54,6 +56,8 @@ pub struct Line {
     takes_a_probe: AtomicBool,
     is_in_question: AtomicBool,
     probe: Mutex<Option<Probe>>,
+    pub(super) pings: Mutex<Pings>,
+    ping_answered: Notify,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -66,6 +70,9 @@ struct Reads {
     just_read: u64,
     /// The most that was ever seen waiting in the socket.
     most_unread: u64,
+    /// When the machine had last got data, as of the latest look.
+    last_arrival: Option<Instant>,
+    last_refusal: Option<Instant>,
 }
 
 impl Line {
@@ -80,6 +87,9 @@ impl Line {
 
     /// If the client has left, the route is dropped by the end of its next turn.
     pub async fn look(&self) {
+        if self.is_http2.get() == Some(&true) {
+            self.ping().await;
+        }
         let began = self.reads.lock().bytes;
         loop {
             // A socket that has just moved seems empty until its runtime has asked, which it does before it fires a timer.
@@ -96,6 +106,29 @@ impl Line {
         while self.probe.lock().is_some() {
             sleep(Duration::from_millis(1)).await;
         }
+    }
+
+    async fn ping(&self) {
+        self.is_in_question.store(true, Relaxed);
+        let question = self.pings.lock().ask();
+        loop {
+            let answered = self.ping_answered.notified();
+            if self.pings.lock().is_answered(question) {
+                return;
+            }
+            // Nothing signals that a machine has acknowledged it.
+            _ = timeout(ping::PATIENCE / 4, answered).await;
+        }
+    }
+
+    /// After a [look](Self::look), a time by which the route's request had reached this machine, or the route was last refused.
+    pub fn last_arrival(&self) -> Option<Instant> {
+        let reads = self.reads.lock();
+        reads.last_arrival.max(reads.last_refusal)
+    }
+
+    pub fn note_refusal(&self) {
+        self.reads.lock().last_refusal = Some(Instant::now());
     }
 
     /// Whether HTTP/2 may have frames to read that were sent before it had read so many bytes. A busy connection may never
@@ -167,7 +200,12 @@ impl Line {
                 }
                 return Err(io::ErrorKind::ConnectionAborted.into());
             }
+            let age = socket::since_last_data(&*socket(stream));
+            self.reads.lock().last_arrival = age.ok().and_then(|age| Instant::now().checked_sub(age));
             *probe = self.ask(socket(stream))?;
+        }
+        if self.is_http2.get() == Some(&true) && self.pings.lock().advance(stream, socket, context)? {
+            self.ping_answered.notify_waiters();
         }
         Ok(())
     }

@@ -6,6 +6,7 @@ pub mod connection;
 mod guest;
 mod half_close;
 pub mod line;
+mod ping;
 mod probe;
 #[cfg(all(test, feature = "slow"))]
 mod tests;
@@ -43,7 +44,7 @@ use crate::{
 const MOST_CONNECTIONS: usize = 65_536;
 const MOST_STRANGERS: usize = 1_024;
 const TLS_HANDSHAKE_TIME: Duration = Duration::from_secs(10);
-const TIME_FOR_A_FIRST_REQUEST: Duration = Duration::from_millis(250);
+const TIME_FOR_A_LAST_REQUEST: Duration = Duration::from_millis(250);
 
 /// A server that is running.
 pub struct Ingress {
@@ -142,11 +143,10 @@ async fn serve<S, B>(
 {
     // One that was reset while it waited has no peer, though its greeting can still be read, and would be answered.
     let Ok(_) = socket::tune_client((&stream).into()).and_then(|()| stream.peer_addr()) else { return };
-    // A proxy that has just connected takes a hang-up before its first request for a failure of the server.
-    let spared_until = tokio::time::Instant::now() + TIME_FOR_A_FIRST_REQUEST;
+    // A client that has just connected, or has not been told to close yet, may have a request on its way.
     let closing = async {
         _ = closed.changed().await;
-        Box::pin(tokio::time::sleep_until(spared_until)).await;
+        Box::pin(tokio::time::sleep(TIME_FOR_A_LAST_REQUEST)).await;
     };
     let Some(tls) = tls else {
         let stream = Rationed::new(stream, |stream| stream, guest.clone());

@@ -88,6 +88,7 @@ pub fn record(event: Event, layout: &Layout, counters: &mut Counters) {
         Event::CallsUnclear { shard, effect, attempts, why } => {
             warn!(shard = name(shard), effect, attempts, why, "outside calls get no clear answer");
         }
+        Event::Decommissioned { nodes } => info!(?nodes, "nodes are decommissioned"),
         Event::Trace(step) => trace!(?step),
     }
 }

@@ -112,6 +112,25 @@ pub fn unacknowledged(socket: &impl AsRawFd) -> io::Result<u64> {
     queued(socket, nix::libc::TIOCOUTQ as _)
 }
 
+/// How long ago this machine last got data for the socket, whenever the process read it.
+#[cfg(target_os = "linux")]
+pub fn since_last_data(socket: &impl AsRawFd) -> io::Result<Duration> {
+    use nix::libc::{IPPROTO_TCP, TCP_INFO, getsockopt, tcp_info};
+    // SAFETY: it consists of integers.
+    let mut info: tcp_info = unsafe { std::mem::zeroed() };
+    let mut length = size_of::<tcp_info>() as _;
+    // SAFETY: both outlive the call, which writes no more than `length` bytes.
+    Errno::result(unsafe {
+        getsockopt(socket.as_raw_fd(), IPPROTO_TCP, TCP_INFO, (&raw mut info).cast(), &raw mut length)
+    })?;
+    Ok(Duration::from_millis(info.tcpi_last_data_recv.into()))
+}
+
+#[cfg(not(target_os = "linux"))]
+pub fn since_last_data(_: &impl AsRawFd) -> io::Result<Duration> {
+    Err(io::ErrorKind::Unsupported.into())
+}
+
 fn queued(socket: &impl AsRawFd, question: u64) -> io::Result<u64> {
     let mut bytes: nix::libc::c_int = 0;
     // SAFETY: both questions are answered with an `int`, which outlives the call.

@@ -1,14 +1,14 @@
 //! A machine's certificates, made ready for its links and its ingress.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use rustls::{
     ClientConfig, RootCertStore, ServerConfig,
-    client::{Resumption, WebPkiServerVerifier, verify_server_name},
+    client::{Resumption, WebPkiServerVerifier, danger::ServerCertVerifier, verify_server_name},
     crypto::{CryptoProvider, ring},
     pki_types::{
-        CertificateDer, PrivateKeyDer, ServerName,
+        CertificateDer, PrivateKeyDer, ServerName, UnixTime,
         pem::{self, PemObject},
     },
     server::{ParsedCertificate, VerifierBuilderError, WebPkiClientVerifier},
@@ -20,6 +20,9 @@ use crate::net::{
     short_chains::{ShortChains, check_length},
     signatures::Signet,
 };
+
+/// A certificate that has just been issued may not be valid yet by this machine's clock.
+const CLOCK_SKEW: Duration = Duration::from_secs(60);
 
 /// A DNS name or an IP address.
 pub type HostName = ServerName<'static>;
@@ -57,6 +60,8 @@ pub(crate) struct Configs {
     /// Workers do likewise.
     pub workers: Arc<ServerConfig>,
     pub signet: Arc<Signet>,
+    /// What a peer with the same authority would say of the machine's certificate.
+    refusal: Option<rustls::Error>,
 }
 
 impl Tls {
@@ -71,6 +76,8 @@ impl Tls {
         let roots = roots(authority)?;
 
         let verifier = WebPkiServerVerifier::builder_with_provider(roots.clone(), provider.clone()).build()?;
+        let soon = UnixTime::since_unix_epoch(Duration::from_secs(UnixTime::now().as_secs()) + CLOCK_SKEW);
+        let as_server = verifier.verify_server_cert(&chain[0], &chain[1..], host, &[], soon);
         let verifier = Arc::new(ShortChains(verifier));
         let signet = Signet::new(&provider, (&chain, key.clone_key()), verifier.clone())?.into();
         let mut dialling = ClientConfig::builder_with_provider(provider.clone())
@@ -80,6 +87,7 @@ impl Tls {
             .with_client_auth_cert(chain.clone(), key.clone_key())?;
         let server = || ServerConfig::builder_with_provider(provider.clone()).with_protocol_versions(&[&TLS13]);
         let verifier = WebPkiClientVerifier::builder_with_provider(roots, provider.clone()).build()?;
+        let refusal = as_server.err().or(verifier.verify_client_cert(&chain[0], &chain[1..], soon).err());
         let mut accepting = server()?
             .with_client_cert_verifier(Arc::new(ShortChains(verifier)))
             .with_single_cert(chain.clone(), key.clone_key())?;
@@ -90,8 +98,14 @@ impl Tls {
         (workers.alpn_protocols, workers.send_tls13_tickets) = (vec![frames::ALPN.into()], 0);
         ingress.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
         let (dialling, accepting) = (dialling.into(), accepting.into());
-        let configs = Configs { dialling, accepting, ingress: ingress.into(), workers: workers.into(), signet };
+        let configs =
+            Configs { dialling, accepting, ingress: ingress.into(), workers: workers.into(), signet, refusal };
         Ok(Tls(Arc::new(Mutex::new(configs))))
+    }
+
+    /// Fails if peers would refuse these certificates.
+    pub fn checked(self) -> Result<Tls, TlsError> {
+        self.current().refusal.map_or(Ok(self), |refusal| Err(refusal.into()))
     }
 
     /// Connections that are open keep the certificates that they began with.

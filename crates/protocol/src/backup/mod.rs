@@ -6,6 +6,7 @@
 
 mod ancestry;
 mod doubt;
+mod keys;
 mod reckoning;
 mod restore;
 mod terms;
@@ -15,6 +16,7 @@ use bytes::Bytes;
 pub(crate) use doubt::Doubt;
 pub use reckoning::Met;
 pub(crate) use reckoning::Reckoning;
+pub(crate) use restore::first_serial;
 pub use restore::{Restoration, RestoreError, ShardRestoration};
 use serde::{Deserialize, Serialize};
 pub(crate) use terms::Listing;

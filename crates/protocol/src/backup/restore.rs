@@ -12,13 +12,20 @@ use bytes::Bytes;
 
 use super::{Capture, ListedCall, Part, Terms, ancestry::Legacies};
 use crate::{
-    ChangedRows, HandlerId, Incarnation, Layout, Micros, RunId, Settings, ShardId, Slot, StoreChange, codec,
+    ChangedRows, HandlerId, Incarnation, Layout, Micros, RunId, Settings, ShardId, Slot, StepId, StoreChange, codec,
+    context::Context,
     log::{EntryId, Members},
     state_machine::{DedupRecord, Doubt, EndedRun, Ending, EvictedRun, Head, Presence, Record, Start, Write, labelled},
 };
 
 /// A restored cluster starts in one of this many ranges of terms, each of this many terms.
 const TERM_RANGE: Incarnation = 1 << 24;
+
+/// The serial of a leader's first run. Two restores from the same files have the same terms, so in a restored cluster it is
+/// random, and they share no run id.
+pub(crate) fn first_serial(context: &mut Context) -> u64 {
+    if context.settings.restored_shards > 0 { context.random.u64(..1 << 35) } else { 0 }
+}
 
 #[derive(Debug, thiserror::Error)]
 pub enum RestoreError {
@@ -50,8 +57,8 @@ pub struct Restoration {
 type Listed = BTreeMap<Bytes, (Slot, Terms)>;
 
 impl Restoration {
-    /// `cluster` is the new cluster's identity. It picks the terms, so that run ids are shared neither with the old
-    /// cluster's future nor with another restore of the same backup.
+    /// `cluster` is the new cluster's identity. It picks the terms, so that no run id is shared with the old cluster's
+    /// future.
     pub fn new(layout: &Layout, captures: impl IntoIterator<Item = Capture>, cluster: &str) -> Restoration {
         let captures: BTreeMap<_, _> = captures.into_iter().map(|capture| (capture.shard, capture)).collect();
         let highest = captures.values().map(|capture| capture.incarnation).max().unwrap_or(0);
@@ -215,8 +222,8 @@ impl ShardRestoration<'_> {
     fn doubt_evicted_run(&mut self, row: &[u8]) -> Result<Bytes, RestoreError> {
         let mut label = row;
         let mut run = EvictedRun::take(&mut label)?;
-        let (start, steps) = run.start_and_steps();
-        doubt_run(start, steps, &self.in_doubt, self.legacies);
+        let (original, (start, steps)) = (run.original, run.start_and_steps());
+        doubt_run(start, StepId { run: original, position: steps }, &self.in_doubt, self.legacies);
         self.with_rows.extend(self.in_doubt.contains_key(&start.key).then(|| start.key.clone()));
         Ok([&run.row(), label].concat().into())
     }
@@ -269,16 +276,17 @@ impl EntryId {
     }
 }
 
-/// For a run that had asked for so many `steps` in the backup.
-fn doubt_run(start: &mut Start, steps: u32, listed: &Listed, legacies: &Legacies) {
+/// `next` is the first step that the run had not asked for in the backup, by the run's original id.
+fn doubt_run(start: &mut Start, next: StepId, listed: &Listed, legacies: &Legacies) {
     let own = listed.get(&start.key).map(|(_, terms)| terms.clone());
     start.is_listed |= own.is_some();
     let mut terms = own.unwrap_or_default();
     legacies.hand_down(&start.ancestors, &mut terms);
+    terms.note_senders(next);
     start.terms.add(&terms);
     start.doubt = match start.doubt {
         _ if start.terms.is_open_ended() => Doubt::BegunAgain,
-        Doubt::None | Doubt::Before(_) => Doubt::Before(steps),
+        Doubt::None | Doubt::Before(_) => Doubt::Before(next.position),
         lasting => lasting,
     };
 }
@@ -293,7 +301,10 @@ fn doubt_live_runs(head: &mut Head, listed: &Listed, legacies: &Legacies) {
             }
         }
     }
-    let doubt = |run, start: &mut Start| doubt_run(start, asked.get(&run).copied().unwrap_or(0), listed, legacies);
+    let doubt = |run, start: &mut Start| {
+        let (original, steps) = (head.resident.originals.get(&run).unwrap_or(&run), asked.get(&run).unwrap_or(&0));
+        doubt_run(start, StepId { run: *original, position: *steps }, listed, legacies);
+    };
     // The cluster went on after its backup, and may have made those calls under later intents.
     head.never_called.clear();
     head.runs.iter_mut().for_each(|(&id, run)| doubt(id, &mut run.start));

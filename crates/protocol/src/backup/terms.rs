@@ -13,7 +13,8 @@ use std::{
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
-use crate::{HandlerId, value};
+use super::keys::{Sender, step_in};
+use crate::{HandlerId, StepId, value};
 
 /// One line of a list.
 #[derive(Clone, Copy, Debug, Default)]
@@ -36,7 +37,7 @@ pub(crate) enum Listing<'a> {
     Same {
         key: Option<&'a str>,
     },
-    /// It may have made this call, with another input.
+    /// It may have made this call with another input, or the list leaves open whether it has.
     OtherTerms,
 }
 
@@ -61,6 +62,11 @@ pub(super) struct Call {
     /// The run must ask about it before it ends. A descendant need not, since another may have.
     pub is_owed: bool,
     pub met: Option<Meeting>,
+    /// A predecessor was owed it, and could not tell whether it was accounted for.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_unsure: bool,
+    #[serde(default, skip_serializing_if = "Sender::is_unknown")]
+    pub sender: Sender,
 }
 
 /// A call's input, identity and key.
@@ -98,14 +104,48 @@ impl From<Terms> for Stored {
     }
 }
 
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Fit {
+    No,
+    /// The step's input lacks the fields of the line's identity.
+    Unknown,
+    /// The step has the line's identity, or the line has none.
+    Yes,
+    ByKey,
+}
+
 impl Call {
-    /// Whether the step with this position and input may be this call.
-    fn covers(&self, step: u32, input: &[u8]) -> bool {
-        self.met.is_none_or(|met| !met.uses_it_up || met.step == step)
-            && self.identity.as_ref().is_none_or(|identity| !rules_out(identity.as_bytes(), input))
+    /// Whether the step with this position and input is this call.
+    fn fit(&self, step: u32, input: &[u8]) -> Fit {
+        match &self.identity {
+            _ if self.met.is_some_and(|met| met.uses_it_up && met.step != step) => Fit::No,
+            _ if self.sender == Sender::EarlierStep(step) => Fit::ByKey,
+            Some(identity) if !value::is_part(identity.as_bytes(), input) => {
+                if has_fields_of(identity.as_bytes(), input) { Fit::No } else { Fit::Unknown }
+            }
+            _ => Fit::Yes,
+        }
     }
 
-    fn is_used_up(&self) -> bool {
+    /// Whether an input has all the fields that are listed, in `input` and in `identity`.
+    pub fn agrees_with(&self, input: &[u8]) -> bool {
+        [&self.input].into_iter().chain(&self.identity).all(|part| value::is_part(part.as_bytes(), input))
+    }
+
+    pub fn has_identity(&self) -> bool {
+        self.identity.is_some()
+    }
+
+    pub fn is_like(&self, other: &Call) -> bool {
+        (&self.input, &self.identity) == (&other.input, &other.identity)
+    }
+
+    /// The step that its key names.
+    pub fn step(&self) -> Option<StepId> {
+        step_in(self.key.as_deref()?)
+    }
+
+    pub fn is_used_up(&self) -> bool {
         self.met.is_some_and(|met| met.uses_it_up)
     }
 
@@ -115,17 +155,20 @@ impl Call {
     }
 }
 
-/// Only other values rule a step out. A field that its input lacks, or has as another type, is a mistake in the list, and
-/// must not leave the call free to be made again.
-fn rules_out(identity: &[u8], input: &[u8]) -> bool {
+/// Only other values, null among them, rule a step out. A field that its input lacks, or has as another type, may be a
+/// mistake in the list, which must not leave the call free to be made again.
+fn has_fields_of(identity: &[u8], input: &[u8]) -> bool {
     fn has_form(form: &Value, of: &Value) -> bool {
         match form {
-            Value::Object(fields) => fields.iter().all(|(name, field)| has_form(field, &of[name])),
+            _ if of.is_null() => true,
+            Value::Object(fields) => {
+                fields.iter().all(|(name, field)| of.get(name).is_some_and(|it| has_form(field, it)))
+            }
             _ => discriminant(form) == discriminant(of),
         }
     }
     let read = |json| serde_json::from_slice(json).ok();
-    !value::is_part(identity, input) && read(identity).zip(read(input)).is_some_and(|(form, of)| has_form(&form, &of))
+    read(identity).zip(read(input)).is_some_and(|(form, of)| has_form(&form, &of))
 }
 
 impl Terms {
@@ -137,7 +180,8 @@ impl Terms {
     pub(super) fn of(effect: HandlerId, call: ListedCall) -> Terms {
         let (input, identity) =
             (value::compact(call.input).unwrap_or_default(), call.identity.and_then(value::compact));
-        let call = Call { input, identity, key: call.key.map(Into::into), is_owed: true, met: None };
+        let (key, sender) = (call.key.map(Into::into), Sender::Unknown);
+        let call = Call { input, identity, key, is_owed: true, met: None, is_unsure: false, sender };
         Terms(vec![(effect, Line::Call(call))])
     }
 
@@ -179,6 +223,28 @@ impl Terms {
         })
     }
 
+    /// The lines of a restore in format 13 that have an input.
+    pub(super) fn lasting_calls(&self) -> impl Iterator<Item = (HandlerId, &str)> {
+        self.0.iter().filter_map(|(effect, line)| match line {
+            Line::Lasting(input) if !input.is_empty() => Some((*effect, input.as_str())),
+            _ => None,
+        })
+    }
+
+    /// For a run in the backup, whose `next` step had not been asked for.
+    pub(super) fn note_senders(&mut self, next: StepId) {
+        for (_, line) in &mut self.0 {
+            if let Line::Call(call) = line {
+                call.sender = Sender::of(call.key.as_deref(), next);
+            }
+        }
+    }
+
+    /// Whether a step of this effect could still come upon a line.
+    pub(crate) fn holds_up(&self, effect: HandlerId) -> bool {
+        self.0.iter().any(|(of, line)| *of == effect && !matches!(line, Line::Call(call) if call.is_used_up()))
+    }
+
     pub(super) fn call_mut(&mut self, number: u32) -> Option<&mut Call> {
         match self.0.get_mut(number as usize)? {
             (_, Line::Call(call)) => Some(call),
@@ -191,7 +257,13 @@ impl Terms {
         let had = self.0.len();
         for entry in &more.0 {
             let may_be_another = matches!(&entry.1, Line::Call(Call { identity: None, key: None, .. }));
-            if !self.bars(entry.0) && (may_be_another || !self.0[..had].contains(entry)) {
+            let is_the_same = |held: &(HandlerId, Line)| match (held, entry) {
+                ((of, Line::Call(held)), (effect, Line::Call(call))) => {
+                    (of, held.as_listed(), held.is_owed) == (effect, call.as_listed(), call.is_owed)
+                }
+                _ => held == entry,
+            };
+            if !self.bars(entry.0) && (may_be_another || !self.0[..had].iter().any(is_the_same)) {
                 self.0.push(entry.clone());
             }
         }
@@ -217,7 +289,13 @@ impl Terms {
         for (effect, line) in &ancestors.0 {
             let line = match line {
                 Line::Call(call) if call.is_used_up() => continue,
-                Line::Call(call) => Line::Call(Call { is_owed: false, met: None, ..call.clone() }),
+                Line::Call(call) => Line::Call(Call {
+                    is_owed: false,
+                    met: None,
+                    is_unsure: false,
+                    sender: Sender::Unknown,
+                    ..call.clone()
+                }),
                 lasting => lasting.clone(),
             };
             if self.bars(*effect) {
@@ -232,20 +310,31 @@ impl Terms {
     }
 
     /// Makes them those of a run that goes on from this one, with its steps numbered anew.
-    pub(super) fn carry_over(&mut self, is_owed: impl Fn(HandlerId, &Call) -> bool) {
-        self.0.retain_mut(|(effect, line)| {
+    pub(super) fn carry_over(&mut self) {
+        self.0.retain_mut(|(_, line)| {
             let Line::Call(call) = line else { return true };
-            call.is_owed = is_owed(*effect, call);
+            call.sender = Sender::Unknown;
             !call.met.take().is_some_and(|met| met.uses_it_up)
         });
     }
 
-    /// The first line that a step may be, and whether its input agrees with all of those. One is not enough, since the
-    /// outside does not say which of them its answer is to.
-    fn line_for(&self, step: u32, effect: HandlerId, input: &[u8]) -> Option<(u32, &Call, bool)> {
-        let mut covering = self.calls().filter(|&(_, of, call)| of == effect && call.covers(step, input)).peekable();
-        let &(number, _, first) = covering.peek()?;
-        Some((number, first, covering.all(|(.., call)| value::is_part(call.input.as_bytes(), input))))
+    /// The line that fits a step best, how well, and whether the step is that very call.
+    ///
+    /// For that its input must agree with all the lines that fit as well, since the outside does not say which of them
+    /// its answer is to. Lines with one identity and different keys are tries of one call. They are taken in the order in
+    /// which they were made, which their keys show only if runs on one home made them all.
+    fn line_for(&self, step: u32, effect: HandlerId, input: &[u8]) -> Option<(u32, &Call, Fit, bool)> {
+        let of_effect = self.calls().filter(|&(_, of, _)| of == effect);
+        let mut fitting = Vec::from_iter(of_effect.map(|(number, _, call)| (number, call, call.fit(step, input))));
+        let best = fitting.iter().map(|&(.., fit)| fit).max().filter(|&best| best != Fit::No)?;
+        fitting.retain(|&(.., fit)| fit == best);
+        let &(number, first, _) = fitting.iter().min_by_key(|(_, call, _)| (call.step().is_none(), call.step()))?;
+        let is_in_order = |call: &Call| {
+            let is_of_one_home =
+                call.step().zip(first.step()).is_some_and(|(one, other)| one.run.home == other.run.home);
+            is_of_one_home || call.key == first.key || call.key.is_none() || !call.has_identity()
+        };
+        Some((number, first, best, fitting.iter().all(|(_, call, _)| call.agrees_with(input) && is_in_order(call))))
     }
 
     /// Whether two lines of one effect differ, with nothing to say which step is which.
@@ -267,7 +356,7 @@ impl Terms {
 
     pub(crate) fn look_up(&self, step: u32, effect: HandlerId, input: &[u8]) -> Listing<'_> {
         let mut listing = match self.line_for(step, effect, input) {
-            Some((_, call, true)) => Listing::Same { key: call.key.as_deref() },
+            Some((_, call, _, true)) => Listing::Same { key: call.key.as_deref() },
             Some(_) => return Listing::OtherTerms,
             None => Listing::Unlisted,
         };
@@ -282,12 +371,12 @@ impl Terms {
     }
 
     /// Notes that a step has reached its effect. One that `may_be_older` than the list may only look like the listed
-    /// call, and so uses nothing up.
+    /// call, and so uses a line up only if that has its key.
     pub(crate) fn meet(&mut self, step: u32, effect: HandlerId, input: &[u8], may_be_older: bool) {
-        if let Some((number, _, agrees)) = self.line_for(step, effect, input)
+        if let Some((number, _, fit @ (Fit::Yes | Fit::ByKey), agrees)) = self.line_for(step, effect, input)
             && let Some(call) = self.call_mut(number).filter(|call| !call.is_used_up())
         {
-            call.met = Some(Meeting { step, uses_it_up: agrees && !may_be_older });
+            call.met = Some(Meeting { step, uses_it_up: agrees && (fit == Fit::ByKey || !may_be_older) });
         }
     }
 }
@@ -295,7 +384,7 @@ impl Terms {
 impl Line {
     fn is_like(&self, other: &Line) -> bool {
         match (self, other) {
-            (Line::Call(one), Line::Call(other)) => (&one.input, &one.identity) == (&other.input, &other.identity),
+            (Line::Call(one), Line::Call(other)) => one.is_like(other),
             _ => self == other,
         }
     }

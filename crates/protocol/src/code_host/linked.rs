@@ -10,7 +10,7 @@ use bytes::Bytes;
 use super::{Access, CodeHost, InputFault, Site, StepCall, Withheld};
 use crate::{
     Failure, HandlerId, Layout, LinkedCode, Micros, Outcome, OutsideCall, SECOND, State, application::Execution,
-    context::Environment, visit::Errand,
+    context::Environment, quarantine::SECOND_TRY_AFTER, visit::Errand,
 };
 
 /// An attempt that has cost a node its process counts as one that panics, until the code may have been mended.
@@ -26,13 +26,31 @@ fn watched<T>((shard, id): Site, given: &[&[u8]], env: &Environment, code: impl 
     Ok(code())
 }
 
+/// The key stands for the rows, so that a crash over one key's rows fails no step of another.
+fn given_to(call: StepCall<'_>) -> [&[u8]; 3] {
+    [call.key.as_bytes(), call.input, call.answer]
+}
+
+/// How long ago the step cost a node its process after reading unsaved rows. Only a crash on saved rows can fail it.
+fn since_crash_on_unsaved_rows(call: StepCall, env: &Environment) -> Option<Micros> {
+    env.quarantine.age_of(|| Errand::new(call.site.0, call.site.1, &given_to(call)).on_unsaved_rows(), env.now)
+}
+
 impl CodeHost for LinkedCode {
     fn run_step(&self, call: StepCall, rows: &mut dyn Access, env: &Environment) -> Result<Outcome, Withheld> {
         let StepCall { site: site @ (_, id), step, key, slot, input, answer } = call;
-        watched(site, &[input, answer], env, || {
+        if since_crash_on_unsaved_rows(call, env).is_some_and(|age| age < SECOND_TRY_AFTER) {
+            let why = format!("`{}` has just cost a node a restart", env.catalog.name_of(id));
+            return Err(Withheld { why, is_final: false });
+        }
+        watched(site, &given_to(call), env, || {
             let outcome = self.run(id, &mut State { access: rows, step, key, slot }, (input, answer));
             outcome.ok_or_else(|| Failure::defect(format!("this build has no {}", env.catalog.name_of(id))))??
         })
+    }
+
+    fn needs_saved_rows(&self, call: StepCall, env: &Environment) -> bool {
+        since_crash_on_unsaved_rows(call, env).is_some()
     }
 
     fn begin_run(&self, errand: Errand, id: &str, input: Bytes, layout: &Arc<Layout>) -> Option<Execution> {
@@ -44,17 +62,12 @@ impl CodeHost for LinkedCode {
     }
 
     fn check_input(&self, effect: Site, input: &[u8], env: &Environment) -> Result<(), InputFault> {
-        watched(effect, &[input], env, || self.read_input(effect.1, input)).map_err(InputFault::Withheld)?
+        watched(effect, &[input], env, || self.read_input(effect.1, input, false)).map_err(InputFault::Withheld)?
     }
 
     fn digest_for_key(&self, (shard, effect): Site, input: &[u8]) -> u64 {
         let _visit = Errand::new(shard, effect, &[input]).visit();
         self.digest_of(effect, input)
-    }
-
-    fn fits_answer(&self, effect: Site, answer: &[u8], env: &Environment) -> bool {
-        let read = || self.would_write_answer(effect.1, answer);
-        matches!(watched(effect, &[&[], answer], env, read), Ok(Ok(true)))
     }
 
     fn allow_call(&self, call: &OutsideCall, env: &Environment) -> Result<(), Failure> {

@@ -20,6 +20,9 @@ pub(crate) trait CodeHost: Send + Sync {
     /// Runs a handler, or records an effect's answer.
     fn run_step(&self, call: StepCall, rows: &mut dyn Access, env: &Environment) -> Result<Outcome, Withheld>;
 
+    /// Whether the step may be run only while its key has no unsaved rows.
+    fn needs_saved_rows(&self, call: StepCall, env: &Environment) -> bool;
+
     /// Prepares a run of the errand's workflow, and runs none of its code yet. `None` if the host lacks that workflow.
     fn begin_run(&self, errand: Errand, id: &str, input: Bytes, layout: &Arc<Layout>) -> Option<Execution>;
 
@@ -31,9 +34,6 @@ pub(crate) trait CodeHost: Send + Sync {
 
     /// The input's part of an idempotency key, once [`check_input`](Self::check_input) has not withheld it.
     fn digest_for_key(&self, effect: Site, input: &[u8]) -> u64;
-
-    /// Whether the host would have written the answer just so. Another build's may be of another type.
-    fn fits_answer(&self, effect: Site, answer: &[u8], env: &Environment) -> bool;
 
     /// Whether this attempt may leave as an [`Output`](crate::Output). A failure counts as its unclear answer.
     fn allow_call(&self, call: &OutsideCall, env: &Environment) -> Result<(), Failure>;

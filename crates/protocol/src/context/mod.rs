@@ -19,6 +19,7 @@ mod turn;
 use std::ops::Deref;
 
 use rustc_hash::FxHashSet;
+use smallvec::SmallVec;
 
 use self::outbox::Outbox;
 pub use self::{
@@ -173,6 +174,21 @@ impl Context {
     /// For a peer that has shown that it lacks this shard's descriptor, whatever it was sent before.
     pub fn tell_descriptor(&mut self, to: NodeId, shard: ShardId) {
         self.send(to, Message::Gossip(vec![self.fates.descriptor(shard).clone()]));
+    }
+
+    /// Whether the coordinator keeps how far each shard has committed. In larger clusters that has cost extra changes of
+    /// leader, for a reason that is not known. See `journal/bugs/old-logs-of-one-incarnation.md`.
+    pub fn registers_commits(&self) -> bool {
+        self.layout.shards.len() <= 32
+    }
+
+    /// Tells how far these shards are known to have committed.
+    pub fn tell_frontiers(&mut self, to: NodeId, shards: impl IntoIterator<Item = ShardId>, listener: ShardId) {
+        let points = shards.into_iter().filter_map(|shard| self.fates.frontier(shard));
+        let notices: SmallVec<_> = points.map(|point| Notice { point, listener }).collect();
+        if !notices.is_empty() && self.registers_commits() {
+            self.send(to, Message::Durable(notices));
+        }
     }
 
     pub fn respond(&mut self, client: ClientId, response: Response) {

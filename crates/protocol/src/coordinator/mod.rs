@@ -21,7 +21,7 @@ use self::{
     recoveries::Sightings,
 };
 use crate::{
-    Incarnation, Message, NodeId, Response, ShardId, ShardRequest, codec,
+    Aim, Incarnation, Message, NodeId, Point, Response, RuntimeVersion, ShardId, ShardRequest, codec,
     context::Context,
     message::{Bookmark, ClientId, LeaderMessage, Order, Registration, ReplicaMessage, Status, StatusReply},
     shard::Leader,
@@ -40,6 +40,8 @@ enum Note {
     Boot(NodeId, u64),
     Absence(u64, Absence),
     Led(ShardId, Incarnation, NodeId),
+    /// How far a shard has committed, which shows when all its logs are old. From runtime version 23 on.
+    Committed(Point),
 }
 
 pub struct Coordinator {
@@ -53,12 +55,16 @@ pub struct Coordinator {
     grown: (u32, Bytes),
     /// The version of the descriptors that has been noted.
     noted: u64,
+    noted_commits: BTreeMap<ShardId, Point>,
+    /// How many drains, undrains and decommissions this incarnation has taken.
+    drains: u64,
 }
 
 impl Coordinator {
     pub fn new(leader: &mut Leader, context: &mut Context) -> Coordinator {
         let (mut health, mut tallies, mut grown) = (Health::new(context), BTreeMap::new(), Default::default());
         let (mut attendance, mut leaders) = (Attendance::default(), BTreeMap::new());
+        let mut noted_commits = BTreeMap::new();
         let state_machine = leader.state_machine();
         let slots = state_machine.slots(&context.layout);
         let (rows, _) = state_machine.rows.page(slots, &[], &[], usize::MAX, &mut context.store);
@@ -74,7 +80,11 @@ impl Coordinator {
                 Some(Note::Boot(node, boot)) => attendance.load_boot(node, boot),
                 Some(Note::Absence(number, absence)) => attendance.load_absence(number, absence),
                 Some(Note::Led(shard, incarnation, node)) => drop(leaders.insert((shard, incarnation), node)),
-                None => {}
+                Some(Note::Committed(point)) if context.layout.has_shard(point.shard) => {
+                    context.fates.learn_durable(point);
+                    noted_commits.insert(point.shard, point);
+                }
+                Some(Note::Committed(_)) | None => {}
             }
         }
         Coordinator {
@@ -86,6 +96,8 @@ impl Coordinator {
             leaders,
             grown,
             noted: 0,
+            noted_commits,
+            drains: 0,
         }
     }
 
@@ -98,6 +110,7 @@ impl Coordinator {
             Note::Boot(node, _) => codec::encode(&(4, node)),
             Note::Absence(number, _) => codec::encode(&(5, number % ABSENCES_KEPT)),
             Note::Led(shard, incarnation, _) => codec::encode(&(6, shard, incarnation)),
+            Note::Committed(point) => codec::encode(&(7, point.shard)),
         };
         leader.note(key, codec::encode(&note), context);
     }
@@ -123,11 +136,23 @@ impl Coordinator {
         }
     }
 
+    fn note_commit(&mut self, shard: ShardId, leader: &mut Leader, context: &mut Context) {
+        if let Some(point) = context.fates.frontier(shard)
+            && context.registers_commits()
+            && shard != ShardId::COORDINATOR
+            && context.layout.runtime_version >= RuntimeVersion::V23
+            && self.noted_commits.insert(shard, point) != Some(point)
+        {
+            Self::note(Note::Committed(point), leader, context);
+        }
+    }
+
     /// The answer waits for the log, so it is never forgotten, and never comes from a coordinator that was replaced.
     pub fn register(&mut self, from: NodeId, asked: Registration, leader: &mut Leader, context: &mut Context) {
         let shard = asked.descriptor.shard;
         context.fates.learn_common_descriptor(asked.descriptor);
         self.note_gossip(leader, context);
+        context.tell_frontiers(from, [shard], shard);
         let saved = Registration { descriptor: context.fates.descriptor(shard).clone(), boot_ids: asked.boot_ids };
         let message = ReplicaMessage::Registered(Box::new(saved));
         leader.send_once_saved(from, Message::ForReplica { shard, message }, context);
@@ -136,6 +161,7 @@ impl Coordinator {
     pub fn hear(&mut self, from: NodeId, status: Status, leader: &mut Leader, context: &mut Context) {
         self.health.hear(from, &status, context);
         self.attendance.hear(from, &status, context.wall_time());
+        status.descriptors.iter().for_each(|led| self.note_commit(led.shard, leader, context));
         status.descriptors.into_iter().for_each(|descriptor| context.fates.learn_common_descriptor(descriptor));
         let is_new = |shard: &ShardId| {
             context.fates.descriptor(*shard).incarnation == 0 && !context.settings.is_restored(*shard)
@@ -170,6 +196,12 @@ impl Coordinator {
     }
 
     pub fn answer(&mut self, client: ClientId, request: ShardRequest, leader: &mut Leader, context: &mut Context) {
+        let aim = Aim { home: ShardId::COORDINATOR, incarnation: self.incarnation, execution: self.drains };
+        if matches!(request, ShardRequest::AimedDrain { .. }) && request.lacks_aim(aim) {
+            return leader.vouch(client, Response::TakeAim(aim), context);
+        }
+        let request = request.without_need_of_aim();
+        self.drains += u64::from(matches!(request, ShardRequest::Drain { .. } | ShardRequest::Decommission { .. }));
         let decommissioned = &context.fates.descriptor(ShardId::COORDINATOR).members.decommissioned;
         let is_gone = |node| decommissioned.contains(node);
         let response = match request {

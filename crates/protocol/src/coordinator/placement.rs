@@ -40,6 +40,8 @@ pub struct Health {
     pulses: Vec<Pulse>,
     /// Nodes that are to hold no replica.
     pub drained: BTreeSet<NodeId>,
+    /// Those that the layout gives no more.
+    left_out: BTreeSet<NodeId>,
     next_round: Micros,
     rounds: usize,
 }
@@ -56,6 +58,7 @@ impl Health {
         Health {
             pulses: vec![Pulse::default(); context.layout.nodes.len()],
             drained: BTreeSet::new(),
+            left_out: BTreeSet::new(),
             next_round: 0,
             rounds: 0,
         }
@@ -85,6 +88,7 @@ impl Health {
         }
         self.next_round = context.now + STATUS_INTERVAL;
         self.rounds += 1;
+        self.left_out = context.layout.left_out_nodes();
         // One may have been undrained while its decommissioning was on its way to the log.
         self.drained.extend(&context.fates.descriptor(ShardId::COORDINATOR).members.decommissioned);
         self.pulses.resize(context.layout.nodes.len(), Pulse::default());
@@ -186,7 +190,9 @@ impl Health {
         let shard = layout.shard(descriptor.shard);
         let staying = |leaving: NodeId| members.voters.iter().copied().filter(move |&voter| voter != leaving);
         let can_replace = |leaving: NodeId, node: NodeId| {
-            !members.includes(node) && layout.is_apart(descriptor.shard, node, staying(leaving))
+            !members.includes(node)
+                && !self.left_out.contains(&node)
+                && layout.is_apart(descriptor.shard, node, staying(leaving))
         };
         let crowding = |leaving: NodeId, node: NodeId| layout.count_in_zone_of(node, staying(leaving));
         let minority = layout.replicas_of(descriptor.shard) / 2;
@@ -212,8 +218,7 @@ impl Health {
             };
             return Some((leaving, candidates.min_by_key(unfitness)?));
         }
-        let mut stand_ins =
-            members.voters.iter().copied().filter(may_leave).filter(|voter| !shard.preferred.contains(voter));
+        let mut stand_ins = members.replicas().filter(may_leave).filter(|voter| !shard.preferred.contains(voter));
         stand_ins.find_map(|leaving| {
             let can_join = |&node: &NodeId| self.is_steady(node) && can_replace(leaving, node);
             let preferred = shard.preferred.iter().copied();

@@ -1,7 +1,7 @@
 //! Every thread's side of its talk with the coordinator.
 
 use crate::{
-    MILLISECOND, Message, Micros, NodeId, SECOND, ShardId,
+    Event, MILLISECOND, Message, Micros, NodeId, SECOND, ShardId,
     context::Context,
     message::{Bookmark, LeaderMessage, Life, Status, StatusReply},
     replication::Replica,
@@ -12,9 +12,12 @@ pub(super) const STATUS_INTERVAL: Micros = 500 * MILLISECOND;
 pub(super) const LEAST_ABSENCE: Micros = 5 * STATUS_INTERVAL;
 /// A disk is taken to hang while one flush takes longer than this.
 const LONGEST_FLUSH: Micros = 10 * SECOND;
+const LOCATED_AT_ONCE: usize = 64;
 
 #[derive(Default)]
 pub struct Reporter {
+    /// How many decommissioned nodes the host has been told of.
+    decommissioned: usize,
     next_status: Micros,
     unanswered: u32,
     bookmark: Bookmark,
@@ -84,6 +87,8 @@ impl Reporter {
             tallies,
             tallied,
         };
+        let coordinator = context.leader_of(ShardId::COORDINATOR);
+        context.tell_frontiers(coordinator, led.iter().map(|&(shard, _)| shard), ShardId::COORDINATOR);
         context.send_to_leader(ShardId::COORDINATOR, LeaderMessage::Status(status));
     }
 
@@ -116,6 +121,15 @@ impl Reporter {
         if self.unanswered > 2 && self.unanswered.is_multiple_of(every) {
             let stranger = NodeId(context.random.usize(..context.layout.nodes.len()) as u16);
             context.send(stranger, Message::Locate(ShardId::COORDINATOR));
+            // With no coordinator since its start, the node believes each shard to be on its founders.
+            if self.bookmark.coordinator == 0 && self.has_had_coordinator {
+                let is_unknown = |shard: &ShardId| context.fates.descriptor(*shard).incarnation == 0;
+                let unknown: Vec<ShardId> = context.layout.shard_ids().skip(1).filter(is_unknown).collect();
+                let turn = self.unanswered as usize % unknown.len().div_ceil(LOCATED_AT_ONCE).max(1);
+                for &shard in unknown.chunks(LOCATED_AT_ONCE).nth(turn).unwrap_or_default() {
+                    context.send(stranger, Message::Locate(shard));
+                }
+            }
         }
     }
 
@@ -133,6 +147,21 @@ impl Reporter {
         // By now a coordinator has had ample time to save it.
         self.last_pause.take_if(|(_, ended)| context.now - *ended > 4 * LEAST_ABSENCE);
         context.tallies.confirm(reply.tallied);
+        self.report_decommissioned(context);
         reply.may_found
+    }
+
+    /// Only a coordinator's reply shows that such a node holds no replica any more.
+    fn report_decommissioned(&mut self, context: &mut Context) {
+        let listed = &context.fates.descriptor(ShardId::COORDINATOR).members.decommissioned;
+        if listed.len() == self.decommissioned {
+            return;
+        }
+        let all_members = context.layout.shard_ids().map(|shard| &context.fates.descriptor(shard).members);
+        let is_empty = |node: &NodeId| !all_members.clone().any(|it| it.includes(*node) || it.leaving == Some(*node));
+        let nodes: Vec<NodeId> = listed.iter().copied().filter(is_empty).collect();
+        if std::mem::replace(&mut self.decommissioned, nodes.len()) != nodes.len() {
+            context.report(Event::Decommissioned { nodes });
+        }
     }
 }

@@ -5,6 +5,8 @@ use crate::{Micros, SECOND};
 
 /// Long enough for the delays of two pings to matter little.
 const WINDOW: Micros = 5 * SECOND;
+/// A silent peer's pace is kept for long, since by a fast clock every sound peer seems silent between its pings.
+const KEPT_FOR: Micros = 6 * 3_600 * SECOND;
 
 /// The time that a peer's clock counts while this node's counts 256. Clocks that agree give the most, 255. So time
 /// that is counted at this pace is never too long, even by a drift too small to measure.
@@ -23,7 +25,8 @@ impl Pace {
 pub struct PaceMeter {
     /// The ping that began this window, and when it came.
     first: Option<(Ping, Micros)>,
-    pace: Option<Pace>,
+    /// Of the last two windows. A late ping lowers only one of them.
+    paces: [Option<Pace>; 2],
 }
 
 impl PaceMeter {
@@ -32,15 +35,14 @@ impl PaceMeter {
             Some((_, came)) if now < came + WINDOW => return,
             Some((first, came)) => {
                 let counted = ping.sent.saturating_sub(first.sent).saturating_mul(256) / (now - came);
-                self.pace = Some(Pace(counted.try_into().unwrap_or(u8::MAX)));
+                self.paces = [self.paces[1], Some(Pace(counted.try_into().unwrap_or(u8::MAX)))];
             }
             None => {}
         }
         self.first = Some((ping, now));
     }
 
-    /// A peer that has gone vouches for nothing.
     pub fn pace(&self, now: Micros) -> Option<Pace> {
-        self.pace.filter(|_| self.first.is_some_and(|(_, came)| now < came + 12 * WINDOW))
+        self.paces[0].max(self.paces[1]).filter(|_| self.first.is_some_and(|(_, came)| now < came + KEPT_FOR))
     }
 }

@@ -41,9 +41,11 @@ impl Health {
         self.0.get(&node).is_some_and(|peer| peer.is_retention_given)
     }
 
-    /// As much of a span on this node's clock as some peer's clock bears out.
+    /// As much of a span on this node's clock as every peer's clock bears out. Retentions and the periods of rates are
+    /// minimums, so the slowest clock is the safe one. A dead peer is left out, since its last pings may have been read late.
     pub(crate) fn agreed_time(&self, own_time: Micros) -> Micros {
-        self.0.values().filter_map(|peer| peer.pace).max().unwrap_or(Pace::FULL).of(own_time)
+        let answering = self.0.values().filter(|peer| !peer.ailment.is_some_and(HealthFault::is_unreachable));
+        answering.filter_map(|peer| peer.pace).min().unwrap_or(Pace::FULL).of(own_time)
     }
 
     pub(crate) fn changes_since(&self, earlier: &Health) -> Vec<(NodeId, Option<HealthFault>)> {

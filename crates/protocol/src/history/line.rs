@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use super::{Labels, StepOutcome};
+use super::{Labels, STUCK_AFTER, StepOutcome};
 use tidewater_sdk::labels::short;
 
 use crate::{
@@ -120,6 +120,9 @@ pub struct Summary {
     /// A Bloom filter of the labels that have been replaced, which a rollback may bring back.
     #[serde(skip)]
     replaced: u64,
+    /// This leader has seen the run paused, which a rollback may bring back too.
+    #[serde(skip)]
+    was_paused: bool,
 }
 
 fn bit_of(name: &str, value: &str) -> u64 {
@@ -152,6 +155,10 @@ impl Summary {
         self.labels.set(name, value)
     }
 
+    pub(crate) fn note_pause(&mut self) {
+        self.was_paused = true;
+    }
+
     pub fn may_have_had_label(&self, name: &str, value: &str) -> bool {
         self.labels.get(name) == Some(value) || (self.replaced != 0 && self.replaced & bit_of(name, value) != 0)
     }
@@ -161,11 +168,17 @@ impl Summary {
         if has_ended { self.latest } else { self.started }.unwrap_or(0)
     }
 
-    /// Whether the search may have wanted the run before that ended, was cancelled or killed, or replaced a label.
+    /// Whether the search may have wanted the run before that woke, went on, ended, was cancelled or killed, or replaced a label.
     pub(crate) fn may_have_matched(&self, search: &Search, key: &[u8], standing: impl Fn() -> Standing) -> bool {
         let earlier = [Standing::Running, Standing::Cancelling, Standing::Killing];
+        let detail = search.standing.filter(|wanted| match wanted {
+            Standing::Sleeping => true,
+            Standing::Stuck => self.time(true).saturating_sub(self.time(false)) >= STUCK_AFTER,
+            Standing::Paused => self.was_paused,
+            _ => false,
+        });
         search.wants_place(self.time(false), key)
             && search.labels.iter().all(|(name, value)| self.may_have_had_label(name, &Labels::kept_part(value)))
-            && earlier.into_iter().any(|earlier| search.wants_standing(earlier, None) && earlier <= standing())
+            && earlier.into_iter().any(|earlier| search.wants_standing(earlier, detail) && earlier <= standing())
     }
 }

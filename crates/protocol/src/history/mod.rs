@@ -21,3 +21,6 @@ pub use tidewater_sdk::{
     labels::{Labels, TEXT_BYTES},
     request::{Position, Search, Standing},
 };
+
+/// Longer than any failover, and than the wait for a silent leader's word on a call.
+pub(crate) const STUCK_AFTER: crate::Micros = 10 * crate::SECOND;

@@ -125,10 +125,12 @@ impl Pending {
     fn hear(&self, response: Response) -> Option<Response> {
         let unknown = Response::Unavailable(Unavailable::TimedOut);
         match (response, &self.request) {
-            (Response::TakeAim(given), ShardRequest::Order { aim, .. }) if *aim != Some(given) => {
-                Some(Response::TakeAim(given))
+            (Response::TakeAim(aim) | Response::TakeAimAfterRefusal { aim, .. }, request)
+                if !request.lacks_aim(aim) =>
+            {
+                None
             }
-            (Response::TakeAim(_), _) => None,
+            (paused @ Response::Answer(Err(_)), ShardRequest::Order { order: RunOrder::Resume, .. }) => Some(paused),
             (Response::NotFound | Response::Answer(Err(_)), ShardRequest::Order { aim: Some(_), .. }) => Some(unknown),
             // The run that it met was rolled back.
             (Response::NotFound, ShardRequest::Order { order: RunOrder::SignalWithStart { .. }, .. }) => Some(unknown),

@@ -125,7 +125,10 @@ impl ShardThread {
     /// A node learns that it has been given a replica from the others' messages alone.
     fn receive_for_replica(&mut self, from: NodeId, shard: ShardId, message: ReplicaMessage) {
         let context = &mut self.context;
-        if self.replicas.get(shard).is_none() && message.invites(context.id, EntryId::default()) {
+        if self.replicas.get(shard).is_none()
+            && !self.is_decommissioned
+            && message.invites(context.id, EntryId::default())
+        {
             let replica = Replica::new(shard, None, RecoveredLog::default(), context).expect("it starts empty");
             self.replicas.insert(shard, replica);
         }

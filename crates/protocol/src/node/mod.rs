@@ -60,6 +60,7 @@ pub struct ThreadBoot {
     quarantine: Arc<Quarantine>,
     has_had_coordinator: bool,
     down_for: Option<Micros>,
+    is_decommissioned: bool,
     /// Each replica's saved head, and its log.
     found: BTreeMap<ShardId, (Option<Bytes>, RecoveredLog)>,
 }
@@ -84,7 +85,7 @@ impl Node {
         recovered: Recovered,
         quarantine: Arc<Quarantine>,
     ) -> Result<(Node, Vec<ThreadBoot>), StoreError> {
-        let Recovered { flushes, next_flush, heads, damaged_at, put_back, down_for } = recovered;
+        let Recovered { flushes, next_flush, heads, damaged_at, put_back, down_for, is_decommissioned } = recovered;
         let mut found = BTreeMap::<ShardId, (Option<_>, RecoveredLog)>::new();
         for shard in boot.layout.shard_ids().filter(|&it| boot.layout.shard(it).founders.contains(&boot.id)) {
             found.entry(shard).or_default();
@@ -124,6 +125,7 @@ impl Node {
             quarantine: quarantine.clone(),
             has_had_coordinator,
             down_for,
+            is_decommissioned,
             found: found.extract_if(.., |&shard, _| router.thread_of(shard) == thread).collect(),
         });
         let threads = threads.collect();

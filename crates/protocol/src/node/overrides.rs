@@ -13,8 +13,8 @@ use crate::{
     speculation::ShardDescriptor,
 };
 
-/// So many failure domains could hold all of three replicas, or a quorum of five.
-const DOMAINS_THAT_HIDE_A_SHARD: usize = 3;
+/// All of three replicas, or a quorum of five.
+const REPLICAS_THAT_HIDE_A_SHARD: usize = 3;
 
 /// What one inspection found of one shard.
 pub struct Survey<'a> {
@@ -119,8 +119,9 @@ impl Survey<'_> {
     /// The register would say so. The coordinator has none.
     fn rule_out_a_move(&self, layout: &Layout) -> Result<(), NotOverridden> {
         let silent: Vec<NodeId> = self.silent.iter().copied().filter(|it| !self.decommissioned.contains(it)).collect();
-        let machines: BTreeSet<usize> = silent.iter().map(|&node| layout.node(node).machine).collect();
-        if machines.len() < DOMAINS_THAT_HIDE_A_SHARD || self.is_register_read {
+        if layout.most_replicas_on(self.shard, silent.iter().copied()) < REPLICAS_THAT_HIDE_A_SHARD
+            || self.is_register_read
+        {
             Ok(())
         } else if self.shard != ShardId::COORDINATOR {
             Err(NotOverridden::NoRegister)

@@ -22,7 +22,7 @@ impl ShardThread {
             (inspection.tickets, inspection.overrides) = (earlier.tickets, earlier.overrides);
             inspection.orders_init = earlier.orders_init;
         }
-        for shard in new_shards {
+        for shard in new_shards.filter(|_| !self.is_decommissioned) {
             if layout.shard(shard).founders.iter().any(|&node| context.is_here(node, shard)) {
                 let replica = Replica::new(shard, None, RecoveredLog::default(), context).expect("it starts empty");
                 self.replicas.insert(shard, replica);

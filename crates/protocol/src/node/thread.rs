@@ -18,6 +18,8 @@ const WARNING_INTERVAL: Micros = 10 * SECOND;
 pub struct ShardThread {
     pub(super) context: Context,
     pub(super) replicas: Replicas,
+    /// If so, it has no replicas and takes none.
+    pub(super) is_decommissioned: bool,
     pub(super) clients: Clients,
     pub(super) inspection: Option<Inspection>,
     pub(super) reporter: Reporter,
@@ -48,17 +50,19 @@ impl ShardThread {
             quarantine,
             has_had_coordinator,
             down_for,
+            is_decommissioned,
             found,
         } = part;
         let mut context = Context::new(now, boot, thread, (transfers, result_bytes, quarantine), store);
         let mut replicas = Replicas::new(pulses[thread.index()].clone());
-        for (shard, (head, recovered)) in found {
+        for (shard, (head, recovered)) in found.into_iter().filter(|_| !is_decommissioned) {
             replicas.insert(shard, Replica::new(shard, head, recovered, &mut context)?);
         }
         Ok(ShardThread {
             pinger: Pinger::for_main_thread(&context),
             context,
             replicas,
+            is_decommissioned,
             clients: Clients::default(),
             inspection: None,
             reporter: Reporter::new(has_had_coordinator, now, down_for),

@@ -44,7 +44,7 @@ impl Replica {
     ) -> Option<T> {
         let leader = self.leading.as_deref_mut()?;
         // A panic around a handler must not leave the reads of other shards to unwind.
-        let done = door::enter(|| work(leader, context)).inspect_err(|_| drop(context.store.take_cold_key()));
+        let done = door::enter(|| work(leader, context)).inspect_err(|_| drop(context.store.take_cold_keys()));
         let done = done.map_err(|panic| context.store.reject(self.shard, format!("its leader {}", panic.reason())));
         self.stop_if_rejected(context);
         done.ok()

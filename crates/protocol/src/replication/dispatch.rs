@@ -124,6 +124,7 @@ impl Replica {
             self.take_step(members.map(|members| Step::Propose(members.reinstated())), context);
             self.recovery.stop_serving(from, &mut self.consensus);
         }
+        self.membership.note_report(from, &report, self.consensus.members(), context.now);
         self.give_way_if_short_of(from, &report, context);
         // A leader sends no reports, and one that was quiet would not be missed for a while.
         self.abandon_leader(from, context);
@@ -226,6 +227,7 @@ impl Replica {
         if self.membership.has_lost_learner(self.consensus.members(), context) {
             self.hand_over_to_a_well_voter(context);
         }
+        self.membership.commit_a_second_ago = self.commit_history.a_second_ago(context.now);
         let must_record = self.recovery.overrides().is_unrecorded(self.led, &self.consensus);
         let proposer = Proposer::new(&mut self.consensus, self.leading.as_deref_mut());
         let step =

@@ -95,6 +95,8 @@ pub struct Replica {
     commit_history: CommitHistory,
     last_service: LastService,
     stop: Option<Stop>,
+    /// The store has yet to set a stranded log aside, so nothing may replace that log.
+    is_preserving: bool,
 }
 
 impl Replica {
@@ -113,7 +115,7 @@ impl Replica {
         recovered.take_back(head.last);
         // A replica that has been retired has dropped its rows, and its old records may not be trimmed yet.
         let has_dropped_rows = head.last.index == 0 && head.presence != Presence::Member;
-        let stranded = recovered.stranded_beyond(head.last, shard).filter(|_| !has_dropped_rows);
+        let is_stranded = !has_dropped_rows && recovered.strand_if_beyond(head.last, shard);
         let has_dropped_log = has_dropped_rows && (recovered.log.base().index > 0 || recovered.log.last().index == 0);
         let is_as_begun = head.last.index == 0 || head.is_as_restored(shard, &context.settings);
         let is_empty = has_dropped_log || (is_as_begun && recovered.term <= head.last.term);
@@ -136,14 +138,15 @@ impl Replica {
             excused: None,
             seems_slow_until: 0,
             stop: None,
+            is_preserving: is_stranded,
             handover: Handover::default(),
             snapshot_sender: SnapshotSender::new(shard),
             snapshot_receiver: SnapshotReceiver::new(shard),
             vote_relay: VoteRelay::default(),
         };
-        if let Some(log) = stranded {
+        if is_stranded {
             let reason = "the rows that its log follows are missing";
-            replica.checkpoints.preserve_with(log, reason, context);
+            replica.checkpoints.preserve(reason, &replica.consensus, context);
             replica.note_damage(reason.into(), context);
         }
         if has_lost_log {
@@ -183,10 +186,11 @@ impl Replica {
         Proposer::new(&mut self.consensus, self.leading.as_deref_mut())
     }
 
-    /// Whether the replica takes part in nothing: it is swapping its store for another, is no longer a member, has
-    /// diverged or has stopped.
+    /// Whether the replica takes part in nothing: it is setting its log aside, is swapping its store for another, is no
+    /// longer a member, has diverged or has stopped.
     fn is_dormant(&self) -> bool {
-        self.snapshot_receiver.is_installing()
+        self.is_preserving
+            || self.snapshot_receiver.is_installing()
             || self.membership.is_retired()
             || self.recovery.has_diverged()
             || self.stop.is_some()
@@ -365,6 +369,7 @@ impl Replica {
 
     /// The store has made the oldest change that this replica asked for.
     pub fn stored(&mut self, context: &mut Context) {
+        self.is_preserving = false;
         match self.checkpoints.take_answer() {
             Some(Stored::Checkpoint { index, rows, .. }) => {
                 self.snapshot_sender.move_on(index, &rows, context);

@@ -73,6 +73,7 @@ pub struct RecoveredLog {
     pub put_back: Option<DiskRecord>,
     /// The first entry that is in none of the node's flushes.
     pub(super) unwritten: Option<u64>,
+    pub(super) stranded: Option<Box<DiskRecord>>,
 }
 
 impl RecoveredLog {
@@ -112,24 +113,20 @@ impl RecoveredLog {
         let mut other = RecoveredLog { term: self.term, ..RecoveredLog::default() };
         other.add(record);
         if other.log.holds(checkpoint) && (!self.log.holds(checkpoint) || self.log.last() < other.log.last()) {
-            let (wal_index, unwritten) = (std::mem::take(&mut self.wal_index), Some(other.log.base().index + 1));
+            let (wal_index, unwritten) = (std::mem::take(&mut self.wal_index), Some(checkpoint.index + 1));
             *self = RecoveredLog { wal_index, unwritten, ..other };
         }
     }
 
     /// A log is trimmed only as far as the store has come. So one that begins later shows that rows have been lost.
-    pub(super) fn stranded_beyond(&self, checkpoint: EntryId, shard: ShardId) -> Option<DiskRecord> {
+    pub(super) fn strand_if_beyond(&mut self, checkpoint: EntryId, shard: ShardId) -> bool {
         let RecoveredLog { term, commit, is_damaged, .. } = *self;
         let previous = self.log.base();
-        let entries = || self.log.entries_after(previous.index).cloned().collect();
-        (previous.index > checkpoint.index).then(|| DiskRecord {
-            shard,
-            term,
-            commit,
-            is_damaged,
-            previous,
-            entries: entries(),
-        })
+        if previous.index > checkpoint.index {
+            let entries = self.log.entries_after(previous.index).cloned().collect();
+            self.stranded = Some(Box::new(DiskRecord { shard, term, commit, is_damaged, previous, entries }));
+        }
+        self.stranded.is_some()
     }
 
     /// The store and the log are written apart, so either may be ahead. A log that does not meet the store is dropped.

@@ -5,7 +5,7 @@
 //! soon steps down, but by then the third has its entries.
 //!
 //! A pair needs more than votes. Until the entry that gives it a third voter is known to have committed, both must acknowledge
-//! everything, and a restart can make them forget that commit. So a pair that is stuck there relays all its Raft messages.
+//! everything. So a pair whose link is cut relays all its Raft messages.
 //!
 //! Only the way that a message takes is changed, so nothing here bears on safety.
 
@@ -27,7 +27,7 @@ pub struct VoteRelay {
     asks_until: Micros,
     /// Whose last request came by a relay. Any other that is out of reach may be unable to hear, and should not win.
     asker: Option<NodeId>,
-    /// Since when a pair has been in force, although the log names a third voter.
+    /// Since when a pair has been in force. Four voters count only once the log names a fifth.
     awaits_third_since: Option<Micros>,
     /// The other voter of a pair that is stuck so, if it is heard only by a relay.
     cut_off_partner: Option<NodeId>,
@@ -38,7 +38,7 @@ impl VoteRelay {
         let (members, now) = (consensus.members(), context.now);
         let awaits_third = members.suspended().is_some()
             && members.voters.contains(&context.id)
-            && consensus.newest_members().suspended().is_none();
+            && (members.voters.len() == 2 || consensus.newest_members().suspended().is_none());
         self.awaits_third_since = awaits_third.then(|| self.awaits_third_since.unwrap_or(now));
         let is_stuck = self.awaits_third_since.is_some_and(|since| now - since >= STUCK_AFTER);
         let is_cut_off = |voter| context.health.is_unreachable(voter) && now - context.last_heard(voter) < STUCK_AFTER;

@@ -44,8 +44,7 @@ pub struct Recalled {
     pub ask_also: Vec<ShardId>,
 }
 
-/// What became of a step. Several shards may answer for one, and then the greatest answer is that of its owner, or
-/// claims less than the owner's does.
+/// What became of a step. Several shards may answer for one, and [`Finding::with`] combines their answers.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Finding {
     /// It has not run on this shard, and never will.
@@ -57,6 +56,17 @@ pub enum Finding {
 }
 
 impl Finding {
+    /// The greatest answer is the owner's, with one exception. A split leaves the refusal of an endless retry on both
+    /// sides, and the owner may have made later tries.
+    pub fn with(self, other: Finding) -> Finding {
+        match (self, other) {
+            (doubt @ Finding::InDoubt(_), Finding::Failed(_)) | (Finding::Failed(_), doubt @ Finding::InDoubt(_)) => {
+                doubt
+            }
+            (one, other) => one.max(other),
+        }
+    }
+
     pub fn of<Output>(outcome: &Result<Output, Failure>) -> Finding {
         let reason = |failure: &Failure| shorten(failure.reason().into(), REASON_BYTES);
         match outcome {
@@ -71,7 +81,7 @@ impl Finding {
 /// The home repeats a recall until it is answered, so one that cannot be answered yet may be dropped.
 pub fn close_step(
     mut recall: Recall,
-    (split, workflows): (&Split, &Workflows),
+    (split, workflows): (&Split, &mut Workflows),
     effects: &mut Effects,
     executor: &mut Executor,
     context: &mut Context,
@@ -90,6 +100,9 @@ pub fn close_step(
         Finding::NotDone
     } else if !split.is_open_for(slot) {
         return;
+    } else if !recall.has_key && split.open_slots() != executor.state_machine().slots(&context.layout) {
+        // The step may be among those that are moving, and a fence that is made now would not go with it.
+        return;
     } else if let Some(undecided) = executor.doubt_about_step(step) {
         return executor.wait(undecided, false, Then::Recall(recall), context);
     } else {
@@ -104,7 +117,7 @@ pub fn close_step(
                 }
                 return;
             }
-            Some(DedupRecord::Joined { .. } | DedupRecord::Attempts(_)) | None => {
+            Some(DedupRecord::Joined { .. } | DedupRecord::Attempts(_) | DedupRecord::Calling { .. }) | None => {
                 return fence(recall, Failure::recalled(), executor, context);
             }
         }
@@ -119,6 +132,9 @@ pub fn close_step(
         finding => Some(finding),
     };
     let Some(finding) = finding else { return };
+    if finding == Finding::ChildRunning {
+        workflows.forget_recalled_waiter(&recall.chain, executor, context);
+    }
     let answer = Recalled { step, by: shard, finding, ask_also: heirs };
     context.send_to_leader(step.run.home, LeaderMessage::Recalled(Box::new(answer)));
 }

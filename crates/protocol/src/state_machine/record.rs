@@ -219,9 +219,7 @@ impl Write {
     /// Whether a workflow's code runs after being given it.
     pub fn wakes_code(&self) -> bool {
         match self {
-            Write::Occurred(occurrence) => {
-                !matches!(**occurrence, Occurrence::Patched { .. } | Occurrence::Limited { .. })
-            }
+            Write::Occurred(occurrence) => occurrence.wakes_code(),
             write => matches!(write, Write::Start(_) | Write::Journal { .. }),
         }
     }
@@ -263,6 +261,12 @@ pub enum DedupRecord<B = Bytes> {
     },
     /// Beside the outcome of a call that needed several attempts, under a position of its own.
     Attempts(Box<CallAttempts>),
+    /// Beside an intent, under a position of its own: how many attempts have begun. From runtime version 23.
+    Calling {
+        attempts: u32,
+        /// If they get no clear answer: how much of the deadline had been used, and when.
+        failing: Option<(crate::Micros, crate::WallTime)>,
+    },
 }
 
 /// Who logged an intent, and where. Nobody else may make its call.
@@ -292,6 +296,7 @@ impl DedupRecord<&[u8]> {
                 DedupRecord::Done { handler, outcome: outcome.map(Bytes::copy_from_slice) }
             }
             Self::Joined { handler, key } => DedupRecord::Joined { handler, key: key.to_vec().into() },
+            Self::Calling { attempts, failing } => DedupRecord::Calling { attempts, failing },
             Self::Attempts(attempts) => DedupRecord::Attempts(attempts),
         }
     }

@@ -85,7 +85,9 @@ impl Piece {
             Piece::DedupRecord(_, DedupRecord::Done { outcome: Err(failure), .. }) => failure.reason().len(),
             Piece::NeverCalled(_) => size_of::<IntentId>(),
             Piece::Subscriber(key, subscriber) => key.len() + codec::size(subscriber),
-            Piece::DedupRecord(_, DedupRecord::Attempts(_)) | Piece::Evicted(_) => codec::size(self),
+            Piece::DedupRecord(_, DedupRecord::Attempts(_) | DedupRecord::Calling { .. }) | Piece::Evicted(_) => {
+                codec::size(self)
+            }
             Piece::Discarded(..) | Piece::Age { .. } => 0,
         }
     }

@@ -63,7 +63,9 @@ impl Workers {
         let fitting = fitting.filter(|(_, it)| !has_preferred || is_preferred(it));
         // Workers often die together. A request that went to one which was dead already would be suspected twice.
         let is_ready = |(_, it): &(_, &Connection)| {
-            it.takes(bytes, self.now) && history.is_none_or(|past| it.alive_at >= past.last_suspected)
+            it.takes(bytes, self.now)
+                && it.has_share_for(handler, self.now)
+                && history.is_none_or(|past| it.alive_at >= past.last_suspected)
         };
         if history.is_some_and(History::must_run_alone) {
             // Every thread picks the same worker, so that the others go on serving.

@@ -4,9 +4,12 @@ use std::{collections::VecDeque, sync::Arc};
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::{Body, Kind, Ticket, WorkerInfo};
+use super::{
+    Body, Kind, Origin, Ticket, WorkerInfo,
+    shares::{Busy, Share},
+};
 use crate::{
-    MILLISECOND, Micros, SECOND,
+    HandlerId, MILLISECOND, Micros, SECOND,
     frames::{self, Frame, ToWorker},
 };
 
@@ -16,11 +19,6 @@ const PING_WHILE_OPEN: Micros = 40 * MILLISECOND;
 const PING_WHILE_IDLE: Micros = SECOND / 2;
 const STALLED_AFTER: Micros = 100 * MILLISECOND;
 const SILENT_AFTER: Micros = 10 * SECOND;
-/// How long a worker that has answered `busy` is sent nothing.
-const BUSY_PAUSE: Micros = 20 * MILLISECOND;
-/// A worker that answers `busy` again this soon after a pause has a standing queue. That is expected to last three times
-/// as long as it has so far, which outlasts the next pause, up to this.
-const BACKED_UP_FOR: Micros = 200 * MILLISECOND;
 /// A worker that is passed over is seldom pinged, so its delay halves this often, until it is tried again.
 const DELAY_HALF_LIFE: Micros = 20 * MILLISECOND;
 
@@ -36,11 +34,12 @@ pub struct Connection {
     unsent: Vec<(u32, Body)>,
     pub unsent_bytes: usize,
     pub is_draining: bool,
+    /// Shared with each answer that this worker may yet have to record. A drain lasts until there is none.
+    pub unrecorded: Arc<()>,
     has_said_bye: bool,
-    busy_until: Micros,
-    /// When the present series of pauses began.
-    busy_since: Micros,
-    backed_up_until: Micros,
+    busy: Busy,
+    /// By effect.
+    shares: FxHashMap<HandlerId, Share>,
     pub last_heard: Micros,
     /// A ping's number is the time of its sending. One is unanswered at a time.
     last_ping: Micros,
@@ -57,6 +56,7 @@ pub struct Attempt {
     /// `None` once nobody wants the reply.
     pub ticket: Option<Ticket>,
     pub kind: Kind,
+    pub code: HandlerId,
     pub bytes: usize,
     pub began: Micros,
     pub time_limit: Micros,
@@ -85,10 +85,10 @@ impl Connection {
             unsent: vec![],
             unsent_bytes: 0,
             is_draining: false,
+            unrecorded: Arc::default(),
             has_said_bye: false,
-            busy_until: 0,
-            busy_since: 0,
-            backed_up_until: 0,
+            busy: Busy::default(),
+            shares: FxHashMap::default(),
             last_heard: now,
             last_ping: now,
             is_ping_open: false,
@@ -105,7 +105,11 @@ impl Connection {
     }
 
     pub fn takes(&self, bytes: usize, now: Micros) -> bool {
-        !self.is_draining && now >= self.busy_until && self.fits(1, bytes) && !self.is_stalled(now)
+        !self.is_draining && self.has_room(bytes, now)
+    }
+
+    pub fn has_room(&self, bytes: usize, now: Micros) -> bool {
+        !self.busy.is_paused(now) && self.fits(1, bytes) && !self.is_stalled(now)
     }
 
     /// Roughly. This turn's requests are left out, so that they stay together for one write.
@@ -124,11 +128,18 @@ impl Connection {
 
     pub fn begin(&mut self, id: u32, attempt: Attempt) {
         self.open_bytes += attempt.bytes;
+        if let Kind::Call { .. } = attempt.kind {
+            self.shares.entry(attempt.code).or_default().open_calls += 1;
+        }
         self.open.insert(id, attempt);
     }
 
     pub fn end(&mut self, id: u32) {
-        self.open_bytes -= self.open.remove(&id).map_or(0, |attempt| attempt.bytes);
+        let Some(attempt) = self.open.remove(&id) else { return };
+        self.open_bytes -= attempt.bytes;
+        if let Kind::Call { .. } = attempt.kind {
+            self.shares.entry(attempt.code).or_default().open_calls -= 1;
+        }
     }
 
     /// The attempt stays in the window until the worker replies. Only a step can be stopped early.
@@ -157,7 +168,8 @@ impl Connection {
     }
 
     pub fn take_unsent(&mut self, now: Micros) -> Option<Vec<u8>> {
-        if self.is_draining && self.open.is_empty() && !std::mem::replace(&mut self.has_said_bye, true) {
+        let is_drained = self.is_draining && self.open.is_empty() && Arc::strong_count(&self.unrecorded) == 1;
+        if is_drained && !std::mem::replace(&mut self.has_said_bye, true) {
             self.say(0, &ToWorker::Bye);
         }
         let interval = match (self.unsent.is_empty(), self.open.is_empty()) {
@@ -204,16 +216,22 @@ impl Connection {
         self.delay(now) < STALLED_AFTER / 2
     }
 
-    pub fn note_busy(&mut self, now: Micros) {
-        if now >= self.busy_until + BACKED_UP_FOR {
-            self.busy_since = now;
+    pub fn note_busy(&mut self, origin: &Origin, now: Micros) {
+        match origin.kind {
+            Kind::Call { .. } => self.shares.entry(origin.handler).or_default().busy.note(now),
+            Kind::Step | Kind::Run => self.busy.note(now),
         }
-        self.backed_up_until = now + BACKED_UP_FOR.min(3 * (now - self.busy_since));
-        self.busy_until = now + BUSY_PAUSE;
     }
 
-    pub fn is_backed_up(&self, now: Micros) -> bool {
-        now < self.backed_up_until
+    /// Only an effect can be over its share.
+    pub fn has_share_for(&self, code: HandlerId, now: Micros) -> bool {
+        let calls = || self.shares.values().map(|share| share.open_calls).sum();
+        let left = || (self.worker.window.requests as usize).saturating_sub(calls());
+        self.shares.get(&code).is_none_or(|share| share.has_room(left(), now))
+    }
+
+    pub fn is_backed_up(&self, effect: HandlerId, now: Micros) -> bool {
+        self.busy.is_backed_up(now) || self.shares.get(&effect).is_some_and(|share| share.busy.is_backed_up(now))
     }
 
     pub fn is_stalled(&self, now: Micros) -> bool {

@@ -75,7 +75,11 @@ impl Workers {
     fn hedge(&mut self, ticket: Ticket) {
         let request = &self.requests[&ticket];
         let is_call = matches!(request.origin.kind, Kind::Call { .. });
-        if request.was_hedged || is_call || !self.has_prompt_worker(request.origin.handler) {
+        if request.was_hedged
+            || is_call
+            || request.recorder.is_some()
+            || !self.has_prompt_worker(request.origin.handler)
+        {
             return;
         }
         if request.resendable.is_some() {
@@ -121,13 +125,17 @@ impl Workers {
         self.counts.lost += 1;
         let time_limits = self.holders_of(origin.handler).map(|(_, it)| it.worker.time_limits[&origin.handler]);
         let next_verdict = self.now.saturating_add(time_limits.max().unwrap_or(0));
+        let alike = self.holders_of(origin.handler).filter(|(_, it)| it.worker.build == worker.build);
+        let alike = alike.map(|(_, it)| it.worker.id.clone()).collect();
         let history = self.setbacks.entry(ticket, &origin, next_verdict);
         match (company, mishap) {
             (Company::AloneOnceBegun, _) => {}
-            (Company::Alone, Mishap::Closed) => history.blame("keeps killing or hanging its worker", worker, self.now),
+            (Company::Alone, Mishap::Closed) => {
+                history.blame("keeps killing or hanging its worker", worker, alike, self.now)
+            }
             // A worker that answers its pings has had time for this request.
             (Company::Alone, _) | (Company::Others, Mishap::Overran { is_worker_stalled: false }) => {
-                history.blame("keeps passing its time limit", worker, self.now);
+                history.blame("keeps passing its time limit", worker, alike, self.now);
             }
             (Company::Others | Company::Line, _) => history.suspect(self.now),
         }

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use bytes::Bytes;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::{
     HandlerId, MILLISECOND, Micros, SECOND, ThreadId,
@@ -52,12 +52,15 @@ pub struct WorkerInfo {
     pub(super) window: Window,
     /// All the worker's code. An effect's limit is for the step that records its answer.
     pub(super) time_limits: FxHashMap<HandlerId, Micros>,
+    pub(super) effects_without_record: FxHashSet<HandlerId>,
 }
 
 impl WorkerInfo {
     pub fn new(hello: &Hello, manifest: &Manifest, is_local: bool) -> WorkerInfo {
-        let mut time_limits = FxHashMap::default();
+        let (mut time_limits, mut effects_without_record) = (FxHashMap::default(), FxHashSet::default());
         for (service, code) in &manifest.services {
+            let without_record = code.effects.iter().filter(|(_, effect)| !effect.records);
+            effects_without_record.extend(without_record.map(|(name, _)| HandlerId::of(service, name)));
             let handlers = code.handlers.iter().map(|(name, handler)| (name, handler.time_limit_ms));
             let others = code.effects.keys().chain(code.workflows.keys()).map(|name| (name, None));
             for (name, limit) in handlers.chain(others) {
@@ -78,6 +81,7 @@ impl WorkerInfo {
                 bytes: bytes.min(LARGEST_WINDOW.bytes),
             },
             time_limits,
+            effects_without_record,
         }
     }
 }

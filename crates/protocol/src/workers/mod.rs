@@ -4,9 +4,9 @@
 //! leader a [`Reply`]. `docs/worker-protocol.md` has the conversation.
 //!
 //! - `sending` is what a leader can ask, and `receiving` turns a worker's frames into replies.
-//! - `choice` picks the worker, and `queues` hold what no window has room for.
+//! - `choice` picks the worker, and `queues` hold what no window has room for. `recording` keeps an answer with its worker.
 //! - `failover` moves requests from workers that die, stall or overrun, and `setbacks` finds the code that causes that.
-//! - A `connection` has one worker's window, pings and unsent frames. `host` is what the host gives and takes.
+//! - A `connection` has one worker's window, pings and unsent frames, of which effects get `shares`. `host` is what the host gives and takes.
 
 mod choice;
 mod connection;
@@ -15,9 +15,11 @@ mod failover;
 mod host;
 mod queues;
 mod receiving;
+mod recording;
 mod request;
 mod sending;
 mod setbacks;
+mod shares;
 #[cfg(test)]
 mod tests;
 
@@ -30,8 +32,10 @@ use rustc_hash::FxHashMap;
 
 pub use self::counts::RequestCounts;
 pub use self::host::{ConnectionId, WorkerAction, WorkerEvent, WorkerInfo};
+pub use self::recording::{Recorder, Runner};
 pub use self::request::{Body, Kind, Origin, Reply, Ticket};
-pub use self::setbacks::NEXT_TRY;
+pub use self::sending::MOST_LINE_BYTES;
+pub use self::setbacks::{HELD_BACK_FOR, NEXT_TRY};
 use self::{connection::Connection, queues::Queues, request::Request, setbacks::Setbacks};
 use crate::{HandlerId, Micros, Output, ShardId};
 

@@ -60,6 +60,7 @@ impl Workers {
             ToNode::Drain if connection.is_draining => {}
             ToNode::Drain => {
                 connection.is_draining = true;
+                self.setbacks.note_deploy(&connection.worker.build);
                 self.return_activations(id);
                 self.rank();
             }
@@ -107,7 +108,7 @@ impl Workers {
         if let ToNode::Unfit { .. } | ToNode::Busy | ToNode::Miss = message {
             match message {
                 ToNode::Unfit { why } => self.setbacks.entry(ticket, &origin, self.now).note_refusal(&worker, &why),
-                ToNode::Busy => connection.note_busy(self.now),
+                ToNode::Busy => connection.note_busy(&origin, self.now),
                 _ => {}
             }
             request.attempts.retain(|attempt| *attempt != from);
@@ -132,6 +133,8 @@ impl Workers {
             ToNode::Decision { .. } if self.setbacks.of(ticket, &origin).is_some_and(|it| it.refusal.is_some()) => {
                 self.setbacks.entry(ticket, &origin, self.now).acquit();
             }
+            // Its `record` may be what harms the workers, or does not fit them.
+            ToNode::Answer { .. } if !worker.effects_without_record.contains(&origin.handler) => {}
             _ if is_final => self.setbacks.forget(ticket, &origin),
             _ => {}
         }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::Serialize;
 use smallvec::SmallVec;
 
-use super::{ConnectionId, WorkerInfo};
+use super::{ConnectionId, Recorder, WorkerInfo};
 use crate::{
     HandlerId, Micros, ShardId, StepId,
     frames::{self, ToNode},
@@ -85,6 +85,8 @@ pub(super) struct Request {
     /// `None` if only its sender can send it again.
     pub resendable: Option<Body>,
     pub preferred_build: Option<Arc<str>>,
+    /// If set, no other worker may take it.
+    pub recorder: Option<Recorder>,
     /// Two while it is hedged.
     pub attempts: SmallVec<[Address; 2]>,
     /// A request is hedged once, so that code which hangs takes no more than two workers with it.
@@ -100,6 +102,16 @@ pub(super) struct Request {
 impl Request {
     pub fn new(origin: Origin) -> Request {
         let (resendable, preferred_build, attempts, was_hedged, reader, kept_at, queued_at) = Default::default();
-        Request { origin, resendable, preferred_build, attempts, was_hedged, reader, kept_at, queued_at }
+        Request {
+            origin,
+            resendable,
+            preferred_build,
+            recorder: None,
+            attempts,
+            was_hedged,
+            reader,
+            kept_at,
+            queued_at,
+        }
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use super::{
-    Body, ConnectionId, Kind, Notice, Origin, Reply, Ticket, WorkerInfo, Workers,
+    Body, ConnectionId, Kind, Notice, Origin, Recorder, Reply, Ticket, WorkerInfo, Workers,
     connection::{Attempt, Company},
     request::{Address, Request},
     setbacks::History,
@@ -14,8 +14,8 @@ use crate::{
 };
 
 const LONGEST_LINE: usize = 64;
-/// A line is cut here, so that it fits a frame whatever the window.
-const MOST_LINE_BYTES: usize = 4 << 20;
+/// A line is cut here, and takes no larger step, so that it fits a frame whatever the window.
+pub const MOST_LINE_BYTES: usize = 4 << 20;
 /// The worker keeps a call's time limit too, and knows more of why it was passed.
 const CALL_GRACE: Micros = SECOND;
 
@@ -46,10 +46,20 @@ impl Workers {
     }
 
     /// Sends the first so many steps as one line, and fills in their ids. Gives their tickets.
-    pub fn line(&mut self, key: Text, hints: Hints, steps: Vec<(Origin, LineStep)>) -> Vec<Ticket> {
+    pub fn line(
+        &mut self,
+        key: Text,
+        hints: Hints,
+        steps: Vec<(Origin, LineStep)>,
+        only: Option<&Recorder>,
+    ) -> Vec<Ticket> {
         let size = |step: &LineStep| step.input.as_str().len() + step.answer.map_or(0, |it| it.as_str().len());
         let Some((first, step)) = steps.first() else { return vec![] };
-        let Some(connection) = self.choose(first.handler, size(step), None, None) else {
+        let chosen = match only {
+            Some(recorder) => self.way_to(recorder, size(step)),
+            None => self.choose(first.handler, size(step), None, None),
+        };
+        let Some(connection) = chosen else {
             return self.await_room(first.shard).unwrap_or_default();
         };
         let (mut tickets, mut sent, mut bytes) = (vec![], vec![], 0);
@@ -136,7 +146,9 @@ impl Workers {
 
     /// Whether a new call would be begun, and not only sent. The calls that wait already show when a worker's queue has gone.
     pub fn has_caller(&mut self, shard: ShardId, effect: HandlerId) -> bool {
-        let is_free = self.holders_of(effect).any(|(_, it)| it.takes(0, self.now) && !it.is_backed_up(self.now));
+        let is_free = self.holders_of(effect).any(|(_, it)| {
+            it.takes(0, self.now) && it.has_share_for(effect, self.now) && !it.is_backed_up(effect, self.now)
+        });
         (is_free && !self.queues.has_any_for(effect)).then_some(()).or_else(|| self.await_room(shard)).is_some()
     }
 
@@ -167,7 +179,7 @@ impl Workers {
         None
     }
 
-    fn add(&mut self, request: Request) -> Ticket {
+    pub(super) fn add(&mut self, request: Request) -> Ticket {
         self.check_soon();
         self.last_ticket += 1;
         self.requests.insert(Ticket(self.last_ticket), request);
@@ -184,9 +196,17 @@ impl Workers {
     fn place(&mut self, ticket: Ticket, mut body: Body) -> bool {
         let request = &self.requests[&ticket];
         let (origin, history) = (request.origin, self.setbacks.of(ticket, &request.origin));
-        let chosen = self.choose(origin.handler, body.0.len(), request.preferred_build.as_deref(), history);
+        let chosen = match &request.recorder {
+            Some(recorder) if let Some(reply) = self.dead_end(recorder, ticket, &origin) => {
+                self.finish(ticket, reply);
+                return true;
+            }
+            Some(recorder) => self.way_to(recorder, body.0.len()),
+            None => self.choose(origin.handler, body.0.len(), request.preferred_build.as_deref(), history),
+        };
         let Some(connection) = chosen else {
-            return history.is_some() && request.attempts.is_empty() && self.give_up_or_ping(ticket, &origin);
+            let may_be_refused = history.is_some() && request.attempts.is_empty() && request.recorder.is_none();
+            return may_be_refused && self.give_up_or_ping(ticket, &origin);
         };
         let mut company = Company::Others;
         if history.is_some_and(History::must_run_alone) && !matches!(origin.kind, Kind::Call { may_repeat: false, .. })
@@ -240,15 +260,17 @@ impl Workers {
     fn begin_attempt(&mut self, ticket: Ticket, address: Address, bytes: usize, company: Company) {
         let request = self.requests.get_mut(&ticket).expect("it is being sent");
         let connection = self.connections.get_mut(&address.connection).expect("it was chosen");
-        let kind = request.origin.kind;
+        let Origin { kind, handler: code, .. } = request.origin;
         let time_limit = match kind {
             Kind::Call { time_limit, .. } => time_limit.saturating_add(CALL_GRACE),
             Kind::Step | Kind::Run => connection.worker.time_limits[&request.origin.handler],
         };
         request.attempts.push(address);
         self.counts.sent += 1;
-        connection
-            .begin(address.id, Attempt { ticket: Some(ticket), kind, bytes, began: self.now, time_limit, company });
+        connection.begin(
+            address.id,
+            Attempt { ticket: Some(ticket), kind, code, bytes, began: self.now, time_limit, company },
+        );
     }
 
     pub(super) fn abandon_attempts(&mut self, ticket: Ticket, except: Option<Address>) {

@@ -12,7 +12,7 @@ use crate::{HandlerId, Micros, SECOND, StepId};
 const SUSPICIONS_BEFORE_ALONE: u8 = 2;
 const STRIKES_BEFORE_PAUSE: u8 = 4;
 /// Mended code may keep its build's label, so harmful code gets another try now and then.
-const HELD_BACK_FOR: Micros = 600 * SECOND;
+pub const HELD_BACK_FOR: Micros = 600 * SECOND;
 /// What a run says of a harmful step or call.
 pub const NEXT_TRY: &str = "it is tried again on another build, and every ten minutes";
 /// Longer than any wait between two attempts. It only frees the memory of steps that never came back.
@@ -45,6 +45,8 @@ pub struct History {
 struct Harm {
     what: &'static str,
     builds: Vec<Arc<str>>,
+    /// The ids of the workers that had those builds then.
+    workers: Vec<String>,
     until: Micros,
 }
 
@@ -79,6 +81,14 @@ impl Setbacks {
         });
     }
 
+    /// A worker of this build drains. A label covers only part of the code, so the workers that replace it may have a fix.
+    pub fn note_deploy(&mut self, build: &str) {
+        self.0
+            .values_mut()
+            .flat_map(|history| &mut history.harm)
+            .for_each(|harm| harm.builds.retain(|it| **it != *build));
+    }
+
     pub fn pardon(&mut self, handler: HandlerId, step: StepId) {
         self.0.entry(Subject::Step(handler, step)).and_modify(|history| history.harm = None);
     }
@@ -86,7 +96,8 @@ impl Setbacks {
 
 impl History {
     pub fn allows(&self, worker: &WorkerInfo) -> bool {
-        !self.refused_by.contains(&worker.id) && self.harm.as_ref().is_none_or(|it| !it.builds.contains(&worker.build))
+        let bars = |harm: &Harm| harm.builds.contains(&worker.build) || harm.workers.contains(&worker.id);
+        !self.refused_by.contains(&worker.id) && !self.harm.as_deref().is_some_and(bars)
     }
 
     pub fn harm(&self) -> Option<&'static str> {
@@ -118,11 +129,13 @@ impl History {
     }
 
     /// Once the code has been found harmful, one more fault keeps it from another build too, or again after a pardon.
-    pub fn blame(&mut self, what: &'static str, worker: &WorkerInfo, now: Micros) {
+    /// `workers` are the ids of all that have the worker's build.
+    pub fn blame(&mut self, what: &'static str, worker: &WorkerInfo, mut workers: Vec<String>, now: Micros) {
         self.faults = STRIKES_BEFORE_PAUSE.min(self.faults + 1);
         if self.suspicions + self.faults >= STRIKES_BEFORE_PAUSE {
+            workers.extend(self.harm.iter().flat_map(|it| it.workers.clone()));
             let builds = self.harm.take().into_iter().flat_map(|it| it.builds).chain([worker.build.clone()]).collect();
-            self.harm = Some(Box::new(Harm { what, builds, until: now + HELD_BACK_FOR }));
+            self.harm = Some(Box::new(Harm { what, builds, workers, until: now + HELD_BACK_FOR }));
         }
     }
 

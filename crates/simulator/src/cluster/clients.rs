@@ -23,7 +23,7 @@ impl Cluster {
         let ticket = self.responses.len() as u64;
         self.responses.push(None);
         self.observe(node, Observation::Asked { ticket: Ticket(ticket), request: request.clone() });
-        if matches!(request, Request::Shard(_, ShardRequest::Order { .. })) {
+        if matches!(request, Request::Shard(_, ShardRequest::Order { .. } | ShardRequest::AimedDrain { .. })) {
             self.awaited_orders.insert(ticket, request.clone());
         }
         match &mut self.host_mut(node).process {
@@ -131,10 +131,12 @@ impl Cluster {
 
     pub(super) fn respond(&mut self, node: NodeId, ticket: u64, response: Response) {
         let response = match (response, self.awaited_orders.get(&ticket)) {
-            (Response::TakeAim(aim), Some(order)) => {
+            (Response::TakeAim(aim) | Response::TakeAimAfterRefusal { aim, .. }, Some(order)) => {
                 return self.give(node, Input::Request { ticket, request: order.clone().aimed(aim) });
             }
-            (Response::TakeAim(_), None) => Response::Unavailable(Unavailable::TimedOut),
+            (Response::TakeAim(_) | Response::TakeAimAfterRefusal { .. }, None) => {
+                Response::Unavailable(Unavailable::TimedOut)
+            }
             (response, _) => response,
         };
         self.awaited_orders.remove(&ticket);

@@ -158,6 +158,12 @@ impl Cluster {
         (disk.files, disk.store, disk.promised) = (copy.files, copy.store, 0);
     }
 
+    /// Puts back the copy's tables alone, on a node that is down.
+    pub fn replace_store(&mut self, node: NodeId, copy: DiskCopy) {
+        assert!(!self.is_up(node), "a store is replaced only while its node is down");
+        self.host_mut(node).disk.store = copy.store;
+    }
+
     /// Flips a bit in the log, or cuts a segment short. It is as likely to be the last segment as any of the others.
     pub fn corrupt_log(&mut self, node: NodeId) {
         assert!(!self.is_up(node), "a log is corrupted only while its node is down");

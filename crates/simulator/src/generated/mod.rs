@@ -4,6 +4,7 @@
 
 mod accounts;
 mod author;
+mod flows;
 mod interpreter;
 mod outside;
 mod sagas;
@@ -17,6 +18,7 @@ use tidewater_protocol::{
 
 pub use self::{
     accounts::GeneratedAccounts,
+    flows::GeneratedFlows,
     interpreter::{SERVICES, VALUES, WORKFLOW, application, query},
     outside::Witness,
     sagas::GeneratedSagas,

@@ -7,7 +7,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 use tidewater_protocol::{
-    Application, Effect, Event, Failure, Flow, HandlerId, Idempotent, LIMIT_QUEUES, Layout, Limit, Limiter,
+    Application, Effect, Event, Failure, Flow, Handler, HandlerId, Idempotent, LIMIT_QUEUES, Layout, Limit, Limiter,
     MILLISECOND, Micros, Outside, OutsideKind, Request, Restoration, RunOrder, SECOND, Settings, Trace, Unclear, Until,
     Workflow,
 };
@@ -244,6 +244,19 @@ fn a_long_queue_outlasts_its_dispatchers_journal() {
     let endings = cluster.come_to_rest().unwrap();
     assert!(endings.values().all(Result::is_ok) && endings.keys().filter(|id| id.contains('#')).count() > 1);
     assert_eq!(most_at_once(&cluster)["ann"], PLACES);
+}
+
+#[test]
+fn hundreds_of_chains_that_each_need_one_permit_twice_all_end() {
+    static STAMP: Handler<u32, u32> = Handler::new("doors", "stamp", |_, stamps| Ok(stamps + 1));
+    const BATCH: Workflow<(), u32> = Workflow::new("jobs", "batch");
+    let batch = |flow: Flow, ()| async move {
+        flow.join_all((0..200).map(|_| flow.call(&STAMP, "", &0).then(&STAMP, ""))).await.into_iter().sum()
+    };
+    let office = Application::new().workflow(&BATCH, batch).handler(&STAMP).limit_step(&STAMP, Limit::concurrency(1));
+    let mut cluster = stage::start(office, Settings::default());
+    Role(BATCH, "may").start(&mut cluster, &());
+    assert_eq!(Role(BATCH, "may").result(&mut cluster), Ok(400));
 }
 
 #[test]

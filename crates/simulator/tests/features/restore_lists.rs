@@ -284,9 +284,9 @@ fn a_whole_log_with_identities_holds_up_no_later_call() {
 #[test]
 #[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_line_too_many_without_an_identity_costs_one_call_and_repeats_none() {
-    for is_transfer in [false, true] {
-        assert_eq!(resume_subscription(is_transfer, &[1, 2, 3], false).0, [1, 2, 3, 5, 6]);
-    }
+    assert_eq!(resume_subscription(false, &[1, 2, 3], false).0, [1, 2, 3, 5, 6]);
+    // A transfer's key shows that the first line is from before the backup.
+    assert_eq!(resume_subscription(true, &[1, 2, 3], false).0, [1, 2, 3, 4, 5, 6]);
 }
 
 #[test]

@@ -53,8 +53,13 @@ async fn one_by_one(flow: &Flow) -> Result<u32, Failure> {
     flow.call(&SHIP, "ada", &7).await
 }
 
-fn busy_for_good() -> Failure {
-    Failure::new("busy").keeping_writes()
+/// Checks that the code is given a final refusal.
+fn for_good<T>(result: Result<T, Failure>) -> Result<T, Failure> {
+    result.inspect_err(|failure| assert_eq!(*failure, Failure::new("busy").keeping_writes()))
+}
+
+fn busy_after_a_charge() -> Failure {
+    Failure::in_doubt("busy. Done, with no undo (1): step 0 `bank/charge`.")
 }
 
 const TWICE: Retry = Retry { attempts: 2, first_pause: Duration::ZERO, longest_pause: Duration::ZERO };
@@ -97,22 +102,22 @@ fn a_retry_of_a_join_does_not_repeat_the_side_that_succeeds_last() {
 
 #[test]
 fn a_chain_that_is_refused_part_of_the_way_is_not_retryable() {
-    assert_eq!(order(|flow, ()| async move { chained(&flow).await }), (Err(busy_for_good()), 1));
+    assert_eq!(order(|flow, ()| async move { for_good(chained(&flow).await) }), (Err(busy_after_a_charge()), 1));
 }
 
 #[test]
 fn an_outer_retry_does_not_begin_again_what_an_inner_one_has_given_up_half_done() {
     let around_a_chain =
-        |flow: Flow, ()| async move { flow.retry(TWICE, || flow.retry(TWICE, || chained(&flow))).await };
-    assert_eq!(order(around_a_chain), (Err(busy_for_good()), 1));
+        |flow: Flow, ()| async move { for_good(flow.retry(TWICE, || flow.retry(TWICE, || chained(&flow))).await) };
+    assert_eq!(order(around_a_chain), (Err(busy_after_a_charge()), 1));
     let after_a_charge = |flow: Flow, ()| async move {
         let attempt = || async {
             flow.call(&CHARGE, "ada", &100).await?;
             flow.retry(TWICE, || flow.call(&SHIP, "ada", &7)).await
         };
-        flow.retry(TWICE, attempt).await
+        for_good(flow.retry(TWICE, attempt).await)
     };
-    assert_eq!(order(after_a_charge), (Err(busy_for_good()), 1));
+    assert_eq!(order(after_a_charge), (Err(busy_after_a_charge()), 1));
 }
 
 #[test]

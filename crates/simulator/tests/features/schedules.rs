@@ -162,6 +162,29 @@ fn each_rule_for_missed_times_holds_after_an_outage() {
 }
 
 #[test]
+fn a_schedule_goes_on_once_clocks_that_were_a_year_ahead_are_set_right() {
+    let mut cluster = start();
+    change(&mut cluster, "report/a", every(10, 0, Overlap::Skip, Missed::Latest));
+    for (second, days) in [(15, 365), (35, -365)] {
+        run_to(&mut cluster, second);
+        cluster.nodes().into_iter().for_each(|node| cluster.shift_wall_clock(node, days * 86_400 * SECOND as i64));
+    }
+    run_to(&mut cluster, 65);
+    assert_eq!(seconds_run(&mut cluster)["a"], [10, 40, 50, 60]);
+}
+
+#[test]
+#[should_panic(expected = "it waits for next year")] // Known issue: journal/bugs/wrong-clock-uses-times-up.md
+fn a_schedule_that_was_put_by_a_clock_a_year_ahead_runs_once_that_is_set_right() {
+    let (mut cluster, year) = (start(), 365 * 86_400 * SECOND as i64);
+    cluster.nodes().into_iter().for_each(|node| cluster.shift_wall_clock(node, year));
+    change(&mut cluster, "report/a", every(10, 0, Overlap::Skip, Missed::Latest));
+    cluster.nodes().into_iter().for_each(|node| cluster.shift_wall_clock(node, -year));
+    run_to(&mut cluster, 25);
+    assert!(seconds_run(&mut cluster).contains_key("a"), "it waits for next year");
+}
+
+#[test]
 fn a_restored_schedule_goes_on_and_does_not_call_again_for_a_listed_time() {
     let (mut old, paid) = (start(), "a@2030-01-01T00:00:10Z");
     change(&mut old, "payday/a", every(10, 100, Overlap::Skip, Missed::All));

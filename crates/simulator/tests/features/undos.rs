@@ -388,5 +388,5 @@ fn children_whose_results_come_too_late_for_the_code_are_named() {
     });
     let failure = end(cluster).0.unwrap_err();
     assert!(failure.is_over_limit() && failure.is_in_doubt());
-    assert!(failure.reason().contains("Done too late for the code to name their undos (2): step"), "{failure}");
+    assert!(failure.reason().contains("Done too late for the code to name their undos (36): step"), "{failure}");
 }

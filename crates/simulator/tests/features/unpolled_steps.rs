@@ -54,8 +54,8 @@ fn build<F: Future<Output = Result<(), Failure>> + 'static>(code: fn(Flow, Order
     Application::new().workflow(&ORDER, code).workflow(&CLERK, clerk).handler(&HOLD).handler(&FREE)
 }
 
-fn left_held(cluster: &mut Cluster) -> Vec<String> {
-    assert_eq!(ADA.result(cluster), Err(Failure::new("a bad item")));
+fn left_held(cluster: &mut Cluster, failure: Failure) -> Vec<String> {
+    assert_eq!(ADA.result(cluster), Err(failure));
     cluster.table("depot", &HELD).unwrap().into_keys().collect()
 }
 
@@ -63,7 +63,7 @@ fn left_held(cluster: &mut Cluster) -> Vec<String> {
 fn assert_nothing_stays_held(how: &str, compensates_at_once: bool) {
     let mut cluster = stage::start(build(order), Settings::default());
     ADA.start(&mut cluster, &(how.into(), compensates_at_once));
-    assert_eq!(left_held(&mut cluster), [""; 0], "they ran after their undos");
+    assert_eq!(left_held(&mut cluster, Failure::new("a bad item")), [""; 0], "they ran after their undos");
 }
 
 #[test]
@@ -95,5 +95,6 @@ fn a_run_that_sent_a_step_after_its_undo_under_an_earlier_build_still_replays() 
     cluster.run_for(5 * SECOND);
     cluster.deploy(build(order));
     stage::cut_power(&mut cluster);
-    assert_eq!(left_held(&mut cluster), ["4", "5"]);
+    let reason = "a bad item. May have acted after their undos (2): step 10 `depot/hold`, step 11 `depot/hold`.";
+    assert_eq!(left_held(&mut cluster, Failure::in_doubt(reason)), ["4", "5"]);
 }

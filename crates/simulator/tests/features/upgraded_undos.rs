@@ -2,7 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 use tidewater_protocol::{
-    Application, Counter, Failure, Flow, Handler, Removed, RunOrder, RunState, SECOND, Settings, ShardId, Workflow,
+    Application, Counter, Failure, Flow, Handler, Removed, RunOrder, RunState, SECOND, Settings, ShardId, Value,
+    Workflow,
 };
 
 use crate::stage::{self, Role};
@@ -59,11 +60,24 @@ async fn one_bed_again(flow: Flow, _guests: u64) -> Result<(), Failure> {
     flow.sleep(std::time::Duration::MAX).await
 }
 
+async fn hold_and_name<Stay: Value>(
+    flow: Flow,
+    hold: &Handler<Stay, bool>,
+    release: &Handler<Stay, ()>,
+    stay: Stay,
+) -> Result<(), Failure> {
+    flow.call(hold, "friday", &stay).await?;
+    flow.undo_with(release, "friday", &stay);
+    flow.sleep(std::time::Duration::MAX).await
+}
+
 #[derive(Clone, Copy)]
 enum Build {
     Old,
     New,
     Newest,
+    NewWithNamedUndo,
+    NewestWithNamedUndo,
 }
 
 fn build(build: Build) -> Application {
@@ -71,6 +85,12 @@ fn build(build: Build) -> Application {
         Build::Old => Application::new().workflow(&BOOK, one_bed),
         Build::New => Application::new().workflow(&BOOK, a_bed_each),
         Build::Newest => Application::new().workflow(&BOOK, one_bed_again),
+        Build::NewWithNamedUndo => Application::new().workflow(&BOOK, |flow, guests| {
+            hold_and_name(flow, &HOLD, &RELEASE, New { night: "friday".into(), beds: Some(guests) })
+        }),
+        Build::NewestWithNamedUndo => Application::new().workflow(&BOOK, |flow, _| {
+            hold_and_name(flow, &NEWEST_HOLD, &NEWEST_RELEASE, Newest { night: "friday".into(), beds: Removed })
+        }),
     };
     desk.handler(&HOLD).handler(&RELEASE).handler(&TAKEN)
 }
@@ -121,4 +141,12 @@ fn an_undo_is_given_a_field_that_its_step_had_though_the_next_build_has_removed_
 #[test]
 fn a_step_that_is_sent_again_by_another_build_has_its_first_input_too() {
     assert_eq!(beds_taken(Build::New, Build::Newest, true), (false, [3, 0]));
+}
+
+/// While the lodge is down, the first build never gets to name the undo.
+#[test]
+fn a_named_undo_is_given_a_field_that_the_next_build_has_removed() {
+    for is_lodge_down in [false, true] {
+        assert_eq!(beds_taken(Build::NewWithNamedUndo, Build::NewestWithNamedUndo, is_lodge_down), (false, [3, 0]));
+    }
 }

@@ -43,7 +43,7 @@ impl Stage {
 }
 
 #[test]
-fn a_call_that_is_queued_in_a_live_process_is_waited_for_however_long_and_its_answer_passed_on() {
+fn a_call_that_is_queued_in_a_live_process_is_waited_for_however_long_and_resolved_only_once_it_has_ended() {
     let mut stage = Stage::new();
     let (_, caller) = stage.make_a_call_that_hangs();
     stage.leave(caller);
@@ -51,12 +51,14 @@ fn a_call_that_is_queued_in_a_live_process_is_waited_for_however_long_and_its_an
     assert_ne!(stage.leader_of(ALPHA), caller, "the handover does not wait for the call");
 
     stage.run_for(10 * SECOND);
+    assert_eq!(stage.callers(OutsideKind::Resolve), []);
+    let successor = stage.leader_of(ALPHA);
     stage.release_outside_calls(caller);
     stage.run_for(100 * MILLISECOND);
     // Its client has timed out, and asks again.
     let payment = stage.start("payment", [effect(ALPHA)]);
     stage.ends_with_one_call_by(caller, payment);
-    assert_eq!((stage.outside.calls_taken(), stage.callers(OutsideKind::Resolve)), (1, vec![]));
+    assert_eq!((stage.outside.calls_taken(), stage.callers(OutsideKind::Resolve)), (1, vec![successor]));
 }
 
 #[test]

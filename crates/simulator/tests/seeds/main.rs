@@ -11,7 +11,7 @@ use tidewater_simulator::{
 
 #[test]
 fn generated_applications_keep_every_promise() {
-    let Some(coverage) = sweep::<Generated>(0..100) else { return };
+    let Some(mut coverage) = sweep::<Generated>(0..100) else { return };
     let rare_paths = [
         "action lost",
         "action discarded for another run's loss",
@@ -45,6 +45,10 @@ fn generated_applications_keep_every_promise() {
         "corrupt log",
         "clock jumped past the retention",
     ];
+    // Every change to the protocol deals the seeds anew, and a hundred can miss the rarest paths by chance.
+    if rare_paths.iter().any(|rare| coverage.count(rare) == 0) {
+        sweep::<Generated>(100..400).iter().for_each(|more| coverage.merge(more));
+    }
     for rare in rare_paths {
         assert!(coverage.count(rare) > 0, "no seed reached `{rare}`");
     }

@@ -6,6 +6,7 @@
 //! writers.rs    compresses and writes a large flush on a thread, and any other if there is no ring
 //! recycler.rs   keeps segments ready ahead of the log's end
 //! segments.rs   the files
+//! witness.rs    notes the last flush outside the data folder
 //! ```
 //!
 //! Writes finish in any order. A flush has ended once it and all before it are on disk.
@@ -17,12 +18,14 @@ mod recycler;
 mod ring;
 mod segments;
 mod tail;
+mod witness;
 mod writers;
 
 use std::{
     hash::{BuildHasher, RandomState},
     io,
     os::fd::RawFd,
+    path::Path,
     sync::{
         Arc, Mutex, MutexGuard,
         mpsc::{self, Receiver, Sender},
@@ -32,9 +35,10 @@ use std::{
 
 use recycler::Recycler;
 use ring::Ring;
-use segments::{SEGMENT_BYTES, SegmentFolder};
+use segments::{SEGMENT_BYTES, SegmentFolder, UNREADABLE};
 use tail::{Encoding, Tail};
 use tidewater_protocol::{Input, Recovered};
+use witness::Witness;
 use writers::{Job, Writers};
 
 use crate::{
@@ -61,6 +65,7 @@ pub struct Flusher {
     recycler: Arc<Recycler>,
     recycler_thread: Option<JoinHandle<()>>,
     reports: Receiver<io::Result<u64>>,
+    witness: Option<Witness>,
     /// How many of the written bytes the host has been told of.
     counted_bytes: u64,
     first_unended: u64,
@@ -85,12 +90,16 @@ impl Reporter {
 }
 
 impl Flusher {
-    pub fn open(folder: Arc<DataFolder>, wake: Wake) -> io::Result<(Flusher, Recovered)> {
+    pub fn open(folder: Arc<DataFolder>, witness: Option<&Path>, wake: Wake) -> io::Result<(Flusher, Recovered)> {
         let delay = folder.delay.clone();
-        let files = SegmentFolder::open(folder)?;
-        let life = RandomState::new().hash_one(std::process::id());
-        let block_bytes = if files.is_in_memory() { BLOCK_BYTES_IN_MEMORY } else { LARGEST_BLOCK_BYTES };
-        let (log, recovered) = Log::recover(&files, life, Geometry { segment_bytes: SEGMENT_BYTES, block_bytes })?;
+        let (files, log, recovered) = match recover(&folder, witness) {
+            Err(error) if error.kind() == UNREADABLE => {
+                folder.replace_log(&format!("the log is damaged: {error}"))?;
+                recover(&folder, witness)
+            }
+            other => other,
+        }?;
+        let witness = files.open_witness()?;
         let (sender, reports) = mpsc::channel();
         let reporter = Reporter { reports: sender, wake };
         let recycler = Arc::new(Recycler::new(files, log.segment())?);
@@ -104,6 +113,7 @@ impl Flusher {
             recycler,
             delay,
             reports,
+            witness,
             counted_bytes: 0,
             first_unended: recovered.next_flush,
             landed: Vec::new(),
@@ -149,6 +159,7 @@ impl Flusher {
         if let Some(number) = self.landed.drain(..in_order.count()).next_back() {
             (self.first_unended, self.reported) = (number + 1, Some(number));
             self.tail.note_ended(number);
+            self.witness.iter().for_each(|witness| witness.note_ended(number));
             inputs.push(Input::Flushed { number });
         }
         Ok(())
@@ -171,7 +182,19 @@ impl Drop for Flusher {
         self.delay.end();
         let _ = self.recycler_thread.take().map(JoinHandle::join);
         self.writers.join();
+        self.witness.take().into_iter().for_each(Witness::close);
     }
+}
+
+fn recover(folder: &Arc<DataFolder>, witness: Option<&Path>) -> io::Result<(SegmentFolder, Log, Recovered)> {
+    let files = SegmentFolder::open(folder.clone(), witness)?;
+    let block_bytes = if files.is_in_memory() { BLOCK_BYTES_IN_MEMORY } else { LARGEST_BLOCK_BYTES };
+    let (log, recovered) = Log::recover(&files, random_id(), Geometry { segment_bytes: SEGMENT_BYTES, block_bytes })?;
+    Ok((files, log, recovered))
+}
+
+fn random_id() -> u64 {
+    RandomState::new().hash_one(std::process::id())
 }
 
 fn locked<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {

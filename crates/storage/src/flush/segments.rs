@@ -3,14 +3,18 @@
 use std::{
     fs::{self, File},
     io::{self, Read, Write},
-    path::PathBuf,
+    path::{Path, PathBuf},
     sync::Arc,
 };
 
 use bytes::Bytes;
 
-use super::{ended, mark};
+use super::{
+    ended, mark,
+    witness::{Witness, WitnessFolder},
+};
 use crate::{
+    error::Fault,
     folder::DataFolder,
     log::{LogFiles, Mark},
     slow_syncs,
@@ -21,6 +25,8 @@ use crate::{
 };
 
 pub const SEGMENT_BYTES: u64 = 4 << 20;
+/// The kind of error for a segment that the disk or the file system refuses to read.
+pub const UNREADABLE: io::ErrorKind = io::ErrorKind::InvalidData;
 
 static ZEROS: [u8; 64 << 10] = [0; _];
 
@@ -28,15 +34,24 @@ pub struct SegmentFolder {
     folder: Arc<DataFolder>,
     path: PathBuf,
     pub file_system: FileSystem,
+    witnesses: Option<WitnessFolder>,
 }
 
 impl SegmentFolder {
-    pub fn open(folder: Arc<DataFolder>) -> io::Result<SegmentFolder> {
+    pub fn open(folder: Arc<DataFolder>, witness: Option<&Path>) -> io::Result<SegmentFolder> {
         let path = folder.log();
         create_subfolder(&path)?;
         // A killed process may have changed names and not synced them.
         sync_folder(&path)?;
-        Ok(SegmentFolder { folder, file_system: file_system_of(&path), path })
+        let witnesses = witness.map(|witness| WitnessFolder::for_log(witness.into(), &path)).transpose()?;
+        Ok(SegmentFolder { folder, file_system: file_system_of(&path), path, witnesses })
+    }
+
+    /// For a log that has been recovered.
+    pub fn open_witness(&self) -> io::Result<Option<Witness>> {
+        let Some(witnesses) = &self.witnesses else { return Ok(None) };
+        let warn = |error: &io::Error| tracing::warn!(%error, "the log's witness cannot be written. Check the disk");
+        Ok(witnesses.open(self.mark()?).inspect_err(warn).ok())
     }
 
     pub fn is_in_memory(&self) -> bool {
@@ -108,12 +123,14 @@ impl LogFiles for SegmentFolder {
     }
 
     fn read(&self, segment: u64) -> io::Result<Bytes> {
-        let mut file = File::open(self.path_of(segment))?;
+        let (path, mut content) = (self.path_of(segment), Vec::new());
         // After a failed sync, Linux keeps the pages that it could not write and calls them clean.
-        forget_cached_pages(&file);
-        let mut content = Vec::new();
-        file.read_to_end(&mut content)?;
-        Ok(content.into())
+        let read = File::open(&path).inspect(forget_cached_pages).and_then(|mut file| file.read_to_end(&mut content));
+        match read.map_err(Fault::of_read) {
+            Ok(_) => Ok(content.into()),
+            Err(Fault::Disk(error)) => Err(error),
+            Err(Fault::Damage(why)) => Err(io::Error::new(UNREADABLE, format!("{}: {why}", path.display()))),
+        }
     }
 
     fn truncate(&self, segment: u64, length: u64) -> io::Result<()> {
@@ -130,11 +147,13 @@ impl LogFiles for SegmentFolder {
     }
 
     fn set_aside(&self, damaged_at: u64) -> io::Result<()> {
-        let why =
-            format!("the log is damaged: flush {damaged_at} and later ones may have been saved, and cannot be read");
+        let why = format!(
+            "the log is damaged or an old copy: flush {damaged_at} and later ones may have been saved, and cannot be read"
+        );
         self.check_in_place()?;
         self.folder.set_aside.keep("log", &why, |place| {
-            self.list()?.into_iter().try_for_each(|segment| copy_durably(&self.path_of(segment), place))
+            let paths = fs::read_dir(&self.path)?.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>()?;
+            paths.iter().filter(|path| path.is_file()).try_for_each(|path| copy_durably(path, place))
         })?;
         mark::write(&self.path, Some(damaged_at))?;
         ended::forget(&self.path)
@@ -145,6 +164,7 @@ impl LogFiles for SegmentFolder {
     }
 
     fn noted_as_ended(&self) -> io::Result<Option<u64>> {
-        ended::read(&self.path)
+        let Some(witnesses) = &self.witnesses else { return ended::read(&self.path) };
+        Ok(ended::read(&self.path)?.max(witnesses.last_ended(self.mark()?)))
     }
 }

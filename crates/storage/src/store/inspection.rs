@@ -1,4 +1,4 @@
-//! Reading every table once after a start, in the background.
+//! Reading every table after a start and again at intervals, in the background.
 //!
 //! Otherwise rot in old rows is found when they are next read, and that is as a rule when another replica has lost its
 //! disk and is sent them all. The shard would then have two bad disks, though they went bad far apart.
@@ -8,7 +8,7 @@ use std::{
     panic::{AssertUnwindSafe, catch_unwind},
     sync::{Arc, Weak},
     thread::{self, JoinHandle},
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use tidewater_protocol::ShardId;
@@ -18,28 +18,40 @@ use crate::{error::Fault, system::lower_thread_priority};
 
 /// As low as a merge's.
 const PRIORITY_STEPS: i32 = 10;
+const LEAST_REST: Duration = Duration::from_secs(30);
+/// The rest after an inspection lasts so many times as long as the inspection did.
+const REST_FOR_WORK: u32 = 25;
 
 pub fn start(shared: Arc<Shared>) -> io::Result<JoinHandle<()>> {
-    // A run that has been replaced before its turn comes must not keep its files.
-    let published = shared.reader.published.load();
-    let shards: Vec<(ShardId, Vec<Weak<Run>>)> =
-        published.iter().map(|(&shard, it)| (shard, it.runs.iter().map(Arc::downgrade).collect())).collect();
     thread::Builder::new().name("store-inspection".into()).spawn(move || {
         lower_thread_priority(PRIORITY_STEPS);
-        for (shard, runs) in shards {
-            for run in runs.iter().filter_map(Weak::upgrade) {
-                let read = || run.tables().iter().try_for_each(|table| read_through(table, &shared));
-                let found = catch_unwind(AssertUnwindSafe(read));
-                // Any other fault says nothing of the bytes: the file may have been merged away, or its folder moved.
-                if let Err(Fault::Damage(reason)) =
-                    found.unwrap_or(Err(Fault::Damage("reading a table panicked".into())))
-                {
-                    shared.send(shard, Job::Rotten { run, reason });
-                }
+        while !shared.is_stopping() {
+            let began = Instant::now();
+            inspect_all(&shared);
+            let next = Instant::now() + LEAST_REST.max(REST_FOR_WORK * began.elapsed());
+            while let Some(rest) = next.checked_duration_since(Instant::now()).filter(|_| !shared.is_stopping()) {
+                thread::park_timeout(rest);
             }
-            shared.send(shard, Job::Inspected);
         }
     })
+}
+
+fn inspect_all(shared: &Arc<Shared>) {
+    // A run that has been replaced before its turn comes must not keep its files.
+    let weak_runs = |runs: &[Arc<Run>]| runs.iter().map(Arc::downgrade).collect();
+    let shards: Vec<(ShardId, Vec<Weak<Run>>)> =
+        shared.reader.published.load().iter().map(|(&shard, it)| (shard, weak_runs(&it.runs))).collect();
+    for (shard, runs) in shards {
+        for run in runs.iter().filter_map(Weak::upgrade) {
+            let read = || run.tables().iter().try_for_each(|table| read_through(table, shared));
+            let found = catch_unwind(AssertUnwindSafe(read));
+            // Any other fault says nothing of the bytes: the file may have been merged away, or its folder moved.
+            if let Err(Fault::Damage(reason)) = found.unwrap_or(Err(Fault::Damage("reading a table panicked".into()))) {
+                shared.send(shard, Job::Rotten { run, reason });
+            }
+        }
+        shared.send(shard, Job::Inspected);
+    }
 }
 
 fn read_through(table: &Table, shared: &Shared) -> Result<(), Fault> {

@@ -79,6 +79,13 @@ impl ShardStore {
         sealed_file::replace(place, LOG, log)
     }
 
+    /// Whether [`copy_to`](Self::copy_to) has made `place` from these very rows and this log.
+    pub fn is_copied_to(&self, place: &Path, log: &[u8]) -> bool {
+        let read = |folder, name| sealed_file::read(folder, name).ok().flatten();
+        read(place, LOG).as_deref() == Some(log)
+            && read(place, MANIFEST).is_some_and(|copy| Some(copy) == read(&self.folder.path, MANIFEST))
+    }
+
     fn forget_put_back(&mut self) -> Result<(), Fault> {
         Ok(self.put_back.take().map_or(Ok(()), |_| unless_missing(fs::remove_file(self.folder.path.join(LOG))))?)
     }

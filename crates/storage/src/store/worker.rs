@@ -122,9 +122,12 @@ impl Worker {
             Some(store) => store,
             none => none.insert(ShardStore::create(&shared.folder.store(), self.shard, shared.memory.clone())?),
         };
+        let newest_item = || shared.folder.set_aside.newest(&item_name(self.shard));
         match change {
             StoreChange::Checkpoint { .. } if self.is_damaged => {}
             StoreChange::Checkpoint { rows, head } => store.checkpoint(&rows, head)?,
+            // A stranded log is set aside at each start.
+            StoreChange::SetAside { log, .. } if newest_item().is_some_and(|it| store.is_copied_to(&it, &log)) => {}
             StoreChange::SetAside { why, log } => {
                 let kept = shared.folder.set_aside.keep(&item_name(self.shard), &why, |it| store.copy_to(it, &log));
                 // Never damage, to which the answer would be to try this again.

@@ -30,7 +30,7 @@ pub struct Host {
 
 pub fn config(folder: &Path) -> DiskConfig {
     let (cluster, node) = ("harbour".into(), "node-1".into());
-    DiskConfig { folder: folder.into(), cluster, node, flush_delay: Duration::ZERO, memory: 0 }
+    DiskConfig { folder: folder.into(), cluster, node, flush_delay: Duration::ZERO, memory: 0, witness: None }
 }
 
 impl Host {

@@ -4,3 +4,4 @@ mod flushes;
 mod folder;
 mod host;
 mod store;
+mod witness;

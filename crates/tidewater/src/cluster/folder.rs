@@ -12,6 +12,7 @@
 //! logs/NAME.log
 //! nodes/NAME/     all that a node saves
 //! had-data/NAME   says that this node is not new, from outside its data, which may be moved or unmounted
+//! witness/        the last flush of each WAL, which shows a WAL that is old or has lost its end
 //! .nodes.draft/   there from the start of a restore until it becomes `nodes`
 //! ```
 
@@ -59,6 +60,10 @@ impl Folder {
 
     pub fn data(&self, node: &str) -> PathBuf {
         self.0.join("nodes").join(node)
+    }
+
+    pub fn witness(&self) -> PathBuf {
+        self.0.join("witness")
     }
 
     /// If so and it finds none, it may well have some elsewhere, and so may all the others.

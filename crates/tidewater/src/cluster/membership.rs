@@ -2,10 +2,10 @@
 
 use std::{fs, io, net::SocketAddr, path::Path};
 
-use tidewater_node::{Generations, Membership};
-use tidewater_protocol::{NodeId, codec};
+use tidewater_node::Membership;
+use tidewater_protocol::NodeId;
 
-use super::{Folder, Plan, Stage, Topology, peers::Founded, private_file};
+use super::{Folder, Plan, Stage, Topology, host_list::HostList, peers::Founded, private_file};
 use crate::Error;
 
 /// In a node's data folder, since its data cannot be read without the layout in which it was saved.
@@ -32,26 +32,16 @@ fn shape_in(data: &Path, cluster: &str) -> Option<Topology> {
 /// Nothing is lost by passing over a file that cannot be read: as a rule, the plan says the same.
 fn cluster_in(data: &Path) -> Option<Founded> {
     let (cluster, shape) = serde_json::from_slice(&fs::read(data.join(SHAPE)).ok()?).ok()?;
-    Some(Founded { cluster, shape })
+    Some(Founded { cluster, shape, retention_hours: None })
 }
 
 /// Only a node of a cluster file can get another host, so only that claims its own.
 pub fn take_up(folder: &Folder, plan: &Plan, node: NodeId, listen: SocketAddr) -> Result<Membership, Error> {
-    let (name, own) = (plan.layout.node(node).name.clone(), folder.clone());
-    let (path, data) = (folder.path().join("hosts").join(&name), folder.data(&name));
-    let mut tenancies = match fs::read(&path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Generations::default(),
-        read => unseal(&read.map_err(Error::file(&path))?).unwrap_or_else(|| {
-            tracing::error!(file = %path.display(), "the list of hosts is damaged, and is learnt anew. Check the disk");
-            Generations::default()
-        }),
-    };
-    let save_tenancies = move |tenancies: &Generations| {
-        let json = serde_json::to_vec_pretty(&(checksum(tenancies), tenancies)).expect("it is plain data");
-        private_file::replace(&own.keep_up("hosts")?, &name, &json)
-    };
+    let name = &plan.layout.node(node).name;
+    let (list, data) = (HostList::new(folder, &plan.cluster, name), folder.data(name));
+    let mut tenancies = list.read()?;
     if plan.machine.is_some() && tenancies.claim(node, listen) {
-        save_tenancies(&tenancies)?;
+        list.save(&tenancies)?;
     }
     let (folder, cluster) = (folder.clone(), plan.cluster.clone());
     let save_shape = move |shape: &Topology| {
@@ -66,16 +56,6 @@ pub fn take_up(folder: &Folder, plan: &Plan, node: NodeId, listen: SocketAddr) -
         is_founded: plan.stage == Stage::Founded,
         save_shape: Box::new(move |shape| save_shape(shape).map_err(plainly)),
         tenancies,
-        save_tenancies: Box::new(move |tenancies| save_tenancies(tenancies).map_err(plainly)),
+        save_tenancies: Box::new(move |tenancies| list.save(tenancies).map_err(plainly)),
     })
-}
-
-/// Claims spread, and the latest wins. So one that rot had made up would oust a sound machine everywhere.
-fn unseal(json: &[u8]) -> Option<Generations> {
-    let (found, tenancies): (String, Generations) = serde_json::from_slice(json).ok()?;
-    (found == checksum(&tenancies)).then_some(tenancies)
-}
-
-fn checksum(tenancies: &Generations) -> String {
-    blake3::hash(&codec::encode(tenancies)).to_hex().to_string()
 }

@@ -5,6 +5,7 @@ mod counts;
 pub(crate) mod expiry;
 mod file;
 mod folder;
+mod host_list;
 mod info;
 pub(crate) mod membership;
 pub(crate) mod peers;

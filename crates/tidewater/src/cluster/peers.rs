@@ -12,6 +12,9 @@ use crate::{http::operator::reshaping::FOUNDED, remote::Remote};
 pub struct Founded {
     pub cluster: String,
     pub shape: Topology,
+    /// That of the machine which answered. A shard whose replicas are all on new machines has no other source for it.
+    #[serde(default)]
+    pub retention_hours: Option<u64>,
 }
 
 impl Founded {

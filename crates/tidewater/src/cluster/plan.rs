@@ -37,6 +37,9 @@ pub struct Plan {
     /// With a cluster file and TLS, the folder from which this machine's certificate was copied.
     #[serde(default)]
     pub issued_certificates: Option<PathBuf>,
+    /// When `restore` filled this folder, by the wall clock.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub restored_micros: Option<u64>,
 }
 
 /// How far a cluster has come, as this machine knows it.
@@ -77,7 +80,20 @@ impl Plan {
 
     pub fn new(cluster: String, machine: Option<String>, Topology { layout, places }: Topology, stage: Stage) -> Plan {
         let (format, (companions, tuning, tls, issued_certificates)) = (Plan::FORMAT, Default::default());
-        Plan { format, cluster, machine, layout, places, stage, companions, tuning, tls, issued_certificates }
+        let restored_micros = (stage == Stage::Restored).then(wall_micros);
+        Plan {
+            restored_micros,
+            format,
+            cluster,
+            machine,
+            layout,
+            places,
+            stage,
+            companions,
+            tuning,
+            tls,
+            issued_certificates,
+        }
     }
 
     pub fn parse(json: &[u8]) -> io::Result<Plan> {
@@ -104,9 +120,12 @@ impl Plan {
         #[derive(Deserialize)]
         struct Format4 {
             cluster: String,
+            machine: Option<String>,
+            /// Always false on one host, even for a restored cluster that has never run.
             is_unconfirmed: bool,
         }
         let stage = match serde_json::from_slice(json)? {
+            Format4 { cluster, machine: None, .. } if restored::shards_in(&cluster) > 0 => Stage::Restored,
             Format4 { is_unconfirmed: false, .. } => Stage::Founded,
             Format4 { cluster, .. } if restored::shards_in(&cluster) > 0 => Stage::Restored,
             Format4 { .. } => Stage::Draft,
@@ -117,7 +136,9 @@ impl Plan {
     }
 
     pub fn settings(&self) -> Settings {
-        Settings { restored_shards: restored::shards_in(&self.cluster), ..self.tuning.settings() }
+        // The old cluster may have run on until this one begins.
+        let restored_at = (self.stage == Stage::Restored).then(wall_micros).or(self.restored_micros);
+        Settings { restored_shards: restored::shards_in(&self.cluster), restored_at, ..self.tuning.settings() }
     }
 
     pub fn shape(&self) -> Topology {
@@ -229,6 +250,10 @@ impl Tuning {
             ..default
         }
     }
+}
+
+fn wall_micros() -> u64 {
+    std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64
 }
 
 /// Every node serves HTTP, but one that is dedicated to a service without workflows.

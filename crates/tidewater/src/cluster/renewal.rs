@@ -38,7 +38,8 @@ impl Renewal {
             if std::mem::replace(&mut seen, self.texts()) == seen {
                 continue;
             }
-            match self.load().map(|renewed| in_use.replace_with(&renewed)) {
+            let renewed = self.load().and_then(|it| it.checked().map_err(|why| Error::Refused(why.to_string())));
+            match renewed.map(|renewed| in_use.replace_with(&renewed)) {
                 Ok(()) => tracing::info!("new connections use the renewed certificates"),
                 Err(error) => tracing::warn!("the certificates have changed, and the old ones stay in use: {error}"),
             }

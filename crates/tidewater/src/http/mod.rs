@@ -36,6 +36,7 @@ pub mod reports;
 mod request_body;
 mod retry_after;
 pub(crate) mod server;
+mod staleness;
 mod token;
 
 pub use api::{Api, Json};

@@ -7,6 +7,7 @@ use std::{
     io::Read,
     iter,
     pin::Pin,
+    sync::{Arc, Mutex},
     task::{Context, Poll},
     time::Duration,
 };
@@ -14,7 +15,10 @@ use std::{
 use axum::{
     BoxError,
     extract::rejection::BytesRejection,
-    http::header::{ACCEPT_ENCODING, CONTENT_ENCODING, CONTENT_LENGTH},
+    http::{
+        Version,
+        header::{ACCEPT_ENCODING, CONTENT_ENCODING, CONTENT_LENGTH, EXPECT},
+    },
     response::IntoResponse,
 };
 use bytes::{Buf, Bytes};
@@ -28,6 +32,8 @@ use super::{Problem, Request, Response, StatusCode, deadline::Deadline};
 /// Axum's default limit. A gzip body has it before and after decompression, whatever its route allows.
 pub(super) const DEFAULT_LIMIT_BYTES: usize = 2 << 20;
 const PIECE_BYTES: u64 = 16 << 10;
+/// Such a body comes with its request's head, and hyper discards it.
+const SHORT_BYTES: u64 = 1 << 10;
 const DISCARD_TIME: Duration = Duration::from_secs(1);
 
 /// A request's body, still to be read. If it was sent as gzip, it is decompressed as it is read.
@@ -35,7 +41,31 @@ pub struct RequestBody(Source);
 
 enum Source {
     Plain(Incoming),
+    /// The server keeps it too, as an [`Unread`].
+    Shared(Arc<Mutex<Incoming>>),
     Gzip(BoxBody<Bytes, BoxError>),
+}
+
+/// What a route leaves of a long body. In HTTP/1 that would reset the connection, and the client might never read its refusal.
+/// A proxy would take the node for dead.
+pub(super) struct Unread(RequestBody);
+
+impl Unread {
+    pub async fn discard(mut self) {
+        _ = tokio::time::timeout(DISCARD_TIME, async { while let Some(Ok(_)) = self.0.frame().await {} }).await;
+    }
+}
+
+/// Also gives a way to the body if it may be long, unless its client waits to be asked for it.
+pub(super) fn receive(request: hyper::Request<Incoming>) -> (Request, Option<Unread>) {
+    let is_short = request.body().size_hint().upper().is_some_and(|bytes| bytes <= SHORT_BYTES);
+    if is_short || request.version() >= Version::HTTP_2 || request.headers().contains_key(EXPECT) {
+        return (request.map(RequestBody::from), None);
+    }
+    let (head, body) = request.into_parts();
+    let body = Arc::new(Mutex::new(body));
+    let unread = Unread(RequestBody(Source::Shared(body.clone())));
+    (Request::from_parts(head, RequestBody(Source::Shared(body))), Some(unread))
 }
 
 impl From<Incoming> for RequestBody {
@@ -51,6 +81,7 @@ impl Body for RequestBody {
     fn poll_frame(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<Option<Result<Frame<Bytes>, BoxError>>> {
         let frame = match &mut self.0 {
             Source::Plain(body) => Pin::new(body).poll_frame(context),
+            Source::Shared(body) => Pin::new(&mut *body.lock().expect("no holder panics")).poll_frame(context),
             Source::Gzip(body) => return Pin::new(body).poll_frame(context),
         };
         if frame.is_pending() {
@@ -66,6 +97,7 @@ impl Body for RequestBody {
     fn size_hint(&self) -> SizeHint {
         match &self.0 {
             Source::Plain(body) => body.size_hint(),
+            Source::Shared(body) => body.lock().expect("no holder panics").size_hint(),
             Source::Gzip(_) => SizeHint::new(),
         }
     }
@@ -84,8 +116,7 @@ pub(super) async fn decode(request: Request) -> Result<Request, Response> {
             body = RequestBody(Source::Gzip(BoxBody::new(Limited::new(pieces, DEFAULT_LIMIT_BYTES))));
         }
         other => {
-            // A body that is left unread resets the connection, and the client might never learn why.
-            _ = tokio::time::timeout(DISCARD_TIME, async { while let Some(Ok(_)) = body.frame().await {} }).await;
+            Unread(body).discard().await;
             let why = format!("`Content-Encoding: {other}` is not supported; send the body uncompressed, or as gzip");
             let problem = Problem::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, why);
             return Err(([(ACCEPT_ENCODING, "gzip")], problem).into_response());

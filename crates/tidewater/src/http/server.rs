@@ -6,16 +6,16 @@ use std::{convert::Infallible, sync::Arc};
 
 use futures_util::{FutureExt, future::BoxFuture};
 use hyper::{
+    Version,
     body::Incoming,
-    header::{CONTENT_ENCODING, ORIGIN},
+    header::{CONNECTION, CONTENT_ENCODING, HeaderValue, ORIGIN},
     service::{Service, service_fn},
 };
 use tidewater_node::Handle;
 use tower::{Layer, ServiceExt};
 
 use super::{
-    Ingress, Origin, Request, RequestBody, Response, Routes, Token, WithWorkers, compression, cors, guarded, operator,
-    request_body,
+    Ingress, Origin, Request, Response, Routes, Token, WithWorkers, compression, cors, guarded, operator, request_body,
 };
 use crate::{
     Client,
@@ -28,6 +28,7 @@ struct Server<R> {
     operator: axum::Router,
     application: R,
     node: Handle,
+    token: Token,
     cors: Option<tower_http::cors::CorsLayer>,
     is_traced: bool,
 }
@@ -38,6 +39,7 @@ pub fn answerer<R: Routes, Make: FnOnce(Ingress) -> R>(
     node: Handle,
     token: Token,
     cors_origins: &[Origin],
+    plan: operator::reshaping::LocalPlan,
     routes: Make,
 ) -> impl Service<hyper::Request<Incoming>, Response = Response, Error = Infallible, Future: Send>
 + Clone
@@ -46,18 +48,33 @@ pub fn answerer<R: Routes, Make: FnOnce(Ingress) -> R>(
     token.follow(&node);
     let tracer = Tracer::from_environment(Client::new(node.clone()));
     let is_traced = tracer.is_some();
-    let ingress = Ingress { client: Client::new(node.clone()).traced_by(tracer), token };
+    let ingress = Ingress { client: Client::new(node.clone()).traced_by(tracer), token: token.clone() };
     let server = Arc::new(Server {
-        operator: operator::routes(ingress.clone()),
+        operator: operator::routes(ingress.clone()).layer(axum::Extension(plan)),
         application: WithWorkers::new(routes(ingress.clone()), ingress),
         node,
+        token,
         cors: cors::layer(cors_origins),
         is_traced,
     });
-    service_fn(move |request: hyper::Request<Incoming>| server.apply_cors(request.map(RequestBody::from)))
+    service_fn(move |request: hyper::Request<Incoming>| server.answer(request))
 }
 
 impl<R: Routes> Server<R> {
+    fn answer(self: &Arc<Self>, request: hyper::Request<Incoming>) -> Answering {
+        let (request, unread) = request_body::receive(request);
+        let answering = self.apply_cors(request);
+        let Some(unread) = unread else { return answering };
+        Box::pin(async move {
+            let response = answering.await?;
+            // A route that succeeds may go on reading its body while it answers.
+            if !response.status().is_success() {
+                unread.discard().await;
+            }
+            Ok(response)
+        })
+    }
+
     fn apply_cors(self: &Arc<Self>, request: Request) -> Answering {
         let server = self.clone();
         match self.cors.as_ref().filter(|_| request.headers().contains_key(ORIGIN)) {
@@ -79,15 +96,23 @@ impl<R: Routes> Server<R> {
     }
 
     /// The future is boxed, since it is some kilobytes, and is moved several times before it runs.
-    fn route(self: Arc<Self>, request: Request) -> Answering {
+    fn route(self: Arc<Self>, mut request: Request) -> Answering {
         Box::pin(async move {
+            if self.token.is_ahead(request.headers()) {
+                Box::pin(self.token.learn_or_void(request.headers_mut())).await;
+            }
             let accepted = compression::accepted_by(&request);
-            let response = if operator::owns(request.uri().path()) {
+            let is_http1 = request.version() < Version::HTTP_2;
+            let mut response = if operator::owns(request.uri().path()) {
                 self.operator.answer(request).await
             } else {
                 let answer = |request| guarded::answer(&self.application, &self.node, request);
                 telemetry::observe(request, self.is_traced, answer).await
             };
+            // A connection that the node closes by itself, once it is idle, may have its next request on the way.
+            if is_http1 && self.node.is_leaving() {
+                response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+            }
             match accepted.filter(|_| compression::is_worthwhile(&response)) {
                 Some(accepted) => Ok(Box::pin(compression::compress(response, accepted)).await),
                 None => Ok(response),

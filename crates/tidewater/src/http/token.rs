@@ -1,14 +1,21 @@
 //! Bearer tokens: the operator's, one that all clients may share, and those that the operator has made.
 
-use std::sync::{Arc, OnceLock};
+use std::{
+    sync::{Arc, OnceLock},
+    time::{Duration, Instant},
+};
 
 use axum::http::{HeaderMap, StatusCode, header};
 use subtle::ConstantTimeEq;
 use tidewater_node::{Handle, wall_time};
 use tidewater_protocol::ClientToken;
+use tokio::{sync::Mutex, time::timeout};
 
 use super::Problem;
 use crate::cluster::random_hex;
+
+/// A connection that has shown no valid token is not kept for long.
+const COORDINATOR_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Who has sent a request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,16 +43,42 @@ pub struct Token {
     client: Arc<str>,
     /// Its layout has the other tokens.
     node: Arc<OnceLock<Handle>>,
+    /// When the coordinator was last asked for newer tokens, and answered.
+    caught_up: Arc<Mutex<Option<Instant>>>,
 }
 
 impl Token {
     /// Accepts these two tokens.
     pub fn new(operator: &str, client: &str) -> Token {
-        Token { operator: operator.into(), client: client.into(), node: Arc::default() }
+        Token { operator: operator.into(), client: client.into(), node: Arc::default(), caught_up: Arc::default() }
     }
 
     pub(crate) fn follow(&self, node: &Handle) {
         self.node.get_or_init(|| node.clone());
+    }
+
+    /// Whether the request's token has a higher number than this node has heard of.
+    pub(crate) fn is_ahead(&self, headers: &HeaderMap) -> bool {
+        let numbered = bearer_in(headers).and_then(id_in).zip(self.node.get());
+        numbered.is_some_and(|(id, node)| id > node.shape().layout.version)
+    }
+
+    /// Asks the coordinator for such a token, and removes it from the request if there is none. Anyone can send one, so the
+    /// requests that wait together share one question.
+    pub(crate) async fn learn_or_void(&self, headers: &mut HeaderMap) {
+        let arrived = Some(Instant::now());
+        let catching_up = async {
+            let mut caught_up = self.caught_up.lock().await;
+            if *caught_up < arrived {
+                let asked = Instant::now();
+                self.node.get()?.catch_up().await.ok()?;
+                *caught_up = Some(asked);
+            }
+            Some(())
+        };
+        if timeout(COORDINATOR_TIMEOUT, catching_up).await == Ok(Some(())) && self.is_ahead(headers) {
+            headers.remove(header::AUTHORIZATION);
+        }
     }
 
     /// Demands the operator's token. A client's gets 403.
@@ -70,10 +103,7 @@ impl Token {
 
     /// Compares in constant time.
     fn caller_if(&self, headers: &HeaderMap, will_do: impl Fn(&str) -> bool) -> Result<Caller, Problem> {
-        const SCHEME: &[u8] = b"Bearer ";
-        let value = headers.get(header::AUTHORIZATION).map_or(&[][..], |value| value.as_bytes());
-        let split = value.split_at_checked(SCHEME.len()).filter(|(scheme, _)| scheme.eq_ignore_ascii_case(SCHEME));
-        let (_, token) = split.ok_or_else(invalid)?;
+        let token = bearer_in(headers).ok_or_else(invalid)?;
         if token.ct_eq(self.operator.as_bytes()).into() {
             return Ok(Caller::Operator);
         }
@@ -95,8 +125,7 @@ impl Token {
         }
         let (layout, id) = layout.zip(id_in(token)).ok_or_else(invalid)?;
         if id > layout.version {
-            let why = "this node has not heard of this token yet; if that lasts, it is another cluster's, or was made after \
-                       the backup that this cluster was restored from";
+            let why = "this node has not heard of this token, and cannot ask the coordinator; try again";
             return Err(Problem::new(StatusCode::SERVICE_UNAVAILABLE, why));
         }
         let is_it =
@@ -110,6 +139,12 @@ pub(super) fn generate(id: u32) -> (String, String) {
     let token = format!("tw{id}_{}", random_hex::<16>());
     let digest = blake3::hash(token.as_bytes()).to_string();
     (token, digest)
+}
+
+fn bearer_in(headers: &HeaderMap) -> Option<&[u8]> {
+    const SCHEME: &[u8] = b"Bearer ";
+    let (scheme, token) = headers.get(header::AUTHORIZATION)?.as_bytes().split_at_checked(SCHEME.len())?;
+    scheme.eq_ignore_ascii_case(SCHEME).then_some(token)
 }
 
 fn id_in(token: &[u8]) -> Option<u32> {

@@ -19,6 +19,8 @@ const ORDER_EVERY: Duration = Duration::from_millis(100);
 const EXPLAIN_EVERY: Duration = Duration::from_secs(5);
 /// For this machine's `up`, which may have been started a moment ago. The other machines are waited for without limit.
 const PATIENCE_WITH_UP: Duration = Duration::from_secs(30);
+/// The Helm chart has the same limit.
+const AGE_OF_A_NEW_FILE: Duration = Duration::from_secs(3600);
 
 enum Progress {
     Waiting(String),
@@ -35,6 +37,9 @@ pub struct InitArgs {
     /// The cluster file, for beginning a new cluster from a host that is none of its machines
     #[arg(long, conflicts_with = "dir")]
     config: Option<PathBuf>,
+    /// For scripts that may run again: refuse unless `init-cluster` wrote the file within the last hour
+    #[arg(long, requires = "config", conflicts_with = "dir")]
+    unattended: bool,
     /// Print JSON instead of text
     #[arg(long)]
     json: bool,
@@ -43,6 +48,13 @@ pub struct InitArgs {
 impl InitArgs {
     pub(super) fn run(&self, services: &[ServicePlan]) -> Result<(), Error> {
         let (status, words) = match (&self.dir, &self.config) {
+            (_, Some(file)) if self.unattended && !ClusterFile::read(file)?.was_created_within(AGE_OF_A_NEW_FILE) => {
+                return Err(Error::Refused(
+                    "nothing was changed: this cluster file is not from the last hour, so its cluster may exist already, \
+                     on disks that are away. If the cluster is new, run `init` without --unattended"
+                        .into(),
+                ));
+            }
             (_, Some(file)) => init_by_file(&ClusterFile::read(file)?, services)?,
             (dir, None) => init_in(dir.as_deref().expect("clap requires one of the two"))?,
         };

@@ -99,6 +99,9 @@ impl InitClusterArgs {
                 return Err(LayoutError::OtherZone { domain: machine.domain(), zone });
             }
         }
+        if self.replicas.coordinator_replicas.is_none() {
+            redundancy.fit_coordinator_to_zones();
+        }
         Layout::plan_with(&domains, services, &redundancy)
     }
 
@@ -126,6 +129,7 @@ impl InitClusterArgs {
         format!(
             include_str!("cluster.toml.in"),
             id = random_hex::<6>(),
+            created_at = tidewater_node::wall_time() / tidewater_protocol::SECOND,
             secret_file = quoted(secret_name),
             certificates = quoted(&Path::new(secret_name).with_extension("certificates").to_string_lossy()),
             ingress_names = toml::Value::from(self.ingress_names.clone()),

@@ -31,7 +31,7 @@ use workflows::WorkflowCommand;
 use crate::{
     Error, ServicePlan,
     cluster::{Folder, expiry, zones},
-    http::reports::{ClusterReport, CountersReport, RecoveriesReport, TroubleReport, WorkersReport},
+    http::reports::{CountersReport, RecoveriesReport, TroubleReport, WorkersReport},
     printable::printable,
     remote::Remote,
 };
@@ -139,9 +139,10 @@ impl Target {
     fn status(&self) -> Result<(), Error> {
         let folder = Folder::at(&self.dir)?;
         let plan = folder.plan()?;
-        let report = self.show::<ClusterReport>("/v1/cluster", tables::status);
+        let remote = Remote::new(&plan, &folder)?;
+        let report = remote.cluster_report().inspect(|report| self.print(report, tables::status));
         if report.is_ok()
-            && let Ok(counters) = self.remote()?.get::<CountersReport>("/v1/counters")
+            && let Ok(counters) = remote.get::<CountersReport>("/v1/counters")
         {
             let workers = WorkersReport::new(&counters);
             if !workers.workers.is_empty() || !workers.unserved.is_empty() {
@@ -152,7 +153,7 @@ impl Target {
             counters.set_aside().for_each(|line| eprintln!("{line}"));
         }
         if report.is_ok()
-            && let Ok(trouble) = self.remote()?.get::<TroubleReport>("/v1/trouble")
+            && let Ok(trouble) = remote.get::<TroubleReport>("/v1/trouble")
         {
             run_tables::trouble(&trouble).for_each(|line| eprintln!("{}", printable(&line)));
         }

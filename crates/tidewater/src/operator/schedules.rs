@@ -92,9 +92,13 @@ impl ScheduleCommand {
             }
             Self::Delete(one) => {
                 let report: DeletionReport = one.target.remote()?.delete(&one.path())?;
-                one.target.print(&report, |it| {
-                    if it.existed { "It is deleted." } else { "There is no such schedule." }.into()
-                });
+                if report.unknown {
+                    return Err(Error::Refused(
+                        "there is no such schedule; `schedules list` shows those that exist".into(),
+                    ));
+                }
+                one.target
+                    .print(&report, |it| if it.existed { "It is deleted." } else { "It was deleted already." }.into());
             }
         }
         Ok(())

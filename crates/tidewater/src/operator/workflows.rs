@@ -184,6 +184,9 @@ impl ListArgs {
             let page: WorkflowsReport = remote.get(&format!("{path}{query}"))?;
             found.extend(page.workflows);
             silent.extend(page.silent);
+            if page.incomplete {
+                eprintln!("Thousands of runs have ended meanwhile, and some of those may be left out.");
+            }
             from = page.next.map(|next| format!("&from={next}"));
         }
         self.target.print(&&found[..found.len().min(self.limit)], |found| run_tables::workflows(found));

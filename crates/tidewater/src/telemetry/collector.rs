@@ -1,6 +1,6 @@
 //! Setting up OpenTelemetry's SDK and its OTLP exporter. They read most `OTEL_` variables, and this file reads the rest.
 
-use std::{env, path::Path, time::Duration};
+use std::{collections::HashMap, env, path::Path, time::Duration};
 
 use bytes::Bytes;
 use opentelemetry::{Key, trace::TracerProvider};
@@ -31,7 +31,11 @@ impl Collector {
         {
             return None;
         }
-        let exporter = SpanExporter::builder().with_http().with_http_client(Transport::from_environment()).build();
+        let exporter = SpanExporter::builder()
+            .with_http()
+            .with_headers(headers())
+            .with_http_client(Transport::from_environment())
+            .build();
         let exporter = exporter.inspect_err(|why| tracing::error!("nothing will be traced: {why}")).ok()?;
         // `Sampling` has applied the configured sampler already, when the request came.
         let provider = SdkTracerProvider::builder().with_sampler(Sampler::AlwaysOn).with_resource(resource());
@@ -47,9 +51,16 @@ impl Collector {
 }
 
 fn resource() -> Resource {
-    let is_named = variable("OTEL_SERVICE_NAME").is_some()
-        || EnvResourceDetector::new().detect().get(&Key::new("service.name")).is_some();
-    if is_named { Resource::builder().build() } else { Resource::builder().with_service_name(NAME).build() }
+    let attribute = || EnvResourceDetector::new().detect().get(&Key::new("service.name"));
+    let name = variable("OTEL_SERVICE_NAME").map(Into::into).or_else(attribute);
+    Resource::builder().with_service_name(name.unwrap_or(NAME.into())).build()
+}
+
+/// The exporter reads these too, but it lets an empty variable for traces hide the general one.
+fn headers() -> HashMap<String, String> {
+    let listed = exporter_variable("HEADERS").unwrap_or_default();
+    let pairs = listed.split(',').filter_map(|pair| pair.split_once('='));
+    pairs.map(|(name, value)| (name.trim().into(), value.trim().into())).collect()
 }
 
 /// An empty variable counts as unset, as the specification asks.

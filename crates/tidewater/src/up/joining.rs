@@ -50,6 +50,9 @@ fn look(plan: &Plan, file: &ClusterFile, folder: &Folder, secret: &Secret) -> Re
     };
     let mut joined = plan.clone();
     (joined.cluster, joined.stage) = (found.cluster, Stage::Founded);
+    if plan.tuning.retention_hours.is_none() {
+        (joined.tuning.retention_hours, joined.tuning.is_retention_inherited) = (found.retention_hours, true);
+    }
     joined.reshape(file.with_addresses(found.shape)?);
     Ok(Some(joined))
 }

@@ -95,6 +95,7 @@ impl<'a> Requested<'a> {
         plan.tuning = self.args.tuning().or(file.map(ClusterFile::tuning).transpose()?.unwrap_or_default());
         if let Some(saved) = &saved {
             plan.tuning = plan.tuning.or(saved.tuning.inherited());
+            plan.restored_micros = saved.restored_micros;
             (plan.companions, plan.tls) = (saved.companions.clone(), saved.tls);
         }
         encryption::settle(&mut plan, file, self.args, folder)?;

@@ -79,7 +79,7 @@ impl Dialler {
         {
             return Ok(Box::new(stream));
         }
-        connect(address, self.tls.as_ref()).await
+        set_up(TcpStream::connect(address).await?, address, self.tls.as_ref()).await
     }
 
     /// Waits while the endpoint is not listed.
@@ -107,8 +107,12 @@ pub(crate) fn trusting(authority: &Path) -> Result<Arc<ClientConfig>, Error> {
     trust().map_err(Error::file(authority))
 }
 
-pub(crate) async fn connect(address: &str, tls: Option<&TlsConnector>) -> io::Result<Box<dyn Stream>> {
-    let stream = TcpStream::connect(address).await?;
+/// For a stream that has just connected to `address`.
+pub(crate) async fn set_up(
+    stream: TcpStream,
+    address: &str,
+    tls: Option<&TlsConnector>,
+) -> io::Result<Box<dyn Stream>> {
     stream.set_nodelay(true)?;
     let Some(tls) = tls else { return Ok(Box::new(stream)) };
     let host = address.rsplit_once(':').map_or(address, |(host, _)| host).trim_matches(['[', ']']);

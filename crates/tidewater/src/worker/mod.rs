@@ -9,7 +9,7 @@ mod watchdog;
 use std::{env, path::PathBuf, thread, time::Duration};
 
 pub(crate) use access::{Access, read_cluster_json};
-pub(crate) use dialling::{connect, trusting};
+pub(crate) use dialling::{set_up, trusting};
 use signal_hook::{
     consts::{SIGINT, SIGTERM},
     iterator::Signals,
@@ -23,6 +23,8 @@ use tokio::sync::oneshot;
 
 use crate::{Application, Error, telemetry};
 
+/// Linux lets a process map about twice as many stacks.
+const MOST_THREADS: usize = 8_192;
 const WINDOW_BYTES: u64 = 16 << 20;
 
 /// Flatten this into the application's `worker` subcommand.
@@ -86,7 +88,12 @@ pub(crate) fn run_described(
     };
     let dialler = dialling::Dialler::new(access, hello.polls)?;
     telemetry::start_logging();
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().map_err(Error::System)?;
+    // A slow handler that waited for a thread would pass its time limit. The nodes' windows bound how many there are.
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .max_blocking_threads(MOST_THREADS)
+        .enable_all()
+        .build()
+        .map_err(Error::System)?;
     if args.longest_block > 0 {
         watchdog::exit_if_blocked(&runtime, Duration::from_secs(args.longest_block.into())).map_err(Error::System)?;
     }

@@ -153,6 +153,10 @@ impl Worker {
         let sender = self.sender.clone();
         let report = move |progress| _ = sender.send(News::Progress(progress));
         match event {
+            // This process may have been frozen for so long that the call's run has ended, and has been undone.
+            WorkerEvent::Call(job) if !self.connections.contains_key(&job.connection) => {
+                report(job.unclear("its connection had closed"));
+            }
             WorkerEvent::Call(job) => {
                 let timer = sleep(job.time_limit);
                 tokio::spawn(async move { report(job.run(timer).await) });

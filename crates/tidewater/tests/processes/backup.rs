@@ -117,13 +117,17 @@ fn forge(manifest: &Path, change: impl FnOnce(&mut Value)) {
     let mut sealed: Value = serde_json::from_slice(&fs::read(manifest).unwrap()).unwrap();
     let backup = &mut sealed["backup"];
     change(backup);
-    let layout = tidewater_protocol::LayoutV1::from(read::<Layout>(&backup["shape"]["layout"]));
+    let layout: Layout = read(&backup["shape"]["layout"]);
     let places: Vec<Place> = read(&backup["shape"]["places"]);
-    let shape = (layout, Vec::from_iter(places.into_iter().map(|it| (it.machine, it.listen, it.ingress))));
+    let places = Vec::from_iter(places.into_iter().map(|it| (it.machine, it.listen, it.ingress)));
+    let shape = (tidewater_protocol::LayoutV1::from(layout.clone()), places);
+    let mut summed = codec::encode(&(read::<u64>(&backup["began_micros"]), shape)).to_vec();
+    layout.append_later_fields(&mut summed);
     let shard =
         |it: &Value| -> (Capture, u64, String) { (read(&it["capture"]), read(&it["bytes"]), read(&it["checksum"])) };
     let shards: Vec<_> = backup["shards"].as_array().unwrap().iter().map(shard).collect();
-    let checksum = blake3::hash(&codec::encode(&(read::<u64>(&backup["began_micros"]), shape, shards)));
+    codec::append(&shards, &mut summed);
+    let checksum = blake3::hash(&summed);
     sealed["checksum"] = json!(checksum.to_string());
     fs::write(manifest, sealed.to_string()).unwrap();
 }

@@ -13,6 +13,7 @@ use std::{
 };
 
 use nix::sys::signal::Signal;
+use tempfile::TempDir;
 use tidewater::{
     ClusterInfo,
     http::reports::{ClusterReport, CountersReport, RecoveriesReport},
@@ -25,6 +26,7 @@ pub struct Crowd {
     info: ClusterInfo,
     placed: Arc<AtomicUsize>,
     is_closing: Arc<AtomicBool>,
+    ledger: TempDir,
     people: Vec<JoinHandle<()>>,
 }
 
@@ -45,11 +47,17 @@ impl Crowd {
     const CUSTOMERS: usize = 3;
 
     pub fn gather(info: &ClusterInfo) -> Crowd {
-        let mut crowd =
-            Crowd { info: info.clone(), placed: Arc::default(), is_closing: Arc::default(), people: vec![] };
+        let mut crowd = Crowd {
+            info: info.clone(),
+            placed: Arc::default(),
+            is_closing: Arc::default(),
+            people: vec![],
+            ledger: TempDir::new().unwrap(),
+        };
         for _ in 0..Crowd::CUSTOMERS {
-            crowd.repeat(|info, placed| {
-                let order = placed.fetch_add(1, Relaxed);
+            let name_of = crowd.naming();
+            crowd.repeat(move |info, placed| {
+                let order = name_of(placed.fetch_add(1, Relaxed));
                 assert_eq!(insist(info, "PUT", &format!("/orders/{order}")), "sent", "order {order} was left in doubt");
             });
         }
@@ -63,7 +71,12 @@ impl Crowd {
         crowd
     }
 
-    fn repeat(&mut self, work: fn(&ClusterInfo, &AtomicUsize)) {
+    fn naming(&self) -> impl Fn(usize) -> String + use<> {
+        let ledger = self.ledger.path().file_name().unwrap().display().to_string();
+        move |number| format!("{number}@{ledger}")
+    }
+
+    fn repeat(&mut self, work: impl Fn(&ClusterInfo, &AtomicUsize) + Send + 'static) {
         let (info, placed, is_closing) = (self.info.clone(), self.placed.clone(), self.is_closing.clone());
         self.people.push(thread::spawn(move || {
             while !is_closing.load(Relaxed) {
@@ -72,12 +85,13 @@ impl Crowd {
         }));
     }
 
-    /// Checks that every order took its stock once and none was rolled back, and says how many there were.
-    pub fn disperse(self) -> usize {
+    /// Checks that every order took its stock once and none was rolled back, and names them.
+    pub fn disperse(self) -> Vec<String> {
+        let name_of = self.naming();
         self.is_closing.store(true, Relaxed);
         self.people.into_iter().for_each(|person| person.join().unwrap());
-        let placed = self.placed.load(Relaxed);
-        assert_all_taken(&self.info, placed);
+        let placed = Vec::from_iter((0..self.placed.load(Relaxed)).map(name_of));
+        assert_all_taken(&self.info, &placed);
         let RecoveriesReport { recoveries } = get(&self.info, "/v1/recoveries");
         assert!(
             recoveries.iter().all(|it| it.workflows_rewound == 0 && it.actions_discarded.is_empty()),
@@ -87,8 +101,8 @@ impl Crowd {
     }
 }
 
-fn assert_all_taken(info: &ClusterInfo, placed: usize) {
-    let mut orders: Vec<String> = (0..placed).map(|order| order.to_string()).collect();
+fn assert_all_taken(info: &ClusterInfo, placed: &[String]) {
+    let mut orders = placed.to_vec();
     orders.sort();
     assert_eq!(get::<Vec<String>>(info, "/taken"), orders);
 }
@@ -116,9 +130,9 @@ pub fn shards_split_under_load_and_the_first_flags_still_resume_the_cluster() {
     let ClusterReport { shards, .. } = get(&info, "/v1/cluster");
     let newest = shards.iter().find(|shard| shard.name == "stock/4").unwrap();
     assert_eq!(newest.split_from.as_deref(), Some("stock/0"));
-    assert_all_taken(&info, placed);
+    assert_all_taken(&info, &placed);
     // An order that had been forgotten would run again, and show as a new outside call.
-    (0..50).for_each(|order| assert_eq!(ask(&info, "PUT", &format!("/orders/{order}")), "sent"));
+    placed[..50].iter().for_each(|order| assert_eq!(ask(&info, "PUT", &format!("/orders/{order}")), "sent"));
     let CountersReport { nodes } = get(&info, "/v1/counters");
     assert_eq!(nodes.values().flatten().map(|node| node.outside_calls).sum::<u64>(), 0);
 }

@@ -59,6 +59,11 @@ fn has_returns() -> bool {
 
 struct Courier;
 
+/// The courier remembers the call of an order named `NUMBER@LEDGER`, in that temporary folder.
+fn entry_of(order: &str) -> Option<std::path::PathBuf> {
+    order.split_once('@').map(|(number, ledger)| std::env::temp_dir().join(ledger).join(number))
+}
+
 impl Outside<String, String> for Courier {
     async fn call(&self, order: String) -> Result<String, Unclear> {
         assert_ne!(order, "explosive", "the courier's client has a bug");
@@ -70,11 +75,12 @@ impl Outside<String, String> for Courier {
             let files = std::iter::repeat_with(|| std::fs::File::open("/dev/null").unwrap().into_raw_fd());
             files.take_while(|&number| number < 460).for_each(drop);
         }
+        entry_of(&order).into_iter().for_each(|entry| std::fs::write(entry, "").unwrap());
         Ok("sent".into())
     }
 
-    async fn resolve(&self, _: String) -> Result<String, Unclear> {
-        Ok("resolved".into())
+    async fn resolve(&self, order: String) -> Result<String, Unclear> {
+        Ok(if entry_of(&order).is_some_and(|entry| entry.exists()) { "sent" } else { "resolved" }.into())
     }
 }
 

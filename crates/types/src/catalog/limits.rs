@@ -54,6 +54,13 @@ impl Catalog {
         period_ms.saturating_mul(MILLISECOND).min(LONGEST_PAUSE_FOR_A_RATE)
     }
 
+    /// Tries in place share one permit too. They are further apart than attempts where they alone would pass the rate.
+    pub fn least_pause_between_tries(&self, step: HandlerId) -> Micros {
+        let Some(rate) = self.limit_on(step).and_then(|limit| limit.rate) else { return 0 };
+        let period = rate.period_ms.get().min(1 << 50) * MILLISECOND;
+        period.div_ceil(rate.count.get().into()).max(self.least_pause_between_attempts(step))
+    }
+
     /// Whether runs may have their homes in this service: the application's, or the dispatchers of its limits.
     pub fn has_homes_in(&self, service: &str) -> bool {
         self.runs_workflows(service) || !self.limits_in(service).is_empty()

@@ -51,7 +51,8 @@ impl Catalog {
         for (service, stored) in layout.manifests.iter().filter(|(service, _)| !self.is_linked_service(service)) {
             let declarations = stored.parts().into_iter().flat_map(|part| declarations(service, part));
             declarations.for_each(|declaration| _ = Arc::make_mut(&mut catalog).redeclare(declaration));
-            Arc::make_mut(&mut catalog).set_limits_in(service, &stored.current().limits);
+            let limits = stored.parts().into_iter().flat_map(|part| part.limits.clone()).collect();
+            Arc::make_mut(&mut catalog).set_limits_in(service, &limits);
         }
         catalog
     }

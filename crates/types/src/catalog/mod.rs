@@ -246,12 +246,13 @@ impl CallLimits {
         self.time_limit.unwrap_or(Duration::from_micros(FIRST_TIME_LIMIT.max(2 * longest_attempt)))
     }
 
+    /// `since` wraps around if it is from before this process's clock began.
     pub fn time_left(self, since: Micros, now: Micros) -> Option<Duration> {
-        self.deadline.map(|deadline| deadline.saturating_sub(Duration::from_micros(now - since)))
+        self.deadline.map(|deadline| deadline.saturating_sub(Duration::from_micros(now.wrapping_sub(since))))
     }
 
     pub fn is_late(self, since: Micros, now: Micros) -> bool {
-        self.deadline.is_some_and(|deadline| Duration::from_micros(now - since) > deadline)
+        self.deadline.is_some_and(|deadline| Duration::from_micros(now.wrapping_sub(since)) > deadline)
     }
 
     pub fn allows_more_than(self, attempts: u32) -> bool {

@@ -24,6 +24,9 @@ struct Contents {
     retired: ServiceManifest,
     /// The current one's comes last.
     digests: Vec<ManifestDigest>,
+    /// The same, in the order in which each was first in force. Empty if that is their order.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    arrivals: Vec<ManifestDigest>,
 }
 
 /// Tells apart the manifests of one service. Two builds that declare the same have one digest.
@@ -46,7 +49,9 @@ impl StoredManifests {
             retire(&manifest.handlers, current, &mut retired.handlers);
             retire(&manifest.effects, current, &mut retired.effects);
             retire(&manifest.workflows, current, &mut retired.workflows);
+            retire(&manifest.limits, current, &mut retired.limits);
         }
+        retired.limits.retain(|name, _| !current.limits.contains_key(name));
         // Only signals are still taken for retired code, so the other schemas would only take room.
         retired.handlers.values_mut().for_each(|it| (it.input, it.output) = Default::default());
         retired.effects.values_mut().for_each(|it| (it.input, it.output) = Default::default());
@@ -57,7 +62,13 @@ impl StoredManifests {
         digests.retain(|&known| known != digest);
         digests.push(digest);
         digests.drain(..digests.len().saturating_sub(MANIFESTS_REMEMBERED));
-        let contents = Contents { current: current.clone(), retired, digests };
+        let mut arrivals = earlier.map_or(vec![], |it| it.arrivals().to_vec());
+        arrivals.extend((!arrivals.contains(&digest)).then_some(digest));
+        arrivals.retain(|known| digests.contains(known));
+        if arrivals == digests {
+            arrivals.clear();
+        }
+        let contents = Contents { current: current.clone(), retired, digests, arrivals };
         StoredManifests { text: serde_json::to_string(&contents).expect("it is plain data"), contents }
     }
 
@@ -77,6 +88,19 @@ impl StoredManifests {
 
     pub fn is_current(&self, digest: ManifestDigest) -> bool {
         self.contents.digests.last() == Some(&digest)
+    }
+
+    /// Compares two manifests by when each was first in force. One that has been forgotten is the oldest.
+    pub fn age_order(&self, digest: ManifestDigest) -> Option<usize> {
+        self.arrivals().iter().position(|&known| known == digest)
+    }
+
+    pub fn is_newer_than_current(&self, digest: ManifestDigest) -> bool {
+        self.age_order(digest) > self.contents.digests.last().and_then(|&current| self.age_order(current))
+    }
+
+    fn arrivals(&self) -> &[ManifestDigest] {
+        if self.contents.arrivals.is_empty() { &self.contents.digests } else { &self.contents.arrivals }
     }
 
     pub(crate) fn parts(&self) -> [&ServiceManifest; 2] {

@@ -75,6 +75,12 @@ impl Layout {
         &self.node_ids().collect::<BTreeSet<_>>() - &used.copied().collect()
     }
 
+    /// The shared nodes that a growth has named in `without`. An unused node of one service may only be a spare.
+    pub fn left_out_nodes(&self) -> BTreeSet<NodeId> {
+        let is_shared = |node: &NodeId| self.version > 0 && self.node(*node).service.is_none();
+        self.unused_nodes().into_iter().filter(is_shared).collect()
+    }
+
     /// Whether this is a later version of `earlier`.
     pub fn extends(&self, earlier: &Layout) -> bool {
         let is_same_shard =

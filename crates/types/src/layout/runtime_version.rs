@@ -15,7 +15,9 @@ pub struct RuntimeVersion(pub u8);
 
 impl RuntimeVersion {
     /// The newest that this build knows.
-    pub const OWN: RuntimeVersion = RuntimeVersion(22);
+    pub const OWN: RuntimeVersion = RuntimeVersion(23);
+    /// Whatever release `6fd6bd7e` cannot read waits until the layout has this version.
+    pub const V23: RuntimeVersion = RuntimeVersion(23);
     /// That of a layout which names none.
     const FIRST: RuntimeVersion = RuntimeVersion(22);
 

@@ -13,6 +13,18 @@
 {{- merge (dict "machines" $machines) $file (dict "certificates" "cluster.certificates") | toJson }}
 {{- end }}
 
+{{- define "tidewater.initJob" -}}
+{{ trunc 50 .Release.Name }}-init-{{ (include "tidewater.file" . | fromJson).id | sha256sum | trunc 6 }}
+{{- end }}
+
+{{/* Not empty if this installation begins the cluster: its file is from the last hour, and no Job has been made for it. */}}
+{{- define "tidewater.begins" -}}
+{{- $age := sub (now | unixEpoch) (default 0 (include "tidewater.file" . | fromJson).created_at | int64) }}
+{{- if and .Values.init .Release.IsInstall (lt $age 3600) }}
+  {{- if not (lookup "batch/v1" "Job" .Release.Namespace (include "tidewater.initJob" .)) }}true{{ end }}
+{{- end }}
+{{- end }}
+
 {{- define "tidewater.image" -}}
 {{ required "give --set image=IMAGE, as built from deploy/Dockerfile" .Values.image | quote }}
 {{- end }}

@@ -1,13 +1,12 @@
-{{- if .Values.init }}
+{{- if include "tidewater.begins" . }}
 {{- $labels := include "tidewater.labels" (list . "init") }}
 apiVersion: batch/v1
 kind: Job
 metadata:
-  name: {{ .Release.Name }}-init
+  name: {{ include "tidewater.initJob" . }}
   labels: {{ $labels }}
-  annotations:
-    helm.sh/hook: post-install
-    helm.sh/hook-delete-policy: before-hook-creation,hook-succeeded
+  # It is no hook, since `--wait` runs those only once the pods are ready. It stays as the record that it has run.
+  annotations: { helm.sh/resource-policy: keep }
 spec:
   # A Job that lingered could begin an empty cluster on some later day, when the volumes are away.
   activeDeadlineSeconds: 900
@@ -19,7 +18,7 @@ spec:
       containers:
         - name: init
           image: {{ include "tidewater.image" . }}
-          args: [init, --config=/etc/tidewater/cluster.toml]
+          args: [init, --unattended, --config=/etc/tidewater/cluster.toml]
           securityContext: {{ include "tidewater.confined" . }}
           volumeMounts:
             - { name: config, mountPath: /etc/tidewater, readOnly: true }

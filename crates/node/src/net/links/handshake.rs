@@ -5,13 +5,18 @@
 //! session, so that a proof cannot be passed on either. Without, what follows is neither encrypted nor signed.
 //!
 //! Some objections need what only one end knows. That end sends the hash of its proof and its objection in place of the
-//! proof, so neither end gets a link, and both can say why.
+//! proof, so neither end gets a link, and both can say why. An objection to a former folder is followed by the time of the
+//! later claim.
 
-use std::{net::SocketAddr, sync::Arc};
+use std::{collections::BTreeMap, net::SocketAddr, sync::Arc};
 
 use tidewater_protocol::{Layout, NodeId, RuntimeVersion};
 
-use crate::{ClusterKey, Generations, HostName, cluster::generation::Claim, net::names::Name};
+use crate::{
+    ClusterKey, Generations, HostName,
+    cluster::generation::{Claim, Ousted},
+    net::names::Name,
+};
 
 const MAGIC: &[u8; 4] = b"TIDE";
 const CHALLENGE_BYTES: usize = 16;
@@ -47,7 +52,15 @@ pub enum Refusal {
     #[error(
         "it knows of a newer host for this machine; switch this one off, or if this is the newer, see \"A new host\" in the guide to growing"
     )]
-    Replaced,
+    Replaced(Ousted),
+    #[error("it says that it is node {}, and may be a former host; it is let in once it answers at the address in this machine's cluster file", .0.0)]
+    Unconfirmed(NodeId),
+    #[error(
+        "it lets this host in only at the address in its own cluster file; if this lasts, give every machine the newest file"
+    )]
+    Doubted(Claim),
+    #[error("this machine has a newer host; switch this one off, or see \"A new host\" in the guide to growing")]
+    Withdrawn,
     #[error("it says that it is node {}, which does not belong at that address; check the cluster file", .0.0)]
     WrongNode(NodeId),
     #[error("it says that it is node {}, and its certificate is not for that node's address, {}; give every machine the same cluster file, and its own certificate", .0.0, .1.to_str())]
@@ -68,6 +81,8 @@ pub struct Identity {
     pub names: Vec<Option<Arc<Name>>>,
     pub layout_version: LayoutVersion,
     pub tenancies: Generations,
+    /// The claims of peers that answered a dial, but doubted this node. Two that doubt each other would otherwise never link.
+    pub confirmed: BTreeMap<NodeId, Claim>,
 }
 
 /// Of the layout.
@@ -105,22 +120,48 @@ enum Objection {
     OtherFounding,
     OtherGrowth,
     FormerHost,
+    FormerFolder,
+    Unconfirmed,
+    /// The objector itself has been ousted.
+    Withdrawn,
 }
 
 impl Objection {
-    const ALL: [Objection; 3] = [Objection::OtherFounding, Objection::OtherGrowth, Objection::FormerHost];
+    const ALL: [Objection; 6] = [
+        Objection::OtherFounding,
+        Objection::OtherGrowth,
+        Objection::FormerHost,
+        Objection::FormerFolder,
+        Objection::Unconfirmed,
+        Objection::Withdrawn,
+    ];
 
     fn in_place_of(self, proof: blake3::Hash) -> blake3::Hash {
         blake3::keyed_hash(proof.as_bytes(), &[self as u8])
     }
 
-    fn refusal(self, is_own: bool) -> Refusal {
+    fn own_refusal(self, peer: NodeId) -> Refusal {
         match self {
             Objection::OtherFounding => Refusal::OtherFounding,
             Objection::OtherGrowth => Refusal::OtherGrowth,
-            Objection::FormerHost if is_own => Refusal::FormerHost,
-            Objection::FormerHost => Refusal::Replaced,
+            Objection::FormerHost => Refusal::FormerHost,
+            Objection::FormerFolder | Objection::Unconfirmed => Refusal::Unconfirmed(peer),
+            Objection::Withdrawn => Refusal::Withdrawn,
         }
+    }
+
+    /// `None` until all of the objection has been received.
+    fn peers_refusal(self, claim: Claim, following: &[u8]) -> Option<Refusal> {
+        Some(match self {
+            Objection::OtherFounding => Refusal::OtherFounding,
+            Objection::OtherGrowth => Refusal::OtherGrowth,
+            Objection::FormerHost => Refusal::Replaced(Ousted::ByOtherAddress),
+            Objection::FormerFolder => {
+                Refusal::Replaced(Ousted::BySameAddress(u64::from_le_bytes(*following.first_chunk()?)))
+            }
+            Objection::Unconfirmed => Refusal::Doubted(claim),
+            Objection::Withdrawn => Refusal::FormerHost,
+        })
     }
 }
 
@@ -140,6 +181,22 @@ impl Identity {
 
     pub fn knows(&self, node: NodeId) -> bool {
         usize::from(node.0) < self.addresses.len()
+    }
+
+    fn objection_to_host(&self, peer: NodeId, claim: Claim, has_dialled: bool) -> Option<Objection> {
+        let has_answered = has_dialled || self.confirmed.get(&peer) == Some(&claim);
+        let is_listed = || has_answered || !self.knows(peer) || claim.is_from(self.address_of(peer));
+        match self.tenancies.ousting_of(peer, claim) {
+            Some(Ousted::ByOtherAddress) => Some(Objection::FormerHost),
+            Some(Ousted::BySameAddress(_)) => Some(Objection::FormerFolder),
+            None if self.tenancies.is_ousted(self.node) => Some(Objection::Withdrawn),
+            None => (self.tenancies.doubts(peer, claim) && !is_listed()).then_some(Objection::Unconfirmed),
+        }
+    }
+
+    /// Why a link with this host may not stay open, by what has been learnt since its handshake.
+    pub fn refusal_of_host(&self, peer: NodeId, claim: Claim) -> Option<Refusal> {
+        self.objection_to_host(peer, claim, true).map(|objection| objection.own_refusal(peer))
     }
 
     fn cluster_hash(&self) -> [u8; blake3::OUT_LEN] {
@@ -201,18 +258,27 @@ impl Handshake {
             let is_dialler = self.dialled.is_some();
             let own = proof(identity, &self.binding, is_dialler, &self.greeting, theirs);
             send(self.objection.map_or(own, |objection| objection.in_place_of(own)).as_bytes());
+            if let Some(Ousted::BySameAddress(later)) = identity.tenancies.ousting_of(peer, self.peers_claim) {
+                send(&later.to_le_bytes());
+            }
             self.awaited = Some((peer, proof(identity, &self.binding, !is_dialler, theirs, &self.greeting)));
         }
-        let Some(((peer, owed), given)) = self.awaited.zip(received.split_off(..blake3::OUT_LEN)) else {
+        let Some(((peer, owed), (given, following))) = self.awaited.zip(received.split_at_checked(blake3::OUT_LEN))
+        else {
             return Ok(None);
         };
         // A `Hash` compares in constant time.
         let theirs = Objection::ALL.into_iter().find(|objection| objection.in_place_of(owed) == *given);
-        match (self.objection, theirs) {
+        match (self.objection, theirs.map(|objection| objection.peers_refusal(self.peers_claim, following))) {
             (_, None) if owed != *given => Err(Refusal::WrongSecret),
-            (Some(objection), _) => Err(objection.refusal(true)),
-            (None, Some(objection)) => Err(objection.refusal(false)),
-            (None, None) => Ok(Some(peer)),
+            (_, Some(None)) => Ok(None),
+            (Some(Objection::OtherFounding), _) => Err(Refusal::OtherFounding),
+            (_, Some(Some(refusal @ Refusal::Replaced(_)))) | (None, Some(Some(refusal))) => Err(refusal),
+            (Some(objection), _) => Err(objection.own_refusal(peer)),
+            (None, None) => {
+                *received = following;
+                Ok(Some(peer))
+            }
         }
     }
 
@@ -226,11 +292,10 @@ impl Handshake {
         self.peers_layout_version = u32::from_le_bytes(field(&mut fields));
         let digest = u64::from_le_bytes(field(&mut fields));
         self.peers_claim = Claim::from_bytes(field(&mut fields));
-        let is_ousted = identity.tenancies.has_ousted(peer, self.peers_claim);
         let is_other = identity.tenancies.founding().is_other_than(self.peers_claim.founding);
         self.objection = (is_other.then_some(Objection::OtherFounding))
             .or(identity.layout_version.objection_to(self.peers_layout_version, digest))
-            .or(is_ousted.then_some(Objection::FormerHost));
+            .or(identity.objection_to_host(peer, self.peers_claim, self.dialled.is_some()));
         // A node that a later growth has added may call, to tell of that growth.
         let may_exist = identity.knows(peer) || self.peers_layout_version > identity.layout_version.number();
         if oldest > RuntimeVersion::OWN || newest < identity.layout_version.runtime_version {

@@ -39,6 +39,7 @@ use tidewater_storage::Wake;
 
 use crate::{
     ClusterKey, Counters, Generations, Place, Topology,
+    cluster::generation::Ousted,
     net::{names::Name, socket, workers::handshake::WorkerPort},
     runtime::poller::Ready,
 };
@@ -57,6 +58,13 @@ pub enum Heard<T> {
     Lost(NodeId),
     /// Nothing listens at its address.
     Gone(NodeId),
+    /// A peer knows of a later claim than this host's.
+    Ousted {
+        why: Ousted,
+        was_dialled: bool,
+    },
+    /// A caller was refused, and may be let in if this node dials it.
+    Unconfirmed(NodeId),
 }
 
 pub struct Links<T> {
@@ -101,6 +109,7 @@ impl<T: Serialize + DeserializeOwned + Send + 'static> Links<T> {
             names: vec![],
             layout_version: LayoutVersion::default(),
             tenancies: Generations::default(),
+            confirmed: Default::default(),
         };
         let source = listener.local_addr()?.ip();
         let reception = Reception::new(listener, &identity, wake)?;
@@ -153,7 +162,12 @@ impl<T: Serialize + DeserializeOwned + Send + 'static> Links<T> {
         self.tenancies_preface.clear();
         assert!(frame::append(preface, &mut self.tenancies_preface), "a claim for every node fits a frame");
         self.links.iter_mut().for_each(|(_, link)| link.has_told_tenancies = false);
-        self.refuse(now, |link| tenancies.has_ousted(link.peer, link.claim).then_some(Refusal::FormerHost));
+        let identity = self.identity.clone();
+        self.refuse(now, |link| {
+            let refusal = identity.refusal_of_host(link.peer, link.claim);
+            // A dial to the address that the name had would let the former host claim again.
+            refusal.inspect(|_| identity.name_of(link.peer).into_iter().for_each(Name::refresh))
+        });
     }
 
     /// Ends the links with a peer that could not open them now.
@@ -374,6 +388,21 @@ impl<T: Serialize + DeserializeOwned + Send + 'static> Links<T> {
             (self.peers[usize::from(node.0)].is_dialling, self.dials) = (false, self.dials - 1);
         }
         let Err(why) = arrival.outcome.and_then(|opened| self.add(now, opened, counters)) else { return };
+        match (&why, arrival.dialled) {
+            (&Broken::Refused(Refusal::Replaced(why)), dialled) => {
+                self.heard.push(Heard::Ousted { why, was_dialled: dialled.is_none() })
+            }
+            (&Broken::Refused(Refusal::Unconfirmed(node)), None)
+                if self.identity.knows(node) && node != self.identity.node =>
+            {
+                self.heard.push(Heard::Unconfirmed(node))
+            }
+            (&Broken::Refused(Refusal::Doubted(claim)), Some(node)) => {
+                self.identity.confirmed.insert(node, claim);
+                self.reception.expect(&self.identity);
+            }
+            _ => {}
+        }
         match arrival.dialled {
             Some(node) => self.dial_failed(now, node, why),
             None if self.may_warn(now) => tracing::warn!("cannot accept a link: {why}"),
@@ -386,9 +415,9 @@ impl<T: Serialize + DeserializeOwned + Send + 'static> Links<T> {
         if link.is_herald {
             self.heard.extend(frames.into_iter().next().map(Heard::Herald));
             return Ok(());
-        } else if self.identity.tenancies.has_ousted(node, link.claim) {
-            // It was ousted during its handshake.
-            return Err(Refusal::FormerHost.into());
+        } else if let Some(refusal) = self.identity.refusal_of_host(node, link.claim) {
+            // One end was ousted during the handshake.
+            return Err(refusal.into());
         }
         counters.messages_received += frames.len() as u64;
         self.heard.extend(frames.into_iter().map(|frame| Heard::From(node, frame)));

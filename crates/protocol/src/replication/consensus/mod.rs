@@ -8,6 +8,7 @@ mod pacing;
 mod quiescence;
 mod ready;
 mod steady;
+mod stranded;
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -28,7 +29,7 @@ use super::recovered_log::{RecoveredLog, WalIndex};
 use crate::{
     Incarnation, Micros, NodeId, Settings, ShardId, codec,
     context::Context,
-    log::{EntryId, Lineage, Log, Members, Payload},
+    log::{DiskRecord, EntryId, Lineage, Log, Members, Payload},
     message::{RaftKind, RaftMessage},
     state_machine::Head,
 };
@@ -57,6 +58,9 @@ pub struct Consensus {
     written_term: Option<Incarnation>,
     wal_index: WalIndex,
     is_damaged: bool,
+    stranded: Option<Box<DiskRecord>>,
+    /// The log came from a file that was put back, and no flush of it has ended yet.
+    is_only_in_put_back: bool,
     /// The first entries of the log that have not been given to the disk, and that a leader has not sent.
     unwritten: Option<u64>,
     unsent: Option<u64>,
@@ -108,6 +112,8 @@ impl Consensus {
             written_term: None,
             wal_index: recovered.wal_index,
             is_damaged: recovered.is_damaged,
+            stranded: recovered.stranded,
+            is_only_in_put_back: recovered.unwritten.is_some(),
             unwritten: recovered.unwritten,
             unsent: None,
             is_write_urgent: false,

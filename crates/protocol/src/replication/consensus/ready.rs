@@ -170,8 +170,12 @@ impl Consensus {
 
     fn write(&mut self, flushes: &mut LogWriter) {
         let last = self.log().last();
+        self.stranded.take_if(|_| self.unwritten.is_some());
         let previous = self.unwritten.take().map_or(last.index, |first| first - 1);
-        let record = self.record_of(previous, self.raw.store().log.entries_after(previous).collect());
+        let record = match self.term_after_stranded_log() {
+            Some(record) => record,
+            None => self.record_of(previous, self.raw.store().log.entries_after(previous).collect()),
+        };
         let is_new_term = self.written_term.replace(record.term) != Some(record.term);
         let flush = flushes.append(&record, std::mem::take(&mut self.is_write_urgent) || is_new_term);
         self.wal_index.note(flush, &record);
@@ -196,11 +200,16 @@ impl Consensus {
     pub fn flushed(&mut self, number: u64) -> FollowUps {
         let mut after_flush = FollowUps::new();
         while let Some(done) = self.unflushed.pop_front_if(|unflushed| unflushed.flush <= number) {
+            self.is_only_in_put_back = false;
             self.raw.raft.on_persist_entries(done.last.index, done.last.term);
             done.owed.into_iter().for_each(|owed| after_flush.push(AfterFlush::Acknowledge(owed)));
             done.after_flush.into_iter().for_each(|item| after_flush.push(item));
         }
         after_flush
+    }
+
+    pub fn is_only_in_put_back(&self) -> bool {
+        self.is_only_in_put_back
     }
 
     pub fn flushed_index(&self) -> u64 {
@@ -231,7 +240,7 @@ impl Consensus {
         let is_cheap_to_free = last <= saved && self.pins_too_much(memory.min(MEMORY_FOR_AN_IDLE_PIN), flushes);
         let limit = if is_cheap_to_free { 0 } else { limit };
         if flush + limit < flushes.next_number() && self.is_flushed() && !self.wal_index.is_copying() {
-            let record = self.record_after(saved.max(self.log().base().index));
+            let record = self.stranded_log().unwrap_or_else(|| self.record_after(saved.max(self.log().base().index)));
             self.wal_index.note_copy(flushes.append(&record, false), &record);
         }
         flush

@@ -28,6 +28,9 @@ pub struct Membership {
     /// The learner that this leader cannot reach, and since when.
     lost_learner: Option<(NodeId, Micros)>,
     leading_since: Micros,
+    /// The suspended replica that last reported that it may vote, and when.
+    last_report: Option<(NodeId, Micros)>,
+    pub commit_a_second_ago: Option<u64>,
     register: Register,
 }
 
@@ -78,6 +81,8 @@ impl Membership {
             confirmation: None,
             lost_learner: None,
             leading_since: 0,
+            last_report: None,
+            commit_a_second_ago: None,
             register: Register::new(shard),
         }
     }
@@ -151,7 +156,9 @@ impl Membership {
         }
         match (members.joining.take(), members.leaving) {
             // A learner leads only if it won a recovery election.
-            (Some(joining), _) if joining == context.id || is_ready_to_vote(joining, proposer.consensus, context) => {
+            (Some(joining), _)
+                if joining == context.id || self.is_ready_to_vote(joining, proposer.consensus, context) =>
+            {
                 members.voters.push(joining);
                 Some(Step::Propose(members))
             }
@@ -207,9 +214,14 @@ impl Membership {
             is_dead && may_go(absent) && context.layout.is_apart(self.shard, leaving, others)
         })
     }
-}
 
-/// A former member that lacks the entry which took it back would still obey a late notice to retire.
-fn is_ready_to_vote(learner: NodeId, consensus: &Consensus, context: &Context) -> bool {
-    consensus.keeps_up(learner, context) && consensus.matched(learner) >= consensus.members().version.index
+    /// A distant learner is always many entries behind under load, so it is judged by time too.
+    ///
+    /// A former member that lacks the entry which took it back would still obey a late notice to retire.
+    fn is_ready_to_vote(&self, learner: NodeId, consensus: &Consensus, context: &Context) -> bool {
+        let matched = consensus.matched(learner);
+        let is_in_time =
+            consensus.has_answered_lately(learner, context) && self.commit_a_second_ago.is_some_and(|it| matched >= it);
+        (consensus.keeps_up(learner, context) || is_in_time) && matched >= consensus.members().version.index
+    }
 }

@@ -11,12 +11,12 @@
 //!
 //! Five voters become four in the same way, which restart without any one more. So one suspension covers two silent replicas.
 
-use super::{Membership, is_ready_to_vote};
+use super::Membership;
 use crate::{
-    NodeId,
+    Micros, NodeId,
     context::Context,
     log::Members,
-    message::ReplicaMessage,
+    message::{ReplicaMessage, Report},
     replication::{consensus::Consensus, proposer::Proposer},
 };
 
@@ -24,6 +24,17 @@ use crate::{
 const PARTS_OF_THE_WAIT: u64 = 5;
 
 impl Membership {
+    /// A suspended replica that is cut off from this leader answers only by its reports, which a relay carries.
+    pub fn note_report(&mut self, from: NodeId, report: &Report, members: &Members, now: Micros) {
+        if members.suspended() == Some(from) {
+            self.last_report = (report.may_vote && !report.is_disk_hung).then_some((from, now));
+        }
+    }
+
+    fn has_reported_lately(&self, suspended: NodeId, context: &Context) -> bool {
+        self.last_report.is_some_and(|(from, at)| from == suspended && context.now - at < 3 * context.settings.tick())
+    }
+
     /// The silence is timed by the node's own pings, so a change of leader does not begin it again.
     ///
     /// A voter whose only trouble is its link to this leader answers by a relay, and keeps its vote. It and the other
@@ -65,11 +76,15 @@ impl Membership {
             // The suspended replica's disk stops counting with this change, so someone else must know of the suspension:
             // the register, or in the coordinator's shard the newcomer and the quorum, who hold the entry that named it.
             Some(_) => {
-                (is_leading || is_ready_to_vote(learner, proposer.consensus, context))
+                (is_leading || self.is_ready_to_vote(learner, proposer.consensus, context))
                     && self.register.holds(members.version, boot, context)
             }
             // Its vote is of use before it has caught up, and the others still commit without it.
-            None => is_leading || proposer.consensus.has_answered_lately(learner, context),
+            None => {
+                is_leading
+                    || proposer.consensus.has_answered_lately(learner, context)
+                    || self.has_reported_lately(learner, context)
+            }
         };
         members.voters.push(learner);
         may_promote.then_some(Members { joining: None, leaving: None, ..members })

@@ -15,7 +15,7 @@ use crate::{
     state_machine::Head,
 };
 
-pub const OVERRIDDEN: &str = "an override has given up some of its work";
+pub const OVERRIDDEN: &str = "an override has given up some of its work, though perhaps none that was acknowledged";
 
 impl Recovery {
     /// For a replica that these members have replaced. Their leader has just told it of its cuts.

@@ -10,7 +10,7 @@ use super::SnapshotSender;
 use crate::{
     ChangedRows, Micros, Output, ShardId, StoreChange, codec,
     context::Context,
-    log::{DiskRecord, EntryId},
+    log::EntryId,
     replication::consensus::Consensus,
     state_machine::{Head, StateMachine},
 };
@@ -113,12 +113,8 @@ impl Checkpoints {
 
     /// Has the store preserve the last checkpoint and the log after it, for an operator to inspect.
     pub fn preserve(&mut self, why: &str, consensus: &Consensus, context: &mut Context) {
-        if consensus.last().index > 0 {
-            self.preserve_with(consensus.written_after(self.saved_index()), why, context);
-        }
-    }
-
-    pub fn preserve_with(&mut self, log: DiskRecord, why: &str, context: &mut Context) {
+        let written = || (consensus.last().index > 0).then(|| consensus.written_after(self.saved_index()));
+        let Some(log) = consensus.stranded_log().or_else(written) else { return };
         let why = format!("{}: {why}", context.layout.shard(self.shard).name);
         self.stage(StoreChange::SetAside { why, log: codec::encode(&log) }, context);
     }
@@ -146,7 +142,9 @@ impl Checkpoints {
     }
 
     pub fn save_once_committed(&mut self, consensus: &Consensus, context: &mut Context) {
-        let committed = self.uncommitted.take_if(|(last, ..)| consensus.has_committed(*last));
+        // A checkpoint deletes the file of a log that was put back.
+        let may_save = |last| consensus.has_committed(last) && !consensus.is_only_in_put_back();
+        let committed = self.uncommitted.take_if(|(last, ..)| may_save(*last));
         if let Some((EntryId { index, .. }, rows, head)) = committed {
             (self.given, self.given_index) = (head.clone(), index);
             let asked = Stored::Checkpoint { index, rows: rows.clone(), logged: consensus.log().appended_bytes() };

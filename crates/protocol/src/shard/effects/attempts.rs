@@ -39,16 +39,16 @@ pub struct Tally {
 
 impl Call {
     fn attempts(&self) -> CallAttempts {
+        let own = self.unclear_answers.saturating_add(self.is_answered.into()).max(self.called.is_some().into());
         CallAttempts {
             position: self.chain.step().position,
-            attempts: u32::from(self.is_inherited)
-                + self.unclear_answers.saturating_add(self.is_answered.into()).max(1),
-            last_error: self.last_error.clone().or_else(|| self.is_inherited.then(|| LOST.into())),
+            attempts: self.inherited_attempts.saturating_add(own),
+            last_error: self.last_error.clone().or_else(|| (self.inherited_attempts > 0).then(|| LOST.into())),
         }
     }
 
     fn has_had_trouble(&self) -> bool {
-        self.unclear_answers > 0 || self.is_inherited
+        self.unclear_answers > 0 || self.inherited_attempts > 0
     }
 
     /// For the home of a run that has sent the step again.

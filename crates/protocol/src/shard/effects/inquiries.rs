@@ -5,8 +5,6 @@
 
 use std::collections::BTreeMap;
 
-use bytes::Bytes;
-
 use super::{IntentId, Testimony, past::KEPT_FOR};
 use crate::{
     Message, Micros, NodeId, ShardId, Slots, StepId,
@@ -20,7 +18,7 @@ use crate::{
 #[derive(Default)]
 pub struct Inquiries {
     open: BTreeMap<StepId, Inquiry>,
-    /// The answers that callers have passed on for steps that have not come here yet, and when.
+    /// What callers have said of calls that have ended, for steps that have not come here yet, and when.
     volunteered: BTreeMap<IntentId, (Testimony, Micros)>,
 }
 
@@ -41,7 +39,6 @@ pub struct Inquiry {
 
 pub enum Finding {
     NeverCalled,
-    Answered(Bytes),
     InDoubt,
 }
 
@@ -49,7 +46,7 @@ impl Inquiry {
     fn hear(&mut self, from: NodeId, testimony: Testimony, context: &Context) -> Option<Finding> {
         match testimony {
             Testimony::NeverCalled => return Some(Finding::NeverCalled),
-            Testimony::Answered(answer) => return Some(Finding::Answered(answer)),
+            Testimony::Ended | Testimony::Answered(_) => return Some(Finding::InDoubt),
             Testimony::UnderWay => self.given_up = context.now + context.settings.testimony_timeout(),
             Testimony::NeverAcknowledged => {
                 let denials = self.followers.extract_if(.., |follower| *follower == from).count();
@@ -152,7 +149,7 @@ impl Inquiries {
         context: &Context,
     ) -> Option<(Inquiry, Finding)> {
         let Some(inquiry) = self.open.get_mut(&intent.step).filter(|inquiry| inquiry.intent == intent) else {
-            if matches!(testimony, Testimony::Answered(_)) {
+            if matches!(testimony, Testimony::Ended | Testimony::Answered(_)) {
                 self.volunteered.insert(intent, (testimony, context.now));
             }
             return None;

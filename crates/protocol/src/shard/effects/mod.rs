@@ -5,35 +5,36 @@
 //! if [`Testimony`] shows that the call was never made. A leader that sees its end coming logs that testimony beforehand.
 //! Every other path leads to `resolve`, and so does a call that a
 //! restore has [`listed`]. A kill closes a call by [`recalling`] it. A worker makes the calls that are [`remote`].
-//! Operators hear of [`attempts`] that fail.
+//! Operators hear of [`attempts`] that fail, and the next leader of their [`progress`]. A clear answer goes on to its [`recording`].
 
 mod attempts;
 mod inquiries;
 mod listed;
 mod past;
+mod progress;
 mod recalling;
+mod recording;
 mod remote;
 mod rooms;
 mod takeover;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use xxhash_rust::xxh3::xxh3_64;
 
 use self::{
     attempts::Tally,
     inquiries::Inquiries,
-    recalling::{reason_not_to_repeat, unrecorded},
+    recalling::reason_not_to_repeat,
+    recording::KeptAnswer,
     remote::{Unsent, check_input},
     rooms::Rooms,
 };
 pub use self::{attempts::repeat_attempts, past::PastCalls};
 use super::{
     chain::{listener, next_hop, origin},
-    executor::{Executor, Footprint, Job, Then},
-    workflows::report_refusal,
+    executor::{Executor, Footprint, Then},
 };
 pub use crate::message::{IntentId, Testimony};
 use crate::{
@@ -49,6 +50,7 @@ use crate::{
     state_machine::{Caller, DedupRecord, Record, Write},
     value,
     visit::Errand,
+    workers::Runner,
 };
 
 #[derive(Default)]
@@ -58,6 +60,7 @@ pub struct Effects {
     /// Calls whose outcome is unclear, and when to ask about them.
     unclear: Vec<(Micros, StepId)>,
     unsent: Vec<Unsent>,
+    kept: FxHashMap<StepId, KeptAnswer>,
     /// When each inherited call that has a limit on its rate may be repeated.
     repeats_due: BTreeMap<StepId, Micros>,
     rooms: Rooms,
@@ -92,8 +95,8 @@ struct Call {
     unclear_answers: u32,
     /// The cause of the latest of those.
     last_error: Option<String>,
-    /// An attempt may have been made before this call was opened.
-    is_inherited: bool,
+    /// How many may have been made before this call was opened.
+    inherited_attempts: u32,
     /// A clear answer has come, and waits to be recorded.
     is_answered: bool,
     /// How the application's code failed in the latest attempt. The first is let off, since `resolve` may yet work.
@@ -103,6 +106,8 @@ struct Call {
     longest_attempt: Micros,
     /// The rest is for a remote effect. This is of its latest attempt.
     kind: OutsideKind,
+    /// Of the step that records its answer.
+    runner: Runner,
     /// That attempt waits for a worker.
     is_unsent: bool,
     /// Why it is getting nowhere. It completes a sentence that begins with the effect's name.
@@ -131,9 +136,10 @@ impl Call {
         if let Some(failure) = reason_not_to_repeat(&self.chain, env) {
             return Some(failure);
         }
-        let (effect, attempts) = (next_hop(&self.chain).handler, self.unclear_answers);
+        let (effect, attempts) =
+            (next_hop(&self.chain).handler, self.inherited_attempts.saturating_add(self.unclear_answers));
         let limits = env.catalog.call_limits(effect);
-        (!limits.allows_more_than(attempts) || limits.is_late(self.chain.arrived, env.now)).then(|| {
+        (!limits.allows_more_than(self.unclear_answers) || limits.is_late(self.chain.arrived, env.now)).then(|| {
             let effect = env.catalog.name_of(effect);
             Failure::in_doubt(format!(
                 "`{effect}` got no clear answer in {attempts} attempts, and gave up; the outside may have acted"
@@ -161,15 +167,17 @@ impl Effects {
             called: None,
             unclear_answers: 0,
             last_error: None,
-            is_inherited: false,
+            inherited_attempts: 0,
             is_answered: false,
             defect: None,
             attempted: 0,
             longest_attempt: 0,
             kind: OutsideKind::Call,
+            runner: Runner::Anyone,
             is_unsent: false,
             obstacle: None,
         };
+        self.kept.remove(&call.chain.step());
         self.rooms.enter(next_hop(&call.chain).handler, call.is_dependent(), env);
         // After a rollback, the step's earlier call may not have left the barrier yet.
         if let Some(earlier) = self.open.insert(call.chain.step(), call) {
@@ -238,7 +246,7 @@ impl Effects {
                 let soon = executor.fresh_point(context);
                 return executor.park(chain, soon.into(), context);
             }
-            Err(InputFault::Loss(loss)) => return report_refusal(executor.shard(), &chain, loss.why, context),
+            Err(InputFault::Loss(loss)) => return executor.report_refusal(&chain, loss.why, Tag::default(), context),
             // Now is the last time at which the step can simply fail. With an intent, it would need the outside's word.
             Err(InputFault::Defect(failure)) if !chain.may_have_called() => {
                 return executor.refuse_step(chain, failure, context);
@@ -307,7 +315,7 @@ impl Effects {
         }
     }
 
-    fn note_attempt(&mut self, step: StepId, env: &Environment) -> &Call {
+    fn note_attempt(&mut self, step: StepId, env: &Environment) -> &mut Call {
         let call = self.open.get_mut(&step).expect("the call is open");
         call.attempted = env.now;
         if call.called.is_none() {
@@ -350,6 +358,7 @@ impl Effects {
             return self.call_through_worker((step, ticket), call, executor, context);
         }
         self.tickets.insert(ticket, step);
+        self.open[&step].log_progress(executor, context);
         context.emit(match context.code.allow_call(&call, context) {
             Ok(()) => Output::CallOutside { ticket, call },
             Err(failure) => {
@@ -361,7 +370,10 @@ impl Effects {
     /// Whatever the outside said, it would be about the lost cluster's call and not about this one.
     fn refuse_other_terms(&mut self, step: StepId, effect: HandlerId, executor: &mut Executor, context: &mut Context) {
         if let Some(answer) = context.catalog.answer_to_other_terms(effect) {
-            self.open.entry(step).and_modify(|call| call.is_answered = true);
+            // This answer is the node's own, so no worker has got it.
+            let records = context.catalog.remote(effect).is_none_or(|code| code.records);
+            let runner = if records { Runner::Anyone } else { Runner::Nobody };
+            self.open.entry(step).and_modify(|call| (call.is_answered, call.runner) = (true, runner));
             return executor.wait(Tag::default(), true, Then::Record { step, answer }, context);
         }
         let why = format!("`{}` was called with another input before the restore", context.catalog.name_of(effect));
@@ -374,19 +386,26 @@ impl Effects {
     pub fn outside_answered(&mut self, ticket: u64, answer: CallAnswer, context: &mut Context) -> Option<Then> {
         let step = self.tickets.remove(&ticket)?;
         let call = self.open.get_mut(&step).expect("a call stays open until its answer is logged");
-        let tally = self.tallies.entry(next_hop(&call.chain).handler).or_default();
-        let cause = match answer {
+        match answer {
             Ok(Ok(answer)) => {
-                tally.count_answer();
+                self.tallies.entry(next_hop(&call.chain).handler).or_default().count_answer();
                 call.is_answered = true;
                 return Some(Then::Record { step, answer });
             }
-            Ok(Err(ref unclear)) => unclear.to_string(),
-            Err(ref defect) => defect.to_string(),
-        };
+            Ok(Err(unclear)) => self.note_unclear(step, unclear.to_string(), None, context),
+            Err(defect) => self.note_unclear(step, defect.to_string(), Some(defect), context),
+        }
+        None
+    }
+
+    /// Has the external system asked again after a pause.
+    fn note_unclear(&mut self, step: StepId, cause: String, defect: Option<Failure>, context: &mut Context) {
+        let call = self.open.get_mut(&step).expect("the call is open");
+        let tally = self.tallies.entry(next_hop(&call.chain).handler).or_default();
+        (call.is_answered, call.runner) = (false, Runner::Anyone);
         call.last_error = Some(tally.count_unclear(cause, context));
         self.rooms.got_no_answer(next_hop(&call.chain).handler);
-        call.defect = answer.err().filter(|_| call.unclear_answers > 0);
+        call.defect = defect.filter(|_| call.unclear_answers > 0);
         let pause = (20 * MILLISECOND) << call.unclear_answers.min(6);
         call.unclear_answers += 1;
         call.longest_attempt = call.longest_attempt.max(context.now - call.attempted);
@@ -394,7 +413,6 @@ impl Effects {
         let calls_again = context.catalog.kind_of(effect) == Some(StepKind::Idempotent);
         let least = if calls_again { context.catalog.least_pause_between_attempts(effect) } else { 0 };
         self.unclear.push((context.now + context.random.u64(pause / 2..pause).max(least), step));
-        None
     }
 
     pub fn resolve_unclear_calls(&mut self, executor: &mut Executor, context: &mut Context) {
@@ -414,38 +432,6 @@ impl Effects {
         let (call, outcome) = (self.end(step), Err(failure));
         let footprint = Footprint::of_refusal(&call.chain.input, &outcome, context);
         self.conclude(call, outcome, footprint, executor, context);
-    }
-
-    pub fn record_answer(&mut self, step: StepId, answer: Bytes, executor: &mut Executor, context: &mut Context) {
-        let chain = &mut self.open.get_mut(&step).expect("a call stays open until its answer is logged").chain;
-        if chain.lacks_key {
-            return self.give_up(step, unrecorded(&answer), executor, context);
-        }
-        let (handler, input) = (next_hop(chain).handler, chain.input.clone());
-        match executor.execute(Job::step(chain), (&input, &answer), context) {
-            (_, Footprint { task: Some(task), .. }) => {
-                executor.await_worker(task, Then::Record { step, answer }, context)
-            }
-            (_, Footprint { cold_key: Some(key), .. }) => executor.fetch(key, Then::Record { step, answer }, context),
-            (_, Footprint { wait_for: Some(tag), .. }) => {
-                chain.has_waited = true;
-                executor.wait(tag, false, Then::Record { step, answer }, context);
-            }
-            (outcome, footprint) => {
-                let call = self.end(step);
-                self.rooms.answered(handler, call.called.map_or(0, |called| context.now - called));
-                match footprint.refusal {
-                    Some(_) if call.chain.is_recalled => {
-                        let outcome = Err(unrecorded(&answer));
-                        let footprint = Footprint::of_refusal(&input, &outcome, context);
-                        self.conclude(call, outcome, footprint, executor, context);
-                    }
-                    // The intent stays, so the step's next copy asks the outside for the answer again.
-                    Some(refusal) => report_refusal(executor.shard(), &call.chain, refusal.why, context),
-                    None => self.conclude(call, outcome, footprint, executor, context),
-                }
-            }
-        }
     }
 
     fn conclude(

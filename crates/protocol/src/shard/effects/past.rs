@@ -2,13 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use bytes::Bytes;
 use rustc_hash::FxHashMap;
 
-use super::{IntentId, Testimony, remote::answer_in};
+use super::{IntentId, Testimony};
 use crate::{
-    Incarnation, Message, Micros, NodeId, SECOND, ShardId,
+    Incarnation, Layout, Message, Micros, NodeId, RuntimeVersion, SECOND, ShardId,
     context::Context,
+    frames::ToNode,
     message::LeaderMessage,
     workers::{Kind, Origin, Reply},
 };
@@ -36,19 +36,21 @@ impl PastCalls {
         self.note(intent, if ticket.is_some() { Testimony::UnderWay } else { Testimony::NeverCalled });
     }
 
-    pub fn outside_answered(&mut self, ticket: u64, answer: Option<&Bytes>) {
+    pub fn outside_answered(&mut self, ticket: u64, is_clear: bool, layout: &Layout) {
         if let Some(intent) = self.under_way.remove(&ticket) {
-            self.note(intent, answer.cloned().map_or(Testimony::Unknown, Testimony::Answered));
+            let has_ended = is_clear && layout.runtime_version >= RuntimeVersion::V23;
+            self.note(intent, if has_ended { Testimony::Ended } else { Testimony::Unknown });
         }
     }
 
-    pub fn worker_replied(&mut self, origin: &Origin, reply: &Reply) {
+    pub fn worker_replied(&mut self, origin: &Origin, reply: &Reply, layout: &Layout) {
         match (origin.kind, reply) {
             (Kind::Call { may_repeat: false, .. }, Reply::Returned | Reply::Unfit(_)) => {
                 self.under_way.remove(&origin.note).into_iter().for_each(|it| self.note(it, Testimony::NeverCalled));
             }
             (Kind::Call { .. }, _) if reply.is_final() && self.are_under_way() => {
-                self.outside_answered(origin.note, answer_in(reply).as_ref());
+                let is_clear = matches!(reply, Reply::Message { message: ToNode::Answer { .. }, .. });
+                self.outside_answered(origin.note, is_clear, layout);
             }
             _ => {}
         }

@@ -3,7 +3,6 @@
 //! An attempt counts as made once it is written to a connection, unless the worker says that it did nothing. While no worker
 //! takes it, it waits *unsent*, and a first call that is unsent is still testified as never made.
 
-use bytes::Bytes;
 use smallvec::SmallVec;
 
 use super::{Effects, lateness};
@@ -45,11 +44,6 @@ fn unsendable(error: frames::Error) -> Failure {
     Failure::defect(format!("the call cannot be sent to a worker: {error}"))
 }
 
-/// The answer in a reply, if it has a clear one.
-pub fn answer_in(reply: &Reply) -> Option<Bytes> {
-    if let Reply::Message { message: ToNode::Answer { value }, .. } = reply { Some(owned(*value)) } else { None }
-}
-
 impl Effects {
     pub(super) fn call_through_worker(
         &mut self,
@@ -82,6 +76,7 @@ impl Effects {
         match body.map(|body| context.workers.call(origin, body)) {
             Ok(Some(sent)) => {
                 self.tickets.insert(ticket, step);
+                call.log_progress(executor, context);
                 if let Some((connection, id)) = context.workers.place_of(sent) {
                     context.trace(|| Trace::CalledWorker { connection, id, call: Box::new(attempt) });
                 }
@@ -171,6 +166,10 @@ impl Effects {
                 call.obstacle = Some(format!("fits no worker: {why}"));
                 (None, context.now + UNFIT_PAUSE)
             }
+            Reply::Message { message: ToNode::Answer { value }, worker } => {
+                (call.obstacle, call.runner) = (None, context.workers.runner_of_record(effect, &worker));
+                return self.outside_answered(ticket, Ok(Ok(owned(value))), context);
+            }
             reply => {
                 call.obstacle = None;
                 let unclear = match &reply {
@@ -178,7 +177,7 @@ impl Effects {
                     Reply::Unknown(why) => Unclear::because(why),
                     _ => Unclear,
                 };
-                return self.outside_answered(ticket, Ok(answer_in(&reply).ok_or(unclear)), context);
+                return self.outside_answered(ticket, Ok(Err(unclear)), context);
             }
         };
         self.tickets.remove(&ticket);

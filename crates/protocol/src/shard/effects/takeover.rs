@@ -91,22 +91,30 @@ impl Effects {
         {
             return report_refusal(executor.shard(), &chain, loss.why, context);
         }
-        if kind == StepKind::Idempotent && self.is_too_soon_to_repeat(&chain, context) {
+        if kind == StepKind::Idempotent && !self.kept.contains_key(&step) && self.is_too_soon_to_repeat(&chain, context)
+        {
             return;
         }
         chain.input = intended;
         chain.trail.announced = false;
+        if let Some(kept) = self.kept.remove(&step) {
+            return self.record_again(chain, (kept, digest), executor, context);
+        }
         // An idempotent call can simply be repeated, and nobody here knows what was called before a restore. If the
-        // intent is this incarnation's and was not withdrawn, it has called, and the record of the answer was rolled back.
+        // intent is this incarnation's and was not withdrawn, it has called, and no code could record the answer.
         let is_uncalled = executor.head().never_called.contains(&IntentId { step, point: caller.point });
         let is_own = (caller.point.shard, caller.point.incarnation) == (executor.shard(), executor.incarnation());
         if kind == StepKind::Idempotent || caller.is_restored || chain.trail.doubt.is_some() || (is_own && !is_uncalled)
         {
-            chain.arrived = context.now;
-            let refusal = reason_not_to_repeat(&chain, context);
             self.begin(chain, None, digest, context);
-            self.open.entry(step).and_modify(|call| (call.is_restored, call.is_inherited) = (caller.is_restored, true));
-            return match refusal {
+            let call = self.open.get_mut(&step).expect("it has just been opened");
+            call.is_restored = caller.is_restored;
+            call.inherit(executor.head(), context);
+            // The external system has answered, and the wait for a build that fits is not its fault.
+            if is_own {
+                call.chain.arrived = context.now;
+            }
+            return match call.reason_to_give_up(context) {
                 Some(failure) => self.give_up(step, failure, executor, context),
                 None => self.call_outside(step, OutsideKind::Resolve, executor, context),
             };
@@ -135,7 +143,7 @@ impl Effects {
         }
     }
 
-    /// Those who had these answers may have stopped. An intent does not know its slot, so the child of a split is told of all.
+    /// Those who made these calls may have stopped. An intent does not know its slot, so the child of a split is told of all.
     pub fn pass_testimony_to(&self, child: ShardId, context: &mut Context) {
         for said in self.inquiries.volunteered() {
             context.send_to_leader(child, LeaderMessage::Testimony(Box::new(said)));
@@ -150,7 +158,7 @@ impl Effects {
 
     fn act_on(&mut self, inquiry: Inquiry, finding: Finding, executor: &mut Executor, context: &mut Context) {
         let Inquiry { mut chain, digest, since, intent, .. } = inquiry;
-        let (step, effect) = (chain.step(), (executor.shard(), next_hop(&chain).handler));
+        let step = chain.step();
         chain.trail.outside = chain.trail.outside.saturating_add((context.now - since) as u32);
         match finding {
             Finding::NeverCalled if chain.is_recalled => {
@@ -170,18 +178,9 @@ impl Effects {
                     Self::log_intent(&chain, Tag::default(), (StepKind::AtMostOnce, digest), executor, context);
                 self.begin(chain, Some(intent), digest, context);
             }
-            Finding::Answered(answer)
-                if context.catalog.is_remote(effect.1) || context.code.fits_answer(effect, &answer, context) =>
-            {
+            Finding::InDoubt => {
                 self.begin(chain, None, digest, context);
-                self.note_attempt(step, context);
-                self.open.entry(step).and_modify(|call| call.is_answered = true);
-                executor.wait(Tag::default(), true, Then::Record { step, answer }, context);
-            }
-            // Another build's answer may be of another type. Its call has ended, so asking again closes nothing.
-            Finding::Answered(_) | Finding::InDoubt => {
-                self.begin(chain, None, digest, context);
-                self.open.entry(step).and_modify(|call| call.is_inherited = true);
+                self.open.entry(step).and_modify(|call| call.inherit(executor.head(), context));
                 self.call_outside(step, OutsideKind::Resolve, executor, context);
             }
         }

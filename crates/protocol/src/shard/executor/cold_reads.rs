@@ -1,18 +1,23 @@
 //! Putting work off while the host reads its row from the disk, so that the thread's other work goes on.
 //!
-//! The work then starts again from the top, and finds the row in the page cache. Nothing is kept of the first attempt, so
-//! this is as safe as a message that came late.
+//! The work then starts, and finds the row in the page cache, which is as safe as a message that came late. A handler
+//! that has begun waits for its rows: unwinding would poison its locks, and it might keep a made-up value. So what is
+//! fetched ahead is the row of the step's key, in each table for which that handler has had to wait before.
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 
-use super::{Executor, Then, remote::Subject};
+use super::{Executor, Then, remote::Subject, steps::Job};
 use crate::{
-    MILLISECOND, Micros, Output, ShardRequest, context::Context, message::ClientId, speculation::Tag,
+    HandlerId, MILLISECOND, Micros, Output, ShardRequest,
+    context::Context,
+    message::ClientId,
+    row_key::{self, Kind},
+    speculation::Tag,
     state_machine::Stored,
 };
 
-/// Past these, the thread waits for the disk. A handler that reads many cold rows would otherwise run once for each.
+/// Past these, the thread waits for the disk.
 const MOST_FETCHES_FOR_A_STEP: u8 = 4;
 const MOST_FETCHES: usize = 64;
 const MOST_COUNTED: usize = 4_096;
@@ -24,6 +29,8 @@ pub struct ColdReads {
     fetches: Vec<Fetch>,
     /// How often each recent step or request has been put off.
     counts: FxHashMap<Subject, u8>,
+    /// The tables that each linked handler last waited for, each as the prefix of its rows' keys.
+    tables: FxHashMap<HandlerId, Vec<Bytes>>,
 }
 
 struct Fetch {
@@ -43,9 +50,29 @@ impl ColdReads {
         }
         *self.counts.entry(subject).or_default() += 1;
     }
+
+    pub fn learn(&mut self, job: &Job, waited_for: Vec<Bytes>) {
+        for row in waited_for.into_iter().filter(|row| row_key::flat_name(row) == Some(job.key)) {
+            let (tables, table) = (self.tables.entry(job.handler).or_default(), row.slice(..row.len() - job.key.len()));
+            tables.retain(|known| *known != table);
+            tables.insert(0, table);
+            tables.truncate(MOST_FETCHES_FOR_A_STEP.into());
+        }
+    }
 }
 
 impl Executor {
+    /// A cold row that the job's linked handler is likely to read, if the job may be put off for it.
+    pub(super) fn row_to_fetch_for(&mut self, job: &Job, context: &mut Context) -> Option<Bytes> {
+        let tables = self.cold_reads.tables.get(&job.handler).filter(|_| self.cold_reads.may_put_off(job.subject))?;
+        let cold = tables.iter().filter(|_| job.key.len() <= row_key::KEY_BYTES).find_map(|table| {
+            let (row, is_pool) = ([table, job.key.as_bytes()].concat(), table.ends_with(&[Kind::Pool as u8]));
+            (!self.state_machine.rows.try_to_load(&row, is_pool, &mut context.store)).then_some(row)
+        })?;
+        self.cold_reads.count(job.subject);
+        Some(cold.into())
+    }
+
     /// What is kept under a workflow's key. If that is cold, the client's `request` is put off instead.
     pub fn stored_unless_cold(
         &mut self,

@@ -11,7 +11,7 @@ use std::{
     },
 };
 
-use super::Executor;
+use super::{Executor, held_answers::HeldAnswers};
 use crate::{
     HandlerId, Outcome, RunId, ShardId, StepId,
     context::Context,
@@ -27,7 +27,10 @@ const PART_OF_MEMORY: usize = 32;
 
 /// The bytes of all of a node's leaders, on all its threads.
 #[derive(Clone, Default)]
-pub struct ResultBytes(Arc<AtomicUsize>);
+pub struct ResultBytes {
+    of_steps: Arc<AtomicUsize>,
+    pub(super) of_queries: HeldAnswers,
+}
 
 pub struct LargeResults {
     of_node: ResultBytes,
@@ -64,11 +67,11 @@ impl LargeResults {
 
     fn count(&mut self, step: StepId, bytes: usize) {
         if let Some(before) = self.sizes.remove(&step) {
-            self.of_node.0.fetch_sub(before, Relaxed);
+            self.of_node.of_steps.fetch_sub(before, Relaxed);
         }
         if bytes > SMALL_RESULT_BYTES {
             self.sizes.insert(step, bytes);
-            self.of_node.0.fetch_add(bytes, Relaxed);
+            self.of_node.of_steps.fetch_add(bytes, Relaxed);
         }
     }
 
@@ -76,7 +79,7 @@ impl LargeResults {
         let first_step = |run| StepId { run, position: 0 };
         let steps = first_step(RunId::first(watermark.below.home))..first_step(watermark.below);
         for (_, bytes) in self.sizes.extract_if(steps, |step, _| watermark.passes(step.run)) {
-            self.of_node.0.fetch_sub(bytes, Relaxed);
+            self.of_node.of_steps.fetch_sub(bytes, Relaxed);
         }
     }
 
@@ -84,13 +87,13 @@ impl LargeResults {
     fn is_full(&self, shard: ShardId, context: &Context) -> bool {
         let holders = context.layout.shard(shard).preferred.iter();
         let memory = holders.filter_map(|&node| context.health.memory(node)).fold(context.memory, usize::min);
-        self.of_node.0.load(Relaxed) >= memory / PART_OF_MEMORY
+        self.of_node.of_steps.load(Relaxed) >= memory / PART_OF_MEMORY
     }
 }
 
 impl Drop for LargeResults {
     fn drop(&mut self) {
-        self.of_node.0.fetch_sub(self.sizes.values().sum(), Relaxed);
+        self.of_node.of_steps.fetch_sub(self.sizes.values().sum(), Relaxed);
     }
 }
 

@@ -2,8 +2,9 @@
 //!
 //! - [`steps`] runs a handler in a [`transaction`] over [`versions`] and [`escrow`], and hands its result on.
 //! - [`remote`] has workers run the handlers that are not linked, and validates what they return.
+//! - [`unknown_reads`] holds back the outcomes of handlers that could not say what they had read.
 //! - [`flat_rows`] finds the rows that were written before their table was nested.
-//! - [`large_results`] puts off those that it has no memory for, and [`queries`] reads for clients.
+//! - [`large_results`] puts off those that it has no memory for, and [`queries`] reads for clients, within [`held_answers`].
 //! - [`open_entry`] gathers what is logged, and [`timeline`] times some of it for operators.
 //! - [`waiting`] is this shard's barrier, [`parked`] bounds the steps at it, and [`notices`] opens those of other shards.
 //! - [`verdicts`] settles and discards, going by [`gossip`].
@@ -14,6 +15,7 @@ mod cold_reads;
 mod escrow;
 mod flat_rows;
 mod gossip;
+mod held_answers;
 mod large_results;
 mod notices;
 mod open_entry;
@@ -24,11 +26,12 @@ mod steps;
 mod timeline;
 mod touched;
 mod transaction;
+mod unknown_reads;
 mod verdicts;
 mod versions;
 mod waiting;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use smallvec::smallvec;
@@ -44,12 +47,12 @@ pub use self::{
     waiting::Then,
 };
 use crate::{
-    Action, Incarnation, Micros, NodeId, Point, ShardId, Slots, Trace, codec,
+    Action, Incarnation, Micros, NodeId, Point, ShardId, Slot, Slots, Trace, codec,
     context::{Context, Environment},
     log::EntryId,
     message::{ActionCount, IntentId},
     packer::Packer,
-    speculation::Barrier,
+    speculation::{Barrier, Tag},
     state_machine::{Head, Item, Record, StateMachine, Write},
 };
 
@@ -64,6 +67,8 @@ pub struct Executor {
     versions: Versions,
     barrier: Barrier<Then>,
     parked: Parked,
+    /// The slots whose steps wait until these writes are decided.
+    fences: BTreeMap<Slot, Tag>,
     cold_reads: ColdReads,
     remote: RemoteSteps,
     large_results: LargeResults,
@@ -92,6 +97,7 @@ impl Executor {
             versions,
             barrier: Barrier::default(),
             parked: Parked::default(),
+            fences: BTreeMap::new(),
             cold_reads: ColdReads::default(),
             remote: RemoteSteps::default(),
             watchers: BTreeSet::new(),

@@ -9,6 +9,7 @@ use crate::{
     message::ClientId,
     row_key::{self, Kind},
     speculation::Tag,
+    workers::Runner,
 };
 
 impl Executor {
@@ -21,7 +22,8 @@ impl Executor {
         request: ShardRequest,
         context: &mut Context,
     ) {
-        let job = Job { handler, key, slot, subject: Subject::Query(client), has_waited: false };
+        let job =
+            Job { handler, key, slot, subject: Subject::Query(client), has_waited: false, runner: Runner::Anyone };
         let (outcome, read) = self.execute(job, (input, &Bytes::new()), context);
         if let Some(task) = read.task {
             return self.await_worker(task, Then::Ask { client, request }, context);
@@ -30,6 +32,10 @@ impl Executor {
         } else if read.refusal.is_some_and(|refusal| refusal.is_loss) {
             return context.respond(client, Response::Unavailable(Unavailable::UnknownField));
         }
+        let Some(outcome) = outcome.map(|it| context.result_bytes.of_queries.hold(it, context.memory)).transpose()
+        else {
+            return context.respond(client, Response::Unavailable(Unavailable::Overloaded));
+        };
         let point = self.fresh_point(context);
         if let Some(transcript) = read.transcript {
             context.trace(|| Trace::Queried { point, handler, transcript });

@@ -20,6 +20,7 @@ use crate::{
     },
     speculation::Tag,
     state_machine::{DedupRecord, Record, Write},
+    workers::Runner,
 };
 
 /// What a handler is run for.
@@ -29,6 +30,8 @@ pub struct Job<'a> {
     pub slot: Slot,
     pub subject: Subject,
     pub has_waited: bool,
+    /// For a handler that is in workers.
+    pub runner: Runner,
 }
 
 impl Job<'_> {
@@ -40,6 +43,7 @@ impl Job<'_> {
             slot: hop.slot,
             subject: Subject::Step(chain.original_step()),
             has_waited: chain.has_waited,
+            runner: Runner::Anyone,
         }
     }
 }
@@ -51,14 +55,19 @@ impl Executor {
         self.versions.dedup(step).map(|number| self.state_machine.head.undecided[number].full_tag())
     }
 
-    /// For a step that has not run before. If this build refuses it, gives it back with the reason. Only a built-in handler is
-    /// `given` anything beside its input.
-    pub fn run_handler(
-        &mut self,
-        mut chain: Box<Handoff>,
-        given: &Bytes,
-        context: &mut Context,
-    ) -> Result<(), (Box<Handoff>, String)> {
+    /// Whether a handler or an effect has left a dedup record at this position, settled or not.
+    pub fn has_run(&self, step: StepId) -> bool {
+        let is_of_a_step = |dedup: &DedupRecord| !matches!(dedup, DedupRecord::Joined { .. });
+        let undecided = self.versions.dedup(step).map(|number| self.head().undecided[number].record().writes);
+        self.head().dedup_records.get(&step).is_some_and(is_of_a_step)
+            || undecided
+                .iter()
+                .flatten()
+                .any(|write| matches!(write, Write::Remember { dedup, .. } if is_of_a_step(dedup)))
+    }
+
+    /// For a step that has not run before. Only a built-in handler is `given` anything beside its input.
+    pub fn run_handler(&mut self, mut chain: Box<Handoff>, given: &Bytes, context: &mut Context) {
         match self.execute(Job::step(&chain), (&chain.input, given), context) {
             (_, Footprint { task: Some(task), .. }) => self.await_worker(task, Then::Step(chain), context),
             (_, Footprint { cold_key: Some(key), .. }) => self.fetch(key, Then::Step(chain), context),
@@ -66,14 +75,15 @@ impl Executor {
                 chain.has_waited = true;
                 self.park(chain, tag, context);
             }
-            (_, Footprint { refusal: Some(refusal), .. }) => return Err((chain, refusal.why)),
+            (_, Footprint { refusal: Some(refusal), tag, .. }) => {
+                self.report_refusal(&chain, refusal.why, tag, context)
+            }
             (outcome, _) if !self.has_memory_for(&chain, size_of(&outcome), context) => {}
             (outcome, footprint) => {
                 let outcome = self.log_step(&mut chain, outcome, footprint, context);
                 self.hand_on(chain, outcome, context);
             }
         }
-        Ok(())
     }
 
     /// Runs a handler on its input and, for an effect, the outside's answer. Its action is not logged yet.
@@ -88,11 +98,19 @@ impl Executor {
         }
         let Job { handler, key, slot, subject, .. } = job;
         let call = StepCall { site: (self.shard, handler), step: subject.step(), key, slot, input, answer };
-        if self.cold_reads.may_put_off(subject) {
-            context.store.stop_at_cold_rows();
+        let needs_saved_rows = context.code.needs_saved_rows(call, context);
+        let fence = self.fence_of(slot, needs_saved_rows, &context.fates);
+        if let Some(tag) = fence.filter(|_| needs_saved_rows || subject.step().is_some()) {
+            let failure =
+                Failure::retryable("this input has cost a node a restart, so it waits for its rows to be saved");
+            return (Err(failure), Footprint { wait_for: Some(tag.clone()), tag, ..Footprint::default() });
         }
-        let mut ran = self.transact(&job, (input, answer), context, |access, env| env.code.run_step(call, access, env));
-        ran.1.cold_key = context.store.take_cold_key().inspect(|_| self.cold_reads.count(subject));
+        if let cold_key @ Some(_) = self.row_to_fetch_for(&job, context) {
+            return (Ok(Bytes::new()), Footprint { cold_key, ..Footprint::default() });
+        }
+        context.store.list_cold_keys();
+        let ran = self.transact(&job, (input, answer), context, |access, env| env.code.run_step(call, access, env));
+        self.cold_reads.learn(&job, context.store.take_cold_keys());
         ran
     }
 
@@ -223,7 +241,9 @@ impl Executor {
         if resends > 1 {
             context.locate(to);
         }
-        match trail_of(&mut message).filter(|_| !context.settings.speculate) {
+        // A home shows a provisional refusal to operators and journals none, so no rollback could take one back.
+        let is_provisional = matches!(&message, LeaderMessage::Return(back) if back.result.outcome.as_ref().is_err_and(Failure::is_provisional));
+        match trail_of(&mut message).filter(|_| is_provisional || !context.settings.speculate) {
             Some(trail) => self.wait(trail.tag.clone(), false, Then::PassOn { to, message }, context),
             None => context.send_to_leader(to, message),
         }

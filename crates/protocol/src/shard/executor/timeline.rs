@@ -100,7 +100,9 @@ impl Timeline {
 
     pub(super) fn acted(&mut self, number: u64, index: u64, record: &Record, env: &Environment) {
         let Some(run) = record.origin.map(|origin| origin.run).filter(|&run| is_timed(run)) else { return };
-        if self.entries.len() == MOST_BEATS {
+        if let [Write::Remember { dedup: DedupRecord::Calling { .. }, .. }] = record.writes[..] {
+            return;
+        } else if self.entries.len() == MOST_BEATS {
             self.entries.pop_front();
         }
         let started = match record.writes.first() {

@@ -12,6 +12,7 @@ use crate::{
     row_key::{Kind, flat_part},
     speculation::{Fate, Fates, Tag},
     state_machine::{Items, StateMachine, Write, Writes},
+    visit,
 };
 
 /// Past this many points, an action is waited for instead of built upon.
@@ -43,8 +44,10 @@ pub struct Footprint {
     pub refusal: Option<Refusal>,
     /// If set, a worker has yet to run the handler, and the caller must [await](super::Executor::await_worker) this task.
     pub task: Option<u64>,
-    /// If set, the handler was stopped at this row, and the caller must [fetch](super::Executor::fetch) it.
+    /// If set, the handler has not run, and the caller must [fetch](super::Executor::fetch) this row.
     pub cold_key: Option<Bytes>,
+    /// If set, the worker that got the answer has gone, and no other may record it.
+    pub has_lost_recorder: bool,
     /// Only while tracing.
     pub transcript: Option<Box<Transcript>>,
 }
@@ -84,6 +87,9 @@ impl<'a> Transaction<'a> {
     pub fn build_on(&mut self, number: u64) {
         if self.footprint.used.last() != Some(&number) {
             let tag = self.wait_if_stale(number);
+            if !tag.points().is_empty() {
+                visit::note_unsaved_read();
+            }
             self.footprint.tag.merge(&tag);
             self.footprint.used.push(number);
         }

@@ -3,7 +3,7 @@
 //! Rollback is nothing more than this. Tags are transitive, so every dependent of a lost point holds that point
 //! itself, and each shard decides alone.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use super::Executor;
 use crate::{
@@ -144,14 +144,17 @@ impl Executor {
         mut on_discard: impl FnMut(&Record, Point, &mut Context),
         context: &mut Context,
     ) {
+        let mut slots = BTreeSet::new();
         for &(number, lost) in &orphans {
             let action = &self.state_machine.head.undecided[number];
             let record = action.record();
             record.writes.iter().for_each(|write| self.versions.remove(number, record.origin, write));
             context.trace(|| Trace::Discarded { point: action.point, number });
             record.origin.into_iter().for_each(|origin| self.timeline.discarded(origin.run, number, context));
+            slots.insert(record.slot);
             on_discard(&record, lost, context);
         }
+        self.remote.note_rollback(&slots, context);
         context.report(Event::RolledBack { shard: self.shard, actions: orphans.len() });
         self.log(Item::Discarded(orphans.into_iter().map(|(number, _)| number).collect()), context);
     }

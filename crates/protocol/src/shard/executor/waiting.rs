@@ -19,8 +19,13 @@ pub enum Then {
         step: StepId,
         answer: Bytes,
     },
-    /// Without speculation, a result moves on only now.
+    /// A result that is not speculated on moves on only now.
     PassOn {
+        to: ShardId,
+        message: LeaderMessage,
+    },
+    /// A home is told why its step is getting nowhere.
+    Report {
         to: ShardId,
         message: LeaderMessage,
     },
@@ -69,7 +74,10 @@ impl Then {
 
     /// Whether its sender asks again if it gets no answer.
     fn is_a_request(&self) -> bool {
-        matches!(self, Then::Recall(_) | Then::Respond { .. } | Then::Ask { .. } | Then::Scan { .. })
+        matches!(
+            self,
+            Then::Recall(_) | Then::Report { .. } | Then::Respond { .. } | Then::Ask { .. } | Then::Scan { .. }
+        )
     }
 }
 

@@ -8,12 +8,13 @@ use crate::{
     codec,
     context::Context,
     message::{ClientId, Handoff, LeaderMessage},
+    schedules::ScheduleClock,
     shard::{
         chain::{next_hop, trail_of, without_tag},
         effects::repeat_attempts,
         executor::Then,
         recall::close_step,
-        workflows::{refuse_unsupported, report_refusal},
+        workflows::refuse_unsupported,
     },
     speculation::Fate,
     state_machine::DedupRecord,
@@ -94,9 +95,14 @@ impl Leader {
                     let limit = context.catalog.limit_of_queue(chain.keys.first());
                     codec::encode(&Conditions { limit, now: workflows.age(context) })
                 });
-                if let Err((chain, why)) = executor.run_handler(chain, &given.unwrap_or_default(), context) {
-                    report_refusal(executor.shard(), &chain, why, context);
-                }
+                let given = given.or_else(|| {
+                    ScheduleClock::STEPS.contains(&handler).then(|| {
+                        let (now, restored_at) = (context.wall_time(), context.settings.restored_at);
+                        let keeps_leaps = context.layout.runtime_version >= crate::RuntimeVersion::V23;
+                        codec::encode(&ScheduleClock { now, restored_at, keeps_leaps })
+                    })
+                });
+                executor.run_handler(chain, &given.unwrap_or_default(), context);
             }
         }
     }
@@ -131,6 +137,7 @@ impl Leader {
             ShardRequest::Recoveries
             | ShardRequest::Incidents
             | ShardRequest::Drain { .. }
+            | ShardRequest::AimedDrain { .. }
             | ShardRequest::Drained
             | ShardRequest::Decommission { .. }
             | ShardRequest::Backup(_)
@@ -168,6 +175,7 @@ impl Leader {
             (Then::Step(chain), _) => self.run_step(chain, context),
             (Then::Record { step, answer }, _) => effects.record_answer(step, answer, executor, context),
             (Then::PassOn { to, message }, true) => context.send_to_leader(to, without_tag(message)),
+            (Then::Report { to, message }, true) => context.send_to_leader(to, message),
             (Then::Call { step, intent }, _) => effects.make_call(step, intent, is_durable, executor, context),
             (Then::Continue(run), _) => workflows.start_successor(run, executor, context),
             (Then::Finish { run, end }, true) => workflows.finish(run, end, executor, context),

@@ -175,6 +175,7 @@ impl Leader {
         self.workflows.expire_endings(self.takes_work(context), &mut self.executor, context);
         self.effects.resolve_unclear_calls(&mut self.executor, context);
         self.effects.warn_of_failing_calls(self.executor.shard(), context);
+        self.effects.forget_saved_answers(&self.executor, context);
         self.effects.tend_unsent(&mut self.executor, context);
         self.executor.tend_remote_steps(context);
         self.effects.tend_inquiries(&mut self.executor, context);

@@ -56,7 +56,9 @@ impl Workflows {
             return;
         }
         let (handler, catalog) = (start.workflow(), context.catalog.clone());
-        if !context.workers.has_worker(handler) {
+        if running.execution.hold_for_new_limit(&catalog) {
+            return self.set_alarm(id, context);
+        } else if !context.workers.has_worker(handler) {
             running.at_worker = None;
             self.activations.without_worker.insert(id);
             return;
@@ -128,7 +130,7 @@ impl Workflows {
         match running.execution.accept_decision(commands, (terms, &worker.build), names) {
             Ok(()) => {
                 running.at_worker = Some(at_worker);
-                self.set_alarm(id);
+                self.set_alarm(id, context);
             }
             Err(why) => context.workers.misfit(origin, worker, &why),
         }
@@ -143,7 +145,7 @@ impl Workflows {
 
     fn pause_remote(&mut self, id: RunId, why: String, context: &mut Context) {
         self.pause(id, why, context);
-        self.set_alarm(id);
+        self.set_alarm(id, context);
         self.shortages.leave_lines(id);
         self.run(id).place.take().into_iter().for_each(|place| self.admission.leave(place, context.now));
     }

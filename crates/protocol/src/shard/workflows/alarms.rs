@@ -6,9 +6,9 @@
 
 use super::Workflows;
 use crate::{
-    RunId, ShardId, Slots,
-    application::{Awaitable, Execution, Occurrence},
-    context::Context,
+    HandlerId, RunId, RuntimeVersion, SECOND, ShardId, Slots, WallTime,
+    application::{Awaitable, Execution, Occurrence, longest_sleep},
+    context::{Context, Environment},
     shard::executor::Executor,
     state_machine::{Origin, Write},
 };
@@ -16,11 +16,19 @@ use crate::{
 /// So that many timers for one moment do not keep the node from everything else.
 const ALARMS_IN_A_TICK: usize = 1_000;
 
+/// Whether an alarm of one of the runtime's own workflows was set by a wall clock that has since gone back. It is then due.
+pub(super) fn is_stale(workflow: HandlerId, alarm: WallTime, env: &Environment) -> bool {
+    // Before version 23, a node may give a schedule a sleep of any length.
+    env.layout.runtime_version >= RuntimeVersion::V23
+        && longest_sleep(workflow).is_some_and(|sleep| alarm > env.wall_time().saturating_add(sleep + SECOND))
+}
+
 impl Workflows {
     /// Files the run under whichever of its awaitables is due first.
-    pub(super) fn set_alarm(&mut self, id: RunId) {
+    pub(super) fn set_alarm(&mut self, id: RunId, env: &Environment) {
         let run = self.run(id);
         let next = run.progress.phase.execution().and_then(Execution::next_due).map(|(time, ..)| time);
+        let next = next.map(|time| if is_stale(run.start.workflow(), time, env) { env.wall_time() } else { time });
         let before = std::mem::replace(&mut run.alarm, next);
         if before != next {
             before.into_iter().for_each(|time| _ = self.alarms.remove(&(time, id)));
@@ -31,6 +39,12 @@ impl Workflows {
     /// Says whether there was work. Timers go first, as many as a tick allows, since runs that ask for the time or a
     /// random number may never stop coming.
     pub fn ring_an_alarm(&mut self, open: Slots, executor: &mut Executor, context: &mut Context) -> bool {
+        if std::mem::replace(&mut self.last_wall_time, context.wall_time()) > context.wall_time().saturating_add(SECOND)
+        {
+            Vec::from_iter(self.alarms.iter().map(|&(_, id)| id))
+                .into_iter()
+                .for_each(|id| self.set_alarm(id, context));
+        }
         let may_ring = self.alarms_rung < ALARMS_IN_A_TICK;
         let timer = self.alarms.range((1, RunId::first(ShardId(0)))..).next();
         let id = if let Some(&(_, id)) = timer.filter(|(time, _)| may_ring && *time <= context.wall_time()) {

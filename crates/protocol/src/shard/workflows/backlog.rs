@@ -93,7 +93,7 @@ impl Workflows {
         run.discarded |= head.discarded.get(&id).unwrap_or(&0);
         (run.first_action, run.attempt) = (first_action, run.attempt.saturating_add(1));
         run.progress = Progress::default();
-        self.set_alarm(id);
+        self.set_alarm(id, context);
     }
 
     /// Must come before any use of a run's progress, and says whether that is ready. The run gets a slice of its own,

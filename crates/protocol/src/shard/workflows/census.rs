@@ -11,12 +11,10 @@ use crate::{
     Event, HandlerId, Micros, RunId, SECOND,
     application::shorten,
     context::{Context, Environment},
-    history::{Activity, CallAttempts, RunDurations, Standing, TroubledRun},
+    history::{Activity, CallAttempts, RunDurations, STUCK_AFTER, Standing, TroubledRun},
     state_machine::StateMachine,
 };
 
-/// Longer than any failover, and than the wait for a silent leader's word on a call.
-const STUCK_AFTER: Micros = 10 * SECOND;
 const WARNING_INTERVAL: Micros = 10 * SECOND;
 const MOST_NAMED: usize = 10;
 const REASON_BYTES: usize = 1 << 10;

@@ -18,6 +18,7 @@ use crate::{
     codec,
     context::Context,
     message::{Handoff, Hop, LeaderMessage, Trail},
+    schedules::TIMER,
     shard::{
         chain::{next_hop, origin},
         executor::Executor,
@@ -92,6 +93,9 @@ impl ChildRequest {
             return None;
         }
         let id = Start::id_in(key);
+        if !asker.key.is_empty() && Start::workflow_in(&asker.key) == TIMER.id {
+            return Some(Failure::new(format!("the id `{id}` belongs to a workflow that the schedule did not start")));
+        }
         match is_same_input((executor.shard(), next_hop(chain).handler), [&self.input, input], context) {
             Some(true) => None,
             Some(false) => Some(Failure::new(format!("the id `{id}` belongs to a workflow with another input"))),
@@ -151,6 +155,7 @@ impl Workflows {
                 self.run(run).parents.retain(|waiting| waiting.original_step() != step);
                 Publisher::new(key, executor.head().resident.subscribers_of(key), step)
                     .forget_waiters(executor, context);
+                self.pass_waiters_on(run, executor, context);
                 self.answer_parent(run, chain, Err(Failure::cancelled()), executor, context)
             }
             _ => self.serve_parent(run, chain, request, executor, context),
@@ -175,6 +180,7 @@ impl Workflows {
             Purpose::Cancel if request.only_stops_waiting(child.start()) => {
                 publisher.forget_waiters(executor, context);
                 executor.hand_on(chain, Err(Failure::cancelled()), context);
+                self.reload_for_waiters(child, executor, context);
             }
             Purpose::Cancel => {
                 let Some(run) = self.reload(&request.key, executor, context) else { return };
@@ -185,11 +191,35 @@ impl Workflows {
                 let has_new_waiters =
                     !report_any_cycle(&chain, (child.original, child.start().id()), self.shard, context)
                         && publisher.subscribe(&chain, &request.asker.key, executor, context);
-                // Its own children must hear of them, or a deadlock would go unreported.
-                if has_new_waiters && !child.sleep.children.is_empty() && self.has_room_to_reload(context) {
-                    self.reload(&request.key, executor, context);
+                if has_new_waiters {
+                    self.reload_for_waiters(child, executor, context);
                 }
             }
+        }
+    }
+
+    /// Its own children must hear that its waiters have changed, or a deadlock would go unreported, or be made up.
+    fn reload_for_waiters(&mut self, run: &EvictedRun, executor: &mut Executor, context: &mut Context) {
+        if !run.sleep.children.is_empty() && self.has_room_to_reload(context) {
+            self.reload(&run.start().key, executor, context);
+        }
+    }
+
+    /// Likewise for a run in memory.
+    fn pass_waiters_on(&mut self, id: RunId, executor: &mut Executor, context: &mut Context) {
+        self.send_chains(id, |sent| std::mem::take(&mut sent.is_subscribed) && !sent.is_put_off, executor, context);
+    }
+
+    /// The `step` of a killed run waits for its child no more.
+    pub fn forget_recalled_waiter(&mut self, step: &Handoff, executor: &mut Executor, context: &mut Context) {
+        let (key, step) = (&Start::key(next_hop(step).handler, step.keys.first()), step.original_step());
+        if let Some(&run) = self.by_key.get(key) {
+            self.run(run).parents.retain(|waiting| waiting.original_step() != step);
+            Publisher::new(key, executor.head().resident.subscribers_of(key), step).forget_waiters(executor, context);
+            self.pass_waiters_on(run, executor, context);
+        } else if let Some(child) = executor.state_machine().evicted(key, &mut context.store) {
+            Publisher::new(key, &child.subscribers, step).forget_waiters(executor, context);
+            self.reload_for_waiters(&child, executor, context);
         }
     }
 
@@ -208,7 +238,10 @@ impl Workflows {
             && child.parent.is_some_and(|parent| parent.run < first_run)
             && !has_joined(asker, key, executor.head())
             && !executor.state_machine().holders_of(key, &mut context.store).any(|it| it == asker.as_holder());
-        if !is_of_earlier_life {
+        if Start::workflow_in(key) == TIMER.id && child.ending.outcome.is_err() && *purpose == Purpose::Start {
+            // An operator has abandoned a schedule's timer, and the schedule's next change brings it back.
+            self.start_child(chain, request, None, executor, context);
+        } else if !is_of_earlier_life {
             let outcome = match request.join(&chain, (child.parent, &child.parent_key, &child.input), executor, context)
             {
                 Some(refusal) => Err(refusal),
@@ -333,7 +366,15 @@ impl Workflows {
         let run = self.run(id);
         let Some(ending) = run.progress.phase.ending().filter(|_| !run.parents.is_empty()) else { return };
         let outcome = ending.for_parent();
-        for chain in std::mem::take(&mut run.parents) {
+        for mut chain in std::mem::take(&mut run.parents) {
+            let child = self.run(id);
+            // A failure may be an old refusal that a listed key has brought back, so the parent stays in doubt.
+            if let Some(reckoning) = &child.progress.reckoning
+                && child.progress.phase.ending().is_some_and(|ending| ending.outcome.is_ok())
+                && child.start.parent.is_some_and(|step| step == chain.step() || step == chain.original_step())
+            {
+                reckoning.report_to(&mut chain.trail.terms, chain.trail.position);
+            }
             self.answer_parent(id, Box::new(chain), outcome.clone(), executor, context);
         }
     }
@@ -374,7 +415,8 @@ fn is_joined_by_another(asker: &Asker, sought: &Bytes, head: &Head) -> bool {
 /// joiner is rolled back, the ending is only kept for longer.
 fn note_join(chain: &Handoff, asker: &Asker, key: &Bytes, executor: &mut Executor, context: &mut Context) {
     let Hop { handler, slot, .. } = next_hop(chain);
-    if !has_join_record(asker.step, key, executor.head()) {
+    // A cancellation may be an orphan, whose run has since used the position that it cancels for a step that must not run twice.
+    if !has_join_record(asker.step, key, executor.head()) && !executor.has_run(asker.step) {
         let dedup = DedupRecord::Joined { handler, key: key.clone() };
         let writes = smallvec![Write::Remember { position: asker.step.position, dedup }];
         let record = Record { origin: Some(origin(&chain.trail)), writes, slot, ..Record::default() };

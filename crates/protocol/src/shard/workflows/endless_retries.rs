@@ -35,8 +35,7 @@ impl Workflows {
         };
         let count = sent.refusals.as_ref().map_or(0, |it| it.count);
         let pause = retry.pause_after(journaled_tries.saturating_add(count)).as_micros().min(1 << 60) as Micros;
-        let pause =
-            context.random.u64(pause / 2..=pause).max(context.catalog.least_pause_between_attempts(result.last));
+        let pause = context.random.u64(pause / 2..=pause).max(context.catalog.least_pause_between_tries(result.last));
         let refusals = Refusals { count: count.saturating_add(1), last_reason: failure.reason().into() };
         (sent.refusals, sent.resends, sent.due) = (Some(Box::new(refusals)), 0, context.now + pause);
         self.agenda.insert((context.now + pause, id));

@@ -163,7 +163,7 @@ impl Workflows {
         if !run.clients.is_empty() {
             self.evictions.clients.insert(key, std::mem::take(&mut run.clients));
         }
-        self.set_alarm(id);
+        self.set_alarm(id, context);
         log(Eviction::Evict { run: id, sleep }, executor, context);
         let point = executor.fresh_point(context);
         executor.wait(point.into(), true, Then::Evicted(id), context);

@@ -46,6 +46,9 @@ impl Run {
             Line::RolledBack(known.copied().unwrap_or(Rollback { attempt, at: now, lost: None })).append_to(lines);
             self.logged_rollbacks |= bit;
         }
+        if self.progress.phase.killing().is_some() {
+            self.progress.stopped_calls.drain(..).for_each(|call| Line::Attempts(call).append_to(lines));
+        }
         let journaled = self.progress.journaled_digest.steps;
         for sent in self.progress.sent.iter().rev().take_while(|sent| sent.position >= journaled) {
             if let Some(child) = sent.command.child_step() {
@@ -77,8 +80,8 @@ impl Run {
     pub(super) fn history(&self, id: RunId, head: &Head) -> RunHistory {
         let mut lines = vec![];
         backlog::journal_of(head, id).iter().for_each(|(write, _)| append_lines_of(write, &mut lines));
-        let calls = self.progress.sent.iter().filter_map(|sent| sent.call.as_deref());
-        calls.for_each(|(call, _)| Line::Attempts(call.clone()).append_to(&mut lines));
+        let calls = self.progress.sent.iter().filter_map(|sent| Some(&sent.call.as_deref()?.0));
+        calls.chain(&self.progress.stopped_calls).for_each(|call| Line::Attempts(call.clone()).append_to(&mut lines));
         RunHistory { input: self.start.input.clone(), output: None, lines: lines.into() }
     }
 }

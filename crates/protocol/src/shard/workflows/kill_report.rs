@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::backlog::journal_of;
 use crate::{
-    Catalog, HandlerId, Occurrence, RunId,
+    Catalog, Failure, HandlerId, Occurrence, RunId,
     application::{VALUE_BYTES, list, shorten},
     catalog::StepKind,
     history::{Line, StepOutcome},
@@ -40,13 +40,27 @@ struct Lists {
 impl Steps {
     pub fn of(id: RunId, head: &Head) -> Steps {
         let (mut steps, mut next) = (Steps::default(), 0);
+        let mut cancelled_waits = BTreeMap::new();
         for (write, _) in journal_of(head, id) {
             match write {
                 Write::Chain { steps: handlers, .. } => {
                     steps.chains.insert(next, handlers.to_vec());
                     next += handlers.len() as u32;
                 }
+                Write::History(lines) => {
+                    for line in Line::all_in(&lines) {
+                        if let Line::Child { position, awaited_at: Some(wait), .. } = line {
+                            cancelled_waits.insert(position, wait);
+                        }
+                    }
+                }
                 Write::Journal { position, result } => {
+                    // The wait for a child that was only joined ends with its cancellation, and has no line of its own.
+                    if let Some(&wait) = cancelled_waits.get(&position)
+                        && result.outcome.as_ref().is_err_and(Failure::is_cancelled)
+                    {
+                        steps.returned.entry(wait).or_insert_with(|| Finding::of(&result.outcome));
+                    }
                     let findings = std::iter::repeat_n(Finding::Succeeded, result.succeeded as usize)
                         .chain([Finding::of(&result.outcome)])
                         .chain(std::iter::repeat(Finding::NotDone));

@@ -12,10 +12,12 @@ use smallvec::smallvec;
 
 use super::{Workflows, children::Asker, kill_report::Steps, phase::Phase, progress::Progress};
 use crate::{
-    Failure, HandlerId, Micros, RunId, ShardId, SignalId, Slot,
+    Failure, HandlerId, Micros, RunId, RuntimeVersion, ShardId, ShardRequest, SignalId, Slot, StartInput, StepId,
+    Until,
+    application::FORFEIT,
     context::{Context, Environment},
     history::Line,
-    message::{Handoff, Hop, Keys, Kin, LeaderMessage, Trail},
+    message::{ClientId, Handoff, Hop, Keys, Kin, LeaderMessage, Trail},
     shard::{
         chain::next_hop,
         executor::{Executor, Then},
@@ -32,6 +34,8 @@ pub struct Killing {
     found: BTreeMap<u32, Finding>,
     /// When to ask again. `None` until the kill is known to be durable.
     due: Option<Micros>,
+    /// Its permits' tickets. Only the leader that stopped its code knows them.
+    forfeits: Vec<(u32, String)>,
 }
 
 struct OpenStep {
@@ -46,7 +50,7 @@ struct OpenStep {
 
 impl Killing {
     pub fn new(kill: Kill) -> Box<Killing> {
-        Box::new(Killing { kill, open: BTreeMap::new(), found: BTreeMap::new(), due: None })
+        Box::new(Killing { kill, open: BTreeMap::new(), found: BTreeMap::new(), due: None, forfeits: vec![] })
     }
 
     /// Nobody knows those of a run that was paused.
@@ -68,7 +72,7 @@ impl Killing {
         open.answered.insert(by);
         open.unanswered.extend(ask_also);
         open.unanswered.retain(|shard| !open.answered.contains(shard));
-        open.finding = finding.max(open.finding.clone());
+        open.finding = finding.with(open.finding.clone());
         if !open.unanswered.is_empty() {
             return;
         }
@@ -106,7 +110,8 @@ impl Workflows {
         // The report covers the calls that a restore has listed, and alike under every leader.
         progress.reckoning = None;
         if progress.phase.killing().is_none() {
-            progress.stop_code(Phase::Killing(Killing::new(kill)));
+            let forfeits = progress.phase.execution().map(|execution| execution.tickets()).unwrap_or_default();
+            progress.stop_code(Phase::Killing(Box::new(Killing { forfeits, ..*Killing::new(kill) })));
             Line::Killed.append_to(&mut self.history_lines);
         }
         if line.is_some() {
@@ -115,6 +120,7 @@ impl Workflows {
         }
         if is_any_open {
             executor.log(Item::Killed(id), context);
+            self.killing(id).into_iter().for_each(|killing| killing.forfeits.clear());
         }
         self.end_killed_run(id, &steps, executor, context);
     }
@@ -130,7 +136,34 @@ impl Workflows {
         let run = &self.live[&id];
         let killing = run.progress.phase.killing().expect("it has been killed");
         let reason = steps.report(&run.start, &killing.kill, &killing.found, &context.catalog, &mut self.history_lines);
+        let forfeits = self.killing(id).map(|killing| std::mem::take(&mut killing.forfeits)).unwrap_or_default();
         self.end_with(id, Err(Failure::killed(reason)), executor, context);
+        if !forfeits.is_empty() && context.layout.runtime_version >= RuntimeVersion::V23 {
+            self.forfeit_permits(id, forfeits, executor, context);
+        }
+    }
+
+    /// Starts a run on this shard that gives them back, once the killed run's end is durable. Nobody awaits the answer.
+    fn forfeit_permits(
+        &mut self,
+        id: RunId,
+        tickets: Vec<(u32, String)>,
+        executor: &mut Executor,
+        context: &mut Context,
+    ) {
+        let (run, service) = (&self.live[&id], &context.layout.service_of(self.shard).name);
+        let step = |position| StepId { run: run.original, position };
+        let is_at_home = |id: &String| {
+            context.layout.address_of(service, id).is_some_and(|(root, slot)| context.owner(root, slot) == self.shard)
+        };
+        let mut ids = (0..=u16::MAX).map(|number| format!("{service}/{}", step(number.into()).to_text()));
+        let Some(id) = ids.find(is_at_home) else { return };
+        let tickets = Vec::from_iter(tickets.into_iter().map(|(position, key)| (step(position), key)));
+        let input =
+            StartInput { value: Some(serde_json::to_vec(&tickets).expect("it is plain data").into()), body: None };
+        let request = ShardRequest::Start { workflow: FORFEIT.id, id, input, until: Until::Accepted };
+        let client = ClientId { node: context.id, thread: context.thread, boot: !context.boot, ticket: 0 };
+        executor.wait(run.progress.tag.clone(), false, Then::Ask { client, request }, context);
     }
 
     /// A kill that may yet be rolled back must fence nothing.

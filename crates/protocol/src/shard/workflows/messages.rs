@@ -130,6 +130,11 @@ impl Workflows {
                     && self.has_room_for(id, &order, context);
                 return if has_room { Reception::Now(Some(signal(name, value)), Ok(NULL)) } else { Reception::NoRoom };
             }
+            // A limit's dispatcher asks about its holders only while others wait.
+            (RunMessage::Probe(Some(_)), Phase::Running(running)) => {
+                running.execution.stop_limited_retries_in_place();
+                None
+            }
             (RunMessage::Probe(_), _) | (_, Phase::Killing(_)) => None,
             (RunMessage::Wake, Phase::Running(it)) if it.execution.is_inbox_full(1, WAKE.name()) => None,
             (RunMessage::Wake, _) => Some(signal(WAKE.name(), NULL)),

@@ -17,6 +17,7 @@
 //!   and [`tracing`] describes them to the simulator.
 
 mod activations;
+mod aims;
 mod alarms;
 mod backlog;
 mod census;
@@ -64,7 +65,9 @@ use smallvec::SmallVec;
 
 pub use self::large_endings::LargeEndings;
 pub use self::subscriptions::Subscription;
-pub use self::unsupported::{Unsupported, refuse_unsupported, report_attempts, report_defect, report_refusal};
+pub use self::unsupported::{
+    Unsupported, refusal_message, refuse_unsupported, report_attempts, report_defect, report_refusal,
+};
 use self::{
     activations::Activations,
     census::Census,
@@ -115,6 +118,7 @@ pub struct Workflows {
     next_serial: u64,
     /// How many times this leader has begun some run's code, whether to start or to replay it.
     executions: u64,
+    refused_orders: aims::RefusedOrders,
     /// Runs up to this one have been waiting unusually long. No tick looks at them, unless the agenda says so.
     stalled_through: Option<RunId>,
     /// When stalled runs may have a chain to send again.
@@ -122,6 +126,8 @@ pub struct Workflows {
     /// When runs have an awaitable to be completed, and how many timers have rung since the last tick.
     alarms: BTreeSet<(WallTime, RunId)>,
     alarms_rung: usize,
+    /// The wall clock when the alarms were last looked at.
+    last_wall_time: WallTime,
     activations: Activations,
     evictions: Evictions,
     stored_alarms: StoredAlarms,
@@ -167,6 +173,8 @@ pub struct Run {
     alarm: Option<WallTime>,
     /// Which of the leader's executions is this run's latest, for orders to aim at.
     execution: u64,
+    /// The aim of the last order to resume it. Another copy of that order begins no second replay.
+    resumed_by: u64,
     attempt: u8,
     /// One bit for each attempt of which work was discarded.
     discarded: u64,
@@ -212,6 +220,7 @@ impl Run {
             started_by: None,
             alarm: None,
             execution: 0,
+            resumed_by: 0,
             attempt: 0,
             discarded: 0,
             losses: vec![],
@@ -227,6 +236,7 @@ impl Run {
 impl Workflows {
     /// Takes over the runs that earlier leaders have left in the log.
     pub fn recover(executor: &mut Executor, context: &mut Context) -> Workflows {
+        let next_serial = crate::backup::first_serial(context);
         let mut workflows = Workflows {
             shard: executor.shard(),
             incarnation: executor.incarnation(),
@@ -238,19 +248,21 @@ impl Workflows {
             backlog: BTreeSet::new(),
             suspects: BTreeSet::new(),
             slice: Slice::default(),
-            next_serial: 0,
+            next_serial,
             executions: 0,
+            refused_orders: Default::default(),
             stalled_through: None,
             agenda: BTreeSet::new(),
             alarms: BTreeSet::new(),
             alarms_rung: 0,
+            last_wall_time: 0,
             activations: Activations::default(),
             evictions: Evictions::default(),
             stored_alarms: StoredAlarms::default(),
             notifications: Notifications::default(),
             trials: Trials::default(),
             child_room: ChildRoom::default(),
-            retention: Retention::take_over(executor, context),
+            retention: Retention::take_over(next_serial, executor, context),
             admission: Admission::new(executor.shard(), context),
             resending: Resending::default(),
             recalling: BTreeSet::new(),
@@ -333,7 +345,7 @@ impl Workflows {
 
     /// A new shard goes on from its parent's age.
     pub fn inherit_age(&mut self, aging: &Aging, env: &Environment) {
-        self.retention = Retention::new(aging, env);
+        self.retention = Retention::new(aging, self.next_serial, env);
     }
 
     /// How much of the room for clients' starts is in use, by number or by memory.

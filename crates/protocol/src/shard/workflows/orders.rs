@@ -7,7 +7,8 @@ use super::{
     BYTES_OF_A_PLACE, Workflows, large_endings::stored_for, listing::describe_ended, phase::Phase, progress::Progress,
 };
 use crate::{
-    Aim, BUILT_IN_SERVICE, Failure, HandlerId, Micros, Response, RunId, RunOrder, SECOND, ShardRequest, Unavailable,
+    Aim, BUILT_IN_SERVICE, Failure, HandlerId, Micros, Response, RunId, RunOrder, RuntimeVersion, SECOND, ShardRequest,
+    Unavailable,
     application::Execution,
     application::{KEY_BYTES, Occurrence},
     context::{Context, Environment},
@@ -37,11 +38,8 @@ impl Workflows {
         }
         let key = Start::key(workflow, &id);
         let order = match order {
-            RunOrder::SignalWithStart { input, name, id, value, body } => {
-                let signal = RunOrder::Signal { name, id, value, body };
-                if let Err(refusal) = self.start_for_signal(&key, (input, &signal), executor, context) {
-                    return context.respond(client, refusal);
-                }
+            RunOrder::SignalWithStart { .. } => {
+                let Some(signal) = self.start_for_signal(client, &key, (order, aim), executor, context) else { return };
                 signal
             }
             order if would_break_built_in_run(workflow, &order, context) => {
@@ -58,7 +56,10 @@ impl Workflows {
                     context.respond(client, Response::Runs { runs, next: None, children: vec![] })
                 }
                 Some(Stored::Ended(ended)) => context.respond(client, ended.ending.into_response()),
-                Some(Stored::Nothing(_)) => executor.vouch(client, Response::NotFound, context),
+                Some(Stored::Nothing(_)) => {
+                    self.refused_orders.note(&key, &order, &Response::NotFound, context.now);
+                    executor.vouch(client, Response::NotFound, context);
+                }
                 Some(Stored::Evicted(_)) => {
                     self.reload_for_order(client, (workflow, id), (order, aim), executor, context)
                 }
@@ -78,25 +79,41 @@ impl Workflows {
             let order = RunOrder::View { name: name.clone(), waits_since: waits_since.or(Some(context.now)) };
             return executor.ask_again_soon(client, ShardRequest::Order { workflow, id, order, aim }, context);
         }
-        let target = Aim { home: self.shard, incarnation: self.incarnation, execution: self.run(run).execution };
-        let needs_aim =
-            matches!(order, RunOrder::Signal { .. } | RunOrder::Cancel | RunOrder::Kill | RunOrder::Abandon);
+        let target = self.aim_for(&key, &order, Some(run), context);
+        let has_resumed =
+            order == RunOrder::Resume && aim == Some(Aim { execution: self.run(run).resumed_by, ..target });
+        let needs_aim = match order {
+            RunOrder::Signal { .. } | RunOrder::Cancel | RunOrder::Kill | RunOrder::Abandon => true,
+            // An ingress of an earlier version would take an aimed order's refusal for a timeout.
+            RunOrder::Resume => !has_resumed && context.layout.runtime_version >= RuntimeVersion::V23,
+            _ => false,
+        };
         let repeat = self.answer_to_repeated_signal(run, &order, executor, context);
         let response = match repeat.or_else(|| needs_no_change(&order, &self.run(run).progress)) {
             Some(response) => response,
             None if !self.has_room_for(run, &order, context) => Response::Unavailable(Unavailable::Full),
             None if needs_aim && aim != Some(target) => {
                 self.run(run).pin(context);
-                return context.respond(client, Response::TakeAim(target));
+                return context.respond(client, self.offer_aim(target, &key, &order, context));
             }
-            None if order == RunOrder::Resume && aim != Some(target) && !self.resume(run, executor, context) => {
-                // Aimed at this replay, it will wait for the end of it, and begin no other.
-                let aim = Some(Aim { execution: self.run(run).execution, ..target });
-                let request = ShardRequest::Order { workflow, id, order, aim };
+            None if order == RunOrder::Resume && !has_resumed && !self.resume(run, target, executor, context) => {
+                let request = ShardRequest::Order { workflow, id, order, aim: Some(target) };
                 return executor.ask_again_soon(client, request, context);
             }
-            None => self.carry_out(run, order, executor, context),
+            None => self.carry_out(run, order.clone(), executor, context),
         };
+        self.refused_orders.note(&key, &order, &response, context.now);
+        self.respond_once_durable(run, client, (request, response), executor, context);
+    }
+
+    pub(super) fn respond_once_durable(
+        &mut self,
+        run: RunId,
+        client: ClientId,
+        (request, response): (ShardRequest, Response),
+        executor: &mut Executor,
+        context: &mut Context,
+    ) {
         let point = executor.fresh_point(context);
         let tag = self.run(run).progress.tag.clone().with(point);
         executor.wait(tag, false, Then::Respond { client, response, request: Some(request) }, context);
@@ -158,7 +175,8 @@ impl Workflows {
     }
 
     /// Says whether the replay is over.
-    fn resume(&mut self, id: RunId, executor: &mut Executor, context: &mut Context) -> bool {
+    fn resume(&mut self, id: RunId, aim: Aim, executor: &mut Executor, context: &mut Context) -> bool {
+        self.run(id).resumed_by = aim.execution;
         self.release_from_quarantine(id, context);
         self.pardon(id, context);
         self.replay_runs(|run| run == id, executor, context);

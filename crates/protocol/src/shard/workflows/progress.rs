@@ -50,6 +50,8 @@ pub struct Progress {
     /// They are known even while it is paused.
     pub signals: Signals,
     pub joins: Joins,
+    /// What was last heard of the calls that were under way when its code was stopped, oldest first.
+    pub stopped_calls: Vec<CallAttempts>,
     /// Of a successor.
     pub lineage: Option<Lineage>,
     /// What the next action logs after its cause: an inheritance, or a signal's body.
@@ -97,7 +99,7 @@ impl Progress {
         let input = inheritance.map_or(&start.input, |it| &it.handover.input);
         *self = Progress {
             inputs: Inputs::new(input.clone()),
-            reckoning: Reckoning::of(start, inheritance.is_some()),
+            reckoning: Reckoning::of(start, inheritance.map(|it| it.lineage)),
             lineage: inheritance.map(|it| it.lineage),
             is_cancelled: inheritance.is_some_and(|it| it.handover.is_cancelled),
             ..Progress::default()
@@ -230,14 +232,14 @@ impl Progress {
     /// Gives the code a result, if it is one that the code is waiting for. Returns the chain that it answers.
     pub fn accept(&mut self, position: u32, result: &ChainResult) -> Option<Box<Sent>> {
         let awaited = self.sent.binary_search_by_key(&position, |sent| sent.position).ok()?;
-        let Phase::Running(Running { execution, .. }) = &mut self.phase else { return None };
+        let Phase::Running(Running { execution, step_digest, .. }) = &mut self.phase else { return None };
         if !self.sent[awaited].command.could_give(result) {
             return None;
         }
         self.lines += 1;
         let sent = self.sent.remove(awaited);
         execution.deliver(position, &sent.command, result.clone());
-        self.reckoning.iter_mut().for_each(|it| it.note_result(position, &sent.command.hops, result));
+        self.reckoning.iter_mut().for_each(|it| it.note_result(position, &sent.command, result, step_digest.steps));
         // A child that was only joined is not cancelled, and its wait gets no answer of its own.
         if result.outcome.as_ref().is_err_and(Failure::is_cancelled)
             && let Some(joined) = sent.command.cancels()
@@ -288,7 +290,7 @@ impl Progress {
 
     /// Drops the code, and with it the chains that it has asked for. Gives the phase that the run was in.
     pub fn stop_code(&mut self, next: Phase) -> Phase {
-        self.sent.clear();
+        self.stopped_calls.extend(self.sent.drain(..).filter_map(|sent| Some(sent.call?.0)));
         std::mem::replace(&mut self.phase, next)
     }
 }

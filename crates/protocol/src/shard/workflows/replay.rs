@@ -134,6 +134,12 @@ impl Replay {
         progress.inputs.expect(writes.clone());
         let lines = writes.clone().filter(|write| write.wakes_code()).count();
         let lines_run = lines.saturating_sub(progress.journaled_digest.lines_not_run as usize);
+        let mut not_run = writes.clone().filter(|write| write.wakes_code()).skip(lines_run);
+        if let Phase::Running(running) = &mut progress.phase
+            && not_run.any(|it| matches!(it, Write::Occurred(it) if matches!(**it, Occurrence::Cancelled { .. })))
+        {
+            running.execution.expect_cancellation(progress.journaled_digest.steps);
+        }
         if let Phase::Running(running) = &mut progress.phase
             && lines_run > 0
         {

@@ -2,7 +2,7 @@
 //!
 //! An ending is what keeps an id from running twice, so no wall clock may decide this: one that jumped would forget
 //! everything. A monotonic clock can jump too, as when a virtual machine is moved. So a shard counts its own age, tick
-//! by tick, and a tick that is suddenly long counts for nothing. None counts for more than a peer would say, as a clock
+//! by tick, and a tick that is suddenly long counts for nothing. None counts for more than any peer would say, as a clock
 //! may also run fast. Limits on rate go by the same age.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -98,7 +98,7 @@ fn read_on(
 }
 
 impl Retention {
-    pub fn new(aging: &Aging, env: &Environment) -> Retention {
+    pub fn new(aging: &Aging, next_serial: u64, env: &Environment) -> Retention {
         let (ticked, next_log) = (env.now, env.now + log_interval(env));
         Retention {
             counted: aging.age,
@@ -106,7 +106,7 @@ impl Retention {
             last_gap: 0,
             aging: aging.clone(),
             next_log,
-            runs_started: 0,
+            runs_started: next_serial,
             keeps_endings: None,
             holders: HolderNews::default(),
             index: IndexPass::default(),
@@ -115,12 +115,12 @@ impl Retention {
 
     /// For a new leader. Its retention goes into the log ahead of any ending that it promises to keep. Even the default
     /// does, or a later leader with a shorter one could act on that before it had heard from any other voter.
-    pub fn take_over(executor: &mut Executor, context: &mut Context) -> Retention {
+    pub fn take_over(first_serial: u64, executor: &mut Executor, context: &mut Context) -> Retention {
         let (aging, given_retention) = (&executor.head().aging, context.settings.retention);
         if given_retention > aging.given_retention {
             executor.log(Item::Aged { aging: Aging { given_retention, ..aging.clone() }, expired: vec![] }, context);
         }
-        Retention::new(&executor.head().aging, context)
+        Retention::new(&executor.head().aging, first_serial, context)
     }
 
     pub fn age(&self, env: &Environment) -> Micros {

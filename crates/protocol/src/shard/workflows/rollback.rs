@@ -24,6 +24,8 @@ impl Workflows {
     pub fn sweep(&mut self, executor: &mut Executor, context: &mut Context) -> BTreeSet<RunId> {
         let rewound = self.decide(executor, context);
         if !rewound.is_empty() {
+            // A result that made the code harm its workers may be among what was lost.
+            rewound.iter().filter(|run| self.live.contains_key(run)).for_each(|&run| self.pardon(run, context));
             self.replay_runs(|run| rewound.contains(&run), executor, context);
         }
         rewound

@@ -93,6 +93,8 @@ impl Workflows {
         }
         let Some(run) = self.live.get(&trail.run) else { return };
         if run.progress.phase.killing().is_some() {
+            let calls = trail.kin.take().into_iter().flat_map(|kin| kin.calls);
+            self.run(trail.run).progress.stopped_calls.extend(calls);
             return self.recall_returned_chain(&trail, result.succeeded, executor, context);
         } else if result.outcome.as_ref().is_err_and(crate::Failure::is_provisional) {
             return self.take_provisional_refusal((trail.run, trail.position), &result, executor, context);
@@ -206,11 +208,13 @@ impl Workflows {
         writes.iter().for_each(|line| progress.signals.note(line));
         writes.insert(is_first.into(), history);
         if let Some(outcome) = outcome {
-            let outcome = match &progress.reckoning {
-                Some(reckoning) => reckoning.check(outcome, &start.terms, &context.catalog),
-                None => outcome,
+            let (outcome, listed) = match &progress.reckoning {
+                Some(reckoning) => reckoning.check(outcome, &context.catalog),
+                None => (outcome, String::new()),
             };
-            let leftovers = progress.leftovers(outcome.is_ok(), &context.catalog).boxed();
+            let mut leftovers = progress.leftovers(outcome.is_ok(), &context.catalog);
+            leftovers.notes.push_str(if leftovers.notes.is_empty() { listed.trim_start() } else { &listed });
+            let leftovers = leftovers.boxed();
             writes.extend(leftovers.as_ref().map(|it| Write::Leftovers(codec::encode(it))));
             let ending = Ending { ended_at, outcome, rollbacks: discarded.count_ones(), leftovers };
             writes.push(Write::End(codec::encode(&ending)));
@@ -231,7 +235,7 @@ impl Workflows {
     /// Does what the run's state calls for, after an action or a replay.
     pub(super) fn carry_on(&mut self, id: RunId, executor: &mut Executor, context: &mut Context) {
         self.count_usage(id, context);
-        self.set_alarm(id);
+        self.set_alarm(id, context);
         let run = self.live.get_mut(&id).expect("the run is live");
         if self.shortages.waiting() > 0 && !run.progress.sent.iter().any(|sent| sent.is_put_off) {
             self.shortages.leave_lines(id);
@@ -311,7 +315,8 @@ impl Workflows {
 
     /// The run keeps its journal and does nothing more, until it is resumed or a leader with mended code replays it.
     pub(super) fn pause(&mut self, id: RunId, why: String, context: &mut Context) {
-        let Run { start, progress, .. } = self.run(id);
+        let Run { start, progress, summary, .. } = self.run(id);
+        summary.note_pause();
         progress.stop_code(Phase::Paused(why.clone()));
         context.report(Event::Paused { run: id, id: start.id().into(), why });
     }

@@ -72,8 +72,10 @@ impl Workflows {
         let limit = usize::from(search.limit.clamp(1, Search::MOST));
         let mut candidates = self.stored_candidates(search, limit + SPARE_CANDIDATES, state_machine, context);
         let in_memory = self.found_in_memory(search, limit + 1, tag, context);
-        let stored = std::mem::take(&mut candidates.found).into_iter().map(|position| (position, None));
-        // A run whose end has just settled is in both places.
+        // A run whose end has just settled is in both places, and a child may have taken the place of an ending.
+        let is_replaced = |key: &Bytes| self.by_key.get(key).is_some_and(|id| !self.live[id].progress.phase.has_left());
+        let stored = std::mem::take(&mut candidates.found).into_iter();
+        let stored = stored.filter(|position| !is_replaced(&position.key)).map(|position| (position, None));
         let all: BTreeMap<Position, Option<RunId>> = stored.chain(in_memory).collect();
 
         let (mut runs, mut bytes, mut units) = (vec![], 0, 0);

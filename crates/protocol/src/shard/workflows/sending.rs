@@ -9,6 +9,7 @@ use super::{
 use crate::{
     MILLISECOND, Micros, RunId, ShardId,
     backup::Ancestors,
+    catalog::StepKind,
     context::{Context, Environment},
     message::{Handoff, Hops, Kin, LeaderMessage, Trail},
     resend_budget::ResendBudget,
@@ -87,6 +88,7 @@ impl Workflows {
             let announced = sent.tag.points().len() == own.iter().len() || (is_near && !progress.unannounced);
             let (position, tag) = (sent.position, sent.tag.clone());
             let is_child = sent.is_child(context);
+            let terms = progress.reckoning.as_ref().map(|it| it.terms_for(position)).unwrap_or_default();
             let kin = if is_child {
                 // Most children end before their step is first sent again, and are spared the subscription.
                 let is_long = sent.resends > 0 || original != id || stay == 0;
@@ -100,9 +102,11 @@ impl Workflows {
                     calls: vec![],
                 }))
             } else if progress.phase.execution().is_some_and(|it| it.retry_in_place(position).is_some())
-                // What a restore says of a step holds for its id, so the next try needs another.
-                && !start.doubt.of_chain(position, false).is_some()
-                && progress.reckoning.is_none()
+                // What a restore says of a call holds for its step's id, so the next try needs another.
+                && !sent.command.hops.iter().any(|hop| {
+                    let is_in_doubt = start.doubt.of_chain(position, false).is_some() || terms.holds_up(hop.handler);
+                    is_in_doubt && context.catalog.kind_of(hop.handler) != Some(StepKind::Handler)
+                })
             {
                 Some(Box::new(Kin { retries_in_place: true, ..*Kin::of_run(original) }))
             } else {
@@ -114,7 +118,7 @@ impl Workflows {
                 announced,
                 goes_first: sent.went_first,
                 doubt: start.doubt.of_chain(position, is_child),
-                terms: progress.reckoning.as_ref().map(|it| it.terms_for(position, &start.terms)).unwrap_or_default(),
+                terms,
                 kin,
                 attempt,
                 sent_at: context.now as u32,

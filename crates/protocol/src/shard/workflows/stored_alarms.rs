@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 
-use super::{Workflows, eviction::is_open};
+use super::{Workflows, alarms::is_stale, eviction::is_open};
 use crate::{
     HandlerId, RunId, Slots, WallTime,
     context::{Context, Environment},
@@ -40,8 +40,13 @@ impl Queue {
     fn due(&self, env: &Environment) -> impl Iterator<Item = &Bytes> {
         let is_due =
             |(row, _): &(&Bytes, _)| EvictedRun::alarm_in(row).is_some_and(|(_, time)| time <= env.wall_time());
-        self.earliest.iter().take_while(is_due).map(|(_, key)| key)
+        let stale = self.earliest.iter().rev().take_while(|(row, _)| is_stale_row(row, env));
+        self.earliest.iter().take_while(is_due).chain(stale).map(|(_, key)| key)
     }
+}
+
+fn is_stale_row(row: &[u8], env: &Environment) -> bool {
+    EvictedRun::alarm_in(row).is_some_and(|(workflow, time)| is_stale(workflow, time, env))
 }
 
 impl StoredAlarms {
@@ -77,18 +82,22 @@ impl StoredAlarms {
     /// Refills an empty queue, or finds the next workflow that has one. Says whether it read anything.
     fn read_on(&mut self, state_machine: &StateMachine, context: &mut Context) -> bool {
         let most = page_bytes(context);
-        let mut page = |prefix: &[u8], first: &[u8], bytes| {
+        let page = |prefix: &[u8], first: &[u8], bytes, context: &mut Context| {
             state_machine.rows.page(state_machine.slots(&context.layout), prefix, first, bytes, &mut context.store)
         };
         for (&workflow, queue) in &mut self.queues {
-            if let Some(first) = queue.unread.take_if(|_| queue.earliest.is_empty()) {
-                let (rows, next) = page(&EvictedRun::alarms_of(workflow), &first, most);
-                *queue = Queue { earliest: rows.into_iter().collect(), unread: next };
+            let is_drained = queue.earliest.is_empty()
+                || (queue.unread.as_ref().is_some_and(|row| is_stale_row(row, context))
+                    && queue.due(context).next().is_none());
+            if let Some(first) = queue.unread.take_if(|_| is_drained) {
+                let (rows, next) = page(&EvictedRun::alarms_of(workflow), &first, most, context);
+                queue.earliest.extend(rows);
+                queue.unread = next;
                 return true;
             }
         }
         let Some(unseen) = self.unseen.take() else { return false };
-        let (rows, next) = page(EvictedRun::ALARMS, &EvictedRun::alarms_of(unseen), 1);
+        let (rows, next) = page(EvictedRun::ALARMS, &EvictedRun::alarms_of(unseen), 1, context);
         if let Some((workflow, _)) =
             rows.first().map(|(row, _)| row).or(next.as_ref()).and_then(|row| EvictedRun::alarm_in(row))
         {

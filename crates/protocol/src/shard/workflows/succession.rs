@@ -33,7 +33,7 @@ impl Workflows {
         reckoning.into_iter().for_each(|it| it.hand_over(&mut start, &context.catalog));
         run.progress = Progress { phase: Phase::Continued, signals, lineage, ..Progress::default() };
         run.place.take().into_iter().for_each(|place| self.admission.leave(place, context.now));
-        self.set_alarm(id);
+        self.set_alarm(id, context);
         self.shortages.forget(id);
 
         let (first, started) = (lineage.map_or(self.run(id).original, |it| it.first), self.run(id).summary.started);

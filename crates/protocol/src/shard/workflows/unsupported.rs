@@ -69,10 +69,18 @@ pub fn report_attempts(by: ShardId, chain: &Handoff, attempts: CallAttempts, con
     tell_home(by, chain, Cause::Calling(attempts), context);
 }
 
+/// For a reason that may quote unsaved work, and so must wait at the barrier.
+pub fn refusal_message(by: ShardId, chain: &Handoff, why: String) -> LeaderMessage {
+    message(by, chain, Cause::Refused(why))
+}
+
 fn tell_home(by: ShardId, chain: &Handoff, cause: Cause, context: &mut Context) {
+    context.send_to_leader(chain.trail.run.home, message(by, chain, cause));
+}
+
+fn message(by: ShardId, chain: &Handoff, cause: Cause) -> LeaderMessage {
     let (run, position, handler) = (chain.trail.run, chain.trail.position, next_hop(chain).handler);
-    let refusal = Unsupported { run, position, handler, by, cause };
-    context.send_to_leader(run.home, LeaderMessage::Unsupported(refusal));
+    LeaderMessage::Unsupported(Unsupported { run, position, handler, by, cause })
 }
 
 impl Workflows {
@@ -90,6 +98,7 @@ impl Workflows {
                 format!("the build that leads {shard} lacks `{step}`, or has it as another kind of step than began")
             }
         };
+        run.summary.note_pause();
         if sent.obstacle.replace(Box::new(Obstacle { why: why.clone(), was_sent_again: false })).is_none() {
             context.report(Event::Paused { run: refusal.run, id: run.start.id().into(), why });
         }

@@ -106,7 +106,7 @@ impl Rig {
             let step = crate::frames::LineStep { id: 0, name: "shop/code".into(), step: None, input, answer: None };
             (origin(Kind::Step, *serial), step)
         });
-        let tickets = self.workers.line("key".into(), Default::default(), steps.collect());
+        let tickets = self.workers.line("key".into(), Default::default(), steps.collect(), None);
         self.turn();
         tickets
     }

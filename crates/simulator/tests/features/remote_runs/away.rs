@@ -202,11 +202,10 @@ fn a_first_try_that_is_given_up_at_the_end_is_named_and_does_not_undo_the_second
         Ok(String::new())
     }
     let both = "Done, though the code gave up waiting (2): step 0 `desk/charge`, step 1 `desk/hold`.";
-    let charge = "Done, though the code gave up waiting (1): step 0 `desk/charge`.";
     for (application, held, notes) in [
         (build(|flow, ()| twice(flow, "ritz", true)), r#"{"ritz": 11}"#, both),
         (build(|flow, ()| twice(flow, "ritz", false)), r#"{"ritz": 11}"#, both),
-        (build(|flow, ()| twice(flow, "savoy", true)), r#"{"savoy": 10}"#, charge),
+        (build(|flow, ()| twice(flow, "savoy", true)), r#"{"ritz": 1, "savoy": 10}"#, both),
     ] {
         let mut cluster = start(application);
         ADA.start(&mut cluster, &());

@@ -2,7 +2,7 @@
 
 use std::{env, process::Command};
 
-const STORIES: [&str; 26] = [
+const STORIES: [&str; 29] = [
     "backup::",
     "careless::",
     "children::",
@@ -12,10 +12,12 @@ const STORIES: [&str; 26] = [
     "deadlocks::",
     "dropped_signals::",
     "endless_retries::",
+    "generated_flows::",
     "hidden_doubts::",
     "killing::",
     "limits::",
     "messages::",
+    "opaque_sides::",
     "permits::",
     "refusals::",
     "restore_families::",
@@ -27,12 +29,13 @@ const STORIES: [&str; 26] = [
     "successors_children::",
     "taken_back_builds::",
     "time::",
+    "twins::",
     "undos::",
     "unpolled_steps::",
 ];
 
 /// Parts of the names of those that hold only for linked code, each with the reason.
-const LINKED_ONLY: [(&str, &str); 10] = [
+const LINKED_ONLY: [(&str, &str); 11] = [
     ("an_earlier_build", "no remote run is older than the runtime's own patches"),
     ("upgraded_undos::", "a node compares a worker's inputs with no type, and only at the next activation"),
     ("returns_an_output_that_is_refused", "an output that a worker cannot write pauses its run"),
@@ -43,6 +46,7 @@ const LINKED_ONLY: [(&str, &str); 10] = [
     ("children_whose_results_come_too_late", "a worker is given the results that came while it was deciding"),
     ("a_journal_stops_growing", "it holds up the nodes' outside calls, and a worker's go on"),
     ("a_shard_that_is_captured_last", "likewise"),
+    ("whose_slow_second_try", "likewise"),
 ];
 
 #[test]

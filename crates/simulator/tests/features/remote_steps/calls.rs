@@ -60,17 +60,19 @@ fn an_idempotent_call_is_repeated_at_another_worker_under_the_same_key() {
 }
 
 #[test]
-fn the_answer_to_a_call_reaches_the_leader_that_it_was_handed_over_to() {
+fn a_call_that_is_under_way_at_a_handover_is_resolved_only_once_it_has_been_answered() {
     let (mut shop, run) = caught_in_a_call(order(Charge, 7), false);
     let (worker, leader, shard) = (shop.workers()[0], shop.leader_of("shop"), shop.shard_of("shop"));
     shop.pause_worker(worker);
     shop.leave(leader);
     shop.run_for(SECOND);
     assert_ne!(shop.leader(shard), Some(leader));
+    assert!(shop.gateway.0.lock().unwrap().closed.is_empty());
     shop.resume_worker(worker);
     assert_eq!(shop.end(&run), Ok(7));
-    assert!(shop.gateway.0.lock().unwrap().closed.is_empty());
     shop.check_every_promise();
+    let books = shop.gateway.0.lock().unwrap();
+    assert_eq!([books.charged.len(), books.closed.len(), books.refused.len()], [1, 1, 0]);
 }
 
 #[test]

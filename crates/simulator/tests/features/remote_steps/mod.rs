@@ -4,7 +4,9 @@ mod away;
 mod calls;
 mod hints;
 mod lines;
+mod own_answers;
 mod unhealthy;
+mod unsaved_causes;
 
 use std::{
     ops::{Deref, DerefMut},
@@ -26,6 +28,7 @@ const ROOMS: Counter = Counter::new("rooms");
 const SEATS: Pool = Pool::new("seats");
 
 static RUN: Workflow<Order, i64> = Workflow::new("home", "run");
+static DESK_RUN: Workflow<Order, i64> = Workflow::new("desk", "run");
 /// It is linked. It adds the number of its runs to the order's amount, so a rollback changes the next step's input.
 static NUMBER: Handler<Order, Order> = Handler::new("desk", "number", |state, order| {
     let number = state.get(&BALANCES, state.key()).unwrap_or(0) + 1;
@@ -62,6 +65,10 @@ enum Verb {
     Seat,
     /// It takes as many rooms as the amount, one by one.
     BookEach,
+    /// It takes as many rooms as the balance, one by one.
+    BookBalance,
+    /// It panics unless the balance is zero, and quotes it.
+    ExpectEmpty,
     Release,
     CountRooms,
     /// It reads the balance, and then counts the seats, which no hint tells.
@@ -96,6 +103,11 @@ fn serve(state: &mut State, Order { key, verb, amount, .. }: Order) -> Result<i6
         Verb::Book => return state.take(&ROOMS, &key, 1, amount as u64).then_some(1).ok_or_else(full),
         Verb::Seat => return state.take_any(&SEATS, &key, 1, amount as u32).map(|it| it[0].into()).ok_or_else(full),
         Verb::BookEach => return Ok((0..amount).filter(|_| state.take(&ROOMS, &key, 1, u64::MAX)).count() as i64),
+        Verb::BookBalance => {
+            let rooms = state.get(&BALANCES, &key).unwrap_or(0);
+            return serve(state, order(Verb::BookEach, rooms).at(key));
+        }
+        Verb::ExpectEmpty => return state.get(&BALANCES, &key).map_or(Ok(0), |it| panic!("the balance is {it}")),
         Verb::Release => {
             state.give_back(&ROOMS, &key, 1);
             return Ok(0);
@@ -120,7 +132,7 @@ async fn run(flow: Flow, order: Order) -> Result<i64, Failure> {
     match order.verb {
         Verb::Charge => flow.call(&CHARGE, &order.key, &order).await,
         Verb::Mail => flow.call(&MAIL, &order.key, &order).await,
-        Verb::LookUp => flow.call(&LOOK_UP, &order.key, &order).await,
+        Verb::LookUp | Verb::ExpectEmpty => flow.call(&LOOK_UP, &order.key, &order).await,
         Verb::Balance | Verb::CountRooms | Verb::Release => flow.call(&ASSIST, &order.key, &order).await,
         _ if order.by_desk => flow.call(&NUMBER, "", &order).then(&SERVE, &order.key).await,
         _ => flow.call(&SERVE, &order.key, &order).await,
@@ -185,7 +197,7 @@ impl Shop {
 
     fn under(conditions: Conditions, workers: WorkerPlan) -> Shop {
         let gateway = Gateway::default();
-        let application = Application::new().workflow(&RUN, run).handler(&NUMBER);
+        let application = Application::new().workflow(&RUN, run).workflow(&DESK_RUN, run).handler(&NUMBER);
         let application = application.handler(&SERVE).handler(&ASSIST).handler(&LOOK_UP);
         let application = application.effect(&CHARGE, gateway.clone()).idempotent_effect(&MAIL, gateway.clone());
         let services =

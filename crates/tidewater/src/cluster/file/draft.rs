@@ -81,11 +81,14 @@ impl ClusterFile {
         };
         let [shards, coordinator] =
             [&self.contents.replicas, &self.contents.coordinator_replicas].map(|it| it.as_ref().map(check).transpose());
-        let redundancy = Redundancy {
+        let mut redundancy = Redundancy {
             zones: self.zones_of(self.machines())?,
             leader_zone: leader_zone.map(ToString::to_string),
             replicas: ReplicaCounts::chosen(shards?.or(replicas), coordinator?, &domains),
         };
+        if self.contents.coordinator_replicas.is_none() {
+            redundancy.fit_coordinator_to_zones();
+        }
         plan(&domains, &redundancy).map_err(|error| match error {
             LayoutError::TooFewMachines(count) => self.error(
                 self.contents.machines.span(),

@@ -37,6 +37,8 @@ pub struct ClusterFile {
 #[serde(deny_unknown_fields)]
 struct Contents {
     id: String,
+    /// In seconds since 1970.
+    created_at: Option<u64>,
     secret_file: PathBuf,
     #[serde(default = "certificates::default_folder")]
     certificates: PathBuf,
@@ -118,6 +120,11 @@ impl ClusterFile {
     /// A relative path is taken from beside the cluster file.
     pub fn secret(&self) -> Result<Secret, Error> {
         Secret::read(&self.path.with_file_name("").join(&self.contents.secret_file))
+    }
+
+    pub fn was_created_within(&self, span: std::time::Duration) -> bool {
+        let now = tidewater_node::wall_time() / tidewater_protocol::SECOND;
+        self.contents.created_at.is_some_and(|created| now.abs_diff(created) < span.as_secs())
     }
 
     pub fn id(&self) -> &str {

@@ -1,5 +1,7 @@
 //! What the exposed routes do.
 
+use std::time::Duration;
+
 use axum::{
     extract::{
         Path, Query, State,
@@ -11,6 +13,7 @@ use axum::{
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use tidewater_protocol::{Request, StartInput};
+use tokio::time::timeout;
 
 use super::{
     Json,
@@ -58,6 +61,12 @@ pub enum Status<Output> {
         rollbacks: u32,
     },
     Cancelled {
+        /// Only with `in_doubt`. It names the work that stands.
+        #[serde(default, skip_serializing_if = "String::is_empty")]
+        reason: String,
+        /// It had done work that has no undo, so doing it again under another id does that twice.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        in_doubt: bool,
         rollbacks: u32,
     },
 }
@@ -150,7 +159,7 @@ pub async fn signal_with_start<Input: Json, Output: Json, V: Json>(
     body: Body,
 ) -> Answer {
     let (Path((id, signal_id)), (input, value)) = (ids?, body.split_for_start()?);
-    let (input, sent) = (Sent::read::<Input>(input)?.value?, Sent::read::<V>(value)?);
+    let (input, mut sent) = (Sent::read::<Input>(input)?.value, Sent::read::<V>(value)?);
     let order = sent.as_signal_with_start(input, signal.name(), checked(signal_id)?);
     let delivery = client.deliver_signal::<V>(workflow.order(client.layout(), &checked(id)?, order)).await;
     Ok(axum::Json(Receipt { delivery: sent.explain(delivery)? }).into_response())
@@ -180,6 +189,9 @@ pub async fn query<Output: Json>(
     Ok(axum::Json(client.query(handler, &key, &key).await?).into_response())
 }
 
+/// For a leader to say that a run exists, which takes one flush. A shard that has stopped must not double a client's wait.
+const SECOND_WAIT: Duration = Duration::from_millis(2_500);
+
 /// After a timeout, asks only whether it is running.
 pub async fn look_and_report(
     client: &Client,
@@ -187,7 +199,10 @@ pub async fn look_and_report(
     until: Until,
 ) -> Result<tidewater_protocol::Response, ClientError> {
     let first = client.ask(look(until)).await;
-    if is_timeout(&first) { client.ask(look(Until::Accepted)).await } else { first }
+    if !is_timeout(&first) || until == Until::Accepted {
+        return first;
+    }
+    timeout(SECOND_WAIT, client.ask(look(Until::Accepted))).await.unwrap_or(first)
 }
 
 /// A workflow that outlasts one request's wait is not an error, and is reported as running.
@@ -202,12 +217,12 @@ pub async fn start_and_report<T, Sending: Future<Output = Result<T, ClientError>
     until: Until,
 ) -> Result<T, ClientError> {
     let first = start(until).await;
-    if !is_timeout(&first) {
+    if !is_timeout(&first) || until == Until::Accepted {
         return first;
     }
-    match start(Until::Accepted).await {
-        Err(ClientError::Conflict) => first,
-        second => second,
+    match Box::pin(timeout(SECOND_WAIT, start(Until::Accepted))).await {
+        Ok(Err(ClientError::Conflict)) | Err(_) => first,
+        Ok(second) => second,
     }
 }
 
@@ -222,7 +237,10 @@ pub fn reply<Output: Serialize>((progress, leftovers): (Progress<Output>, Leftov
     };
     let status = match result {
         Ok(output) => Status::Succeeded { output, rollbacks },
-        Err(failure) if failure.is_cancelled() => Status::Cancelled { rollbacks },
+        Err(failure) if failure.is_cancelled() => {
+            let in_doubt = failure.is_in_doubt();
+            Status::Cancelled { reason: if in_doubt { failure.reason() } else { "" }.into(), in_doubt, rollbacks }
+        }
         Err(failure) => {
             let in_doubt = failure.is_in_doubt() || failure.is_killed();
             Status::Failed { reason: failure.reason().into(), in_doubt, rollbacks }

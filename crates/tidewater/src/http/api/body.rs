@@ -19,7 +19,7 @@ use super::{
 };
 use crate::{
     ClientError,
-    http::{Problem, body_text, request_body::explain},
+    http::{Problem, body_text, request_body::explain, staleness::Judged},
 };
 
 /// A body that has arrived whole, and is UTF-8. Or one field of such a body.
@@ -81,6 +81,8 @@ pub struct WithStart<Input, V> {
 pub struct Sent {
     pub value: Result<Bytes, Problem>,
     pub digest: Option<BodyDigest>,
+    /// What is wrong with the input that came with a signal.
+    cannot_start: Option<Problem>,
 }
 
 impl Sent {
@@ -107,7 +109,7 @@ impl Sent {
         let value = read(body.json()).map_err(|why| body.malformed(why));
         match (value, BodyDigest::of(body.json())) {
             (Err(malformed), None) => Err(malformed),
-            (value, digest) => Ok(Sent { value, digest }),
+            (value, digest) => Ok(Sent { value, digest, cannot_start: None }),
         }
     }
 
@@ -118,20 +120,40 @@ impl Sent {
         }
     }
 
-    /// A signal that cannot be read starts nothing.
-    pub fn as_signal_with_start(&self, input: Bytes, name: &str, id: String) -> RunOrder {
-        match self.as_signal(name, id) {
-            RunOrder::Signal { name, id, value, body } => RunOrder::SignalWithStart { input, name, id, value, body },
-            unreadable => unreadable,
+    /// If the signal or the input cannot be read, it starts nothing. A run that exists needs no input.
+    pub fn as_signal_with_start(&mut self, input: Result<Bytes, Problem>, name: &str, id: String) -> RunOrder {
+        self.cannot_start = input.clone().err();
+        match (self.as_signal(name, id), input) {
+            (RunOrder::Signal { name, id, value, body }, Ok(input)) => {
+                RunOrder::SignalWithStart { input, name, id, value, body }
+            }
+            (signal, _) => signal,
         }
     }
 
     /// If the cluster refuses a body that could not be read, then it is no retry, and its own fault is the reason.
     pub fn explain<T>(self, answer: Result<T, ClientError>) -> Result<T, Problem> {
-        answer.map_err(|error| match self.value {
-            Err(malformed) if !matches!(error, ClientError::Unavailable(_)) => malformed,
-            _ => error.into(),
-        })
+        answer.map_err(|error| self.fault_behind(&error).unwrap_or_else(|| error.into()))
+    }
+
+    /// The same, for a body that was read by a worker's schema.
+    pub async fn explain_by_manifest<T>(
+        self,
+        answer: Result<T, ClientError>,
+        judged: Judged<'_>,
+    ) -> Result<T, Problem> {
+        match answer.as_ref().err().and_then(|error| self.fault_behind(error)) {
+            Some(fault) => judged.confirm(Err(fault)).await,
+            None => Ok(answer?),
+        }
+    }
+
+    fn fault_behind(self, error: &ClientError) -> Option<Problem> {
+        match error {
+            ClientError::Unavailable(_) => None,
+            ClientError::NotFound => self.cannot_start.or(self.value.err()),
+            _ => self.value.err(),
+        }
     }
 }
 

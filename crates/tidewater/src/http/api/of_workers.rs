@@ -16,7 +16,6 @@ use serde_json::value::RawValue;
 use tidewater_protocol::{
     Catalog, HandlerId, RunOrder, ShardRequest, StartInput, StoredManifests,
     frames::{HandlerManifest, WorkflowManifest},
-    value,
 };
 
 use super::{
@@ -29,7 +28,7 @@ use super::{
 use crate::{
     Client, ClientError,
     client::report_with,
-    http::{Ingress, Problem, Request, Routes, no_body::NoBody, parameters::NoParameters},
+    http::{Ingress, Problem, Request, Routes, no_body::NoBody, parameters::NoParameters, staleness::Judged},
 };
 
 const WORKFLOWS: &str = "/v1/workflows/";
@@ -189,10 +188,12 @@ impl<R: Routes> WithWorkers<R> {
     /// A client takes a 404 to mean that no run has its id. But this node may have been cut off while the workflow was
     /// deployed, so it asks the coordinator before it says that.
     async fn answer_unknown(&self, request: Request) -> Response {
-        let (uri, has_token) = (request.uri().clone(), self.ingress.token.any_caller(request.headers()).is_ok());
+        let (uri, caller) = (request.uri().clone(), self.ingress.token.any_caller(request.headers()));
         let response = self.application.answer(request).await;
-        if response.status() != StatusCode::NOT_FOUND || !has_token {
+        if response.status() != StatusCode::NOT_FOUND {
             return response;
+        } else if let Err(problem) = caller {
+            return problem.into_response();
         }
         let why = match (self.ingress.client.node().catch_up().await, self.owner_of(uri.path())) {
             (_, Owner::Workers) => "this node has only just heard of this route; send the same request again",
@@ -245,6 +246,7 @@ type Options = Result<Query<WaitOptions>, QueryRejection>;
 
 async fn start(State(exposed): State<Arc<Exposed>>, path: Named, options: Options, body: Body) -> Answer {
     let Path((service, name, id)) = path?;
+    let judged = Judged::now(&exposed.client);
     let (workflow, is_current) = exposed.workflow(&service, &name).ok_or_else(super::no_route)?;
     let run = Run::new(&exposed, &service, &name, id)?;
     let mut sent = Sent::check(body, &workflow.input)?;
@@ -259,7 +261,7 @@ async fn start(State(exposed): State<Arc<Exposed>>, path: Named, options: Option
         async { report_with(sending.await?, raw) }
     };
     let progress = answers::start_and_report(start, options?.until(true)).await;
-    sent.explain(progress).map(answers::reply)
+    sent.explain_by_manifest(progress, judged).await.map(answers::reply)
 }
 
 async fn look(State(exposed): State<Arc<Exposed>>, path: Named, options: Options) -> Answer {
@@ -284,16 +286,11 @@ async fn signal(
     body: Body,
 ) -> Answer {
     let Path((service, name, id, signal, signal_id)) = path?;
+    let judged = Judged::now(&exposed.client);
     let schema = exposed.signal(&service, &name, &signal).ok_or_else(super::no_route)?;
     let (run, sent) = (Run::new(&exposed, &service, &name, id)?, Sent::check(body, schema)?);
-    deliver_signal(run, sent.as_signal(&signal, checked(signal_id)?), sent).await
-}
-
-async fn deliver_signal(run: Run<'_>, order: RunOrder, sent: Sent) -> Answer {
-    let order = run.order(order);
-    let is_same = |first: &[u8], sent: Option<&[u8]>| Ok(sent.is_some_and(|sent| value::is_same_value(first, sent)));
-    let delivery = sent.explain(run.client.deliver_signal_with(order, is_same).await)?;
-    Ok(axum::Json(Receipt { delivery }).into_response())
+    let delivery = run.client.deliver_json_signal(run.order(sent.as_signal(&signal, checked(signal_id)?))).await;
+    Ok(axum::Json(Receipt { delivery: sent.explain_by_manifest(delivery, judged).await? }).into_response())
 }
 
 async fn signal_with_start(
@@ -302,11 +299,13 @@ async fn signal_with_start(
     body: Body,
 ) -> Answer {
     let (Path((service, name, id, signal, signal_id)), (input, value)) = (path?, body.split_for_start()?);
+    let judged = Judged::now(&exposed.client);
     let schema =
         exposed.workflow(&service, &name).and(exposed.signal(&service, &name, &signal)).ok_or_else(super::no_route)?;
-    let (input, sent) = (exposed.read_input(&service, &name, input)?, Sent::check(value, schema)?);
-    let order = sent.as_signal_with_start(input, &signal, checked(signal_id)?);
-    deliver_signal(Run::new(&exposed, &service, &name, id)?, order, sent).await
+    let (run, mut sent) = (Run::new(&exposed, &service, &name, id)?, Sent::check(value, schema)?);
+    let order = sent.as_signal_with_start(exposed.read_input(&service, &name, input), &signal, checked(signal_id)?);
+    let delivery = run.client.deliver_json_signal(run.order(order)).await;
+    Ok(axum::Json(Receipt { delivery: sent.explain_by_manifest(delivery, judged).await? }).into_response())
 }
 
 async fn view(State(exposed): State<Arc<Exposed>>, path: Segments<(String, String, String, String)>) -> Answer {

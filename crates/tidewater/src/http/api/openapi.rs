@@ -132,16 +132,8 @@ impl Document {
         while self.schemas.definitions().contains_key(&name) {
             name.push('_');
         }
-        let (reference, mut schema) = (format!("#/components/schemas/{name}"), schema.clone());
-        schema.retain(|keyword, _| keyword != "$id" && keyword != "$schema");
-        let mut schema = Value::Object(schema);
-        each_object(&mut schema, &|fields| {
-            if let Some(Value::String(target)) = fields.get_mut("$ref")
-                && target.starts_with('#')
-            {
-                target.replace_range(..1, &reference);
-            }
-        });
+        let (reference, mut schema) = (format!("#/components/schemas/{name}"), Value::Object(schema.clone()));
+        rebase(&mut schema, &reference, &reference);
         self.schemas.definitions_mut().insert(name, schema);
         each_object(&mut self.paths[path], &|fields| {
             if let Some(target) = fields.get_mut("$ref").filter(|target| **target == *Blank::<MARK>::schema_name()) {
@@ -212,6 +204,30 @@ impl<const MARK: char> JsonSchema for Blank<MARK> {
 
     fn json_schema(_: &mut SchemaGenerator) -> schemars::Schema {
         schemars::Schema::new_ref(Self::schema_name().into())
+    }
+}
+
+/// Makes the references in a part of a worker's schema relative to the whole document. The part is at the pointer `place`.
+/// Its references are relative to `base`, or to the nearest schema inside it that has an `$id`.
+fn rebase(part: &mut Value, place: &str, base: &str) {
+    match part {
+        Value::Array(items) => {
+            items.iter_mut().enumerate().for_each(|(index, item)| rebase(item, &format!("{place}/{index}"), base));
+        }
+        Value::Object(fields) => {
+            let base = if fields.get("$id").is_some_and(Value::is_string) { place } else { base };
+            fields.retain(|keyword, value| !(matches!(keyword.as_str(), "$id" | "$schema") && value.is_string()));
+            let is_mapping = place.ends_with("/discriminator/mapping");
+            for (name, field) in fields {
+                match field {
+                    Value::String(target) if (is_mapping || name == "$ref") && target.starts_with('#') => {
+                        target.replace_range(..1, base);
+                    }
+                    _ => rebase(field, &format!("{place}/{}", name.replace('~', "~0").replace('/', "~1")), base),
+                }
+            }
+        }
+        _ => {}
     }
 }
 

@@ -16,7 +16,7 @@ use tidewater_protocol::schedules::{SCHEDULES, ScheduleChange, parts_of_schedule
 use super::{body::Body, of_workers::Exposed};
 use crate::{
     ClientError, Missed, Overlap, Schedule, ScheduleHandle, ScheduleReport,
-    http::{Caller, Problem, Token, no_body::NoBody, parameters::NoParameters},
+    http::{Caller, Problem, Token, no_body::NoBody, parameters::NoParameters, staleness::Judged},
     schedules::check_trigger_id,
 };
 
@@ -65,6 +65,9 @@ pub struct TriggerReport {
 pub struct DeletionReport {
     /// It is false too if an earlier try of the same request has deleted it.
     pub existed: bool,
+    /// There, and true, if no schedule has ever had this id.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub unknown: bool,
 }
 
 type Shared = (Token, Arc<Exposed>);
@@ -100,11 +103,12 @@ impl FromRequestParts<Shared> for Named {
         let caller = token.caller(&request.headers)?;
         let Path(segments) = Path::<Segments>::from_request_parts(request, &()).await?;
         let Segments { service, name, .. } = &segments;
-        // This node may have been cut off while the workflow was deployed.
-        if !exposed.is_workflow(service, name) {
+        let is_known = || exposed.is_workflow(service, name) && may_see(caller, exposed, service, name);
+        // This node may have been cut off while the workflow was deployed or exposed.
+        if !is_known() {
             exposed.client.node().catch_up().await.map_err(ClientError::from)?;
         }
-        if !exposed.is_workflow(service, name) || !may_see(caller, exposed, service, name) {
+        if !is_known() {
             return Err(Problem::not_found(format!("there is no workflow `{service}/{name}`, or it is not exposed")));
         }
         Ok(Named(exposed.clone(), segments))
@@ -130,7 +134,9 @@ fn found<T>(answer: Result<T, ClientError>) -> Answer<T> {
 
 async fn create(named: Named, body: Body) -> Answer<ScheduleReport> {
     let NewSchedule { cron, time_zone, input, overlap, missed } = body.parse()?;
-    let input = named.0.read_input(&named.1.service, &named.1.name, Body::of_field("the input", input))?;
+    let judged = Judged::now(&named.0.client);
+    let input = named.0.read_input(&named.1.service, &named.1.name, Body::of_field("the input", input));
+    let input = judged.confirm(input).await?;
     let schedule = Schedule { cron, time_zone: time_zone.unwrap_or("UTC".into()), input: (), overlap, missed };
     let checked = named.handle().checked(&schedule, &input).map_err(Problem::bad_request)?;
     found(named.handle().change(ScheduleChange::Put(checked)).await)
@@ -146,7 +152,8 @@ async fn trigger(named: Named, _: NoBody) -> Answer<TriggerReport> {
 }
 
 async fn delete(named: Named, _: NoBody) -> Answer<DeletionReport> {
-    Ok(Json(DeletionReport { existed: named.handle().delete().await? }))
+    let existed = named.handle().delete().await?;
+    Ok(Json(DeletionReport { existed, unknown: !existed && !named.handle().has_ever_existed().await? }))
 }
 
 #[derive(Deserialize)]

@@ -39,19 +39,22 @@ fn list<'a>(schema: &'a Schema, keyword: &str) -> &'a [Value] {
 }
 
 struct Checker<'a> {
+    /// What references are relative to: the nearest schema with an `$id`, or else the outermost.
     root: &'a Schema,
     steps_left: usize,
     depth: usize,
 }
 
 impl<'a> Checker<'a> {
-    fn check(&mut self, value: &Value, schema: &Value) -> Checked {
+    fn check(&mut self, value: &Value, schema: &'a Value) -> Checked {
         match schema {
             _ if !self.can_afford(1) || self.depth == DEEPEST => Ok(()),
             Value::Object(schema) => {
-                self.depth += 1;
+                let outer = (self.root, self.depth);
+                let has_id = schema.get("$id").is_some_and(Value::is_string);
+                (self.root, self.depth) = (if has_id { schema } else { self.root }, self.depth + 1);
                 let checked = self.check_keywords(value, schema);
-                self.depth -= 1;
+                (self.root, self.depth) = outer;
                 checked
             }
             _ => require(*schema != false, || "is not allowed".into()),
@@ -63,7 +66,7 @@ impl<'a> Checker<'a> {
         self.steps_left > 0
     }
 
-    fn check_keywords(&mut self, value: &Value, schema: &Schema) -> Checked {
+    fn check_keywords(&mut self, value: &Value, schema: &'a Schema) -> Checked {
         let lists = ["type", "enum", "required", "allOf", "anyOf", "oneOf"];
         if !self.can_afford(lists.iter().map(|keyword| list(schema, keyword).len()).sum()) {
             return Ok(());
@@ -86,7 +89,7 @@ impl<'a> Checker<'a> {
     }
 
     /// If none fits, it tells of the one that got furthest.
-    fn check_alternatives(&mut self, value: &Value, alternatives: &[Value]) -> Checked {
+    fn check_alternatives(&mut self, value: &Value, alternatives: &'a [Value]) -> Checked {
         let mut misfits = vec![];
         for alternative in alternatives {
             // Describing a misfit takes time too, if the schema has long texts.
@@ -98,13 +101,13 @@ impl<'a> Checker<'a> {
         misfits.into_iter().rev().max_by_key(|misfit| misfit.path.matches('/').count()).map_or(Ok(()), Err)
     }
 
-    fn check_items(&mut self, items: &[Value], schema: &Schema) -> Checked {
+    fn check_items(&mut self, items: &[Value], schema: &'a Schema) -> Checked {
         let schemas = list(schema, "prefixItems").iter().chain(schema.get("items").into_iter().cycle());
         let mut pairs = items.iter().zip(schemas).take(self.steps_left).enumerate();
         pairs.try_for_each(|(index, (item, schema))| self.check(item, schema).map_err(within(index)))
     }
 
-    fn check_fields(&mut self, fields: &Map<String, Value>, schema: &Schema) -> Checked {
+    fn check_fields(&mut self, fields: &Map<String, Value>, schema: &'a Schema) -> Checked {
         for name in list(schema, "required").iter().filter_map(Value::as_str) {
             require(fields.contains_key(name), || "is missing".into()).map_err(within(name))?;
         }

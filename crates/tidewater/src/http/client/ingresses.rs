@@ -23,6 +23,7 @@ use hyper::client::conn::http2::{Builder, SendRequest};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use serde::Deserialize;
 use tokio::{
+    net::TcpStream,
     sync::Mutex,
     time::{sleep, timeout},
 };
@@ -31,12 +32,14 @@ use tokio_rustls::TlsConnector;
 use super::HttpError;
 use crate::{
     Error,
-    worker::{connect, read_cluster_json, trusting},
+    worker::{read_cluster_json, set_up, trusting},
 };
 
 const SILENCE: Duration = Duration::from_secs(1);
 /// An ingress answers within about ten seconds, even for a workflow that goes on.
 const LONGEST_ANSWER: Duration = Duration::from_secs(15);
+/// An ingress allows no more on one connection. A further request would wait for a stream, and that would use up its patience.
+const MOST_STREAMS: usize = 8_192;
 const PAUSE_AFTER_A_ROUND: Duration = Duration::from_millis(250);
 
 #[derive(Deserialize)]
@@ -57,7 +60,7 @@ struct Ingress {
     url: String,
     address: String,
     tls: Option<TlsConnector>,
-    connection: Mutex<Option<SendRequest<Body>>>,
+    connections: Mutex<Vec<Arc<SendRequest<Body>>>>,
 }
 
 impl Ingresses {
@@ -123,27 +126,34 @@ impl Ingress {
             _ => return Err("`ingress` URLs that begin with http:// or https://"),
         };
         let address = format!("{host}:{}", uri.port_u16().unwrap_or(default_port));
-        Ok(Ingress { url: url.trim_end_matches('/').into(), address, tls, connection: Mutex::default() })
+        Ok(Ingress { url: url.trim_end_matches('/').into(), address, tls, connections: Mutex::default() })
     }
 
     /// Dropping this resets the stream, so that the ingress stops acting on a try that has been given up.
     async fn exchange(&self, request: Request<Body>) -> Result<Response<Bytes>, BoxError> {
-        let mut connection = timeout(2 * SILENCE, self.connection()).await??;
-        let (head, body) = connection.send_request(request).await?.into_parts();
+        let connection = timeout(2 * SILENCE, self.connection()).await??;
+        let (head, body) = SendRequest::clone(&connection).send_request(request).await?.into_parts();
         Ok(Response::from_parts(head, to_bytes(Body::new(body), usize::MAX).await?))
     }
 
-    async fn connection(&self) -> io::Result<SendRequest<Body>> {
-        let mut kept = self.connection.lock().await;
-        if let Some(open) = kept.as_ref().filter(|it| !it.is_closed()) {
+    /// A request counts against its connection for as long as it holds that.
+    async fn connection(&self) -> io::Result<Arc<SendRequest<Body>>> {
+        let mut kept = self.connections.lock().await;
+        kept.retain(|connection| !connection.is_closed());
+        if let Some(open) = kept.iter().find(|connection| Arc::strong_count(connection) < MOST_STREAMS) {
             return Ok(open.clone());
         }
-        let stream = TokioIo::new(connect(&self.address, self.tls.as_ref()).await?);
+        let stream = TcpStream::connect(&self.address).await?;
+        // After a plain close, the kernel would go on sending the tries that have been given up.
+        stream.set_zero_linger()?;
+        let stream = TokioIo::new(set_up(stream, &self.address, self.tls.as_ref()).await?);
         let mut builder = Builder::new(TokioExecutor::new());
         builder.timer(TokioTimer::new()).keep_alive_interval(SILENCE).keep_alive_timeout(SILENCE);
         let (sender, connection) = builder.handshake(stream).await.map_err(io::Error::other)?;
         tokio::spawn(connection);
-        Ok(kept.insert(sender).clone())
+        let sender = Arc::new(sender);
+        kept.push(sender.clone());
+        Ok(sender)
     }
 }
 

@@ -85,7 +85,7 @@ impl HttpClient {
         id: &str,
         input: &Input,
     ) -> Result<Output, HttpError> {
-        let status = Status::parse(&self.send(Method::PUT, path_of(workflow, id)?, encode(input)?).await?)?;
+        let status = Status::parse(&self.send_and_wait(Method::PUT, path_of(workflow, id)?, encode(input)?).await?)?;
         self.output(workflow, id, status).await
     }
 
@@ -198,7 +198,7 @@ impl HttpClient {
         workflow: &Workflow<Input, Output>,
         id: &str,
     ) -> Result<Status<Output>, HttpError> {
-        Status::parse(&self.send(Method::GET, path_of(workflow, id)? + "?wait=true", Bytes::new()).await?)
+        Status::parse(&self.send_and_wait(Method::GET, path_of(workflow, id)? + "?wait=true", Bytes::new()).await?)
     }
 
     async fn output<Input: Value, Output: Value>(
@@ -225,6 +225,12 @@ impl HttpClient {
             };
             return Err(HttpError::RunFailed(Status { state, rollbacks, leftovers }));
         }
+    }
+
+    /// An ingress that is well answers such a request only after its own wait for the run's end.
+    async fn send_and_wait(&self, method: Method, path: String, body: Bytes) -> Result<Bytes, HttpError> {
+        const INGRESS_WAITS: Duration = Duration::from_secs(5);
+        self.ingresses.send(method, &path, body, self.patience.saturating_add(INGRESS_WAITS)).await
     }
 
     async fn send(&self, method: Method, path: String, body: Bytes) -> Result<Bytes, HttpError> {

@@ -26,7 +26,7 @@ pub enum RunState<Output> {
     Running,
     /// Its code returned this.
     Succeeded(Output),
-    /// Its code returned a failure, or an operator killed it.
+    /// Its code returned a failure, an operator killed it, or it was cancelled with work standing.
     Failed {
         /// The failure's text, with the lists of what may still stand.
         reason: String,
@@ -71,8 +71,8 @@ impl<Output: Value> Status<Output> {
         let state = match status {
             "running" => RunState::Running,
             "succeeded" => RunState::Succeeded(value::decode(output).map_err(mismatch)?),
-            "failed" => RunState::Failed { reason, in_doubt },
-            "cancelled" => RunState::Cancelled,
+            "cancelled" if !in_doubt => RunState::Cancelled,
+            "failed" | "cancelled" => RunState::Failed { reason, in_doubt },
             other => return Err(mismatch(format!("`{other}` is not a run's status"))),
         };
         Ok(Status { state, rollbacks, leftovers: Leftovers { unread_signals, notes: leftovers } })

@@ -6,6 +6,7 @@
 pub mod backup;
 mod json_body;
 pub(super) mod limits;
+mod paging;
 pub mod reshaping;
 pub(super) mod run_reports;
 pub(super) mod runs;

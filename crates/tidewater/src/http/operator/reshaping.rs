@@ -1,7 +1,7 @@
 //! The operator's routes that change a running cluster. Each only gives an order, and is safe to send again.
 
 use axum::{
-    Json, Router,
+    Extension, Json, Router,
     extract::{Path, rejection::PathRejection},
     http::StatusCode,
     routing::{get, post},
@@ -40,18 +40,42 @@ pub fn routes() -> Router<Ingress> {
         .route(RESTART, post(restart))
 }
 
+/// What the routes need to know of this machine's plan.
+#[derive(Clone, Copy, Default)]
+pub struct LocalPlan {
+    /// The cluster's id names a backup that this machine was not restored from. Its layout is then a draft, whose shard
+    /// ids need not be the backup's, so the id cannot keep the backup's shards from starting empty.
+    pub has_missed_restore: bool,
+    pub retention_hours: Option<u64>,
+}
+
 /// Answers as `GET /v1/cluster` does. It must be sent again until the coordinator has a leader.
-async fn init(Operator(client): Operator) -> Result<Json<ClusterReport>, Problem> {
+async fn init(
+    Operator(client): Operator,
+    Extension(plan): Extension<LocalPlan>,
+) -> Result<Json<ClusterReport>, Problem> {
+    if plan.has_missed_restore && client.node().founded_cluster().is_none() {
+        let machine = &client.node().shape().places[usize::from(client.node().id().0)].machine;
+        let why = format!(
+            "nothing was changed: the cluster's id names a backup, and `restore` has missed {machine}. Stop `up` there, \
+             restore into a new folder, and run `up` on that. For an empty cluster, take the restore's mark off the id"
+        );
+        return Err(Problem::new(StatusCode::CONFLICT, why));
+    }
     look_for_a_hang_up().await;
     let Response::Cluster(shards) = client.ask(Request::Init).await? else { return Err(mismatch()) };
     Ok(Json(ClusterReport::new(client.layout(), &shards)))
 }
 
 /// It needs no coordinator, since that may be waiting for the very machine that asks.
-async fn founded(Operator(client): Operator) -> Result<Json<Founded>, Problem> {
+async fn founded(Operator(client): Operator, Extension(plan): Extension<LocalPlan>) -> Result<Json<Founded>, Problem> {
     let cluster =
         client.node().founded_cluster().ok_or_else(|| Problem::not_found("this node knows of no cluster yet"))?;
-    Ok(Json(Founded { cluster: cluster.into(), shape: client.node().shape().clone() }))
+    Ok(Json(Founded {
+        cluster: cluster.into(),
+        shape: client.node().shape().clone(),
+        retention_hours: plan.retention_hours,
+    }))
 }
 
 /// Answers with the shape in force afterwards, which is another's if that was proposed first.
@@ -64,6 +88,7 @@ async fn grow(Operator(client): Operator, JsonBody(proposal): JsonBody<Proposal>
         if grown.places.len() != grown.layout.nodes.len() {
             return Err(Problem::bad_request("each new node needs one place; use the `grow` command"));
         }
+        look_once_in_touch(&client).await?;
         client.node().propose(&grown).await.map_err(ClientError::from)?;
     }
     Ok(Json(client.node().shape().clone()))
@@ -81,8 +106,8 @@ async fn drain(
     machine: Result<Path<String>, PathRejection>,
     drained: bool,
 ) -> Result<Json<()>, Problem> {
+    look_once_in_touch(&client).await?;
     let nodes = nodes_on(&client, &machine?.0)?;
-    look_for_a_hang_up().await;
     match client.ask_coordinator(ShardRequest::Drain { nodes, drained }).await? {
         Response::Done => Ok(Json(())),
         Response::Conflict => {
@@ -97,13 +122,20 @@ async fn decommission(
     Operator(client): Operator,
     machine: Result<Path<String>, PathRejection>,
 ) -> Result<Json<bool>, Problem> {
+    look_once_in_touch(&client).await?;
     let nodes = nodes_on(&client, &machine?.0)?;
-    look_for_a_hang_up().await;
     match client.ask_coordinator(ShardRequest::Decommission { nodes }).await? {
         Response::Done => Ok(Json(true)),
         Response::Running => Ok(Json(false)),
         _ => Err(mismatch()),
     }
+}
+
+/// A command may wait for seconds in a node that is cut off. Its client must still be there after that wait.
+async fn look_once_in_touch(client: &Client) -> Result<(), ClientError> {
+    client.node().catch_up().await?;
+    look_for_a_hang_up().await;
+    Ok(())
 }
 
 fn nodes_on(client: &Client, machine: &str) -> Result<Vec<NodeId>, Problem> {
@@ -139,6 +171,7 @@ async fn finish_upgrade(Operator(client): Operator) -> Result<Json<RuntimeVersio
         }
         if shape.layout.runtime_version < RuntimeVersion::OWN {
             let next = Topology { layout: shape.layout.upgraded_to(RuntimeVersion::OWN), places: shape.places.clone() };
+            look_for_a_hang_up().await;
             client.node().propose(&next).await.map_err(ClientError::from)?;
         }
         if client.layout().runtime_version == RuntimeVersion::OWN {

@@ -24,6 +24,9 @@ pub struct WorkflowsReport {
     /// The shards that did not answer. This build has no workflow in their services, but an earlier one may have had.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub silent: Vec<String>,
+    /// Thousands of runs have ended since the page before, and the listing may miss some of those.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub incomplete: bool,
 }
 
 /// `GET /v1/runs/{service}/{name}/{id}`, and `POST /v1/runs/{service}/{name}/{id}/kill?abandon=BOOL`
@@ -167,7 +170,9 @@ impl From<RunReport> for WorkflowReport {
         let (reason, waiting_for) = match run.state {
             RunState::Running { waiting_for, .. } | RunState::Killing { waiting_for } => (run.why_stuck, waiting_for),
             RunState::Paused { why } => (Some(why), vec![]),
-            RunState::Ended { failure } => (failure.filter(|it| !it.is_cancelled()).map(|it| it.to_string()), vec![]),
+            RunState::Ended { failure } => {
+                (failure.filter(|it| !it.is_cancelled() || it.is_in_doubt()).map(|it| it.to_string()), vec![])
+            }
         };
         let Leftovers { unread_signals, notes: leftovers } = run.leftovers;
         WorkflowReport {

@@ -9,7 +9,7 @@ use axum::{
     routing::{get, post, put},
 };
 use serde::{Deserialize, Serialize};
-use tidewater_protocol::{HandlerId, Request, Response, RunOrder, ShardRequest, Until, value};
+use tidewater_protocol::{HandlerId, Request, Response, RunOrder, ShardRequest, Until};
 
 use super::{Operator, OperatorWith, run_reports::WorkflowReport};
 use crate::{
@@ -18,6 +18,7 @@ use crate::{
         Ingress, Problem,
         api::{Body, LARGEST_BODY_BYTES, Sent, checked, show_view},
         no_body::NoBody,
+        staleness::Judged,
     },
 };
 
@@ -177,24 +178,31 @@ async fn signal(
 ) -> Result<Json<OrderReport>, Problem> {
     let Path((service, name, id, signal, signal_id)) = path?;
     let (run, signal_id) = (RunName { service, name, id }, checked(signal_id)?);
-    let mut schema = Default::default();
-    if let Some(stored) =
-        client.layout().manifests.get(&run.service).filter(|_| client.node().catalog().is_remote(run.workflow()))
-    {
-        let mut manifests = [stored.current(), stored.retired()].into_iter();
-        let declared = manifests.find_map(|manifest| manifest.workflows.get(&run.name)?.signals.get(&signal));
-        let why = || format!("the workers of `{}/{}` declare no signal `{signal}`", run.service, run.name);
-        schema = declared.ok_or_else(|| Problem::new(StatusCode::UNPROCESSABLE_ENTITY, why()))?.clone();
-    }
-    let sent = Sent::check(body, &schema)?;
-    let check = RunOrder::CheckSignal { name: signal.clone(), id: signal_id.clone(), value: sent.value.clone()? };
-    let (word, order) = (format!("signal {signal} {signal_id}"), sent.as_signal(&signal, signal_id));
-    let is_same = |first: &[u8], sent: Option<&[u8]>| Ok(sent.is_some_and(|sent| value::is_same_value(first, sent)));
-    let sending = async {
-        match client.deliver(run.order(&client, check).await?).await? {
-            Delivery::Durable => client.deliver_signal_with(run.order(&client, order).await?, is_same).await,
-            Delivery::Ended => Ok(Delivery::Ended),
+    client.learn_of(&run.service).await?;
+    let (word, judged) = (format!("signal {signal} {signal_id}"), Judged::now(&client));
+    let delivery = match client.layout().manifests.get(&run.service) {
+        Some(stored) if client.node().catalog().is_remote(run.workflow()) => {
+            let mut manifests = [stored.current(), stored.retired()].into_iter();
+            let declared = manifests.find_map(|manifest| manifest.workflows.get(&run.name)?.signals.get(&signal));
+            let why = || format!("the workers of `{}/{}` declare no signal `{signal}`", run.service, run.name);
+            let declared = declared.ok_or_else(|| Problem::new(StatusCode::UNPROCESSABLE_ENTITY, why()));
+            let sent = Sent::check(body, judged.confirm(declared).await?)?;
+            let order = run.order(&client, sent.as_signal(&signal, signal_id)).await?;
+            sent.explain_by_manifest(run.logged(&word, client.deliver_json_signal(order)).await, judged).await?
+        }
+        _ => {
+            let sent = Sent::check(body, &Default::default())?;
+            let check =
+                RunOrder::CheckSignal { name: signal.clone(), id: signal_id.clone(), value: sent.value.clone()? };
+            let order = run.order(&client, sent.as_signal(&signal, signal_id)).await?;
+            let sending = async {
+                match client.deliver(run.order(&client, check).await?).await? {
+                    Delivery::Durable => client.deliver_json_signal(order).await,
+                    Delivery::Ended => Ok(Delivery::Ended),
+                }
+            };
+            run.logged(&word, sending).await?
         }
     };
-    Ok(Json(OrderReport { delivery: run.logged(&word, sending).await? }))
+    Ok(Json(OrderReport { delivery }))
 }

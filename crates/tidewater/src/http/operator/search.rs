@@ -8,12 +8,12 @@ use jiff::{Span, SpanRelativeTo, Timestamp, civil, tz::TimeZone};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::{Deserialize, de::value::StrDeserializer};
 use tidewater_protocol::{
-    HandlerId, Request, Response, ServiceLayout, ShardId, ShardRequest, WallTime, codec,
+    HandlerId, Request, Response, RunReport, ServiceLayout, ShardId, ShardRequest, WallTime,
     history::{Labels, Position, Search, Standing},
 };
 use tokio::time::timeout;
 
-use super::{OperatorWith, run_reports::WorkflowsReport};
+use super::{OperatorWith, paging::Cursor, run_reports::WorkflowsReport};
 use crate::{Client, ClientError, Failure, http::Problem};
 
 const USUAL_LIMIT: u16 = 100;
@@ -45,7 +45,7 @@ pub struct RunFilter {
     pub check_sleepers: bool,
 }
 
-fn refusal(why: impl Into<String>) -> ClientError {
+pub(super) fn refusal(why: impl Into<String>) -> ClientError {
     ClientError::Refused(Failure::new(why))
 }
 
@@ -78,13 +78,9 @@ impl RunFilter {
         pairs.collect::<Vec<_>>().join("&")
     }
 
-    fn to_search(&self) -> Result<Search, ClientError> {
-        let from = self.from.as_ref().map(|text| {
-            let position = hex::decode(text).ok().and_then(|bytes| codec::decode::<Position>(&bytes).ok());
-            position.ok_or_else(|| refusal("`from` must be the `next` of an earlier page"))
-        });
+    fn to_search(&self) -> Search {
         let workflow = self.workflow.as_ref().and_then(|name| name.split_once('/'));
-        Ok(Search {
+        Search {
             workflow: workflow.map(|(service, name)| HandlerId::of(service, name)),
             id: self.id.clone(),
             has_ended: self.ended,
@@ -92,10 +88,10 @@ impl RunFilter {
             labels: self.labels.clone(),
             // A run whose time is not known has the time zero, and passes no filter by time.
             since: self.since.map_or(0, unix_micros).max(self.since.or(self.until).is_some().into()),
-            after: from.transpose()?.max(self.until.map(|until| Position::end_of(unix_micros(until)))),
+            after: self.until.map(|until| Position::end_of(unix_micros(until))),
             limit: self.limit.unwrap_or(USUAL_LIMIT).clamp(1, Search::MOST),
             checks_sleepers: self.check_sleepers,
-        })
+        }
     }
 
     /// The shards to ask first. Each names those that have been split from it.
@@ -117,15 +113,31 @@ impl RunFilter {
     }
 }
 
+pub(super) struct Page {
+    pub runs: Vec<RunReport>,
+    pub next: Option<Position>,
+    pub silent: Vec<String>,
+}
+
 impl Client {
-    /// One page of the runs that pass the filter, newest first. Each comes once, even while shards split. But a run that ends
-    /// moves to the front, so pages that are being read may miss it.
+    /// One page of the runs that pass the filter, newest first. Each comes once, even while shards split. A run that ends
+    /// before the pages have reached it comes first on the next page.
     pub async fn runs(&self, filter: &RunFilter) -> Result<WorkflowsReport, ClientError> {
         match filter.workflow.as_ref().and_then(|name| name.split_once('/')) {
             Some((service, _)) => self.learn_of(service).await?,
             None => self.node().catch_up().await?,
         }
-        let (search, catalog, mut shards) = (filter.to_search()?, self.node().catalog(), filter.roots(self)?);
+        let from = filter.from.as_deref().map(Cursor::parse).transpose()?;
+        let report = self.page_from(from, filter.to_search(), &filter.roots(self)?).await?;
+        // A workflow that this build lacks may still have runs.
+        let found_nothing = report.workflows.is_empty() && report.next.is_none() && filter.from.is_none();
+        let unknown =
+            filter.workflow.as_ref().filter(|name| found_nothing && self.node().catalog().id_of(name).is_none());
+        unknown.map_or(Ok(report), |name| Err(no_such_workflow(name)))
+    }
+
+    pub(super) async fn merged_page(&self, search: Search, roots: &[ShardId]) -> Result<Page, ClientError> {
+        let (catalog, mut shards) = (self.node().catalog(), roots.to_vec());
         let (mut runs, mut ends, mut silent) = (vec![], vec![], vec![]);
         // A child is asked only after its parent has named it. Asked at once, both could answer without the runs that move.
         while !shards.is_empty() {
@@ -156,13 +168,7 @@ impl Client {
         let limit = usize::from(search.limit);
         let next = ends.into_iter().chain((runs.len() > limit).then(|| runs[limit - 1].position.clone())).min();
         runs.retain(|run| next.as_ref().is_none_or(|last| run.position <= *last));
-        // A workflow that this build lacks may still have runs.
-        let found_nothing = runs.is_empty() && next.is_none() && filter.from.is_none();
-        if let Some(name) = filter.workflow.as_ref().filter(|name| found_nothing && catalog.id_of(name).is_none()) {
-            return Err(no_such_workflow(name));
-        }
-        let next = next.map(|next| hex::encode(codec::encode(&next)));
-        Ok(WorkflowsReport { workflows: runs.into_iter().map(Into::into).collect(), next, silent })
+        Ok(Page { runs, next, silent })
     }
 }
 

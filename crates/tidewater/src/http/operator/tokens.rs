@@ -1,6 +1,9 @@
 //! Making, listing and revoking clients' tokens.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use axum::{
     Json, Router,
@@ -9,13 +12,14 @@ use axum::{
 };
 use serde::{Deserialize, Serialize};
 use tidewater_node::wall_time;
-use tidewater_protocol::{ClientToken, Layout, SECOND, frames::is_name};
+use tidewater_protocol::{ClientToken, Layout, SECOND, WallTime, frames::is_name};
+use tokio::time::sleep;
 
 use super::{Operator, json_body::JsonBody};
 use crate::{
     Client, ClientError,
     cluster::Topology,
-    http::{Ingress, Problem, token},
+    http::{Ingress, Problem, look_for_a_hang_up, token},
 };
 
 pub const TOKENS: &str = "/v1/cluster/tokens";
@@ -26,6 +30,8 @@ const SHARED: &str = "shared";
 /// Every version of the layout holds them all, and a node keeps each version.
 const MOST_TOKENS: usize = 256;
 const MOST_WORKFLOWS: usize = 64;
+/// An expiry that depends on no node's clock.
+const AT_ONCE: WallTime = 0;
 
 /// `POST /v1/cluster/tokens`
 #[derive(Serialize, Deserialize)]
@@ -105,8 +111,23 @@ async fn revoke(Operator(client): Operator, JsonBody(order): JsonBody<Revocation
             "this client has no such token, or it was revoked some time ago; `tokens list` shows them",
         ));
     }
-    // A token that is revoked at once must not depend on any node's clock.
-    let expires = if order.after_s == 0 { 0 } else { wall_time() + u64::from(order.after_s) * SECOND };
+    if order.after_s == 0 {
+        expire(&client, &ids, AT_ONCE).await?;
+    } else {
+        expire(&client, &ids, wall_time() + u64::from(order.after_s) * SECOND).await?;
+        // This node's wall clock may be ahead of the others', so it counts the overlap too.
+        let (client, ids) = (client.clone(), ids.clone());
+        tokio::spawn(async move {
+            sleep(Duration::from_secs(order.after_s.into())).await;
+            while expire(&client, &ids, AT_ONCE).await.is_err() {
+                sleep(Duration::from_secs(1)).await;
+            }
+        });
+    }
+    Ok(Json(Revoked { ids, silent: silent_nodes(&client).await? }))
+}
+
+async fn expire(client: &Client, ids: &[u32], expires: WallTime) -> Result<(), ClientError> {
     loop {
         let shape = client.node().shape();
         let outlasts = |&id: &u32| {
@@ -114,14 +135,15 @@ async fn revoke(Operator(client): Operator, JsonBody(order): JsonBody<Revocation
         };
         let left = Vec::from_iter(ids.iter().copied().filter(outlasts));
         if left.is_empty() {
-            return Ok(Json(Revoked { ids, silent: silent_nodes(&client).await? }));
+            return Ok(());
         }
-        propose(&client, shape, shape.layout.with_tokens_expiring(&left, expires, wall_time())).await?;
+        propose(client, shape, shape.layout.with_tokens_expiring(&left, expires, wall_time())).await?;
     }
 }
 
-/// Another proposal may win.
+/// Another proposal may win. Any command that is given after this one's client has left therefore voids it.
 async fn propose(client: &Client, shape: &Topology, layout: Layout) -> Result<(), ClientError> {
+    look_for_a_hang_up().await;
     Ok(client.node().propose(&Topology { layout, places: shape.places.clone() }).await?)
 }
 

@@ -5,6 +5,8 @@
 
 use std::{collections::BTreeSet, io, thread, time::Duration};
 
+use base64::prelude::{BASE64_STANDARD, Engine};
+use md5::{Digest, Md5};
 use rusty_s3::{Credentials, S3Action, UrlStyle, actions::ListObjectsV2};
 use ureq::{
     Agent,
@@ -14,6 +16,11 @@ use ureq::{
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(600);
 /// Between the tries of a request that fails for a reason that may pass.
 const PAUSES_MS: [u64; 5] = [100, 400, 1_500, 3_000, 5_000];
+/// The client errors that another try may cure: a stalled or corrupted upload, and a race with another request.
+const PASSING_CODES: [&str; 5] =
+    ["RequestTimeout", "BadDigest", "IncompleteBody", "ConditionalRequestConflict", "OperationAborted"];
+/// Google Cloud Storage lists in the first XML namespace, and the library reads only the second.
+const NAMESPACES: [&str; 2] = ["http://doc.s3.amazonaws.com/2006-03-01", "http://s3.amazonaws.com/doc/2006-03-01/"];
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct S3Args {
@@ -54,8 +61,10 @@ impl Bucket {
         let (mut names, mut action) = (BTreeSet::new(), self.bucket.list_objects_v2(Some(&self.keys)));
         action.with_prefix(&self.prefix);
         loop {
-            let page = ListObjectsV2::parse_response(&String::from_utf8_lossy(&self.send(action.clone(), &[])?));
-            let page = page.map_err(|error| io::Error::other(format!("the answer is not an S3 listing: {error}")))?;
+            let page =
+                String::from_utf8_lossy(&self.send(action.clone(), &[])?).replacen(NAMESPACES[0], NAMESPACES[1], 1);
+            let page = ListObjectsV2::parse_response(&page)
+                .map_err(|error| io::Error::other(format!("the answer is not an S3 listing: {error}")))?;
             let listed = page.contents.iter().filter_map(|object| object.key.strip_prefix(&self.prefix));
             // A console stands for an empty folder by an object with the prefix as its key.
             names.extend(listed.filter(|name| !name.is_empty()).map(String::from));
@@ -71,12 +80,12 @@ impl Bucket {
     }
 
     pub fn put(&self, name: &str, contents: &[u8]) -> io::Result<()> {
-        self.send(self.bucket.put_object(Some(&self.keys), &self.key(name)), contents).map(drop)
+        self.put_with(name, None, contents).map(drop)
     }
 
     /// Fails if the object exists with other contents. With these, it is from an attempt whose answer was lost.
     pub fn put_new(&self, name: &str, contents: &[u8]) -> io::Result<()> {
-        match self.put_with(name, ("if-none-match", "*"), contents) {
+        match self.put_with(name, Some(("if-none-match", "*")), contents) {
             Err(why) if why.kind() == io::ErrorKind::AlreadyExists && self.get(name)? == contents => Ok(()),
             put => put.map(drop),
         }
@@ -85,7 +94,7 @@ impl Bucket {
     /// The server makes the copy.
     pub fn copy_from(&self, source: &Bucket, name: &str) -> io::Result<()> {
         let source = source.bucket.object_url(&source.key(name));
-        let answer = self.put_with(name, ("x-amz-copy-source", source.path()), &[])?;
+        let answer = self.put_with(name, Some(("x-amz-copy-source", source.path())), &[])?;
         // A copy that fails after it has begun still has the status 200.
         let is_done = String::from_utf8_lossy(&answer).contains("<CopyObjectResult");
         if is_done { Ok(()) } else { Err(refusal(StatusCode::OK, &answer)) }
@@ -95,10 +104,14 @@ impl Bucket {
         self.send(self.bucket.delete_object(Some(&self.keys), &self.key(name)), &[]).map(drop)
     }
 
-    fn put_with(&self, name: &str, (header, value): (&str, &str), contents: &[u8]) -> io::Result<Vec<u8>> {
+    /// A signed URL does not cover the body, so the server is given a digest to check it by.
+    fn put_with(&self, name: &str, header: Option<(&str, &str)>, contents: &[u8]) -> io::Result<Vec<u8>> {
         let key = self.key(name);
         let mut action = self.bucket.put_object(Some(&self.keys), &key);
-        action.headers_mut().insert(header, value);
+        header.into_iter().for_each(|(header, value)| action.headers_mut().insert(header, value));
+        if !contents.is_empty() {
+            action.headers_mut().insert("content-md5", BASE64_STANDARD.encode(Md5::digest(contents)));
+        }
         self.send(action, contents)
     }
 
@@ -111,7 +124,7 @@ impl Bucket {
         loop {
             let failure = match self.send_once(&mut action, body) {
                 Ok((status, answer)) if status.is_success() => return Ok(answer),
-                Ok((status, answer)) if status.is_server_error() || status == 429 => refusal(status, &answer),
+                Ok((status, answer)) if may_pass(status, &answer) => refusal(status, &answer),
                 Ok((status, answer)) => return Err(refusal(status, &answer)),
                 Err(error) => io::Error::other(format!("{} does not answer: {error}", self.bucket.base_url())),
             };
@@ -131,10 +144,20 @@ impl Bucket {
     }
 }
 
+fn may_pass(status: StatusCode, answer: &[u8]) -> bool {
+    status.is_server_error()
+        || matches!(status, StatusCode::REQUEST_TIMEOUT | StatusCode::TOO_MANY_REQUESTS)
+        || PASSING_CODES.contains(&text_after("<Code>", &String::from_utf8_lossy(answer)))
+}
+
+fn text_after<'a>(tag: &str, answer: &'a str) -> &'a str {
+    answer.split_once(tag).and_then(|(_, rest)| rest.split('<').next()).unwrap_or_default()
+}
+
 /// The rest of the answer is left out, since it may repeat the signed request with its session token.
 fn refusal(status: StatusCode, answer: &[u8]) -> io::Error {
     let answer = String::from_utf8_lossy(answer);
-    let field = |tag| answer.split_once(tag).and_then(|(_, rest)| rest.split('<').next()).unwrap_or_default();
+    let field = |tag| text_after(tag, &answer);
     let kind = match field("<Code>") {
         "NoSuchKey" => io::ErrorKind::NotFound,
         _ if status == StatusCode::PRECONDITION_FAILED => io::ErrorKind::AlreadyExists,

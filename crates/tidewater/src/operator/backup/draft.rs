@@ -25,19 +25,28 @@ const LOCK: &str = "unfinished.lock";
 pub struct Draft {
     out: Location,
     base: Option<Location>,
+    /// Whether files may be shared with the base, and so their damage too.
+    may_link: bool,
     layers: Mutex<BTreeMap<ShardId, Layers>>,
     /// The files that `out` has.
     names: Mutex<BTreeSet<String>>,
+    /// Of the files that are new, and of those that the command has copied from the base.
     written_bytes: AtomicU64,
+    copied_bytes: AtomicU64,
     _lock: Option<File>,
 }
 
 impl Draft {
     /// Takes up what an interrupted command has left in `out`, if anything.
-    pub fn open(out: Location, base: Option<Location>) -> Result<Draft, Error> {
+    pub fn open(out: Location, base: Option<Location>, may_link: bool) -> Result<Draft, Error> {
         let mut layers = BTreeMap::new();
         if let Some(base) = &base {
-            for saved in Manifest::read(base)?.shards {
+            // A base with no manifest at all is more likely a mistyped name, and is refused.
+            let manifest = match Manifest::read(base) {
+                damaged @ Err(Error::DamagedBackup { .. }) => if_sound(damaged)?,
+                read => Some(read?),
+            };
+            for saved in manifest.into_iter().flat_map(|manifest| manifest.shards) {
                 layers.insert(saved.capture.shard, if_sound(saved.layers(base))?.unwrap_or_default());
             }
         }
@@ -47,7 +56,16 @@ impl Draft {
         if names.contains(UNFINISHED) {
             layers.append(&mut codec::decode(&out.read(UNFINISHED)?).unwrap_or_default());
         }
-        Ok(Draft { out, base, layers: layers.into(), names: names.into(), written_bytes: 0.into(), _lock: lock })
+        Ok(Draft {
+            out,
+            base,
+            may_link,
+            layers: layers.into(),
+            names: names.into(),
+            written_bytes: 0.into(),
+            copied_bytes: 0.into(),
+            _lock: lock,
+        })
     }
 
     pub fn writer(&self, shard: ShardId) -> LayerWriter<impl ChunkStore> {
@@ -73,6 +91,10 @@ impl Draft {
 
     pub fn written_bytes(&self) -> u64 {
         self.written_bytes.load(Relaxed)
+    }
+
+    pub fn copied_bytes(&self) -> u64 {
+        self.copied_bytes.load(Relaxed)
     }
 
     pub fn finish(&self, manifest: &Manifest) -> Result<(), Error> {
@@ -155,11 +177,11 @@ impl ChunkStore for Chunks<'_> {
         let base = base.as_ref().filter(|_| !names.lock().contains(&name));
         let Some((file, entries)) = if_sound(chunk.read(self.shard, base.unwrap_or(out)))? else { return Ok(None) };
         if let Some(base) = base {
-            if out.share(base, &name) {
-                names.lock().insert(name);
-            } else {
-                self.save(chunk, &file)?;
+            if !out.share(base, &name, self.draft.may_link) {
+                out.write(&name, &file)?;
+                self.draft.copied_bytes.fetch_add(file.len() as u64, Relaxed);
             }
+            names.lock().insert(name);
         }
         Ok(Some(entries))
     }

@@ -8,7 +8,7 @@
 //!
 //! Format 12 has no layers. Its stored rows are among the parts.
 
-use std::io::{self, BufRead, Read};
+use std::io;
 
 use serde::{Deserialize, Serialize, de::IgnoredAny};
 use tidewater_protocol::{Capture, Part, RuntimeVersion, ShardId, codec};
@@ -111,31 +111,31 @@ impl SavedShard {
 
     fn read_file(&self, from: &Location, mut take: impl FnMut(&[u8]) -> Result<(), Error>) -> Result<Layers, Error> {
         let (name, end) = (self.name(), codec::encode(&Part::End));
-        let checksum = blake3::Hasher::new().update_reader(from.open(&name)?).map_err(from.failed(&name))?.finalize();
-        if checksum.to_string() != self.checksum {
+        let contents = from.read(&name)?;
+        if blake3::hash(&contents).to_string() != self.checksum {
             return Err(from.damaged(&name, WRONG_CHECKSUM));
         }
-        let mut file = from.open(&name)?;
+        let mut file = &contents[..];
         let mut next = || next_frame(&mut file).map_err(from.failed(&name));
         while let Some(part) = next()? {
             if part == end {
-                let layers = next()?.map_or(Ok(Layers::default()), |layers| codec::decode(&layers));
+                let layers = next()?.map_or(Ok(Layers::default()), codec::decode);
                 return layers.map_err(|error| from.damaged(&name, error));
             }
-            take(&part)?;
+            take(part)?;
         }
         Err(from.damaged(&name, "it lacks its last part"))
     }
 }
 
-fn next_frame(file: &mut Box<dyn BufRead>) -> io::Result<Option<Vec<u8>>> {
-    if file.fill_buf()?.is_empty() {
+fn next_frame<'a>(file: &mut &'a [u8]) -> io::Result<Option<&'a [u8]>> {
+    if file.is_empty() {
         return Ok(None);
     }
-    let mut length = [0; 4];
-    file.read_exact(&mut length)?;
-    let mut frame = vec![0; u32::from_le_bytes(length) as usize];
-    file.read_exact(&mut frame).map(|()| Some(frame))
+    let split = |(length, rest): (&[u8; 4], &'a [u8])| rest.split_at_checked(u32::from_le_bytes(*length) as usize);
+    let (frame, rest) = file.split_first_chunk().and_then(split).ok_or(io::ErrorKind::UnexpectedEof)?;
+    *file = rest;
+    Ok(Some(frame))
 }
 
 /// A shard's file, as it is put together. It has only what the leader too keeps in memory.

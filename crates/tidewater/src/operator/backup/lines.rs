@@ -8,6 +8,7 @@ use serde_json::{Value, value::RawValue};
 use tidewater_protocol::ListedCall;
 
 const FORMAT: &str = r#"{"id": "ada", "effect": "SERVICE/NAME", "input": {"amount": 100}}"#;
+const CONVERSION: &str = r#"jq -Rc '{id: ltrimstr("\ufeff") | rtrimstr("\r")}'"#;
 
 #[derive(Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -41,10 +42,13 @@ impl Line {
             return Err("begins a JSON array; give each call a line of its own, as `jq -c '.[]'` does".into());
         } else if !text.starts_with('{') {
             return Err(format!(
-                "is not a JSON object; write each call as {FORMAT}, or convert a list of bare ids with `jq -Rc '{{id: .}}'`"
+                "is not a JSON object; write each call as {FORMAT}, or convert a list of bare ids with `{CONVERSION}`"
             ));
         }
         let line: Line = serde_json::from_str(text).map_err(|why| format!("is not like {FORMAT} ({why})"))?;
+        check_text("id", &line.id).map_err(|why| format!("{why}, as `{CONVERSION}` does for plain ids"))?;
+        line.effect.iter().try_for_each(|effect| check_text("effect", effect))?;
+        line.key.iter().try_for_each(|key| check_text("key", key))?;
         match line {
             Line { effect: None, input: None, identity: None, key: None, .. } if trusts_bare_ids => Ok(line),
             Line { effect: None, input: None, identity: None, key: None, .. } => Err("has only an id, so another order \
@@ -75,8 +79,23 @@ fn check_comparable(path: &str, value: &Value) -> Result<(), String> {
         Value::Object(fields) => {
             fields.iter().try_for_each(|(name, field)| check_comparable(&format!("{path}.{name}"), field))
         }
+        Value::String(text) => check_text(path, text),
+        Value::Array(items) => items.iter().filter_map(Value::as_str).try_for_each(|text| check_text(path, text)),
         _ => Ok(()),
     }
+}
+
+/// A tool that converts a file from Windows puts these characters inside its first and last fields, which then match no run.
+fn check_text(path: &str, text: &str) -> Result<(), String> {
+    let stray = match text {
+        _ if text.starts_with('\u{feff}') => "begins with a byte order mark",
+        _ if text.ends_with('\r') => "ends with a carriage return",
+        _ if text.starts_with('\u{fffd}') && text.contains('\0') => "was read from UTF-16",
+        _ => return Ok(()),
+    };
+    Err(format!(
+        "has a text in `{path}` that {stray}; convert the list's source to UTF-8 with Unix line ends and no mark"
+    ))
 }
 
 /// An error goes on from the name of the list.
@@ -110,6 +129,15 @@ mod tests {
         let list = "\u{feff}{\"id\": \"first\"}\r\n\r\n {\"id\": \" padded \"} \n\n\u{feff}{\"id\": \"two\\nlines\"}";
         let ids: Vec<_> = read(list, true).unwrap().into_iter().map(|line| line.id).collect();
         assert_eq!(ids, ["first", " padded ", "two\nlines"]);
+    }
+
+    #[test]
+    fn a_field_that_holds_the_line_end_or_the_mark_of_a_converted_file_is_refused() {
+        assert_refused(r#"{"id": "ada\r"}"#, "line 1 has a text in `id` that ends with a carriage return");
+        assert_refused(r#"{"id": "\ufeffada"}"#, "`id` that begins with a byte order mark");
+        assert_refused(r#"{"id": "\ufffd\ufffda\u0000"}"#, "`id` that was read from UTF-16");
+        assert_refused(&CALL.replace("}}", r#"}, "key": "k\r"}"#), "`key` that ends");
+        assert_refused(&CALL.replace("}}", r#"}, "identity": {"invoice": "7\r"}}"#), "`identity.invoice` that ends");
     }
 
     #[test]

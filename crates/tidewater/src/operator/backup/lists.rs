@@ -46,6 +46,12 @@ impl ListArgs {
         self.in_doubt.iter().map(read).collect::<Result<_, _>>().map(Lists)
     }
 
+    /// The services of the listed workflows, if those may have been deployed since the backup.
+    pub fn new_services(&self) -> impl Iterator<Item = &str> {
+        let listed = self.in_doubt.iter().filter(|_| self.new_workflows);
+        listed.filter_map(|(workflow, _)| Some(workflow.split_once('/')?.0))
+    }
+
     pub fn apply(&self, lists: &Lists, restoration: &mut Restoration) -> Result<(), Error> {
         let effects: BTreeSet<_> = lists.lines().filter_map(|(_, line)| Some(line.call()?.effect)).collect();
         if !self.new_workflows {

@@ -2,8 +2,7 @@
 
 use std::{
     collections::BTreeSet,
-    fs::{self, File},
-    io::{self, BufRead, BufReader, Cursor},
+    fs, io,
     path::{Path, PathBuf},
 };
 
@@ -35,22 +34,16 @@ impl Location {
         self.bucket.as_ref().map_or_else(in_folder, Bucket::list).map_err(Error::file(&self.path))
     }
 
-    pub fn open(&self, name: &str) -> Result<Box<dyn BufRead>, Error> {
+    pub fn read(&self, name: &str) -> Result<Vec<u8>, Error> {
         let path = self.path.join(name);
         if let Some(bucket) = &self.bucket {
-            return Ok(Box::new(Cursor::new(bucket.get(name).map_err(Error::file(&path))?)));
+            return bucket.get(name).map_err(Error::file(&path));
         }
         // A link could lead to any file that the operator can read, and a pipe or a device may never end.
         if !fs::symlink_metadata(&path).map_err(Error::file(&path))?.is_file() {
             return Err(self.damaged(name, "it is a link, or otherwise not a plain file"));
         }
-        Ok(Box::new(BufReader::new(File::open(&path).map_err(Error::file(&path))?)))
-    }
-
-    pub fn read(&self, name: &str) -> Result<Vec<u8>, Error> {
-        let mut contents = vec![];
-        self.open(name)?.read_to_end(&mut contents).map_err(self.failed(name))?;
-        Ok(contents)
+        fs::read(&path).map_err(Error::file(&path))
     }
 
     /// Atomic and durable.
@@ -70,11 +63,12 @@ impl Location {
         self.write(name, contents)
     }
 
-    /// Gives this location a file of `source`, by a hard link or a copy within the server. Says whether that could be done.
-    pub fn share(&self, source: &Location, name: &str) -> bool {
+    /// Gives this location a file of `source`, by a copy within the server, or by a hard link if it `may_link`. Says whether
+    /// that could be done.
+    pub fn share(&self, source: &Location, name: &str, may_link: bool) -> bool {
         match (&self.bucket, &source.bucket) {
             (Some(own), Some(source)) => own.copy_from(source, name).is_ok(),
-            (None, None) => fs::hard_link(source.path.join(name), self.path.join(name)).is_ok(),
+            (None, None) => may_link && fs::hard_link(source.path.join(name), self.path.join(name)).is_ok(),
             _ => false,
         }
     }

@@ -43,9 +43,12 @@ pub struct BackupArgs {
     /// A new folder, or s3://BUCKET/NAME. If it holds a backup that was interrupted, that is taken up
     #[arg(long)]
     out: PathBuf,
-    /// An earlier backup. Only the rows that differ from it are written, and yet the new one does not depend on it
+    /// An earlier backup. Its files are copied, and only the rows that differ from it are added
     #[arg(long)]
     base: Option<PathBuf>,
+    /// Take the base's files by hard links. That saves disk space, but damage to one file then spoils both backups
+    #[arg(long, requires = "base")]
+    hard_links: bool,
     /// Give up, and exit with 3, if no cut can be made for this long, as when a shard has no leader
     #[arg(long, default_value_t = 120)]
     patience_s: u64,
@@ -59,15 +62,18 @@ impl BackupArgs {
     pub fn run(self) -> Result<(), Error> {
         let remote = self.target.remote()?;
         let base = self.base.as_ref().map(|base| Location::new(base, &self.s3)).transpose()?;
-        let draft = Draft::open(Location::new(&self.out, &self.s3)?, base)?;
+        let draft = Draft::open(Location::new(&self.out, &self.s3)?, base, self.hard_links)?;
         let made = self.copy(&remote, &draft).and_then(|manifest| draft.finish(&manifest).map(|()| manifest));
         let Manifest { began_micros, shards, .. } = made.inspect_err(|_| draft.abandon())?;
 
         let (bytes, written) = (shards.iter().map(|shard| shard.bytes).sum::<u64>(), draft.written_bytes());
-        let (shards, out) = (shards.len(), self.out.display());
-        let report = serde_json::json!({"began_micros": began_micros, "shards": shards, "bytes": bytes, "written_bytes": written});
-        self.target
-            .print(&report, |_| format!("Saved {shards} shards, {bytes} bytes, in {out}. Wrote {written} bytes."));
+        let (shards, out, copied) = (shards.len(), self.out.display(), draft.copied_bytes());
+        let report = serde_json::json!({"began_micros": began_micros, "shards": shards, "bytes": bytes,
+            "written_bytes": written, "copied_bytes": copied});
+        let from_base = if copied > 0 { format!(", and copied {copied} from the base") } else { String::new() };
+        self.target.print(&report, |_| {
+            format!("Saved {shards} shards, {bytes} bytes, in {out}. Wrote {written} bytes{from_base}.")
+        });
         Ok(())
     }
 
@@ -97,6 +103,8 @@ impl BackupArgs {
                 return Err(Error::Stalled(obstacle));
             }
             draft.save_notes()?;
+            // The obstacle may be only this ingress's, and this picks another if so.
+            _ = remote.cluster_report();
             eprintln!("trying again: {}", printable(&obstacle));
             thread::sleep(pause);
             pause = LONGEST_PAUSE.min(2 * pause);

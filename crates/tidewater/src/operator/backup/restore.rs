@@ -9,14 +9,15 @@ use std::{
 };
 
 use tidewater_protocol::{
-    Capture, Layout, NodeId, Redundancy, ReplicaCounts, Restoration, SECOND, ServicePlan, ShardId, StoreChange, codec,
+    Application, Capture, ClientToken, Layout, NodeId, Redundancy, ReplicaCounts, Restoration, SECOND, ServicePlan,
+    ShardId, StoreChange, codec, frames,
 };
 use tidewater_storage::{Disk, DiskConfig};
 
 use super::{
     bucket::S3Args,
     files::{Manifest, SavedShard},
-    lists::{ListArgs, Lists},
+    lists::ListArgs,
     location::Location,
     progress::{self, Every, REPORT_EVERY},
 };
@@ -48,6 +49,9 @@ pub struct RestoreArgs {
     /// Failure domains of the new cluster on this host [default: as many as the old one had in use]
     #[arg(long, conflicts_with = "config", value_parser = clap::value_parser!(u8).range(3..=250))]
     machines: Option<u8>,
+    /// Keep the tokens from `tokens create`. Any that was revoked since the backup is then valid again
+    #[arg(long)]
+    keep_tokens: bool,
     #[command(flatten)]
     s3: S3Args,
 }
@@ -79,6 +83,12 @@ impl RestoreArgs {
             let machines = BTreeSet::from_iter(plan.places.iter().map(|place| place.machine.as_str()));
             print(&format!("The new cluster's machines are {}. Restore on each.", Vec::from_iter(machines).join(", ")));
         }
+        if plan.layout.client_tokens != manifest.shape.layout.client_tokens {
+            print(
+                "The clients' tokens were left out, since some may have been revoked. Create them again, or restore with \
+                 --keep-tokens.",
+            );
+        }
         let (dir, init) =
             (self.dir.display(), if self.config.is_some() { ", and then `init` on one machine" } else { "" });
         print(&format!("Restored. Once the old cluster has stopped for good, run `up` on {dir}{init}."));
@@ -88,14 +98,17 @@ impl RestoreArgs {
     /// It covers other machines' shards too, so that a bad backup is refused everywhere and changes nothing.
     fn rehearse(&self, from: &Location, services: &[ServicePlan]) -> Result<(Manifest, Plan, Restoration), Error> {
         let (manifest, lists) = (Manifest::read(from)?, self.lists.read()?);
+        let saved = self.adjusted(&manifest.shape, services)?;
         let mut plan = match self.config.as_ref().zip(self.machine.as_ref()) {
-            Some((config, machine)) => plan_machine(config, machine, services, &manifest, &lists)?,
-            None => plan_locally(self.machines, services, &manifest.shape)?,
+            Some((config, machine)) => {
+                let source = blake3::hash(&codec::encode(&(manifest.checksum(), lists.text()))).to_hex();
+                plan_machine(config, machine, services, &saved, &source[..12])?
+            }
+            None => plan_locally(self.machines, services, &saved)?,
         };
-        let retention = manifest.shards.iter().map(|shard| shard.capture.retention).max().unwrap_or_default();
-        let hours =
-            (retention / (3_600 * SECOND)).clamp(*Tuning::RETENTION_HOURS.start(), *Tuning::RETENTION_HOURS.end());
-        plan.tuning.retention_hours.get_or_insert(hours);
+        let hours = manifest.shards.iter().map(|shard| shard.capture.retention / (3_600 * SECOND)).max();
+        let hours = hours.map(|hours| hours.clamp(*Tuning::RETENTION_HOURS.start(), *Tuning::RETENTION_HOURS.end()));
+        plan.tuning.retention_hours = plan.tuning.retention_hours.or(hours);
         let captures = manifest.shards.iter().map(|shard| shard.capture.clone());
         let captures = captures.chain(added_shards(&plan, &manifest).map(|(capture, _)| capture));
         let mut restoration = Restoration::new(&plan.layout, captures, &plan.cluster);
@@ -103,6 +116,29 @@ impl RestoreArgs {
         each_change("checking", from, &Vec::from_iter(&manifest.shards), &restoration, |_, _| Ok(()))?;
         print(&lists.summary());
         Ok((manifest, plan, restoration))
+    }
+
+    /// The backup's shape without the tokens that may have been revoked, and with the listed services that workers have
+    /// added since. Those get a manifest that declares nothing, and a worker replaces it.
+    fn adjusted(&self, saved: &Topology, linked: &[ServicePlan]) -> Result<Topology, Error> {
+        let mut shape = saved.clone();
+        shape.layout.client_tokens.retain(|&id, _| self.keep_tokens || id == ClientToken::SHARED);
+        let is_new = |name: &&str| saved.layout.service(name).is_none() && linked.iter().all(|it| it.name != *name);
+        // A service cannot be removed. Where there have been no workers, a name so like a known one is a typing error.
+        let is_mistyped = |name: &str| {
+            let mut known = saved.layout.services.iter();
+            saved.layout.manifests.is_empty() && known.any(|it| strsim::damerau_levenshtein(&it.name, name) == 1)
+        };
+        let services = self.lists.new_services().filter(|name| is_new(name) && !is_mistyped(name)).map(|name| {
+            let (shards, handlers, effects, workflows, limits) = Default::default();
+            (name.into(), frames::ServiceManifest { shards, handlers, effects, workflows, limits })
+        });
+        let added = frames::Manifest { build: "restore".into(), services: services.collect() };
+        if !added.services.is_empty() {
+            let grown = shape.layout.with_manifest(&added, Application::new().catalog(), &BTreeSet::new());
+            shape.layout = grown.map_err(|why| Error::Refused(why.to_string()))?;
+        }
+        Ok(shape)
     }
 }
 
@@ -188,20 +224,19 @@ fn plan_locally(machines: Option<u8>, services: &[ServicePlan], saved: &Topology
     Ok(Plan::new(cluster, None, shape, Stage::Restored))
 }
 
-/// The cluster's id must name the backup and the lists. So the new cluster refuses the old one's nodes and disks, and
-/// machines that were restored from different things refuse one another.
+/// The cluster's id must name the `source`, a digest of the backup and the lists. So the new cluster refuses the old one's
+/// nodes and disks, and machines that were restored from different things refuse one another.
 fn plan_machine(
     config: &Path,
     machine: &str,
     services: &[ServicePlan],
-    manifest: &Manifest,
-    lists: &Lists,
+    saved: &Topology,
+    source: &str,
 ) -> Result<Plan, Error> {
     let file = ClusterFile::read(config)?;
-    let source = blake3::hash(&codec::encode(&(manifest.checksum(), lists.text()))).to_hex();
     file.host_of(machine)?;
-    let shape = file.shape_for_backup(&manifest.shape, services)?;
-    let mark = restored::mark(shape.layout.shards.len() - 1, &source[..12]);
+    let shape = file.shape_for_backup(saved, services)?;
+    let mark = restored::mark(shape.layout.shards.len() - 1, source);
     match file.id().ends_with(&mark) {
         true => file.plan(file.cluster_id(&shape), machine, shape, Stage::Restored),
         false => Err(Error::Refused(format!("end the cluster file's `id` with `{mark}`, on every machine"))),
@@ -244,7 +279,8 @@ impl NewStore {
     fn open(parent: &Path, cluster: &str, node: &str) -> Result<NewStore, Error> {
         let (folder, (wake, woken)) = (parent.join(node), mpsc::sync_channel(1));
         let (cluster, node) = (cluster.into(), node.into());
-        let config = DiskConfig { folder: folder.clone(), cluster, node, flush_delay: Duration::ZERO, memory: 0 };
+        let config =
+            DiskConfig { folder: folder.clone(), cluster, node, flush_delay: Duration::ZERO, memory: 0, witness: None };
         let opened = Disk::open(config, Arc::new(move || _ = wake.try_send(())));
         Ok(NewStore { folder, disk: opened.map_err(|error| Error::Start(error.into()))?.0, woken })
     }

@@ -8,7 +8,12 @@ use crate::{Error, cluster::zones, operator::printable};
 impl Session {
     pub(super) fn drain(&self, machine: &str) -> Result<(), Error> {
         let (layout, nodes, drained) = (&self.shape.layout, self.nodes_on(machine)?, self.drained()?);
-        let staying = || layout.node_ids().filter(|node| !nodes.contains(node) && !drained.contains(node));
+        let left_out = layout.left_out_nodes();
+        let staying = || {
+            layout
+                .node_ids()
+                .filter(|node| !nodes.contains(node) && !left_out.contains(node) && !drained.contains(node))
+        };
         if staying().map(|node| layout.node(node).machine).collect::<BTreeSet<_>>().len() < layout.replicas.most() {
             return Err(Error::NoRoomToDrain(
                 machine.into(),
@@ -39,9 +44,14 @@ impl Session {
         })
     }
 
-    pub(super) fn undrain(&self, machine: &str) -> Result<(), Error> {
-        self.nodes_on(machine)?;
+    pub(super) fn undrain(&mut self, machine: &str) -> Result<(), Error> {
+        let nodes = self.nodes_on(machine)?;
         self.remote.post::<()>(&format!("/v1/machines/{machine}/undrain"))?;
+        while self.is_local && nodes.iter().any(|node| self.shape.layout.unused_nodes().contains(node)) {
+            if self.take_back_undrained_nodes()? {
+                break;
+            }
+        }
         self.rebalance()
     }
 }

@@ -48,6 +48,15 @@ impl Session {
         self.rebalance()
     }
 
+    /// On one host a growth leaves drained machines out unasked. Says whether this one, which does not, is in force.
+    pub(super) fn take_back_undrained_nodes(&mut self) -> Result<bool, Error> {
+        let (growth, mut ports) =
+            (Growth { without: self.drained()?.into_iter().collect(), ..Growth::default() }, Ports::default());
+        let proposal = Proposal::new(&self.shape, growth, |it| ports.place(it.layout, it.machine, it.is_ingress))?;
+        drop(ports);
+        Ok(self.propose(&proposal)? == Outcome::Done)
+    }
+
     fn try_to_grow(&mut self, args: &GrowArgs, build: &[ServicePlan]) -> Result<Outcome, Error> {
         match (&args.config, self.is_local) {
             (None, true) => self.grow_locally(args, build),
@@ -137,7 +146,9 @@ impl Session {
     fn check_founders(&self, wanted: &Topology) -> Result<(), Error> {
         let (layout, shards) = (&self.shape.layout, self.shards()?);
         let founders = wanted.layout.shards[layout.shards.len()..].iter().flat_map(|shard| &shard.founders);
-        let is_idle = |node: &NodeId| shards.iter().all(|shard| !shard.replicas.contains(&layout.node(*node).name));
+        // A replica of the coordinator's five may have had nowhere to go.
+        let is_idle =
+            |node: &NodeId| shards.iter().skip(1).all(|shard| !shard.replicas.contains(&layout.node(*node).name));
         let idle: Vec<_> = founders.copied().filter(|&node| layout.has_node(node)).filter(is_idle).collect();
         if idle.is_empty() {
             return Ok(());

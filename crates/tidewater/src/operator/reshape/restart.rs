@@ -31,14 +31,20 @@ impl Session {
     fn wait_until_spared(&self, machine: &str, nodes: &[NodeId]) -> Result<(), Error> {
         let names: Vec<&str> = nodes.iter().map(|&node| &*self.shape.layout.node(node).name).collect();
         self.wait_until(&format!("catching up before {machine}"), || {
-            Ok(self.shards()?.iter().map(|shard| (&shard.name, need_of(&names, shard))).collect())
+            // Another command may have told a node to stop, whose replicas are caught up until it does.
+            let ClusterReport { unwell, .. } = self.remote.cluster_report()?;
+            let stopping = unwell.iter().find(|it| it.ailment == HealthFault::Stopping && !names.contains(&&*it.node));
+            let need = |shard: &ShardReport| {
+                need_of(&names, shard).or(stopping.map(|it| format!("waits for {} to restart", it.node)))
+            };
+            Ok(self.shards()?.iter().map(|shard| (&shard.name, need(shard))).collect())
         })
     }
 
     /// Until then it is still catching up, and would be a poor heir to the next machine's leaders.
     fn wait_until_recovered(&self, machine: &str, nodes: &[NodeId]) -> Result<(), Error> {
         self.wait_until(&format!("settling {machine}"), || {
-            let ClusterReport { unwell, .. } = self.remote.get("/v1/cluster")?;
+            let ClusterReport { unwell, .. } = self.remote.cluster_report()?;
             let is_recovering =
                 |name: &String| unwell.iter().any(|it| it.node == *name && it.ailment == HealthFault::Recovering);
             let names = nodes.iter().map(|&node| &self.shape.layout.node(node).name);

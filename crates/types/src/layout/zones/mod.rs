@@ -62,6 +62,19 @@ pub struct Redundancy {
 }
 
 impl Redundancy {
+    /// For a coordinator whose count the operator has left open: three replicas in three zones outlast the loss of any
+    /// zone, and five do not if one zone must hold three of them.
+    pub fn fit_coordinator_to_zones(&mut self) {
+        let zones = BTreeSet::from_iter(self.zones.values());
+        let room_in = |zone: &&String| self.zones.values().filter(|it| it == zone).count().min(MOST_REPLICAS / 2);
+        if zones.len() >= REPLICAS
+            && self.replicas.shards == REPLICAS
+            && zones.iter().map(room_in).sum::<usize>() < MOST_REPLICAS
+        {
+            self.replicas.coordinator = REPLICAS;
+        }
+    }
+
     /// Deals the domains in turn to `count` zones, which are named `z0`, `z1` and so on.
     pub fn deal_zones(domains: &[String], count: usize) -> Result<BTreeMap<String, String>, LayoutError> {
         if count > domains.len() {

@@ -1,6 +1,7 @@
 //! Links over real loopback sockets. Time is told to them, so only a handshake's timeout is ever waited for.
 
 mod encrypted;
+mod hosts;
 mod membership;
 mod strangers;
 

@@ -14,7 +14,12 @@ use super::{
     CONFLICTS_BEFORE_PAUSES, Executor, RemoteSteps, Returned, Stage,
     hints::{Offer, Told},
 };
-use crate::{HandlerId, MILLISECOND, Micros, Trace, Use, context::Context, wire_uses::RowUse, workers::Origin};
+use crate::{
+    HandlerId, MILLISECOND, Micros, Trace, Use,
+    context::Context,
+    wire_uses::RowUse,
+    workers::{MOST_LINE_BYTES, Origin},
+};
 
 const CONFLICTS_BEFORE_LINE: u32 = 2;
 /// A line waits so long for one step, beyond twice the longest that any of its steps has taken.
@@ -58,7 +63,9 @@ impl RemoteSteps {
     pub(super) fn join_line(&mut self, number: u64, origin: &Origin, context: &Context) -> bool {
         let task = self.tasks.get_mut(&number).expect("the task is at hand");
         let is_drawn = self.lines.get(&task.key).is_some_and(|line| line.handlers.contains(&task.handler));
-        let joins = (is_drawn || task.conflicts >= CONFLICTS_BEFORE_LINE) && !context.workers.has_setbacks(origin);
+        let joins = (is_drawn || task.conflicts >= CONFLICTS_BEFORE_LINE)
+            && !context.workers.has_setbacks(origin)
+            && task.input.len() + task.answer.len() <= MOST_LINE_BYTES;
         if joins {
             let line = self.lines.entry(task.key.clone()).or_default();
             if line.waiting.is_empty() {

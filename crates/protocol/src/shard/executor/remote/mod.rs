@@ -7,10 +7,12 @@
 //! - [`hints`] guess what a handler will read, and [`sending`] sends a step with them.
 //! - [`replies`] gathers its uses and answers its reads, and [`validation`] replays the uses.
 //! - [`lines`] run the steps that keep conflicting over one key in order.
+//! - A [`rollback`] gives another try to the steps that could not be validated.
 
 mod hints;
 mod lines;
 mod replies;
+mod rollback;
 mod sending;
 mod validation;
 
@@ -26,6 +28,7 @@ pub use self::validation::Returned;
 use self::{
     hints::{Habits, Offer, Offers, Told},
     lines::Line,
+    rollback::Barred,
 };
 use super::{Executor, Footprint, Job, Then};
 use crate::{
@@ -39,7 +42,7 @@ use crate::{
     },
     speculation::Fate,
     wire_uses::RowUse,
-    workers::Ticket,
+    workers::{Runner, Ticket},
 };
 
 /// A line ends honest conflicts, so more than these mean that the worker notes answers which it was not given.
@@ -65,6 +68,7 @@ pub struct RemoteSteps {
     due_lines: VecDeque<Arc<str>>,
     habits: Habits,
     offers: Offers,
+    barred: Barred,
 }
 
 /// Whom a handler is run for.
@@ -88,6 +92,7 @@ struct Task {
     slot: Slot,
     input: Bytes,
     answer: Bytes,
+    runner: Runner,
     /// What the leader does when the task is ready. `None` from then on, unless the task is sent again.
     then: Option<Then>,
     /// When `then` was last given or taken.
@@ -100,6 +105,8 @@ struct Task {
     longest: Micros,
     /// Its next attempt goes by itself, since a line has given it back.
     shuns_line: bool,
+    /// Its latest attempt may have seen writes that do not stand: a line's, or some that were rolled back.
+    may_be_misled: bool,
     /// Why it is getting nowhere. It completes a sentence that begins with the handler's name.
     obstacle: Option<String>,
 }
@@ -152,7 +159,9 @@ impl RemoteSteps {
         let &Job { subject, handler, key, slot, .. } = job;
         if let Some(&number) = self.numbers.get(&subject) {
             let task = &self.tasks[&number];
-            if (task.handler, &*task.key, &task.input, &task.answer) == (handler, key, input, answer) {
+            if (task.handler, &*task.key, &task.input, &task.answer) == (handler, key, input, answer)
+                && task.runner == job.runner
+            {
                 return number;
             }
             self.remove(number, context);
@@ -165,6 +174,7 @@ impl RemoteSteps {
             slot,
             input: input.clone(),
             answer: answer.clone(),
+            runner: job.runner.clone(),
             then: None,
             touched: context.now,
             stage: if has_room { Stage::Unsent } else { Stage::TurnedAway },
@@ -173,8 +183,10 @@ impl RemoteSteps {
             pauses: 0,
             longest: 0,
             shuns_line: false,
+            may_be_misled: false,
             obstacle: None,
         };
+        self.barred.pardon_if_changed(&task, context);
         self.last_number += 1;
         self.bytes += input.len();
         self.numbers.insert(subject, self.last_number);
@@ -215,7 +227,7 @@ impl Executor {
         (input, answer): (&Bytes, &Bytes),
         context: &mut Context,
     ) -> (Outcome, Footprint) {
-        if context.catalog.remote(job.handler).is_some_and(|code| !code.records) {
+        if job.runner == Runner::Nobody {
             let (outcome, footprint, _) =
                 self.validate(&job, (input, answer), &Returned::new(vec![], Ok(Ok(answer.clone()))), context);
             return (outcome, footprint);
@@ -224,6 +236,10 @@ impl Executor {
         let task = self.remote.task(number);
         if task.then.is_none() {
             match std::mem::replace(&mut task.stage, Stage::Unsent) {
+                Stage::Returned(returned) if returned.may_have_read.is_some() && task.may_be_misled => {
+                    task.shuns_line = true;
+                    job.subject.step().into_iter().for_each(|step| context.workers.pardon(job.handler, step));
+                }
                 Stage::Returned(returned) => {
                     let (outcome, footprint, holds) = self.validate(&job, (input, answer), &returned, context);
                     let must_wait = footprint.wait_for.is_some() && job.subject.step().is_some();
@@ -239,6 +255,12 @@ impl Executor {
                 stage => task.stage = stage,
             }
             let task = self.remote.task(number);
+            if matches!(task.stage, Stage::Unsent)
+                && job.runner.recorder().is_some_and(|it| context.workers.has_gone(it))
+            {
+                self.remote.remove(number, context);
+                return (Ok(Bytes::new()), Footprint { has_lost_recorder: true, ..Footprint::default() });
+            }
             // A task that is put off begins anew, and would lose its counts.
             let may_put_off = task.conflicts + task.pauses == 0 && self.cold_reads.may_put_off(job.subject);
             if matches!(task.stage, Stage::Unsent)
@@ -282,12 +304,18 @@ impl Executor {
     pub fn report_obstacle(&mut self, chain: &Handoff, context: &mut Context) {
         let (subject, handler) = (Job::step(chain).subject, next_hop(chain).handler);
         // By its second repeat a chain has waited for longer than a worker takes to restart.
-        let why = if chain.resends > 1 && !context.workers.has_worker(handler) {
-            Some("waits for a worker, since none that has it is connected".into())
-        } else {
-            self.remote.numbers.get(&subject).and_then(|number| self.remote.tasks[number].obstacle.clone())
-        };
-        why.into_iter().for_each(|why| report_refusal(self.shard, chain, why, context));
+        if chain.resends > 1 && !context.workers.has_worker(handler) {
+            report_refusal(
+                self.shard,
+                chain,
+                "waits for a worker, since none that has it is connected".into(),
+                context,
+            );
+        } else if let Some(why) =
+            self.remote.numbers.get(&subject).and_then(|it| self.remote.tasks[it].obstacle.clone())
+        {
+            self.report_refusal(chain, why, self.unsaved_in(next_hop(chain).slot, &context.fates), context);
+        }
     }
 
     /// The next step or query that a worker has returned, or that is to be sent again.
@@ -330,6 +358,7 @@ impl Executor {
             }
         }
         unwanted.into_iter().for_each(|number| self.remote.remove(number, context));
+        self.remote.barred.forget_old(now);
         self.remote.tend_lines(context);
     }
 }

@@ -47,17 +47,23 @@ impl Executor {
                 return self.remote.ready.push_back(number);
             }
             Reply::Unfit(why) => Err(Refusal { why: format!("fits no worker: {why}"), is_loss: true }),
-            Reply::Harmful(why) => Err(Refusal { why: format!("{why}; {NEXT_TRY}"), is_loss: false }),
+            Reply::Harmful(why) => {
+                self.remote.barred.add(task, context.now);
+                Err(Refusal { why: format!("{why}; {NEXT_TRY}"), is_loss: false })
+            }
         };
         let mut uses = self.remote.give_up_attempt(number, context);
-        if verdict.is_err() || check_cost(cost_of(uses.iter())).is_err() {
+        // The handler saw one state, and writes nothing, so its failure stands as of then. On a busy key no use would outlast the wait.
+        let keeps_writes = verdict.as_ref().is_ok_and(|outcome| outcome.as_ref().is_err_and(Failure::keeps_writes));
+        if !keeps_writes || check_cost(cost_of(uses.iter())).is_err() {
             uses.clear();
         }
-        self.remote.task(number).stage = Stage::Returned(Returned::new(uses, verdict));
+        let may_have_read = Some(self.unsaved_in(self.remote.tasks[&number].slot, &context.fates));
+        self.remote.task(number).stage = Stage::Returned(Returned { may_have_read, ..Returned::new(uses, verdict) });
         self.remote.ready.push_back(number);
     }
 
-    /// A failure ends the attempt where it is. It is the step's outcome, if the uses before it hold.
+    /// A failure ends the attempt where it is. It is the step's outcome, if all that the handler may have read stands.
     fn take_message(&mut self, number: u64, message: ToNode, context: &mut Context) -> Result<(), Failure> {
         let (uses, outcome) = match message {
             ToNode::Read { uses, question } => {

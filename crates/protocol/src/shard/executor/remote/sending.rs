@@ -10,7 +10,7 @@ use crate::{
     context::Context,
     frames::{self, LineStep, Text, ToWorker, Value},
     shard::executor::transaction::Transaction,
-    workers::{Body, Kind, Origin},
+    workers::{Body, Kind, Origin, Runner},
 };
 
 const LONGEST_LINE: usize = 64;
@@ -53,8 +53,12 @@ impl Executor {
         let body = task.to_frame(name).and_then(|LineStep { name, step, input, answer, .. }| {
             Body::new(&ToWorker::Step { name, key: (*task.key).into(), step, hints: hinted.to_frame(), input, answer })
         });
-        task.offer = hinted.offer;
-        task.stage = match body.map(|body| context.workers.send(origin, body, None)) {
+        (task.offer, task.may_be_misled) = (hinted.offer, false);
+        let sent = body.map(|body| match task.runner.recorder() {
+            Some(recorder) => Some(context.workers.send_to(recorder, origin, body)),
+            None => context.workers.send(origin, body, None),
+        });
+        task.stage = match sent {
             Ok(Some(ticket)) => {
                 let began = context.workers.place_of(ticket).map(|_| context.now);
                 Stage::Away(Attempt::new(ticket, Some(hinted.told), began))
@@ -80,24 +84,31 @@ impl Executor {
         // A step that only some workers can take, or none, must not hold up the rest.
         let (catalog, origin) = (context.catalog.clone(), tasks[first].origin(self.shard, *first));
         let name = |task: &Task| catalog.remote(task.handler).map_or("", |code| code.name.as_str());
-        if !context.workers.has_worker(origin.handler) || tasks[first].to_frame("").is_err() {
+        let (runner, workers) = (tasks[first].runner.clone(), &context.workers);
+        let has_worker = runner.recorder().map_or(workers.has_worker(origin.handler), |it| workers.is_responsive(it));
+        if !has_worker || tasks[first].to_frame("").is_err() {
             let task = self.remote.task(origin.note);
             (task.stage, task.shuns_line) = (Stage::Unsent, true);
             self.remote.due_lines.push_back(key.clone());
             return drop(self.send_task(origin.note, true, context));
-        } else if !context.workers.has_room(self.shard, origin.handler) {
+        } else if runner == Runner::Anyone && !context.workers.has_room(self.shard, origin.handler) {
             return;
         }
-        let next = line.waiting.iter().take(LONGEST_LINE).take_while(|number| is_waiting(number));
+        // Answers that other workers must record stay behind.
+        let goes = |number: &u64| is_waiting(number) && [&Runner::Anyone, &runner].contains(&&tasks[number].runner);
+        let length = line.waiting.len().min(LONGEST_LINE);
+        line.waiting.make_contiguous()[..length].sort_by_key(|number| !goes(number));
+        let next = line.waiting.iter().take(length).take_while(|number| goes(number));
         let steps = next.map(|number| (*number, &tasks[number])).map_while(|(number, task)| {
             task.to_frame(name(task)).ok().map(|step| (task.origin(self.shard, number), step))
         });
         let steps: Vec<_> = steps.collect();
         let mut state = Transaction::new(&mut self.state_machine, &self.versions, context);
         let hinted = habits.look_up(steps.iter().map(|(origin, _)| origin.handler), (key, true), offers, &mut state);
-        for ticket in context.workers.line((**key).into(), hinted.to_frame(), steps) {
+        for ticket in context.workers.line((**key).into(), hinted.to_frame(), steps, runner.recorder()) {
             let number = line.waiting.pop_front().expect("each ticket is for one of these");
-            tasks.entry(number).and_modify(|task| task.stage = Stage::Away(Attempt::new(ticket, None, None)));
+            let task = tasks.get_mut(&number).expect("it is in the line");
+            (task.stage, task.may_be_misled) = (Stage::Away(Attempt::new(ticket, None, None)), true);
             line.away.push_back(number);
         }
         (line.told, line.offer, line.last_heard) = (hinted.told, hinted.offer, context.now);

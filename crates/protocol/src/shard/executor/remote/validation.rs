@@ -8,6 +8,7 @@ use crate::{
     application::VALUE_BYTES,
     code_host::{Access, Refusal},
     context::Context,
+    speculation::{Fate, Tag},
     wire_uses::RowUse,
 };
 
@@ -16,13 +17,15 @@ pub struct Returned {
     /// Each with the answer that the worker went by.
     pub(super) uses: Vec<RowUse>,
     pub(super) verdict: Result<Outcome, Refusal>,
+    /// If set, some uses are missing, and the verdict waits for this.
+    pub(super) may_have_read: Option<Tag>,
     /// It need not wait for its key's line: it was part of that, or has waited once.
     pub(super) has_had_its_turn: bool,
 }
 
 impl Returned {
     pub(super) fn new(uses: Vec<RowUse>, verdict: Result<Outcome, Refusal>) -> Returned {
-        Returned { uses, verdict, has_had_its_turn: false }
+        Returned { uses, verdict, may_have_read: None, has_had_its_turn: false }
     }
 
     /// The uses that change their rows if the step is logged.
@@ -89,7 +92,7 @@ impl Executor {
         context: &mut Context,
     ) -> (Outcome, Footprint, bool) {
         let mut all_hold = false;
-        let (outcome, footprint) = self.transact(job, given, context, |state, _| {
+        let (outcome, mut footprint) = self.transact(job, given, context, |state, _| {
             all_hold = returned.uses.iter().all(|used| holds(used, state));
             Ok(returned.verdict.clone().unwrap_or_else(|refusal| {
                 let failure = Failure::defect(&refusal.why);
@@ -97,6 +100,10 @@ impl Executor {
                 Err(failure)
             }))
         });
+        if let Some(unsaved) = returned.may_have_read.as_ref().filter(|tag| context.fates.of(tag) != Fate::Durable) {
+            footprint.tag.merge(unsaved);
+            footprint.wait_for.get_or_insert_default().merge(unsaved);
+        }
         (outcome, footprint, all_hold)
     }
 

@@ -7,7 +7,7 @@ use std::{
 
 use axum::{Router, extract::State, http::StatusCode, routing::get};
 use futures_util::future::select_ok;
-use tidewater_protocol::{ShardId, TimelineOf};
+use tidewater_protocol::TimelineOf;
 use tokio::{sync::Mutex, time::timeout};
 
 use crate::{
@@ -79,10 +79,12 @@ impl Readiness {
 
 /// Any will do: if one shard's trouble made every ingress unready, a load balancer would turn it into an outage.
 async fn reaches_a_home(client: &Client) -> bool {
-    // A server with no service yet must be ready, or a load balancer would keep its first worker away.
-    if !client.layout().has_shard(ShardId(1)) {
+    let (mut homes, catalog) = (homes(client), client.node().catalog());
+    homes.retain(|&shard| catalog.has_homes_in(&client.layout().service_of(shard).name));
+    // A server with no workflow yet must be ready, or a load balancer would keep its first worker away.
+    if homes.is_empty() {
         return matches!(timeout(TIMEOUT, client.node().catch_up()).await, Ok(Ok(())));
     }
-    let questions = homes(client).into_iter().map(|home| Box::pin(beats(client, home, TimelineOf::Latest { most: 0 })));
+    let questions = homes.into_iter().map(|home| Box::pin(beats(client, home, TimelineOf::Latest { most: 0 })));
     matches!(timeout(TIMEOUT, select_ok(questions)).await, Ok(Ok(_)))
 }

@@ -1,0 +1,171 @@
+//! A loser's undo never silently reverses work that the code relies on, even where one of the two is in a child.
+
+use std::time::Duration;
+
+use tidewater_protocol::{
+    Application, Chain, Effect, Failure, Flow, Handler, Idempotent, Response, Retry, RunOrder, SECOND, Settings, Table,
+    Unclear, Workflow,
+};
+use tidewater_simulator::Cluster;
+
+use crate::stage::{self, Role};
+
+const TRIP: Workflow<(), ()> = Workflow::new("home", "trip");
+const ADA: Role<(), ()> = Role(TRIP, "ada");
+/// Holds the room, and then waits if its id is `slow`.
+static BOOK: Workflow<String, ()> = Workflow::new("home", "book");
+static PAY: Workflow<(), ()> = Workflow::new("home", "pay");
+const A_SECOND: Duration = Duration::from_secs(1);
+
+static ROOMS: Table<()> = Table::new("rooms");
+static TRIES: Table<()> = Table::new("tries");
+static HOLD: Handler<(), ()> = Handler::new("hotel", "hold", |state, ()| {
+    state.put(&ROOMS, state.key(), &());
+    Ok(())
+});
+static FREE: Handler<(), ()> = Handler::new("hotel", "free", |state, ()| {
+    state.delete(&ROOMS, state.key());
+    Ok(())
+});
+static REFUSE_ONCE: Handler<(), ()> = Handler::new("hotel", "refuse-once", |state, ()| {
+    let earlier = state.get(&TRIES, state.key());
+    state.put(&TRIES, state.key(), &());
+    earlier.ok_or_else(|| Failure::retryable("busy").keeping_writes())
+});
+/// Takes four seconds.
+static MAIL: Effect<(), (), ()> = Effect::new("post", "mail", |_, (), ()| Ok(()));
+
+struct Post;
+
+impl Idempotent<(), ()> for Post {
+    async fn call(&self, _: String, (): ()) -> Result<(), Unclear> {
+        Ok(())
+    }
+}
+
+fn hold(flow: &Flow, room: &str) -> Chain<(), ()> {
+    flow.call(&HOLD, room, &()).undo_with(&FREE)
+}
+
+async fn book(flow: Flow, room: String) -> Result<(), Failure> {
+    hold(&flow, &room).await?;
+    if flow.id() == "slow" {
+        flow.shielded().sleep(4 * A_SECOND).await?;
+    }
+    flow.check_cancelled()
+}
+
+async fn pay(flow: Flow, (): ()) -> Result<(), Failure> {
+    flow.call(&MAIL, "", &()).await?;
+    flow.sleep(60 * A_SECOND).await
+}
+
+fn build<F: Future<Output = Result<(), Failure>> + 'static>(code: fn(Flow, ()) -> F) -> Application {
+    let workflows = Application::new().workflow(&TRIP, code).workflow(&BOOK, book).workflow(&PAY, pay);
+    workflows.handler(&HOLD).handler(&FREE).handler(&REFUSE_ONCE).idempotent_effect(&MAIL, Post)
+}
+
+fn begin<F: Future<Output = Result<(), Failure>> + 'static>(code: fn(Flow, ()) -> F) -> Cluster {
+    let mut cluster = stage::start(build(code), Settings::default());
+    cluster.run_for(3 * SECOND);
+    cluster.delay_outside(4 * SECOND);
+    ADA.start(&mut cluster, &());
+    cluster
+}
+
+/// Whether the room is held once the run has succeeded, and what the run names.
+fn end(mut cluster: Cluster) -> (bool, String) {
+    assert_eq!(ADA.result(&mut cluster), Ok(()));
+    let Response::Ended { leftovers, .. } = ADA.poll(&mut cluster) else { panic!("it has ended") };
+    (cluster.table("hotel", &ROOMS).unwrap().contains_key("ritz"), leftovers.unwrap_or_default().notes)
+}
+
+#[test]
+fn a_second_try_waits_for_the_undos_of_a_child_that_timed_out() {
+    let by_a_step = begin(|flow, ()| async move {
+        flow.timeout(A_SECOND, flow.child(&BOOK, "slow", &"ritz".into())).await?;
+        hold(&flow, "ritz").await
+    });
+    let by_a_child = begin(|flow, ()| async move {
+        flow.timeout(A_SECOND, flow.child(&BOOK, "slow", &"ritz".into())).await?;
+        flow.child(&BOOK, "quick", &"ritz".into()).await
+    });
+    assert_eq!([end(by_a_step), end(by_a_child)], [(true, String::new()), (true, String::new())]);
+}
+
+#[test]
+fn other_work_does_not_wait_for_a_child_that_timed_out() {
+    let mut cluster = begin(|flow, ()| async move {
+        flow.timeout(A_SECOND, flow.child(&BOOK, "slow", &"ritz-annex".into())).await?;
+        hold(&flow, "ritz").await?;
+        flow.child(&BOOK, "quick", &"savoy".into()).await
+    });
+    cluster.run_for(2 * SECOND);
+    assert_eq!(cluster.table("hotel", &ROOMS).unwrap().len(), 3);
+    assert_eq!(end(cluster), (true, String::new()));
+}
+
+#[test]
+fn a_step_that_wins_a_race_against_a_child_for_its_key_is_named() {
+    let cluster = begin(|flow, ()| async move {
+        flow.race(flow.child(&BOOK, "slow", &"ritz".into()), hold(&flow, "ritz")).await.into_inner()
+    });
+    assert_eq!(end(cluster).1, "May have been reversed by a loser's undo (1): step 1 `hotel/hold`.");
+}
+
+#[test]
+fn a_child_that_wins_a_race_against_a_step_for_its_key_is_named() {
+    let cluster = begin(|flow, ()| async move {
+        let slow = flow.join(hold(&flow, "ritz"), flow.sleep(4 * A_SECOND));
+        flow.race(slow, flow.child(&BOOK, "quick", &"ritz".into())).await;
+        Ok(())
+    });
+    assert_eq!(end(cluster).1, "May have been reversed by a loser's undo (1): step 1 `home/book`.");
+}
+
+#[test]
+fn twins_are_both_undone_once_both_have_lost() {
+    let cluster = begin(|flow, ()| async move {
+        let lose_after = |span| flow.race(flow.join(hold(&flow, "ritz"), flow.sleep(9 * A_SECOND)), flow.sleep(span));
+        flow.join(lose_after(A_SECOND), lose_after(2 * A_SECOND)).await;
+        Ok(())
+    });
+    assert_eq!(end(cluster), (false, String::new()));
+}
+
+#[test]
+fn a_compensation_spares_the_first_steps_of_a_chain_whose_slow_second_try_then_succeeds() {
+    let cluster = begin(|flow, ()| async move {
+        let booking = flow.retry(Retry::default(), || hold(&flow, "ritz").then(&REFUSE_ONCE, "").then(&MAIL, ""));
+        let compensation = async {
+            flow.sleep(A_SECOND).await?;
+            flow.compensate().await
+        };
+        flow.join(booking, compensation).await.0
+    });
+    assert_eq!(end(cluster), (true, String::new()));
+}
+
+#[test]
+fn a_run_whose_child_is_cancelled_after_an_effect_is_cancelled_and_in_doubt() {
+    let mut cluster = begin(|flow, ()| async move { flow.child(&PAY, "payment", &()).await });
+    cluster.run_for(10 * SECOND);
+    ADA.order(&mut cluster, RunOrder::Cancel);
+    let failure = ADA.result(&mut cluster).unwrap_err();
+    assert_eq!(failure.reason(), "cancelled. Done, with no undo (1): step 0 `post/mail`.");
+    assert!(failure.is_cancelled() && failure.is_in_doubt());
+}
+
+#[test]
+fn a_twin_that_an_earlier_build_has_undone_does_not_pause_its_run() {
+    async fn hedge(flow: Flow) -> Result<(), Failure> {
+        flow.race(hold(&flow, "ritz").then(&MAIL, ""), hold(&flow, "ritz")).await.into_inner()?;
+        flow.sleep(20 * A_SECOND).await
+    }
+    // Asking this first keeps the run off the runtime's patch, as a build that lacked it did.
+    let mut cluster = begin(|flow, ()| (flow.was_patched("tidewater: runtime version 23"), hedge(flow)).1);
+    cluster.run_for(10 * SECOND);
+    cluster.deploy(build(|flow, ()| hedge(flow)));
+    stage::cut_power(&mut cluster);
+    assert!(!end(cluster).0);
+}

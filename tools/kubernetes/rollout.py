@@ -2,6 +2,7 @@
 
 import base64
 import json
+import re
 import ssl
 import subprocess
 import threading
@@ -29,6 +30,18 @@ def create_secret(name, files):
     assert api("POST", f"{NAMESPACE}/secrets", {"metadata": {"name": name}, "data": data})
 
 
+def makes_init_job(cluster_file):
+    options = f"{CHART} --namespace shop --values values.json --set-file clusterFile={cluster_file} --dry-run=server"
+    return "kind: Job" in subprocess.run(f"helm template tw {options}".split(), capture_output=True, text=True, check=True).stdout
+
+
+def check_that_an_old_file_begins_no_cluster():
+    Path("old.toml").write_text(re.sub(r"created_at = \d+", "created_at = 1700000000", Path("cluster.toml").read_text()))
+    assert makes_init_job("cluster.toml") and not makes_init_job("old.toml")
+    refused = subprocess.run(["tidewater", "init", "--unattended", "--config", "old.toml"], capture_output=True, text=True, check=False)
+    assert refused.returncode == 1 and "not from the last hour" in refused.stderr, refused
+
+
 def install():
     labels = {"pod-security.kubernetes.io/enforce": "restricted"}
     assert api("POST", "/api/v1/namespaces", {"metadata": {"name": "shop", "labels": labels}})
@@ -39,10 +52,12 @@ def install():
     options = f"{CHART} --namespace shop --values values.json --set-file clusterFile=cluster.toml"
     misnamed = subprocess.run(f"helm template other {options}".split(), capture_output=True, text=True, check=False)
     assert "it needs m0 at other-0.other-nodes.shop.svc" in misnamed.stderr, misnamed
+    check_that_an_old_file_begins_no_cluster()
     # Server-side apply refuses any field that a schema lacks.
     run(f"helm install tw {options} --server-side=true --timeout 120s")
     listed = Path("data-tw-0/cluster/cluster.json")
     wait_for("cluster.json", listed.exists)
+    assert not makes_init_job("cluster.toml"), "a second installation would begin a second cluster"
     access = json.loads(listed.read_text()) | {"authority": "/etc/tidewater/authority.pem"}
     create_secret("access", {"access.json": json.dumps(access).encode()})
     return access["client_token"]

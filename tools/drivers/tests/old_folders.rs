@@ -129,7 +129,12 @@ fn check_charges(site: &Site, checkouts: &Checkouts) -> Vec<String> {
 
 #[test]
 fn a_released_folder_that_was_killed_under_load_serves_checkouts_with_its_books_balanced() {
-    let site = Site::unpack(SKYLARK, "6f4629af/skylark");
+    resume_and_sell("6f4629af/skylark");
+    resume_and_sell("6fd6bd7e/skylark");
+}
+
+fn resume_and_sell(archive: &str) {
+    let site = Site::unpack(SKYLARK, archive);
     let (runs, cluster) = (site.runs(), site.up(""));
     assert!(runs.values().any(|run| run.reply.is_none()), "the kill has cut no checkout short");
     check_outcomes_are_kept(&cluster, &runs);
@@ -141,7 +146,12 @@ fn a_released_folder_that_was_killed_under_load_serves_checkouts_with_its_books_
 
 #[test]
 fn a_released_backup_that_was_made_under_load_serves_checkouts_with_its_books_balanced() {
-    let site = Site::unpack(SKYLARK, "6f4629af/skylark-backup");
+    restore_and_sell("6f4629af/skylark-backup");
+    restore_and_sell("6fd6bd7e/skylark-backup");
+}
+
+fn restore_and_sell(archive: &str) {
+    let site = Site::unpack(SKYLARK, archive);
     let line = |charge: Value| {
         let body = &charge["body"];
         let input = json!({"card": body["card"], "amount": body["amount"], "flight": body["flight"]});

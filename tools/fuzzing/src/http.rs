@@ -55,7 +55,7 @@ static SERVER: LazyLock<Server> = LazyLock::new(|| {
     let places = layout.nodes.iter().map(|node| place(&layout.machines[node.machine])).collect();
     let node = fuzzing::node_that_is_down(Topology { layout, places });
     let routes = |it: Ingress| Both(skylark::api::Api(it.clone()), Api::default().workflow(&ERRAND).routes(it));
-    let service = tidewater::answerer(node, Token::new("o", "c"), &[], routes);
+    let service = tidewater::answerer(node, Token::new("o", "c"), &[], Default::default(), routes);
     Box::new(move |connection| Box::pin(fuzzing::serve(connection, service.clone())))
 });
 

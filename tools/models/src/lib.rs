@@ -2,6 +2,7 @@
 //!
 //! - [`calls`]: how an outside call passes from one leader to the next.
 //! - [`founding`]: how empty disks found a new shard, and no other.
+//! - [`hosts`]: how one node has one vote, though two hosts run it.
 //! - [`init`]: how a cluster begins on an operator's order, and not again.
 //! - [`rejoin`]: how a replica with a disk that may be old or empty earns back its vote.
 //! - [`rollback`]: how shards decide speculative actions while leaders crash.
@@ -11,6 +12,7 @@
 
 pub mod calls;
 pub mod founding;
+pub mod hosts;
 pub mod init;
 pub mod rejoin;
 pub mod rollback;

@@ -3,7 +3,7 @@
 use std::{
     collections::HashMap,
     ops::Range,
-    time::{Duration, Instant, SystemTime, UNIX_EPOCH},
+    time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
 use anyhow::Result;
@@ -30,18 +30,21 @@ pub struct Witness {
     events: Mutex<Vec<Event>>,
     /// For each shard, the highest number of a checkout that it has helped to confirm.
     served: Mutex<HashMap<String, usize>>,
-    /// The wall clock is read once, so that the record's times never run backwards.
-    epoch: (Instant, Duration),
+    /// The last time that was given, so that the record's times never run backwards.
+    latest: Mutex<Time>,
 }
 
 impl Witness {
     pub fn new(client: Client, workload: Workload) -> Result<Witness> {
-        let epoch = (Instant::now(), SystemTime::now().duration_since(UNIX_EPOCH)?);
-        Ok(Witness { client, workload, events: Mutex::default(), served: Mutex::default(), epoch })
+        Ok(Witness { client, workload, events: Mutex::default(), served: Mutex::default(), latest: Mutex::default() })
     }
 
+    /// The wall clock, which the gateway's log has too. A monotonic clock would part from that log when the host's is set.
     pub fn now(&self) -> Time {
-        (self.epoch.1 + self.epoch.0.elapsed()).as_micros() as Time
+        let now = SystemTime::now().duration_since(UNIX_EPOCH).expect("the clock is past 1970").as_micros() as Time;
+        let mut latest = self.latest.lock();
+        *latest = now.max(*latest);
+        *latest
     }
 
     pub fn write_down(&self, event: Event) {

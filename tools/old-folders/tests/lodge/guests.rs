@@ -32,8 +32,8 @@ pub fn check_that_none_is_lost(cluster: &Cluster, runs: &Runs) {
     }
 }
 
-/// Every ended run is found once. Only those that had ended under the release may lack a history, and they say so.
-pub fn check_histories(cluster: &Cluster, runs: &Runs, outcomes: &Outcomes) {
+/// Every ended run is found once. Only those that had ended under a release with no histories lack one, and they say so.
+pub fn check_histories(cluster: &Cluster, runs: &Runs, outcomes: &Outcomes, had_histories: bool) {
     let (mut found, mut from) = (vec![], Some(String::new()));
     while let Some(query) = from {
         let page = cluster.get(&format!("/v1/runs?workflow=desk/stay&ended=true&limit=7{query}"));
@@ -45,7 +45,7 @@ pub fn check_histories(cluster: &Cluster, runs: &Runs, outcomes: &Outcomes) {
         let shown = cluster.get(&format!("/v1/runs/desk/stay/{id}"));
         assert_ne!(shown["history"].is_object(), shown["no_history"].is_string(), "{shown}");
         match runs.get(id) {
-            Some(run) if run.outcome().is_some() => assert!(shown["no_history"].is_string(), "{shown}"),
+            Some(run) if run.outcome().is_some() => assert_eq!(shown["history"].is_object(), had_histories, "{shown}"),
             Some(_) if name_in(id) != "signal" => {}
             _ => assert!(shown["history"]["steps"][0].is_object(), "{shown}"),
         }

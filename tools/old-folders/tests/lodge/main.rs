@@ -2,6 +2,7 @@
 
 mod audit;
 mod guests;
+mod release_6fd6bd7e;
 
 use guests::Outcomes;
 use old_folders::{Runs, Site, eventually, outside::Call};
@@ -20,7 +21,7 @@ fn finish(archive: &str) {
     let cluster = site.up("");
     let outcomes = guests::finish(&cluster, &runs);
     guests::check_outcomes(&runs, &outcomes);
-    guests::check_histories(&cluster, &runs, &outcomes);
+    guests::check_histories(&cluster, &runs, &outcomes, !archive.starts_with("6f4629af"));
     audit::check_rooms(&cluster, &outcomes);
     audit::check_calls(&runs, &outcomes, &old_calls, &site.outside().calls());
 }
@@ -115,7 +116,7 @@ fn a_released_cluster_whose_keys_shared_a_row_pauses_those_steps_and_loses_nothi
     let cluster = site.up("");
     let outcomes = guests::finish(&cluster, &runs);
     guests::check_outcomes(&runs, &outcomes);
-    guests::check_histories(&cluster, &runs, &outcomes);
+    guests::check_histories(&cluster, &runs, &outcomes, false);
     audit::check_rooms(&cluster, &outcomes);
     audit::check_calls(&runs, &outcomes, &old_calls, &site.outside().calls());
 }
@@ -128,7 +129,7 @@ fn a_released_cluster_can_be_split_by_this_build_with_its_runs_in_flight() {
     guests::check_that_none_is_lost(&cluster, &runs);
     let outcomes = guests::finish(&cluster, &runs);
     guests::check_outcomes(&runs, &outcomes);
-    guests::check_histories(&cluster, &runs, &outcomes);
+    guests::check_histories(&cluster, &runs, &outcomes, false);
     audit::check_rooms(&cluster, &outcomes);
     audit::check_calls(&runs, &outcomes, &old_calls, &site.outside().calls());
 }
@@ -147,7 +148,11 @@ fn finish_restored(site: &Site) -> (Runs, Outcomes) {
 
 #[test]
 fn a_released_backup_is_restored_and_finishes_its_runs() {
-    let site = Site::unpack(LODGE, "6f4629af/backup");
+    restore_and_finish("6f4629af/backup");
+}
+
+fn restore_and_finish(archive: &str) {
+    let site = Site::unpack(LODGE, archive);
     let line = |call: Call| {
         let effect = if call.key.is_some() { format!("mail/{}", call.kind) } else { "bank/charge".into() };
         format!("{}\n", json!({"id": call.guest, "effect": effect, "input": {"amount": call.amount}, "key": call.key}))

@@ -1,0 +1,38 @@
+#!/usr/bin/env python3
+"""K11. Build 2 fills `note` in a row. A TypeScript worker of build 1 writes the row anew from the fields that it knows. The control's row has a schema."""
+import sys
+
+sys.dont_write_bytecode = True
+import worker_lab as lab
+
+CODE = """
+const shop = service("shop");
+const Order = z.object({ count: z.number(), ...(BUILD === "2" && { note: z.string().optional() }) });
+const order = CONTROL ? shop.value("order", Order) : shop.value("order");
+const fill = shop.handler("fill", (state) => { state.set(order, { count: 1, ...(BUILD === "2" && { note: "gift" }) }); });
+const add = shop.handler("add", async (state) => {
+  const { count, note } = await state.get(order);
+  state.set(order, { count: count + 1, ...(BUILD === "2" && note && { note }) });
+});
+const get = shop.handler("get", (state) => state.get(order));
+for (const [name, step] of Object.entries({ write: fill, more: add, read: get }))
+  shop.workflow(name, { expose: true }, (flow) => flow.call(step, { key: "k" }));
+await serve(shop);
+"""
+
+
+def case(it):
+    it.up()
+    new = it.worker(CODE, "2")
+    lab.need(0, lambda: it.run("shop/write", "1") and it.run("shop/read", "1")["output"].get("note"), "the write")
+    old = it.worker(CODE, "1")
+    it.stop(new)
+    print("under build 1:", it.run("shop/more", "1", seconds=6))
+    it.worker(CODE, "2")
+    it.stop(old)
+    lab.need(0, lambda: it.result("shop/more", "1"), "the addition")
+    row = it.run("shop/read", "2")["output"]
+    return row.get("note") == "gift", "the confirmed note is kept", row
+
+
+lab.main(case)

@@ -1,0 +1,174 @@
+//! Two hosts of one node, and the two peers that must hear only one of them.
+//!
+//! A host gets its vote once both peers have saved its claim, which is all that [`rejoin`](crate::rejoin) comes to here.
+//! Either host may lose its folder, one peer may lose its own, and a peer's cluster file may name either host.
+
+use stateright::{Model, Property};
+
+use crate::search;
+
+pub const ONE_VOTE: &str = "two hosts never both vote, unless an emptied peer dials an old host that was never told";
+
+const ALWAYS_ONE_VOTE: &str = "two hosts never both vote";
+
+const MOST_CLAIMS: u8 = 4;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Hosts {
+    /// Both hosts claim one private address, which no cluster file has.
+    pub is_behind_nat: bool,
+    pub flaw: Option<Flaw>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Flaw {
+    /// A claim ousts only those of other addresses.
+    HostsAreKnownByAddress,
+    /// A host that is refused goes on.
+    OustingIsNotSaved,
+    /// A peer that knows no claim takes any caller's.
+    AnyCallerIsBelieved,
+    /// A host that claims its node again keeps its vote.
+    NewClaimKeepsTheVote,
+    /// No rule is removed, but the promise makes no exception.
+    NothingIsExcused,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Step {
+    StartEmpty(usize),
+    HostDials { host: usize, peer: usize },
+    PeerDials(usize),
+    Gossip { from: usize },
+    GetVote(usize),
+    ChangeFile(usize),
+    EmptyPeer(usize),
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+struct Host {
+    /// Zero until it starts.
+    claim: u8,
+    has_vote: bool,
+    was_told: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+struct Peer {
+    /// The latest claim that it has heard of, and that claim's host.
+    known: Option<(u8, usize)>,
+    host_in_file: usize,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Cluster {
+    hosts: [Host; 2],
+    peers: [Peer; 2],
+    // No node can see the rest.
+    claims: u8,
+    has_emptied_a_peer: bool,
+    is_beyond_help: bool,
+}
+
+impl Hosts {
+    pub fn verify(self) {
+        search::verify(self);
+    }
+
+    pub fn refute(self) -> Vec<Step> {
+        search::refute(self, ONE_VOTE)
+    }
+
+    fn has(self, flaw: Flaw) -> bool {
+        self.flaw == Some(flaw)
+    }
+
+    /// If the peer knows a claim that ousts this host: whether the two claims have one address.
+    fn objection(self, cluster: &Cluster, host: usize, peer: usize) -> Option<bool> {
+        let (_, later) = cluster.peers[peer].known.filter(|&(claim, _)| claim > cluster.hosts[host].claim)?;
+        Some(self.is_behind_nat || later == host).filter(|&is_same| !is_same || !self.has(Flaw::HostsAreKnownByAddress))
+    }
+
+    fn takes_part(self, host: Host) -> bool {
+        host.claim > 0 && (!host.was_told || self.has(Flaw::OustingIsNotSaved))
+    }
+
+    fn is_heard(self, cluster: &Cluster, host: usize, peer: usize) -> bool {
+        self.takes_part(cluster.hosts[host])
+            && cluster.peers[peer].known.is_some()
+            && self.objection(cluster, host, peer).is_none()
+    }
+
+    fn shake_hands(self, cluster: &mut Cluster, host: usize, peer: usize, has_peer_dialled: bool) {
+        let Peer { known, host_in_file } = cluster.peers[peer];
+        let is_listed = has_peer_dialled || (host == host_in_file && !self.is_behind_nat);
+        let is_believed = known.is_some() || is_listed || self.has(Flaw::AnyCallerIsBelieved);
+        match self.objection(cluster, host, peer) {
+            _ if cluster.hosts[host].claim == 0 => {}
+            Some(true) if has_peer_dialled => {
+                let has_vote = cluster.hosts[host].has_vote && self.has(Flaw::NewClaimKeepsTheVote);
+                cluster.claims += 1;
+                cluster.hosts[host] = Host { claim: cluster.claims, has_vote, was_told: false };
+            }
+            Some(_) => cluster.hosts[host].was_told = true,
+            None if is_believed && self.takes_part(cluster.hosts[host]) => {
+                let (own, other) = (cluster.hosts[host], cluster.hosts[1 - host]);
+                cluster.is_beyond_help |= known.is_none() && is_listed && own.claim < other.claim && !own.was_told;
+                cluster.peers[peer].known = known.max(Some((own.claim, host)));
+            }
+            None => {}
+        }
+    }
+
+    fn do_both_vote(self, cluster: &Cluster) -> bool {
+        (0..2).all(|host| cluster.hosts[host].has_vote && (0..2).any(|peer| self.is_heard(cluster, host, peer)))
+    }
+}
+
+impl Model for Hosts {
+    type State = Cluster;
+    type Action = Step;
+
+    fn init_states(&self) -> Vec<Cluster> {
+        vec![Cluster::default()]
+    }
+
+    fn actions(&self, _: &Cluster, steps: &mut Vec<Step>) {
+        for id in 0..2 {
+            steps.extend([Step::StartEmpty(id), Step::GetVote(id), Step::PeerDials(id), Step::Gossip { from: id }]);
+            steps.extend([Step::ChangeFile(id), Step::EmptyPeer(id)]);
+            steps.extend((0..2).map(|peer| Step::HostDials { host: id, peer }));
+        }
+    }
+
+    fn next_state(&self, before: &Cluster, step: Step) -> Option<Cluster> {
+        let mut cluster = before.clone();
+        match step {
+            Step::StartEmpty(host) => {
+                cluster.claims += 1;
+                cluster.hosts[host] = Host { claim: cluster.claims, ..Host::default() };
+            }
+            Step::HostDials { host, peer } => self.shake_hands(&mut cluster, host, peer, false),
+            Step::PeerDials(peer) => self.shake_hands(&mut cluster, before.peers[peer].host_in_file, peer, true),
+            Step::Gossip { from } => cluster.peers[1 - from].known = before.peers[0].known.max(before.peers[1].known),
+            Step::GetVote(host) => {
+                let has_claim = |peer: usize| before.peers[peer].known >= Some((before.hosts[host].claim, host));
+                cluster.hosts[host].has_vote |= (0..2).all(|peer| has_claim(peer) && self.is_heard(before, host, peer));
+            }
+            Step::EmptyPeer(_) if before.has_emptied_a_peer => {}
+            Step::EmptyPeer(peer) => (cluster.peers[peer].known, cluster.has_emptied_a_peer) = (None, true),
+            Step::ChangeFile(peer) => cluster.peers[peer].host_in_file ^= 1,
+        }
+        (cluster != *before && cluster.claims <= MOST_CLAIMS).then_some(cluster)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always(ONE_VOTE, |model: &Hosts, it: &Cluster| it.is_beyond_help || !model.do_both_vote(it)),
+            Property::sometimes("the second host gets a vote", |_, it: &Cluster| it.hosts.iter().all(|it| it.has_vote)),
+            Property::always(ALWAYS_ONE_VOTE, |model: &Hosts, it: &Cluster| {
+                !model.has(Flaw::NothingIsExcused) || !model.do_both_vote(it)
+            }),
+        ]
+    }
+}

@@ -1,0 +1,51 @@
+//! The folders and the backup of release `6fd6bd7e`.
+
+use old_folders::Site;
+
+use crate::{LODGE, finish, finish_restored, restore_and_finish};
+
+#[test]
+fn a_cluster_on_one_host_finishes_its_runs() {
+    finish("6fd6bd7e/one-host");
+}
+
+#[test]
+fn a_cluster_with_a_cluster_file_finishes_its_runs() {
+    finish("6fd6bd7e/cluster-file");
+}
+
+#[test]
+fn a_cluster_that_has_grown_on_one_host_finishes_its_runs() {
+    finish("6fd6bd7e/grown");
+}
+
+#[test]
+fn a_cluster_that_has_grown_by_its_file_finishes_its_runs() {
+    finish("6fd6bd7e/grown-by-file");
+}
+
+#[test]
+fn a_cluster_whose_shards_were_split_finishes_its_runs() {
+    finish("6fd6bd7e/split");
+}
+
+#[test]
+fn a_cluster_that_was_killed_with_calls_in_flight_finishes_its_runs() {
+    finish("6fd6bd7e/killed");
+}
+
+#[test]
+fn a_cluster_that_keeps_inputs_as_digests_finishes_its_runs() {
+    finish("6fd6bd7e/digests");
+}
+
+#[test]
+fn a_backup_is_restored_and_finishes_its_runs() {
+    restore_and_finish("6fd6bd7e/backup");
+}
+
+#[test]
+fn a_restored_cluster_repeats_no_call() {
+    let (_, outcomes) = finish_restored(&Site::unpack(LODGE, "6fd6bd7e/restored"));
+    assert_eq!(outcomes["signal-early"]["output"], "paid 104 go");
+}

@@ -15,6 +15,7 @@ the [first](promise-check-1.md), [second](promise-check-2.md), [third](promise-c
 | [barrier](barrier.md) | Who is told of fates and cuts, and how |
 | [escrow](escrow.md) | Counters and pools, against plain rows; waiting or building at the end of the stock |
 | [doubt](doubt.md) | Outside calls that a failover leaves in doubt, and the testimony that saves most of them |
+| [unknown-reads](unknown-reads.md) | Outcomes whose reads are not known |
 
 ## Workflows
 
@@ -52,6 +53,10 @@ the [first](promise-check-1.md), [second](promise-check-2.md), [third](promise-c
 | [Skylark in workers](skylark-in-workers.md) | How `--workers mixed` runs with nothing installed |
 | [sdks](sdks.md) | The Python and TypeScript SDKs: their speed, determinism and values |
 | [conformance](conformance.md) | One suite for all three SDKs, what it found, and a new user's first mistakes |
+| [losers-and-the-gate](losers-and-the-gate.md) | What is undone, what is named, and one gate for all that is sent |
+| [held-results](held-results.md) | Which results a Python or JavaScript workflow gives up |
+| [own-answers](own-answers.md) | Who records an external system's answer |
+| [final-refusals](final-refusals.md) | Making a refusal final |
 
 ## Replication and disks
 
@@ -128,6 +133,8 @@ the [first](promise-check-1.md), [second](promise-check-2.md), [third](promise-c
 | [incidents](incidents.md) | Who records that a machine was away, dating an outage that nobody saw, and the console |
 | [recovery-reports](recovery-reports.md) | Counting what a failover lost, and timing it |
 | [security](security.md) | TLS, tokens and fuzzing |
+| [restore-accounts](restore-accounts.md) | Accounting for a restore's listed calls |
+| [first-rolling-upgrade](first-rolling-upgrade.md) | Keeping runs alive between two real releases |
 
 ## Skylark
 
@@ -150,3 +157,4 @@ the [first](promise-check-1.md), [second](promise-check-2.md), [third](promise-c
 | attacks on [saved work](attacks-on-saved-work.md), [answers](attacks-on-answers.md), [nodes](attacks-on-nodes.md) and [progress](attacks-on-progress.md) | What fresh readers tried against the fixes, and what held |
 | [attacks on the fixes of the wrong answers](attacks-on-the-fixes.md) | Where two new features met: eight findings, and what held |
 | [test-changes](test-changes.md) | Each change to a fault test, and who checked it |
+| [fixes-of-6fd6bd7e](fixes-of-6fd6bd7e.md) | The independent tests of that release and of its fixes, and what the fixes cost |

@@ -1363,3 +1363,67 @@ One of them writes the limit on manifests as its value, 4 MiB, since the constan
 | `a_body_as_an_editor_saves_it_is_the_same_input_and_a_compressed_one_is_told_why_not` | It loses its second half, and that half of its name. | Gzip is now taken. `clients::gzip_is_taken_…` demands 400 for damaged gzip, and 415 for other encodings. |
 | `only_a_well_formed_header_names_a_parent` | Replaced by `sampling_follows_a_well_formed_traceparent_within_the_rate`, with the same headers but one. | The parser is now the library's, which accepts a trace id of 16 digits. |
 | `a_sampled_caller_gets_a_span_…`, `a_bad_request_gets_a_problem_…` | They also check the service's name, and a byte order mark. | Stricter. |
+
+## The fixes of the bugs of 6fd6bd7e
+
+The verdicts are those of a model that wrote none of the changes, and that read them without running them.
+
+| test | change | why | verdict |
+|---|---|---|---|
+| `a_chain_that_is_refused_part_of_the_way_…`, `an_outer_retry_does_not_begin_again_…` | The run fails in doubt, and names the charge. | They demanded a clean failure while a charge stood. | Stricter. The code must still get the exact refusal. |
+| `a_run_that_sent_a_step_after_its_undo_under_an_earlier_build_…` | Both holds must be named. | It demanded a clean failure with two items held. | Stricter. |
+| `children_whose_results_come_too_late_…` | 36 children are named, not 2. | The join gave the code none. | As strict. |
+| `a_first_try_that_is_given_up_at_the_end_…`, third row | The chain is kept and named. | It demanded the undo of a chain raced by `&mut`, against the guide. | As strict. |
+| `a_line_too_many_without_an_identity_…` | Transfers pay all six months. | It demanded that one go unpaid. | Stricter. |
+| `…_and_its_answer_passed_on`, `the_answer_to_a_call_reaches_the_leader_…` | Renamed. No `resolve` while the call is under way, and exactly one afterwards. | They demanded that one process record another's answer. | As strict. |
+| `assert_no_harm_was_done`, in the simulator's `reshaping.rs` | Another node may `resolve` a call that has arrived. | Likewise. | As strict on the promise that no call is closed. |
+| `Crowd` and the courier, in `processes/` | The courier remembers its calls. | Its `resolve` denied calls that had arrived. | As strict: a closed call still fails the test. |
+| `starts_steps_and_queries_that_read_cold_rows_…` | It visits a second key, and still demands four fetches. | Only unwinding a handler could fetch on the first visit. | **Eased.** The old test was wrong, but twice the runs now count towards the same floor. It should count the second key's fetches alone, and a query's. |
+| `a_handler_that_reads_more_cold_rows_…` | Six more tables, and two keys. | Likewise. | As strict: the same answer, and exactly four fetches. |
+| `forge`, in `processes/backup.rs` | The checksum covers the layout's later fields. | The forgery never reached the checks. | As strict. |
+| `values.txt`, "code cannot catch its way past a row…" | `unfit`, not a defect. | An unreadable row must wait. | As strict. |
+| Python's look `by_done` | Replaced by `test_a_glimpse_leaves_a_step_named_and_a_signal_unread`. | It demanded that `done()` receive a result. | Stricter. |
+| TypeScript's "a function that has lost a race sends nothing…", `test_a_glimpsed_signal_is_listed_…` | The exact commands gain a patch. | Old journals must replay. | As strict. |
+| `check_histories`, of the old folders | A run that ended under 6fd6bd7e must have a history. | That release keeps them. | Stricter. |
+| `hash_set_in_a_flattened_variant_is_written_sorted` | No longer expected to fail. | Mended. | Stricter. |
+| `nothing_early`, the generated flows, the standing order's test, the Helm rollout | More is checked. | New fixes. | Stricter. |
+| The simulator's client | It also takes aim for a drain, and after a refusal. | So does the ingress. | As strict. |
+| Three mutations | The same breaks, on changed lines. | The code moved. | As strict. |
+| `LINKED_ONLY` | Gains the new `…whose_slow_second_try…`. | It delays only the nodes' calls. | No older test is skipped. |
+| `.ci/run` | The simulations run at low priority. | The cases run beside them. | As strict: their time is simulated. |
+| The tests of changing defaults, in Python and TypeScript (new since 6fd6bd7e) | They call `read_stable`, which only an effect's input goes through. TypeScript's check of `write` is gone. | Refusing at every reading stopped stored values. | **Eased.** The old demand was wrong, but what it no longer covers has no test that is expected to fail in either language. |
+| `a_narrow_integer_waits_for_a_widened_one` (new) | Renamed, and loses `u64::MAX` read as `u32`. | The conversations demand a defect for such an input. | **Eased.** Nothing replaces the assertion, and the bug's page says "Mended" without this exception. |
+| `test_a_finished_gather_inside_one_that_times_out_…` (new) | A second try revokes the result, and a sleep does not. | The code could still read it. | The old test was wrong. **Slightly eased:** `[:-1]` leaves the last command unchecked. |
+| The tests of a task that a handler does not await (new) | The step is logged whole, and does not fail. | Either keeps it atomic. | As strict. |
+| The model of hosts (new) | A `sometimes` becomes a test that is expected to fail. | It is a known issue. | As strict. |
+| `tools/cases`: `dead_cluster_raises_no_alert`, `kept_chain_hides_charge`, `nest`, `twins_lab`, `twins.rs` | Paths of data and of the old release, and one more workflow. | They run in the repository. | No verdict changed. The other scripts differ only by lint, and no case lost a flag or changed its kind. |
+| `tools/cases/run` | The cases in `open.tsv` must show their bugs. CI runs 24 at once, beside the simulations. | Open bugs must not fail CI. | As strict in its verdicts. A case that rests on a race could miss it on shared cores. |
+
+### Narrowed promises
+
+- **Agreed, as decisions of the design.** A loser is not undone while its twin stands. A step that is built after `compensate` is sent. A glimpse takes no result. A JavaScript loser goes on if other code awaits it. An answer is recorded only by the process that got it. A restored schedule skips earlier times. Values that would come back changed are refused.
+- **Agreed, as costs of fixes.** More cold rows wait on the shard's thread. `--base` copies. A restore leaves out the tokens. Moving back to a former host needs another machine's file.
+- **Agreed, as corrections and not fixes.** A try that a proxy or a closed socket delivers after the refusal is a new request. A replaced host that nobody has refused counts as an old disk. A cancellation may stop a retried chain between two tries, and the run is then in doubt.
+- **Only warnings, so the bugs stay open.** A losing child may stand. `undefined` arrives as null. `wait_for` inside a `gather` pauses a run that leaves Python 3.11.
+- **Not agreed as it stands.** Widening a number needed "Nothing", and now an input beyond the old integer type fails. Code could keep the promise, and briefly did. It is a correction only if the journal records that the protocol disagreed with the guide.
+
+### Bugs that are called impossible
+
+- **Agreed, with both histories tested:** [lists that say too little](bugs/lists-that-say-too-little.md), [a handler with no schema](bugs/schemaless-handler-drops-field.md) and [the shared old row](bugs/old-row-is-shared.md). The last two still lose data in silence, where the design asks for a refusal or a doubt.
+- [The ousted host](bugs/ousted-host-votes-again.md): agreed. The copied folder has no test.
+- [The unheard hang-up](bugs/unheard-hang-up.md): agreed only for a try that arrives after the refusal. Refusals that a new leader forgets, the 200 ms of slack, and Skylark's unfenced prices are open, not impossible.
+- [Limits that miss uses](bugs/limits-miss-unseen-uses.md): agreed only for the paused caller. After a restore or a short leap, waiting keeps the limit in both histories, and costs only time.
+- [Innocent code that is convicted](bugs/innocent-code-is-convicted.md): not impossible. A pause gives no wrong answer in either history, and costs only availability.
+- [The lost tail of a log](bugs/log-tail-lost.md) and [`undefined` as null](bugs/undefined-comes-back-null.md): not impossible. Their pages name fixes, which cost a sync, a check of length, or a version of the protocol.
+
+### A second reading
+
+Another model that wrote none of them read the later changes.
+
+| test | change | why | verdict |
+|---|---|---|---|
+| The four that are called eased above | Restored: two as they were, and two as expected failures. | The first reading. | Restored. The tests of changing defaults omit the clock. |
+| `generated_applications_keep_every_promise` | If seeds 0 to 100 miss a rare path, it sweeps on to 400. | They missed `disk found slow`, which 1,500 seeds reached. | As strict on promises. Whether that path has become rarer was not compared. |
+| The witness of `skylark chaos` | It reads the wall clock, as the gateway does. | The host's clocks parted by 18 ms. "Request to gateway" rose from 13 to 31 ms while "gateway to outcome" fell from 6 to -12, so seven schedules failed. | The old one was wrong. As strict while the clock does not step back. |
+| `workers/resent-signal-counts-twice` | The repeat passes the error's id, as Python's case does. | It demanded a guess. | As strict on the corrected promise. It still fails on 6fd6bd7e. |
+| `test_repeats.py`, `python/given_signal_id_is_changed` | Removed with that guess. | They tested it. | Right, but a cancelled repeat with the error's id now has no test. |

@@ -18,7 +18,7 @@ the fastest of them. So one fast clock is outvoted, and one slow one is ignored 
 drift too small to measure.
 
 A clock that begins to run fast is believed until the next measurement, for ten seconds at most. Two fast clocks bear each other out: like two bad disks, that is
-more than three replicas can tell.
+more than three replicas can tell. [That was wrong](two-fast-clocks.md).
 
 ## Test
 

@@ -19,7 +19,7 @@ After each start a thread of low priority reads every table through, with its in
 is damage like any other, and that replica is rebuilt while the other two are sound. Reading before the start was rejected, since every
 restart would then take as long as its store is large.
 
-Until that thread has been through, a replica can be `caught_up` and yet have rot. So can one whose table rots while it runs, until its next start.
+Until that thread has been through, a replica can be `caught_up` and yet have rot. So can one whose table rots while it runs, until [the next reading](rot-after-the-start.md).
 A second bad disk in that time halts the shard, and nothing is lost in silence.
 
 ## Test

@@ -1,22 +1,23 @@
-# A `HashSet` in a flattened enum's variant pauses a replay in a Rust worker
+# A `HashSet` in a flattened enum's variant paused a replay in a Rust worker
 
-**Open.** Hang.
+**Mended.** Hang.
 
 ## How it showed
 
-By reading, when [sets were first sorted](../remote-workflows.md#sets). The manual says that the order of a set does not count. But a node has no type for a worker's values, so it takes such a set in
-another order for another input. A replay then pauses, and a repeated start is a conflict. An effect's digest differs too, which matters only if a restore has lost the run and it is started again. Linked code is not affected.
+Found by reading, when [sets were first sorted](../remote-workflows.md#sets). A node has no type for a worker's values, so it took such a set in another order for another input. A replay paused, and a repeated start was a conflict.
 
 ## Cause
 
 The serializer knows a `HashSet` by its type's name. Under `#[serde(flatten)]`, serde copies a variant's fields into a buffer of its own first, where a set is already a list.
 
-## What is left
+## Fix
 
-All of it. Use a `BTreeSet` there. A run that has paused has the old order in its journal, so it must be killed.
-
-Sorting every list from that buffer would reorder a `Vec`. Sending the journal's inputs to the worker, for its types to compare, would mend replays but not starts.
+Such a value is read and written again 32 times. An array whose order varies is a hash set, and is sorted. Sorting every list would reorder a `Vec`. Sorting all that stay equal would reorder a `BTreeSet`, and pause the runs that have one.
 
 ## Test
 
-`hash_set_in_a_flattened_variant_is_written_sorted`, in `sdks/rust/src/value/sorted_sets.rs`. Marked as expected to fail. It shows the order, and not the pause.
+`hash_set_in_a_flattened_variant_is_written_sorted`, in `sdks/rust/src/value/sorted_sets.rs`.
+
+## Cost
+
+32 more readings for each write of a value that has such a variant and an array.

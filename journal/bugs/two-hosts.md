@@ -1,6 +1,6 @@
 # A machine's old host came back beside its new one, and both voted
 
-**Mended.** Wrong answer.
+**Partly mended.** Wrong answer.
 
 ## How it showed
 
@@ -26,6 +26,10 @@ changes. Clocks only decide which host wins. If they are wrong the new host is r
 
 Two hosts at one address are one node to every peer, as is a copy of a running machine. That can only be if the network gives
 one address to two hosts, and [the guide](../../docs/growing.md#a-new-host) has a safe way round it.
+
+## What is left
+
+An old host can still vote beside a peer's old disk, or behind NAT if the new host has a copy of its data. [An independent test](../finds/host-fixes.md) found both after [a later fix](ousted-host-votes-again.md).
 
 ## Test
 

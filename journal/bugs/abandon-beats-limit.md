@@ -1,0 +1,19 @@
+# An abandoned run's open call no longer counts against its limit
+
+**Open.** Broken promise.
+
+## How it showed
+
+An independent test of limits found it. At a limit of one, the next run's call began beside that of a run that had been abandoned.
+
+## Cause
+
+A probe asks whether the run has ended, and not whether its call has.
+
+## Why it stays
+
+It was not attempted. The ticket would have to last until the effect's shard has closed the call, and a run is abandoned just when that shard or its external system does not answer.
+
+## Test
+
+`tools/cases/run workflows/abandon_beats_limit`.

@@ -1,0 +1,27 @@
+# A listing missed a run that ended between two pages, and showed a replaced child twice
+
+**Partly mended.** Wrong answer.
+
+## How it showed
+
+The manual admitted the first, and an independent test found the second. A run was in neither page of `state=any`. A child that ran again was also listed as succeeded.
+
+## Cause
+
+A run is ordered by its start, and then by its end. And stored and live runs were merged by position.
+
+## Fix
+
+A page also looks through the runs that have ended since the page before, and adds those that the listing had not reached. A run in memory hides the stored one with its key. Ordering by start alone was rejected, since it changes the index and the meaning of `since`.
+
+The first fix still missed runs, as a second test showed, because shards answer at different moments. So the newest end is found first, and the look stops there. It is bounded, and a page says so if it reached the bound. It goes by the homes' wall clocks, so a run that ends within their difference of a page's reading can still be missed.
+
+## Test
+
+`tools/cases/run speculation/listing_misses_runs`, `tools/cases/run workflows/search_lists_replaced_child`.
+
+Also `tools/cases/run operator/listing_misses_with_one_clock`.
+
+## Cost
+
+Up to three more requests to each shard for each page, if a listing of all states has several.

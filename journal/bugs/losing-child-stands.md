@@ -1,0 +1,25 @@
+# A child that loses a race during its last step is not undone
+
+**Open.** Broken promise.
+
+Found by an independent test of Rust applications.
+
+## How it showed
+
+Two children raced, each holding a room. Both rooms stayed held. The parent's leftovers did name the loser.
+
+## Cause
+
+A losing child is only cancelled, and cancelled code that needs nothing more succeeds.
+
+## Fix
+
+None. The guide says so where it gives the recipe, which is no fix. Running the undos of a child whose code has succeeded was considered and rejected: code names no undo for a step after which it cannot fail, so a checkout would lose its seats and keep its charge. A child that ends just before the cancellation arrives could not be undone either.
+
+## Test
+
+`tools/cases/run rust/losing_child_stands`, which is expected to fail.
+
+## Cost
+
+None.

@@ -1,0 +1,21 @@
+# A row of folder format 13 is shared by the keys of its slot
+
+**Open.** Lost data.
+
+## How it showed
+
+Found by an independent test of Rust applications. After its table became nested, the key `book-626` read and deleted the old row `ada`.
+
+## Cause
+
+Format 13 stored a row's name and its key's slot, and not the key. `ada` and `book-626` share a slot. So a folder in which `ada` wrote that row has the same bytes as one in which `book-626` did, and in the second that key must find it.
+
+## What is left
+
+All of it. Refusing the key would make one in 256 of the old rows with free names unreadable for good. Judging by the table's other rows would be a guess. While such a row exists, do not give its name to another key's row.
+
+The loss stays silent, though the design asks for a refusal or a doubt where two histories look alike. Either would fall on the row's rightful key too, and nothing could lift it, since no record says which key that is.
+
+## Test
+
+`tools/cases/run rust/old_row_is_shared` is expected to fail. The other history is `rows::flat_to_nested::a_key_of_the_same_slot_as_a_name_keeps_its_old_rows_of_that_name`.

@@ -1,0 +1,21 @@
+# A TypeScript handler with no schema drops a newer build's field
+
+**Open.** Lost data.
+
+## How it showed
+
+Found by an independent test of suspected losses. An older build wrote a row anew from the fields that it knew, and a confirmed note was gone.
+
+## Cause
+
+Two histories look alike. In one, a handler reads `{ count, note }` and writes `{ count }` because it does not know of the note. In the other it does so to remove the note. The first must wait, and the second must be logged.
+
+## What is left
+
+All of it. Watching which fields the code reads would also stop a handler that replaces `{ state: "held", by }` with `{ state: "free" }`. Demanding a schema would break the README's first program. Give the row a schema, or spread the old row into the new.
+
+The loss stays silent, though the design asks for a refusal or a doubt where two histories look alike. Either would fall on every schemaless handler that removes a field on purpose, even with one build deployed, and such programs follow the released guide.
+
+## Test
+
+`tools/cases/run admitted/schemaless_handler_drops_field` is expected to fail. The other history is in `sdks/typescript/test/round-trips.test.js`.

@@ -1,0 +1,33 @@
+# Fixing the bugs of 6fd6bd7e
+
+Independent tests left 247 [cases](../tools/cases/README.md) that each showed a bug of that release. Most were fixed by [their roots](finds/roots.md). All the tests here were made by models that had not written the code.
+
+## Further tests of the release
+
+| test | bugs | what held |
+|---|--:|---|
+| [Storms, judged from a record of requests](finds/storms.md) | 7 | No loss or second charge in 45 storms, with 1,617 faults and 2 million requests. The test eased one rule of its own, on rollbacks among contested seats. |
+| [Clients and connectors](finds/clients.md) | 14 | 70,496 purchases through 101 faults. |
+| [Kills, splits, overrides and expiry](finds/kills-and-splits.md) | 7 | Six storms of overrides. |
+
+## Tests of the fixes
+
+Every group of fixes had bred new bugs, which its own tests and the 247 cases had all missed.
+
+| fixes of | bugs found | made by the fixes | still open |
+|---|--:|--:|--:|
+| [the engine](finds/engine-fixes.md) | 12 | 9 | 0; three are only lessened |
+| [the SDKs](finds/sdk-fixes.md) | 11 | 9 | 0 |
+| [the executor and the ingress](finds/ingress-fixes.md) | 5 | 5 | 1 |
+| [restores and schedules](finds/restore-fixes.md) | 10 | 6 | 2 |
+| [hosts and logs](finds/host-fixes.md) | 8 | 4, and part of a fifth | 8 |
+| [former members](finds/fence-fixes.md) | 4 | 2 | 4 |
+| [permits and clients](finds/permit-fixes.md) | 6 | 6 | 1 |
+
+The repairs that followed have had no independent test.
+
+Two fixes were undone: [splitting chains at limited steps](bugs/permit-follows-chain.md), and the clients' guess that an equal signal is a repeat.
+
+## What they cost
+
+Each bug's page gives its cost in messages, flushes, bytes or refusals. The builds have not been timed against each other yet.

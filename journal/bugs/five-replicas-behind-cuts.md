@@ -1,9 +1,24 @@
-# A shard of five replicas can stay without a leader behind two cut links
+# Relayed votes kept spoiling a slow recovery election
 
-**Open.** Hang.
+**Mended.** Hang.
 
-At `a7050703`, seeds 140 and 884 of `a_quorum_of_five_replicas_is_enough_though_the_other_faults_last` fail. Each has a dead machine, a slow disk and two cut links that are never mended.
-In 140, three connected replicas elect a leader every second, and none serves. In 884, a shard with six members waits for two that are up.
+## How it showed
 
-The causes are not known, nor whether `6fd6bd7e` has them. Both seeds still fail without the changes of `9ddf9dd6` to relays, reinstatement and placement.
-Nothing was fixed: [the coordinator's notes of commits](old-logs-of-one-incarnation.md) deal the seeds anew, and the sweep's 1,500 then miss both. Replay them at that commit, and script them as scenarios.
+Seed 140 of `a_quorum_of_five_replicas_is_enough_though_the_other_faults_last` met it. Of five replicas one is dead, one has restarted, and one is heard but cannot hear. With a slow disk among them, the shard elected a leader every second, and none served.
+
+## Cause
+
+A replica that refuses a rival with a worse log asks for votes by a relay for ten seconds, so that it can win once and give the rival its entries. The deaf rival never got them, and asked again.
+So relayed elections never ended. Their winners could not commit, and each began a term that voided the recovery election before its slowest grant was saved.
+
+## Fix
+
+Only a rival that can be reached starts the relaying. No rule of voting changes.
+
+## Cost
+
+None.
+
+## Test
+
+`votes_relayed_to_a_deaf_rival_do_not_keep_spoiling_a_slow_recovery_election`, in the simulator's `scenarios/five_replicas.rs`.

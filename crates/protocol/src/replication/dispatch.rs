@@ -18,7 +18,7 @@ use crate::{
 
 impl Replica {
     pub fn receive(&mut self, from: NodeId, message: ReplicaMessage, context: &mut Context) {
-        let mut message = self.vote_relay.unwrap(from, message, &self.consensus, context.now);
+        let mut message = self.vote_relay.unwrap(from, message, &self.consensus, context);
         if self.is_dormant() && !matches!(message, ReplicaMessage::Inquire { .. }) {
             return self.revive_if_wanted(&message, context);
         }
@@ -72,7 +72,8 @@ impl Replica {
             self.recovery.overrides_mut().note_candidate(from, &message, &self.consensus);
             // A leader that is heard but cannot hear would otherwise keep this replica from voting.
             self.abandon_leader_if_unreachable(context);
-            if !self.recovery.may_vote_for(from, message.at) {
+            if !self.recovery.may_vote_for(from, message.at) || self.recovery.would_leak_term(&message, &self.consensus)
+            {
                 return;
             }
         }

@@ -50,7 +50,7 @@ impl VoteRelay {
         from: NodeId,
         message: ReplicaMessage,
         consensus: &Consensus,
-        now: Micros,
+        context: &Context,
     ) -> ReplicaMessage {
         let (message, is_relayed) = match message {
             ReplicaMessage::Ballot(message) => (message, true),
@@ -59,8 +59,10 @@ impl VoteRelay {
         };
         if matches!(message.kind, RaftKind::PreVote | RaftKind::Vote) {
             self.asker = if is_relayed { Some(from) } else { self.asker.filter(|&it| it != from) };
-            if message.at < consensus.last() && consensus.members().majority() > 2 {
-                self.asks_until = now + AFTER_A_REFUSAL;
+            // The point of winning by a relay is to give the rival entries, which a rival that cannot hear never gets.
+            let can_hear = !context.health.is_unreachable(from);
+            if can_hear && message.at < consensus.last() && consensus.members().majority() > 2 {
+                self.asks_until = context.now + AFTER_A_REFUSAL;
             }
         }
         ReplicaMessage::Raft(message)

@@ -5,7 +5,7 @@ use tidewater_protocol::{
     Settings, ShardId,
 };
 use tidewater_simulator::{
-    Conditions, DiskCopy, FiveReplicas, Handicap, Link, Moving, Observation, Overridden, Reshaped, Zoned,
+    Conditions, DiskCopy, FiveReplicas, Flaw, Handicap, Link, Moving, Observation, Overridden, Reshaped, Zoned,
     generated::{Generated, Operation, SERVICES},
     sweep,
 };
@@ -118,6 +118,36 @@ fn five_replicas_restart_after_a_power_cut_although_every_sync_takes_five_second
     members.into_iter().for_each(|node| stage.restart(node));
     stage.run_for(90 * SECOND);
     assert!(stage.reigns_of(ALPHA) > 1);
+    stage.heal_and_check_every_promise();
+}
+
+#[test]
+fn a_caller_with_a_slow_disk_wins_its_recovery_election_though_a_voter_asks_for_pre_votes() {
+    for slow in [1, 2] {
+        let (mut stage, members @ [dead, _, _, restarted @ ..]) = with_nodes_of_their_own();
+        do_work(&mut stage);
+        stage.run_for(SECOND);
+        stage.set_handicap(members[slow], Some(Handicap::SlowDisk(800 * MILLISECOND)));
+        restarted.into_iter().chain([dead]).for_each(|node| stage.crash(node));
+        restarted.into_iter().for_each(|node| stage.restart(node));
+        stage.run_for(10 * SECOND);
+        assert!(stage.status(ALPHA).leader.is_some());
+        do_work(&mut stage);
+        stage.heal_and_check_every_promise();
+    }
+}
+
+#[test]
+fn votes_relayed_to_a_deaf_rival_do_not_keep_spoiling_a_slow_recovery_election() {
+    let (mut stage, [dead, one, other, deaf, slow]) = with_nodes_of_their_own();
+    [dead, one, other].into_iter().for_each(|from| stage.set_flaw(from, deaf, Some(Flaw::Cut)));
+    do_work(&mut stage);
+    stage.set_handicap(slow, Some(Handicap::SlowDisk(800 * MILLISECOND)));
+    [dead, slow].into_iter().for_each(|node| stage.crash(node));
+    stage.restart(slow);
+    stage.run_for(60 * SECOND);
+    assert!(stage.status(ALPHA).leader.is_some());
+    do_work(&mut stage);
     stage.heal_and_check_every_promise();
 }
 

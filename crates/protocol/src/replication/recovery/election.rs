@@ -21,7 +21,7 @@ use crate::{
     Incarnation, Loss, Micros, NodeId, ShardId,
     context::Context,
     log::EntryId,
-    message::{Grant, OverrideOrder, RecoveryElection, ReplicaMessage, Report},
+    message::{Grant, OverrideOrder, RaftMessage, RecoveryElection, ReplicaMessage, Report},
     replication::{
         consensus::{AfterFlush, Consensus},
         membership::Membership,
@@ -241,6 +241,13 @@ impl Recovery {
     pub fn may_vote_for(&self, candidate: NodeId, last: EntryId) -> bool {
         let allows = |pledge: &Pledge| pledge.voters.contains(&candidate) || last.term >= pledge.term;
         self.elections.pledges.iter().all(allows)
+    }
+
+    /// Whether refusing this request would tell its sender the term of a recovery election that still waits for this
+    /// replica's disk. A voter that already has that term cannot grant it.
+    pub fn would_leak_term(&self, request: &RaftMessage, consensus: &Consensus) -> bool {
+        let is_calling = self.elections.open.as_ref().is_some_and(|open| open.term == consensus.term());
+        is_calling && !consensus.is_flushed() && request.term < consensus.term()
     }
 
     pub fn count_grant(&mut self, from: NodeId, grant: Grant, consensus: &mut Consensus, context: &mut Context) {

@@ -1427,3 +1427,10 @@ Another model that wrote none of them read the later changes.
 | The witness of `skylark chaos` | It reads the wall clock, as the gateway does. | The host's clocks parted by 18 ms. "Request to gateway" rose from 13 to 31 ms while "gateway to outcome" fell from 6 to -12, so seven schedules failed. | The old one was wrong. As strict while the clock does not step back. |
 | `workers/resent-signal-counts-twice` | The repeat passes the error's id, as Python's case does. | It demanded a guess. | As strict on the corrected promise. It still fails on 6fd6bd7e. |
 | `test_repeats.py`, `python/given_signal_id_is_changed` | Removed with that guess. | They tested it. | Right, but a cancelled repeat with the error's id now has no test. |
+
+## A lossy machine's shards are evened out
+
+`a_machine_loses_packets` demanded exactly two changes of leader for each of the victim's ten shards. That held only by luck: on seeds 2 to 10 it failed four times before [the coordinator noted commits](bugs/old-logs-of-one-incarnation.md), and six times after.
+Lost packets stall one link first, so one follower has the longer logs and must win. In the traced run it won nine shards of ten, and the coordinator then moved two, as `less_busy_leader` is meant to.
+
+The count is still exact. For lost packets alone, it now adds moves that even the load out: at most one for each of the victim's shards, while the victim leads nothing, to a node that leads at least three fewer.

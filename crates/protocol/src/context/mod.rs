@@ -176,17 +176,11 @@ impl Context {
         self.send(to, Message::Gossip(vec![self.fates.descriptor(shard).clone()]));
     }
 
-    /// Whether the coordinator keeps how far each shard has committed. In larger clusters that has cost extra changes of
-    /// leader, for a reason that is not known. See `journal/bugs/old-logs-of-one-incarnation.md`.
-    pub fn registers_commits(&self) -> bool {
-        self.layout.shards.len() <= 32
-    }
-
     /// Tells how far these shards are known to have committed.
     pub fn tell_frontiers(&mut self, to: NodeId, shards: impl IntoIterator<Item = ShardId>, listener: ShardId) {
         let points = shards.into_iter().filter_map(|shard| self.fates.frontier(shard));
         let notices: SmallVec<_> = points.map(|point| Notice { point, listener }).collect();
-        if !notices.is_empty() && self.registers_commits() {
+        if !notices.is_empty() {
             self.send(to, Message::Durable(notices));
         }
     }

@@ -138,7 +138,6 @@ impl Coordinator {
 
     fn note_commit(&mut self, shard: ShardId, leader: &mut Leader, context: &mut Context) {
         if let Some(point) = context.fates.frontier(shard)
-            && context.registers_commits()
             && shard != ShardId::COORDINATOR
             && context.layout.runtime_version >= RuntimeVersion::V23
             && self.noted_commits.insert(shard, point) != Some(point)

@@ -159,7 +159,6 @@ impl Recovery {
         let has_moved_on = own.members.version < known.members.version;
         // Leaders tell the coordinator of their commits, which shows old disks within one incarnation too.
         let committed = context.fates.frontier(self.shard).map(|it| (it.incarnation, it.index));
-        let committed = committed.filter(|_| context.registers_commits());
         let ends_early = own.last.term < known.incarnation || Some((own.last.term, own.last.index)) < committed;
         let is_behind = own.last.index > 0 && (has_moved_on || ends_early);
         if is_behind || self.commit_probe.knows_more_than(own.last) {

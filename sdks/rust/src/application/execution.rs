@@ -233,9 +233,10 @@ impl Execution {
         self.flow.exchange().inbox.next_due().map(|(time, number, awaitable)| (time, number, awaitable.clone()))
     }
 
-    /// Whether so many signals are unread, and the code is not waiting for one of this name.
+    /// Whether so many signals are unread, or any in a journal that is nearly full, and the code is not waiting for one of this name.
     pub fn is_inbox_full(&self, most_unread: usize, name: &str) -> bool {
-        let inbox = &self.flow.exchange().inbox;
+        let super::flow::Exchange { inbox, usage, .. } = &*self.flow.exchange();
+        let most_unread = if usage.is_journal_nearly_full() { 1 } else { most_unread };
         inbox.unread().len() >= most_unread && !inbox.lacks(name)
     }
 
@@ -327,7 +328,7 @@ impl Execution {
     /// For one that [wants a successor](Self::wants_successor).
     pub fn hand_over(&self, catalog: &Catalog) -> Handover {
         let mut exchange = self.flow.exchange();
-        let lists = exchange.lists_for_successor(catalog);
+        let lists = exchange.lists_for_successor(catalog, self.flow.layout().runtime_version);
         exchange.hand_over_run(lists).expect("its code has asked for a successor")
     }
 

@@ -13,8 +13,10 @@ use crate::{
 /// A reason goes into journals, endings and listings, and often quotes a value of any size.
 const REASON_BYTES: usize = 4 << 10;
 
-/// Begins the reason of work that the runtime or an SDK has refused to send.
+/// Begins the reason of work that the runtime has refused to send.
 pub(super) const NOT_SENT: &str = "not sent: ";
+/// Likewise, in the SDKs for Python and TypeScript.
+pub(super) const NOT_SENT_BY_SDK: &str = "not sent, since an undo";
 
 /// A refusal. It is remembered like any result, and stops a chain.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

@@ -11,6 +11,9 @@ const LIST_BYTES: usize = 200 << 10;
 /// Of the lists that a run hands to its successor. A workflow may continue for ever.
 const INHERITED_BYTES: usize = 4 << 10;
 
+/// Ends those lists if an earlier run has left an effect or a child standing. Only a last run that is stopped shows it.
+const EARLIER_WORK_STANDS: &str = " Done, with no undo: at least one effect or child.";
+
 /// What a workflow that has ended has left behind, beside its outcome.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Leftovers {
@@ -66,8 +69,9 @@ impl Exchange {
             after_undos,
             self.steps_of_refused_success(),
         ];
-        let (lists, earlier) = (lists.concat(), of_earlier_runs(&self.ledger.inherited));
-        let is_cancelled = failure.is_cancelled() && lists.is_empty() && earlier.is_empty();
+        let inherited = if self.is_stopped_by(&failure) { &self.ledger.inherited } else { self.inherited_lists() };
+        let (lists, earlier) = (lists.concat(), of_earlier_runs(inherited));
+        let is_cancelled = failure.is_cancelled() && lists.is_empty() && self.inherited_lists().is_empty();
         let failure = if self.would_repeat_steps(&failure) { failure.for_good() } else { failure };
         let has_defect = self.debts.failures().any(|(.., why)| why.is_defect());
         let failure = failure.leaving(&[lists, with_no_undo, earlier].concat(), has_defect);
@@ -77,17 +81,36 @@ impl Exchange {
     /// For a run that has ended. A failure has its lists in its reason.
     pub(super) fn leftovers(&self, has_succeeded: bool, catalog: &Catalog) -> Leftovers {
         let notes = if has_succeeded {
-            self.own_lists(catalog) + &of_earlier_runs(&self.ledger.inherited)
+            self.own_lists(catalog) + &of_earlier_runs(self.inherited_lists())
         } else {
             String::new()
         };
         Leftovers { unread_signals: self.inbox.unread_ids(), notes: notes.trim_start().into() }
     }
 
-    pub(super) fn lists_for_successor(&self, catalog: &Catalog) -> String {
+    pub(super) fn lists_for_successor(&self, catalog: &Catalog, version: RuntimeVersion) -> String {
         let signals = self.inbox.discarded.iter().map(|signal| format!("`{}` with id `{}`", signal.name, signal.id));
         let signals = list("Signals that only a dropped join had", signals);
-        shorten(self.own_lists(catalog) + &signals + &self.ledger.inherited, INHERITED_BYTES)
+        let lists = shorten(self.own_lists(catalog) + &signals + self.inherited_lists(), INHERITED_BYTES);
+        // Runtime version 22 would show the sentence with every ending.
+        if version >= RuntimeVersion::V23 && self.leaves_work_standing(catalog) {
+            lists + EARLIER_WORK_STANDS
+        } else {
+            lists
+        }
+    }
+
+    fn inherited_lists(&self) -> &str {
+        self.ledger.inherited.strip_suffix(EARLIER_WORK_STANDS).unwrap_or(&self.ledger.inherited)
+    }
+
+    /// Whether this run, if it were stopped now, would name work that has no undo.
+    fn leaves_work_standing(&self, catalog: &Catalog) -> bool {
+        self.ledger.inherited.ends_with(EARLIER_WORK_STANDS)
+            || self
+                .steps_to_name(Some(&Failure::over_limit("")), catalog)
+                .iter()
+                .any(|(ground, _)| *ground == Ground::NoUndo)
     }
 
     /// Of a run whose code has not failed, and so owes no undos.

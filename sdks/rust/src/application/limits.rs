@@ -80,6 +80,12 @@ impl Usage {
         self.lines < JOURNAL_LINES && self.journal_bytes + bytes <= JOURNAL_BYTES
     }
 
+    /// Whether signals must wait for the code to read those that it has. They would otherwise take the room that it needs to
+    /// reach `continue_as`, and that its successor needs too.
+    pub(super) fn is_journal_nearly_full(&self) -> bool {
+        self.journal_bytes >= JOURNAL_BYTES / 4 * 3
+    }
+
     /// What it has sent and received. Most of that is kept, here or in dedup records, until the run is over.
     pub fn bytes(&self) -> usize {
         self.journal_bytes + self.sent_bytes

@@ -11,7 +11,7 @@ use super::{
     Failure,
     child_twins::Mark,
     debts::NamedUndo,
-    failure::NOT_SENT,
+    failure::{NOT_SENT, NOT_SENT_BY_SDK},
     flow::Exchange,
     ledger::{Entry, Moment, SentStep},
     route::Owner,
@@ -152,18 +152,21 @@ impl Exchange {
         step.has_succeeded() && self.debts.undone_at(step.place()).is_none()
     }
 
-    /// Whether the run ends for a cancellation, a limit or a refusal, and not by its code's own choice.
-    fn is_stopped_by(&self, failure: &Failure) -> bool {
+    /// Whether the run ends for a cancellation, a limit, a defect or a refusal, and not by its code's own choice.
+    pub(super) fn is_stopped_by(&self, failure: &Failure) -> bool {
         // A worker's SDK fails some waits by itself, which the node learns only from the reason.
         let is_cancelled =
             self.has_met_cancellation || (self.inbox.is_cancelled && failure.quotes(Failure::cancelled().reason()));
         let is_over_limit = self.usage.is_breached() || failure.is_over_limit();
         // The failure for a refused output counts all that stands by itself.
-        !self.ledger.is_output_refused && (is_cancelled || is_over_limit || self.passes_on(failure))
+        !self.ledger.is_output_refused
+            && (is_cancelled || is_over_limit || failure.is_defect() || self.passes_on(failure))
     }
 
     fn passes_on(&self, failure: &Failure) -> bool {
-        failure.quotes(NOT_SENT) || self.ledger.refusals.iter().any(|reason| failure.quotes(reason))
+        failure.quotes(NOT_SENT)
+            || failure.quotes(NOT_SENT_BY_SDK)
+            || self.ledger.refusals.iter().any(|reason| failure.quotes(reason))
     }
 
     /// Whether this is a refusal that the run passes on, and another try of the run would repeat steps that stand.

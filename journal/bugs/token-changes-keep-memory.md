@@ -1,6 +1,6 @@
-# Each change of the tokens takes memory until the node restarts
+# Each change of the tokens took memory until the node restarted
 
-**Open.** Broken promise.
+**Mended.** Broken promise.
 
 Found by an independent test of the ingress, from the known issues.
 
@@ -10,16 +10,16 @@ Nodes grew from 28 to 205 MiB, with as many tokens as before.
 
 ## Cause
 
-A node lends out its layout by plain reference, and so keeps every version.
+A node lent out its layout by plain reference, and so kept every version.
 
 ## Fix
 
-None yet. It needs counted references in place of `Client::layout`'s.
+The whole layout is behind a counted reference. `Client::layout` still gives a plain one, to a copy without tokens or manifests, of which only a growth or an upgrade adds a version.
 
 ## Test
 
-`tools/cases/run http/k56-token-changes-keep-memory`.
+`tools/cases/run http/k56-token-changes-keep-memory`, and two unit tests in `crates/node/src/cluster/topology.rs`.
 
 ## Cost
 
-None.
+A read lock for each check of a client's token. The layout itself still grows by eight bytes with each change, for its ancestors' digests.

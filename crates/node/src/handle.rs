@@ -10,7 +10,7 @@ use std::{
 
 use parking_lot::Mutex;
 use tidewater_protocol::{
-    NodeId, Offence, Quarantine, Request, Response, Router, RuntimeVersion, ShardId, ShardRequest, ThreadId,
+    Layout, NodeId, Offence, Quarantine, Request, Response, Router, RuntimeVersion, ShardId, ShardRequest, ThreadId,
     Unavailable,
     visit::{Doorway, Errand},
 };
@@ -156,7 +156,7 @@ impl Handle {
 
     /// Requests name a root, but each shard that was split from it admits for itself.
     fn home_of(&self, root: ShardId, id: &str) -> ShardId {
-        let layout = &self.shape().layout;
+        let layout = self.placement();
         let service = layout.has_shard(root).then(|| &layout.services[layout.shard(root).service]);
         service.and_then(|service| layout.shard_of(&service.name, id)).unwrap_or(root)
     }
@@ -230,8 +230,13 @@ impl Handle {
     }
 
     /// The newest that this node knows.
-    pub fn shape(&self) -> &Topology {
+    pub fn shape(&self) -> Arc<Topology> {
         self.0.shapes.newest()
+    }
+
+    /// The services, shards and nodes of the newest layout. It lacks manifests and tokens, and its version ignores them.
+    pub fn placement(&self) -> &Layout {
+        self.0.shapes.placement()
     }
 
     /// The cluster's id, once this node knows that it has been founded. Until then its shape is only a draft.
@@ -264,7 +269,7 @@ fn told_to_the_route(refusal: Response) -> Response {
 #[cfg(test)]
 mod tests {
     use futures_util::FutureExt;
-    use tidewater_protocol::{Layout, ServicePlan, Until, Workflow};
+    use tidewater_protocol::{ServicePlan, Until, Workflow};
 
     use super::*;
     use crate::runtime::{async_side::start_thread, mailbox::Mail};

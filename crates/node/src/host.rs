@@ -246,8 +246,8 @@ impl Host {
         Driver::boot(self, listener, disk, recovered)?.run()
     }
 
-    fn place(&self) -> &Place {
-        &self.handle.shape().places[usize::from(self.config.id.0)]
+    fn place(&self) -> Place {
+        self.handle.shape().places[usize::from(self.config.id.0)].clone()
     }
 
     pub(crate) fn close_ingress(&mut self) {

@@ -82,9 +82,9 @@ impl Client {
         &self.node
     }
 
-    /// The newest that this node knows. It changes when the cluster grows.
+    /// The services, shards and nodes, as this node knows them. It changes when the cluster grows, and has no manifests or tokens.
     pub fn layout(&self) -> &Layout {
-        &self.node.shape().layout
+        self.node.placement()
     }
 
     /// Starts a workflow under `id`, or joins the one that has that id and an equal input.

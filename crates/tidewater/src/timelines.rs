@@ -126,7 +126,7 @@ pub async fn beats(client: &Client, shard: ShardId, of: TimelineOf) -> Result<Ve
 
 /// The shards that run workflows. They are those whose nodes serve HTTP.
 pub fn homes(client: &Client) -> Vec<ShardId> {
-    let Topology { layout, places } = client.node().shape();
+    let Topology { layout, places } = &*client.node().shape();
     layout
         .shard_ids()
         .filter(|&shard| places[usize::from(layout.shard(shard).founders[0].0)].ingress.is_some())

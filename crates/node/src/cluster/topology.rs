@@ -6,7 +6,7 @@
 use std::{
     net::SocketAddr,
     sync::{
-        OnceLock,
+        Arc, OnceLock,
         atomic::{
             AtomicUsize,
             Ordering::{Acquire, Release},
@@ -14,6 +14,7 @@ use std::{
     },
 };
 
+use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 use tidewater_protocol::{Layout, LayoutError, LayoutV1, NodeId, codec};
 
@@ -121,47 +122,63 @@ impl Topology {
     }
 }
 
-/// Every shape that this process has known. None is dropped, so any thread can borrow the newest without a lock.
+/// The newest shape that this process knows, and the part of it by which requests are addressed.
 ///
-/// Each request looks for the newest, and each deploy may add one. So every block is twice as long as the one before.
+/// Any thread can borrow that part without a lock, so none of its versions is dropped. But only a growth or an upgrade adds
+/// one, and neither a deploy nor a token does. Every block of them is twice as long as the one before.
 pub(crate) struct Shapes {
-    first: Block,
-    newest: AtomicUsize,
+    newest: RwLock<Arc<Topology>>,
+    placements: Block,
+    newest_placement: AtomicUsize,
 }
 
 struct Block {
-    shapes: Vec<OnceLock<Topology>>,
+    layouts: Vec<OnceLock<Layout>>,
     next: OnceLock<Box<Block>>,
 }
 
 impl Block {
     fn new(length: usize) -> Block {
-        Block { shapes: vec![OnceLock::new(); length], next: OnceLock::new() }
+        Block { layouts: vec![OnceLock::new(); length], next: OnceLock::new() }
     }
 
-    fn slot(&self, index: usize) -> &OnceLock<Topology> {
-        let length = self.shapes.len();
+    fn slot(&self, index: usize) -> &OnceLock<Layout> {
+        let length = self.layouts.len();
         let further = || self.next.get_or_init(|| Box::new(Block::new(2 * length))).slot(index - length);
-        self.shapes.get(index).unwrap_or_else(further)
+        self.layouts.get(index).unwrap_or_else(further)
     }
+}
+
+fn placement_of(layout: &Layout) -> Layout {
+    let (ancestors, manifests, client_tokens) = Default::default();
+    Layout { ancestors, manifests, client_tokens, ..layout.clone() }
 }
 
 impl Shapes {
     pub fn new(shape: Topology) -> Shapes {
-        let first = Block::new(16);
-        first.slot(0).get_or_init(|| shape);
-        Shapes { first, newest: AtomicUsize::new(0) }
+        let placements = Block::new(16);
+        placements.slot(0).get_or_init(|| placement_of(&shape.layout));
+        Shapes { newest: RwLock::new(Arc::new(shape)), placements, newest_placement: AtomicUsize::new(0) }
     }
 
-    pub fn newest(&self) -> &Topology {
-        self.first.slot(self.newest.load(Acquire)).get().expect("a slot is filled before it is the newest")
+    pub fn newest(&self) -> Arc<Topology> {
+        self.newest.read().clone()
     }
 
-    /// For the main thread alone.
+    pub fn placement(&self) -> &Layout {
+        let slot = self.placements.slot(self.newest_placement.load(Acquire));
+        slot.get().expect("a slot is filled before it is the newest")
+    }
+
+    /// For the main thread alone. The placement goes first, so that whoever has seen a manifest finds its shards.
     pub fn add(&self, shape: Topology) {
-        let index = self.newest.load(Acquire) + 1;
-        self.first.slot(index).get_or_init(|| shape);
-        self.newest.store(index, Release);
+        let placement = Layout { version: self.placement().version, ..placement_of(&shape.layout) };
+        if placement != *self.placement() {
+            let index = self.newest_placement.load(Acquire) + 1;
+            self.placements.slot(index).get_or_init(|| Layout { version: shape.layout.version, ..placement });
+            self.newest_placement.store(index, Release);
+        }
+        *self.newest.write() = Arc::new(shape);
     }
 }
 
@@ -202,11 +219,21 @@ mod tests {
         let manifest = Application::new().handler(&HOLD).manifest("a-build", &["stock"]);
         let shapes = Shapes::new(three_nodes());
         for version in 1..=100 {
-            let Topology { layout, places } = shapes.newest().clone();
+            let Topology { layout, places } = Topology::clone(&shapes.newest());
             let layout = layout.with_manifest(&manifest, &Default::default(), &Default::default()).unwrap();
             shapes.add(Topology { layout, places });
             assert_eq!(shapes.newest().layout.version, version);
         }
-        assert_eq!(Topology::from_frozen_bytes(&shapes.newest().frozen_bytes()).as_ref(), Ok(shapes.newest()));
+        assert_eq!(Topology::from_frozen_bytes(&shapes.newest().frozen_bytes()).as_ref(), Ok(&*shapes.newest()));
+        assert!(shapes.placement().service("stock").is_some());
+        assert_eq!(shapes.placement().version, 1, "a deploy that adds no shard has been kept for good");
+    }
+
+    #[test]
+    fn a_change_of_the_tokens_leaves_nothing_behind() {
+        let shapes = Shapes::new(three_nodes());
+        let (first, placement) = (Arc::downgrade(&shapes.newest()), shapes.placement());
+        shapes.add(Topology { layout: three_nodes().layout.with_token(Default::default(), 0), ..three_nodes() });
+        assert!(first.upgrade().is_none() && std::ptr::eq(placement, shapes.placement()));
     }
 }

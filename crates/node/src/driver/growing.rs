@@ -56,7 +56,7 @@ impl Driver<'_> {
             self.take_tenancies(now, &tenancies.founded_by(founders))?;
         }
         if !self.host.config.membership.is_founded {
-            self.save_as_founded(self.host.handle.clone().shape())?;
+            self.save_as_founded(&self.host.handle.shape())?;
         }
         Ok(())
     }
@@ -120,7 +120,7 @@ impl Driver<'_> {
     pub(super) fn introduce_to_links(&mut self) -> Result<(), Fault> {
         if self.host.config.membership.is_founded {
             // The disk may be a new one.
-            self.save_as_founded(self.host.handle.clone().shape())?;
+            self.save_as_founded(&self.host.handle.shape())?;
         }
         let membership = &self.host.config.membership;
         if !membership.tenancies.is_empty() {
@@ -134,7 +134,7 @@ impl Driver<'_> {
     fn tell_links_the_shape(&mut self) {
         let shape = self.host.handle.shape();
         if shape.layout.version > 0 {
-            self.links.lock().grow(shape, &Frame::Topology(Box::new(shape.clone())));
+            self.links.lock().grow(&shape, &Frame::Topology(Box::new(Topology::clone(&shape))));
         }
     }
 

@@ -40,7 +40,8 @@ impl Driver<'_> {
     }
 
     pub(super) fn take_holdings(&mut self, from: NodeId, holdings: Holdings) {
-        let machine = |node: NodeId| &self.host.handle.shape().places[usize::from(node.0)].machine;
+        let shape = self.host.handle.shape();
+        let machine = |node: NodeId| &shape.places[usize::from(node.0)].machine;
         self.host.handle.0.workers.learn(from, holdings, machine(from) != machine(self.host.config.id));
     }
 

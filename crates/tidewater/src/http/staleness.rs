@@ -14,7 +14,7 @@ pub struct Judged<'a> {
 
 impl Judged<'_> {
     pub fn now(client: &Client) -> Judged<'_> {
-        Judged { client, version: client.layout().version }
+        Judged { client, version: client.node().shape().layout.version }
     }
 
     /// Turns a refusal into a 503, unless the coordinator confirms that this node's layout was the newest.
@@ -24,7 +24,7 @@ impl Judged<'_> {
             other => return other,
         };
         let why = match Box::pin(self.client.node().catch_up()).await {
-            Ok(()) if self.client.layout().version == self.version => return Err(refusal),
+            Ok(()) if self.client.node().shape().layout.version == self.version => return Err(refusal),
             Ok(()) => "this node has only just heard of a change to the cluster; send the same request again",
             Err(_) => {
                 "this node would refuse the request, and cannot ask the coordinator whether a deploy allows it; try again"

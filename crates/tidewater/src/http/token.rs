@@ -8,7 +8,7 @@ use std::{
 use axum::http::{HeaderMap, StatusCode, header};
 use subtle::ConstantTimeEq;
 use tidewater_node::{Handle, wall_time};
-use tidewater_protocol::ClientToken;
+use tidewater_protocol::{ClientToken, Layout};
 use tokio::{sync::Mutex, time::timeout};
 
 use super::Problem;
@@ -107,7 +107,8 @@ impl Token {
         if token.ct_eq(self.operator.as_bytes()).into() {
             return Ok(Caller::Operator);
         }
-        match self.stored(token)? {
+        let shape = self.node.get().map(Handle::shape);
+        match self.stored(token, shape.as_ref().map(|shape| &shape.layout))? {
             Some(stored) if stored.expires.is_some() && !stored.is_valid_at(wall_time()) => Err(invalid()),
             Some(ClientToken { workflows, .. }) if !workflows.is_empty() && !workflows.iter().any(|it| will_do(it)) => {
                 let names = Vec::from_iter(workflows.iter().map(String::as_str)).join(", ");
@@ -118,8 +119,7 @@ impl Token {
     }
 
     /// `None` for the shared token, unless that has been revoked.
-    fn stored(&self, token: &[u8]) -> Result<Option<&ClientToken>, Problem> {
-        let layout = self.node.get().map(|node| &node.shape().layout);
+    fn stored<'a>(&self, token: &[u8], layout: Option<&'a Layout>) -> Result<Option<&'a ClientToken>, Problem> {
         if token.ct_eq(self.client.as_bytes()).into() {
             return Ok(layout.and_then(|layout| layout.client_tokens.get(&ClientToken::SHARED)));
         }

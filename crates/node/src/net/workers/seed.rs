@@ -25,7 +25,7 @@ pub async fn serve(conversation: &mut Conversation, handle: &Handle, worker: &Wo
         let message = tokio::select! {
             biased;
             _ = changes.changed() => {
-                let endpoints = directory.endpoints_for(&worker.services, handle.shape());
+                let endpoints = directory.endpoints_for(&worker.services, &handle.shape());
                 if told.replace(endpoints.clone()).is_some_and(|told| told == endpoints) {
                     continue;
                 }

@@ -28,6 +28,7 @@ use super::{
 use crate::{
     Client, ClientError,
     client::report_with,
+    cluster::Topology,
     http::{Ingress, Problem, Request, Routes, no_body::NoBody, parameters::NoParameters, staleness::Judged},
 };
 
@@ -41,14 +42,21 @@ pub struct Exposed {
     catalog: RwLock<(u32, Arc<Catalog>)>,
 }
 
+/// The manifests of one version of the layout.
+struct Manifests<'a> {
+    exposed: &'a Exposed,
+    shape: Arc<Topology>,
+}
+
 impl Exposed {
     pub fn new(client: Client) -> Exposed {
         Exposed { catalog: RwLock::new((0, client.node().catalog())), client }
     }
 
     pub fn add_to(&self, document: &mut Document) {
-        for (service, stored) in &self.client.layout().manifests {
-            let is_served = |name: &str| self.manifests_with(service, name).is_some();
+        let manifests = self.manifests();
+        for (service, stored) in &manifests.shape.layout.manifests {
+            let is_served = |name: &str| manifests.declaring(service, name).is_some();
             for (name, workflow) in stored.current().workflows.iter().filter(|it| is_served(it.0)) {
                 document.add_workers_workflow(&format!("{WORKFLOWS}{service}/{name}/{{id}}"), workflow);
             }
@@ -58,6 +66,52 @@ impl Exposed {
         }
     }
 
+    /// Linked or in workers, and exposed or not.
+    pub fn is_workflow(&self, service: &str, name: &str) -> bool {
+        let catalog = self.catalog();
+        self.client.layout().service(service).is_some()
+            && catalog.has(service, name)
+            && catalog.is_workflow(HandlerId::of(service, name))
+    }
+
+    /// Linked or in workers.
+    pub fn is_exposed_workflow(&self, service: &str, name: &str) -> bool {
+        self.client.exposed_workflows.lock().expect("no holder panics").contains(&HandlerId::of(service, name))
+            || self.manifests().workflow(service, name).is_some()
+    }
+
+    /// Checks an input of any workflow by what the node knows of it: its type, or else its workers' schema.
+    pub fn read_input(&self, service: &str, name: &str, input: Body) -> Result<axum::body::Bytes, Problem> {
+        let (workflow, code) = (HandlerId::of(service, name), self.client.node().linked_code());
+        if !self.catalog().is_remote(workflow) {
+            let read =
+                |sent: &[u8]| code.and_then(|it| it.rewrite_input(workflow, sent)).ok_or("no type here can read it")?;
+            return Sent::read_with::<String>(input, read)?.value;
+        }
+        let shape = self.client.node().shape();
+        let manifest = shape.layout.manifests.get(service).and_then(|it| it.current().workflows.get(name));
+        let lacking =
+            || Problem::not_found(format!("the newest workers of `{service}` lack `{name}`, so it takes no new run"));
+        Sent::check(input, &manifest.ok_or_else(lacking)?.input)?.value
+    }
+
+    fn manifests(&self) -> Manifests<'_> {
+        Manifests { exposed: self, shape: self.client.node().shape() }
+    }
+
+    fn catalog(&self) -> Arc<Catalog> {
+        let (version, (known, catalog)) =
+            (self.client.node().shape().layout.version, self.catalog.read().expect("no holder panics").clone());
+        if known >= version {
+            return catalog;
+        }
+        let catalog = self.client.node().catalog();
+        *self.catalog.write().expect("no holder panics") = (version, catalog.clone());
+        catalog
+    }
+}
+
+impl Manifests<'_> {
     /// Also says whether the manifest in force has it. If not, only the runs that exist can be reached.
     fn workflow(&self, service: &str, name: &str) -> Option<(&WorkflowManifest, bool)> {
         self.any_workflow(service, name).filter(|(workflow, _)| workflow.exposed)
@@ -72,59 +126,20 @@ impl Exposed {
         self.any_workflow(service, name).is_some_and(|(workflow, _)| workflow.views.contains_key(view))
     }
 
-    /// Linked or in workers, and exposed or not.
-    pub fn is_workflow(&self, service: &str, name: &str) -> bool {
-        let catalog = self.catalog();
-        self.client.layout().service(service).is_some()
-            && catalog.has(service, name)
-            && catalog.is_workflow(HandlerId::of(service, name))
-    }
-
-    /// Linked or in workers.
-    pub fn is_exposed_workflow(&self, service: &str, name: &str) -> bool {
-        self.client.exposed_workflows.lock().expect("no holder panics").contains(&HandlerId::of(service, name))
-            || self.workflow(service, name).is_some()
-    }
-
-    /// Checks an input of any workflow by what the node knows of it: its type, or else its workers' schema.
-    pub fn read_input(&self, service: &str, name: &str, input: Body) -> Result<axum::body::Bytes, Problem> {
-        let (workflow, code) = (HandlerId::of(service, name), self.client.node().linked_code());
-        if !self.catalog().is_remote(workflow) {
-            let read =
-                |sent: &[u8]| code.and_then(|it| it.rewrite_input(workflow, sent)).ok_or("no type here can read it")?;
-            return Sent::read_with::<String>(input, read)?.value;
-        }
-        let manifest = self.client.layout().manifests.get(service).and_then(|it| it.current().workflows.get(name));
-        let lacking =
-            || Problem::not_found(format!("the newest workers of `{service}` lack `{name}`, so it takes no new run"));
-        Sent::check(input, &manifest.ok_or_else(lacking)?.input)?.value
-    }
-
     fn any_workflow(&self, service: &str, name: &str) -> Option<(&WorkflowManifest, bool)> {
-        let stored = self.manifests_with(service, name)?;
+        let stored = self.declaring(service, name)?;
         let current = stored.current().workflows.get(name);
         Some((current.or_else(|| stored.retired().workflows.get(name))?, current.is_some()))
     }
 
     fn query(&self, service: &str, name: &str) -> Option<&HandlerManifest> {
-        self.manifests_with(service, name)?.current().handlers.get(name).filter(|handler| handler.query)
+        self.declaring(service, name)?.current().handlers.get(name).filter(|handler| handler.query)
     }
 
-    fn manifests_with(&self, service: &str, name: &str) -> Option<&StoredManifests> {
-        let stored = self.client.layout().manifests.get(service)?;
-        (!self.client.node().built_in_catalog().has(service, name) && self.catalog().has(service, name))
+    fn declaring(&self, service: &str, name: &str) -> Option<&StoredManifests> {
+        let stored = self.shape.layout.manifests.get(service)?;
+        (!self.exposed.client.node().built_in_catalog().has(service, name) && self.exposed.catalog().has(service, name))
             .then_some(stored)
-    }
-
-    fn catalog(&self) -> Arc<Catalog> {
-        let (version, (known, catalog)) =
-            (self.client.layout().version, self.catalog.read().expect("no holder panics").clone());
-        if known >= version {
-            return catalog;
-        }
-        let catalog = self.client.node().catalog();
-        *self.catalog.write().expect("no holder panics") = (version, catalog.clone());
-        catalog
     }
 }
 
@@ -170,10 +185,10 @@ impl<R: Routes> WithWorkers<R> {
             rest.into_iter().flat_map(|it| it.split('/')).map(|it| percent_decode_str(it).decode_utf8_lossy());
         let Some((service, name)) = segments.next().zip(segments.next()) else { return Owner::Application };
         let is_exposed = match (segments.nth(1).as_deref(), segments.next()) {
-            _ if path.starts_with(QUERIES) => self.exposed.query(&service, &name).is_some(),
-            (Some("signals"), Some(signal)) => self.exposed.signal(&service, &name, &signal).is_some(),
-            (Some("views"), Some(view)) => self.exposed.has_view(&service, &name, &view),
-            _ => self.exposed.workflow(&service, &name).is_some(),
+            _ if path.starts_with(QUERIES) => self.exposed.manifests().query(&service, &name).is_some(),
+            (Some("signals"), Some(signal)) => self.exposed.manifests().signal(&service, &name, &signal).is_some(),
+            (Some("views"), Some(view)) => self.exposed.manifests().has_view(&service, &name, &view),
+            _ => self.exposed.manifests().workflow(&service, &name).is_some(),
         };
         let built_in = self.ingress.client.node().built_in_catalog();
         if is_exposed {
@@ -246,8 +261,8 @@ type Options = Result<Query<WaitOptions>, QueryRejection>;
 
 async fn start(State(exposed): State<Arc<Exposed>>, path: Named, options: Options, body: Body) -> Answer {
     let Path((service, name, id)) = path?;
-    let judged = Judged::now(&exposed.client);
-    let (workflow, is_current) = exposed.workflow(&service, &name).ok_or_else(super::no_route)?;
+    let (judged, manifests) = (Judged::now(&exposed.client), exposed.manifests());
+    let (workflow, is_current) = manifests.workflow(&service, &name).ok_or_else(super::no_route)?;
     let run = Run::new(&exposed, &service, &name, id)?;
     let mut sent = Sent::check(body, &workflow.input)?;
     if !is_current {
@@ -266,7 +281,7 @@ async fn start(State(exposed): State<Arc<Exposed>>, path: Named, options: Option
 
 async fn look(State(exposed): State<Arc<Exposed>>, path: Named, options: Options) -> Answer {
     let Path((service, name, id)) = path?;
-    exposed.workflow(&service, &name).ok_or_else(super::no_route)?;
+    exposed.manifests().workflow(&service, &name).ok_or_else(super::no_route)?;
     let run = Run::new(&exposed, &service, &name, id)?;
     let look = |until| run.request(ShardRequest::Look { workflow: run.workflow, id: run.id.clone(), until });
     let answer = answers::look_and_report(run.client, look, options?.until(false)).await?;
@@ -275,7 +290,7 @@ async fn look(State(exposed): State<Arc<Exposed>>, path: Named, options: Options
 
 async fn cancel(State(exposed): State<Arc<Exposed>>, path: Named, _: NoBody) -> Answer {
     let Path((service, name, id)) = path?;
-    exposed.workflow(&service, &name).ok_or_else(super::no_route)?;
+    exposed.manifests().workflow(&service, &name).ok_or_else(super::no_route)?;
     let run = Run::new(&exposed, &service, &name, id)?;
     Ok(axum::Json(Receipt { delivery: run.client.deliver(run.order(RunOrder::Cancel)).await? }).into_response())
 }
@@ -286,8 +301,8 @@ async fn signal(
     body: Body,
 ) -> Answer {
     let Path((service, name, id, signal, signal_id)) = path?;
-    let judged = Judged::now(&exposed.client);
-    let schema = exposed.signal(&service, &name, &signal).ok_or_else(super::no_route)?;
+    let (judged, manifests) = (Judged::now(&exposed.client), exposed.manifests());
+    let schema = manifests.signal(&service, &name, &signal).ok_or_else(super::no_route)?;
     let (run, sent) = (Run::new(&exposed, &service, &name, id)?, Sent::check(body, schema)?);
     let delivery = run.client.deliver_json_signal(run.order(sent.as_signal(&signal, checked(signal_id)?))).await;
     Ok(axum::Json(Receipt { delivery: sent.explain_by_manifest(delivery, judged).await? }).into_response())
@@ -299,9 +314,9 @@ async fn signal_with_start(
     body: Body,
 ) -> Answer {
     let (Path((service, name, id, signal, signal_id)), (input, value)) = (path?, body.split_for_start()?);
-    let judged = Judged::now(&exposed.client);
+    let (judged, manifests) = (Judged::now(&exposed.client), exposed.manifests());
     let schema =
-        exposed.workflow(&service, &name).and(exposed.signal(&service, &name, &signal)).ok_or_else(super::no_route)?;
+        manifests.workflow(&service, &name).and(manifests.signal(&service, &name, &signal)).ok_or_else(super::no_route)?;
     let (run, mut sent) = (Run::new(&exposed, &service, &name, id)?, Sent::check(value, schema)?);
     let order = sent.as_signal_with_start(exposed.read_input(&service, &name, input), &signal, checked(signal_id)?);
     let delivery = run.client.deliver_json_signal(run.order(order)).await;
@@ -310,13 +325,13 @@ async fn signal_with_start(
 
 async fn view(State(exposed): State<Arc<Exposed>>, path: Segments<(String, String, String, String)>) -> Answer {
     let Path((service, name, id, view)) = path?;
-    exposed.has_view(&service, &name, &view).then_some(()).ok_or_else(super::no_route)?;
+    exposed.manifests().has_view(&service, &name, &view).then_some(()).ok_or_else(super::no_route)?;
     answers::show_view(&exposed.client, Run::new(&exposed, &service, &name, id)?.order(RunOrder::view(&view))).await
 }
 
 async fn query(State(exposed): State<Arc<Exposed>>, path: Named) -> Answer {
     let Path((service, name, key)) = path?;
-    exposed.query(&service, &name).ok_or_else(super::no_route)?;
+    exposed.manifests().query(&service, &name).ok_or_else(super::no_route)?;
     let (client, key) = (&exposed.client, checked(key)?);
     let input = serde_json::to_vec(&key).expect("it is a string").into();
     let request =

@@ -36,7 +36,7 @@ pub fn routes() -> Router<Ingress> {
 }
 
 async fn capture(Operator(client): Operator) -> Result<Json<Captured>, Problem> {
-    let shape = client.node().shape().clone();
+    let shape = Topology::clone(&client.node().shape());
     // The coordinator holds nothing that a new one cannot gather again.
     let shards: Vec<ShardId> = shape.layout.shard_ids().filter(|&shard| shard != ShardId::COORDINATOR).collect();
     // Everyone would hold for a shard that cannot answer.

@@ -30,7 +30,7 @@ pub fn routes() -> Router<Ingress> {
     Router::new()
         .route(INIT, post(init))
         .route(FOUNDED, get(founded))
-        .route(SHAPE, get(async |Operator(client): Operator| Json(client.node().shape().clone())).post(grow))
+        .route(SHAPE, get(async |Operator(client): Operator| Json(Topology::clone(&client.node().shape()))).post(grow))
         .route(DRAINED, get(drained))
         .route("/v1/machines/{name}/drain", post(|operator, name| drain(operator, name, true)))
         .route("/v1/machines/{name}/undrain", post(|operator, name| drain(operator, name, false)))
@@ -73,7 +73,7 @@ async fn founded(Operator(client): Operator, Extension(plan): Extension<LocalPla
         client.node().founded_cluster().ok_or_else(|| Problem::not_found("this node knows of no cluster yet"))?;
     Ok(Json(Founded {
         cluster: cluster.into(),
-        shape: client.node().shape().clone(),
+        shape: Topology::clone(&client.node().shape()),
         retention_hours: plan.retention_hours,
     }))
 }
@@ -91,7 +91,7 @@ async fn grow(Operator(client): Operator, JsonBody(proposal): JsonBody<Proposal>
         look_once_in_touch(&client).await?;
         client.node().propose(&grown).await.map_err(ClientError::from)?;
     }
-    Ok(Json(client.node().shape().clone()))
+    Ok(Json(Topology::clone(&client.node().shape())))
 }
 
 async fn drained(Operator(client): Operator) -> Result<Json<Vec<NodeId>>, Problem> {

@@ -180,7 +180,8 @@ async fn signal(
     let (run, signal_id) = (RunName { service, name, id }, checked(signal_id)?);
     client.learn_of(&run.service).await?;
     let (word, judged) = (format!("signal {signal} {signal_id}"), Judged::now(&client));
-    let delivery = match client.layout().manifests.get(&run.service) {
+    let shape = client.node().shape();
+    let delivery = match shape.layout.manifests.get(&run.service) {
         Some(stored) if client.node().catalog().is_remote(run.workflow()) => {
             let mut manifests = [stored.current(), stored.retired()].into_iter();
             let declared = manifests.find_map(|manifest| manifest.workflows.get(&run.name)?.signals.get(&signal));

@@ -27,7 +27,7 @@ pub const REVOKE: &str = "/v1/cluster/tokens/revoke";
 
 /// The client of the token that derives from the secret.
 const SHARED: &str = "shared";
-/// Every version of the layout holds them all, and a node keeps each version.
+/// Every version of the layout holds them all, and goes to every node.
 const MOST_TOKENS: usize = 256;
 const MOST_WORKFLOWS: usize = 64;
 /// An expiry that depends on no node's clock.
@@ -81,7 +81,7 @@ pub fn routes() -> Router<Ingress> {
 
 async fn list(Operator(client): Operator) -> Result<Json<Vec<TokenReport>>, Problem> {
     client.node().catch_up().await.map_err(ClientError::from)?;
-    Ok(Json(valid_tokens(client.layout())))
+    Ok(Json(valid_tokens(&client.node().shape().layout)))
 }
 
 async fn create(Operator(client): Operator, JsonBody(order): JsonBody<TokenOrder>) -> Result<Json<NewToken>, Problem> {
@@ -94,8 +94,8 @@ async fn create(Operator(client): Operator, JsonBody(order): JsonBody<TokenOrder
         let id = shape.layout.version + 1;
         let (token, digest) = token::generate(id);
         let stored = ClientToken { digest, ..stored.clone() };
-        propose(&client, shape, shape.layout.with_token(stored.clone(), wall_time())).await?;
-        if client.layout().client_tokens.get(&id) == Some(&stored) {
+        propose(&client, &shape, shape.layout.with_token(stored.clone(), wall_time())).await?;
+        if client.node().shape().layout.client_tokens.get(&id) == Some(&stored) {
             return Ok(Json(NewToken { id, token }));
         }
     }
@@ -103,7 +103,7 @@ async fn create(Operator(client): Operator, JsonBody(order): JsonBody<TokenOrder
 
 async fn revoke(Operator(client): Operator, JsonBody(order): JsonBody<Revocation>) -> Result<Json<Revoked>, Problem> {
     client.node().catch_up().await.map_err(ClientError::from)?;
-    let mut meant = stored_tokens(client.layout());
+    let mut meant = stored_tokens(&client.node().shape().layout);
     meant.retain(|&id, token| token.client == order.client && order.id.is_none_or(|only| only == id));
     let ids = Vec::from_iter(meant.into_keys());
     if ids.is_empty() {
@@ -137,7 +137,7 @@ async fn expire(client: &Client, ids: &[u32], expires: WallTime) -> Result<(), C
         if left.is_empty() {
             return Ok(());
         }
-        propose(client, shape, shape.layout.with_tokens_expiring(&left, expires, wall_time())).await?;
+        propose(client, &shape, shape.layout.with_tokens_expiring(&left, expires, wall_time())).await?;
     }
 }
 
@@ -181,7 +181,7 @@ impl TokenOrder {
             Err(format!("name 1 to {MOST_WORKFLOWS} workflows, or leave the list out for all"))
         } else if let Some(name) = self.workflows.iter().flatten().find(|name| !is_known(name)) {
             Err(format!("there is no workflow or query `{name}`; write SERVICE/NAME, as `services` lists them"))
-        } else if valid_tokens(client.layout()).len() >= MOST_TOKENS {
+        } else if valid_tokens(&client.node().shape().layout).len() >= MOST_TOKENS {
             Err(format!("a cluster has {MOST_TOKENS} tokens at most; revoke one first"))
         } else {
             Ok(())

@@ -19,7 +19,7 @@ use tokio::sync::oneshot;
 use crate::{
     Counters, Topology,
     cluster::{announcing::Announcer, topology::Shapes},
-    ingress::line::Line,
+    ingress::requester,
     memory::transit::Transit,
     metrics::refusals::Refusals,
     net::workers::directory::Directory,
@@ -137,10 +137,12 @@ impl Handle {
             };
             let aimed = Instant::now();
             look_for_a_hang_up().await;
-            // A process that was frozen reads a request long after its machine has got it.
-            let arrived = Line::of_this_route().and_then(|line| line.last_arrival()).map_or(began, |it| it.min(began));
+            let arrived = requester::start_of_try().map_or(began, |it| it.min(began));
             if since_refusal.is_some_and(|since| aimed - arrived > since + AGE_MARGIN) {
                 break;
+            }
+            if let Request::Shard(_, ShardRequest::Order { order: RunOrder::Supersede { age }, .. }) = &mut order {
+                *age = arrived.elapsed().as_micros() as u64;
             }
             order = order.aimed(aim);
         }
@@ -166,6 +168,10 @@ impl Handle {
             return Response::Unavailable(Unavailable::Overloaded);
         };
         let ((reply, response), thread) = (Reply::new(load), self.0.router.thread_for(&request));
+        let request = match (request, requester::token()) {
+            (Request::Shard(shard, request), Some(token)) => Request::WithToken { token, shard, request },
+            (request, _) => request,
+        };
         let answer = self.exchange(thread, Envelope::Request(request, reply), response).await;
         answer.map_or_else(Response::Unavailable, |(response, _)| response)
     }
@@ -260,9 +266,8 @@ impl Handle {
     }
 }
 
-/// A route that has heard a refusal may give its order again, and that is a new try.
 fn told_to_the_route(refusal: Response) -> Response {
-    Line::of_this_route().inspect(|line| line.note_refusal());
+    requester::note_refusal();
     refusal
 }
 

@@ -153,6 +153,12 @@ pub enum Unavailable {
     UnknownField,
     #[error("the cluster's disks are nearly full, so it starts no new workflow; try again once they have room")]
     DisksFull,
+    /// From runtime version 23.
+    #[error("the request's token was revoked before an answer came; send it again with another")]
+    TokenRevoked,
+    /// From runtime version 23.
+    #[error("the workflow is paused, and takes signals again once it is mended; try again then")]
+    Paused,
 }
 
 /// How one shard stands, as its replicas tell it.

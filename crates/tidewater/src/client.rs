@@ -8,10 +8,10 @@ use std::{
 use axum::body::Bytes;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
-use tidewater_node::{Counters, Handle};
+use tidewater_node::{Counters, Handle, look_for_a_hang_up};
 use tidewater_protocol::{
     Failure, Handler, HandlerId, Itinerary, Layout, Leftovers, NotOverridden, Recovery, Request, Response, RowName,
-    RunOrder, ShardId, ShardRequest, ShardStatus, Signal, Table, Unavailable, Until, Value, View, Workflow, value,
+    RunOrder, RuntimeVersion, ShardId, ShardRequest, ShardStatus, Signal, Table, Unavailable, Until, Value, View, Workflow, value,
 };
 
 use crate::telemetry::Tracer;
@@ -211,7 +211,17 @@ impl Client {
             ) => Some(value.clone()),
             _ => None,
         };
-        let first = match self.ask(signal).await? {
+        let tracer = self.tracer.as_ref();
+        let response = if let Request::Shard(_, ShardRequest::Order { workflow, order, .. }) = &signal
+            && matches!(order, RunOrder::SignalWithStart { .. })
+            && let Some(trace) = tracer.and_then(Tracer::sample)
+        {
+            let name = self.node.catalog().name_of(*workflow).to_string();
+            Box::pin(trace.start(self, name, signal)).await
+        } else {
+            self.ask(signal).await
+        };
+        let first = match response? {
             Response::SignalIdTaken(first) => first,
             response => return delivery(response),
         };
@@ -232,6 +242,23 @@ impl Client {
         id: &str,
     ) -> Result<Delivery, ClientError> {
         self.deliver(workflow.cancel(self.layout(), id)).await
+    }
+
+    /// For a route that overwrites a value, and has no id by which to know a request that its client gave up long ago.
+    ///
+    /// It fails as unavailable if a request that reached any ingress over 200 ms later has passed this call with the same
+    /// workflow and `name`, or may have. It touches no run: those two only choose the shard that keeps the order.
+    pub async fn supersede<Input: Value, Output: Value>(
+        &self,
+        workflow: &Workflow<Input, Output>,
+        name: &str,
+    ) -> Result<(), ClientError> {
+        if self.layout().runtime_version >= RuntimeVersion::V23 {
+            self.deliver(workflow.order(self.layout(), name, RunOrder::Supersede { age: 0 })).await?;
+        } else {
+            look_for_a_hang_up().await;
+        }
+        Ok(())
     }
 
     /// Runs a handler on the shard that owns `key`, and drops its writes.

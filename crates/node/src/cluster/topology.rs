@@ -233,7 +233,7 @@ mod tests {
     fn a_change_of_the_tokens_leaves_nothing_behind() {
         let shapes = Shapes::new(three_nodes());
         let (first, placement) = (Arc::downgrade(&shapes.newest()), shapes.placement());
-        shapes.add(Topology { layout: three_nodes().layout.with_token(Default::default(), 0), ..three_nodes() });
+        shapes.add(Topology { layout: three_nodes().layout.with_token(Default::default()), ..three_nodes() });
         assert!(first.upgrade().is_none() && std::ptr::eq(placement, shapes.placement()));
     }
 }

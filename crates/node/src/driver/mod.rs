@@ -61,6 +61,8 @@ pub enum Frame {
     Holdings(Holdings),
     /// In place of `Generations`, from runtime version 23 on: with the nodes that are decommissioned.
     Hosts(Generations, BTreeSet<NodeId>),
+    /// In place of `Counters`, from runtime version 23 on: with the sender's wall time.
+    TimedCounters(Box<Counters>, u64),
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -350,12 +352,11 @@ impl<'host> Driver<'host> {
                 Heard::From(_, Frame::Restart { started }) => self.restart(now, self.host.config.id, started),
                 Heard::From(from, Frame::AskHoldings) => self.subscribe_to_holdings(now, from),
                 Heard::From(from, Frame::Holdings(holdings)) => self.take_holdings(from, holdings),
-                Heard::From(from, Frame::AskCounters) => self.send(from, &Frame::Counters(Box::new(self.counters()))),
-                Heard::From(from, Frame::Counters(counters)) => {
-                    self.short_nodes.hear(from, &counters.disk);
-                    if let Some(census) = &mut self.census {
-                        census.record(from, *counters);
-                    }
+                Heard::From(from, Frame::AskCounters) => self.send_counters(from),
+                Heard::From(from, Frame::Counters(counters)) => self.take_counters(from, *counters),
+                Heard::From(from, Frame::TimedCounters(counters, time)) => {
+                    let clock_ahead = Some(time.wrapping_sub(clock::wall_time()) as i64);
+                    self.take_counters(from, Counters { clock_ahead, ..*counters })
                 }
             }
         }
@@ -397,7 +398,23 @@ impl<'host> Driver<'host> {
             detours,
             set_aside,
             endpoints,
+            clock_ahead: Some(0),
             ..self.host.counters.snapshot(&self.host.handle.0)
+        }
+    }
+
+    fn send_counters(&mut self, to: NodeId) {
+        let counters = Box::new(self.counters());
+        match self.host.handle.placement().runtime_version >= tidewater_protocol::RuntimeVersion::V23 {
+            true => self.send(to, &Frame::TimedCounters(counters, clock::wall_time())),
+            false => self.send(to, &Frame::Counters(counters)),
+        }
+    }
+
+    fn take_counters(&mut self, from: NodeId, counters: Counters) {
+        self.short_nodes.hear(from, &counters.disk);
+        if let Some(census) = &mut self.census {
+            census.record(from, counters);
         }
     }
 
@@ -419,7 +436,7 @@ impl<'host> Driver<'host> {
         match output {
             Output::Send { to, message } => {
                 counters.tag_bytes_sent += message.tag().map_or(0, codec::size) as u64;
-                let (to, message) = self.detours.steer(to, message, &handle.shape().layout, now);
+                let (to, message) = self.detours.steer(to, message, handle.placement(), now);
                 let mut links = self.links.lock();
                 let lull = lull_for(&message, links.gap_to(now, to), self.rests.usual_turn());
                 match self.delayed.is_in_use() {

@@ -72,7 +72,6 @@ struct Reads {
     most_unread: u64,
     /// When the machine had last got data, as of the latest look.
     last_arrival: Option<Instant>,
-    last_refusal: Option<Instant>,
 }
 
 impl Line {
@@ -121,14 +120,9 @@ impl Line {
         }
     }
 
-    /// After a [look](Self::look), a time by which the route's request had reached this machine, or the route was last refused.
+    /// After a [look](Self::look), a time by which the route's request had reached this machine.
     pub fn last_arrival(&self) -> Option<Instant> {
-        let reads = self.reads.lock();
-        reads.last_arrival.max(reads.last_refusal)
-    }
-
-    pub fn note_refusal(&self) {
-        self.reads.lock().last_refusal = Some(Instant::now());
+        self.reads.lock().last_arrival
     }
 
     /// Whether HTTP/2 may have frames to read that were sent before it had read so many bytes. A busy connection may never

@@ -8,6 +8,7 @@ mod half_close;
 pub mod line;
 mod ping;
 mod probe;
+pub mod requester;
 #[cfg(all(test, feature = "slow"))]
 mod tests;
 mod watchdog;

@@ -164,6 +164,12 @@ pub enum LeaderMessage {
     Recalled(Box<Recalled>),
     /// Between the homes of a child and of a parent that may be evicted.
     Subscription(Box<Subscription>),
+    /// A `Request`, with the id of its client's token. From runtime version 23.
+    RequestWithToken {
+        client: ClientId,
+        request: ShardRequest,
+        token: u32,
+    },
 }
 
 /// The point, and all before it in its incarnation, is durable.
@@ -412,7 +418,7 @@ impl LeaderMessage {
             LeaderMessage::Watch(notice) => notice.point.shard == to,
             LeaderMessage::AskWatermark { asker } => layout.has_shard(*asker),
             LeaderMessage::LowWatermark(watermark) => layout.has_shard(watermark.below.home),
-            LeaderMessage::Request { client, .. } | LeaderMessage::Delegated { client, .. } => {
+            LeaderMessage::Request { client, .. } | LeaderMessage::RequestWithToken { client, .. } | LeaderMessage::Delegated { client, .. } => {
                 layout.has_node(client.node)
             }
             LeaderMessage::Split(message) => message.fits(layout),

@@ -3,7 +3,7 @@
 use rustc_hash::FxHashMap;
 
 use crate::{
-    Micros, Output, Response, RunOrder, SECOND, ShardId, ShardRequest, Unavailable,
+    Micros, Output, Response, RunOrder, RuntimeVersion, SECOND, ShardId, ShardRequest, Unavailable,
     context::Context,
     message::{ClientId, LeaderMessage},
     resend_budget::ResendBudget,
@@ -29,20 +29,22 @@ pub struct Clients {
 struct Pending {
     shard: ShardId,
     request: ShardRequest,
+    /// The id of the client's token, which this node may not know to be revoked.
+    token: Option<u32>,
     since: Micros,
     sent: Micros,
     copies: u32,
 }
 
 impl Clients {
-    pub fn submit(&mut self, ticket: u64, shard: ShardId, request: ShardRequest, context: &mut Context) {
+    pub fn submit(&mut self, ticket: u64, shard: ShardId, request: ShardRequest, token: Option<u32>, context: &mut Context) {
         if let Err(failure) = request.check_size() {
             return context.emit(Output::Respond { ticket, response: Response::Answer(Err(failure)) });
         } else if self.pending.len() >= self.most_pending(context.now) {
             let response = Response::Unavailable(Unavailable::Overloaded);
             return context.emit(Output::Respond { ticket, response });
         }
-        let mut pending = Pending { shard, request, since: context.now, sent: 0, copies: 0 };
+        let mut pending = Pending { shard, request, token, since: context.now, sent: 0, copies: 0 };
         pending.send(ticket, context);
         self.pending.insert(ticket, pending);
     }
@@ -147,6 +149,11 @@ impl Pending {
             self.shard = context.owner(self.shard, slot);
         }
         let client = ClientId { node: context.id, thread: context.thread, boot: context.boot, ticket };
-        context.send_to_leader(self.shard, LeaderMessage::Request { client, request: self.request.clone() });
+        let request = self.request.clone();
+        let message = match self.token.filter(|_| context.layout.runtime_version >= RuntimeVersion::V23) {
+            Some(token) => LeaderMessage::RequestWithToken { client, request, token },
+            None => LeaderMessage::Request { client, request },
+        };
+        context.send_to_leader(self.shard, message);
     }
 }

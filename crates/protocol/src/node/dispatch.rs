@@ -2,7 +2,7 @@
 
 use super::{ShardThread, inspection::Inspection};
 use crate::{
-    Message, NodeId, Output, Request, Response, ShardId,
+    Message, NodeId, Output, Request, Response, ShardId, Unavailable,
     context::Context,
     coordinator::Coordinator,
     log::EntryId,
@@ -85,6 +85,14 @@ impl ShardThread {
             return;
         }
         let from = sender.unwrap_or(from);
+        let message = match message {
+            // The response brings the ingress the layout, by which it refuses the next try for good.
+            LeaderMessage::RequestWithToken { client, token, .. } if context.layout.has_revoked(token) => {
+                return context.respond(client, Response::Unavailable(Unavailable::TokenRevoked));
+            }
+            LeaderMessage::RequestWithToken { client, request, .. } => LeaderMessage::Request { client, request },
+            message => message,
+        };
         match message {
             LeaderMessage::Order(order) => leading.obey(order, context),
             LeaderMessage::Status(status) => {
@@ -148,12 +156,13 @@ impl ShardThread {
     pub(super) fn take_request(&mut self, ticket: u64, request: Request) {
         let context = &mut self.context;
         match request {
-            Request::Shard(shard, _) | Request::Override(shard) | Request::OverrideInDoubt(shard)
+            Request::Shard(shard, _) | Request::WithToken { shard, .. } | Request::Override(shard) | Request::OverrideInDoubt(shard)
                 if !context.layout.has_shard(shard) =>
             {
                 context.emit(Output::Respond { ticket, response: Response::NotFound });
             }
-            Request::Shard(shard, request) => self.clients.submit(ticket, shard, request, context),
+            Request::Shard(shard, request) => self.clients.submit(ticket, shard, request, None, context),
+            Request::WithToken { token, shard, request } => self.clients.submit(ticket, shard, request, Some(token), context),
             Request::Inspect => self.inspection.get_or_insert_with(|| Inspection::begin(context)).tickets.push(ticket),
             Request::Init => {
                 let inspection = self.inspection.get_or_insert_with(|| Inspection::begin(context));

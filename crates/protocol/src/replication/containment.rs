@@ -53,7 +53,7 @@ impl Replica {
     /// The first thing that a leader does is to read all that is under way.
     pub(super) fn make_leader(&mut self, state_machine: StateMachine, context: &mut Context) {
         match door::enter(|| Leader::new(state_machine, context)) {
-            Ok(leader) => self.leading = Some(Box::new(leader)),
+            Ok(leader) => self.leading.insert(Box::new(leader)).succeed_leader_heard_at(self.recovery.heard_leader()),
             Err(panic) => {
                 context.store.reject(self.shard, format!("its leader {}", panic.reason()));
                 let (shard, head) = (self.shard, Head::empty(self.consensus.members().clone()));

@@ -11,7 +11,7 @@ use hyper::{
     header::{CONNECTION, CONTENT_ENCODING, HeaderValue, ORIGIN},
     service::{Service, service_fn},
 };
-use tidewater_node::Handle;
+use tidewater_node::{Handle, on_behalf_of};
 use tower::{Layer, ServiceExt};
 
 use super::{
@@ -46,6 +46,7 @@ pub fn answerer<R: Routes, Make: FnOnce(Ingress) -> R>(
 + Send
 + use<R, Make> {
     token.follow(&node);
+    tokio::spawn(operator::tokens::revoke_expired(Client::new(node.clone())));
     let tracer = Tracer::from_environment(Client::new(node.clone()));
     let is_traced = tracer.is_some();
     let ingress = Ingress { client: Client::new(node.clone()).traced_by(tracer), token: token.clone() };
@@ -104,10 +105,11 @@ impl<R: Routes> Server<R> {
             let accepted = compression::accepted_by(&request);
             let is_http1 = request.version() < Version::HTTP_2;
             let mut response = if operator::owns(request.uri().path()) {
-                self.operator.answer(request).await
+                on_behalf_of(None, self.operator.answer(request)).await
             } else {
                 let answer = |request| guarded::answer(&self.application, &self.node, request);
-                telemetry::observe(request, self.is_traced, answer).await
+                let token = self.token.id_of(request.headers());
+                on_behalf_of(token, telemetry::observe(request, self.is_traced, answer)).await
             };
             // A connection that the node closes by itself, once it is idle, may have its next request on the way.
             if is_http1 && self.node.is_leaving() {

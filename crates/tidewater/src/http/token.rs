@@ -63,6 +63,13 @@ impl Token {
         numbered.is_some_and(|(id, node)| id > node.shape().layout.version)
     }
 
+    /// The id of the client's token that the request seems to have, unless this node refuses that by itself.
+    pub(crate) fn id_of(&self, headers: &HeaderMap) -> Option<u32> {
+        let token = bearer_in(headers)?;
+        let id = id_in(token).or_else(|| bool::from(token.ct_eq(self.client.as_bytes())).then_some(ClientToken::SHARED))?;
+        (!self.node.get()?.shape().layout.has_revoked(id)).then_some(id)
+    }
+
     /// Asks the coordinator for such a token, and removes it from the request if there is none. Anyone can send one, so the
     /// requests that wait together share one question.
     pub(crate) async fn learn_or_void(&self, headers: &mut HeaderMap) {

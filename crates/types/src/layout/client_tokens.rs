@@ -24,6 +24,9 @@ impl ClientToken {
     /// The id of the token that derives from the secret. It is stored only once it has been revoked.
     pub const SHARED: u32 = 0;
 
+    /// An expiry that depends on no node's clock.
+    pub const REVOKED: WallTime = 0;
+
     /// Whether it is accepted at this time.
     pub fn is_valid_at(&self, now: WallTime) -> bool {
         self.expires.is_none_or(|expires| now < expires)
@@ -32,16 +35,16 @@ impl ClientToken {
 
 impl Layout {
     /// The next version, whose number is the token's id.
-    pub fn with_token(&self, token: ClientToken, now: WallTime) -> Layout {
+    pub fn with_token(&self, token: ClientToken) -> Layout {
         let mut next = self.next_version();
         next.client_tokens.insert(next.version, token);
-        next.without_expired_tokens(now)
+        next.without_revoked_tokens()
     }
 
     /// The next version, in which these tokens expire by then at the latest. They stay stored until the tokens next change,
     /// so that a repeated revocation can be told from one with a mistyped name.
-    pub fn with_tokens_expiring(&self, ids: &[u32], expires: WallTime, now: WallTime) -> Layout {
-        let mut next = self.next_version().without_expired_tokens(now);
+    pub fn with_tokens_expiring(&self, ids: &[u32], expires: WallTime) -> Layout {
+        let mut next = self.next_version().without_revoked_tokens();
         for &id in ids {
             let mut token = self.client_tokens.get(&id).cloned().unwrap_or_default();
             token.expires = Some(token.expires.unwrap_or(expires).min(expires));
@@ -50,8 +53,14 @@ impl Layout {
         next
     }
 
-    fn without_expired_tokens(mut self, now: WallTime) -> Layout {
-        self.client_tokens.retain(|&id, token| id == ClientToken::SHARED || token.is_valid_at(now));
+    /// Whether the token with this id is dead by any clock. One that is newer than this version is not.
+    pub fn has_revoked(&self, id: u32) -> bool {
+        let is_forgotten = id != ClientToken::SHARED && id <= self.version;
+        self.client_tokens.get(&id).map_or(is_forgotten, |token| !token.is_valid_at(ClientToken::REVOKED))
+    }
+
+    fn without_revoked_tokens(mut self) -> Layout {
+        self.client_tokens.retain(|&id, token| id == ClientToken::SHARED || token.is_valid_at(ClientToken::REVOKED));
         self
     }
 }

@@ -3,7 +3,7 @@
 use hyper::HeaderMap;
 use tidewater::{
     Client, ClientError, Progress, Unavailable, Until,
-    http::{Problem, RequestBody, StatusCode, look_for_a_hang_up},
+    http::{Problem, RequestBody, StatusCode},
 };
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -15,7 +15,8 @@ use crate::{
 };
 
 /// The change is sent only once its turn is known here. So a try that is answered 503, or whose client has hung up,
-/// either changes nothing, or has an earlier turn than any request that comes after it.
+/// either changes nothing, or has an earlier turn than any request that comes after it. A hang-up may never arrive, so a try
+/// also stops if a later request has overtaken it.
 pub async fn put(client: &Client, kind: Kind, id: Id, headers: &HeaderMap, body: &mut RequestBody) -> Reply {
     let stock = validate::stock(body::read(body).await?)?;
     // Without a key each try is a change of its own, since a price may return to an earlier one.
@@ -24,7 +25,7 @@ pub async fn put(client: &Client, kind: Kind, id: Id, headers: &HeaderMap, body:
     let keyed = key.map(|key| format!("stock:{kind:?}:{id}:{:032x}", xxh3_128(key.as_bytes())));
     let change = StockChange { kind, id, stock };
     let turn = result(client.start(&TAKE_TURN, keyed.as_ref().unwrap_or(&this_try), &change, Until::Ended).await)?;
-    look_for_a_hang_up().await;
+    client.supersede(&TAKE_TURN, &format!("stock:{kind:?}:{}", change.id)).await?;
     result(client.start(&PUT_IN_TURN, &this_try, &(change, turn), Until::Ended).await)?;
     Ok(body::reply(StatusCode::OK, &stock))
 }

@@ -32,6 +32,8 @@ pub enum Request {
     /// Orders a new cluster to begin, if all its nodes are up and none knows of an earlier one. Answers as `Inspect`
     /// does. The order soon lapses, so send it again until the coordinator has a leader.
     Init,
+    /// As `Shard`, but the leader refuses it if it knows that the client's token with this id is revoked.
+    WithToken { token: u32, shard: ShardId, request: ShardRequest },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -213,6 +215,9 @@ pub enum RunOrder {
         #[serde(skip)]
         waits_since: Option<Micros>,
     },
+    /// Touches no run. Once it has answered `Done`, no ingress aims such an order for this id if its client's request is
+    /// older. The ingress fills in the `age` of that request. From runtime version 23.
+    Supersede { age: Micros },
 }
 
 impl RunOrder {

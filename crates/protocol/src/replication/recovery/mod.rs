@@ -120,6 +120,10 @@ impl Recovery {
         &mut self.commit_probe
     }
 
+    pub fn heard_leader(&self) -> Micros {
+        self.heard_leader
+    }
+
     pub fn note_leader_heard(&mut self, now: Micros) {
         self.heard_leader = now;
     }

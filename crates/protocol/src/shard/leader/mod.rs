@@ -66,6 +66,11 @@ impl Leader {
         }
     }
 
+    /// Says when its replica last heard from an earlier leader, or was one.
+    pub fn succeed_leader_heard_at(&mut self, time: crate::Micros) {
+        self.workflows.succeed_leader_heard_at(time);
+    }
+
     pub fn receive(&mut self, from: NodeId, mut message: LeaderMessage, context: &mut Context) {
         if let LeaderMessage::Chain(chain) = &mut message {
             chain.arrived = context.now;
@@ -128,6 +133,7 @@ impl Leader {
         }
         self.split.resume(&mut self.effects, &mut self.workflows, &mut self.executor, context);
         self.split.move_unblocked_to(&mut self.held);
+        self.workflows.note_open_slots(self.split.open_slots(), context.now);
 
         let released = self.executor.take_released();
         let mut has_worked = !released.is_empty();

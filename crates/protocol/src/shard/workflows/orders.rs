@@ -42,6 +42,7 @@ impl Workflows {
                 let Some(signal) = self.start_for_signal(client, &key, (order, aim), executor, context) else { return };
                 signal
             }
+            RunOrder::Supersede { age } => return self.supersede(client, &key, (age, aim), executor, context),
             order if would_break_built_in_run(workflow, &order, context) => {
                 let why = "this run is the runtime's own, and ends when its schedule is deleted or its queue is empty";
                 return context.respond(client, refuse(why));
@@ -89,7 +90,7 @@ impl Workflows {
             _ => false,
         };
         let repeat = self.answer_to_repeated_signal(run, &order, executor, context);
-        let response = match repeat.or_else(|| needs_no_change(&order, &self.run(run).progress)) {
+        let response = match repeat.or_else(|| needs_no_change(&order, &self.run(run).progress, context)) {
             Some(response) => response,
             None if !self.has_room_for(run, &order, context) => Response::Unavailable(Unavailable::Full),
             None if needs_aim && aim != Some(target) => {
@@ -212,10 +213,12 @@ impl Workflows {
             }
             RunOrder::CheckSignal { name, id: signal_id, value } => {
                 let is_repeat = self.earlier_signal(id, (&name, &signal_id), executor, context).is_some();
+                let is_killed = self.run(id).progress.phase.killing().is_some();
                 let checked = match self.run(id).progress.phase.execution() {
                     _ if is_repeat => Ok(()),
                     Some(execution) => execution.check_signal(&name, &value),
-                    None => Err("the workflow is paused or killed, and takes no signal".into()),
+                    None if is_killed => Err("the workflow has been killed, and takes no signal".into()),
+                    None => return put_signal_off(context),
                 };
                 if let Err(why) = checked {
                     return refuse(&why);
@@ -229,6 +232,7 @@ impl Workflows {
                 return Response::Answer(crate::application::check_size("the view", value.len()).map(|()| value));
             }
             RunOrder::SignalWithStart { .. } => unreachable!("it has become a plain signal"),
+            RunOrder::Supersede { .. } => unreachable!("it concerns no run"),
             RunOrder::Describe => {
                 let report = self.describe_run(id, executor.head(), context);
                 self.slice.spend(report.journal.len(), context);
@@ -247,7 +251,7 @@ fn would_break_built_in_run(workflow: HandlerId, order: &RunOrder, env: &Environ
 }
 
 /// The answer to an order that has been carried out already, or cannot be.
-fn needs_no_change(order: &RunOrder, progress: &Progress) -> Option<Response> {
+fn needs_no_change(order: &RunOrder, progress: &Progress, env: &Environment) -> Option<Response> {
     match (order, &progress.phase) {
         (RunOrder::Cancel, _) if progress.is_cancelled => Some(Response::Done),
         (RunOrder::Kill, Phase::Killing(_)) => Some(Response::Done),
@@ -257,15 +261,19 @@ fn needs_no_change(order: &RunOrder, progress: &Progress) -> Option<Response> {
         (RunOrder::Signal { name, id, value, .. }, Phase::Running(running)) => {
             refuse_signal(name, name.len() + id.len(), value, &running.execution)
         }
-        (RunOrder::Signal { .. }, _) => {
-            Some(refuse("the workflow is paused, and takes signals again once it is mended"))
-        }
+        (RunOrder::Signal { .. }, _) => Some(put_signal_off(env)),
         // No replay helps a run that waits for another shard's build.
         (RunOrder::Resume, Phase::Running(_)) => Some(progress.obstacle().map_or(Response::Done, |why| {
             refuse(&format!("it is still paused, and goes on by itself once this is mended: {why}"))
         })),
         _ => None,
     }
+}
+
+/// A pause may end by itself, and a client gives up a signal that is refused.
+fn put_signal_off(env: &Environment) -> Response {
+    let knows_reason = env.layout.runtime_version >= RuntimeVersion::V23;
+    Response::Unavailable(if knows_reason { Unavailable::Paused } else { Unavailable::TimedOut })
 }
 
 fn refuse_signal(name: &str, labels: usize, value: &[u8], execution: &Execution) -> Option<Response> {

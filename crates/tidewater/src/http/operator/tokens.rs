@@ -30,8 +30,7 @@ const SHARED: &str = "shared";
 /// Every version of the layout holds them all, and goes to every node.
 const MOST_TOKENS: usize = 256;
 const MOST_WORKFLOWS: usize = 64;
-/// An expiry that depends on no node's clock.
-const AT_ONCE: WallTime = 0;
+const RETRY_AFTER: Duration = Duration::from_secs(1);
 
 /// `POST /v1/cluster/tokens`
 #[derive(Serialize, Deserialize)]
@@ -94,7 +93,7 @@ async fn create(Operator(client): Operator, JsonBody(order): JsonBody<TokenOrder
         let id = shape.layout.version + 1;
         let (token, digest) = token::generate(id);
         let stored = ClientToken { digest, ..stored.clone() };
-        propose(&client, &shape, shape.layout.with_token(stored.clone(), wall_time())).await?;
+        propose(&client, &shape, shape.layout.with_token(stored.clone())).await?;
         if client.node().shape().layout.client_tokens.get(&id) == Some(&stored) {
             return Ok(Json(NewToken { id, token }));
         }
@@ -112,19 +111,47 @@ async fn revoke(Operator(client): Operator, JsonBody(order): JsonBody<Revocation
         ));
     }
     if order.after_s == 0 {
-        expire(&client, &ids, AT_ONCE).await?;
+        expire(&client, &ids, ClientToken::REVOKED).await?;
     } else {
-        expire(&client, &ids, wall_time() + u64::from(order.after_s) * SECOND).await?;
-        // This node's wall clock may be ahead of the others', so it counts the overlap too.
+        let now = cluster_time(&client).await?.unwrap_or_else(wall_time);
+        expire(&client, &ids, now + u64::from(order.after_s) * SECOND).await?;
+        // The clocks may be put back meanwhile, so this node counts the overlap too.
         let (client, ids) = (client.clone(), ids.clone());
         tokio::spawn(async move {
             sleep(Duration::from_secs(order.after_s.into())).await;
-            while expire(&client, &ids, AT_ONCE).await.is_err() {
-                sleep(Duration::from_secs(1)).await;
+            while expire(&client, &ids, ClientToken::REVOKED).await.is_err() {
+                sleep(RETRY_AFTER).await;
             }
         });
     }
     Ok(Json(Revoked { ids, silent: silent_nodes(&client).await? }))
+}
+
+/// The median of the machines' wall clocks, or the earlier of the middle two. `None` if no other machine tells its time.
+async fn cluster_time(client: &Client) -> Result<Option<WallTime>, ClientError> {
+    let nodes = client.layout().nodes.iter().zip(client.counters().await?);
+    let machines = BTreeMap::from_iter(nodes.filter_map(|(node, counters)| Some((node.machine, counters?.clock_ahead?))));
+    let mut ahead = Vec::from_iter(machines.into_values());
+    ahead.sort_unstable();
+    Ok((ahead.len() > 1).then(|| wall_time().saturating_add_signed(ahead[(ahead.len() - 1) / 2])))
+}
+
+/// Revokes each token whose overlap has ended, so that a node whose clock is slow, or is put back, refuses it too. Every
+/// ingress does so, since the one that counts an overlap may restart.
+pub async fn revoke_expired(client: Client) {
+    let expired_at = |now| {
+        let layout = &client.node().shape().layout;
+        let expired = layout.client_tokens.iter().filter(|&(&id, it)| !it.is_valid_at(now) && !layout.has_revoked(id));
+        Vec::from_iter(expired.map(|(&id, _)| id))
+    };
+    loop {
+        sleep(RETRY_AFTER).await;
+        if !expired_at(wall_time()).is_empty()
+            && let Ok(Some(now)) = cluster_time(&client).await
+        {
+            _ = expire(&client, &expired_at(now), ClientToken::REVOKED).await;
+        }
+    }
 }
 
 async fn expire(client: &Client, ids: &[u32], expires: WallTime) -> Result<(), ClientError> {
@@ -137,7 +164,7 @@ async fn expire(client: &Client, ids: &[u32], expires: WallTime) -> Result<(), C
         if left.is_empty() {
             return Ok(());
         }
-        propose(client, &shape, shape.layout.with_tokens_expiring(&left, expires, wall_time())).await?;
+        propose(client, &shape, shape.layout.with_tokens_expiring(&left, expires)).await?;
     }
 }
 

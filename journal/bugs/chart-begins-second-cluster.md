@@ -14,14 +14,14 @@ Every installation ran `init`, which cannot tell lost volumes from new ones.
 
 `init-cluster` writes `created_at` in the cluster file. The chart makes its Job only if the file is under an hour old and no Job exists for that cluster's id. The Job outlasts an uninstall. It runs `init --unattended`, which checks the file's age again.
 
-## What is left
+## Cost
 
 An installation over an hour after `init-cluster` needs `init` by hand. One finished Job stays in the namespace. Release `6fd6bd7e` refuses a file that has `created_at`.
 
-## Test
+## What is left
 
 A plain `init` on machines that have all lost their folders still begins an empty cluster. So does the chart within that first hour, if the Job is gone too.
 
-## Cost
+## Test
 
 `tools/kubernetes/run`, which renders the chart with an old file, and again after the installation.

@@ -11,7 +11,7 @@ from pathlib import Path
 
 import control_plane
 from control_plane import api, https, run, wait_for
-from kubelet import NAMESPACE, Kubelet, set_up_host
+from kubelet import NAMESPACE, Kubelet, Pod, set_up_host
 
 CHART = Path(__file__).parents[2] / "deploy/helm/tidewater"
 STATEFUL_SET = "/apis/apps/v1/namespaces/shop/statefulsets/tw"
@@ -63,6 +63,17 @@ def install():
     return access["client_token"]
 
 
+def check_that_a_node_gets_only_its_own_key_and_its_renewals(pod: Pod) -> None:
+    root, machine = Path(f"/proc/{pod.process.pid}/root"), f"machine-m{pod.name[-1]}"
+    mounts = [root / it["mountPath"].lstrip("/") for it in pod.container["volumeMounts"]]
+    keys = {key.name for mount in mounts for key in mount.rglob("*.key")}
+    assert keys == {f"{machine}.key"}, f"{pod.name} can read {keys}"
+    certificate = root / f"etc/tidewater/cluster.certificates/{machine}.pem"
+    renewed = certificate.read_bytes() + b"\n"
+    assert api("PATCH", f"{NAMESPACE}/secrets/tw", {"data": {certificate.name: base64.b64encode(renewed).decode()}})
+    wait_for("the renewed certificate", lambda: certificate.read_bytes() == renewed)
+
+
 def main():
     set_up_host()
     control_plane.start()
@@ -91,6 +102,8 @@ def main():
         return status["observedGeneration"] == 2 and status.get("updatedReplicas") == status.get("readyReplicas") == 3
 
     wait_for("the workers to serve", lambda: len(nodes()) == 3 and greet("PUT", 0)[0] == 200)
+    for pod in nodes():
+        check_that_a_node_gets_only_its_own_key_and_its_renewals(pod)
     claims = api("GET", f"{NAMESPACE}/persistentvolumeclaims")["items"]
     assert [it["spec"]["storageClassName"] for it in claims] == ["ssd-a", "ssd-b", "ssd-c"], claims
     budget = "/apis/policy/v1/namespaces/shop/poddisruptionbudgets/tw"

@@ -10,8 +10,8 @@ use std::{
 
 use parking_lot::Mutex;
 use tidewater_protocol::{
-    Layout, NodeId, Offence, Quarantine, Request, Response, Router, RuntimeVersion, ShardId, ShardRequest, ThreadId,
-    Unavailable,
+    Layout, NodeId, Offence, Quarantine, Request, Response, Router, RunOrder, RuntimeVersion, ShardId, ShardRequest,
+    ThreadId, Unavailable,
     visit::{Doorway, Errand},
 };
 use tokio::sync::oneshot;

@@ -4,8 +4,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Aim, Beat, Failure, HealthFault, Incarnation, Incident, Leftovers, Loss, Micros, NodeId, NotOverridden, Outcome,
-    RowName, SentStep, ShardId, WallTime,
+    Aim, Beat, Failure, HealthFault, Incarnation, Incident, Layout, Leftovers, Loss, Micros, NodeId, NotOverridden,
+    Outcome, RowName, RuntimeVersion, SentStep, ShardId, WallTime,
     history::{Activity, Labels, Position, RunHistory, Standing},
 };
 
@@ -159,6 +159,17 @@ pub enum Unavailable {
     /// From runtime version 23.
     #[error("the workflow is paused, and takes signals again once it is mended; try again then")]
     Paused,
+    /// From runtime version 23.
+    #[error("this query's code has just cost a node a restart, and is held back; try again later")]
+    Quarantined,
+}
+
+impl Unavailable {
+    /// A reason that some node may not know yet becomes a timeout.
+    pub(crate) fn response(self, layout: &Layout) -> Response {
+        let is_known = self < Unavailable::TokenRevoked || layout.runtime_version >= RuntimeVersion::V23;
+        Response::Unavailable(if is_known { self } else { Unavailable::TimedOut })
+    }
 }
 
 /// How one shard stands, as its replicas tell it.

@@ -11,7 +11,8 @@ use serde::{Deserialize, Serialize};
 use tidewater_node::{Counters, Handle, look_for_a_hang_up};
 use tidewater_protocol::{
     Failure, Handler, HandlerId, Itinerary, Layout, Leftovers, NotOverridden, Recovery, Request, Response, RowName,
-    RunOrder, RuntimeVersion, ShardId, ShardRequest, ShardStatus, Signal, Table, Unavailable, Until, Value, View, Workflow, value,
+    RunOrder, RuntimeVersion, ShardId, ShardRequest, ShardStatus, Signal, Table, Unavailable, Until, Value, View,
+    Workflow, value,
 };
 
 use crate::telemetry::Tracer;

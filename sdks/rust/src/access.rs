@@ -6,9 +6,19 @@ use crate::Failure;
 
 /// The host will not run this code on this input.
 pub struct Withheld {
+    /// It completes a sentence that begins with the handler's name.
     pub why: String,
-    /// Otherwise it will again soon, so the step waits.
-    pub is_final: bool,
+    pub consequence: Consequence,
+}
+
+/// What becomes of a step whose code is withheld.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Consequence {
+    /// For a few seconds.
+    Waits,
+    /// For longer, so its run shows as paused.
+    Pauses,
+    Fails,
 }
 
 /// Why a step cannot be given its input.

@@ -29,26 +29,31 @@ pub struct Errand {
     /// A digest of the rest and of what the code is given. It has no run's number in it: a start that is lost with its
     /// node comes again under another.
     pub subject: u64,
+    /// Shared by the code's similar errands, which are held back together if several crash it. It has 15 bits.
+    pub class: u16,
 }
 
 impl Errand {
     /// Stands for the code of an HTTP route.
     pub const ROUTE: HandlerId = HandlerId(0);
 
-    /// An ingress answers it, and so no shard does.
-    pub fn of_request(head: &[&[u8]]) -> Errand {
-        Errand::new(ShardId(u16::MAX), Errand::ROUTE, head)
+    /// An ingress answers it, and so no shard does. Requests are similar if they have one `origin`, and bodies of about one size.
+    pub fn of_request(head: &[&[u8]], origin: &[&[u8]], body_bytes: usize) -> Errand {
+        let class = digest(size_class(body_bytes).into(), origin) as u16 >> 1;
+        Errand { class, ..Errand::new(ShardId(u16::MAX), Errand::ROUTE, head) }
     }
 
     pub fn new(shard: ShardId, code: HandlerId, given: &[&[u8]]) -> Errand {
-        let subject = given.iter().fold(whose(shard, code), |digest, part| xxh3_64_with_seed(part, digest));
-        Errand { shard, code, subject }
+        let class = size_class(given.iter().map(|part| part.len()).sum());
+        Errand { shard, code, subject: digest(whose(shard, code), given), class }
     }
 
     /// Its intent is durable, so its step is the same for every leader.
-    pub fn of_call(shard: ShardId, effect: HandlerId, step: StepId, kind: OutsideKind) -> Errand {
+    pub fn of_call(shard: ShardId, effect: HandlerId, step: StepId, kind: OutsideKind, input: &[u8]) -> Errand {
         let (run, rest) = (step.run, u64::from(step.position) << 32 | u64::from(step.run.home.0) << 8 | kind as u64);
-        Errand::new(shard, effect, &[[run.incarnation, run.serial, rest].map(u64::to_le_bytes).as_flattened()])
+        let errand =
+            Errand::new(shard, effect, &[[run.incarnation, run.serial, rest].map(u64::to_le_bytes).as_flattened()]);
+        Errand { class: (kind as u16 + 1) << 8 | size_class(input.len()), ..errand }
     }
 
     /// The same work once it has [read something unsaved](note_unsaved_read). A rollback may take away the cause of its crash.
@@ -63,11 +68,23 @@ impl Errand {
             step(&doorway.visits);
             doorway.subject.store(self.subject, Relaxed);
             doorway.has_read_unsaved.store(false, Relaxed);
-            doorway.whose.store(whose(self.shard, self.code), Release);
+            doorway.whose.store(u64::from(self.class) << CLASS_SHIFT | whose(self.shard, self.code), Release);
             OnDrop(|| doorway.whose.store(0, Release))
         })
     }
 }
+
+fn digest(seed: u64, parts: &[&[u8]]) -> u64 {
+    parts.iter().fold(seed, |digest, part| xxh3_64_with_seed(part, digest))
+}
+
+/// Each class is four times as large as the one before.
+fn size_class(bytes: usize) -> u16 {
+    bytes.max(1).ilog2() as u16 / 2
+}
+
+/// A doorway shows an errand's class in the bits above those of [`whose`].
+const CLASS_SHIFT: u32 = 49;
 
 /// Never zero.
 fn whose(shard: ShardId, code: HandlerId) -> u64 {
@@ -152,7 +169,12 @@ impl Doorway {
     pub fn glimpse(&self) -> Option<Glimpse> {
         let number = self.visits.load(Acquire);
         let (whose, subject) = (self.whose.load(Acquire), self.subject.load(Acquire));
-        let errand = Errand { shard: ShardId((whose >> 32) as u16), code: HandlerId(whose as u32), subject };
+        let errand = Errand {
+            shard: ShardId((whose >> 32) as u16),
+            code: HandlerId(whose as u32),
+            subject,
+            class: (whose >> CLASS_SHIFT) as u16,
+        };
         let errand = if self.has_read_unsaved.load(Acquire) { errand.on_unsaved_rows() } else { errand };
         let glimpse = Glimpse { errand, number, reads: self.reads.load(Acquire) };
         (whose != 0 && self.visits.load(Acquire) == number).then_some(glimpse)

@@ -52,7 +52,7 @@ impl Driver<'_> {
         let tenancies = &self.host.config.membership.tenancies;
         if !tenancies.is_empty() && !tenancies.founding().is_known() {
             // Had the cluster begun earlier, a peer would have said so by now.
-            let founders = &self.host.handle.shape().layout.shard(ShardId::COORDINATOR).founders;
+            let founders = &self.host.handle.placement().shard(ShardId::COORDINATOR).founders;
             self.take_tenancies(now, &tenancies.founded_by(founders))?;
         }
         if !self.host.config.membership.is_founded {

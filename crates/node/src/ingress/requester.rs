@@ -34,6 +34,7 @@ pub fn note_refusal() {
 /// its machine has got it.
 pub fn start_of_try() -> Option<Instant> {
     let arrived = Line::of_this_route().and_then(|line| line.last_arrival());
-    let start = |it: &Requester| it.refused.get().unwrap_or(arrived.map_or(it.routed, |arrived| arrived.min(it.routed)));
+    let start =
+        |it: &Requester| it.refused.get().unwrap_or(arrived.map_or(it.routed, |arrived| arrived.min(it.routed)));
     REQUESTER.try_with(start).ok()
 }

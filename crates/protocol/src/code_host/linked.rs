@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use super::{Access, CodeHost, InputFault, Site, StepCall, Withheld};
+use super::{Access, CodeHost, Consequence, InputFault, Site, StepCall, Withheld};
 use crate::{
     Failure, HandlerId, Layout, LinkedCode, Micros, Outcome, OutsideCall, SECOND, State, application::Execution,
     context::Environment, quarantine::SECOND_TRY_AFTER, visit::Errand,
@@ -20,7 +20,7 @@ const CALL_QUARANTINED_FOR: Micros = 600 * SECOND;
 fn watched<T>((shard, id): Site, given: &[&[u8]], env: &Environment, code: impl FnOnce() -> T) -> Result<T, Withheld> {
     let errand = Errand::new(shard, id, given);
     if let Some(ruling) = env.quarantine.refusal_of(errand, env.now) {
-        return Err(Withheld { why: ruling.explain(&env.catalog.name_of(id)), is_final: ruling.is_final });
+        return Err(Withheld { why: ruling.explain(), consequence: ruling.consequence() });
     }
     let _visit = errand.visit();
     Ok(code())
@@ -40,8 +40,7 @@ impl CodeHost for LinkedCode {
     fn run_step(&self, call: StepCall, rows: &mut dyn Access, env: &Environment) -> Result<Outcome, Withheld> {
         let StepCall { site: site @ (_, id), step, key, slot, input, answer } = call;
         if since_crash_on_unsaved_rows(call, env).is_some_and(|age| age < SECOND_TRY_AFTER) {
-            let why = format!("`{}` has just cost a node a restart", env.catalog.name_of(id));
-            return Err(Withheld { why, is_final: false });
+            return Err(Withheld { why: "has just cost a node a restart".into(), consequence: Consequence::Waits });
         }
         watched(site, &given_to(call), env, || {
             let outcome = self.run(id, &mut State { access: rows, step, key, slot }, (input, answer));

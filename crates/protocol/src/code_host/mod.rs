@@ -9,7 +9,7 @@ mod linked;
 use std::sync::Arc;
 
 use bytes::Bytes;
-pub(crate) use tidewater_sdk::access::{Access, InputFault, Refusal, Withheld};
+pub(crate) use tidewater_sdk::access::{Access, Consequence, InputFault, Refusal, Withheld};
 
 use crate::{
     Failure, HandlerId, Layout, Outcome, OutsideCall, ShardId, Slot, StepId, application::Execution,

@@ -418,9 +418,9 @@ impl LeaderMessage {
             LeaderMessage::Watch(notice) => notice.point.shard == to,
             LeaderMessage::AskWatermark { asker } => layout.has_shard(*asker),
             LeaderMessage::LowWatermark(watermark) => layout.has_shard(watermark.below.home),
-            LeaderMessage::Request { client, .. } | LeaderMessage::RequestWithToken { client, .. } | LeaderMessage::Delegated { client, .. } => {
-                layout.has_node(client.node)
-            }
+            LeaderMessage::Request { client, .. }
+            | LeaderMessage::RequestWithToken { client, .. }
+            | LeaderMessage::Delegated { client, .. } => layout.has_node(client.node),
             LeaderMessage::Split(message) => message.fits(layout),
             LeaderMessage::Status(status) => status.fits(layout),
             LeaderMessage::Testimony(_) | LeaderMessage::KillsHeard { .. } => true,

@@ -37,7 +37,14 @@ struct Pending {
 }
 
 impl Clients {
-    pub fn submit(&mut self, ticket: u64, shard: ShardId, request: ShardRequest, token: Option<u32>, context: &mut Context) {
+    pub fn submit(
+        &mut self,
+        ticket: u64,
+        shard: ShardId,
+        request: ShardRequest,
+        token: Option<u32>,
+        context: &mut Context,
+    ) {
         if let Err(failure) = request.check_size() {
             return context.emit(Output::Respond { ticket, response: Response::Answer(Err(failure)) });
         } else if self.pending.len() >= self.most_pending(context.now) {

@@ -156,13 +156,18 @@ impl ShardThread {
     pub(super) fn take_request(&mut self, ticket: u64, request: Request) {
         let context = &mut self.context;
         match request {
-            Request::Shard(shard, _) | Request::WithToken { shard, .. } | Request::Override(shard) | Request::OverrideInDoubt(shard)
+            Request::Shard(shard, _)
+            | Request::WithToken { shard, .. }
+            | Request::Override(shard)
+            | Request::OverrideInDoubt(shard)
                 if !context.layout.has_shard(shard) =>
             {
                 context.emit(Output::Respond { ticket, response: Response::NotFound });
             }
             Request::Shard(shard, request) => self.clients.submit(ticket, shard, request, None, context),
-            Request::WithToken { token, shard, request } => self.clients.submit(ticket, shard, request, Some(token), context),
+            Request::WithToken { token, shard, request } => {
+                self.clients.submit(ticket, shard, request, Some(token), context)
+            }
             Request::Inspect => self.inspection.get_or_insert_with(|| Inspection::begin(context)).tickets.push(ticket),
             Request::Init => {
                 let inspection = self.inspection.get_or_insert_with(|| Inspection::begin(context));

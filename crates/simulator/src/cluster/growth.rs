@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tidewater_protocol::{Growth, Input, Layout, LayoutError, ManifestError, NodeId, frames::Manifest};
+use tidewater_protocol::{ClientToken, Growth, Input, Layout, LayoutError, ManifestError, NodeId, frames::Manifest};
 
 use super::Roster;
 use super::{Cluster, Host};
@@ -24,6 +24,12 @@ impl Cluster {
         self.note(|_| format!("build {} announces {:?}", manifest.build, manifest.services.keys()));
         self.adopt(layout, first);
         Ok(())
+    }
+
+    /// Only the `told` nodes hear of it at once.
+    pub fn revoke_tokens(&mut self, ids: &[u32], told: &[NodeId]) {
+        let layout = Arc::new(self.layout.with_tokens_expiring(ids, ClientToken::REVOKED));
+        told.iter().for_each(|&node| self.adopt(layout.clone(), node));
     }
 
     fn adopt(&mut self, layout: Arc<Layout>, first: NodeId) {

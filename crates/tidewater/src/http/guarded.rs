@@ -20,8 +20,8 @@ use super::{Body, Problem, Request, Response, Routes, StatusCode};
 /// A client may send it again and again.
 static LAST_LOGGED: AtomicU64 = AtomicU64::new(0);
 
-pub async fn answer(routes: &impl Routes, node: &Handle, request: Request) -> Response {
-    let errand = errand_of(&request);
+pub async fn answer(routes: &impl Routes, node: &Handle, request: Request, token: Option<u32>) -> Response {
+    let errand = errand_of(&request, token);
     if let Some(offence) = node.offence_on(errand) {
         if LAST_LOGGED.swap(errand.subject, Relaxed) != errand.subject {
             tracing::warn!(method = %request.method(), path = request.uri().path(), "refused, as its route {offence}");
@@ -68,9 +68,22 @@ impl hyper::body::Body for Watched {
 
 /// The body is for the route to read, so only its length counts. So does the token, or a stranger could have those who
 /// hold one refused. Other headers may change with each try.
-fn errand_of(request: &Request) -> Errand {
+fn errand_of(request: &Request, token: Option<u32>) -> Errand {
     let target = request.uri().path_and_query().map_or("", |target| target.as_str());
     let header = |name| request.headers().get(name).map_or(&[][..], |value| value.as_bytes());
     let method = request.method().as_str().as_bytes();
-    Errand::of_request(&[method, target.as_bytes(), header(CONTENT_LENGTH), header(AUTHORIZATION)])
+    let body_bytes = str::from_utf8(header(CONTENT_LENGTH)).ok().and_then(|it| it.parse().ok()).unwrap_or(0);
+    let (token, (names, segments)) = (token.map_or(u64::MAX, u64::from).to_le_bytes(), route_of(request.uri().path()));
+    Errand::of_request(
+        &[method, target.as_bytes(), header(CONTENT_LENGTH), header(AUTHORIZATION)],
+        &[&token, method, names.as_bytes(), &segments.to_le_bytes()],
+        body_bytes,
+    )
+}
+
+/// What a path shares with all others of its route: the names in a generated one, and the number of segments.
+fn route_of(path: &str) -> (&str, usize) {
+    let is_generated = path.starts_with("/v1/workflows/") || path.starts_with("/v1/queries/");
+    let names_end = path.match_indices('/').nth(4).filter(|_| is_generated).map_or(0, |(end, _)| end);
+    (&path[..names_end], path.matches('/').count())
 }

@@ -16,6 +16,7 @@ use tower::{Layer, ServiceExt};
 
 use super::{
     Ingress, Origin, Request, Response, Routes, Token, WithWorkers, compression, cors, guarded, operator, request_body,
+    token::OPERATORS_ID,
 };
 use crate::{
     Client,
@@ -107,9 +108,10 @@ impl<R: Routes> Server<R> {
             let mut response = if operator::owns(request.uri().path()) {
                 on_behalf_of(None, self.operator.answer(request)).await
             } else {
-                let answer = |request| guarded::answer(&self.application, &self.node, request);
                 let token = self.token.id_of(request.headers());
-                on_behalf_of(token, telemetry::observe(request, self.is_traced, answer)).await
+                let answer = |request| guarded::answer(&self.application, &self.node, request, token);
+                let revocable = token.filter(|&id| id != OPERATORS_ID);
+                on_behalf_of(revocable, telemetry::observe(request, self.is_traced, answer)).await
             };
             // A connection that the node closes by itself, once it is idle, may have its next request on the way.
             if is_http1 && self.node.is_leaving() {

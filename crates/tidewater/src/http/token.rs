@@ -17,6 +17,9 @@ use crate::cluster::random_hex;
 /// A connection that has shown no valid token is not kept for long.
 const COORDINATOR_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// Stands for the operator's token, which is in no layout.
+pub(super) const OPERATORS_ID: u32 = u32::MAX;
+
 /// Who has sent a request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Caller {
@@ -63,11 +66,12 @@ impl Token {
         numbered.is_some_and(|(id, node)| id > node.shape().layout.version)
     }
 
-    /// The id of the client's token that the request seems to have, unless this node refuses that by itself.
+    /// The id of the request's token, if that is valid.
     pub(crate) fn id_of(&self, headers: &HeaderMap) -> Option<u32> {
-        let token = bearer_in(headers)?;
-        let id = id_in(token).or_else(|| bool::from(token.ct_eq(self.client.as_bytes())).then_some(ClientToken::SHARED))?;
-        (!self.node.get()?.shape().layout.has_revoked(id)).then_some(id)
+        Some(match self.any_caller(headers).ok()? {
+            Caller::Operator => OPERATORS_ID,
+            Caller::Client => bearer_in(headers).and_then(id_in).unwrap_or(ClientToken::SHARED),
+        })
     }
 
     /// Asks the coordinator for such a token, and removes it from the request if there is none. Anyone can send one, so the

@@ -78,7 +78,11 @@ impl Tracer {
 
 impl Trace<'_> {
     pub async fn start(self, client: &Client, name: String, request: Request) -> Result<Response, ClientError> {
-        let &Request::Shard(home, ShardRequest::Start { workflow, ref id, .. } | ShardRequest::Order { workflow, ref id, .. }) = &request else {
+        let &Request::Shard(
+            home,
+            ShardRequest::Start { workflow, ref id, .. } | ShardRequest::Order { workflow, ref id, .. },
+        ) = &request
+        else {
             return client.ask(request).await;
         };
         let coming = beats(client, home, TimelineOf::Coming { workflow, id: id.clone() });

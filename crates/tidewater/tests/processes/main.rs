@@ -144,7 +144,7 @@ fn main() -> ExitCode {
         poison::a_verdict_outlasts_the_restart_that_it_costs_though_no_peer_has_heard_it,
         poison::a_step_that_calls_exit_ends_one_node_at_most,
         poison::a_step_that_ends_its_process_without_a_trace_ends_one_node_at_most,
-        poison::a_step_that_has_its_process_killed_for_its_memory_fails_by_name,
+        poison::a_step_that_has_its_process_killed_for_its_memory_pauses_by_name_and_goes_on_by_itself,
         poison::a_step_that_ends_its_process_by_a_bare_system_call_ends_one_node_at_most,
         poison::a_step_that_was_taking_much_memory_at_one_kill_is_tried_again,
         poison::a_step_whose_own_thread_crashes_fails_by_name,

@@ -433,8 +433,14 @@ fn ends_after_a_death(order: &str, how: &str) {
     the_rest_goes_on(&site, &info);
 }
 
-pub fn a_step_that_has_its_process_killed_for_its_memory_fails_by_name() {
-    ends_after_a_death("handler devours", "`stock/perform` was taking ever more memory");
+pub fn a_step_that_has_its_process_killed_for_its_memory_pauses_by_name_and_goes_on_by_itself() {
+    let site = Site::new();
+    let (_up, info) = site.up("--threads 1");
+    begin(&info, "handler devours");
+    wait_until_paused(&site, "`stock/perform` was taking ever more memory");
+    the_rest_goes_on(&site, &info);
+    std::fs::write(site.dir().join(MENDED), "").unwrap();
+    assert!(ending(&info).contains("succeeded"));
 }
 
 pub fn a_step_that_was_taking_much_memory_at_one_kill_is_tried_again() {

@@ -58,21 +58,53 @@ securityContext:
 { allowPrivilegeEscalation: false, capabilities: { drop: [ALL] } }
 {{- end }}
 
-{{/* The cluster file, with the secret and the certificates beside it. The authority's key is never mounted. */}}
+{{/*
+The cluster file, with the secret and the certificates beside it. Takes a list: the root, and the machines whose keys it has.
+The authority's key is never mounted.
+*/}}
 {{- define "tidewater.configVolume" -}}
-{{- $file := include "tidewater.file" . | fromJson -}}
+{{- $root := first . }}
+{{- $file := include "tidewater.file" $root | fromJson -}}
 name: config
 projected:
   defaultMode: 0440
   sources:
-    - configMap: { name: {{ .Release.Name | quote }} }
+    - configMap: { name: {{ $root.Release.Name | quote }} }
     - secret:
-        name: {{ include "tidewater.secretName" . }}
+        name: {{ include "tidewater.secretName" $root }}
         items:
           - { key: {{ base $file.secret_file | quote }}, path: {{ $file.secret_file | quote }} }
           - { key: authority.pem, path: "{{ $file.certificates }}/authority.pem" }
-          {{- range $file.machines }}
+          {{- range last . }}
           - { key: machine-{{ .name }}.pem, path: "{{ $file.certificates }}/machine-{{ .name }}.pem" }
           - { key: machine-{{ .name }}.key, path: "{{ $file.certificates }}/machine-{{ .name }}.key" }
           {{- end }}
+{{- end }}
+
+{{- define "tidewater.podIndex" -}}
+{ name: POD_INDEX, valueFrom: { fieldRef: { fieldPath: "metadata.labels['apps.kubernetes.io/pod-index']" } } }
+{{- end }}
+
+{{/*
+A container that copies one machine's files for its node. Takes a list: the root, and `once` or `always`.
+The pods share one template, so their volume has every key. A `subPathExpr` could pick one, but would never show a renewal.
+*/}}
+{{- define "tidewater.copier" -}}
+{{- $file := include "tidewater.file" (first .) | fromJson -}}
+name: copy-{{ last . }}
+image: {{ include "tidewater.image" (first .) }}
+command: [sh, -c, {{ (first .).Files.Get "copy-files.sh" | toJson }}, copy-files]
+args:
+  - {{ last . }}
+  - cluster.toml
+  - {{ $file.secret_file | quote }}
+  - "{{ $file.certificates }}/authority.pem"
+  - "{{ $file.certificates }}/machine-m$(POD_INDEX).key"
+  - "{{ $file.certificates }}/machine-m$(POD_INDEX).pem"
+env: [{{ include "tidewater.podIndex" . }}]
+resources: { limits: { cpu: 100m, memory: 32Mi } }
+securityContext: {{ include "tidewater.confined" . }}
+volumeMounts:
+  - { name: config, mountPath: /source, readOnly: true }
+  - { name: own-config, mountPath: /etc/tidewater }
 {{- end }}

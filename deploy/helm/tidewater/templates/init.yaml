@@ -23,5 +23,5 @@ spec:
           volumeMounts:
             - { name: config, mountPath: /etc/tidewater, readOnly: true }
       volumes:
-        - {{- include "tidewater.configVolume" . | nindent 10 }}
+        - {{- include "tidewater.configVolume" (list . list) | nindent 10 }}
 {{- end }}

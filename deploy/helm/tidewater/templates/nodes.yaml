@@ -18,7 +18,7 @@ spec:
   minReadySeconds: 5
   selector: { matchLabels: {{ $labels }} }
   template:
-    metadata: { labels: {{ $labels }} }
+    metadata: { labels: {{ $labels }}, annotations: { kubectl.kubernetes.io/default-container: node } }
     spec:
       {{- include "tidewater.pod" . | nindent 6 }}
       # Longer than `up` waits for a node that has outside calls under way.
@@ -29,6 +29,8 @@ spec:
         podAntiAffinity:
           requiredDuringSchedulingIgnoredDuringExecution:
             - { topologyKey: kubernetes.io/hostname, labelSelector: { matchLabels: {{ $labels }} } }
+      initContainers:
+        - {{- include "tidewater.copier" (list . "once") | nindent 10 }}
       containers:
         - name: node
           image: {{ include "tidewater.image" . }}
@@ -44,8 +46,7 @@ spec:
             - {{ quote . }}
             {{- end }}
           env:
-            - name: POD_INDEX
-              valueFrom: { fieldRef: { fieldPath: "metadata.labels['apps.kubernetes.io/pod-index']" } }
+            - {{ include "tidewater.podIndex" . }}
             {{- range .Values.env }}
             - {{ toJson . }}
             {{- end }}
@@ -60,10 +61,12 @@ spec:
           resources: {{ toJson .Values.resources }}
           securityContext: {{ include "tidewater.confined" . }}
           volumeMounts:
-            - { name: config, mountPath: /etc/tidewater, readOnly: true }
+            - { name: own-config, mountPath: /etc/tidewater, readOnly: true }
             - { name: data, mountPath: /data }
+        - {{- include "tidewater.copier" (list . "always") | nindent 10 }}
       volumes:
-        - {{- include "tidewater.configVolume" . | nindent 10 }}
+        - {{- include "tidewater.configVolume" (list . $file.machines) | nindent 10 }}
+        - { name: own-config, emptyDir: { medium: Memory } }
   volumeClaimTemplates:
     - metadata: { name: data }
       spec:

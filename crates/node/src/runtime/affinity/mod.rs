@@ -9,7 +9,7 @@ mod policy;
 
 use std::{
     fs,
-    sync::{Mutex, MutexGuard, PoisonError},
+    sync::{Mutex, MutexGuard, OnceLock, PoisonError},
     thread,
     time::{Duration, Instant},
 };
@@ -26,13 +26,16 @@ use crate::runtime::{cores::Cores, utilization::Schedstat};
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// Of the cores. HTTP, outside calls and the store need the rest.
 const MOST_RESERVED: f32 = 0.65;
+const TRIES_FOR_THE_LOCK: u32 = 100;
 const THIS_THREAD: Pid = Pid::from_raw(0);
 
 /// Affinities are changed only under this lock, and never while it holds nothing.
 static MONITOR: Mutex<Option<Monitor>> = Mutex::new(None);
 
+static DIVISION: OnceLock<Division> = OnceLock::new();
+
 struct Monitor {
-    division: Division,
+    division: &'static Division,
     /// Each with its times at the last look.
     shard_threads: FxHashMap<Pid, (Schedstat, [Duration; 2])>,
     policy: Policy,
@@ -49,6 +52,7 @@ struct Division {
 /// Lasts as long as the process. This is only tuning, so it does nothing where the system refuses any part of it.
 pub fn start_monitor(cores: Cores) {
     let Some(division) = Division::of_this_process(cores) else { return };
+    let division = DIVISION.get_or_init(|| division);
     let (shard_threads, policy, is_divided, last_look) = Default::default();
     *monitor() = Some(Monitor { division, shard_threads, policy, is_divided, last_look });
     let began = Instant::now();
@@ -70,12 +74,13 @@ pub fn register_shard_thread() {
 }
 
 /// For a thread that is about to `exec`, since the new program would take this thread's cores for all that there are.
-/// It allocates nothing.
+/// It allocates nothing, and does without the lock if need be: the thread that has it may be the one that has crashed.
 pub fn stop_monitor() {
-    if let Some(monitor) = monitor().take() {
-        monitor.division.move_thread(THIS_THREAD, &monitor.division.all);
-        // A signal's handler may not free memory either.
-        std::mem::forget(monitor);
+    let try_lock = |_| MONITOR.try_lock().inspect_err(|_| thread::sleep(LOOK_EVERY / 10)).ok();
+    // A signal's handler may not free memory either.
+    std::mem::forget((0..TRIES_FOR_THE_LOCK).find_map(try_lock).and_then(|mut monitor| monitor.take()));
+    if let Some(division) = DIVISION.get() {
+        division.move_thread(THIS_THREAD, &division.all);
     }
 }
 
@@ -153,6 +158,16 @@ fn threads_of_this_process() -> impl Iterator<Item = Pid> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_restart_does_not_wait_for_a_monitor_that_is_stuck_with_its_lock() {
+        let (_stuck, (stopped, heard)) = (monitor(), std::sync::mpsc::channel());
+        thread::spawn(move || {
+            stop_monitor();
+            stopped.send(())
+        });
+        assert_eq!(heard.recv_timeout(Duration::from_secs(60)), Ok(()));
+    }
 
     #[test]
     fn a_thread_gets_all_its_cores_back_unless_someone_else_has_chosen_them() {

@@ -42,7 +42,7 @@ use crate::{
     Point, RunId, ShardId, Slots, StepId,
     backup::Listing,
     catalog::StepKind,
-    code_host::{InputFault, Withheld},
+    code_host::{Consequence, InputFault, Withheld},
     codec,
     context::{Context, Environment},
     message::{Handoff, Hop},
@@ -238,7 +238,8 @@ impl Effects {
         }
         let site = (executor.shard(), handler);
         match check_input(site, &chain.input, context) {
-            Err(InputFault::Withheld(Withheld { why, is_final: true })) => {
+            Err(InputFault::Withheld(Withheld { why, consequence: Consequence::Fails })) => {
+                let why = format!("`{}` {why}", context.catalog.name_of(handler));
                 let failure = if chain.may_have_called() { Failure::in_doubt(why) } else { Failure::defect(why) };
                 return executor.refuse_step(chain, failure, context);
             }
@@ -341,7 +342,7 @@ impl Effects {
         let limits = context.catalog.call_limits(effect);
         let (time_limit, begin_within) =
             (limits.time_limit(*longest_attempt), limits.time_left(chain.arrived, context.now));
-        let errand = Errand::of_call(executor.shard(), effect, step, kind);
+        let errand = Errand::of_call(executor.shard(), effect, step, kind, &chain.input);
         let call = OutsideCall {
             effect,
             step: chain.original_step(),

@@ -29,6 +29,8 @@ impl Executor {
             return self.await_worker(task, Then::Ask { client, request }, context);
         } else if let Some(key) = read.cold_key {
             return self.fetch(key, Then::Ask { client, request }, context);
+        } else if read.is_put_off {
+            return context.respond(client, Unavailable::Quarantined.response(&context.layout));
         } else if read.refusal.is_some_and(|refusal| refusal.is_loss) {
             return context.respond(client, Response::Unavailable(Unavailable::UnknownField));
         }

@@ -11,7 +11,7 @@ use super::{
 use crate::{
     Action, Failure, HandlerId, Outcome, ShardId, Slot, StepId, Transcript,
     application::check_size,
-    code_host::{Access, Refusal, StepCall, Withheld},
+    code_host::{Access, Consequence, Refusal, StepCall, Withheld},
     context::{Context, Environment},
     message::{ChainResult, Handoff, LeaderMessage, Return},
     shard::{
@@ -125,12 +125,11 @@ impl Executor {
         let mut transaction = Transaction::new(&mut self.state_machine, &self.versions, context);
         transaction.has_waited = has_waited;
         let env = transaction.env;
-        let mut withheld = None;
+        let mut withheld: Option<Withheld> = None;
         let run = |access: &mut dyn Access| {
-            // Withheld code fails as if it had panicked. Until that is final a step waits, and only a query is told.
-            let outcome = code(access, env).unwrap_or_else(|Withheld { why, is_final }| {
-                withheld = Some(is_final);
-                Err(if is_final { Failure::defect(why) } else { Failure::retryable(why) })
+            // Withheld code fails as if it had panicked. Unless that is final, the outcome is not used.
+            let outcome = code(access, env).unwrap_or_else(|reason| {
+                Err(Failure::defect(format!("`{}` {}", env.catalog.name_of(handler), withheld.insert(reason).why)))
             });
             outcome.map_err(|failure| failure_of(handler, failure, env))
         };
@@ -141,12 +140,15 @@ impl Executor {
             run(&mut transaction)
         };
         let mut footprint = transaction.footprint;
-        if let Some(is_final) = withheld {
-            let footprint = Footprint::of_refusal(input, &outcome, context);
-            return (
-                outcome,
-                Footprint { wait_for: (!is_final).then(|| self.fresh_point(context).into()), ..footprint },
-            );
+        if let Some(Withheld { why, consequence }) = withheld {
+            let mut footprint = Footprint::of_refusal(input, &outcome, context);
+            footprint.is_put_off = consequence != Consequence::Fails;
+            match consequence {
+                Consequence::Waits => footprint.wait_for = Some(self.fresh_point(context).into()),
+                Consequence::Pauses => footprint.refusal = Some(Refusal { why, is_loss: false }),
+                Consequence::Fails => {}
+            }
+            return (outcome, footprint);
         }
         let written: usize = footprint.writes.iter().map(Write::size).sum();
         let returned = outcome.as_ref().map_or(0, |output| output.len());

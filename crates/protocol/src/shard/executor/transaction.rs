@@ -42,6 +42,8 @@ pub struct Footprint {
     pub wait_for: Option<Tag>,
     /// If set, this build cannot carry the step out, and says why. Nothing is logged, and the step is sent again.
     pub refusal: Option<Refusal>,
+    /// The code is in quarantine, and has neither run nor failed.
+    pub is_put_off: bool,
     /// If set, a worker has yet to run the handler, and the caller must [await](super::Executor::await_worker) this task.
     pub task: Option<u64>,
     /// If set, the handler has not run, and the caller must [fetch](super::Executor::fetch) this row.

@@ -7,7 +7,12 @@ use rustc_hash::FxHashMap;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::Workflows;
-use crate::{Aim, Micros, Response, RunId, RunOrder, RuntimeVersion, Slots, codec, context::{Context, Environment}, message::ClientId, shard::executor::Executor};
+use crate::{
+    Aim, Micros, Response, RunId, RunOrder, RuntimeVersion, Slots, codec,
+    context::{Context, Environment},
+    message::ClientId,
+    shard::executor::Executor,
+};
 
 /// Orders are grouped by a hash, which bounds the memory. A collision costs an order one more aim, or a retry.
 type Group = u16;
@@ -90,7 +95,8 @@ impl Workflows {
         executor: &mut Executor,
         context: &mut Context,
     ) {
-        let (order, target) = (RunOrder::Supersede { age }, Aim { home: self.shard, incarnation: self.incarnation, execution: 0 });
+        let (order, target) =
+            (RunOrder::Supersede { age }, Aim { home: self.shard, incarnation: self.incarnation, execution: 0 });
         if aim != Some(target) {
             return context.respond(client, self.offer_aim(target, key, &order, context));
         }

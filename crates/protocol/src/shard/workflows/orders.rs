@@ -218,7 +218,7 @@ impl Workflows {
                     _ if is_repeat => Ok(()),
                     Some(execution) => execution.check_signal(&name, &value),
                     None if is_killed => Err("the workflow has been killed, and takes no signal".into()),
-                    None => return put_signal_off(context),
+                    None => return Unavailable::Paused.response(&context.layout),
                 };
                 if let Err(why) = checked {
                     return refuse(&why);
@@ -261,19 +261,14 @@ fn needs_no_change(order: &RunOrder, progress: &Progress, env: &Environment) -> 
         (RunOrder::Signal { name, id, value, .. }, Phase::Running(running)) => {
             refuse_signal(name, name.len() + id.len(), value, &running.execution)
         }
-        (RunOrder::Signal { .. }, _) => Some(put_signal_off(env)),
+        // A pause may end by itself, and a client gives up a signal that is refused.
+        (RunOrder::Signal { .. }, _) => Some(Unavailable::Paused.response(&env.layout)),
         // No replay helps a run that waits for another shard's build.
         (RunOrder::Resume, Phase::Running(_)) => Some(progress.obstacle().map_or(Response::Done, |why| {
             refuse(&format!("it is still paused, and goes on by itself once this is mended: {why}"))
         })),
         _ => None,
     }
-}
-
-/// A pause may end by itself, and a client gives up a signal that is refused.
-fn put_signal_off(env: &Environment) -> Response {
-    let knows_reason = env.layout.runtime_version >= RuntimeVersion::V23;
-    Response::Unavailable(if knows_reason { Unavailable::Paused } else { Unavailable::TimedOut })
 }
 
 fn refuse_signal(name: &str, labels: usize, value: &[u8], execution: &Execution) -> Option<Response> {

@@ -45,6 +45,7 @@ impl Hindrance {
             Hindrance::Quarantined(Ruling { offence, is_final: true, .. }) => {
                 format!("its code {offence}, so a node had to restart; kill it, or mend the code and resume it")
             }
+            Hindrance::Quarantined(ruling) if ruling.is_for_class => format!("its code {}", ruling.explain()),
             Hindrance::Quarantined(Ruling { offence, .. }) => {
                 format!("its code {offence}, so a node had to restart; it will be tried once more")
             }

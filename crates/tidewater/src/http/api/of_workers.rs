@@ -315,8 +315,10 @@ async fn signal_with_start(
 ) -> Answer {
     let (Path((service, name, id, signal, signal_id)), (input, value)) = (path?, body.split_for_start()?);
     let (judged, manifests) = (Judged::now(&exposed.client), exposed.manifests());
-    let schema =
-        manifests.workflow(&service, &name).and(manifests.signal(&service, &name, &signal)).ok_or_else(super::no_route)?;
+    let schema = manifests
+        .workflow(&service, &name)
+        .and(manifests.signal(&service, &name, &signal))
+        .ok_or_else(super::no_route)?;
     let (run, mut sent) = (Run::new(&exposed, &service, &name, id)?, Sent::check(value, schema)?);
     let order = sent.as_signal_with_start(exposed.read_input(&service, &name, input), &signal, checked(signal_id)?);
     let delivery = run.client.deliver_json_signal(run.order(order)).await;

@@ -84,7 +84,7 @@ async fn grow(Operator(client): Operator, JsonBody(proposal): JsonBody<Proposal>
     if proposal.layout_version > shape.layout.version + 1 {
         return Err(Problem::new(StatusCode::SERVICE_UNAVAILABLE, "this node lacks the edition before; try again"));
     } else if proposal.layout_version > shape.layout.version {
-        let grown = proposal.apply_to(shape).map_err(|error| Problem::bad_request(error.to_string()))?;
+        let grown = proposal.apply_to(&shape).map_err(|error| Problem::bad_request(error.to_string()))?;
         if grown.places.len() != grown.layout.nodes.len() {
             return Err(Problem::bad_request("each new node needs one place; use the `grow` command"));
         }

@@ -130,7 +130,8 @@ async fn revoke(Operator(client): Operator, JsonBody(order): JsonBody<Revocation
 /// The median of the machines' wall clocks, or the earlier of the middle two. `None` if no other machine tells its time.
 async fn cluster_time(client: &Client) -> Result<Option<WallTime>, ClientError> {
     let nodes = client.layout().nodes.iter().zip(client.counters().await?);
-    let machines = BTreeMap::from_iter(nodes.filter_map(|(node, counters)| Some((node.machine, counters?.clock_ahead?))));
+    let machines =
+        BTreeMap::from_iter(nodes.filter_map(|(node, counters)| Some((node.machine, counters?.clock_ahead?))));
     let mut ahead = Vec::from_iter(machines.into_values());
     ahead.sort_unstable();
     Ok((ahead.len() > 1).then(|| wall_time().saturating_add_signed(ahead[(ahead.len() - 1) / 2])))

@@ -5,7 +5,10 @@
 //! last as long as any node does.
 //!
 //! A verdict pauses a run or fails a step, just as a panic would. It cannot say what the code had read, so a crash
-//! [on unsaved rows](Errand::on_unsaved_rows) fails nothing: that step is tried again on saved ones.
+//! [on unsaved rows](Errand::on_unsaved_rows) fails nothing: that step is tried again on saved ones. Code that keeps crashing
+//! is held back for ever longer, by its [`strikes`].
+
+mod strikes;
 
 use std::{
     collections::BTreeMap,
@@ -17,7 +20,8 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Micros, SECOND, codec, visit::Errand};
+use self::strikes::Strikes;
+use crate::{Micros, SECOND, code_host::Consequence, codec, visit::Errand};
 
 /// For how long the application's code may keep a thread at a stretch. It is half of the time after which a node is
 /// taken for dead.
@@ -59,11 +63,36 @@ pub struct Ruling {
     pub age: Micros,
     /// Otherwise it only waits for its second try.
     pub is_final: bool,
+    /// The offences are those of similar errands.
+    pub is_for_class: bool,
 }
 
 impl Ruling {
-    pub(crate) fn explain(self, code: &str) -> String {
-        format!("`{code}` {} on this input, so a node had to restart", self.offence)
+    /// Nobody can tell a kill for want of memory from any other, so greed fails no step.
+    pub(crate) fn consequence(self) -> Consequence {
+        match self {
+            Ruling { is_for_class: true, .. } | Ruling { is_final: true, offence: Offence::Greed, .. } => {
+                Consequence::Pauses
+            }
+            Ruling { is_final: true, .. } => Consequence::Fails,
+            _ => Consequence::Waits,
+        }
+    }
+
+    /// Completes a sentence that begins with the code's name.
+    pub(crate) fn explain(self) -> String {
+        let offence = self.offence;
+        if self.is_for_class {
+            format!(
+                "{offence} on several inputs of about this size, so all such wait up to a minute after each crash; mend the code"
+            )
+        } else if self.consequence() == Consequence::Pauses {
+            format!(
+                "{offence}, more than once on this input; it is tried again after ever longer waits, unless its run is killed"
+            )
+        } else {
+            format!("{offence} on this input, so a node had to restart")
+        }
     }
 }
 
@@ -122,15 +151,25 @@ impl Entry {
 
 impl Quarantine {
     pub(crate) fn ruling_on(&self, errand: Errand, now: Micros) -> Option<Ruling> {
+        self.own_ruling(errand, now).or_else(|| self.class_ruling(errand, now))
+    }
+
+    fn class_ruling(&self, errand: Errand, now: Micros) -> Option<Ruling> {
+        let entries = (self.digest() != 0).then(|| self.entries())?;
+        let (offence, age) = Strikes::of_class(errand).in_force(&entries, now)?;
+        Some(Ruling { offence, age, is_final: false, is_for_class: true })
+    }
+
+    fn own_ruling(&self, errand: Errand, now: Micros) -> Option<Ruling> {
         let entries = (self.digest() != 0).then(|| self.entries())?;
         let entry = entries.get(&errand.subject)?;
         // Those that were accused together get their second tries one by one.
         let ahead =
             || entries.range(..errand.subject).filter(|(_, other)| other.verdict == entry.verdict).count() as Micros;
         match (entry.verdict.standing, entry.age(now)) {
-            (Standing::Guilty(offence), age) => Some(Ruling { offence, age, is_final: true }),
+            (Standing::Guilty(offence), age) => Some(Ruling { offence, age, is_final: true, is_for_class: false }),
             (Standing::Suspected(offence), age) if age < SECOND_TRY_AFTER + ahead() * LONGEST_VISIT => {
-                Some(Ruling { offence, age, is_final: false })
+                Some(Ruling { offence, age, is_final: false, is_for_class: false })
             }
             _ => None,
         }
@@ -138,7 +177,11 @@ impl Quarantine {
 
     /// For an errand that no operator releases: it is refused for a while, and may then cost another restart.
     pub fn refusal_of(&self, errand: Errand, now: Micros) -> Option<Ruling> {
-        self.ruling_on(errand, now).filter(|ruling| ruling.age < REFUSED_FOR)
+        let holds = |ruling: &Ruling| match ruling.consequence() {
+            Consequence::Pauses => Strikes::of_greed(errand).in_force(&self.entries(), now).is_some(),
+            _ => ruling.age < REFUSED_FOR,
+        };
+        self.own_ruling(errand, now).filter(holds).or_else(|| self.class_ruling(errand, now))
     }
 
     /// The age of the errand's verdict, final or not, unless it has been released or is too old to count.
@@ -149,7 +192,7 @@ impl Quarantine {
     }
 
     pub fn convict(&self, errand: Errand, offence: Offence, now: Micros) {
-        self.decide(errand.subject, self.standing_after(errand, offence, now), now);
+        self.learn(self.verdicts_if_convicted(&[(errand, offence)], now), now);
     }
 
     /// It changes nothing here. However many peers learn these, they count as one offence each.
@@ -165,7 +208,14 @@ impl Quarantine {
                 standing: if is_final { Standing::Guilty(offence) } else { Standing::Suspected(offence) },
             }
         };
-        Verdicts(accused.iter().map(|&(errand, offence)| (errand.subject, verdict(errand, offence), 0)).collect())
+        let mut verdicts = Vec::from_iter(accused.iter().map(|&(it, offence)| (it.subject, verdict(it, offence), 0)));
+        let entries = self.entries();
+        for &(errand, offence) in accused {
+            let strike = Verdict { version, standing: Standing::Guilty(offence) };
+            let counts = Strikes::earned_by(errand, offence, &entries, now);
+            verdicts.extend(counts.map(|strikes| (strikes.next_subject(&entries, now), strike, 0)));
+        }
+        Verdicts(verdicts)
     }
 
     /// For a node that has outlived such verdicts: releases those that have come to hold, and counts them.
@@ -246,7 +296,7 @@ mod tests {
         second.learn(first.verdicts(1_500), 20);
         assert_eq!(
             second.ruling_on(errand(0), 30),
-            Some(Ruling { offence: Offence::Endless, age: 510, is_final: true })
+            Some(Ruling { offence: Offence::Endless, age: 510, is_final: true, is_for_class: false })
         );
         assert_eq!((second.ruling_on(errand(1), 30), second.digest()), (None, first.digest()));
 
@@ -293,11 +343,65 @@ mod tests {
 
     /// The peers learn just the same if the step's memory has had its node killed twice.
     #[test]
-    #[should_panic(expected = "an innocent step has failed")] // Known issue: journal/bugs/innocent-code-is-convicted.md
     fn a_step_that_takes_much_memory_is_not_convicted_of_two_kills_from_outside() {
         let quarantine = Quarantine::default();
         [0, SECOND_TRY_AFTER].into_iter().for_each(|now| die_accusing(&quarantine, &[0], now));
-        assert!(!is_convicted(&quarantine, 0, SECOND_TRY_AFTER), "an innocent step has failed");
+        assert_eq!(
+            consequence(&quarantine, errand(0), SECOND_TRY_AFTER),
+            Some(Consequence::Pauses),
+            "an innocent step has failed"
+        );
+        assert_eq!(consequence(&quarantine, errand(0), 20 * SECOND), None);
+    }
+
+    fn consequence(quarantine: &Quarantine, errand: Errand, now: Micros) -> Option<Consequence> {
+        quarantine.refusal_of(errand, now).map(Ruling::consequence)
+    }
+
+    /// For an hour, the next errand crashes as soon as it may run. Gives the seconds between the crashes.
+    fn gaps_between_crashes(next: impl Fn(usize) -> Errand, offence: Offence) -> Vec<u64> {
+        let (quarantine, mut crashes) = (Quarantine::default(), vec![]);
+        for second in 0..3_600 {
+            if consequence(&quarantine, next(crashes.len()), second * SECOND).is_none() {
+                quarantine.convict(next(crashes.len()), offence, second * SECOND);
+                crashes.push(second);
+            }
+        }
+        crashes.windows(2).map(|pair| pair[1] - pair[0]).collect()
+    }
+
+    #[test]
+    fn a_step_that_has_its_node_killed_at_every_try_is_tried_ever_less_often() {
+        assert_eq!(gaps_between_crashes(|_| errand(0), Offence::Greed), [4, 16, 64, 256, 600, 600, 600, 600, 600]);
+    }
+
+    #[test]
+    fn code_that_crashes_on_input_after_input_soon_costs_one_restart_a_minute() {
+        for offence in [Offence::StackOverflow, Offence::Abort, Offence::Greed] {
+            let gaps = gaps_between_crashes(errand, offence);
+            assert_eq!(gaps[..4], [1, 1, 4, 16]);
+            assert!(gaps[4..].iter().all(|&gap| gap == 60), "{gaps:?}");
+        }
+    }
+
+    #[test]
+    fn crashes_on_several_inputs_pause_only_that_code_on_inputs_of_their_size_and_on_every_node() {
+        let (crashed, peer) = (Quarantine::default(), Quarantine::default());
+        (0..3).for_each(|number| crashed.convict(errand(number), Offence::StackOverflow, 0));
+        peer.learn(crashed.verdicts(0), 0);
+        let others = [(7, 8), (7, 100), (8, 8)]
+            .map(|(code, bytes)| Errand::new(ShardId(2), HandlerId(code), &[&vec![9; bytes]]));
+        assert_eq!(others.map(|it| consequence(&peer, it, 0)), [Some(Consequence::Pauses), None, None]);
+        assert_eq!(consequence(&peer, errand(0), 0), Some(Consequence::Fails));
+    }
+
+    #[test]
+    fn crashes_on_one_input_pause_no_other() {
+        let quarantine = Quarantine::default();
+        quarantine.convict(errand(0).on_unsaved_rows(), Offence::Abort, 0);
+        (0..9).for_each(|_| quarantine.convict(errand(0), Offence::Abort, 0));
+        quarantine.convict(errand(1), Offence::Abort, 0);
+        assert_eq!(consequence(&quarantine, errand(2), 0), None);
     }
 
     #[test]

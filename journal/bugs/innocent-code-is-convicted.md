@@ -1,6 +1,6 @@
 # A step failed for deaths of its node that it had not caused
 
-**Partly mended.** Wrong answer.
+**Mended.** Wrong answer.
 
 Found by reading the journal.
 
@@ -16,12 +16,13 @@ Whoever was named at two deaths was guilty.
 
 Those that are accused together get their second tries 15 s apart, and a death convicts only if just one of its accused has been named before.
 
-Still open is code that takes much memory, and whose node is killed from outside twice in ten minutes while it runs. The peers see the same as if it had run out of memory. But pausing such a step, in place of failing it, would be right in both cases. That needs a way for an operator to release it, or guilty code would cost a node every minute.
+Code that takes much memory looks the same to the peers whether its node ran out of memory or was killed from outside. So that never fails a step. Its run shows as paused, and it is tried again after 16 s, 64 s, 256 s, and then every ten minutes.
+An operator's `resume` would not do, since a home does not know the input of a step in the middle of a chain.
 
 ## Test
 
-Two unit tests in `crates/protocol/src/quarantine.rs`, of which `a_step_that_takes_much_memory_is_not_convicted_of_two_kills_from_outside` is expected to fail.
+The unit tests in `crates/protocol/src/quarantine/mod.rs`, and `a_step_that_has_its_process_killed_for_its_memory_pauses_by_name_and_goes_on_by_itself` in `processes/poison.rs`.
 
 ## Cost
 
-A suspect may wait 15 s longer for each other suspect.
+A suspect may wait 15 s longer for each other suspect. A step that does fill the memory no longer fails, and costs a node every ten minutes until its run is killed or its code is mended.

@@ -1,6 +1,6 @@
-# A signal to a paused run is refused for good
+# A signal to a paused run was refused for good
 
-**Open.** Broken promise.
+**Mended.** Broken promise.
 
 Found by an independent test of the ingress, from the known issues.
 
@@ -14,7 +14,7 @@ A paused run has no execution, which is what knows whether its journal and its i
 
 ## Fix
 
-None yet. A 503 would have clients repeat it, but would call an outcome unknown that is known.
+It gets a 503 that says that the run is paused, as a signal does whose inbox is full. Clients repeat that. To journal it unchecked could fill the journal of the mended run.
 
 ## Test
 
@@ -22,4 +22,4 @@ None yet. A 503 would have clients repeat it, but would call an outcome unknown 
 
 ## Cost
 
-None.
+A client goes on trying for as long as its patience lasts. The reason is new in runtime version 23, and until then is given as a timeout.

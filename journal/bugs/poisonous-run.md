@@ -76,7 +76,7 @@ Some deaths still give no sign, and take down each leader in turn. Each needs su
   Only the thread's origin would tell, and a pool's threads have none. To blame a lone call for every such crash [blames the innocent](call-blamed-for-any-crash.md).
   To do so only when it recurs would too, since a slow call is made again on each leader while other code ends one after another.
 
-A client that has found a poisonous input can vary it, and each variant costs one node a restart. If a machine is down when a verdict restarts another
+A client that varies a poisonous input [costs a restart a minute](varied-poison.md). If a machine is down when a verdict restarts another
 node, their shards have no quorum until it is back.
 
 `a_step_that_ends_its_process_by_a_bare_system_call_ends_one_node_at_most`, in `processes/poison.rs`, shows the first, and

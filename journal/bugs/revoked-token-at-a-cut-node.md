@@ -1,6 +1,6 @@
-# A node that is cut off takes requests with a revoked token
+# A node that was cut off took requests with a revoked token, and they acted when the cut healed
 
-**Open.** Security.
+**Mended.** Security.
 
 Found by an independent test of the ingress, from the known issues.
 
@@ -10,16 +10,22 @@ Requests were sent there after `tokens revoke` had returned. When the cut healed
 
 ## Cause
 
-The ingress checks a token once, by its own layout, and the request is then already in its link's buffer.
+The ingress checked a token once, by its own layout, and the request was then already in its link's buffer.
 
 ## Fix
 
-None yet. Each request could name the layout that admitted it, and a leader refuse those from before a revocation. That changes the busiest message. A lease from the coordinator would stop all clients whenever that is away.
+A request names its token's id, and the leader refuses one that its own layout has revoked. The id is task-local, so an application's routes pass it on unchanged.
+
+Naming the layout that admitted the request would have had every other client's waits refused at each revocation. A lease from the coordinator would stop all clients whenever that is away.
 
 ## Test
 
-`tools/cases/run http/k39-revoked-token-is-served`.
+`tools/cases/run http/k39-revoked-token-is-served`, and `features/revoked_tokens.rs` in the simulator.
 
 ## Cost
 
-None.
+A byte or two in each request, a second check of its token, and a new message and reason from runtime version 23. A wait that began before the revocation may end with a 503.
+
+## What is left
+
+A leader that has missed the revocation too cannot refuse. That takes most of its shard's replicas among the nodes that `tokens revoke` names. A task that a route has spawned has no token.

@@ -16,16 +16,20 @@ An ingress that has heard of no hang-up takes its client to be waiting.
 
 With an aim, the home says how long ago it refused the same order. The ingress asks its kernel when the request arrived, and answers 503 if that was over 200 ms before the refusal. At first that also shut out, for good, a route of the application's that was itself refused and signalled again. An independent test of this fix found that (`tools/cases/run http/own-route-cannot-signal-again`). So an order is never older than its route's last refusal.
 
-A try that a proxy delivers only after the refusal cannot be told from a new request. The rest is open, and could be mended:
+A new leader does not know what the last one refused. But each refusal waits for an entry to commit, so it reckons with one at the time when it last heard from a leader, and when a split changes its slots.
+A request's age is kept with its route, so that other streams of its connection no longer make it look young once that has begun.
 
-- A home forgets its refusals when its leader changes.
-- A try that is less than 200 ms older than the refusal passes, as does one that later data on its connection makes look young.
-- Skylark's prices are not orders, and have no such fence.
+Skylark's prices are not orders. Between taking its turn and making its change, a `PUT` now calls `Client::supersede`, which counts as a refusal at the time when that request arrived.
 
 ## Test
 
-`tools/cases/run http/k24-unheard-hang-up`. `a_try_that_a_proxy_delivers_after_the_next_was_refused_does_not_act` in `features/aims.rs` is expected to fail.
+`tools/cases/run http/k24-unheard-hang-up http/unheard-hang-up`. `a_try_that_a_proxy_delivers_after_the_next_was_refused_does_not_act` in `features/aims.rs` is expected to fail.
 
 ## Cost
 
-One system call for each order, and one new response from runtime version 23.
+One system call for each order. One new response and one new order, from runtime version 23. A change of stock takes one more flush. An order that is over 200 ms old when its shard loses its leader gets a 503.
+
+## What is left
+
+- A try that a proxy delivers only after the refusal cannot be told from a new request. That test and the one before it are the two histories. A deadline or an id of the try would tell them apart, but every client would have to send one.
+- A try that is less than 200 ms older than the refusal passes, as does one that later data on its connection makes look young while its node is frozen.

@@ -177,11 +177,15 @@ impl Quarantine {
 
     /// For an errand that no operator releases: it is refused for a while, and may then cost another restart.
     pub fn refusal_of(&self, errand: Errand, now: Micros) -> Option<Ruling> {
-        let holds = |ruling: &Ruling| match ruling.consequence() {
-            Consequence::Pauses => Strikes::of_greed(errand).in_force(&self.entries(), now).is_some(),
-            _ => ruling.age < REFUSED_FOR,
-        };
-        self.own_ruling(errand, now).filter(holds).or_else(|| self.class_ruling(errand, now))
+        let holds = |ruling: &Ruling| ruling.age < REFUSED_FOR && ruling.consequence() != Consequence::Pauses;
+        let own = self.own_ruling(errand, now).filter(holds);
+        own.or_else(|| self.greed_ruling(errand, now)).or_else(|| self.class_ruling(errand, now))
+    }
+
+    fn greed_ruling(&self, errand: Errand, now: Micros) -> Option<Ruling> {
+        let entries = (self.digest() != 0).then(|| self.entries())?;
+        let (offence, age) = Strikes::of_greed(errand).in_force(&entries, now)?;
+        Some(Ruling { offence, age, is_final: true, is_for_class: false })
     }
 
     /// The age of the errand's verdict, final or not, unless it has been released or is too old to count.
@@ -408,6 +412,6 @@ mod tests {
     fn only_the_newest_verdicts_are_kept() {
         let quarantine = Quarantine::default();
         (0..=MOST_VERDICTS).for_each(|number| quarantine.convict(errand(number), Offence::StackOverflow, 0));
-        assert_eq!([0, 1].map(|number| quarantine.ruling_on(errand(number), 0).is_some()), [false, true]);
+        assert_eq!([0, 1].map(|number| quarantine.own_ruling(errand(number), 0).is_some()), [false, true]);
     }
 }

@@ -411,7 +411,8 @@ mod tests {
     #[test]
     fn only_the_newest_verdicts_are_kept() {
         let quarantine = Quarantine::default();
-        (0..=MOST_VERDICTS).for_each(|number| quarantine.convict(errand(number), Offence::StackOverflow, 0));
-        assert_eq!([0, 1].map(|number| quarantine.own_ruling(errand(number), 0).is_some()), [false, true]);
+        let guilty = Standing::Guilty(Offence::StackOverflow);
+        (0..=MOST_VERDICTS).for_each(|number| quarantine.decide(errand(number).subject, guilty, 0));
+        assert_eq!([0, 1].map(|number| quarantine.ruling_on(errand(number), 0).is_some()), [false, true]);
     }
 }

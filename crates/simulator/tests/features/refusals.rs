@@ -109,7 +109,9 @@ fn a_signal_that_a_run_has_taken_is_not_refused_when_it_is_sent_again_during_a_p
     assert_eq!(run.order(&mut cluster, approval()), Response::Done);
 
     let another = TRANSFER.signal(cluster.layout(), "one", &APPROVAL, "twice", &());
-    assert!(matches!(cluster.insist(&another), Ok(Response::Answer(Err(_)))));
+    let ticket = cluster.submit(cluster.nodes()[0], another);
+    cluster.run_for(SECOND);
+    assert_eq!(cluster.response(ticket), Some(&Response::Unavailable(tidewater_protocol::Unavailable::Paused)));
 }
 
 #[test]

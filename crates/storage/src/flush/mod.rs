@@ -38,7 +38,7 @@ use ring::Ring;
 use segments::{SEGMENT_BYTES, SegmentFolder, UNREADABLE};
 use tail::{Encoding, Tail};
 use tidewater_protocol::{Input, Recovered};
-use witness::Witness;
+use witness::{Life, Witness};
 use writers::{Job, Writers};
 
 use crate::{
@@ -91,15 +91,15 @@ impl Reporter {
 
 impl Flusher {
     pub fn open(folder: Arc<DataFolder>, witness: Option<&Path>, wake: Wake) -> io::Result<(Flusher, Recovered)> {
-        let delay = folder.delay.clone();
-        let (files, log, recovered) = match recover(&folder, witness) {
+        let (delay, life) = (folder.delay.clone(), random_id());
+        let (files, log, recovered) = match recover(&folder, witness, life) {
             Err(error) if error.kind() == UNREADABLE => {
                 folder.replace_log(&format!("the log is damaged: {error}"))?;
-                recover(&folder, witness)
+                recover(&folder, witness, life)
             }
             other => other,
         }?;
-        let witness = files.open_witness()?;
+        let witness = files.open_witness(Life { id: life, first_segment: log.segment() })?;
         let (sender, reports) = mpsc::channel();
         let reporter = Reporter { reports: sender, wake };
         let recycler = Arc::new(Recycler::new(files, log.segment())?);
@@ -186,10 +186,10 @@ impl Drop for Flusher {
     }
 }
 
-fn recover(folder: &Arc<DataFolder>, witness: Option<&Path>) -> io::Result<(SegmentFolder, Log, Recovered)> {
+fn recover(folder: &Arc<DataFolder>, witness: Option<&Path>, life: u64) -> io::Result<(SegmentFolder, Log, Recovered)> {
     let files = SegmentFolder::open(folder.clone(), witness)?;
     let block_bytes = if files.is_in_memory() { BLOCK_BYTES_IN_MEMORY } else { LARGEST_BLOCK_BYTES };
-    let (log, recovered) = Log::recover(&files, random_id(), Geometry { segment_bytes: SEGMENT_BYTES, block_bytes })?;
+    let (log, recovered) = Log::recover(&files, life, Geometry { segment_bytes: SEGMENT_BYTES, block_bytes })?;
     Ok((files, log, recovered))
 }
 

@@ -11,12 +11,12 @@ use bytes::Bytes;
 
 use super::{
     ended, mark,
-    witness::{Witness, WitnessFolder},
+    witness::{Life, Witness, WitnessFolder},
 };
 use crate::{
     error::Fault,
     folder::DataFolder,
-    log::{LogFiles, Mark},
+    log::{Log, LogFiles, Mark},
     slow_syncs,
     system::{
         FileSystem, bypass_page_cache, copy_durably, create_subfolder, file_system_of, forget_cached_pages,
@@ -43,14 +43,26 @@ impl SegmentFolder {
         create_subfolder(&path)?;
         // A killed process may have changed names and not synced them.
         sync_folder(&path)?;
-        let witnesses = witness.map(|witness| WitnessFolder::for_log(witness.into(), &path)).transpose()?;
-        Ok(SegmentFolder { folder, file_system: file_system_of(&path), path, witnesses })
+        let mut files = SegmentFolder { folder, file_system: file_system_of(&path), path, witnesses: None };
+        if let Some(witness) = witness {
+            files.witnesses = Some(WitnessFolder::for_log(witness.into(), &files.path, files.has_left_witness()?)?);
+        }
+        Ok(files)
+    }
+
+    /// Whether a build that keeps no witness has begun a segment since the last start of one that does.
+    fn has_left_witness(&self) -> io::Result<bool> {
+        let Some(witnessed) = Life::last_witnessed(&self.path) else { return Ok(false) };
+        let since = self.list()?.into_iter().filter(|&segment| segment >= witnessed.first_segment);
+        let mut lives = since.filter_map(|segment| Log::life_of(segment, File::open(self.path_of(segment)).ok()?));
+        Ok(lives.any(|life| life != witnessed.id))
     }
 
     /// For a log that has been recovered.
-    pub fn open_witness(&self) -> io::Result<Option<Witness>> {
+    pub fn open_witness(&self, life: Life) -> io::Result<Option<Witness>> {
         let Some(witnesses) = &self.witnesses else { return Ok(None) };
         let warn = |error: &io::Error| tracing::warn!(%error, "the log's witness cannot be written. Check the disk");
+        _ = life.note(&self.path).inspect_err(warn);
         Ok(witnesses.open(self.mark()?).inspect_err(warn).ok())
     }
 

@@ -5,6 +5,9 @@
 //! be behind, and a witness that is missing or cannot be written only leaves such a loss unseen.
 //!
 //! Its name has the log's random id and its [`Mark`], since flush numbers begin again in a new log and after damage.
+//!
+//! Runtime version 22 keeps no witness, and may have brought an old copy of the log up to date in fewer flushes. So each
+//! start notes its [`Life`] beside the segments, and a log that has been written by another life since gets a new id.
 
 use std::{
     fs::{self, File},
@@ -29,10 +32,31 @@ use crate::{
 
 /// The file beside the segments that has the log's id.
 const ID: &str = "id";
+/// The one that has the last [`Life`] which kept a witness.
+const LIFE: &str = "life";
 const LEAST_TIME_BETWEEN_WRITES: Duration = Duration::from_millis(2);
 const LEAST_TIME_BETWEEN_SYNCS: Duration = Duration::from_millis(100);
 /// Syncs of the witness take at most one part in so many of the disk's time.
 const PARTS_OF_THE_DISKS_TIME: u32 = 20;
+
+/// One start of a node: the number in its segments' headers, and the first of those segments.
+pub struct Life {
+    pub id: u64,
+    pub first_segment: u64,
+}
+
+impl Life {
+    pub fn last_witnessed(log: &Path) -> Option<Life> {
+        let text = String::from_utf8(sealed_file::read(log, LIFE).ok()??).ok()?;
+        let (id, first_segment) = text.trim_end().split_once(' ')?;
+        Some(Life { id: id.parse().ok()?, first_segment: first_segment.parse().ok()? })
+    }
+
+    /// Comes before its first flush.
+    pub fn note(&self, log: &Path) -> io::Result<()> {
+        sealed_file::replace(log, LIFE, format!("{} {}\n", self.id, self.first_segment).as_bytes())
+    }
+}
 
 /// Where one log's witnesses are.
 pub struct WitnessFolder {
@@ -41,11 +65,11 @@ pub struct WitnessFolder {
 }
 
 impl WitnessFolder {
-    /// A log that has no id is given one.
-    pub fn for_log(path: PathBuf, log: &Path) -> io::Result<WitnessFolder> {
+    /// A log that has no id, or has gone on without its witness, is given a new one.
+    pub fn for_log(path: PathBuf, log: &Path, has_left_witness: bool) -> io::Result<WitnessFolder> {
         let log_id = match sealed_file::read(log, ID) {
-            Ok(Some(id)) => String::from_utf8_lossy(&id).trim_end().into(),
-            Ok(None) | Err(Fault::Damage(_)) => {
+            Ok(Some(id)) if !has_left_witness => String::from_utf8_lossy(&id).trim_end().into(),
+            Ok(_) | Err(Fault::Damage(_)) => {
                 let id = format!("{:016x}", super::random_id());
                 sealed_file::replace(log, ID, format!("{id}\n").as_bytes()).map(|()| id)?
             }

@@ -9,7 +9,7 @@ mod frame;
 mod memory;
 mod recovery;
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, io::Read};
 
 pub use files::{LogFiles, Mark};
 pub use frame::Body;
@@ -54,6 +54,13 @@ pub struct LogWrite {
 }
 
 impl Log {
+    /// The life that began this segment, if its file has a valid header.
+    pub fn life_of(segment: u64, mut file: impl Read) -> Option<u64> {
+        let mut header = [0; frame::SEGMENT_HEADER_BYTES];
+        file.read_exact(&mut header).ok()?;
+        SegmentHeader::decode(segment, &header).map(|(header, _)| header.life)
+    }
+
     /// The segment that the log has reached. After recovery, no file has this number or a higher one.
     pub fn segment(&self) -> u64 {
         self.segment

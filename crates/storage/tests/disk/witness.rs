@@ -95,6 +95,33 @@ fn a_log_that_was_set_aside_for_a_passing_fault_is_whole_when_it_is_put_back() {
     assert_eq!((recovered.next_flush, recovered.damaged_at), (2, None));
 }
 
+/// An old copy of the log is put back, and then written by a build that keeps no witness.
+fn machine_that_has_left_its_witness() -> TempDir {
+    let machine = machine_with_two_flushes();
+    copy_files(&machine.path().join("earlier-log"), &machine.path().join("data/flush-log"));
+    Host::with(config(&machine.path().join("data"))).unwrap().flush(0, b"caught up");
+    machine
+}
+
+#[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
+fn a_log_that_has_gone_on_without_its_witness_is_not_judged_by_it() {
+    let machine = machine_that_has_left_its_witness();
+    for _ in 0..2 {
+        assert_eq!(start(&machine).recovered.damaged_at, None);
+    }
+}
+
+#[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
+fn a_log_that_has_gone_on_without_its_witness_gets_a_new_one() {
+    let machine = machine_that_has_left_its_witness();
+    start(&machine).flush(1, b"upgraded");
+    start(&machine).flush(2, LAST);
+    zero_last_flush(&machine);
+    assert_eq!(start(&machine).recovered.damaged_at, Some(2));
+}
+
 /// The files are also those of a crash during the last flush, after which the log must not count as damaged.
 #[test]
 #[cfg_attr(not(feature = "slow"), ignore = "slow")]

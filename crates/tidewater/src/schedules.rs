@@ -185,11 +185,28 @@ impl<'a, Input> ScheduleHandle<'a, Input> {
     /// Has it start one more run for each `trigger_id`, as soon as its rule for overlaps allows. Gives that run's id.
     pub async fn trigger(&self, trigger_id: &str) -> Result<String, ClientError> {
         check_trigger_id(trigger_id).map_err(refusal)?;
-        // A change's outcome is kept under its id, so that names the life of the schedule which the trigger is for.
-        let stored = self.read().await?.1.ok_or(ClientError::NotFound)?;
-        let name = format!("{trigger_id}@{}", stored.life());
-        let outcome = self.send(&name, (ScheduleChange::Trigger(trigger_id.into()), None)).await?;
+        let outcome = self.send_trigger(trigger_id).await?;
         Ok(scheduled_run_id(&self.report(outcome.map_err(ClientError::Refused)?)?.id, trigger_id))
+    }
+
+    /// A change's outcome is kept under its name, and every release names a trigger's change by its id. If a deleted schedule
+    /// has used that name up, the change has a second name, with the life of the schedule that it is for.
+    async fn send_trigger(&self, trigger_id: &str) -> Result<Result<Option<StoredSchedule>, Failure>, ClientError> {
+        let change = || (ScheduleChange::Trigger(trigger_id.into()), None);
+        let life = self.life().await?;
+        let second_name = format!("{trigger_id}@{life}");
+        // The first name is forgotten before the second.
+        if self.client.look(&CHANGE_SCHEDULE, &self.id_of_change(&second_name)?, Until::Accepted).await?.is_none()
+            && let Ok(Some(stored)) = self.send(trigger_id, change()).await?
+            && (stored.life() == life || stored.life() == self.life().await?)
+        {
+            return Ok(Ok(Some(stored)));
+        }
+        self.send(&second_name, change()).await
+    }
+
+    async fn life(&self) -> Result<String, ClientError> {
+        Ok(self.read().await?.1.ok_or(ClientError::NotFound)?.life().into())
     }
 
     /// Says whether there was such a schedule. The runs that have started go on.
@@ -228,10 +245,14 @@ impl<'a, Input> ScheduleHandle<'a, Input> {
         change: (ScheduleChange, Option<u64>),
     ) -> Result<Result<Option<StoredSchedule>, Failure>, ClientError> {
         crate::http::look_for_a_hang_up().await;
-        match self.client.start(&CHANGE_SCHEDULE, &format!("{}#{name}", self.key()?), &change, Until::Ended).await? {
+        match self.client.start(&CHANGE_SCHEDULE, &self.id_of_change(name)?, &change, Until::Ended).await? {
             Progress::Ended { result, .. } => Ok(result),
             Progress::Running => Err(Unavailable::TimedOut.into()),
         }
+    }
+
+    fn id_of_change(&self, name: &str) -> Result<String, ClientError> {
+        Ok(format!("{}#{name}", self.key()?))
     }
 
     async fn read(&self) -> Result<(u64, Option<StoredSchedule>), ClientError> {

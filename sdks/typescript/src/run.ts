@@ -92,6 +92,9 @@ export class Run {
           return;
         }
         if (this.#waits.size === 0) this.pause(`\`${this.name}\` waits for something that is not from its flow`);
+        // A replay shows that this SDK knows its own patch, even if a later build's code has no need of it.
+        const endsReplay = decisions.length === activations.length - 2;
+        if (endsReplay && this.#journaledPatches.includes(SEPARATE_BRANCHES)) this.separatesBranches();
         decisions.push(this.#commands);
         this.#commands = [];
       }
@@ -163,9 +166,12 @@ export class Run {
     return answer;
   }
 
-  /** Is asked only where a side of a race shares a promise with other code. */
+  /**
+   * Is asked only where a side of a race shares a promise with other code. The patch is required, so that an SDK
+   * which lacks it pauses the run, and does not take another path.
+   */
   separatesBranches(): boolean {
-    return this.patch(SEPARATE_BRANCHES, { mayBeNew: true, isRequired: false });
+    return this.patch(SEPARATE_BRANCHES, { mayBeNew: true, isRequired: true });
   }
 
   /** Pauses the run if its code was woken by something that a replay would not repeat. */

@@ -93,10 +93,19 @@ test("a function that has lost a race sends nothing when something else wakes it
   assert.deepEqual(decisions.slice(1), [
     [],
     [
-      ["patch", "tidewater.branches", false],
+      ["patch", "tidewater.branches", true],
       ["return", null],
     ],
   ]);
+});
+
+test("a replay has the SDK's required patch even if the code no longer shares a promise", LIMIT, async (t) => {
+  const node = await connected(
+    t,
+    holding((flow) => flow.sleep(1)),
+  );
+  const [, decisions] = await node.ask(1, start("s/w", [1, true, null]).with(5, ["tidewater.branches"]));
+  assert.deepEqual(decisions[0].at(-1), ["patch", "tidewater.branches", true]);
 });
 
 test("awaiting a task that has lost a race pauses the run", LIMIT, async (t) => {

@@ -256,14 +256,18 @@ impl Flow {
         scope.note_sent();
         let (round, mut tries, mut has_done_any) = (self.round(), scope.attempt.get(), false);
         let (mut this_try, mut earlier_tries) = (Try { built, is_resumed: false }, vec![]);
-        let cut_off = |failure| {
-            unheard.leave_unheard();
+        let cut_off = |failure, has_done_any: bool| {
+            // In runtime version 22 a join holds the earlier tries, and has them undone if it is dropped.
+            let is_held = has_done_any && self.exchange().branch.holder().is_some();
+            if !is_held || self.follows_v23() {
+                unheard.leave_unheard();
+            }
             Err(failure)
         };
         let (last, outcome) = loop {
             let position = match self.send_try(leg.clone(), this_try, unheard).await {
                 Ok(position) => position,
-                Err(failure) => break (0, cut_off(failure)),
+                Err(failure) => break (0, cut_off(failure, has_done_any)),
             };
             let _in_place = (scope.retry.is_endless() && self.exchange().may_try_in_place(position)).then(|| {
                 let (losses, is_shielded) = (self.exchange().debts.losses(), self.is_shielded);
@@ -291,7 +295,7 @@ impl Flow {
                 // After a compensation, what the earlier steps did may be gone.
                 Ok(true) if self.round() == round && (round == built || !self.follows_v23()) => tries += 1,
                 Ok(_) => break (last, outcome.map_err(Failure::for_good)),
-                Err(failure) => break (last, cut_off(failure)),
+                Err(failure) => break (last, cut_off(failure, has_done_any)),
             }
             this_try.is_resumed = true;
         };

@@ -211,7 +211,8 @@ async fn change(flow: Flow, change: Conditional) -> Result<Option<StoredSchedule
         && !timer::send(&flow, (BUILT_IN_SERVICE, TIMER.id), timer, RunMessage::Wake).await?
     {
         // One that was abandoned must know of the last run. One that has ended by a deletion refuses that other input.
-        let last = last.as_ref().map(|(run, _)| run.clone()).filter(|_| !is_deletion);
+        // Runtime version 22 gives none, and compares inputs when it replays.
+        let last = last.as_ref().map(|(run, _)| run.clone()).filter(|_| !is_deletion && flow.follows_v23());
         let spawned = flow.spawn(&TIMER, timer, &last).await;
         if last.is_none() {
             spawned?;

@@ -1,7 +1,8 @@
 """A run gets an early signal and joins some steps under 6fd6bd7e, and then sleeps through the whole upgrade, done as the changelog
 says. Afterwards a join that has held a room loses a race to a second hold of that room. Needs `--worker`.
 
-Control: nothing is upgraded. With `--fresh`, the run starts after the upgrade. Both keep the room."""
+Control: nothing is upgraded. With `--fresh`, the run starts after the upgrade. Both keep the room.
+With `--unfinished`, the worker is upgraded with no `finish-upgrade` before it."""
 
 import sys
 
@@ -11,7 +12,8 @@ import upgrade_lab as upgrade
 
 def upgrade_all(lab):
     upgrade.roll_nodes(lab, SOURCE)
-    upgrade.finish(lab)
+    if "--unfinished" not in sys.argv:
+        upgrade.finish(lab)
     upgrade.roll_worker(lab, SOURCE)
 
 

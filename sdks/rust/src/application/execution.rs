@@ -71,6 +71,11 @@ impl Execution {
         Execution { errand, future: Some(Guarded::new(begin(flow.clone()))), flow, panic: None }
     }
 
+    /// Tells a run that is in memory of `finish-upgrade`.
+    pub fn set_runtime_version(&self, version: crate::RuntimeVersion) {
+        self.flow.shared.runtime_version.set(version);
+    }
+
     pub fn deliver(&mut self, position: u32, command: &Command, result: ChainResult) {
         let has_permits = self.flow.exchange().permits.is_in_use();
         let is_taken = has_permits && self.flow.take_result_for_permits(position, &result);
@@ -178,7 +183,7 @@ impl Execution {
 
     /// Says whether the first activation must wait, because a deploy has limited the workflow since the run started.
     pub fn hold_for_new_limit(&self, catalog: &Catalog) -> bool {
-        let (workflow, version) = (self.flow.shared.workflow, self.flow.layout().runtime_version);
+        let (workflow, version) = (self.flow.shared.workflow, self.flow.runtime_version());
         let super::flow::Exchange { history: Some(history), permits, .. } = &mut *self.flow.exchange() else {
             return false;
         };
@@ -190,6 +195,11 @@ impl Execution {
             history.new_limit = catalog.limits().and_then(|limits| limits.get(&workflow)).map(|it| it.0.clone());
         }
         history.new_limit.is_some()
+    }
+
+    /// Whether the node would carry out even a new worker's commands by the rules of runtime version 22.
+    pub fn keeps_old_rules(&self) -> bool {
+        self.flow.keeps_old_rules()
     }
 
     /// `None` unless its code is in workers.
@@ -270,7 +280,7 @@ impl Execution {
     /// For a journal whose cancellation no code has seen. Mended code meets the lines before it first, and must begin
     /// nothing on them beyond the so many `steps` that the journal has.
     pub fn expect_cancellation(&mut self, steps: u32) {
-        if self.flow.layout().runtime_version >= crate::RuntimeVersion::V23 {
+        if self.flow.runtime_version() >= crate::RuntimeVersion::V23 {
             let mut exchange = self.flow.exchange();
             exchange.cancelled_at = Some(steps);
             exchange.patches.add_fresh(Occurrence::CancelledAt { position: steps });
@@ -315,9 +325,8 @@ impl Execution {
         self.future = None;
         let (outcome, exchange) = (ending?, self.flow.exchange());
         let has_ended = exchange.next_input.is_none();
-        Ok(has_ended.then(|| {
-            outcome.map_err(|failure| exchange.with_leftovers(failure, catalog, self.flow.layout().runtime_version))
-        }))
+        Ok(has_ended
+            .then(|| outcome.map_err(|failure| exchange.with_leftovers(failure, catalog, self.flow.runtime_version()))))
     }
 
     /// Whether the code has called `continue_as`, and has since seen all of its steps come back.
@@ -328,7 +337,7 @@ impl Execution {
     /// For one that [wants a successor](Self::wants_successor).
     pub fn hand_over(&self, catalog: &Catalog) -> Handover {
         let mut exchange = self.flow.exchange();
-        let lists = exchange.lists_for_successor(catalog, self.flow.layout().runtime_version);
+        let lists = exchange.lists_for_successor(catalog, self.flow.runtime_version());
         exchange.hand_over_run(lists).expect("its code has asked for a successor")
     }
 

@@ -1,7 +1,7 @@
 //! A workflow's handle on the runtime, and what its futures share.
 
 use std::{
-    cell::{RefCell, RefMut},
+    cell::{Cell, RefCell, RefMut},
     collections::BTreeMap,
     future::poll_fn,
     rc::Rc,
@@ -32,7 +32,10 @@ use super::{
     route::{InputType, Route, Target},
     undo_inputs::UndoInputs,
 };
-use crate::{ChainResult, HandlerId, Hop, Hops, Keys, Labels, Layout, ShardId, codec, door::Guarded, value::Reader};
+use crate::{
+    ChainResult, HandlerId, Hop, Hops, Keys, Labels, Layout, RuntimeVersion, ShardId, codec, door::Guarded,
+    value::Reader,
+};
 
 /// What a workflow does its steps through.
 ///
@@ -52,6 +55,8 @@ pub(super) struct Shared {
     home: ShardId,
     /// `None` in a worker.
     layout: Option<Arc<Layout>>,
+    /// The cluster's, which rises at `finish-upgrade` while `layout` stays. It means nothing in a worker.
+    pub runtime_version: Cell<RuntimeVersion>,
     exchange: RefCell<Exchange>,
 }
 
@@ -168,7 +173,9 @@ impl Command {
 
 impl Flow {
     pub(super) fn new(workflow: HandlerId, id: &str, home: ShardId, layout: Option<Arc<Layout>>) -> Flow {
-        let shared = Rc::new(Shared { workflow, id: id.into(), home, layout, exchange: RefCell::default() });
+        let runtime_version = Cell::new(layout.as_ref().map(|it| it.runtime_version).unwrap_or_default());
+        let shared =
+            Rc::new(Shared { workflow, id: id.into(), home, layout, runtime_version, exchange: RefCell::default() });
         Flow { shared, is_shielded: false, is_accounted_for: false }
     }
 
@@ -195,7 +202,11 @@ impl Flow {
         self.shared.layout.is_none()
     }
 
-    pub(super) fn layout(&self) -> &Layout {
+    pub(super) fn runtime_version(&self) -> RuntimeVersion {
+        self.shared.runtime_version.get()
+    }
+
+    fn layout(&self) -> &Layout {
         self.shared.layout.as_ref().expect("the run is in a node")
     }
 

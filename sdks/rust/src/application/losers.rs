@@ -29,6 +29,8 @@ use super::{
 const LOSERS_ARE_UNDONE: &str = "tidewater: losers are undone";
 /// Likewise: in such a journal, later waits took later signals.
 const SIGNALS_ARE_GIVEN_BACK: &str = "tidewater: joins give signals back";
+/// A worker's patch. A node under the old rules would undo such a result even while a second try of it stands.
+const NESTED_RESULTS_ARE_NAMED: &str = "tidewater: nested results are only named";
 
 /// The positions of chains whose results are on their way to the code. Dropping it abandons them.
 pub(super) struct Unheard<'a> {
@@ -130,6 +132,10 @@ impl<'a> Join<'a> {
         }
         if !signals.is_empty() && flow.patched(SIGNALS_ARE_GIVEN_BACK) {
             flow.give_signals_back(signals);
+        }
+        let is_unguarded = || flow.is_in_worker() && flow.patched_if(flow.keeps_old_rules(), NESTED_RESULTS_ARE_NAMED);
+        if holds_any && holder.is_nested && is_unguarded() {
+            flow.exchange().keep_held_by(holder);
         }
         if holds_any && self.whole.is_outlived(flow.round()) && flow.follows_v23() {
             flow.exchange().keep_held_by(holder);

@@ -10,6 +10,13 @@ use crate::RuntimeVersion;
 
 /// The runtime's own patch, for all that runtime version 23 does differently in a run.
 const RULES_OF_V23: &str = "tidewater: runtime version 23";
+/// A node's patch for a run that has met an old rule, and whose worker has taken the new ones since. The worker's commands rely
+/// on those, so the node follows them from that decision on.
+const RULES_OF_NEW_WORKER: &str = "tidewater: runtime version 23, with its worker";
+/// The patches by which the SDKs of Rust, Python and TypeScript take the new rules.
+const PATCHES_OF_NEW_WORKERS: [&str; 3] = [RULES_OF_V23, "tidewater.revocation", "tidewater.branches"];
+/// Is listed in a `start` beside the journal's patches, if the node cannot follow its worker in that way.
+pub(super) const NODE_KEEPS_OLD_RULES: &str = "tidewater: the node follows runtime version 22";
 
 #[derive(Default)]
 pub(super) struct Patches {
@@ -19,6 +26,7 @@ pub(super) struct Patches {
     /// Met for the first time, and not yet journaled.
     fresh: Vec<Occurrence>,
     answers: SmallVec<[(&'static str, bool); 2]>,
+    has_new_worker: bool,
 }
 
 impl Patches {
@@ -42,6 +50,15 @@ impl Patches {
             Some((name, _)) => Err(format!("its journal has patch `{name}`, but its code does not")),
             None => Ok(()),
         }
+    }
+
+    /// For each patch in a worker's decision, before any of that decision is carried out.
+    pub fn note_workers_patch(&mut self, name: &str) {
+        self.has_new_worker |= PATCHES_OF_NEW_WORKERS.contains(&name);
+    }
+
+    fn answer_to(&self, name: &str) -> Option<bool> {
+        self.answers.iter().find(|(known, _)| *known == name).map(|(_, answer)| *answer)
     }
 
     pub fn add_fresh(&mut self, line: Occurrence) {
@@ -88,13 +105,25 @@ impl Flow {
     /// ask only where the two versions would differ.
     ///
     /// A node of version 22 pauses a run whose journal has this patch, so no run gets it before `finish-upgrade`. A
-    /// worker's patches mean nothing to a node, and need not wait.
+    /// worker's patches mean nothing to such a node, and need not wait.
     pub(super) fn follows_v23(&self) -> bool {
-        if self.is_in_worker() || self.layout().runtime_version >= RuntimeVersion::V23 {
-            self.patched(RULES_OF_V23)
-        } else {
-            self.was_patched(RULES_OF_V23)
+        let may_be_new = self.is_in_worker() || self.runtime_version() >= RuntimeVersion::V23;
+        let has_new_worker = self.exchange().patches.has_new_worker;
+        self.patched_if(may_be_new, RULES_OF_V23)
+            || (has_new_worker && self.patched_if(may_be_new, RULES_OF_NEW_WORKER))
+    }
+
+    /// Whether the run's node follows runtime version 22, whatever its worker does. Asking settles no patch.
+    pub(super) fn keeps_old_rules(&self) -> bool {
+        if self.is_in_worker() {
+            return self.commands().is_listed(NODE_KEEPS_OLD_RULES);
         }
+        let answers = [RULES_OF_V23, RULES_OF_NEW_WORKER].map(|name| self.exchange().patches.answer_to(name));
+        self.runtime_version() < RuntimeVersion::V23 || answers == [Some(false); 2]
+    }
+
+    pub(super) fn patched_if(&self, may_be_new: bool, name: &'static str) -> bool {
+        if may_be_new { self.patched(name) } else { self.was_patched(name) }
     }
 
     /// Whether to take the new side of a change. It is false only for a run that got this far under code without the

@@ -58,7 +58,7 @@ impl Flow {
         let of_chain = undo_inputs.of_chains.get(&undo.owner().1).filter(|(given, _)| *given == input);
         let input = of_chain.map_or(input, |(_, first)| first.clone());
         if !patches.is_replaying()
-            && self.layout().runtime_version >= RuntimeVersion::V23
+            && self.runtime_version() >= RuntimeVersion::V23
             && undo_inputs.bytes + input.len() <= JOURNALED_BYTES
         {
             undo_inputs.bytes += input.len();

@@ -56,6 +56,7 @@ impl Workflows {
             return;
         }
         let (handler, catalog) = (start.workflow(), context.catalog.clone());
+        running.execution.set_runtime_version(context.layout.runtime_version);
         if running.execution.hold_for_new_limit(&catalog) {
             return self.set_alarm(id, context);
         } else if !context.workers.has_worker(handler) {
@@ -65,9 +66,11 @@ impl Workflows {
         }
         let time_ms = context.wall_time().max(running.execution.latest_time()) / MILLISECOND;
         let mut terms = Terms { time_ms, seed: context.random.u128(..).to_be_bytes(), is_start: false };
+        let keeps_old_rules = running.execution.keeps_old_rules();
         let history = running.execution.history().expect("its code is in workers");
         let name = catalog.remote(handler).map_or("", |remote| &remote.name);
-        let body = |terms| history.request(name, start.id(), terms).and_then(|request| Body::new(&request));
+        let body =
+            |terms| history.request(name, start.id(), terms, keeps_old_rules).and_then(|request| Body::new(&request));
         if let Some(kept) = &mut running.at_worker
             && body(terms).is_ok_and(|body| context.workers.activate(kept.ticket, body))
         {

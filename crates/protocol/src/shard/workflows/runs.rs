@@ -164,6 +164,7 @@ impl Workflows {
         let progress = &mut self.run(id).progress;
         context.fates.prune(&mut progress.tag);
         progress.tag.add(executor.point());
+        progress.phase.execution().into_iter().for_each(|it| it.set_runtime_version(context.layout.runtime_version));
         progress
     }
 

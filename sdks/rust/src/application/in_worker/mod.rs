@@ -98,13 +98,17 @@ impl Commands {
         u64::from_be_bytes(*draw.first_chunk().expect("it has 32 bytes"))
     }
 
+    /// Whether the run's `start` had this among its patches.
+    pub fn is_listed(&self, name: &str) -> bool {
+        self.journaled_patches.iter().any(|it| it == name)
+    }
+
     /// Whether the run takes the new side. `is_required` is `None` if only a run that has taken it already may.
     pub fn patch(&mut self, name: &'static str, is_required: Option<bool>) -> bool {
         if let Some(&(_, answer)) = self.patches.iter().find(|(known, _)| *known == name) {
             return answer;
         }
-        let answer =
-            self.journaled_patches.iter().any(|it| it == name) || (is_required.is_some() && !self.is_replaying);
+        let answer = self.is_listed(name) || (is_required.is_some() && !self.is_replaying);
         self.patches.push((name, answer));
         if answer {
             self.push(&Command::Patch { name: name.into(), is_required: is_required == Some(true) });

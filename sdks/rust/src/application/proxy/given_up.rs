@@ -3,7 +3,7 @@
 //! An SDK decides when to send these, and the workflow's code does not. So a newer SDK may replay the same code and
 //! send them in other decisions, or send more of them. Comparing them by position would pause such runs.
 
-use std::collections::BTreeSet;
+use std::{cell::LazyCell, collections::BTreeSet};
 
 use super::decision::{Command, Misfit};
 
@@ -27,11 +27,13 @@ impl GivenUp {
 
     /// Returns the decision to journal after this replay: what only the replay gave up, and then the `fresh` commands.
     ///
-    /// Fails if the code keeps a command that the journal dropped, since that command's steps may have been undone.
+    /// Fails if the code keeps a command that the journal dropped, since that command's steps may have been undone. The
+    /// waits that are `harmless` had nothing to undo or to give back.
     pub fn reconcile<'a>(
         mut self,
         journal: impl Iterator<Item = &'a Command>,
         fresh: Vec<Command>,
+        harmless: impl FnOnce() -> BTreeSet<u32>,
     ) -> Result<Vec<Command>, Misfit> {
         let mut journaled = GivenUp::default();
         journal.for_each(|command| _ = journaled.note(command));
@@ -39,7 +41,8 @@ impl GivenUp {
         let lost = self.lost.difference(&journaled.lost).copied().map(Command::Lost);
         let commands: Vec<_> = dropped.chain(lost).chain(fresh).collect();
         commands.iter().for_each(|command| _ = self.note(command));
-        match journaled.dropped.difference(&self.dropped).next() {
+        let harmless = LazyCell::new(harmless);
+        match journaled.dropped.difference(&self.dropped).find(|number| !harmless.contains(number)) {
             Some(number) => Err(format!("its journal has the end of wait {number}, but its code now keeps that wait")),
             None => Ok(commands),
         }

@@ -13,7 +13,11 @@ use super::{
     decision::{Command, Decision, Misfit, Names, Seed, Wait},
     given_up::GivenUp,
 };
-use crate::{Labels, Outcome, application::limits::JOURNAL_BYTES, codec, frames};
+use crate::{
+    Labels, Outcome,
+    application::{limits::JOURNAL_BYTES, patch::NODE_KEEPS_OLD_RULES},
+    codec, frames,
+};
 
 /// By the numbers of their commands.
 pub(super) type Results = SmallVec<[(u32, Outcome); 1]>;
@@ -107,6 +111,7 @@ impl History {
         name: &'a str,
         id: &'a str,
         terms: Terms,
+        keeps_old_rules: bool,
     ) -> Result<frames::ToWorker<'a>, frames::Error> {
         let open = self.open.as_ref().expect("an activation is open").to_frame(terms.time_ms);
         if !terms.is_start {
@@ -114,12 +119,13 @@ impl History {
         }
         let seed = self.decided.first().and_then(|(_, first)| first.seed).unwrap_or(terms.seed);
         let decided = self.decided.iter().map(|(activation, decision)| activation.to_frame(decision.time_ms));
+        let patches = self.patches().map(|(name, _)| name).chain(keeps_old_rules.then_some(NODE_KEEPS_OLD_RULES));
         Ok(frames::ToWorker::Start {
             name: name.into(),
             workflow_id: id.into(),
             seed: frames::Text(format!("{:032x}", u128::from_be_bytes(seed)).into()),
             input: frames::Value::new(&self.input)?,
-            patches: self.patches().map(|(name, _)| name.into()).collect(),
+            patches: patches.map(Into::into).collect(),
             activations: decided.chain([open]).collect::<Result<_, _>>()?,
         })
     }
@@ -141,7 +147,7 @@ impl History {
         let mut commands: Vec<_> = commands.collect::<Result<_, _>>()?;
         if let Some(given_up) = given_up {
             let journaled = self.decided.iter().flat_map(|(_, decision)| &decision.commands);
-            commands = given_up.reconcile(journaled, commands)?;
+            commands = given_up.reconcile(journaled, commands, || self.failed_waits_for_signals())?;
         }
         self.check_ending(&commands, asked)?;
         check_labels(labels, &commands)?;
@@ -193,6 +199,14 @@ impl History {
             Some((name, _)) => Err(format!("its journal has patch `{name}`, but its code does not")),
             None => Ok(given_up),
         }
+    }
+
+    fn failed_waits_for_signals(&self) -> BTreeSet<u32> {
+        let commands = self.decided.iter().flat_map(|(_, decision)| &decision.commands);
+        let asked: Vec<_> = commands.filter(|it| matches!(it, Command::Ask(..))).collect();
+        let results = self.decided.iter().flat_map(|(activation, _)| &activation.results);
+        let failed = results.filter(|(_, outcome)| outcome.is_err()).map(|(number, _)| *number);
+        failed.filter(|&number| matches!(asked[number as usize - 1], Command::Ask(_, Wait::Signal(_)))).collect()
     }
 
     /// The chains that the last decision gives up as the code succeeds, and that a later chain may have replaced or built on: one

@@ -200,6 +200,11 @@ impl<'a> Proxy<'a> {
     /// Gives the command that ends the code, if there is one.
     fn apply<'d>(&mut self, decision: &'d Decision) -> Option<&'d Command> {
         self.flow.reach(decision.time_ms.saturating_mul(MILLISECOND));
+        for command in &decision.commands {
+            if let Command::Patch { name, .. } = command {
+                self.flow.exchange().patches.note_workers_patch(name);
+            }
+        }
         if let Some(Command::Return(_) | Command::ContinueAs(_)) = decision.commands.last() {
             let replaced = self.history().replaced_chains();
             for (number, is_beyond_a_read) in replaced {

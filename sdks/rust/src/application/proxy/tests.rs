@@ -74,3 +74,29 @@ fn a_replay_that_keeps_what_the_journal_dropped_is_a_misfit() {
     let misfit = decide_after_replay(r#", ["drop", 1]"#, "", "").unwrap_err();
     assert!(misfit.contains("now keeps that wait"), "{misfit}");
 }
+
+/// The journal has dropped a `wait` after its `outcome` came, and the replay keeps it.
+fn keep_after(wait: &str, outcome: crate::Outcome) -> Result<(), String> {
+    let first = format!(r#"[{wait}, ["sleep", 2, 0, 5]]"#);
+    let mut history = History::new("null".into());
+    for (reply, result) in
+        [(format!("[{first}]"), (1, outcome)), (format!(r#"[{first}, [["drop", 1]]]"#), (2, Ok("null".into())))]
+    {
+        accept_into(&mut history, &reply).unwrap();
+        let decision = history.accepted().unwrap().clone();
+        history.deliver(&decision);
+        (history.asked, history.awaited) = (2, [2].into());
+        history.open = Some(Activation { is_cancelled: false, results: [result].into() });
+    }
+    accept_into(&mut history, &format!(r#"[{first}, [], [["return", 1]]]"#))
+}
+
+#[test]
+fn a_replay_may_keep_a_dropped_wait_only_if_it_was_for_a_signal_and_has_failed() {
+    let (signal, chain) = (r#"["signal", 1, 0, "go"]"#, r#"["chain", 1, 0, null, [["shop/hold", "", null]], null]"#);
+    let failure = || Err(crate::Failure::new("no"));
+    assert_eq!(keep_after(signal, failure()), Ok(()));
+    for misfit in [keep_after(signal, Ok("null".into())), keep_after(chain, failure())] {
+        assert!(misfit.unwrap_err().contains("now keeps that wait"));
+    }
+}

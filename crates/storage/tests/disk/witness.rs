@@ -117,8 +117,10 @@ fn a_log_that_has_gone_on_without_its_witness_is_not_judged_by_it() {
 fn a_log_that_has_gone_on_without_its_witness_gets_a_new_one() {
     let machine = machine_that_has_left_its_witness();
     start(&machine).flush(1, b"upgraded");
+    let [log, copy] = ["data/flush-log", "earlier-log"].map(|name| machine.path().join(name));
+    copy_files(&log, &copy);
     start(&machine).flush(2, LAST);
-    zero_last_flush(&machine);
+    copy_files(&copy, &log);
     assert_eq!(start(&machine).recovered.damaged_at, Some(2));
 }
 

@@ -14,13 +14,14 @@ A worker reads the sender's JSON anew for each attempt and each replay.
 
 In Python and TypeScript the ingress demands such a field, and so does an effect. Demanding it at every reading was tried first, and stopped the rows, signals and schedules that were already stored. Two calls in a row cannot show a clock, so Python watches which built-in functions a factory calls, and TypeScript reads again with `Date` set back.
 
-What is left: a stored value, or one that another workflow sends with no type, can still lack the field. A Rust worker compares only two readings of a workflow's input. It misses a coarse clock, and does not check signals. Linked code is not affected, since the ingress writes its values anew.
+A workflow can still meet a value that lacks the field: a stored one, or one that was sent with no type. It journals the filled value, in a patch that every node already keeps, and replays read that. A row is not replayed, and gets a new default until it is written, as in linked code.
+
+What is left: a Rust worker compares only two readings of a workflow's input. It misses a coarse clock, and does not check signals. Linked code is not affected, since the ingress writes its values anew. In TypeScript, a default that no JSON could fill, such as that of `z.date()`, is not journaled.
 
 ## Test
 
-`tools/cases/run python/default_is_made_anew`, `tools/cases/run python/default_renames_a_call`, `sdks/python/tests/test_round_trips.py` and `sdks/typescript/test/round-trips.test.js`. `a_default_from_a_coarse_clock_is_seen_to_vary` is expected to fail.
-So are Python's `test_a_stored_value_that_lacks_a_field_with_a_changing_default_reads_alike_twice` and TypeScript's "a stored value that lacks a field with a changing default reads alike twice".
+`tools/cases/run python/default_is_made_anew`, `tools/cases/run python/default_renames_a_call`, `sdks/python/tests/test_replayed_defaults.py` and `sdks/typescript/test/readings.test.js`. `a_default_from_a_coarse_clock_is_seen_to_vary` is expected to fail.
 
 ## Cost
 
-A second reading of an effect's input.
+A second reading of an effect's input, and of a workflow's values whose types run code of their own. A value that was filled in is journaled twice.

@@ -1,6 +1,6 @@
-# A JavaScript output that is `undefined` arrives as null
+# A JavaScript output that was `undefined` arrived as null
 
-**Partly mended.** Wrong answer.
+**Mended.** Wrong answer.
 
 ## How it showed
 
@@ -12,14 +12,16 @@ JSON has no `undefined`, and the declared type kept it.
 
 ## Fix
 
-The type of a step's or a workflow's output says null. A row that is set to `undefined` is removed, and so reads as `undefined`.
+`undefined` is sent as a null with a tab, a space and a tab after it. Every other reader, stored digest and older node takes that for null, so it needs no new version. The node's parser trims values, so it looks for that spelling first.
 
-What is left: code that no compiler checks. A handler that returns nothing and one that returns `undefined` look alike, and the first must be sent as null, which other languages and stored journals expect. The reader then cannot tell it from a handler that returned null. One way is left to try: the node could keep a second spelling of null, such as one with a tab after it, which only this SDK reads as `undefined`. That would silently break the programs that test such an output with `=== null`.
+An older node passes it on as plain null, and an older SDK reads it so. A workflow therefore journals each `undefined` that it reads, and a replay reads null wherever the journal has no such note.
+
+Changing only the types was tried first. That missed code which no compiler checks, and stopped sound programs from compiling. Refusing `undefined` would fail every handler that returns nothing.
 
 ## Test
 
-`sdks/typescript/examples/mistakes.ts`. `tools/cases/run workers/undefined-comes-back-null` is expected to fail.
+`tools/cases/run workers/undefined-comes-back-null`, and `sdks/typescript/test/readings.test.js`.
 
 ## Cost
 
-Code that took such an output for `undefined` does not compile.
+About 25 bytes of journal for each such result, and a look for tabs in each frame. Code that tested such an output with `=== null`, against its type, must use `== null`. A field that is set to such an output is now left out. A schedule's input, and the values of `signalWithStart`, still arrive as null.

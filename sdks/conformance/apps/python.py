@@ -2,6 +2,7 @@
 
 import argparse
 import asyncio
+import contextlib
 import contextvars
 import dataclasses
 import json
@@ -22,6 +23,13 @@ def misbehave(how):
     if how == "block":
         threading.Event().wait()
     raise RuntimeError("a bug" if how == "throw" else f"there is no operation `{how}`")
+
+
+async def fail_in_task():
+    async def leave():
+        sys.exit("a bug")
+
+    await asyncio.gather(leave())
 
 
 def step(full_name):
@@ -135,6 +143,8 @@ async def act(state, operation):
             return await state.taken(seats)
         case ["fail" | "fail-keeping-writes" as how, reason]:
             raise Failure(reason, keep_writes=how != "fail")
+        case ["fail-in-task"]:
+            return await fail_in_task()
         case ["by-build", operations]:
             return await act(state, operations[BUILD])
     return misbehave(operation[0])
@@ -323,6 +333,12 @@ async def run(flow, operation):
             return await run(flow, new)
         case ["by-build", scripts]:
             return await run(flow, scripts[BUILD])
+        case ["fail-in-task"]:
+            return await fail_in_task()
+        case ["persist", work]:
+            while True:
+                with contextlib.suppress(BaseException):
+                    return await run(flow, work)
         case ["stray"]:
             return await asyncio.Event().wait()
     return misbehave(operation[0])

@@ -32,6 +32,10 @@ function interpreter(operations) {
       return results;
     },
     fail: (_, reason) => Promise.reject(new Failure(reason)),
+    async "fail-in-task"() {
+      void Promise.reject(new Error("a bug that nothing awaits"));
+      await Promise.all([Promise.reject(new Error("a bug"))]);
+    },
     "by-build": (context, choices) => run(context, choices[BUILD]),
   };
   return run;
@@ -203,6 +207,7 @@ const run = interpreter({
   patched: (flow, newer, older) => run(flow, flow.patched("change") ? newer : older),
   "was-patched": (flow, newer, older) => run(flow, flow.wasPatched("change") ? newer : older),
   "retire-patch": (flow, newer) => flow.retirePatch("change") ?? run(flow, newer),
+  persist: (flow, work) => run(flow, work).catch(() => run(flow, ["persist", work])),
   stray: () => new Promise(() => {}),
 });
 

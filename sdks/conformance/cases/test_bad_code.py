@@ -24,13 +24,30 @@ def until_fixed(how):
     return ["by-build", {"old": [how], "new": ["quote", "fixed"]}]
 
 
-@pytest.mark.parametrize(("how", "reason"), [("throw", "a bug"), ("stray", "not from its flow")])
+@pytest.mark.parametrize(
+    ("how", "reason"), [("throw", "a bug"), ("fail-in-task", "a bug"), ("stray", "not from its flow")]
+)
 def test_a_bug_in_a_workflow_pauses_its_run_until_a_fix_is_deployed(app, key, other, how, reason):
     run = app.start(seq(add(key), until_fixed(how)))
     run.paused_for(reason)
     assert app.run(add(other)) == 1
     app.start_worker("new")
     assert (run.output(), app.worker.deaths) == ([1, "fixed"], 0)
+
+
+def test_a_bug_in_a_task_of_a_handler_fails_its_step_and_costs_no_worker(app, key):
+    assert "a bug" in app.start(call("store/act", key, ["fail-in-task"])).ended().reason
+    assert (app.run(add(key)), app.worker.deaths) == (1, 0)
+
+
+def test_a_dropped_run_that_catches_everything_costs_no_worker(app, key):
+    run = app.start(["persist", ["signal"]]).waiting_for()
+    run.order("kill")
+    run.ended()
+    # So many lists set off a garbage collection.
+    lists = [[]] * 12_000
+    assert [app.run(["quote", lists]) for _ in range(10)] == [lists] * 10
+    assert app.worker.deaths == 0
 
 
 def test_a_handler_that_waits_for_ever_is_named_and_costs_no_worker(app, key):

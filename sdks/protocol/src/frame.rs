@@ -51,7 +51,7 @@ impl<'a> Frame<'a> {
 
     /// Reads the body as a [`ToNode`](crate::ToNode) or a [`ToWorker`](crate::ToWorker).
     pub fn decode<Message: Deserialize<'a>>(self) -> Result<Message, Error> {
-        Ok(serde_json::from_slice(self.body)?)
+        Ok(crate::undefined::watching(self.body, serde_json::from_slice)?)
     }
 }
 

@@ -21,6 +21,7 @@ mod messages;
 mod screen;
 mod steps;
 mod tagged;
+mod undefined;
 mod value;
 mod workflows;
 

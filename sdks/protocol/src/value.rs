@@ -8,7 +8,11 @@ use serde::{
 };
 use serde_json::value::RawValue;
 
-use crate::{Error, screen::is_plainly_allowed};
+use crate::{
+    Error,
+    screen::is_plainly_allowed,
+    undefined::{UNDEFINED, is_undefined},
+};
 
 const DEEPEST: usize = 100;
 
@@ -41,10 +45,17 @@ impl<'a> Value<'a> {
     /// Checks that the bytes are a value which the protocol allows.
     pub fn new(bytes: &'a [u8]) -> Result<Self, Error> {
         match str::from_utf8(bytes) {
-            // SAFETY: `RawValue` is a transparent wrapper of a `str`, which must be one JSON value with no space around it.
-            Ok(json) if is_plainly_allowed(json) => Ok(Value(unsafe { std::mem::transmute::<&str, &RawValue>(json) })),
+            // SAFETY: `RawValue` is a transparent wrapper of a `str`, which must be one JSON value.
+            Ok(json) if is_plainly_allowed(json) || json == UNDEFINED => {
+                Ok(Value(unsafe { std::mem::transmute::<&str, &RawValue>(json) }))
+            }
             _ => Ok(serde_json::from_slice(bytes)?),
         }
+    }
+
+    /// JavaScript's `undefined`, which is null to every other reader.
+    pub fn undefined() -> Self {
+        Value::new(UNDEFINED.as_bytes()).expect("it is JSON")
     }
 
     /// Its JSON.
@@ -56,7 +67,9 @@ impl<'a> Value<'a> {
 impl<'de: 'a, 'a> Deserialize<'de> for Value<'a> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let raw = <&RawValue>::deserialize(deserializer)?;
-        if !is_plainly_allowed(raw.get()) {
+        if is_undefined(raw.get()) {
+            return Ok(Value::undefined());
+        } else if !is_plainly_allowed(raw.get()) {
             Check { depth: 0 }.deserialize(raw).map_err(de::Error::custom)?;
         }
         Ok(Value(raw))

@@ -80,7 +80,8 @@ def play(definition, seed):
         waits -= set(come)
         activations.append([len(activations), False, [[number, True, number] for number in come]])
     assert decisions[-1][-1] == ("return", None), run.unfit
-    replay = begin(definition, "w", run.seed, None, [], 0)
+    patches = [command[1] for commands in decisions for command in commands if command[0] == "patch"]
+    replay = begin(definition, "w", run.seed, None, patches, 0)
     assert [replay.activate(activation, is_replaying=True) for activation in activations] == decisions
     run.close()
     replay.close()

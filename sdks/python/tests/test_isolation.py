@@ -1,12 +1,16 @@
 import asyncio
 import contextvars
 import decimal
+import subprocess
+import sys
+from pathlib import Path
 
 import pytest
 from stand_in import connected
 from test_workflows import decide
 
 from tidewater import Service, State
+from tidewater._exits import run_past_exits
 
 
 async def test_no_step_of_a_line_sees_the_context_of_another():
@@ -55,3 +59,42 @@ async def test_an_exit_in_a_task_of_a_workflow_pauses_only_its_run():
         await asyncio.create_task(leave())
 
     assert await decide(code) == ["unfit", "`s/w` raised SystemExit: 3"]
+
+
+class Panic(BaseException):
+    pass
+
+
+@pytest.mark.parametrize("error", [SystemExit, Panic])
+def test_an_exit_or_a_panic_in_a_task_of_a_call_or_a_handler_costs_only_that_request(error):
+    async def leave():
+        raise error(3)
+
+    async def code(_):
+        await asyncio.gather(leave())
+
+    async def ask():
+        async with connected(service) as link:
+            assert (await link.ask(1, ["call", "s/e", "k", None, 600_000, "key"]))[0] == "unclear"
+            assert (await link.ask(2, ["step", "s/code", "k", "1.1.1/0", {}, None]))[2]["kind"] == "defect"
+
+    service = Service("s")
+    service.idempotent("e", call=code)
+    service.handler(code)
+    with asyncio.Runner() as runner:
+        run_past_exits(runner.get_loop(), ask())
+
+
+def test_an_exit_outside_any_request_ends_the_worker():
+    async def main():
+        asyncio.get_running_loop().call_soon(sys.exit, 3)
+        await asyncio.sleep(60)
+
+    with pytest.raises(SystemExit), asyncio.Runner() as runner:
+        run_past_exits(runner.get_loop(), main())
+
+
+@pytest.mark.parametrize("way", ["signal", "sleep", "timeout", "shared", "nested", "gather"])
+def test_a_dropped_run_that_catches_everything_is_freed_and_touches_no_other_run(way):
+    script = [sys.executable, Path(__file__).with_name("stubborn.py"), way]
+    assert subprocess.check_output(script, text=True, timeout=60) == "[('return', None)] 0\n"

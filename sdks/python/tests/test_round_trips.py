@@ -89,14 +89,6 @@ def test_a_field_whose_default_differs_each_time_is_required(declare, kind, fact
         read_stable(codec, {})
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Known issue: journal/bugs/default-is-made-anew.md")
-@pytest.mark.parametrize("declare", [as_dataclass, as_model])
-@pytest.mark.parametrize(("kind", "factory"), [(uuid.UUID, uuid.uuid4), (int, itertools.count().__next__)])
-def test_a_stored_value_that_lacks_a_field_with_a_changing_default_reads_alike_twice(declare, kind, factory):
-    codec = codec_of(declare(kind, factory))
-    assert codec.read({}).ticket == codec.read({}).ticket
-
-
 @pytest.mark.parametrize("declare", [as_dataclass, as_model])
 def test_a_field_whose_factory_is_constant_may_be_left_out(declare):
     assert read_stable(codec_of(declare(list[int], lambda: [1])), {}).ticket == [1]

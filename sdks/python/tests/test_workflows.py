@@ -207,3 +207,17 @@ async def test_a_result_for_a_task_that_was_cancelled_as_the_run_ended_is_unhear
         await link.ask(1, start("s/first"))
         both = ["activate", [1000, False, [[1, True, None], [2, True, None]]]]
         assert await link.ask(1, both) == ["decision", [[["drop", 2], ["return", None]]]]
+
+
+async def test_wait_for_sends_its_commands_in_one_order_on_every_python_but_in_an_older_journal():
+    wait_for = asyncio.wait_for
+
+    async def code(flow):
+        await asyncio.gather(*(wait_for(flow.call(step, key="k"), 5) for _ in range(2)))
+
+    async def kinds(*results):
+        return [command[0] for command in (await decide(code, *results))[1][0]]
+
+    direct, in_tasks = ["sleep", "chain", "sleep", "chain"], ["sleep", "sleep", "chain", "chain"]
+    assert await kinds() == ["patch", *direct]
+    assert await kinds([4, True, None]) == (direct if sys.version_info >= (3, 12) else in_tasks)

@@ -26,8 +26,8 @@ desk.workflow("mistaken", async (flow) => {
   await flow.chain("word").step(measure, { key }).step(double, { key, undo: double });
   // @ts-expect-error: the flow could not tell which waits to withdraw
   await flow.race(flow.sleep(1), Promise.all([flow.signal(approve)]));
-  // @ts-expect-error: the handler's `undefined` arrives as null
-  const stored: number | undefined = await flow.call(read, { key });
+  // @ts-expect-error: the handler's `undefined` does not arrive as null
+  const stored: number | null = await flow.call(read, { key });
   await flow.call(double, stored ?? 0, { key });
 
   const first: number | boolean = await flow.race(flow.chain(1).step(double, { key }), () => flow.signal(approve));

@@ -199,9 +199,9 @@ export class Connection {
   #begin(id: number, message: Json[]): void {
     const [kind, name] = message;
     if (kind === "step") {
-      const [, , key, step, hints, input, answer] = message;
-      expect(typeof name === "string" && isObject(hints) && input !== undefined && message.length <= 7, kind);
-      this.#runLine(key as string, hints, [[id, name, step as string | null, input, answer]]);
+      const [, , key, step, hints, ...values] = message;
+      expect(typeof name === "string" && isObject(hints) && message.length >= 6 && message.length <= 7, kind);
+      this.#runLine(key as string, hints, [[id, name, step as string | null, ...(values as [Json])]]);
     } else if (kind === "activate") {
       expect(isActivation(name), kind);
       const run = this.host.take(this, id);

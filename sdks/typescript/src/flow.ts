@@ -19,7 +19,7 @@ import {
 } from "./failure.js";
 import { checkedText, type Json } from "./json.js";
 import { Run } from "./run.js";
-import { LossyValue, read, type Schema, write } from "./schema.js";
+import { LossyValue, type Schema, write } from "./schema.js";
 import {
   checkedName,
   type Definition,
@@ -421,7 +421,7 @@ export function begin(definition: Definition, [id, seed, sent, journaledPatches]
     const shared = { run, id, seed, input, draws: 0, hasNamedUndo: false, compensations: 0 };
     let value: unknown;
     try {
-      value = read(input, sent);
+      value = run.read(0, input, sent);
     } catch (error) {
       const why = `cannot read the input of \`${name}\`: ${messageOf(error)}`;
       if (error instanceof LossyValue) run.pause(why);

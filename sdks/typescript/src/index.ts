@@ -22,7 +22,6 @@ export type {
   Limit,
   Limiter,
   Schemas,
-  Sent,
   Service,
   Signal,
   Step,

@@ -5,7 +5,8 @@ import { randomUUID } from "node:crypto";
 /** An integer is read as a `number` if that holds it exactly, and otherwise as a `bigint`. */
 export type Integer = number | bigint;
 
-export type Json = null | boolean | number | bigint | string | Json[] | { [key: string]: Json };
+/** `undefined` is only ever a whole value, or an item of an array. */
+export type Json = undefined | null | boolean | number | bigint | string | Json[] | { [key: string]: Json };
 
 const DEEPEST = 100;
 const LONGEST_KEY = 1024;
@@ -17,6 +18,11 @@ const QUOTE_OR_NUMBER = /"|-?\d+(\.\d+)?([eE][+-]?\d+)?/g;
 // A pattern for a whole string would overflow the stack on one with millions of escapes.
 const PART_OF_STRING = /[^"\\]*(?:\\.[^"\\]*){0,1000}/y;
 const MARK = randomUUID();
+
+/** How `undefined` is sent. The white space makes no difference to any other reader of JSON. */
+const UNDEFINED_TEXT = "null\t \t";
+/** Stands for `undefined` in what is about to be sent, where `JSON.stringify` would make a plain null of it. */
+export const UNDEFINED = { toJSON: () => MARK } as unknown as Json;
 
 /** A value does not fit its schema, or JSON would change it. */
 export class BadValue extends Error {
@@ -46,6 +52,22 @@ function endOfString(text: string, start: number): number {
 }
 
 export function parse(text: string): Json {
+  if (!text.includes(UNDEFINED_TEXT)) return parseExactly(text);
+  return replaced(parseExactly(text.replaceAll(UNDEFINED_TEXT, `"${MARK}"`)), MARK, undefined);
+}
+
+/** Changes the value in place. */
+export function replaced(value: Json, part: Json, other: Json): Json {
+  if (typeof value !== "object" || value === null) return value === part ? other : value;
+  for (const [key, item] of Object.entries(value)) Reflect.set(value, key, replaced(item, part, other));
+  return value;
+}
+
+export function hasUndefined(value: Json): boolean {
+  return typeof value === "object" && value !== null ? Object.values(value).some(hasUndefined) : value === undefined;
+}
+
+function parseExactly(text: string): Json {
   if (!LONG_DIGITS.test(text)) return JSON.parse(text) as Json;
   let [marked, copied] = ["", 0];
   for (let match; (match = QUOTE_OR_NUMBER.exec(text));) {
@@ -60,12 +82,16 @@ export function parse(text: string): Json {
   marked += text.slice(copied);
   if (marked.length === text.length) return JSON.parse(text) as Json;
   return JSON.parse(marked, (_, value: unknown) =>
-    typeof value === "string" && value.startsWith(MARK) ? BigInt(value.slice(MARK.length)) : value,
+    typeof value === "string" && value.startsWith(MARK) && value !== MARK ? BigInt(value.slice(MARK.length)) : value,
   ) as Json;
 }
 
 /** For what `copy` has checked. */
 export function stringify(value: unknown): string {
+  return stringifyMarked(value).replaceAll(`"${MARK}"`, UNDEFINED_TEXT);
+}
+
+function stringifyMarked(value: unknown): string {
   try {
     const text = JSON.stringify(value);
     if (!LONG_DIGITS.test(text)) return text;
@@ -79,7 +105,7 @@ function exactly(value: unknown): string {
   if (typeof value === "bigint") return value.toString();
   // A number this large may have been rounded already. An exponent keeps it from passing for an exact integer.
   if (typeof value === "number" && Math.abs(value) > Number.MAX_SAFE_INTEGER) return value.toExponential();
-  if (typeof value !== "object" || value === null) return JSON.stringify(value);
+  if (typeof value !== "object" || value === null || value === UNDEFINED) return JSON.stringify(value);
   if (Array.isArray(value)) return `[${value.map(exactly).join()}]`;
   const fields = Object.entries(value)
     .filter(([, item]) => item !== undefined)
@@ -103,8 +129,9 @@ export function wholeKey(key: string): string {
   return key;
 }
 
-/** A deep copy, as it would be read back. A field that is `undefined` is left out. */
-export function copy(value: unknown, depth = 0): Json {
+/** A deep copy, as it would be read back. A field that is `undefined` is left out, and any other becomes `nothing`. */
+export function copy(value: unknown, nothing?: Json, depth = 0): Json {
+  if (value === undefined || value === UNDEFINED) return nothing;
   switch (typeof value) {
     case "string":
       return checkedText(value);
@@ -119,23 +146,23 @@ export function copy(value: unknown, depth = 0): Json {
     case "object":
       if (value === null) return null;
       if (depth >= DEEPEST) throw new BadValue(`it nests more than ${DEEPEST} deep`);
-      return Array.isArray(value) ? copyArray(value, depth + 1) : copyObject(value, depth + 1);
+      return Array.isArray(value) ? copyArray(value, nothing, depth + 1) : copyObject(value, nothing, depth + 1);
     default:
       throw new BadValue(`JSON has no ${typeof value}`);
   }
 }
 
-function copyArray(items: unknown[], depth: number): Json {
+function copyArray(items: unknown[], nothing: Json, depth: number): Json {
   const made: Json[] = [];
   try {
-    for (const item of items) made.push(copy(item, depth));
+    for (const item of items) made.push(copy(item, nothing, depth));
   } catch (error) {
     throw error instanceof BadValue ? error.at(made.length) : error;
   }
   return made;
 }
 
-function copyObject(object: object, depth: number): Json {
+function copyObject(object: object, nothing: Json, depth: number): Json {
   const prototype: unknown = Object.getPrototypeOf(object);
   if (prototype !== Object.prototype && prototype !== null) {
     throw new BadValue(`a ${object.constructor.name} would come back as something else. Use plain objects and arrays`);
@@ -145,7 +172,7 @@ function copyObject(object: object, depth: number): Json {
     const item = (object as Record<string, unknown>)[key];
     if (item === undefined) continue;
     try {
-      const value = copy(item, depth);
+      const value = copy(item, nothing, depth);
       if (checkedText(key) !== "__proto__") made[key] = value;
       else Object.defineProperty(made, key, { value, enumerable: true, writable: true, configurable: true });
     } catch (error) {

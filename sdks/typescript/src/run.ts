@@ -5,9 +5,9 @@ import { AsyncResource } from "node:async_hooks";
 import { Branch } from "./branch.js";
 import { addResults, currentContext, resultsReceived, runAs } from "./context.js";
 import { Abandoned, fromWire, type Logger, messageOf, shorten, type WireFailure } from "./failure.js";
-import type { Json } from "./json.js";
+import { copy, hasUndefined, type Json, parse, replaced, stringify, UNDEFINED } from "./json.js";
 import { afterTurns, atRest } from "./rest.js";
-import { read, type Schema } from "./schema.js";
+import { read, type Schema, stabilized } from "./schema.js";
 import { type Access, Task } from "./task.js";
 
 export type Activation = [time: number, isCancelled: boolean, results: [number, boolean, Json][]];
@@ -16,6 +16,8 @@ const WORK = new Set(["chain", "child", "spawn", "send-signal"]);
 const REPLAY_SLICE_MS = 20;
 /** The SDK's own patch. Keeping branches apart changes the order in which their code runs. */
 const SEPARATE_BRANCHES = "tidewater.branches";
+/** Begins a patch that goes on with a command's number, or 0 for the input, and the JSON that the code has read for it. */
+const READING = "tidewater.read ";
 
 interface Wait {
   name: string;
@@ -52,6 +54,7 @@ export class Run {
   /** The commands whose permits are held. */
   #permits: Set<number> | undefined;
   readonly #journaledPatches: string[];
+  #readings: Map<number, string> | undefined;
   #patches: Map<string, boolean> | undefined;
 
   constructor(
@@ -62,6 +65,25 @@ export class Run {
   ) {
     this.#journaledPatches = journaledPatches;
     this.#begin = begin;
+    for (const patch of journaledPatches.filter((it) => it.startsWith(READING))) {
+      const gap = patch.indexOf(" ", READING.length);
+      (this.#readings ??= new Map()).set(Number(patch.slice(READING.length, gap)), patch.slice(gap));
+    }
+  }
+
+  /**
+   * Journals a reading that a replay might not repeat: one with a default that is random or comes from the clock, or one
+   * with `undefined`, which earlier nodes and SDKs take for null.
+   */
+  read<T>(number: number, schema: Schema<T> | undefined, sent: Json): T {
+    const journaled = this.#readings?.get(number);
+    if (journaled !== undefined) return read(schema, parse(journaled));
+    if (this.isReplaying) return read(schema, hasUndefined(sent) ? replaced(sent, undefined, null) : sent);
+    const reading = read(schema, sent);
+    const kept = stabilized(schema, sent, reading);
+    if (kept === sent && !hasUndefined(sent)) return reading;
+    this.command(["patch", `${READING}${number} ${stringify(copy(kept, UNDEFINED))}`, false]);
+    return read(schema, kept);
   }
 
   /** Calls back with a list of commands for each activation. All but the last are replayed. */
@@ -116,7 +138,7 @@ export class Run {
     if (isWork || (hasSucceeded && wait.kind === "signal")) this.#hold(number, wait.task, isWork);
     if (hasSucceeded && wait.kind === "acquire") (this.#permits ??= new Set()).add(number);
     try {
-      const result = hasSucceeded ? read(wait.schema, value) : fromWire(value as unknown as WireFailure);
+      const result = hasSucceeded ? this.read(number, wait.schema, value) : fromWire(value as unknown as WireFailure);
       wait.task.settle(hasSucceeded, result);
     } catch (error) {
       // A failure would tell the code that nothing was done.

@@ -3,7 +3,7 @@
 import { isDeepStrictEqual } from "node:util";
 
 import { atAnotherTime } from "./clock.js";
-import { BadValue, copy, type Json } from "./json.js";
+import { BadValue, copy, hasUndefined, type Json, UNDEFINED } from "./json.js";
 
 interface Issue {
   readonly message: string;
@@ -45,7 +45,15 @@ export function retiring<T>(schema: Schema<T>, ...fields: string[]): Schema<T> {
   return wrapped;
 }
 
+/** Other languages have only one value for null and `undefined`, so a schema that takes only the other is given that. */
 function attempt<T>(schema: Schema<T>, value: Json): Validated<T> {
+  const result = attemptExactly(schema, value);
+  if (!result.issues || !(value === null || hasUndefined(value))) return result;
+  const other = attemptExactly(schema, value === null ? undefined : copy(value, null));
+  return other.issues ? result : other;
+}
+
+function attemptExactly<T>(schema: Schema<T>, value: Json): Validated<T> {
   const result = schema["~standard"].validate(value);
   if (!(result instanceof Promise)) return result;
   result.catch(() => undefined);
@@ -100,11 +108,12 @@ export function read<T>(schema: Schema<T> | undefined, value: Json): T {
   return result;
 }
 
-/** Gives a copy, having checked that it would be read back unchanged. Nothing at all is written as null. */
+/** Gives a copy to send, having checked that it would be read back unchanged. */
 export function write(schema: Schema<unknown> | undefined, value: unknown): Json {
-  const written = copy(value ?? null);
-  if (schema) compare(written, validate(schema, written), "", retiredFields.get(schema), true);
-  return written;
+  if (!schema) return copy(value, UNDEFINED);
+  const written = copy(value);
+  compare(written, validate(schema, written), "", retiredFields.get(schema), true);
+  return hasUndefined(written) ? copy(written, UNDEFINED) : written;
 }
 
 function hasDefaults(before: Json | undefined, after: unknown): boolean {
@@ -114,13 +123,39 @@ function hasDefaults(before: Json | undefined, after: unknown): boolean {
   return Object.entries(after).some(([key, item]) => hasDefaults((before as Record<string, Json>)[key], item));
 }
 
+function isStable(schema: Schema<unknown>, value: Json, first: unknown): boolean {
+  if (!hasDefaults(value, first)) return true;
+  const second = atAnotherTime(() => attempt(schema, value));
+  // A check against the clock may fail at that time, which says nothing of the defaults.
+  return isDeepStrictEqual(first, second.issues ? validate(schema, value) : second.value);
+}
+
+function withDefaults(before: Json, after: unknown): unknown {
+  if (after instanceof Date) return before ?? after.toJSON();
+  if (typeof after !== "object" || after === null) return before ?? after ?? before;
+  const given = before ?? (Array.isArray(after) ? [] : {});
+  if (typeof given !== "object") return given;
+  const parts = Object.entries(after).map(([key, item]) => [key, withDefaults(Reflect.get(given, key) as Json, item)]);
+  return Object.assign(Array.isArray(given) ? [...given] : { ...given }, Object.fromEntries(parts));
+}
+
+/** The value with its defaults filled in, if one of them is random or comes from the clock. Otherwise that very value. */
+export function stabilized(schema: Schema<unknown> | undefined, value: Json, reading: unknown): Json {
+  if (!schema || isStable(schema, value, reading)) return value;
+  try {
+    const filled = copy(withDefaults(value, reading));
+    read(schema, filled);
+    return filled;
+  } catch {
+    // No JSON could have filled this field.
+    return value;
+  }
+}
+
 /** Each attempt of an effect reads its input anew, so a default must not be random, or come from the clock. */
 export function readStable<T>(schema: Schema<T> | undefined, value: Json): T {
   const first = read(schema, value);
-  if (!schema || !hasDefaults(value, first)) return first;
-  const second = atAnotherTime(() => attempt(schema, value));
-  // A check against the clock may fail at that time, which says nothing of the defaults.
-  if (isDeepStrictEqual(first, second.issues ? validate(schema, value) : second.value)) return first;
+  if (!schema || isStable(schema, value, first)) return first;
   throw new BadValue("a field is missing whose default would differ at each reading, so its sender must fill it in");
 }
 
@@ -131,7 +166,7 @@ function compare(
   retired: ReadonlySet<string> | undefined,
   isWriting: boolean,
 ): void {
-  if (before === after || before === null) return;
+  if (before === after || before === null || before === undefined) return;
   if (typeof before !== "object") {
     const isEqual = (typeof before === "bigint" || typeof after === "bigint") && typeof after !== "string";
     // Only loose equality compares a bigint with a number exactly.
@@ -177,7 +212,10 @@ export function describe(schema: Schema<unknown> | undefined): object {
     const described = (): object => schema?.["~standard"].jsonSchema?.input(DESCRIBING) ?? {};
     const description = described();
     requireUnstable(description, atAnotherTime(described));
-    return description;
+    const isOptional = schema && attemptExactly(schema, null).issues && !attempt(schema, null).issues;
+    if (!isOptional) return description;
+    const { $schema, $defs, ...rest } = description as Record<string, unknown>;
+    return { $schema, $defs, anyOf: [rest, { type: "null" }] };
   } catch {
     return {};
   }

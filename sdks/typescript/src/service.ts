@@ -126,9 +126,6 @@ export interface Idempotent<In, Answer, Out> extends EffectOptions<In, Answer, O
   mayRepeatAfterRestore?: boolean;
 }
 
-/** An output as its reader gets it. JSON has no `undefined`, so that is sent as null. */
-export type Sent<T> = T extends undefined ? null : T;
-
 type Code = (...parameters: unknown[]) => unknown;
 
 /** What a worker has under one name. */
@@ -249,15 +246,12 @@ export class Service {
   }
 
   /** A handler may run several times, so it must change nothing outside its state. */
-  handler<In = unknown, Out = void>(
-    name: string,
-    code: (state: State, input: In) => Awaitable<Out>,
-  ): Step<In, Sent<Out>>;
+  handler<In = unknown, Out = void>(name: string, code: (state: State, input: In) => Awaitable<Out>): Step<In, Out>;
   handler<In = unknown, Out = void>(
     name: string,
     options: HandlerOptions<In, Out>,
     code: (state: State, input: In) => Awaitable<Out>,
-  ): Step<In, Sent<Out>>;
+  ): Step<In, Out>;
   handler(name: string, second: unknown, third?: unknown): Step<unknown, unknown> {
     const options = (third ? second : {}) as HandlerOptions<unknown, unknown>;
     checkOptions(name, options, ["input", "output", "limit", "query", "readsOutside", "timeLimitMs"]);
@@ -272,15 +266,12 @@ export class Service {
   }
 
   /** A workflow is replayed, so it must await only what comes from its flow. */
-  workflow<In = unknown, Out = void>(
-    name: string,
-    code: (flow: Flow, input: In) => Awaitable<Out>,
-  ): Workflow<In, Sent<Out>>;
+  workflow<In = unknown, Out = void>(name: string, code: (flow: Flow, input: In) => Awaitable<Out>): Workflow<In, Out>;
   workflow<In = unknown, Out = void>(
     name: string,
     options: WorkflowOptions<In, Out>,
     code: (flow: Flow, input: In) => Awaitable<Out>,
-  ): Workflow<In, Sent<Out>>;
+  ): Workflow<In, Out>;
   workflow(name: string, second: unknown, third?: unknown): Workflow<unknown, unknown> {
     const options = (third ? second : {}) as WorkflowOptions<unknown, unknown>;
     checkOptions(name, options, ["input", "output", "limit", "expose", "signals", "views"]);
@@ -296,14 +287,14 @@ export class Service {
   }
 
   /** An effect whose outside can say whether a call has arrived, and refuse it from then on if not. */
-  atMostOnce<In, Answer, Out = Answer>(name: string, effect: AtMostOnce<In, Answer, Out>): Step<In, Sent<Out>> {
+  atMostOnce<In, Answer, Out = Answer>(name: string, effect: AtMostOnce<In, Answer, Out>): Step<In, Out> {
     checkOptions(name, effect, [...EFFECT_OPTIONS, "resolve"]);
     const settings = { kind: "at-most-once", attempts: null, deadline_ms: null, may_repeat_after_restore: false };
     return this.#effect(name, effect, checkedCode("resolve", effect.resolve), settings);
   }
 
   /** An effect whose outside drops repeated calls by a key. */
-  idempotent<In, Answer, Out = Answer>(name: string, effect: Idempotent<In, Answer, Out>): Step<In, Sent<Out>> {
+  idempotent<In, Answer, Out = Answer>(name: string, effect: Idempotent<In, Answer, Out>): Step<In, Out> {
     checkOptions(name, effect, [...EFFECT_OPTIONS, "attempts", "deadlineMs", "mayRepeatAfterRestore"]);
     return this.#effect(name, effect, undefined, {
       kind: "idempotent",
@@ -334,8 +325,8 @@ export class Service {
     effect: EffectOptions<In, Answer, Out> & { call: unknown },
     resolve: Code | undefined,
     settings: Record<string, unknown>,
-  ): Step<In, Sent<Out>> {
-    const step = this.#names.step(name, effect) as Step<In, Sent<Out>>;
+  ): Step<In, Out> {
+    const step = this.#names.step<In, Out>(name, effect);
     this.#define(
       {
         ...step,

@@ -10,7 +10,7 @@ import { write } from "./schema.js";
 import type { Definition } from "./service.js";
 import { type Hints, type Reply, State, type WireHints } from "./state.js";
 
-export type WireStep = [id: number, name: string, step: string | null, input: Json, answer?: Json | undefined];
+export type WireStep = [id: number, name: string, step: string | null, input: Json, answer?: Json];
 
 /** One key's steps, which run in order. */
 export class Line {
@@ -48,12 +48,10 @@ export class Line {
     const { definitions, logger } = connection.host;
     for (let next; (next = this.#steps.shift());) {
       const [id, name, step, input, answer] = next;
+      const isRecord = next.length > 4;
       const definition = definitions.get(name);
-      if (!definition?.code || definition.section !== (answer === undefined ? "handlers" : "effects")) {
-        connection.finish(id, [
-          "unfit",
-          `this worker has no ${answer === undefined ? "handler" : "record"} \`${name}\``,
-        ]);
+      if (!definition?.code || definition.section !== (isRecord ? "effects" : "handlers")) {
+        connection.finish(id, ["unfit", `this worker has no ${isRecord ? "record" : "handler"} \`${name}\``]);
         continue;
       }
       const send = (message: unknown): void => {
@@ -64,7 +62,7 @@ export class Line {
       let reply: Reply;
       try {
         const values = [state.decode("the input", name, definition.input, input)];
-        if (answer !== undefined) values.push(state.decode("the answer", name, definition.answer, answer));
+        if (isRecord) values.push(state.decode("the answer", name, definition.answer, answer));
         // A scope of its own keeps what the handler puts in an `AsyncLocalStorage` from other steps.
         const output = await new AsyncResource("step").runInAsyncScope(definition.code, undefined, state, ...values);
         reply = ["done", write(definition.output, output)];

@@ -13,6 +13,10 @@ setInterval(() => {
     require("node:fs").writeSync(2, "this worker is ending, since its code has blocked it for " + limitMs + " ms\\n");
   } finally {
     process.kill(process.pid, "SIGKILL");
+    // Linux drops that signal for a container's first process. The inspector can interrupt the main thread's code.
+    const session = new (require("node:inspector").Session)();
+    session.connectToMainThread();
+    session.post("Runtime.evaluate", { expression: "process.reallyExit(137)" });
   }
 }, limitMs / ${String(TICKS)});
 `;

@@ -260,8 +260,20 @@ export async function serve(services: Service | readonly Service[], options: Ser
   const endWatch = longestBlockMs === null ? undefined : exitIfBlocked(limitMs);
   const stop = (): void => {
     process.off("SIGTERM", stop).off("SIGINT", stop);
+    // Linux takes no default action on a signal to a container's first process.
+    if (process.pid === 1) process.once("SIGTERM", () => process.exit(143)).once("SIGINT", () => process.exit(130));
     worker.stop();
   };
   process.on("SIGTERM", stop).on("SIGINT", stop);
-  await worker.run().finally(stop).finally(endWatch);
+  // A handler that awaits two requests in turn leaves the second unhandled if both fail. That must cost no other run.
+  const logRejection = (reason: unknown, promise: Promise<unknown>): void => {
+    const isSpared = reason instanceof Abandoned || failureIn(reason) !== undefined || contextOf(promise) !== undefined;
+    if (!isSpared) report(options.logger ?? console, "a promise that nothing awaits", reason);
+  };
+  process.on("unhandledRejection", logRejection);
+  await worker
+    .run()
+    .finally(stop)
+    .finally(endWatch)
+    .finally(() => process.off("unhandledRejection", logRejection));
 }

@@ -6,7 +6,7 @@ import { service } from "tidewater";
 import { z } from "zod";
 
 import { parse, stringify } from "../dist/json.js";
-import { describe, LossyValue, read, readStable, retiring, validate, write } from "../dist/schema.js";
+import { describe, LossyValue, read, readStable, retiring, validate } from "../dist/schema.js";
 import { connected, LIMIT } from "./stand-in.js";
 
 /** Each puts a schema, and a value of it, inside another. */
@@ -43,16 +43,6 @@ test("a field whose default differs each time must be filled", () => {
     assert.deepEqual(readStable(Order, { ticket: 1 }), { ticket: 1 });
   }
   assert.deepEqual(readStable(z.object({ tags: z.array(z.string()).default(() => []) }), {}), { tags: [] });
-});
-
-// Known issue: journal/bugs/default-is-made-anew.md
-test("expected to fail: a stored value that lacks a field with a changing default reads alike twice", () => {
-  let tickets = 0;
-  const Order = z.object({ ticket: z.number().default(() => tickets++) });
-  for (const stored of [{}, write(Order, {})]) {
-    const [first, second] = [read(Order, stored), read(Order, stored)];
-    assert.throws(() => assert.equal(first.ticket, second.ticket, "the readings differ"), /the readings differ/);
-  }
 });
 
 test("a long integer is found beside millions of escapes", () => {

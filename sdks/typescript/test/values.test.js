@@ -27,8 +27,8 @@ test("a long integer is found beside a megabyte of escapes", () => {
   assert.deepEqual(parse(stringify(value)), value);
 });
 
-test("nothing is null, an undefined field is left out, and a small bigint is a number", () => {
-  assert.equal(write(undefined, undefined), null);
+test("nothing is null to other readers, an undefined field is left out, and a small bigint is a number", () => {
+  assert.equal(JSON.parse(stringify(write(undefined, undefined))), null);
   assert.deepEqual(write(undefined, { hotel: undefined, seats: 2n }), { seats: 2 });
 });
 
@@ -41,7 +41,6 @@ test("a value that would come back changed is refused", () => {
     [new Map(), /a Map/],
     [new Date(), /a Date/],
     [new (class Order {})(), /a Order/],
-    [[undefined], /no undefined/],
     [{ toJSON: () => 1 }, /no function/],
     ["\ud800", /surrogate/],
     [10n ** 308n, /308 digits/],

@@ -16,6 +16,8 @@ spec:
       {{- include "tidewater.pod" $ | nindent 6 }}
       # A worker finishes its outside calls before it stops.
       terminationGracePeriodSeconds: 180
+      # As process 1, a worker that is blocked in a system call could not kill itself.
+      shareProcessNamespace: true
       topologySpreadConstraints:
         - { maxSkew: 1, topologyKey: kubernetes.io/hostname, whenUnsatisfiable: ScheduleAnyway, labelSelector: { matchLabels: {{ $labels }} } }
       containers:

@@ -9,7 +9,7 @@ import inspect
 import threading
 from typing import TYPE_CHECKING
 
-from ._failure import Failure, defect, report, shorten, to_wire
+from ._failure import INTERRUPTIONS, Failure, defect, report, shorten, to_wire
 from ._json import BadValue, Codec, Json, LossyValue
 from ._round_trip import read_stable
 from ._service import Call, Code, Definition
@@ -95,7 +95,9 @@ async def _reply(definition: Definition, code: Code, arguments: tuple[object, ..
     assert isinstance(codec, Codec)
     try:
         answer = await make_call(code, arguments)
-    except (Exception, BaseExceptionGroup, SystemExit) as error:
+    except (asyncio.CancelledError, *INTERRUPTIONS):
+        raise
+    except BaseException as error:
         # One task's refusal in a group does not say what the others did.
         return ("failed", (), to_wire(error)) if isinstance(error, Failure) else ("unclear", report(name, error))
     try:

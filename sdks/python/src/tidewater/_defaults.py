@@ -1,7 +1,7 @@
 """Tells which default factories give another value each time.
 
 A value is read anew by each replay, and by each attempt of an effect. So the ingress demands a field with such a
-factory, and so does an effect.
+factory, and so does an effect. A workflow journals the value that it has filled in.
 """
 
 import contextlib
@@ -13,6 +13,7 @@ from contextvars import ContextVar
 from ._json import BadValue
 
 DEMANDS_UNSTABLE = ContextVar("demands unstable fields", default=False)
+UNFILLED: ContextVar[list[str] | None] = ContextVar("unfilled unstable fields", default=None)
 
 # Two calls in a row may get the same from these.
 _CLOCKS_AND_DICE = frozenset(
@@ -41,5 +42,9 @@ def is_unstable(factory: Callable[[], object]) -> bool:
     return differs or not called.isdisjoint(_CLOCKS_AND_DICE)
 
 
-def unfilled(name: str) -> BadValue:
-    return BadValue("the field is missing, and its default would differ at each reading").at(name)
+def note_unfilled(name: str) -> None:
+    """Is called for each missing field that has such a factory."""
+    if DEMANDS_UNSTABLE.get():
+        raise BadValue("the field is missing, and its default would differ at each reading").at(name)
+    if (unfilled := UNFILLED.get()) is not None:
+        unfilled.append(name)

@@ -7,6 +7,9 @@ from ._json import Json
 
 log = logging.getLogger("tidewater")
 
+INTERRUPTIONS = KeyboardInterrupt, GeneratorExit
+"""Any other exception is the code's own, even if it is no `Exception`, as an extension's panic is not."""
+
 _LONGEST_REASON = 4096
 
 

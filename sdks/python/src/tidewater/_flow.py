@@ -2,9 +2,9 @@
 
 from __future__ import annotations
 
-import asyncio
 import functools
 import hashlib
+import sys
 import uuid
 from collections.abc import Coroutine, Generator
 from contextlib import AbstractAsyncContextManager
@@ -12,11 +12,13 @@ from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
 from typing import Any, Generic, NoReturn, TypeVar, overload
 
-from ._failure import Failure, defect, failure_in, from_wire, report, to_wire
+from ._failure import INTERRUPTIONS, Failure, defect, failure_in, from_wire, report, to_wire
 from ._json import BadValue, Codec, Json, LossyValue, text
 from ._run import ACCOUNTED_FOR, SHIELDED, Run
 from ._service import Definition, Limiter, Signal, Span, Step, View, Workflow, checked_count, checked_name, milliseconds
+from ._unawaited import Origin, note_unawaited, watch_coroutines
 from ._values import codec_of
+from ._wait_for import replace_wait_for
 
 T = TypeVar("T")
 First = TypeVar("First")
@@ -77,6 +79,12 @@ class Chain(Generic[First, Last]):
     _built_at: int
     _steps: tuple[Json, ...] = ()
     _last: Step[Any, Any] | None = None
+    _origin: Origin | None = None
+    """Where its last step was added, until it is run or made longer."""
+
+    def __del__(self) -> None:
+        if self._origin and (frame := sys._getframe().f_back):
+            note_unawaited([self._origin], frame)
 
     def step(self, step: Step[Last, Next], *, key: str, undo: Step[First, Any] | None = None) -> Chain[First, Next]:
         """Adds a step. If that succeeds, `undo` is owed: it runs on the same key, with the chain's first input."""
@@ -92,16 +100,18 @@ class Chain(Generic[First, Last]):
             codec = step._input if step._input.schema or not undo else undo._input
             input = _written(codec if codec.schema else _own_codec(input), input, step.name)
         steps = (*self._steps, (step.name, text(key), undo and undo.name))
-        return Chain(self._flow, input, self._retry, self._built_at, steps, step)
+        caller, self._origin = sys._getframe(1), None
+        origin = caller.f_code.co_filename, caller.f_lineno
+        return Chain(self._flow, input, self._retry, self._built_at, steps, step, origin)
 
     async def run(self) -> Last:
         """The same as awaiting the chain, as a coroutine that `create_task` takes."""
         if self._last is None:
             return self._input  # type: ignore[no-any-return]
-        flow = self._flow
-        output = await flow._send(self._built_at, "chain", self._input, self._steps, self._retry)
+        flow, self._origin = self._flow, None
+        details = self._input, self._steps, self._retry
         try:
-            return self._last._output.read(output)  # type: ignore[no-any-return]
+            return await flow._send(self._built_at, "chain", *details, codec=self._last._output)  # type: ignore[no-any-return]
         except BadValue as error:
             await flow._pause(f"`{self._last.name}` has succeeded, but its result cannot be read: {error}")
 
@@ -201,9 +211,8 @@ class Flow:
 
     async def signal(self, signal: Signal[T]) -> T:
         """Takes the oldest unread signal of this kind, waiting for one if need be. A cancelled wait takes none."""
-        value = await self._run.result_of("signal", self._flags, signal.name)
         try:
-            return signal._codec.read(value)  # type: ignore[no-any-return]
+            return await self._run.result_of("signal", self._flags, signal.name, codec=signal._codec)  # type: ignore[no-any-return]
         except BadValue as error:
             await self._pause(f"the signal `{signal.name}` cannot be read: {error}")
 
@@ -232,9 +241,8 @@ class Flow:
         return self._await_child(self._shared.compensations, workflow, text(id), written)
 
     async def _await_child(self, built_at: int, workflow: Workflow[Any, T], id: str, input: Json) -> T:
-        output = await self._send(built_at, "child", workflow.name, id, input)
         try:
-            return workflow._output.read(output)  # type: ignore[no-any-return]
+            return await self._send(built_at, "child", workflow.name, id, input, codec=workflow._output)  # type: ignore[no-any-return]
         except BadValue as error:
             await self._pause(f"`{workflow.name}` has succeeded, but its result cannot be read: {error}")
 
@@ -303,10 +311,10 @@ class Flow:
         self._shared.draws += 1
         return hashlib.sha256(f"{self._run.seed}:{self._shared.draws - 1}".encode()).digest()
 
-    async def _send(self, built_at: int, kind: str, *details: Json) -> Any:
+    async def _send(self, built_at: int, kind: str, *details: Json, codec: Codec | None = None) -> Any:
         if built_at != self._shared.compensations:
             raise Failure("not sent, since an undo that may be for it has already run")
-        return await self._run.result_of(kind, self._flags, *details)
+        return await self._run.result_of(kind, self._flags, *details, codec=codec)
 
     async def _pause(self, why: str) -> NoReturn:
         # A failure would tell the code that nothing was done.
@@ -316,6 +324,8 @@ class Flow:
 
 def begin(definition: Definition, id: str, seed: str, input: Json, patches: list[str], time_ms: int) -> Run:
     """Makes a run whose code starts at its first activation."""
+    replace_wait_for()
+    watch_coroutines()
     run = Run(definition.declared.name, seed, patches, time_ms)  # type: ignore[abstract]
     run.create_task(_main(definition, Flow(_Shared(run, id, definition.declared._input)), input))
     return run
@@ -325,13 +335,15 @@ async def _main(definition: Definition, flow: Flow, input: Json) -> None:
     run, workflow, code = flow._run, definition.declared, definition.code
     assert code is not None
     try:
-        arguments = (flow, workflow._input.read(input))[: code.arity]
+        arguments = (flow, run.read(0, workflow._input, input))[: code.arity]
     except BadValue as error:
         why = f"cannot read the input of `{run.name}`: {error}"
         return run.pause(why) if isinstance(error, LossyValue) else run.end("fail", to_wire(defect(why)))
     try:
         output = await code.function(*arguments)
-    except (Exception, BaseExceptionGroup, SystemExit, asyncio.CancelledError) as error:
+    except INTERRUPTIONS:
+        raise
+    except BaseException as error:
         # An `asyncio.timeout` that the code lets through is an outcome, and no other build would do better.
         if failure := failure_in(error, counts_timeouts=True):
             run.end("fail", to_wire(failure))

@@ -138,6 +138,9 @@ class Holder(asyncio.Future[Any]):
         return error
 
     def __await__(self) -> Generator[Any, None, Any]:
+        if self.run.is_over and super().done():
+            # Dropped code may await a cancelled future in a loop, and must not keep the worker.
+            yield None
         try:
             result = yield from super().__await__()
         except Exception:
@@ -173,6 +176,12 @@ class Task(Holder, asyncio.Task[Any]):
         elif self.is_bare and not _is_asyncios(caller):
             self.run.give_up(self)
         return super().cancel(msg)
+
+    def release_coroutine(self) -> None:
+        """A task lets go of its coroutine only if it is given another, and this one is closed."""
+        (closed := asyncio.sleep(0)).close()
+        asyncio.Task.__init__(self, closed, loop=self.run)
+        self._log_destroy_pending = False
 
 
 class Relay(Holder):

@@ -21,6 +21,10 @@ def _note_collection(phase: str, _details: object) -> None:
 gc.callbacks.append(_note_collection)
 
 
+def is_collecting() -> bool:
+    return _is_collecting
+
+
 def finalize(run: Run, generator: AsyncGenerator[Any, Any]) -> None:
     """No replay repeats the time at which a cycle is collected, so a generator in one is never closed."""
     if not _is_collecting and asyncio._get_running_loop() is run:

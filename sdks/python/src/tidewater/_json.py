@@ -57,6 +57,8 @@ class Codec:
     schema: dict[str, Json]
     is_unchanged: str = "False"
     """An expression about `{0}`. Where it holds, both directions give that very value, and need not be called."""
+    may_vary: bool = False
+    """Whether the type runs code that could fill a value in differently at each reading."""
 
 
 def mismatch(expected: str, value: object) -> BadValue:
@@ -114,7 +116,7 @@ def with_second_reading(codec: Codec, leniency: ContextVar[bool]) -> Codec:
         finally:
             leniency.reset(token)
 
-    return Codec(read, codec.write, codec.schema)
+    return Codec(read, codec.write, codec.schema, may_vary=codec.may_vary)
 
 
 def _float(value: object, _depth: int = 0) -> float:

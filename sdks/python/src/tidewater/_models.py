@@ -9,7 +9,7 @@ from typing import Any
 import pydantic
 from pydantic.json_schema import GenerateJsonSchema
 
-from ._defaults import DEMANDS_UNSTABLE, is_unstable, unfilled
+from ._defaults import is_unstable, note_unfilled
 from ._json import (
     OVERLOOKS_FORBID,
     BadValue,
@@ -129,8 +129,8 @@ def _check_fields(before: dict[str, Json], after: dict[str, Json], model: Any) -
         given = next((it for it in field.read_as if it in before), None)
         if field.attribute in getattr(model, "model_fields_set", [field.attribute] if given else []):
             renamed[given] = name
-        elif field.has_unstable_default and DEMANDS_UNSTABLE.get():
-            raise unfilled(name)
+        elif field.has_unstable_default:
+            note_unfilled(name)
     for name, item in before.items():
         if (kept := name if name in after else renamed.get(name, name)) in after:
             try:

@@ -1,13 +1,14 @@
 """Checks that a value reads back as it was written, and that two readings of it agree."""
 
 import asyncio
+import contextlib
 import dataclasses
 import datetime
 import types
 import typing
 from typing import Any
 
-from ._defaults import DEMANDS_UNSTABLE
+from ._defaults import DEMANDS_UNSTABLE, UNFILLED
 from ._json import BadValue, Codec, Json
 
 
@@ -29,7 +30,22 @@ def read_stable(codec: Codec, value: Json) -> object:
     return first
 
 
-def with_round_trips(codec: Codec) -> Codec:
+def read_and_fill(codec: Codec, value: Json) -> tuple[object, list[Json]]:
+    """Gives a reading, and if the next could differ, a list with the JSON from which this one can be had again."""
+    unfilled: list[str] = []
+    token = UNFILLED.set(unfilled)
+    try:
+        first = codec.read(value)
+    finally:
+        UNFILLED.reset(token)
+    # A type may be good only for reading, or have an equality that raises.
+    with contextlib.suppress(Exception):
+        if unfilled or (first != (second := codec.read(value)) and codec.write(first, 0) != codec.write(second, 0)):
+            return first, [codec.write(first, 0)]
+    return first, []
+
+
+def with_round_trips(codec: Codec, *, may_vary: bool) -> Codec:
     def write(value: object, depth: int) -> Json:
         written = codec.write(value, depth)
         try:
@@ -39,7 +55,7 @@ def with_round_trips(codec: Codec) -> Codec:
         _demand_same(value, back, "would come back as another value")
         return written
 
-    return Codec(codec.read, write, codec.schema)
+    return Codec(codec.read, write, codec.schema, may_vary=may_vary)
 
 
 def _demand_same(one: object, other: object, problem: str) -> None:

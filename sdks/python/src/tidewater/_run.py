@@ -7,6 +7,7 @@ import asyncio
 import contextlib
 import contextvars
 import functools
+import json
 import sys
 from collections import deque
 from collections.abc import AsyncGenerator, Callable, Coroutine
@@ -15,9 +16,11 @@ from typing import Any, NoReturn, TypeAlias
 from ._failure import Failure, failure_in, from_wire, log, report, shorten
 from ._futures import GIVEN_UP, Gathering, Holder, Relay, Task, awaited_by, is_bare
 from ._generators import finalize
-from ._json import Json
+from ._json import Codec, Json, dumps
 from ._results import Numbers, Results, each
+from ._round_trip import read_and_fill
 from ._service import LATEST_MS, milliseconds
+from ._unawaited import ORIGIN_FRAMES
 
 # `asyncio.sleep` is a timer with this callback. Any other timer is a timeout.
 _ENDS_A_SLEEP = asyncio.futures._set_result_unless_cancelled  # type: ignore[attr-defined]
@@ -31,6 +34,8 @@ SHIELDED, ACCOUNTED_FOR = 1, 2
 _REVOCATION = "tidewater.revocation"
 # Likewise: in such a journal, the clean-up of a generator could send nothing.
 _CLEAN_UP = "tidewater.clean-up"
+# Begins a patch that goes on with a command's number, or 0 for the input, and the JSON that the code has read for it.
+_READING = "tidewater.read "
 
 _MAKES_A_GATHER = asyncio.tasks._GatheringFuture.__init__.__code__  # type: ignore[attr-defined]
 
@@ -63,6 +68,7 @@ class Run(asyncio.AbstractEventLoop):
     def __init__(self, name: str, seed: str, patches: list[str], time_ms: int) -> None:
         self.name, self.seed = name, seed
         self._journaled_patches = patches
+        self._readings = dict(it.split(" ", 2)[1:] for it in patches if it.startswith(_READING))
         self._patches: dict[str, bool] = {}
         self.time_ms = self._began_ms = time_ms
         self.is_cancelled = self.is_replaying = self.is_over = False
@@ -92,6 +98,8 @@ class Run(asyncio.AbstractEventLoop):
         self.is_replaying = is_replaying
         outer, hooks = asyncio._get_running_loop(), sys.get_asyncgen_hooks()
         sys.set_asyncgen_hooks(None, functools.partial(finalize, self))
+        origin_frames = sys.get_coroutine_origin_tracking_depth()
+        sys.set_coroutine_origin_tracking_depth(ORIGIN_FRAMES)
         asyncio._set_running_loop(self)
         try:
             self._rest()
@@ -102,6 +110,7 @@ class Run(asyncio.AbstractEventLoop):
         finally:
             asyncio._set_running_loop(outer)
             sys.set_asyncgen_hooks(*hooks)
+            sys.set_coroutine_origin_tracking_depth(origin_frames)
         if not self.is_over and not self._waits:
             self.pause(f"`{self.name}` waits for something that is not from its flow")
         commands, self.commands = self.commands, []
@@ -145,13 +154,24 @@ class Run(asyncio.AbstractEventLoop):
                 self.command("patch", name, is_required)
         return self._patches[name]
 
+    def read(self, number: int, codec: Codec, value: Json) -> Any:
+        """Journals what the type fills in by chance or by the clock, so that every replay reads the same."""
+        if self._readings and str(number) in self._readings:
+            value = json.loads(self._readings[str(number)])
+        if self.is_replaying or not codec.may_vary:
+            return codec.read(value)
+        reading, filled = read_and_fill(codec, value)
+        for it in filled:
+            self.command("patch", f"{_READING}{number} {dumps(it)}", False)
+        return reading
+
     def _open(self, wait: asyncio.Future[Json] | _Timer, kind: str, *details: Json) -> int:
         self.command(kind, self._number + 1, *details)
         self._number += 1
         self._waits[self._number] = wait
         return self._number
 
-    async def result_of(self, kind: str, *details: Json) -> Json:
+    async def result_of(self, kind: str, *details: Json, codec: Codec | None = None) -> Any:
         """Sends a command and waits for its result. Cancelling the wait drops the command."""
         result: asyncio.Future[Json] = asyncio.Future(loop=self)
         task, claims = self._current(), _claims_of(kind, details)
@@ -182,7 +202,7 @@ class Run(asyncio.AbstractEventLoop):
             del result
         if kind not in ("sleep", "compensate"):
             self._hand_over(number, task, is_work=kind != "signal")
-        return value
+        return self.read(number, codec, value) if codec else value
 
     async def acquire(self, *details: Json) -> int:
         """Waits for a permit, and gives the number by which to `release` it."""
@@ -326,14 +346,31 @@ class Run(asyncio.AbstractEventLoop):
         try:
             for _ in range(_CLOSING_ROUNDS):
                 if not [task for task in self._tasks if asyncio.Task.cancel(task)]:
-                    break
-                for _ in range(_CLOSING_ROUNDS):
-                    ready, self._ready = self._ready, deque()
-                    for handle in ready:
-                        if not handle._cancelled:
-                            handle._run()
+                    return
+                self._run_briefly()
+            self.create_task(self._finalize_tasks())
+            self._run_briefly()
         finally:
             asyncio._set_running_loop(outer)
+
+    def _run_briefly(self) -> None:
+        for _ in range(_CLOSING_ROUNDS):
+            ready, self._ready = self._ready, deque()
+            for handle in ready:
+                if not handle._cancelled:
+                    with contextlib.suppress(SystemExit):
+                        handle._run()
+
+    async def _finalize_tasks(self) -> None:
+        """Ends code that catches every cancellation.
+
+        Python finalizes a coroutine once, when its last reference goes, and frees it even if it then waits again. That
+        must happen here: under the garbage collector it would wait on another run's loop, or fail to and spin.
+        """
+        for _ in range(_CLOSING_ROUNDS):
+            for task in [it for it in self._tasks if not asyncio.Future.done(it) and it is not self._current()]:
+                task.release_coroutine()
+        self._ready.clear()
 
     # The rest is what asyncio asks of a loop.
 

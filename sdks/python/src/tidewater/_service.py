@@ -3,16 +3,15 @@
 from __future__ import annotations
 
 import functools
-import inspect
 import math
 import re
-import typing
 from collections.abc import Awaitable, Callable, Iterable
 from dataclasses import dataclass, field
 from datetime import timedelta
 from typing import TYPE_CHECKING, Any, Generic, Protocol, TypeAlias, TypeVar, overload
 
 from ._json import Codec, Json, taking_whole_floats, whole_key
+from ._parameters import arity_of, hints_of, takes_second
 from ._state import Counter, Pool, Row, State, Table
 from ._values import codec_of
 
@@ -54,19 +53,6 @@ def _limit(span: Span | None) -> int | None:
 def checked_count(what: str, count: int) -> int:
     if type(count) is not int or not 1 <= count < 2**32:
         raise ValueError(f"`{what}` must be an integer from 1 to {2**32 - 1}, and is {count!r}")
-    return count
-
-
-def _hints(code: Callable[..., Any]) -> tuple[list[Any], Any]:
-    """The types of a function's parameters and of its result."""
-    hints = typing.get_type_hints(code)
-    return [hints.get(name, Any) for name in inspect.signature(code).parameters], hints.get("return", Any)
-
-
-def _arity(code: Callable[..., Any], shape: str, allowed: tuple[int, ...], *, may_block: bool = False) -> int:
-    count = len(inspect.signature(code).parameters)
-    if count not in allowed or not (may_block or inspect.iscoroutinefunction(code)):
-        raise TypeError(f"`{code.__name__}` must be {shape}")
     return count
 
 
@@ -216,7 +202,7 @@ class Definition:
 
     def describe(self) -> Json:
         if self.call:
-            self.answer = codec_of(_hints(self.call.function)[1], writes_unset=True)
+            self.answer = codec_of(hints_of(self.call.function)[1], writes_unset=True)
         entry = {"input": self.declared._input.schema, "output": self.declared._output.schema, **self.settings}
         if self.section == "workflows":
             entry["signals"] = {signal.name: signal._codec.schema for signal in self.signals}
@@ -246,7 +232,8 @@ Record: TypeAlias = Callable[[State, In, Answer], Awaitable[Out]]
 
 
 def _outside(function: Callable[..., Any]) -> Code:
-    return Code(function, _arity(function, "a function of an input, and perhaps a `Call`", (1, 2), may_block=True))
+    arity = arity_of(function, "a function of an input, and perhaps a `Call`", (1, 2), may_block=True)
+    return Code(function, 2 if arity == 2 and takes_second(function, Call) else 1)
 
 
 class Elsewhere:
@@ -530,9 +517,9 @@ class Service:
         settings: dict[str, Json],
         limit: Limit | None,
     ) -> Step[Any, Any]:
-        code = record and Code(record, _arity(record, "an async function of a state, an input and an answer", (3,)))
+        code = record and Code(record, arity_of(record, "an async function of a state, an input and an answer", (3,)))
         step: Step[Any, Any] = Step(
-            self.name, name, lambda: (_hints(call.function)[0][0], _hints(record or call.function)[1])
+            self.name, name, lambda: (hints_of(call.function)[0][0], hints_of(record or call.function)[1])
         )
         settings |= {"records": bool(record), "small_results": bool(small_results), "time_limit_ms": _limit(time_limit)}
         self._define(Definition(step, "effects", settings, code, call, resolve), limit)
@@ -548,10 +535,10 @@ class Service:
         limit: Limit | None,
     ) -> Definition:
         first = "a flow" if kind is Workflow else "a state"
-        arity = _arity(function, f"an async function of {first}, and perhaps an input", (1, 2))
+        arity = arity_of(function, f"an async function of {first}, and perhaps an input", (1, 2))
 
         def types() -> tuple[Any, Any]:
-            parameters, result = _hints(function)
+            parameters, result = hints_of(function)
             # A handler with no input can follow any step, and can undo any chain.
             return parameters[1] if arity == 2 else None if kind is Workflow else Any, result
 

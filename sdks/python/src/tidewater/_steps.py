@@ -7,7 +7,7 @@ from collections import deque
 from contextvars import ContextVar
 from typing import TYPE_CHECKING, Any
 
-from ._failure import defect, failure_in, report, shorten, to_wire
+from ._failure import INTERRUPTIONS, defect, failure_in, report, shorten, to_wire
 from ._json import BadValue, Json
 from ._state import Hints, State
 
@@ -79,7 +79,9 @@ class Line:
                 else:
                     output = await code.function(state, state._decode(f"the input of `{name}`", declared._input, input))
                 reply: Json = "done", declared._output.write(output, 0)
-            except (Exception, BaseExceptionGroup, SystemExit, asyncio.CancelledError) as error:
+            except INTERRUPTIONS:
+                raise
+            except BaseException as error:
                 if not state._is_open:
                     return
                 reply = state._verdict or _reply_to(error, name, definition.settings.get("reads_outside", False))

@@ -1,5 +1,6 @@
 """Converts between typed Python values and JSON, by their type hints, and refuses what would not come back the same."""
 
+import contextlib
 import dataclasses
 import datetime
 import decimal
@@ -11,7 +12,7 @@ from collections import abc
 from collections.abc import Callable
 from typing import Any
 
-from ._defaults import DEMANDS_UNSTABLE, is_unstable, unfilled
+from ._defaults import is_unstable, note_unfilled
 from ._json import (
     OVERLOOKS_FORBID,
     SCALARS,
@@ -31,6 +32,9 @@ from ._json import (
 )
 from ._round_trip import with_round_trips
 from ._unrolled import scalars_first, unroll
+
+# A schema lists every combination of so many flags, so that the ingress can refuse any other number.
+_MOST_LISTED_FLAGS = 8
 
 _AS_TEXT: dict[object, tuple[Callable[[str], object], Callable[[Any], str]]] = {
     datetime.datetime: (datetime.datetime.fromisoformat, datetime.datetime.isoformat),
@@ -80,6 +84,26 @@ def _choice(members: abc.Iterable[object]) -> Codec:
     return Codec(read, write, {"enum": allowed})
 
 
+def _flags(kind: type[enum.Flag]) -> Codec:
+    def read(value: Json) -> object:
+        with contextlib.suppress(ValueError):
+            if type(value) is int and isinstance(flags := kind(value), kind) and flags.value == value:
+                return flags
+        raise BadValue(f"expected a sum of the members of {kind.__name__}")
+
+    def write(value: Any, _depth: int) -> Json:
+        if type(value) is not kind:
+            raise mismatch(kind.__name__, value)
+        return value.value
+
+    if len(kind.__members__) > _MOST_LISTED_FLAGS:
+        return Codec(read, write, {"type": "integer"})
+    sums = {0}
+    for member in kind.__members__.values():
+        sums |= {it | member.value for it in sums}
+    return Codec(read, write, {"enum": sorted(sums)})
+
+
 def _sequence(kind: Any, item: Codec) -> Codec:
     is_set = kind in (set, frozenset)
 
@@ -119,7 +143,10 @@ def _tuple(parts: list[Codec]) -> Codec:
 
 
 def _mapping(key: Codec, item: Codec) -> Codec:
-    has_integer_keys = key.schema.get("type") == "integer"
+    forms = {SCALARS[type(it)][1] for it in key.schema.get("enum", ())} or {key.schema.get("type", "string")}
+    has_integer_keys = forms == {"integer"}
+    if not has_integer_keys and "string" not in forms:
+        raise TypeError("the keys of a dict must be written as text or as integers. Use a list of pairs")
 
     def read_key(name: str) -> object:
         if not has_integer_keys:
@@ -127,7 +154,7 @@ def _mapping(key: Codec, item: Codec) -> Codec:
         # "01" beside "1" would make two keys one.
         if len(name) > 400 or not name.removeprefix("-").isdecimal() or str(int(name)) != name:
             raise BadValue("expected an integer as the key").at(name)
-        return int(name)
+        return key.read(int(name))
 
     def read(value: Json) -> object:
         if type(value) is not dict:
@@ -211,7 +238,7 @@ def _required_keys(kind: Any) -> set[str]:
 class _Builder:
     def __init__(self, *, keeps_fields: bool, writes_unset: bool) -> None:
         self.keeps_fields, self.writes_unset = keeps_fields, writes_unset
-        self.has_models = False
+        self.has_models = self.may_vary = False
         self.begun: dict[type, Codec] = {}
 
     def build(self, hint: Any) -> Codec:
@@ -243,12 +270,14 @@ class _Builder:
         if origin is dict:
             return _mapping(*(self.build(it) for it in arguments or (str, Any)))
         if isinstance(hint, type):
+            if issubclass(hint, enum.Flag):
+                return _flags(hint)
             if issubclass(hint, enum.Enum):
                 return _choice(hint)
             if hasattr(hint, "model_validate_json"):
                 from ._models import model_codec
 
-                self.has_models = True
+                self.has_models = self.may_vary = True
                 return model_codec(hint, keeps_fields=self.keeps_fields, writes_unset=self.writes_unset)
             if dataclasses.is_dataclass(hint) or typing.is_typeddict(hint):
                 return self.begun.get(hint) or self.record(hint)
@@ -270,6 +299,7 @@ class _Builder:
                 unstable = {
                     it.name for it in declared if callable(it.default_factory) and is_unstable(it.default_factory)
                 }
+            self.may_vary |= bool(unstable) or hasattr(kind, "__post_init__")
         fields: dict[str, Codec] = {}
         retired, keeps_fields = retired_in(kind), self.keeps_fields
 
@@ -284,8 +314,8 @@ class _Builder:
             for name in names:
                 if name in parts:
                     continue
-                if name in unstable and DEMANDS_UNSTABLE.get():
-                    raise unfilled(name)
+                if name in unstable:
+                    note_unfilled(name)
                 if name in required:
                     if name not in nullable:
                         raise BadValue("the field is missing").at(name)
@@ -341,4 +371,4 @@ def codec_of(hint: Any, *, keeps_fields: bool = True, writes_unset: bool = False
     if builder.has_models:
         codec = with_second_reading(codec, OVERLOOKS_FORBID)
     is_json = hint in (Any, object, None, *SCALARS)
-    return codec if is_json or not keeps_fields else with_round_trips(codec)
+    return codec if is_json or not keeps_fields else with_round_trips(codec, may_vary=builder.may_vary)

@@ -21,6 +21,7 @@ from typing import Any
 
 from ._cluster import Where, find, host_and_port, named
 from ._connection import Connection
+from ._exits import IS_REQUEST, run_past_exits
 from ._failure import log
 from ._json import Json, dumps
 from ._local import local_cluster
@@ -155,6 +156,7 @@ class Worker:
         context = self._context.copy()
         # `decimal` keeps one mutable object in its variable.
         context.run(lambda: decimal.setcontext(decimal.getcontext().copy()))
+        context.run(IS_REQUEST.set, True)
         return context
 
     async def _drain(self) -> None:
@@ -290,6 +292,9 @@ def serve(*services: Service, cluster: Where = None, longest_block: float | None
             worker.stop()
             for number in signal.SIGTERM, signal.SIGINT:
                 loop.remove_signal_handler(number)
+                if os.getpid() == 1:
+                    # Linux takes no default action on a signal to a container's first process.
+                    signal.signal(number, lambda number, _: os._exit(128 + number))
 
         for number in signal.SIGTERM, signal.SIGINT:
             loop.add_signal_handler(number, stop)
@@ -305,7 +310,7 @@ def serve(*services: Service, cluster: Where = None, longest_block: float | None
     with contextlib.ExitStack() as stack:
         runner, status = asyncio.Runner(), 1
         try:
-            runner.run(main(named(cluster) or stack.enter_context(local_cluster())))
+            run_past_exits(runner.get_loop(), main(named(cluster) or stack.enter_context(local_cluster())))
             status = 0
         finally:
             # Closing waits for every task, and for the threads of `asyncio.to_thread`.

@@ -19,6 +19,7 @@ import httpx
 
 from ._calls import make_call
 from ._client import Client
+from ._exits import run_past_exits
 from ._local import find_server, started_by
 from ._service import Code, Definition, Service, Step
 from ._worker import Worker
@@ -202,7 +203,7 @@ def _loop_on_a_thread() -> Iterator[asyncio.AbstractEventLoop]:
 
     def run() -> None:
         with runner:
-            runner.run(done.wait())
+            run_past_exits(loop, done.wait())
 
     thread = threading.Thread(target=run, name="tidewater-worker", daemon=True)
     thread.start()

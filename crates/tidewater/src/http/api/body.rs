@@ -97,7 +97,7 @@ impl Sent {
             if depth_of(&tree) > DEEPEST_FROM_A_CLIENT {
                 return Err(format!("it nests more than {DEEPEST_FROM_A_CLIENT} deep"));
             }
-            let value: frames::Value = serde_json::from_slice(body).map_err(|why| why.to_string())?;
+            let value = frames::Value::new(body).map_err(|why| why.to_string())?;
             schema::check(&tree, schema).map(|()| Bytes::copy_from_slice(value.as_str().as_bytes()))
         })
     }

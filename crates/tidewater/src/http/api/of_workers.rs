@@ -324,6 +324,18 @@ async fn query(State(exposed): State<Arc<Exposed>>, path: Named) -> Answer {
     Ok(axum::Json(raw(&client.send_query(request).await?)?).into_response())
 }
 
-pub fn raw(output: &[u8]) -> Result<Box<RawValue>, ClientError> {
-    serde_json::from_slice(output).map_err(|_| ClientError::Mismatch)
+/// A worker's JSON, as it was written.
+#[derive(serde::Serialize)]
+#[serde(untagged)]
+pub enum Raw {
+    Json(Box<RawValue>),
+    Undefined(tidewater_protocol::frames::Value<'static>),
+}
+
+pub fn raw(output: &[u8]) -> Result<Raw, ClientError> {
+    let undefined = tidewater_protocol::frames::Value::undefined();
+    if output == undefined.as_str().as_bytes() {
+        return Ok(Raw::Undefined(undefined));
+    }
+    serde_json::from_slice(output).map(Raw::Json).map_err(|_| ClientError::Mismatch)
 }

@@ -101,6 +101,11 @@ async fn interpret(flow: &Flow, operation: &Value) -> Outcome {
             run(flow, new).await?
         }
         ("by-build", [scripts]) => run(flow, &scripts[build()]).await?,
+        ("persist", [work]) => loop {
+            if let Ok(output) = run(flow, work).await {
+                break output;
+            }
+        },
         ("stray", []) => pending().await,
         (other, _) => misbehave(other),
     })

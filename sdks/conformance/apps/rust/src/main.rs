@@ -81,6 +81,7 @@ fn read<T: DeserializeOwned>(value: &Value) -> T {
 fn misbehave(how: &str) -> ! {
     match how {
         "throw" => panic!("a bug"),
+        "fail-in-task" => std::panic::resume_unwind(std::thread::spawn(|| panic!("a bug")).join().unwrap_err()),
         "exit" => std::process::exit(70),
         "block" => loop {
             std::thread::park();

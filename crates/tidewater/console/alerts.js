@@ -1,8 +1,9 @@
 // What needs attention, at the top of every page, and the verdict in the header.
 
-import { byId, count, html, sum, whole } from "./draw.js";
+import { byId, count, html, serviceOf, sum, whole } from "./draw.js";
 import { morph } from "./morph.js";
 import { link, listed, verbatim } from "./parts.js";
+import { withNewLeaders } from "./rates.js";
 
 /** @import { Children } from "./draw.js" */
 /** @import { Overview } from "./reports.js" */
@@ -10,6 +11,11 @@ import { link, listed, verbatim } from "./parts.js";
 
 /** So that one fault on 400 shards does not hide the page. */
 const MOST_OF_A_KIND = 3;
+/** A new leader takes over ten seconds to find that a run is stuck. */
+const JUDGING_MS = 20_000;
+
+/** @type {{ overview: Overview, at: number } | undefined} The latest that had stuck runs. */
+let lastStuck;
 
 /** @type {(...words: Children[]) => Alert} */
 const bad = (...words) => ({ tone: "bad", words });
@@ -23,7 +29,11 @@ export const toneOfShard = (state) =>
 /** @param {import("./feed.js").Feed<Overview>} feed */
 export function showAlerts(feed) {
   const { report, isStale } = feed;
-  const alerts = isStale ? [bad(feed.whyStale())] : report ? [...ofCluster(report), ...ofApplication(report)] : [];
+  const alerts = isStale
+    ? [bad(feed.whyStale())]
+    : report
+      ? [...ofCluster(report), ...ofApplication(report), ...ofUnjudgedRuns(report, feed.askedAt)]
+      : [];
   alerts.sort((one, other) => Number(other.tone === "bad") - Number(one.tone === "bad"));
   morph(
     byId("alerts"),
@@ -74,6 +84,20 @@ function ofApplication({ trouble, workers }) {
     ...runs,
     ...(unserved ? [warn(link("Workers are missing", "services"), ` for ${unserved}.`)] : []),
   ];
+}
+
+/** @type {(overview: Overview, at: number) => Alert[]} */
+function ofUnjudgedRuns(overview, at) {
+  if (overview.trouble.stuck > 0) lastStuck = { overview, at };
+  if (!lastStuck || at - lastStuck.at > JUDGING_MS) return [];
+  const { stuck, workflows } = lastStuck.overview.trouble;
+  const services = Object.keys(workflows)
+    .filter((workflow) => workflows[workflow]?.stuck)
+    .map(serviceOf);
+  const homes = withNewLeaders(lastStuck.overview, overview).filter((shard) => services.includes(serviceOf(shard)));
+  return homes.length
+    ? [warn(`${count(stuck, "run")} may still be stuck: ${listed(homes)} changed its leader just now.`)]
+    : [];
 }
 
 /** @type {(alerts: Alert[]) => Alert[]} */

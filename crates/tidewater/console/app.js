@@ -114,7 +114,7 @@ byId("sign-out").onclick = () => {
 };
 byId("search").onsubmit = (event) => {
   event.preventDefault();
-  go(address("runs", { id: input("wanted").value.trim() }));
+  go(address("runs", { id: input("wanted").value }));
   input("wanted").value = "";
 };
 addEventListener("keydown", (event) => {

@@ -28,8 +28,15 @@ export function go(hash) {
 /** @type {(text: Children, page: string, query?: Record<string, string> | URLSearchParams) => HTMLElement} */
 export const link = (text, page, query) => html("a", { href: address(page, query) }, text);
 
+/**
+ * A page would hide spaces at an id's ends, or several in a row, and so show two ids alike.
+ *
+ * @type {(id: string) => string}
+ */
+export const shownId = (id) => (/^\s|\s$|\s\s/.test(id) ? JSON.stringify(id).replaceAll(" ", "\u00a0") : id);
+
 /** @type {(run: { workflow: string, id: string }) => HTMLElement} */
-export const runLink = ({ workflow, id }) => link(verbatim(id || "(empty id)"), "runs/run", { workflow, id });
+export const runLink = ({ workflow, id }) => link(verbatim(shownId(id) || "(empty id)"), "runs/run", { workflow, id });
 
 /**
  * An application's text, which must not turn the words around it to its own direction.

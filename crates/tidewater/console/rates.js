@@ -14,7 +14,7 @@ const LONGEST_INTERVAL_SECONDS = 6;
 export class Rates {
   /** @type {{ overview: Overview, at: number } | undefined} */
   #last;
-  /** @type {{ at: number, seconds: number, growths: Growth[] }[]} */
+  /** @type {{ from: number, at: number, growths: Growth[] }[]} */
   #intervals = [];
 
   /**
@@ -29,7 +29,7 @@ export class Rates {
     if (last && at > last.at && at - last.at <= LONGEST_INTERVAL_SECONDS) {
       const workflows = Object.keys({ ...last.overview.durations, ...overview.durations });
       const growths = workflows.map((workflow) => growthOf(workflow, last.overview, overview));
-      this.#intervals.push({ at, seconds: at - last.at, growths });
+      this.#intervals.push({ from: last.at, at, growths });
     }
   }
 
@@ -37,23 +37,26 @@ export class Rates {
   busiest() {
     const ends = (/** @type {string} */ workflow) =>
       this.of(workflow).samples.reduce((earlier, sample) => earlier / 2 + sample.rate, 0);
-    const workflows = Object.keys(this.#last?.overview.durations ?? {}).filter((workflow) => !isBuiltIn(workflow));
+    // In an outage the latest overview has none.
+    const earlier = this.#intervals.flatMap(({ growths }) => growths.map((growth) => growth.workflow));
+    const known = new Set([...Object.keys(this.#last?.overview.durations ?? {}), ...earlier]);
+    const workflows = [...known].filter((workflow) => !isBuiltIn(workflow));
     return workflows.sort((one, other) => ends(other) - ends(one))[0] ?? "";
   }
 
   /**
    * @param {string} workflow
    * @returns {{ samples: Sample[], current: Sample | undefined, now: number }} There is no sample for an interval in
-   *   which one of its homes was silent.
+   *   which one of its homes was silent, or changed its leader.
    */
   of(workflow) {
     const [boundsMs, now] = [this.#last?.overview.duration_bounds_ms ?? [], this.#last?.at ?? 0];
-    const samples = this.#intervals.flatMap(({ at, seconds, growths }) => {
+    const samples = this.#intervals.flatMap(({ from, at, growths }) => {
       const growth = growths.find((it) => it.workflow === workflow && it.isKnown);
       if (!growth) return [];
-      const { counts, failed } = growth;
+      const [{ counts, failed }, seconds] = [growth, at - from];
       const [p50, p99] = [0.5, 0.99].map((share) => quantile(counts, share, boundsMs));
-      return [{ at, rate: sum(counts) / seconds, failed: failed / seconds, p50, p99 }];
+      return [{ from, at, rate: sum(counts) / seconds, failed: failed / seconds, p50, p99 }];
     });
     return { samples, current: samples.find((sample) => sample.at === now), now };
   }
@@ -61,18 +64,21 @@ export class Rates {
 
 /** @type {(workflow: string, before: Overview, after: Overview) => Growth} */
 function growthOf(workflow, before, after) {
-  /** @type {(overview: Overview, name: string) => number | undefined} */
-  const incarnation = (overview, name) => overview.shards.find((shard) => shard.name === name)?.incarnation;
   const ofHomes = Object.entries(after.durations[workflow] ?? {}).map(([home, { counts }]) => {
-    // A new leader counts from zero.
-    const isSameLeader = incarnation(before, home) === incarnation(after, home);
-    const earlier = isSameLeader ? before.durations[workflow]?.[home]?.counts : [];
+    const earlier = before.durations[workflow]?.[home]?.counts;
     return counts.map((total, bucket) => Math.max(0, total - (earlier?.[bucket] ?? 0)));
   });
   const [failedBefore = 0, failedAfter = 0] = [before, after].map((it) => it.trouble.workflows[workflow]?.failed);
-  const silent = [...before.trouble.silent, ...after.trouble.silent];
-  const isKnown = !silent.some((shard) => serviceOf(shard) === serviceOf(workflow));
+  // A new leader counts from zero, and what the old one had counted since the last overview is gone.
+  const unknown = [...before.trouble.silent, ...after.trouble.silent, ...withNewLeaders(before, after)];
+  const isKnown = !unknown.some((shard) => serviceOf(shard) === serviceOf(workflow));
   return { workflow, counts: addUp(ofHomes), failed: Math.max(0, failedAfter - failedBefore), isKnown };
+}
+
+/** @type {(before: Overview, after: Overview) => string[]} */
+export function withNewLeaders(before, after) {
+  const incarnations = new Map(before.shards.map((shard) => [shard.name, shard.incarnation]));
+  return after.shards.filter((shard) => shard.incarnation !== incarnations.get(shard.name)).map((shard) => shard.name);
 }
 
 /** @type {(histograms: number[][]) => number[]} */

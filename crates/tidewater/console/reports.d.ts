@@ -79,7 +79,7 @@ export interface History {
   input: unknown;
   output?: unknown;
   steps: Step[];
-  events: { what: string; unix_micros: number | null; shard?: string; incarnation?: number }[];
+  events: { kind: string; what: string; unix_micros: number | null; shard?: string; incarnation?: number }[];
 }
 
 export interface Step {
@@ -111,12 +111,15 @@ export interface Stages {
 export interface Incident {
   summary: string;
   impact: "ongoing" | "outage" | "rollback" | "harmless";
+  calls_at_risk?: string[];
   began_unix_micros: number;
   whole_unix_micros: number | null;
   rollbacks: { shard: string; incarnation: number }[];
 }
 
 export interface Graph {
+  shard: string;
+  incarnation: number;
   touched: { shard: string; actions_lost: number; actions_discarded: number; workflows_rewound: number }[];
 }
 

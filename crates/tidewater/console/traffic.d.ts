@@ -1,7 +1,7 @@
 import type { Stages } from "./reports.js";
 
-/** `at` is in seconds, the rates are for a second, and the percentiles are in milliseconds. */
-export type Sample = { at: number; rate: number; failed: number; p50?: number; p99?: number };
+/** It lasts from `from` to `at`, in seconds, the rates are for a second, and the percentiles are in milliseconds. */
+export type Sample = { from: number; at: number; rate: number; failed: number; p50?: number; p99?: number };
 
 export const SPAN_SECONDS: number;
 export function showTraffic(workflow: string, traffic: { samples: Sample[]; current?: Sample; now: number }): void;

@@ -7,9 +7,19 @@ export const SPAN_SECONDS = 60;
 
 export function showTraffic(workflow, { samples, current, now }) {
   const { rate, p50, p99 } = current ?? {};
-  byId("rate-now").textContent = current ? `${perSecond(rate)} ends a second, of ${workflow}` : "measuring…";
+  byId("rate-now").textContent = current
+    ? `${perSecond(rate)} ends a second, of ${workflow}`
+    : samples.length
+      ? `not known, of ${workflow}`
+      : "measuring…";
   byId("latency-now").textContent = p50 ? `p50 ${duration(p50)}, p99 ${duration(p99)}` : current ? "no runs" : "";
-  plot("rate", { sea: "rate", failed: "failed" }, { sea: "ended", failed: "failed" }, now, samples);
+  plot(
+    "rate",
+    { sea: "rate", failed: "failed" },
+    { sea: "ended", failed: "failed, but not refusals that a run returns" },
+    now,
+    samples,
+  );
   plot("latency", { sea: "p50", slow: "p99" }, { sea: "p50", slow: "p99" }, now, samples);
 }
 
@@ -29,21 +39,32 @@ function plot(id, fields, words, now, samples) {
     Math.max(0, ...samples.flatMap((it) => Object.values(fields).map((field) => it[field] ?? 0))),
     4,
   );
-  const x = (at) => width - ((now - at) / SPAN_SECONDS) * (width - left);
+  const x = (at) => width - Math.min(1, (now - at) / SPAN_SECONDS) * (width - left);
   const y = (value) => bottom - (value / levels.at(-1)) * (bottom - top);
   const grid = levels.map((level) => [
     svg("line", { class: "grid", x1: left, x2: width, y1: y(level), y2: y(level) }),
     svg("text", { x: left - 6, y: y(level) + 4, "text-anchor": "end" }, level.toLocaleString("en")),
   ]);
   const lines = Object.entries(fields).map(([kind, field]) => {
-    const points = samples.filter((it) => it[field] !== undefined).map((it) => `${x(it.at)},${y(it[field])}`);
-    return svg("polyline", { class: `series ${kind}`, points: points.join(" ") });
+    const known = samples.filter((it) => it[field] !== undefined);
+    const moves = known.map(({ from, at, [field]: value }, index) => {
+      const start = known[index - 1]?.at === from ? "" : `M${x(from)},${y(value)} `;
+      return `${start}L${x(at)},${y(value)}`;
+    });
+    return svg("path", { class: `series ${kind}`, d: moves.join(" ") });
   });
+  const gaps = samples
+    .map((it, index) => [x(it.at), x(samples[index + 1]?.from ?? now)])
+    .filter(([start, end]) => start < end)
+    .map(([start, end]) => svg("rect", { class: "gap", x: start, width: end - start, y: top, height: bottom - top }));
   const axis = [
     svg("text", { x: left, y: height - 2 }, `${SPAN_SECONDS} s ago`),
     svg("text", { x: width, y: height - 2, "text-anchor": "end" }, "now"),
   ];
-  byId(id).replaceChildren(canvas(width, height, `Recent ${id}`, grid, lines, axis), legend(words));
+  byId(id).replaceChildren(
+    canvas(width, height, `Recent ${id}`, gaps, grid, lines, axis),
+    legend(gaps.length ? { ...words, gap: "not known" } : words),
+  );
 }
 
 export function showStages({ courses: [course] }) {

@@ -10,7 +10,13 @@ import { draw as drawRecovery } from "../recovery.js";
 /** @import { Graph, Incident } from "../reports.js" */
 
 /** @type {Record<Incident["impact"], Tone>} */
-const TONES = { ongoing: "bad", outage: "warn", rollback: "busy", harmless: "good" };
+const TONES = { ongoing: "bad", outage: "warn", rollback: "busy", harmless: "plain" };
+
+/** @type {(incident: Incident) => HTMLElement[]} */
+const impactOf = ({ impact, calls_at_risk = [] }) => [
+  badge(impact === "harmless" ? "no rollback" : impact, TONES[impact]),
+  ...(calls_at_risk.length ? [badge("calls at risk", "warn")] : []),
+];
 
 /** @type {(signal: AbortSignal) => Feed<{ incidents: Incident[] }>} */
 export const incidentsFeed = (signal) => new Feed("/v1/incidents", 4, signal);
@@ -25,7 +31,7 @@ export const incidentsTable = (incidents) =>
     incidents,
     {
       Began: (it) => date(it.began_unix_micros),
-      Impact: (it) => badge(it.impact, TONES[it.impact]),
+      Impact: (it) => lines(impactOf(it)),
       "What happened": (it) => it.summary,
       "Whole again": (it) => date(it.whole_unix_micros),
       Graphs: (it) => lines(it.rollbacks.map(recoveryLink)),
@@ -56,9 +62,15 @@ export function recoveryPage({ query, signal, overview }) {
       "Actions discarded": (it) => whole(it.actions_discarded),
       "Runs rewound": (it) => whole(it.workflows_rewound),
     });
+  const isShown = (/** @type {Incident["rollbacks"][number]} */ { shard, incarnation }) =>
+    shard === query.get("shard") && `${incarnation}` === query.get("incarnation");
   const parts = [
     guarded(feed, signal, html("section", {}, html("div", { id: "recovery", tabindex: 0 })), draw),
     live(feed, signal, (graph) => section("touched", "Shards that it touched", figures(graph))),
+    live(incidentsFeed(signal), signal, ({ incidents }) => {
+      const own = incidents.filter((incident) => incident.rollbacks.some(isShown));
+      return own.length > 0 && section("incident", link("Its incident", "incidents"), incidentsTable(own));
+    }),
   ];
   return { title: "Recovery", parts };
 }

@@ -9,6 +9,8 @@ import { button, pathOf, verbatim } from "../parts.js";
 /** @import { Feed } from "../feed.js" */
 /** @import { Run } from "../reports.js" */
 
+const TOO_LATE = "The run had ended already, so nothing was changed.";
+
 /** @type {(run: Run, outcome: HTMLElement, feed: Feed<Run>) => HTMLElement[]} */
 export function orderButtons(run, outcome, feed) {
   const isBeingKilled = run.state === "killing";
@@ -31,12 +33,14 @@ export function orderButtons(run, outcome, feed) {
 async function deliver(path, request, done) {
   /** @type {{ delivery: "durable" | "ended" }} */
   const { delivery } = await send(path, request);
-  return delivery === "durable" ? done : "The run had ended already, so nothing was changed.";
+  return delivery === "durable" ? done : TOO_LATE;
 }
 
 /** @type {(run: Run) => Omit<Order, "question">} */
 const cancel = (run) => ({
-  consequence: "Its waits and its later steps fail, and it undoes what it has done. This cannot be taken back.",
+  consequence:
+    "The steps that it has already sent will finish, to the end of their chain, so it may still succeed with nothing undone. " +
+    "Otherwise its next wait or step fails, and its undos run. This cannot be taken back.",
   verb: "Cancel the run",
   send: () => deliver(`${pathOf("runs", run)}/cancel`, { method: "POST" }, "The cancellation is durable."),
 });
@@ -50,17 +54,22 @@ const resume = (run) => ({
 
 /** @type {(run: Run) => Omit<Order, "question">} */
 const kill = (run) => ({
-  consequence: "It stops where it is, and nothing is undone. It ends once its open calls are closed.",
+  consequence:
+    "It stops where it is, and nothing is undone. Unless you abandon its open calls, it ends once those are closed.",
   fields: html(
     "label",
     { class: "choice" },
     html("input", { type: "checkbox", name: "abandon" }),
-    "Abandon its open calls, and end it at once. One of them may still happen.",
+    "Abandon its open calls, and end it at once. Those may still happen, and its result names them.",
   ),
   verb: "Kill the run",
   async send(fields) {
-    /** @type {Run} */
-    const { state } = await send(`${pathOf("runs", run)}/kill?abandon=${fields.has("abandon")}`, { method: "POST" });
+    /** @type {(abandon: boolean) => Promise<Run>} */
+    const order = (abandon) => send(`${pathOf("runs", run)}/kill?abandon=${abandon}`, { method: "POST" });
+    // A plain kill first finds out which steps have happened, so that only the rest are left in doubt.
+    const killed = await order(false);
+    const { state, history } = killed.state === "killing" && fields.has("abandon") ? await order(true) : killed;
+    if (state !== "killing" && !history?.events.some((event) => event.kind === "killed")) return TOO_LATE;
     return state === "killing" ? "The kill is durable. The run ends once its calls are closed." : "The run has ended.";
   },
 });
@@ -79,7 +88,7 @@ function signal(run) {
     ],
     verb: "Send the signal",
     send(fields) {
-      const [name, id] = ["name", "id"].map((field) => encodeURIComponent(`${fields.get(field)}`.trim()));
+      const [name, id] = ["name", "id"].map((field) => encodeURIComponent(`${fields.get(field)}`));
       // It is sent as it was typed, so that no number in it is rounded.
       const request = { method: "PUT", body: fields.get("value") };
       return deliver(`${pathOf("runs", run)}/signals/${name}/${id}`, request, "The signal is durable.");

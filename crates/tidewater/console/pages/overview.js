@@ -12,6 +12,7 @@ import { incidentsFeed, incidentsTable } from "./incidents.js";
 
 const MOST_RUNS = 10;
 const MOST_INCIDENTS = 3;
+const BEING_STOPPED = ["cancelling", "killing"];
 
 /** @type {import("../app.js").Page} */
 export function overviewPage({ query, signal, overview, rates }) {
@@ -50,7 +51,7 @@ function troubledRuns({ runs, stuck, paused }) {
   const rows = table(shown, {
     Run: runLink,
     Workflow: (run) => run.workflow,
-    State: (run) => badge(run.state, "bad"),
+    State: (run) => badge(BEING_STOPPED.includes(run.state) ? `${run.state}, stuck` : run.state, "bad"),
     Why: (run) => verbatim(run.reason),
   });
   const share = html("span", {}, `${shown.length} of ${whole(stuck + paused)}`);
@@ -69,6 +70,17 @@ function workflows(trouble, rates) {
       const [state, total] = [states.find((it) => runs[it]), sum(states.map((it) => runs[it] ?? 0))];
       return state ? link(whole(total), "runs", { workflow, state }) : 0;
     };
+  /** @type {(row: typeof rows[number]) => Children} */
+  const beingStopped = (row) => {
+    // A stuck run is counted only as that, so its other state is known only if it is among those that are named.
+    const named = trouble.runs.filter((run) => run.workflow === row.workflow && run.state !== "paused");
+    const counts = BEING_STOPPED.map((it) => [
+      it,
+      (row.runs[it] ?? 0) + named.filter((run) => run.state === it).length,
+    ]);
+    const figure = inState(...BEING_STOPPED)({ ...row, runs: Object.fromEntries(counts) });
+    return [named.length < (row.runs.stuck ?? 0) && "at least ", figure];
+  };
   const figures = table(
     rows,
     {
@@ -79,7 +91,7 @@ function workflows(trouble, rates) {
       "Wait, p99": ({ sample }) => (sample?.p99 ? duration(sample.p99) : "–"),
       Running: inState("running"),
       Sleeping: inState("sleeping"),
-      "Being stopped": inState("cancelling", "killing"),
+      "Being stopped": beingStopped,
       Stuck: inState("stuck"),
       Paused: inState("paused"),
     },

@@ -4,7 +4,20 @@ import { get } from "../api.js";
 import { html, note } from "../draw.js";
 import { outcomeLine } from "../confirm.js";
 import { Feed, live } from "../feed.js";
-import { badge, between, date, fitsInPath, lines, link, pathOf, runLink, section, table, verbatim } from "../parts.js";
+import {
+  badge,
+  between,
+  date,
+  fitsInPath,
+  lines,
+  link,
+  pathOf,
+  runLink,
+  section,
+  shownId,
+  table,
+  verbatim,
+} from "../parts.js";
 import { draw as drawTimeline } from "../timeline.js";
 import { recoveryLink } from "./incidents.js";
 import { orderButtons } from "./orders.js";
@@ -27,7 +40,7 @@ const TONES = {
 /** @type {import("../app.js").Page} */
 export function runPage({ query, signal }) {
   const [workflow, id] = [query.get("workflow") ?? "", query.get("id") ?? ""];
-  const [title, path] = [`Run ${id}`, pathOf("runs", { workflow, id })];
+  const [title, path] = [`Run ${shownId(id)}`, pathOf("runs", { workflow, id })];
   if (![...workflow.split("/"), id].every(fitsInPath)) {
     return { title, parts: [note("A browser cannot ask for a run of this name. Use the command `workflows show`.")] };
   }
@@ -56,6 +69,8 @@ function facts(run) {
   const all = {
     Workflow: link(run.workflow, "runs", { workflow: run.workflow }),
     Why: run.reason && verbatim(run.reason),
+    "Held up at":
+      run.stuck && run.history?.steps.find((step) => step.outcome === "under_way" && step.last_call_error)?.name,
     "Waiting for": waitsOf(run),
     Started: date(run.started_unix_micros),
     Ended: [date(run.ended_unix_micros), took && `, after ${took}`],
@@ -82,7 +97,7 @@ function history({ input, output, steps, events }) {
         child && [` (${child.purpose} `, runLink({ workflow: name, id: child.id }), ")"],
       ],
       Outcome: ({ outcome }) => badge(outcome.replace("_", " "), TONES[outcome]),
-      Attempts: (step) => step.attempts,
+      Attempts: ({ attempts, outcome }) => attempts || (["under_way", "in_doubt"].includes(outcome) ? "not known" : 0),
       Error: (step) => step.error && verbatim(step.error),
       "Last unclear attempt": (step) => step.last_call_error && verbatim(step.last_call_error),
       Sent: (step) => date(step.sent_unix_micros),

@@ -46,7 +46,10 @@ const TONES = {
 export function statusOf({ state, status, stuck }) {
   // A run that says "declined" has succeeded too, so the application's own word gets no colour.
   const isOwnWord = state === "succeeded" && status !== state;
-  return badge(status, isOwnWord ? "plain" : (TONES[stuck ? "stuck" : state] ?? "plain"));
+  return badge(
+    stuck && state !== "running" ? `${state}, ${status}` : status,
+    isOwnWord ? "plain" : (TONES[stuck ? "stuck" : state] ?? "plain"),
+  );
 }
 
 /** @type {(run: Run) => HTMLElement[]} */
@@ -109,6 +112,13 @@ async function firstRuns(query, signal) {
   for (let pages = 1; ; pages++) {
     /** @type {Runs} */
     const found = await get(`/v1/runs?${asked}`);
+    // A pasted id often has a space at one end, but an id may have one too.
+    const id = asked.get("id") ?? "";
+    if (!found.workflows.length && !found.next && id !== id.trim()) {
+      const trimmed = new URLSearchParams(query);
+      trimmed.set("id", id.trim());
+      return firstRuns(trimmed, signal);
+    }
     if (found.workflows.length || !found.next || pages === MOST_EMPTY_PAGES || signal.aborted) return found;
     asked.set("from", found.next);
   }
@@ -162,7 +172,7 @@ function filters(query) {
   form.onsubmit = (event) => {
     event.preventDefault();
     const given = [...new FormData(form)]
-      .map(([name, value]) => [name, `${value}`.trim()])
+      .map(([name, value]) => [name, name === "id" ? `${value}` : `${value}`.trim()])
       .filter(([, value]) => value);
     go(address("runs", new URLSearchParams(given)));
   };

@@ -12,12 +12,14 @@ export async function startProxy({ ingress, authority }, prefixes) {
     requests.push({ prefix, url: request.url, hasToken: "authorization" in request.headers });
     if (!prefix) return response.writeHead(404).end();
     const headers = { authorization: request.headers.authorization ?? "" };
-    const options = { headers, ca: authority && readFileSync(authority) };
-    (authority ? https : http)
-      .get(ingress[0] + request.url.slice(prefix.length), options, (answer) => {
+    if (request.headers["content-type"]) headers["content-type"] = request.headers["content-type"];
+    const options = { method: request.method, headers, ca: authority && readFileSync(authority) };
+    const passedOn = (authority ? https : http)
+      .request(ingress[0] + request.url.slice(prefix.length), options, (answer) => {
         answer.pipe(response.writeHead(answer.statusCode, answer.headers));
       })
       .on("error", () => response.destroy());
+    request.pipe(passedOn);
   });
   await once(server.listen(0, "127.0.0.1"), "listening");
   server.unref();

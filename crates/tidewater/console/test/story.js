@@ -90,6 +90,16 @@ async function aCrashIsDrawnAsAGraph() {
   assert.ok((await all("#recovery circle.untouched")).includes("cart/0"), "the cart comes before the seat hold");
   assert.ok((await all(`#recovery .edge[data-from="${HOT}"]`)).length > 0);
   await tab.assertFits("recovery", () => page.reload().then(() => shows("#recovery", /was cut/)));
+  await shows("#incident", /went down/);
+  await tab.resize(390);
+  await page.reload();
+  await shows("#recovery", /was cut/);
+  const hidden = await page.$$eval(
+    "#recovery circle",
+    (dots) => dots.filter((it) => it.getBoundingClientRect().right > innerWidth).length,
+  );
+  assert.equal(hidden, 0, "a narrow window shows every shard");
+  await tab.resize(1440);
 }
 
 async function aCheckoutPassesTheBarrierTwice() {

@@ -132,7 +132,12 @@ impl Effects {
             self.tallies.iter().map(|(&id, tally)| (id, tally.activity.clone())).collect();
         for call in self.open.values() {
             let effect = effects.entry(next_hop(&call.chain).handler).or_default();
-            (effect.open, effect.failing) = (effect.open + 1, effect.failing + u64::from(call.is_unclear()));
+            let was_failing = call.inherited_attempts > 1 && !call.is_answered;
+            if was_failing {
+                effect.last_error.get_or_insert_with(|| (env.wall_time(), LOST.into()));
+            }
+            (effect.open, effect.failing) =
+                (effect.open + 1, effect.failing + u64::from(call.is_unclear() || was_failing));
         }
         for (id, effect) in effects.iter_mut().filter(|(_, effect)| effect.failing == 0) {
             effect.last_error.take_if(|_| env.now >= self.tallies[id].error_shown_until);

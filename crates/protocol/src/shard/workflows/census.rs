@@ -89,7 +89,8 @@ impl Workflows {
             let (call, _) = sent.call.as_deref()?;
             let hop = sent.command.hops.get(call.position.checked_sub(sent.position)? as usize)?;
             let (effect, why) = (env.catalog.name_of(hop.handler), call.last_error.as_ref()?);
-            Some(format!("`{effect}` has had no clear answer in {} attempts: {why}", call.attempts))
+            let plural = if call.attempts == 1 { "" } else { "s" };
+            Some(format!("`{effect}` has had no clear answer in {} attempt{plural}: {why}", call.attempts))
         });
         failing_call.unwrap_or_else(|| {
             let seconds = (env.now - chain.map_or(run.last_progress, |sent| sent.first_sent)) / SECOND;
@@ -115,6 +116,8 @@ impl Workflows {
                 let reason = run.progress.why_paused().map_or_else(|| self.why_stuck(id, env), String::from);
                 let (workflow, id, reason) =
                     (run.start.workflow(), run.start.id().into(), shorten(reason, REASON_BYTES));
+                // Whoever works through the stuck runs must see which are being stopped already.
+                let standing = Some(run.progress.standing()).filter(|it| *it != Standing::Running).unwrap_or(standing);
                 activity.troubled.push(TroubledRun { workflow, id, standing, reason });
             }
         }

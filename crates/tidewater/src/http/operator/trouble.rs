@@ -58,7 +58,7 @@ pub struct TroubledRunReport {
     pub workflow: String,
     /// The id that it was started under.
     pub id: String,
-    /// Which of the two it is.
+    /// Which of the two it is. A stuck run that is being stopped is `cancelling` or `killing`.
     pub state: Standing,
     /// Why.
     pub reason: String,

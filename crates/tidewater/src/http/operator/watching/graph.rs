@@ -8,10 +8,12 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use serde::{Deserialize, Serialize};
-use tidewater_protocol::{Layout, Recovery, ShardId};
+use tidewater_protocol::{Layout, Micros, Recovery, SECOND, ShardId};
 
 use super::OperatorWith;
 use crate::http::Problem;
+
+const COUNTS_ARRIVE_IN: Micros = 2 * SECOND;
 
 /// `GET /v1/recoveries/graph?shard=NAME&incarnation=N&format=dot`
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -28,6 +30,9 @@ pub struct GraphReport {
     pub touched: Vec<TouchedShard>,
     /// The graph's edges.
     pub dependencies: Vec<Dependency>,
+    /// Shards that may have been touched, but whose counts went down with their own leaders.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unknown: Vec<String>,
     /// All other shards, but for the coordinator's.
     pub untouched: Vec<String>,
 }
@@ -80,7 +85,7 @@ pub(super) async fn graph(OperatorWith(client, choice): OperatorWith<Choice>) ->
     });
     let recovery = fitting.max_by_key(|it| (it.actions_lost + it.workflows_rewound > 0, it.ended));
     let recovery = recovery.ok_or_else(|| Problem::not_found("there is no such recovery; `recoveries` lists them"))?;
-    let graph = GraphReport::new(layout, recovery);
+    let graph = GraphReport::new(layout, recovery, &recoveries);
     Ok(match choice.format {
         Some(Format::Dot) => ([(header::CONTENT_TYPE, "text/vnd.graphviz")], graph.dot()).into_response(),
         Some(Format::Json) | None => Json(graph).into_response(),
@@ -88,9 +93,16 @@ pub(super) async fn graph(OperatorWith(client, choice): OperatorWith<Choice>) ->
 }
 
 impl GraphReport {
-    fn new(layout: &Layout, recovery: &Recovery) -> GraphReport {
+    fn new(layout: &Layout, recovery: &Recovery, all: &[Recovery]) -> GraphReport {
         let name = |shard| layout.shard(shard).name.clone();
-        let (mut touched, mut untouched) = (vec![], vec![]);
+        let is_near = |other: &Recovery| {
+            other.ended.zip(recovery.ended).is_some_and(|(its, own)| its.abs_diff(own) < COUNTS_ARRIVE_IN)
+        };
+        let has_lost_counts = |shard| {
+            recovery.dependencies.iter().any(|&(from, ..)| from == shard)
+                || all.iter().any(|other| other.shard == shard && other.actions_lost > 0 && is_near(other))
+        };
+        let (mut touched, mut unknown, mut untouched) = (vec![], vec![], vec![]);
         for shard in layout.shard_ids() {
             let count = |counts: &[(ShardId, u64)]| counts.iter().find(|it| it.0 == shard).map_or(0, |it| it.1);
             let (actions_discarded, workflows_rewound) =
@@ -98,6 +110,8 @@ impl GraphReport {
             if shard == recovery.shard || actions_discarded + workflows_rewound > 0 {
                 let actions_lost = if shard == recovery.shard { recovery.actions_lost } else { 0 };
                 touched.push(TouchedShard { shard: name(shard), actions_lost, actions_discarded, workflows_rewound });
+            } else if has_lost_counts(shard) {
+                unknown.push(name(shard));
             } else if shard != ShardId::COORDINATOR {
                 untouched.push(name(shard));
             }
@@ -110,6 +124,7 @@ impl GraphReport {
             took_ms: recovery.took.map(|micros| micros as f64 / 1_000.0),
             touched,
             dependencies: recovery.dependencies.iter().map(dependency).collect(),
+            unknown,
             untouched,
         }
     }
@@ -120,6 +135,9 @@ impl GraphReport {
         let mut lines = vec![format!("label={title:?}; labelloc=t; rankdir=LR; node [shape=box, style=filled]")];
         lines.extend(self.touched.iter().map(|it| it.dot(it.shard == self.shard)));
         lines.extend(self.dependencies.iter().map(|it| format!("{:?} -> {:?} [label={}]", it.from, it.to, it.actions)));
+        lines.extend(
+            self.unknown.iter().map(|it| format!("{it:?} [label={:?}, fillcolor=gray70]", format!("{it}\nnot known"))),
+        );
         let mut services = BTreeMap::<&str, usize>::new();
         for shard in &self.untouched {
             *services.entry(shard.rsplit_once('/').map_or(shard, |(service, _)| service)).or_default() += 1;
@@ -143,5 +161,40 @@ impl TouchedShard {
             (false, 0) => "thistle",
         };
         format!("{:?} [label={label:?}, fillcolor={colour}]", self.shard)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_protocol::ServicePlan;
+
+    use super::*;
+
+    fn loss_on(shard: ShardId, ended: Micros) -> Recovery {
+        let (actions_discarded, dependencies, workflows_rewound, homes_rewound, took) = Default::default();
+        Recovery {
+            shard,
+            incarnation: 1,
+            cut: 1,
+            actions_lost: 5,
+            ended: Some(ended),
+            actions_discarded,
+            dependencies,
+            workflows_rewound,
+            homes_rewound,
+            took,
+        }
+    }
+
+    #[test]
+    fn a_shard_that_passed_lost_work_on_or_crashed_at_the_same_time_is_not_called_untouched() {
+        let plan = ServicePlan { name: "shop".into(), shards: 5, nodes: 3, beside: None };
+        let layout = Layout::plan(&["a", "b", "c"].map(String::from), &[plan]).unwrap();
+        let [lost, between, last, beside, later] = [1, 2, 3, 4, 5].map(ShardId);
+        let shown =
+            Recovery { actions_discarded: vec![(last, 2)], dependencies: vec![(between, last, 2)], ..loss_on(lost, 0) };
+        let graph = GraphReport::new(&layout, &shown, &[loss_on(beside, SECOND), loss_on(later, 60 * SECOND)]);
+        assert_eq!(graph.unknown, ["shop/1", "shop/3"]);
+        assert_eq!(graph.untouched, ["shop/4"]);
     }
 }

@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use axum::Json;
 use serde::{Deserialize, Serialize};
 use tidewater_protocol::{
-    Absence, AbsenceCause, Incident, Layout, MILLISECOND, Micros, NodeId, Response, SECOND, ShardRequest, Stall,
+    Absence, AbsenceCause, Catalog, Incident, Layout, MILLISECOND, Micros, NodeId, Response, SECOND, ShardRequest,
+    Stall,
 };
 
 use super::Operator;
@@ -27,6 +28,9 @@ pub struct IncidentReport {
     pub summary: String,
     /// The worst that holds of it.
     pub impact: Impact,
+    /// The shards with effects that lost a leader unannounced. The steps of calls that were under way there may have failed.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub calls_at_risk: BTreeSet<String>,
     /// Those with a node that was away, or that took unsaved work with it.
     pub machines: BTreeSet<String>,
     /// When the first of them was last known to be well.
@@ -49,7 +53,7 @@ pub enum Impact {
     Outage,
     /// Unsaved work was lost, and done again.
     Rollback,
-    /// None of those.
+    /// None of those. Outside calls may have been at risk all the same.
     Harmless,
 }
 
@@ -74,12 +78,15 @@ pub(super) async fn incidents(Operator(client): Operator) -> Result<Json<Inciden
     };
     // They may name nodes and shards that were added while this node was away.
     client.node().catch_up().await.map_err(ClientError::from)?;
-    let incidents = incidents.iter().map(|incident| IncidentReport::new(incident, client.layout())).collect();
+    let catalog = client.node().catalog();
+    let has_calls = |service: &str| !catalog.names_in(service, Catalog::is_effect).is_empty();
+    let incidents =
+        incidents.iter().map(|incident| IncidentReport::new(incident, client.layout(), has_calls)).collect();
     Ok(Json(IncidentsReport { incidents }))
 }
 
 impl IncidentReport {
-    fn new(incident: &Incident, layout: &Layout) -> IncidentReport {
+    fn new(incident: &Incident, layout: &Layout, has_calls: impl Fn(&str) -> bool) -> IncidentReport {
         let Incident { began, whole, absences, stalls } = incident;
         let rollback = |it: &Stall| RollbackReport {
             shard: layout.shard(it.shard).name.clone(),
@@ -102,7 +109,21 @@ impl IncidentReport {
         let ending = whole.map_or("The cluster is not whole yet.".into(), |whole| {
             format!("All was whole after {}.", span(whole.saturating_sub(*began)))
         });
-        let sentences = causes.into_iter().chain(describe_outage(stalls)).chain([describe_loss(&rollbacks), ending]);
+        let was_stopped = |node| absences.iter().any(|it| it.node == node && it.cause == AbsenceCause::Stop);
+        let cut_short =
+            stalls.iter().filter(|it| !it.leader.is_some_and(was_stopped)).map(|it| &layout.shard(it.shard).name);
+        let calls_at_risk: BTreeSet<_> = cut_short
+            .filter(|name| name.rsplit_once('/').is_some_and(|(service, _)| has_calls(service)))
+            .cloned()
+            .collect();
+        let risk = (!calls_at_risk.is_empty()).then(|| {
+            format!(
+                "Steps whose outside calls were under way on {} may have failed.",
+                list(calls_at_risk.iter().cloned().collect())
+            )
+        });
+        let sentences =
+            causes.into_iter().chain(describe_outage(stalls)).chain(risk).chain([describe_loss(&rollbacks), ending]);
         let impact = match whole {
             None => Impact::Ongoing,
             _ if stalls.iter().any(|it| it.is_outage() || it.took.is_none()) => Impact::Outage,
@@ -112,6 +133,7 @@ impl IncidentReport {
         IncidentReport {
             summary: Vec::from_iter(sentences).join(" "),
             impact,
+            calls_at_risk,
             machines: nodes.iter().map(|&node| layout.machines[layout.node(node).machine].clone()).collect(),
             began_unix_micros: *began,
             whole_unix_micros: *whole,
@@ -225,7 +247,7 @@ mod tests {
             workflows_rewound: lost,
         }];
         let incident = Incident { began: 0, whole, absences: absences.iter().map(absence).collect(), stalls };
-        let IncidentReport { summary, impact, .. } = IncidentReport::new(&incident, &layout);
+        let IncidentReport { summary, impact, .. } = IncidentReport::new(&incident, &layout, |_| false);
         (summary, impact)
     }
 

@@ -175,3 +175,31 @@ async def test_a_generator_that_is_left_early_cleans_up_unless_its_journal_lacks
 
     assert [it[0] for it in await live(code)] == ["sleep", "patch", "chain"]
     assert (await decide(code, ok(1)))[1] == [[["sleep", 1, 0, 2000]], [RETURN]]
+
+
+async def after_a_failed_gather_with_a_child(then):
+    reserve = Service.elsewhere("other").workflow("reserve")
+
+    async def code(flow):
+        def child(id="first"):
+            return flow.child(reserve, {"room": "k"}, id=id)
+
+        with contextlib.suppress(Failure):
+            await asyncio.gather(child(), call(flow))
+        await then(flow, child)
+
+    commands = await live(code, [2, False, FAIL[1]])
+    return [command[0] for command in commands if command[0] != "patch"]
+
+
+@pytest.mark.parametrize(
+    ("then", "expected"),
+    [
+        (lambda flow, _: hold(flow), ["drop", "chain"]),
+        (lambda _, child: child("second"), ["drop", "child"]),
+        (lambda flow, _: flow.call(step, key="another", undo=step), ["chain"]),
+        (lambda flow, child: asyncio.gather(hold(flow), child()), ["chain", "child"]),
+    ],
+)
+async def test_the_child_of_a_failed_gather_is_given_up_before_a_second_try_unless_it_is_joined(then, expected):
+    assert await after_a_failed_gather_with_a_child(then) == expected

@@ -85,6 +85,17 @@ function remove(value: unknown, [first, ...rest]: Path): boolean {
   return rest.length ? remove(field, rest) : Reflect.deleteProperty(value, first) && field !== null;
 }
 
+/** A schema gives every reader the same objects inside a default. Instances of other classes cannot be copied. */
+function unshared(value: unknown, copies = new Map<object, unknown>()): unknown {
+  if (typeof value !== "object" || value === null) return value;
+  if (!Array.isArray(value) && Object.getPrototypeOf(value) !== Object.prototype) return value;
+  if (copies.has(value)) return copies.get(value);
+  const made = Array.isArray(value) ? [...(value as unknown[])] : { ...value };
+  copies.set(value, made);
+  for (const [key, item] of Object.entries(made)) Reflect.set(made, key, unshared(item, copies));
+  return Object.isFrozen(value) ? Object.freeze(made) : made;
+}
+
 /** A strict object's unknown fields are left out, so that they are judged as any other object's are. */
 export function validate<T>(schema: Schema<T> | undefined, value: Json): T {
   if (!schema) return value as T;
@@ -96,7 +107,7 @@ export function validate<T>(schema: Schema<T> | undefined, value: Json): T {
     result = attempt(schema, known);
     if (result.issues && filled) throw located(new LossyValue("the schema lacks this field"), filled);
   }
-  if (!result.issues) return result.value;
+  if (!result.issues) return hasDefaults(value, result.value) ? (unshared(result.value) as T) : result.value;
   const [issue] = result.issues;
   throw located(new BadValue(issue?.message ?? "it does not fit the schema"), pathOf(issue));
 }

@@ -3,6 +3,7 @@
 import { Abandoned, defect, messageOf, shorten, type WireFailure } from "./failure.js";
 import { checkedText, copy, type Integer, type Json, narrowed, wholeKey } from "./json.js";
 import { LossyValue, read, type Schema, write } from "./schema.js";
+import { withUnknownNulls } from "./unknown-nulls.js";
 import type { Handler } from "./task.js";
 
 const LARGEST_AMOUNT = 2n ** 63n - 1n;
@@ -135,8 +136,6 @@ export class State {
   verdict: Reply | undefined;
   /** @internal How many reads have not been awaited. A promise is truthy, so `if (state.take(…))` would always pass. */
   unawaited = 0;
-  /** @internal */
-  hasRead = false;
   readonly #service: string;
   readonly #hints: Hints;
   readonly #send: (message: unknown) => void;
@@ -201,7 +200,9 @@ export class State {
       return;
     }
     const own = this.#own(row);
-    const written = write(row.schema, value);
+    let written = write(row.schema, value);
+    const found = this.#written?.get(own.id) ?? this.#read?.get(own.id);
+    if (row.schema && found?.length) written = withUnknownNulls(row.schema, found[0], written);
     (this.#written ??= new Map()).set(own.id, [written]);
     this.uses.push(["set", own.name, own.row, written]);
   }
@@ -335,7 +336,6 @@ export class State {
   }
 
   #counted<T>(read: () => Promise<T>): Promise<T> {
-    this.hasRead = true;
     return new Watched(read(), this);
   }
 

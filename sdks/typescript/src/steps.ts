@@ -71,7 +71,7 @@ export class Line {
         reply = state.verdict ?? replyTo(error, definition, logger);
       }
       const hasWrites = reply[0] === "done" || (reply[0] === "failed" && reply[1].keep_writes === true);
-      if (hasWrites && state.hasRead) await letReadsFinish(state);
+      if (hasWrites) await letReadsFinish(state);
       if (!state.isOpen) return;
       if (state.unawaited && reply[0] !== "again") {
         reply = ["failed", defect(`\`${name}\` did not await one of its reads or takes of the state`)];

@@ -82,3 +82,19 @@ test("a schema that takes only one of null and undefined is given that one", () 
   assert.throws(() => write(z.string(), undefined), /expected string/);
   assert.deepEqual(describe(z.string().optional()).anyOf, [{ type: "string" }, { type: "null" }]);
 });
+
+test("no two readings share the inside of a default", () => {
+  const Customer = z.object({ wallet: z.object({ cards: z.array(z.string()) }).default({ cards: [] }) });
+  read(Customer, {}).wallet.cards.push("ada's card");
+  assert.deepEqual(read(Customer, {}), { wallet: { cards: [] } });
+});
+
+test("a rewritten row keeps the null fields that its schema lacks", LIMIT, async (t) => {
+  const it = service("s");
+  const row = it.value("row", z.object({ note: z.string().nullish(), items: z.array(z.object({ id: z.int() })) }));
+  it.handler("h", async (state) => state.set(row, { items: [{ id: 0 }, ...(await state.get(row)).items] }));
+  const items = [{ id: 1, tax: null }, { id: 2 }];
+  const hints = { rows: { row: [{ fee: null, note: null, items }] } };
+  const [, uses] = await (await connected(t, it)).ask(1, ["step", "s/h", "k", "1.1.1/0", hints, null]);
+  assert.deepEqual(uses.at(-1).at(-1), { fee: null, items: [{ id: 0 }, ...items] });
+});

@@ -8,8 +8,6 @@ import { z } from "zod";
 
 import { LIMIT } from "./stand-in.js";
 
-
-
 const shop = service("shop");
 const note = signal("note");
 const echo = shop.handler("echo", (_, value) => value);

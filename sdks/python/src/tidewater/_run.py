@@ -13,6 +13,7 @@ from collections import deque
 from collections.abc import AsyncGenerator, Callable, Coroutine
 from typing import Any, NoReturn, TypeAlias
 
+from ._children import Children
 from ._failure import Failure, failure_in, from_wire, log, report, shorten
 from ._futures import GIVEN_UP, Gathering, Holder, Relay, Task, awaited_by, is_bare
 from ._generators import finalize
@@ -83,6 +84,7 @@ class Run(asyncio.AbstractEventLoop):
         """The futures that have entered each queue of `as_completed`, which from Python 3.13 can yield them unread."""
         self._claims: dict[int, list[Claim]] = {}
         self._given_up: dict[Claim, list[Holder]] = {}
+        self._children = Children()
         self._just_cancelled: list[Holder] = []
         self._main: Task | None = None
         self._tasks: list[Task] = []
@@ -130,7 +132,7 @@ class Run(asyncio.AbstractEventLoop):
             wait.set_exception(from_wire(value))
 
     def _rest(self) -> None:
-        ready = self._ready
+        ready, asked = self._ready, self._number
         while ready and not self.is_over:
             if not (handle := ready.popleft())._cancelled:
                 # A task keeps this exception for its awaiters, and also raises it into its loop.
@@ -138,6 +140,16 @@ class Run(asyncio.AbstractEventLoop):
                     handle._run()
             if not ready:
                 self._report_cancelled()
+                if self._children.discarded and not self.is_over:
+                    self._give_up_children_in_the_way(asked)
+
+    def _give_up_children_in_the_way(self, asked_before: int) -> None:
+        later = [it for it in self.commands if it[0] in ("chain", "child") and it[1] > asked_before]
+        for number in self._children.take_those_in_the_way(later):
+            wait = self._waits.get(number)
+            if isinstance(wait, asyncio.Future) and self.patch(_REVOCATION, is_required=False):
+                self._drop(number)
+                wait.cancel(GIVEN_UP)
 
     def command(self, *command: Json) -> None:
         if asyncio._get_running_loop() is not self:
@@ -183,6 +195,8 @@ class Run(asyncio.AbstractEventLoop):
         number = self._open(result, kind, *details)
         assert task
         task.asked |= 1 << number
+        if kind == "child":
+            self._children.open[number] = kind, number, *details
         if task.is_bare:
             self._claims[number] = claims
         if task.is_discarded:
@@ -200,6 +214,7 @@ class Run(asyncio.AbstractEventLoop):
         finally:
             # A failure's traceback has this frame, so the future would be left to the garbage collector.
             del result
+            self._children.open.pop(number, None)
         if kind not in ("sleep", "compensate"):
             self._hand_over(number, task, is_work=kind != "signal")
         return self.read(number, codec, value) if codec else value
@@ -236,6 +251,8 @@ class Run(asyncio.AbstractEventLoop):
             if self._claims[number] and isinstance(wait := self._waits.get(number), asyncio.Future):
                 self._drop(number)
                 wait.cancel(GIVEN_UP)
+            elif number in self._children.open and number not in self._children.discarded:
+                self._children.discarded.append(number)
 
     def discard(self, part: Holder) -> None:
         """Is called for each part of a failed `gather`, but for the one whose failure that passes on."""
@@ -285,7 +302,9 @@ class Run(asyncio.AbstractEventLoop):
 
     def _drop(self, number: int) -> None:
         if self._waits.pop(number, None) and not self.is_over:
-            self.commands.append(("drop", number))
+            # A second try waits only for a child that was dropped before it, and `cancel` takes a turn to get here.
+            is_earlier_child = number in self._children.open and self._children.open[number] not in self.commands
+            self.commands.insert(0 if is_earlier_child else len(self.commands), ("drop", number))
 
     def end(self, *command: Json) -> None:
         """Ends the code, and first gives up every result that has not reached it."""

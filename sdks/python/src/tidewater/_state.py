@@ -9,6 +9,7 @@ from typing import Any, Generic, Self, TypeVar
 
 from ._failure import defect, shorten, to_wire
 from ._json import BadValue, Codec, Json, LossyValue, text, whole_key
+from ._unknown_nulls import with_unknown_nulls
 
 T = TypeVar("T")
 
@@ -175,6 +176,8 @@ class State:
         """Writes a copy of the value."""
         row = self._own(row)
         written = row.codec.write(value, 0)
+        if found := self._written.get((row.name, row.row), self._read.get((row.name, row.row))):
+            written = with_unknown_nulls(row.codec, found[0], written)
         self._written[row.name, row.row] = [written]
         self._uses.append(("set", row.name, row.row, written))
 

@@ -1,6 +1,7 @@
 """Converts between typed Python values and JSON, by their type hints, and refuses what would not come back the same."""
 
 import contextlib
+import copy
 import dataclasses
 import datetime
 import decimal
@@ -287,6 +288,8 @@ class _Builder:
         """A dataclass or a TypedDict."""
         is_dict, hints = typing.is_typeddict(kind), typing.get_type_hints(kind)
         unstable: set[str] = set()
+        # Every instance would share these defaults, and with them any list inside.
+        shared: dict[str, object] = {}
         if is_dict:
             names, required = list(hints), _required_keys(kind)
         else:
@@ -295,6 +298,11 @@ class _Builder:
                 raise TypeError(f"{kind.__name__} has a field with `init=False`, which cannot be read back")
             names = [it.name for it in declared]
             required = {it.name for it in declared if it.default is it.default_factory is dataclasses.MISSING}
+            shared = {
+                it.name: it.default
+                for it in declared
+                if isinstance(it.default, tuple) or dataclasses.is_dataclass(it.default)
+            }
             if self.keeps_fields:
                 unstable = {
                     it.name for it in declared if callable(it.default_factory) and is_unstable(it.default_factory)
@@ -316,6 +324,8 @@ class _Builder:
                     continue
                 if name in unstable:
                     note_unfilled(name)
+                if name in shared:
+                    parts[name] = copy.deepcopy(shared[name])
                 if name in required:
                     if name not in nullable:
                         raise BadValue("the field is missing").at(name)
@@ -358,7 +368,17 @@ class _Builder:
             "required": sorted(required - nullable | unstable),
             "additionalProperties": {"type": "null"},
         }
+        for it in () if is_dict else dataclasses.fields(kind):
+            if it.name not in required | unstable and (default := _default_of(it, fields[it.name])) is not None:
+                codec.schema["properties"][it.name] = fields[it.name].schema | {"default": default}
         return codec
+
+
+def _default_of(field: dataclasses.Field[Any], codec: Codec) -> Json:
+    """By this, a node tells that a replay has left a new field as it is."""
+    with contextlib.suppress(Exception):
+        return codec.write(field.default_factory() if callable(field.default_factory) else field.default, 0)
+    return None
 
 
 def codec_of(hint: Any, *, keeps_fields: bool = True, writes_unset: bool = False) -> Codec:

@@ -1,0 +1,58 @@
+from dataclasses import dataclass, field
+
+import pydantic
+import pytest
+from stand_in import connected
+
+from tidewater import Service
+from tidewater._values import codec_of
+
+
+@dataclass
+class Item:
+    id: int
+
+
+@dataclass
+class Cart:
+    items: list[Item]
+    note: str | None = None
+
+
+class CartModel(pydantic.BaseModel):
+    items: list[Item]
+    note: str | None = None
+
+
+@pytest.mark.parametrize("kind", [Cart, CartModel])
+@pytest.mark.parametrize(
+    ("ids", "expected"),
+    [([0, 1, 2], [{"id": 0}, {"id": 1, "tax": None}, {"id": 2}]), ([5, 2], [{"id": 5, "tax": None}, {"id": 2}])],
+)
+async def test_a_rewritten_row_keeps_the_null_fields_that_its_type_lacks(kind, ids, expected):
+    service = Service("s")
+    row = service.value("row", kind)
+
+    @service.handler
+    async def change(state):
+        await state.get(row)
+        state.set(row, kind(items=list(map(Item, ids)), note="gift"))
+
+    stored = {"fee": None, "note": None, "items": [{"id": 1, "tax": None}, {"id": 2}]}
+    async with connected(service) as link:
+        _, uses, _ = await link.ask(1, ["step", "s/change", "k", "1.1.1/0", {"rows": {"row": [stored]}}, None])
+    assert uses[-1][-1] == {"fee": None, "note": "gift", "items": expected}
+
+
+def test_no_two_readings_share_the_inside_of_a_default():
+    @dataclass(frozen=True)
+    class Wallet:
+        cards: list[str] = field(default_factory=list)
+
+    @dataclass
+    class Customer:
+        wallet: Wallet = Wallet()
+
+    codec = codec_of(Customer)
+    codec.read({}).wallet.cards.append("ada's card")
+    assert codec.read({}).wallet.cards == []

@@ -1,25 +1,25 @@
-# An idempotent call with one attempt is made twice in a deploy
+# An idempotent call with one attempt was made twice in a deploy
 
-**Open.** Broken promise.
-
-Found by an independent test of [the fix that caused it](answer-crosses-builds.md).
+**Partly mended.** Broken promise.
 
 ## How it showed
 
-The old build got the answer, but its `record` could not read a row that the new build had written. The new build called again under the same key, and the run succeeded.
+Found by an independent test of [the fix that caused it](answer-crosses-builds.md). The old build got the answer, but its `record` could not read a row that the new build had written. The new build called again under the same key. With no new build, the old one called again at each resend of the step.
 
 ## Cause
 
-Only the process that got an answer may record it, and a repeat for that reason does not count against `attempts`.
+Only the process that got an answer may record it. A refused answer was dropped, and asking for it again did not count against `attempts`.
 
 ## Fix
 
-None. Counting it would fail such runs in doubt, and passing the answer on is the worse bug that this replaced.
+If an effect limits its attempts, the leader keeps a refused answer, and offers it to the same worker again. It calls again only once there is another build or that worker has left, and counts that. With no attempt left the run is paused, and a kill reports the answer.
+
+What is left: that pause, where `6fd6bd7e` succeeded. Two histories look alike: in one the new build reads the answer as the old one meant it, and in the other it takes a decline for a payment. So the answer cannot be passed on, and the limit forbids asking again. Failing the run in doubt would be final, while a pause ends with more `attempts`, or with a new leader, under which the count starts again.
 
 ## Test
 
-`tools/cases/run workers/unfit-record-repeats-call`.
+`tools/cases/run workers/unfit-record-repeats-call`, and `features/remote_steps/limited_attempts.rs`.
 
 ## Cost
 
-None.
+The leader holds each refused answer in memory while its run is paused.

@@ -57,6 +57,12 @@ impl<T> Queue<T> {
         self.pop_if(|_| true)
     }
 
+    pub fn pop_newest(&mut self) -> Option<T> {
+        let (bytes, item) = self.items.pop_back()?;
+        self.bytes -= bytes;
+        Some(item)
+    }
+
     pub fn pop_if(&mut self, is_wanted: impl FnOnce(&T) -> bool) -> Option<T> {
         let (bytes, item) = self.items.pop_front_if(|(_, item)| is_wanted(item))?;
         self.bytes -= bytes;

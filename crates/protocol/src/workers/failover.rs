@@ -4,16 +4,23 @@
 //! unknown.
 
 use super::{ConnectionId, Kind, Reply, Ticket, WorkerInfo, Workers, connection::Company, request::Address};
-use crate::{MILLISECOND, Micros};
+use crate::{MILLISECOND, Micros, SECOND};
 
 const CHECK_WHILE_WORKING: Micros = 20 * MILLISECOND;
 const CHECK_WHILE_IDLE: Micros = 250 * MILLISECOND;
+/// A worker that has been silent for longer may be blocked, and itself close its connections as it goes on.
+const LONGEST_LULL: Micros = 5 * SECOND;
 
 /// How an attempt came to have no reply.
 #[derive(Clone, Copy)]
 enum Mishap {
-    Closed,
-    Overran { is_worker_stalled: bool },
+    /// A connection that this node has not closed, and whose worker was answering, may only have been reset.
+    Closed {
+        may_be_reset: bool,
+    },
+    Overran {
+        is_worker_stalled: bool,
+    },
 }
 
 impl Workers {
@@ -92,10 +99,15 @@ impl Workers {
 
     pub(super) fn close(&mut self, connection: ConnectionId, why: String) {
         self.closed.push((connection, why));
-        self.lose(connection);
+        self.forget(connection, false);
     }
 
     pub fn lose(&mut self, connection: ConnectionId) {
+        let was_answering = self.connections.get(&connection).is_some_and(|it| self.now < it.last_heard + LONGEST_LULL);
+        self.forget(connection, was_answering);
+    }
+
+    fn forget(&mut self, connection: ConnectionId, may_be_reset: bool) {
         self.return_activations(connection);
         let Some(lost) = self.connections.remove(&connection) else { return };
         self.rank();
@@ -103,7 +115,12 @@ impl Workers {
         let mut open: Vec<_> = lost.open.iter().filter_map(|(&id, it)| Some((it.ticket?, id, it.company))).collect();
         open.sort_unstable_by_key(|&(ticket, ..)| ticket);
         for (ticket, id, company) in open {
-            self.fail_attempt(ticket, Address { connection, id }, (&lost.worker, company), Mishap::Closed);
+            self.fail_attempt(
+                ticket,
+                Address { connection, id },
+                (&lost.worker, company),
+                Mishap::Closed { may_be_reset },
+            );
         }
     }
 
@@ -128,9 +145,10 @@ impl Workers {
         let alike = self.holders_of(origin.handler).filter(|(_, it)| it.worker.build == worker.build);
         let alike = alike.map(|(_, it)| it.worker.id.clone()).collect();
         let history = self.setbacks.entry(ticket, &origin, next_verdict);
+        let strikes = history.strikes();
         match (company, mishap) {
             (Company::AloneOnceBegun, _) => {}
-            (Company::Alone, Mishap::Closed) => {
+            (Company::Alone, Mishap::Closed { .. }) => {
                 history.blame("keeps killing or hanging its worker", worker, alike, self.now)
             }
             // A worker that answers its pings has had time for this request.
@@ -139,8 +157,11 @@ impl Workers {
             }
             (Company::Others | Company::Line, _) => history.suspect(self.now),
         }
+        if let Mishap::Closed { may_be_reset: true } = mishap {
+            history.doubt_strike_since(strikes, worker);
+        }
         let reply = match (origin.kind, mishap) {
-            (Kind::Call { .. }, Mishap::Closed) => Reply::Unknown("the worker's connection closed".into()),
+            (Kind::Call { .. }, Mishap::Closed { .. }) => Reply::Unknown("the worker's connection closed".into()),
             (Kind::Call { .. }, Mishap::Overran { .. }) => Reply::Unknown("the worker did not answer in time".into()),
             (Kind::Step | Kind::Run, _) => return self.retry(ticket),
         };

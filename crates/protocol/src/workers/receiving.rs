@@ -108,7 +108,10 @@ impl Workers {
         if let ToNode::Unfit { .. } | ToNode::Busy | ToNode::Miss = message {
             match message {
                 ToNode::Unfit { why } => self.setbacks.entry(ticket, &origin, self.now).note_refusal(&worker, &why),
-                ToNode::Busy => connection.note_busy(&origin, self.now),
+                ToNode::Busy => {
+                    connection.note_busy(&origin, self.now);
+                    self.setbacks.note_busy(ticket, &origin, self.now);
+                }
                 _ => {}
             }
             request.attempts.retain(|attempt| *attempt != from);

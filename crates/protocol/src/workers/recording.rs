@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use super::{Body, ConnectionId, Origin, Reply, Ticket, WorkerInfo, Workers, connection::Connection, request::Request};
-use crate::HandlerId;
+use crate::{HandlerId, StepId};
 
 /// Where a step may be run.
 #[derive(Clone, Default, PartialEq)]
@@ -33,6 +33,12 @@ impl PartialEq for Recorder {
 }
 
 impl Runner {
+    /// The same runner, but a worker that drains does not wait for its step.
+    pub fn letting_worker_go(&self) -> Runner {
+        let unheld = |recorder: &Recorder| Recorder { worker: recorder.worker.clone(), _unrecorded: None };
+        self.recorder().map(unheld).map_or_else(|| self.clone(), Runner::Only)
+    }
+
     pub fn recorder(&self) -> Option<&Recorder> {
         if let Runner::Only(recorder) = self { Some(recorder) } else { None }
     }
@@ -60,6 +66,26 @@ impl Workers {
 
     pub fn has_gone(&self, recorder: &Recorder) -> bool {
         self.connection_of(&recorder.worker).is_none()
+    }
+
+    pub fn is_leaving(&self, recorder: &Recorder) -> bool {
+        self.connection_of(&recorder.worker).is_none_or(|(_, connection)| connection.is_draining)
+    }
+
+    /// Has every worker asked about the step again.
+    pub fn forget_refusals(&mut self, effect: HandlerId, step: StepId) {
+        self.setbacks.of_step(effect, step, self.now).take_refusal();
+    }
+
+    /// Says whether a build other than the recorder's has the effect. If so, the step's next request goes to no worker of that one.
+    pub fn keep_to_other_builds(&mut self, effect: HandlerId, step: StepId, recorder: &Recorder) -> bool {
+        let holders = self.holders_of(effect).map(|(_, connection)| connection.worker.clone());
+        let (alike, others): (Vec<_>, Vec<_>) = holders.partition(|worker| worker.build == recorder.worker.build);
+        let history = self.setbacks.of_step(effect, step, self.now);
+        for worker in alike.iter().filter(|_| !others.is_empty()) {
+            history.note_refusal(worker, "its build could not record an earlier answer");
+        }
+        !others.is_empty()
     }
 
     pub fn is_responsive(&self, recorder: &Recorder) -> bool {

@@ -11,6 +11,9 @@ use crate::{HandlerId, Micros, SECOND, StepId};
 
 const SUSPICIONS_BEFORE_ALONE: u8 = 2;
 const STRIKES_BEFORE_PAUSE: u8 = 4;
+/// How long a suspect waits for its turn alone before it rejoins the others. It doubles each time, so code that does kill its
+/// worker gets its turn in the end.
+const FIRST_WAIT_FOR_A_TURN: Micros = 5 * SECOND;
 /// Mended code may keep its build's label, so harmful code gets another try now and then.
 pub const HELD_BACK_FOR: Micros = 600 * SECOND;
 /// What a run says of a harmful step or call.
@@ -37,8 +40,19 @@ pub struct History {
     pub last_suspected: Micros,
     /// Deaths and overruns that it is known to have caused.
     faults: u8,
+    /// The strikes that rest only on a closed connection, each with the id of a worker that may yet dial again.
+    unproven: Vec<(String, Strike)>,
+    /// When a worker first turned it away from running alone, and how often it has given up waiting for that.
+    turned_away: Option<Micros>,
+    missed_turns: u8,
     harm: Option<Box<Harm>>,
     forget_at: Micros,
+}
+
+#[derive(Clone, Copy)]
+enum Strike {
+    Suspicion,
+    Fault,
 }
 
 /// What the code has been shown to do to workers of these builds, from which it is therefore kept.
@@ -63,9 +77,21 @@ impl Setbacks {
 
     /// The history is kept for a good while after `needed_until`.
     pub fn entry(&mut self, ticket: Ticket, origin: &Origin, needed_until: Micros) -> &mut History {
-        let history = self.0.entry(Subject::of(ticket, origin)).or_default();
+        self.keep(Subject::of(ticket, origin), needed_until)
+    }
+
+    pub fn of_step(&mut self, handler: HandlerId, step: StepId, needed_until: Micros) -> &mut History {
+        self.keep(Subject::Step(handler, step), needed_until)
+    }
+
+    fn keep(&mut self, subject: Subject, needed_until: Micros) -> &mut History {
+        let history = self.0.entry(subject).or_default();
         history.forget_at = history.forget_at.max(needed_until.saturating_add(KEPT_FOR));
         history
+    }
+
+    pub fn note_busy(&mut self, ticket: Ticket, origin: &Origin, now: Micros) {
+        self.0.entry(Subject::of(ticket, origin)).and_modify(|history| history.note_busy(now));
     }
 
     pub fn forget(&mut self, ticket: Ticket, origin: &Origin) {
@@ -87,6 +113,20 @@ impl Setbacks {
             .values_mut()
             .flat_map(|history| &mut history.harm)
             .for_each(|harm| harm.builds.retain(|it| **it != *build));
+    }
+
+    /// This process has dialled again, so the connections that it lost were no deaths.
+    pub fn note_survivor(&mut self, worker: &WorkerInfo) {
+        for history in self.0.values_mut() {
+            for (_, strike) in history.unproven.extract_if(.., |(id, _)| *id == worker.id) {
+                let count = match strike {
+                    Strike::Suspicion => &mut history.suspicions,
+                    Strike::Fault => &mut history.faults,
+                };
+                *count = count.saturating_sub(1);
+                history.harm.take_if(|_| history.suspicions + history.faults < STRIKES_BEFORE_PAUSE);
+            }
+        }
     }
 
     pub fn pardon(&mut self, handler: HandlerId, step: StepId) {
@@ -124,7 +164,27 @@ impl History {
         self.suspicions >= SUSPICIONS_BEFORE_ALONE
     }
 
+    /// Suspects take turns, so after deaths that none of them caused, slow ones would be late by the sum of their times.
+    fn note_busy(&mut self, now: Micros) {
+        let patience = FIRST_WAIT_FOR_A_TURN << self.missed_turns;
+        if self.must_run_alone() && self.faults == 0 && now - *self.turned_away.get_or_insert(now) >= patience {
+            (self.suspicions, self.missed_turns) = (SUSPICIONS_BEFORE_ALONE - 1, self.missed_turns + 1);
+        }
+    }
+
+    pub fn strikes(&self) -> (u8, u8) {
+        (self.suspicions, self.faults)
+    }
+
+    /// The strike that it has had since it had these is taken back if the worker dials again.
+    pub fn doubt_strike_since(&mut self, (suspicions, faults): (u8, u8), worker: &WorkerInfo) {
+        let strike = (self.suspicions > suspicions).then_some(Strike::Suspicion);
+        let strike = strike.or((self.faults > faults).then_some(Strike::Fault));
+        self.unproven.extend(strike.map(|strike| (worker.id.clone(), strike)));
+    }
+
     pub fn suspect(&mut self, now: Micros) {
+        self.turned_away = None;
         (self.suspicions, self.last_suspected) = (SUSPICIONS_BEFORE_ALONE.min(self.suspicions + 1), now);
     }
 
@@ -141,5 +201,6 @@ impl History {
 
     pub fn acquit(&mut self) {
         (self.suspicions, self.faults) = (0, 0);
+        self.unproven.clear();
     }
 }

@@ -255,3 +255,23 @@ fn payments_that_get_no_answer_do_not_hold_up_the_rest_for_having_come_first() {
         "it waits behind calls that are never answered"
     );
 }
+
+#[test]
+fn the_attempts_of_a_failing_call_do_not_start_again_with_each_leader() {
+    let (mut cluster, run) = (start(DeadMailer { attempts: Some(12), deadline: None }), Role(NOTIFY, "note"));
+    run.start(&mut cluster, &());
+    for _ in 0..2 {
+        cluster.run_for(SECOND);
+        let leader = cluster.leader(DESK).unwrap();
+        cluster.crash(leader);
+        cluster.restart(leader);
+        cluster.run_for(SECOND);
+    }
+    cluster.run_for(30 * SECOND);
+    assert!(run.result(&mut cluster).unwrap_err().is_in_doubt());
+    let made = calls(&cluster, OutsideKind::Call) + calls(&cluster, OutsideKind::Resolve);
+    assert!(
+        (12..=12 + 4).contains(&made),
+        "each change of leader may repeat only its last attempt, and there were {made}"
+    );
+}

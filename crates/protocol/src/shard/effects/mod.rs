@@ -5,7 +5,8 @@
 //! if [`Testimony`] shows that the call was never made. A leader that sees its end coming logs that testimony beforehand.
 //! Every other path leads to `resolve`, and so does a call that a
 //! restore has [`listed`]. A kill closes a call by [`recalling`] it. A worker makes the calls that are [`remote`].
-//! Operators hear of [`attempts`] that fail, and the next leader of their [`progress`]. A clear answer goes on to its [`recording`].
+//! Operators hear of [`attempts`] that fail, and the next leader of their [`progress`]. A clear answer goes on to its [`recording`],
+//! which may be [`refused`].
 
 mod attempts;
 mod inquiries;
@@ -14,6 +15,7 @@ mod past;
 mod progress;
 mod recalling;
 mod recording;
+mod refused;
 mod remote;
 mod rooms;
 mod takeover;
@@ -97,6 +99,8 @@ struct Call {
     last_error: Option<String>,
     /// How many may have been made before this call was opened.
     inherited_attempts: u32,
+    /// Those of them that are known to have been made, and so count against the effect's limit.
+    used_attempts: u32,
     /// A clear answer has come, and waits to be recorded.
     is_answered: bool,
     /// How the application's code failed in the latest attempt. The first is let off, since `resolve` may yet work.
@@ -139,7 +143,8 @@ impl Call {
         let (effect, attempts) =
             (next_hop(&self.chain).handler, self.inherited_attempts.saturating_add(self.unclear_answers));
         let limits = env.catalog.call_limits(effect);
-        (!limits.allows_more_than(self.unclear_answers) || limits.is_late(self.chain.arrived, env.now)).then(|| {
+        let used = self.used_attempts.saturating_add(self.unclear_answers);
+        (!limits.allows_more_than(used) || limits.is_late(self.chain.arrived, env.now)).then(|| {
             let effect = env.catalog.name_of(effect);
             Failure::in_doubt(format!(
                 "`{effect}` got no clear answer in {attempts} attempts, and gave up; the outside may have acted"
@@ -168,6 +173,7 @@ impl Effects {
             unclear_answers: 0,
             last_error: None,
             inherited_attempts: 0,
+            used_attempts: 0,
             is_answered: false,
             defect: None,
             attempted: 0,

@@ -37,6 +37,8 @@ impl Call {
         };
         let spent = failing.map_or(0, |(spent, at)| spent + env.wall_time().saturating_sub(at).min(LONGEST_GAP));
         (self.inherited_attempts, self.chain.arrived) = (attempts, env.now.wrapping_sub(spent));
+        // The last of them may never have left, or have been answered.
+        self.used_attempts = failing.map_or(0, |_| attempts.saturating_sub(1));
     }
 
     /// As an attempt leaves. The intent stands for the first.
@@ -45,8 +47,8 @@ impl Call {
         if earlier == 0 || context.layout.runtime_version < RuntimeVersion::V23 {
             return;
         }
-        let failing =
-            (self.unclear_answers > 0).then(|| (context.now.wrapping_sub(self.chain.arrived), context.wall_time()));
+        let is_failing = self.unclear_answers > 0 || self.used_attempts > 0;
+        let failing = is_failing.then(|| (context.now.wrapping_sub(self.chain.arrived), context.wall_time()));
         let dedup = DedupRecord::Calling { attempts: earlier.saturating_add(1), failing };
         let writes = smallvec![Write::Remember { position: self.chain.step().position | PROGRESS_RECORD, dedup }];
         let (origin, slot) = (Some(origin(&self.chain.trail)), next_hop(&self.chain).slot);

@@ -18,23 +18,35 @@ use crate::{
     workers::Runner,
 };
 
-/// An answer whose record rests on another shard's unsaved work.
+/// An answer whose record rests on another shard's unsaved work, or was refused.
 pub struct KeptAnswer {
-    answer: Bytes,
-    runner: Runner,
-    read: Tag,
+    pub(super) answer: Bytes,
+    pub(super) runner: Runner,
+    /// `None` if it was refused.
+    pub(super) read: Option<Tag>,
     arrived: Micros,
-    unclear_answers: u32,
+    pub(super) unclear_answers: u32,
     last_error: Option<String>,
-    inherited_attempts: u32,
-    is_restored: bool,
+    pub(super) inherited_attempts: u32,
+    pub(super) used_attempts: u32,
+    pub(super) is_restored: bool,
 }
 
 impl KeptAnswer {
-    fn of(call: &Call, answer: Bytes, read: Tag) -> KeptAnswer {
-        let &Call { unclear_answers, inherited_attempts, is_restored, .. } = call;
+    fn of(call: &Call, answer: Bytes, read: Option<Tag>) -> KeptAnswer {
+        let &Call { unclear_answers, inherited_attempts, used_attempts, is_restored, .. } = call;
         let (runner, last_error, arrived) = (call.runner.clone(), call.last_error.clone(), call.chain.arrived);
-        KeptAnswer { answer, runner, read, arrived, unclear_answers, last_error, inherited_attempts, is_restored }
+        KeptAnswer {
+            answer,
+            runner,
+            read,
+            arrived,
+            unclear_answers,
+            last_error,
+            inherited_attempts,
+            used_attempts,
+            is_restored,
+        }
     }
 }
 
@@ -68,10 +80,16 @@ impl Effects {
                         self.conclude(call, outcome, footprint, executor, context);
                     }
                     // The intent stays, so the step's next copy asks the outside for the answer again.
-                    Some(refusal) => executor.report_refusal(&call.chain, refusal.why, footprint.tag, context),
+                    Some(refusal) => {
+                        if context.catalog.call_limits(handler).attempts.is_some() {
+                            let runner = call.runner.letting_worker_go();
+                            self.kept.insert(step, KeptAnswer { runner, ..KeptAnswer::of(&call, answer, None) });
+                        }
+                        executor.report_refusal(&call.chain, refusal.why, footprint.tag, context);
+                    }
                     None => {
                         if footprint.tag.points().iter().any(|point| point.shard != executor.shard()) {
-                            self.kept.insert(step, KeptAnswer::of(&call, answer, footprint.tag.clone()));
+                            self.kept.insert(step, KeptAnswer::of(&call, answer, Some(footprint.tag.clone())));
                         }
                         self.conclude(call, outcome, footprint, executor, context);
                     }
@@ -95,11 +113,12 @@ impl Effects {
         (call.is_answered, call.runner) = (true, kept.runner);
         (call.unclear_answers, call.last_error) = (kept.unclear_answers, kept.last_error);
         (call.inherited_attempts, call.is_restored) = (kept.inherited_attempts, kept.is_restored);
+        call.used_attempts = kept.used_attempts;
         executor.wait(Tag::default(), true, Then::Record { step, answer: kept.answer }, context);
     }
 
     pub fn forget_saved_answers(&mut self, executor: &Executor, context: &Context) {
-        self.kept
-            .retain(|step, kept| context.fates.of(&kept.read) != Fate::Durable && !executor.head().is_over(step.run));
+        let is_saved = |kept: &KeptAnswer| kept.read.as_ref().is_some_and(|it| context.fates.of(it) == Fate::Durable);
+        self.kept.retain(|step, kept| !is_saved(kept) && !executor.head().is_over(step.run));
     }
 }

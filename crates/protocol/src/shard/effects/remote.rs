@@ -114,6 +114,8 @@ impl Effects {
     pub fn tend_unsent(&mut self, executor: &mut Executor, context: &mut Context) {
         (0..self.unsent.len()).for_each(|it| self.take_up_unsent(self.unsent[it].step, false, executor, context));
         self.unsent.retain(|unsent| self.open.get(&unsent.step).is_some_and(|call| call.is_unsent));
+        let held_up = self.unsent.iter().filter(|unsent| self.open[&unsent.step].obstacle.is_some());
+        self.rooms.count_held_up(held_up.map(|unsent| unsent.effect));
         self.send_unsent(false, executor, context);
     }
 

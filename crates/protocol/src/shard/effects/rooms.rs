@@ -17,6 +17,8 @@ const LEAST_ROOM: usize = 1_024;
 /// millisecond by which it is slow, up to a limit.
 const EARNED_BY_A_MILLISECOND: usize = 64;
 const MOST_EARNED: usize = 32 * LEAST_ROOM;
+/// So many calls that no worker fits take no room from the others.
+const MOST_HELD_UP: usize = 16 * LEAST_ROOM;
 /// A quicker outside has no use for it, and would only be flooded after each stall.
 const SLOW_ANSWER: Micros = 50 * MILLISECOND;
 /// Intents that a quiet effect may log at once, for each 8 ms that a commit takes. A crash may close all that await theirs.
@@ -39,6 +41,8 @@ struct Room {
     intents: usize,
     /// Those of the intents that were logged before the steps that they rest on were known to be saved.
     dependent: usize,
+    /// Those of the open calls that no worker took when they were last counted.
+    held_up: usize,
     usual_answer: Micros,
     /// Calls made while the window for intents was in use, less those made while it was not.
     busy_calls: usize,
@@ -60,6 +64,10 @@ fn least_room(env: &Environment) -> usize {
     LEAST_ROOM.max(2 * first_window(env))
 }
 
+fn most_blind_calls(env: &Environment) -> usize {
+    (env.memory / BLIND_PART_OF_MEMORY / VALUE_BYTES).max(LEAST_BLIND_CALLS)
+}
+
 impl Room {
     /// How many intents may wait to be called. It settles at four times as many as usually do.
     fn window(&self, env: &Environment) -> usize {
@@ -67,8 +75,11 @@ impl Room {
     }
 
     fn waits_for_an_answer(&self, env: &Environment) -> bool {
-        let ((calls, last), most) = (self.blind_calls, env.memory / BLIND_PART_OF_MEMORY / VALUE_BYTES);
-        !self.is_done_waiting && calls >= most.max(LEAST_BLIND_CALLS) && env.now < last + BLIND_CALL_EVERY
+        self.has_used_blind_calls(env) && env.now < self.blind_calls.1 + BLIND_CALL_EVERY
+    }
+
+    fn has_used_blind_calls(&self, env: &Environment) -> bool {
+        !self.is_done_waiting && self.blind_calls.0 >= most_blind_calls(env)
     }
 
     fn is_full(&self, env: &Environment) -> bool {
@@ -77,7 +88,7 @@ impl Room {
         // A window that shrinks must not leave all its places to intents that wait for a stopped shard.
         let excess = self.dependent.saturating_sub(self.window(env) * 3 / 4);
         self.intents - excess >= self.window(env)
-            || self.open_calls - excess >= least_room(env) + earned
+            || self.open_calls - excess >= least_room(env) + earned + self.held_up.min(MOST_HELD_UP)
             || self.waits_for_an_answer(env)
     }
 }
@@ -97,7 +108,10 @@ impl Rooms {
 
     /// Whether what room is left should be kept for steps that wait for no other shard.
     pub fn is_crowded(&self, effect: HandlerId, env: &Environment) -> bool {
-        self.0.get(&effect).is_some_and(|room| room.intents >= room.window(env) * 3 / 4)
+        self.0.get(&effect).is_some_and(|room| {
+            let is_short_of_blind_calls = !room.is_done_waiting && room.dependent >= most_blind_calls(env) * 3 / 4;
+            room.intents >= room.window(env) * 3 / 4 || is_short_of_blind_calls
+        })
     }
 
     pub fn enter(&mut self, effect: HandlerId, is_dependent: bool, env: &Environment) {
@@ -134,6 +148,12 @@ impl Rooms {
         self.of(effect).is_done_waiting = true;
     }
 
+    /// Takes the effect of each call that no worker will take.
+    pub fn count_held_up(&mut self, effects: impl Iterator<Item = HandlerId>) {
+        self.0.values_mut().for_each(|room| room.held_up = 0);
+        effects.for_each(|effect| self.of(effect).held_up += 1);
+    }
+
     pub fn leave(&mut self, effect: HandlerId, is_dependent: bool, was_called: bool) {
         let room = self.of(effect);
         (room.open_calls, room.intents) = (room.open_calls - 1, room.intents - usize::from(!was_called));
@@ -160,6 +180,10 @@ impl Rooms {
         self.0.iter_mut().filter(|(_, room)| !room.backlog.is_empty()).find_map(|(&effect, room)| {
             let has_room = !room.is_full(context) && has_caller((shard, effect), context);
             let env = &**context;
+            // The oldest steps may be for the same destination as the calls that hang, and any answer ends the wait.
+            if has_room && room.has_used_blind_calls(env) && room.blind_calls.0 % 2 == 1 {
+                return room.backlog.pop_newest();
+            }
             room.backlog.pop_if(|chain| has_room || env.catalog.call_limits(effect).is_late(chain.arrived, env.now))
         })
     }

@@ -91,14 +91,17 @@ impl Effects {
         {
             return report_refusal(executor.shard(), &chain, loss.why, context);
         }
-        if kind == StepKind::Idempotent && !self.kept.contains_key(&step) && self.is_too_soon_to_repeat(&chain, context)
-        {
+        let is_recorded = self.kept.get(&step).is_some_and(|kept| kept.read.is_some());
+        if kind == StepKind::Idempotent && !is_recorded && self.is_too_soon_to_repeat(&chain, context) {
             return;
         }
         chain.input = intended;
         chain.trail.announced = false;
         if let Some(kept) = self.kept.remove(&step) {
-            return self.record_again(chain, (kept, digest), executor, context);
+            return match kept.read {
+                Some(_) => self.record_again(chain, (kept, digest), executor, context),
+                None => self.take_up_refused_answer(chain, (kept, digest), executor, context),
+            };
         }
         // An idempotent call can simply be repeated, and nobody here knows what was called before a restore. If the
         // intent is this incarnation's and was not withdrawn, it has called, and no code could record the answer.
@@ -112,7 +115,7 @@ impl Effects {
             call.inherit(executor.head(), context);
             // The external system has answered, and the wait for a build that fits is not its fault.
             if is_own {
-                call.chain.arrived = context.now;
+                (call.chain.arrived, call.used_attempts) = (context.now, 0);
             }
             return match call.reason_to_give_up(context) {
                 Some(failure) => self.give_up(step, failure, executor, context),

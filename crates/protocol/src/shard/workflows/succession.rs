@@ -24,6 +24,7 @@ impl Workflows {
         let Progress { phase, newest, signals, lineage, reckoning, .. } = std::mem::take(&mut run.progress);
         let execution = phase.execution().expect("its code has asked for a successor");
         let handover = execution.hand_over(&context.catalog);
+        let build = execution.history().and_then(|history| history.build());
         // Orders keep their aim, or a run that continues at once would never take one. But a signal that was refused
         // for a full journal must not get into the next.
         let aim = execution.has_room_for_line(LARGEST_SIGNAL_BYTES).then_some(run.execution);
@@ -42,6 +43,9 @@ impl Workflows {
         let (successor, first_action) = (self.enter_run(&start, executor, context), executor.head().next_number);
         self.begin(successor, Some(&inheritance), context);
         let run = self.run(successor);
+        if let Some(mut history) = run.progress.phase.execution().and_then(|execution| execution.history()) {
+            history.predecessors_build = build;
+        }
         (run.clients, run.parents, run.execution) = (clients, parents, aim.unwrap_or(run.execution));
         (run.progress.newest, run.progress.rider) = (newest, Some(Box::new(Write::Inherit(inheritance))));
         executor.wait(own.into(), true, Then::Finish { run: id, end: first_action }, context);

@@ -3,6 +3,7 @@
 mod failover;
 mod random;
 mod sending;
+mod suspects;
 
 use std::collections::BTreeMap;
 
@@ -67,8 +68,12 @@ impl Rig {
     }
 
     fn connect(&mut self, build: &str, window: u32, is_local: bool) -> u64 {
+        self.connect_process(self.last_number + 1, build, window, is_local)
+    }
+
+    fn connect_process(&mut self, process: u64, build: &str, window: u32, is_local: bool) -> u64 {
         self.last_number += 1;
-        let hello = json!({"versions": [1], "token": "", "sdk": "", "worker": format!("w{}", self.last_number),
+        let hello = json!({"versions": [1], "token": "", "sdk": "", "worker": format!("w{process}"),
             "window": {"requests": window, "bytes": 1 << 20}, "polls": build == "polling"});
         let handler = json!({"input": {}, "output": {}, "query": false, "reads_outside": false});
         let manifest = json!({"build": build, "services": {"shop": {"handlers": {"code": handler}, "effects": {}, "workflows": {}}}});

@@ -181,6 +181,43 @@ fn a_call_of_which_the_worker_would_drop_a_field_waits_for_a_build_that_fits() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
+fn calls_that_fit_no_worker_leave_room_for_those_that_do() {
+    /// It would round a large amount.
+    #[derive(PartialEq, Serialize, Deserialize)]
+    struct OldOrder {
+        key: String,
+        verb: Verb,
+        amount: f64,
+        ms: u64,
+        by_desk: bool,
+    }
+
+    struct Bank;
+
+    impl Outside<OldOrder, i64> for Bank {
+        async fn call(&self, _: OldOrder) -> Result<i64, Unclear> {
+            Ok(7)
+        }
+
+        async fn resolve(&self, _: OldOrder) -> Result<i64, Unclear> {
+            Ok(0)
+        }
+    }
+
+    let mut shop = Shop::with_workers(0);
+    shop.deploy(Application::new().effect(&Effect::new("shop", "charge", |_, _: OldOrder, it: i64| Ok(it)), Bank));
+    shop.start_worker("old");
+    for _ in 0..1_100 {
+        shop.send(order(Charge, i64::MAX / 2));
+    }
+    shop.run_for(5 * SECOND);
+    let fitting = shop.start(order(Charge, 7));
+    shop.run_for(2 * SECOND);
+    assert!(shop.has_ended(&fitting));
+}
+
+#[test]
 fn a_charge_whose_resolve_waits_for_a_worker_is_not_made_again_by_the_next_leader() {
     let (mut shop, run) = caught_in_a_call(order(Charge, 7), true);
     let (worker, leader) = (shop.workers()[0], shop.leader_of("shop"));

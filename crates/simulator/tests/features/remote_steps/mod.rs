@@ -3,6 +3,7 @@
 mod away;
 mod calls;
 mod hints;
+mod limited_attempts;
 mod lines;
 mod own_answers;
 mod unhealthy;

@@ -95,3 +95,17 @@ fn runs_that_queue_for_workers_keep_their_permits_so_that_further_runs_are_refus
         assert!((1..15_000).contains(&admitted), "{admitted} of 30,000 runs were admitted, with {count} workers");
     }
 }
+
+#[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
+#[should_panic(expected = "kills workers again")] // Known issue: journal/bugs/new-leader-forgets-deaths.md
+fn a_step_that_is_known_to_kill_workers_kills_none_under_the_next_leader() {
+    let mut shop = Shop::with_workers(2);
+    let poisonous = shop.send(order(Overwrite, 1).taking(KILLS));
+    shop.run_for(60 * SECOND);
+    assert!(shop.why_paused(&poisonous).contains("killing"));
+    let (workers, leader) = (shop.workers(), shop.leader_of("shop"));
+    shop.crash(leader);
+    shop.run_for(60 * SECOND);
+    assert_eq!(shop.workers(), workers, "the step kills workers again");
+}

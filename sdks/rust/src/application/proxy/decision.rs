@@ -12,7 +12,6 @@ use smallvec::SmallVec;
 use crate::{
     BUILT_IN_SERVICE, Catalog, Envelope, Failure, HandlerId, Hop, Hops, Keys, Labels, Layout, Purpose, Retry, frames,
     step_keys::{KeysBuilder, carried_part},
-    value::is_same_value,
 };
 
 /// What a worker's code did on one activation.
@@ -124,19 +123,25 @@ impl Command {
     }
 
     /// Whether code that gives `replayed` here can go on with the run. The journal's flags and retry settings hold.
-    pub fn is_matched_by(&self, replayed: &Command) -> bool {
+    pub fn is_matched_by(&self, replayed: &Command, names: Names) -> bool {
         match (self, replayed) {
             (Command::Ask(_, Wait::Chain(first)), Command::Ask(_, Wait::Chain(again))) => {
                 (&first.hops, &first.keys, &first.undos) == (&again.hops, &again.keys, &again.undos)
-                    && is_same_value(&first.input, &again.input)
+                    && first
+                        .hops
+                        .first()
+                        .is_some_and(|hop| names.is_same_input(hop.handler, &first.input, &again.input))
             }
             (
                 Command::Ask(_, Wait::Child { hop, id, input, purpose }),
                 Command::Ask(_, Wait::Child { hop: hop_again, id: id_again, input: again, purpose: purpose_again }),
-            ) => (hop, id, purpose) == (hop_again, id_again, purpose_again) && is_same_value(input, again),
+            ) => {
+                (hop, id, purpose) == (hop_again, id_again, purpose_again)
+                    && names.is_same_input(hop.handler, input, again)
+            }
             (Command::Ask(_, first), Command::Ask(_, again)) => first == again,
             (Command::Undo { hop, key, input }, Command::Undo { hop: hop_again, key: key_again, input: again }) => {
-                (hop, key) == (hop_again, key_again) && is_same_value(input, again)
+                (hop, key) == (hop_again, key_again) && names.is_same_input(hop.handler, input, again)
             }
             _ => self == replayed,
         }

@@ -35,6 +35,9 @@ pub struct History {
     pub(super) asked: u32,
     pub(super) awaited: BTreeSet<u32>,
     build: Option<Arc<str>>,
+    /// Whether an earlier run has continued as this one, and that run's build if this leader saw it end.
+    is_successor: bool,
+    pub predecessors_build: Option<Arc<str>>,
     /// A limit that the workflow has got before its code began: while that waits to be journaled, and once it is.
     pub(in crate::application) new_limit: Option<String>,
     pub(super) heeded_limit: Option<String>,
@@ -56,7 +59,19 @@ impl History {
     pub fn new(input: Bytes) -> History {
         let open = Some(Activation { is_cancelled: false, results: Results::new() });
         let (decided, accepted, asked, awaited, build) = Default::default();
-        History { input, decided, open, accepted, asked, awaited, build, new_limit: None, heeded_limit: None }
+        History {
+            input,
+            decided,
+            open,
+            accepted,
+            asked,
+            awaited,
+            build,
+            is_successor: false,
+            predecessors_build: None,
+            new_limit: None,
+            heeded_limit: None,
+        }
     }
 
     pub(in crate::application) fn is_unbegun(&self) -> bool {
@@ -72,6 +87,7 @@ impl History {
     /// For a successor, before its first activation is sent.
     pub(in crate::application) fn inherit(&mut self, is_cancelled: bool) {
         self.open.iter_mut().for_each(|first| first.is_cancelled = is_cancelled);
+        self.is_successor = true;
     }
 
     pub fn is_deciding(&self) -> bool {
@@ -84,7 +100,7 @@ impl History {
 
     /// That of the last decision.
     pub fn build(&self) -> Option<Arc<str>> {
-        self.build.clone()
+        self.build.clone().or_else(|| self.predecessors_build.clone())
     }
 
     /// The decision that should be journaled next.
@@ -144,6 +160,7 @@ impl History {
             commands = given_up.reconcile(journaled, commands)?;
         }
         self.check_ending(&commands, asked)?;
+        self.check_succession(&commands)?;
         check_labels(labels, &commands)?;
         if codec::size(&commands) > JOURNAL_BYTES {
             commands = vec![Command::TooLarge];
@@ -152,6 +169,16 @@ impl History {
         let build = (self.build.as_ref() != Some(build)).then(|| build.clone());
         self.accepted = Some(Arc::new(Decision { time_ms: terms.time_ms, seed, build, commands }));
         Ok(())
+    }
+
+    /// A worker fails a run whose input it cannot read. But a successor's input is the workflow's state, which some build has written.
+    fn check_succession(&self, commands: &[Command]) -> Result<(), Misfit> {
+        match commands.iter().find(|command| !matches!(command, Command::Patch { .. })) {
+            Some(Command::Fail(failure)) if self.is_successor && self.is_unbegun() && failure.is_defect() => {
+                Err(failure.reason().into())
+            }
+            _ => Ok(()),
+        }
     }
 
     /// The code must either end, with its last command, or wait for something.
@@ -180,7 +207,7 @@ impl History {
                     continue;
                 }
                 let expected = journaled.next();
-                if !expected.is_some_and(|expected| expected.is_matched_by(&replayed)) {
+                if !expected.is_some_and(|expected| expected.is_matched_by(&replayed, names)) {
                     let expected = expected.map_or("no more".into(), |it| it.describe(names.catalog));
                     return Err(misfit(number, &expected, &replayed.describe(names.catalog)));
                 }

@@ -9,6 +9,7 @@
 
 mod activation;
 mod decision;
+mod defaults;
 mod given_up;
 mod history;
 #[cfg(test)]

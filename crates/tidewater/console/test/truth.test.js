@@ -7,7 +7,7 @@ import { text } from "node:stream/consumers";
 import { after, afterEach, before, describe, test } from "node:test";
 
 import { Console } from "./browser.js";
-import { Cluster } from "./cluster.js";
+import { Cluster, eventually } from "./cluster.js";
 import { desk, refund } from "./desk.js";
 import { startProxy } from "./proxy.js";
 import { Client, Worker, loadCluster } from "./sdk/index.js";
@@ -118,7 +118,11 @@ describe("the truth", () => {
     const { shards } = await cluster.get("/v1/cluster");
     const leaders = shards.filter((it) => ["checkout/0", "payment/0"].includes(it.name)).map((it) => it.leader);
     cluster.signal(leaders, "SIGKILL");
-    await tab.shows("#alerts .warn", /may still be stuck: checkout\/0/);
+    const home = (all) => all.find((it) => it.name === "checkout/0").incarnation;
+    await eventually("the new leader finds the runs stuck", async () => {
+      const overview = await cluster.get("/v1/overview").catch(() => {});
+      return overview?.trouble?.stuck > 0 && home(overview.shards) > home(shards);
+    });
     await tab.shows("#incidents tr", /calls at risk .*went down.*under way on payment\/0/);
     await tab.shows("#alerts .bad", /^payment\/charge is failing/);
     await tab.shows("#alerts .bad", /stuck/);

@@ -8,7 +8,7 @@ use std::{
 use axum::http::{HeaderMap, StatusCode, header};
 use subtle::ConstantTimeEq;
 use tidewater_node::{Handle, wall_time};
-use tidewater_protocol::ClientToken;
+use tidewater_protocol::{ClientToken, Layout};
 use tokio::{sync::Mutex, time::timeout};
 
 use super::Problem;
@@ -16,6 +16,9 @@ use crate::cluster::random_hex;
 
 /// A connection that has shown no valid token is not kept for long.
 const COORDINATOR_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Stands for the operator's token, which is in no layout.
+pub(super) const OPERATORS_ID: u32 = u32::MAX;
 
 /// Who has sent a request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -63,6 +66,14 @@ impl Token {
         numbered.is_some_and(|(id, node)| id > node.shape().layout.version)
     }
 
+    /// The id of the request's token, if that is valid.
+    pub(crate) fn id_of(&self, headers: &HeaderMap) -> Option<u32> {
+        Some(match self.any_caller(headers).ok()? {
+            Caller::Operator => OPERATORS_ID,
+            Caller::Client => bearer_in(headers).and_then(id_in).unwrap_or(ClientToken::SHARED),
+        })
+    }
+
     /// Asks the coordinator for such a token, and removes it from the request if there is none. Anyone can send one, so the
     /// requests that wait together share one question.
     pub(crate) async fn learn_or_void(&self, headers: &mut HeaderMap) {
@@ -107,7 +118,8 @@ impl Token {
         if token.ct_eq(self.operator.as_bytes()).into() {
             return Ok(Caller::Operator);
         }
-        match self.stored(token)? {
+        let shape = self.node.get().map(Handle::shape);
+        match self.stored(token, shape.as_ref().map(|shape| &shape.layout))? {
             Some(stored) if stored.expires.is_some() && !stored.is_valid_at(wall_time()) => Err(invalid()),
             Some(ClientToken { workflows, .. }) if !workflows.is_empty() && !workflows.iter().any(|it| will_do(it)) => {
                 let names = Vec::from_iter(workflows.iter().map(String::as_str)).join(", ");
@@ -118,8 +130,7 @@ impl Token {
     }
 
     /// `None` for the shared token, unless that has been revoked.
-    fn stored(&self, token: &[u8]) -> Result<Option<&ClientToken>, Problem> {
-        let layout = self.node.get().map(|node| &node.shape().layout);
+    fn stored<'a>(&self, token: &[u8], layout: Option<&'a Layout>) -> Result<Option<&'a ClientToken>, Problem> {
         if token.ct_eq(self.client.as_bytes()).into() {
             return Ok(layout.and_then(|layout| layout.client_tokens.get(&ClientToken::SHARED)));
         }

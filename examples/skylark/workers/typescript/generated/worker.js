@@ -75,6 +75,8 @@ var LONG_DIGITS = /\d{16}/;
 var QUOTE_OR_NUMBER = /"|-?\d+(\.\d+)?([eE][+-]?\d+)?/g;
 var PART_OF_STRING = /[^"\\]*(?:\\.[^"\\]*){0,1000}/y;
 var MARK = randomUUID();
+var UNDEFINED_TEXT = "null	 	";
+var UNDEFINED = { toJSON: () => MARK };
 var BadValue = class extends Error {
   name = "BadValue";
   #problem;
@@ -98,6 +100,18 @@ function endOfString(text, start) {
   }
 }
 function parse(text) {
+  if (!text.includes(UNDEFINED_TEXT)) return parseExactly(text);
+  return replaced(parseExactly(text.replaceAll(UNDEFINED_TEXT, `"${MARK}"`)), MARK, void 0);
+}
+function replaced(value, part, other) {
+  if (typeof value !== "object" || value === null) return value === part ? other : value;
+  for (const [key, item] of Object.entries(value)) Reflect.set(value, key, replaced(item, part, other));
+  return value;
+}
+function hasUndefined(value) {
+  return typeof value === "object" && value !== null ? Object.values(value).some(hasUndefined) : value === void 0;
+}
+function parseExactly(text) {
   if (!LONG_DIGITS.test(text)) return JSON.parse(text);
   let [marked, copied] = ["", 0];
   for (let match; match = QUOTE_OR_NUMBER.exec(text); ) {
@@ -113,10 +127,13 @@ function parse(text) {
   if (marked.length === text.length) return JSON.parse(text);
   return JSON.parse(
     marked,
-    (_, value) => typeof value === "string" && value.startsWith(MARK) ? BigInt(value.slice(MARK.length)) : value
+    (_, value) => typeof value === "string" && value.startsWith(MARK) && value !== MARK ? BigInt(value.slice(MARK.length)) : value
   );
 }
 function stringify(value) {
+  return stringifyMarked(value).replaceAll(`"${MARK}"`, UNDEFINED_TEXT);
+}
+function stringifyMarked(value) {
   try {
     const text = JSON.stringify(value);
     if (!LONG_DIGITS.test(text)) return text;
@@ -127,7 +144,7 @@ function stringify(value) {
 function exactly(value) {
   if (typeof value === "bigint") return value.toString();
   if (typeof value === "number" && Math.abs(value) > Number.MAX_SAFE_INTEGER) return value.toExponential();
-  if (typeof value !== "object" || value === null) return JSON.stringify(value);
+  if (typeof value !== "object" || value === null || value === UNDEFINED) return JSON.stringify(value);
   if (Array.isArray(value)) return `[${value.map(exactly).join()}]`;
   const fields = Object.entries(value).filter(([, item]) => item !== void 0).map(([key, item]) => `${JSON.stringify(key)}:${exactly(item)}`);
   return `{${fields.join()}}`;
@@ -144,7 +161,8 @@ function wholeKey(key) {
   if (Buffer.byteLength(key) > LONGEST_KEY) throw new RangeError(`the step's key is longer than ${LONGEST_KEY} bytes`);
   return key;
 }
-function copy(value, depth = 0) {
+function copy(value, nothing, depth = 0) {
+  if (value === void 0 || value === UNDEFINED) return nothing;
   switch (typeof value) {
     case "string":
       return checkedText(value);
@@ -159,21 +177,21 @@ function copy(value, depth = 0) {
     case "object":
       if (value === null) return null;
       if (depth >= DEEPEST) throw new BadValue(`it nests more than ${DEEPEST} deep`);
-      return Array.isArray(value) ? copyArray(value, depth + 1) : copyObject(value, depth + 1);
+      return Array.isArray(value) ? copyArray(value, nothing, depth + 1) : copyObject(value, nothing, depth + 1);
     default:
       throw new BadValue(`JSON has no ${typeof value}`);
   }
 }
-function copyArray(items, depth) {
+function copyArray(items, nothing, depth) {
   const made = [];
   try {
-    for (const item of items) made.push(copy(item, depth));
+    for (const item of items) made.push(copy(item, nothing, depth));
   } catch (error) {
     throw error instanceof BadValue ? error.at(made.length) : error;
   }
   return made;
 }
-function copyObject(object, depth) {
+function copyObject(object, nothing, depth) {
   const prototype = Object.getPrototypeOf(object);
   if (prototype !== Object.prototype && prototype !== null) {
     throw new BadValue(`a ${object.constructor.name} would come back as something else. Use plain objects and arrays`);
@@ -183,7 +201,7 @@ function copyObject(object, depth) {
     const item = object[key];
     if (item === void 0) continue;
     try {
-      const value = copy(item, depth);
+      const value = copy(item, nothing, depth);
       if (checkedText(key) !== "__proto__") made[key] = value;
       else Object.defineProperty(made, key, { value, enumerable: true, writable: true, configurable: true });
     } catch (error) {
@@ -235,6 +253,12 @@ var LossyValue = class extends BadValue {
 };
 var retiredFields = /* @__PURE__ */ new WeakMap();
 function attempt(schema, value) {
+  const result = attemptExactly(schema, value);
+  if (!result.issues || !(value === null || hasUndefined(value))) return result;
+  const other = attemptExactly(schema, value === null ? void 0 : copy(value, null));
+  return other.issues ? result : other;
+}
+function attemptExactly(schema, value) {
   const result = schema["~standard"].validate(value);
   if (!(result instanceof Promise)) return result;
   result.catch(() => void 0);
@@ -260,6 +284,15 @@ function remove(value, [first, ...rest]) {
   const field = Reflect.get(value, first);
   return rest.length ? remove(field, rest) : Reflect.deleteProperty(value, first) && field !== null;
 }
+function unshared(value, copies = /* @__PURE__ */ new Map()) {
+  if (typeof value !== "object" || value === null) return value;
+  if (!Array.isArray(value) && Object.getPrototypeOf(value) !== Object.prototype) return value;
+  if (copies.has(value)) return copies.get(value);
+  const made = Array.isArray(value) ? [...value] : { ...value };
+  copies.set(value, made);
+  for (const [key, item] of Object.entries(made)) Reflect.set(made, key, unshared(item, copies));
+  return Object.isFrozen(value) ? Object.freeze(made) : made;
+}
 function validate(schema, value) {
   if (!schema) return value;
   let result = attempt(schema, value);
@@ -270,7 +303,7 @@ function validate(schema, value) {
     result = attempt(schema, known);
     if (result.issues && filled) throw located(new LossyValue("the schema lacks this field"), filled);
   }
-  if (!result.issues) return result.value;
+  if (!result.issues) return hasDefaults(value, result.value) ? unshared(result.value) : result.value;
   const [issue] = result.issues;
   throw located(new BadValue(issue?.message ?? "it does not fit the schema"), pathOf(issue));
 }
@@ -280,9 +313,10 @@ function read(schema, value) {
   return result;
 }
 function write(schema, value) {
-  const written2 = copy(value ?? null);
-  if (schema) compare(written2, validate(schema, written2), "", retiredFields.get(schema), true);
-  return written2;
+  if (!schema) return copy(value, UNDEFINED);
+  const written2 = copy(value);
+  compare(written2, validate(schema, written2), "", retiredFields.get(schema), true);
+  return hasUndefined(written2) ? copy(written2, UNDEFINED) : written2;
 }
 function hasDefaults(before, after) {
   if (before === after || after === void 0 || after === null) return false;
@@ -290,15 +324,36 @@ function hasDefaults(before, after) {
   if (typeof before !== "object" || typeof after !== "object") return false;
   return Object.entries(after).some(([key, item]) => hasDefaults(before[key], item));
 }
+function isStable(schema, value, first) {
+  if (!hasDefaults(value, first)) return true;
+  const second = atAnotherTime(() => attempt(schema, value));
+  return isDeepStrictEqual(first, second.issues ? validate(schema, value) : second.value);
+}
+function withDefaults(before, after) {
+  if (after instanceof Date) return before ?? after.toJSON();
+  if (typeof after !== "object" || after === null) return before ?? after ?? before;
+  const given = before ?? (Array.isArray(after) ? [] : {});
+  if (typeof given !== "object") return given;
+  const parts = Object.entries(after).map(([key, item]) => [key, withDefaults(Reflect.get(given, key), item)]);
+  return Object.assign(Array.isArray(given) ? [...given] : { ...given }, Object.fromEntries(parts));
+}
+function stabilized(schema, value, reading) {
+  if (!schema || isStable(schema, value, reading)) return value;
+  try {
+    const filled = copy(withDefaults(value, reading));
+    read(schema, filled);
+    return filled;
+  } catch {
+    return value;
+  }
+}
 function readStable(schema, value) {
   const first = read(schema, value);
-  if (!schema || !hasDefaults(value, first)) return first;
-  const second = atAnotherTime(() => attempt(schema, value));
-  if (isDeepStrictEqual(first, second.issues ? validate(schema, value) : second.value)) return first;
+  if (!schema || isStable(schema, value, first)) return first;
   throw new BadValue("a field is missing whose default would differ at each reading, so its sender must fill it in");
 }
 function compare(before, after, path, retired, isWriting) {
-  if (before === after || before === null) return;
+  if (before === after || before === null || before === void 0) return;
   if (typeof before !== "object") {
     const isEqual = (typeof before === "bigint" || typeof after === "bigint") && typeof after !== "string";
     if (isEqual && before == after) return;
@@ -334,7 +389,10 @@ function describe(schema) {
     const described = () => schema?.["~standard"].jsonSchema?.input(DESCRIBING) ?? {};
     const description = described();
     requireUnstable(description, atAnotherTime(described));
-    return description;
+    const isOptional = schema && attemptExactly(schema, null).issues && !attempt(schema, null).issues;
+    if (!isOptional) return description;
+    const { $schema, $defs, ...rest } = description;
+    return { $schema, $defs, anyOf: [rest, { type: "null" }] };
   } catch {
     return {};
   }
@@ -477,6 +535,48 @@ function hostAndPort(address) {
   return { host, port: Number(port) };
 }
 
+// ../../../../sdks/typescript/src/unknown-nulls.ts
+import { isDeepStrictEqual as isDeepStrictEqual2 } from "node:util";
+function isObject(value) {
+  return typeof value === "object" && value !== null && value !== UNDEFINED && !Array.isArray(value);
+}
+function nullsIn(value, path = "", found = /* @__PURE__ */ new Set()) {
+  if (Array.isArray(value)) for (const item of value) nullsIn(item, path, found);
+  for (const [key, item] of isObject(value) ? Object.entries(value) : []) {
+    if (item === null) found.add(`${path}.${key}`);
+    else if (typeof item === "object") nullsIn(item, `${path}.${key}`, found);
+  }
+  return found;
+}
+function restore(stored, known, written2) {
+  if (isObject(stored) && isObject(known) && isObject(written2)) {
+    const unknown = Object.entries(stored).filter(([key, item]) => item === null && !Object.hasOwn(known, key));
+    const own = Object.entries(written2).map(([key, item]) => [key, restore(stored[key], known[key], item)]);
+    return Object.fromEntries([...unknown, ...own]);
+  }
+  if (!Array.isArray(stored) || !Array.isArray(known) || !Array.isArray(written2)) return written2;
+  const places = new Map(known.map((item) => [stringify(item), []]));
+  known.forEach((item, place) => places.get(stringify(item))?.push(place));
+  const origins = written2.map((item) => places.get(stringify(item))?.shift());
+  const changed = new Set(written2.length === known.length ? [...places.values()].flat() : []);
+  return written2.map((item, place) => {
+    const origin = origins[place] ?? (changed.has(place) ? place : void 0);
+    return origin === void 0 ? item : restore(stored[origin], known[origin], item);
+  });
+}
+function withUnknownNulls(schema, stored, written2) {
+  const nulls = nullsIn(stored);
+  if (nulls.size > 0) for (const path of nullsIn(written2)) nulls.delete(path);
+  if (nulls.size === 0) return written2;
+  try {
+    const reading = (value) => validate(schema, copy(value));
+    const restored = restore(stored, copy(reading(stored), UNDEFINED), written2);
+    return isDeepStrictEqual2(reading(restored), reading(written2)) ? restored : written2;
+  } catch {
+    return written2;
+  }
+}
+
 // ../../../../sdks/typescript/src/state.ts
 var LARGEST_AMOUNT = 2n ** 63n - 1n;
 var LARGEST_ITEM = 2 ** 32 - 1;
@@ -560,8 +660,6 @@ var State = class {
   verdict;
   /** @internal How many reads have not been awaited. A promise is truthy, so `if (state.take(…))` would always pass. */
   unawaited = 0;
-  /** @internal */
-  hasRead = false;
   #service;
   #hints;
   #send;
@@ -619,7 +717,9 @@ var State = class {
       return;
     }
     const own = this.#own(row);
-    const written2 = write(row.schema, value);
+    let written2 = write(row.schema, value);
+    const found = this.#written?.get(own.id) ?? this.#read?.get(own.id);
+    if (row.schema && found?.length) written2 = withUnknownNulls(row.schema, found[0], written2);
     (this.#written ??= /* @__PURE__ */ new Map()).set(own.id, [written2]);
     this.uses.push(["set", own.name, own.row, written2]);
   }
@@ -738,7 +838,6 @@ var State = class {
     });
   }
   #counted(read2) {
-    this.hasRead = true;
     return new Watched(read2(), this);
   }
   /** Checks that the step may use the part. One that the key names gets a single spelling, for the caches. */
@@ -1091,6 +1190,37 @@ var Branch = class {
 
 // ../../../../sdks/typescript/src/context.ts
 import { promiseHooks } from "node:v8";
+
+// ../../../../sdks/typescript/src/resolvers.ts
+var NativePromise = Promise;
+var promises = /* @__PURE__ */ new WeakMap();
+var WatchedPromise = new Proxy(NativePromise, {
+  construct(target, [executor], subclass) {
+    if (subclass !== WatchedPromise) return Reflect.construct(target, [executor], subclass);
+    let settlers = [];
+    const promise = new target((resolve2, reject) => {
+      settlers = [resolve2];
+      executor(resolve2, reject);
+    });
+    for (const resolve2 of settlers) promises.set(resolve2, promise);
+    return promise;
+  },
+  get(target, name, receiver) {
+    const member = Reflect.get(target, name, receiver === WatchedPromise ? target : receiver);
+    return typeof member === "function" && receiver === WatchedPromise ? member.bind(target) : member;
+  }
+});
+var isWatching = false;
+function watchResolvers(isWanted) {
+  if (isWanted === isWatching || globalThis.Promise !== (isWatching ? WatchedPromise : NativePromise)) return;
+  isWatching = isWanted;
+  globalThis.Promise = isWanted ? WatchedPromise : NativePromise;
+}
+function promiseResolvedBy(resolve2) {
+  return typeof resolve2 === "function" ? promises.get(resolve2) : void 0;
+}
+
+// ../../../../sdks/typescript/src/context.ts
 var CONTEXT = /* @__PURE__ */ Symbol("workflow context");
 var serial = 0;
 var current;
@@ -1121,11 +1251,10 @@ function trackPromises(prototype) {
       newest = promise[CONTEXT] = newContext(current.owner, parent);
       returnedTo = void 0;
       const { awaited } = newest;
-      const isAdoption = awaited && !current.isReaction && current.serial < awaited.serial;
-      if (isAdoption && !awaited.isSettled && !awaited.owner.contains(current.owner)) awaited.adopter = current.owner;
+      if (awaited && !current.isReaction) noteAdoption(awaited, current);
     },
     before(promise) {
-      current = promise[CONTEXT];
+      enter(promise[CONTEXT]);
       returnedTo = newest = void 0;
       if (!current?.awaited) return;
       add2(current, passedOnBy(current.awaited));
@@ -1145,7 +1274,8 @@ function trackPromises(prototype) {
         add2(returnedTo, current.results);
         noteIfShared(returnedTo);
       }
-      current = returnedTo = newest = void 0;
+      enter(void 0);
+      returnedTo = newest = void 0;
     }
   });
   const native = queueMicrotask;
@@ -1153,6 +1283,17 @@ function trackPromises(prototype) {
     if (current) void Promise.resolve().then(callback);
     else native(callback);
   };
+}
+function enter(context) {
+  current = context;
+  watchResolvers(context?.owner.run.hasBranches ?? false);
+}
+function noteAdoption(job, by) {
+  if (by.serial < job.serial && !job.isSettled && !job.owner.contains(by.owner)) job.adopter = by.owner;
+}
+function noteHandler(promise, handler) {
+  const resolved = promiseResolvedBy(handler);
+  if (promise[CONTEXT] && resolved?.[CONTEXT]) noteAdoption(promise[CONTEXT], resolved[CONTEXT]);
 }
 function add2(context, results) {
   if (context && results !== 0n) context.results |= results;
@@ -1182,11 +1323,11 @@ function noteIfShared({ isSettled, reads, owner, results }) {
 }
 function runAs(owner, code) {
   const outer = current;
-  current = Object.assign(newContext(owner), { isReaction: true });
+  enter(Object.assign(newContext(owner), { isReaction: true }));
   try {
     return code();
   } finally {
-    current = outer;
+    enter(outer);
   }
 }
 function resultsReceived() {
@@ -1239,7 +1380,7 @@ function isForeign(promise) {
 }
 var PlainPromise = class _PlainPromise extends Promise {
   static get [Symbol.species]() {
-    return Promise;
+    return NativePromise;
   }
   static {
     Reflect.defineProperty(this.prototype, "constructor", {
@@ -1250,11 +1391,12 @@ var PlainPromise = class _PlainPromise extends Promise {
           countRead(this);
           sources.get(this)?.addReader("taken", "taken");
         }
-        return sources.get(this)?.revocation || isForeign(this) ? _PlainPromise : Promise;
+        return sources.get(this)?.revocation || isForeign(this) ? _PlainPromise : NativePromise;
       }
     });
   }
   then(succeeded, failed) {
+    noteHandler(this, succeeded);
     const revocation = sources.get(this)?.revocation;
     if (revocation) return Promise.reject(revocation).then(succeeded, failed);
     if (isForeign(this)) [succeeded, failed] = [unlessStopped(succeeded), unlessStopped(failed)];
@@ -1283,7 +1425,7 @@ var Task = class _Task extends Promise {
   #parts = [];
   #settle;
   static get [Symbol.species]() {
-    return Promise;
+    return NativePromise;
   }
   static {
     Reflect.defineProperty(this.prototype, "constructor", {
@@ -1355,6 +1497,7 @@ var Task = class _Task extends Promise {
     for (const part of this.#parts) part.#access(access);
   }
   then(succeeded, failed) {
+    noteHandler(this, succeeded);
     const accessBy = (handler) => typeof handler === "function" && !isHolding ? "taken" : "exposed";
     const reader = this.addReader(accessBy(succeeded), accessBy(failed));
     const fail = (reason) => {
@@ -1437,18 +1580,25 @@ import { AsyncResource as AsyncResource2 } from "node:async_hooks";
 var WORK = /* @__PURE__ */ new Set(["chain", "child", "spawn", "send-signal"]);
 var REPLAY_SLICE_MS = 20;
 var SEPARATE_BRANCHES = "tidewater.branches";
+var READING = "tidewater.read ";
 var Run = class {
   constructor(name, logger, journaledPatches, begin2) {
     this.name = name;
     this.logger = logger;
     this.#journaledPatches = journaledPatches;
     this.#begin = begin2;
+    for (const patch of journaledPatches.filter((it) => it.startsWith(READING))) {
+      const gap = patch.indexOf(" ", READING.length);
+      (this.#readings ??= /* @__PURE__ */ new Map()).set(Number(patch.slice(READING.length, gap)), patch.slice(gap));
+    }
   }
   name;
   logger;
   root = new Branch(this);
   /** The results that several pieces of code have awaited. */
   sharedResults = 0n;
+  /** Whether a function has been a side of a race. */
+  hasBranches = false;
   time = 0;
   isCancelled = false;
   isReplaying = false;
@@ -1466,7 +1616,22 @@ var Run = class {
   /** The commands whose permits are held. */
   #permits;
   #journaledPatches;
+  #readings;
   #patches;
+  /**
+   * Journals a reading that a replay might not repeat: one with a default that is random or comes from the clock, or one
+   * with `undefined`, which earlier nodes and SDKs take for null.
+   */
+  read(number, schema, sent) {
+    const journaled = this.#readings?.get(number);
+    if (journaled !== void 0) return read(schema, parse(journaled));
+    if (this.isReplaying) return read(schema, hasUndefined(sent) ? replaced(sent, void 0, null) : sent);
+    const reading = read(schema, sent);
+    const kept = stabilized(schema, sent, reading);
+    if (kept === sent && !hasUndefined(sent)) return reading;
+    this.command(["patch", `${READING}${number} ${stringify(copy(kept, UNDEFINED))}`, false]);
+    return read(schema, kept);
+  }
   /** Calls back with a list of commands for each activation. All but the last are replayed. */
   activate(activations, done) {
     const decisions = [];
@@ -1516,7 +1681,7 @@ var Run = class {
     if (isWork || hasSucceeded && wait.kind === "signal") this.#hold(number, wait.task, isWork);
     if (hasSucceeded && wait.kind === "acquire") (this.#permits ??= /* @__PURE__ */ new Set()).add(number);
     try {
-      const result = hasSucceeded ? read(wait.schema, value) : fromWire(value);
+      const result = hasSucceeded ? this.read(number, wait.schema, value) : fromWire(value);
       wait.task.settle(hasSucceeded, result);
     } catch (error) {
       this.pause(`what came from \`${wait.name}\` cannot be read: ${messageOf(error)}`);
@@ -1874,6 +2039,7 @@ var Flow = class _Flow {
   }
   #begin(side) {
     if (typeof side !== "function") return side instanceof Task ? side : side.run();
+    this.#run.hasBranches = true;
     const branch = new Branch(this.#run, this.#run.branch);
     const work = runAs(branch, async () => side());
     sidesOfRaces.add(work);
@@ -1894,7 +2060,7 @@ function begin(definition, [id, seed, sent, journaledPatches], logger) {
     const shared = { run, id, seed, input, draws: 0, hasNamedUndo: false, compensations: 0 };
     let value;
     try {
-      value = read(input, sent);
+      value = run.read(0, input, sent);
     } catch (error) {
       const why = `cannot read the input of \`${name}\`: ${messageOf(error)}`;
       if (error instanceof LossyValue) run.pause(why);
@@ -2017,12 +2183,10 @@ var Line = class {
     const { definitions, logger } = connection.host;
     for (let next; next = this.#steps.shift(); ) {
       const [id, name, step, input, answer] = next;
+      const isRecord = next.length > 4;
       const definition = definitions.get(name);
-      if (!definition?.code || definition.section !== (answer === void 0 ? "handlers" : "effects")) {
-        connection.finish(id, [
-          "unfit",
-          `this worker has no ${answer === void 0 ? "handler" : "record"} \`${name}\``
-        ]);
+      if (!definition?.code || definition.section !== (isRecord ? "effects" : "handlers")) {
+        connection.finish(id, ["unfit", `this worker has no ${isRecord ? "record" : "handler"} \`${name}\``]);
         continue;
       }
       const send = (message) => {
@@ -2033,7 +2197,7 @@ var Line = class {
       let reply;
       try {
         const values2 = [state.decode("the input", name, definition.input, input)];
-        if (answer !== void 0) values2.push(state.decode("the answer", name, definition.answer, answer));
+        if (isRecord) values2.push(state.decode("the answer", name, definition.answer, answer));
         const output = await new AsyncResource3("step").runInAsyncScope(definition.code, void 0, state, ...values2);
         reply = ["done", write(definition.output, output)];
       } catch (error) {
@@ -2041,7 +2205,7 @@ var Line = class {
         reply = state.verdict ?? replyTo(error, definition, logger);
       }
       const hasWrites = reply[0] === "done" || reply[0] === "failed" && reply[1].keep_writes === true;
-      if (hasWrites && state.hasRead) await letReadsFinish(state);
+      if (hasWrites) await letReadsFinish(state);
       if (!state.isOpen) return;
       if (state.unawaited && reply[0] !== "again") {
         reply = ["failed", defect(`\`${name}\` did not await one of its reads or takes of the state`)];
@@ -2074,7 +2238,7 @@ var SILENT_SECONDS = 10;
 function expect(isWellFormed, what) {
   if (!isWellFormed) throw new TypeError(`${JSON.stringify(what)} is not a message of this form, here`);
 }
-function isObject(value) {
+function isObject2(value) {
   return typeof value === "object" && value !== null && !Array.isArray(value);
 }
 function isStep(step) {
@@ -2196,11 +2360,11 @@ var Connection = class {
     if (kind === "ping" && first !== void 0) {
       this.send(0, ["pong", first]);
     } else if (kind === "line") {
-      expect(this.isWelcome && isObject(second) && Array.isArray(third) && third.every(isStep), kind);
+      expect(this.isWelcome && isObject2(second) && Array.isArray(third) && third.every(isStep), kind);
       const steps = third.filter(([id]) => this.#admit(id));
       this.#runLine(first, second, steps);
     } else if (kind === "welcome") {
-      expect(!this.isWelcome && isObject(first) && first.version === VERSION, kind);
+      expect(!this.isWelcome && isObject2(first) && first.version === VERSION, kind);
       this.isWelcome = true;
       this.send(0, ["manifest", this.#owner.manifest]);
     } else if (kind === "endpoints") {
@@ -2229,9 +2393,9 @@ var Connection = class {
   #begin(id, message) {
     const [kind, name] = message;
     if (kind === "step") {
-      const [, , key, step, hints, input, answer] = message;
-      expect(typeof name === "string" && isObject(hints) && input !== void 0 && message.length <= 7, kind);
-      this.#runLine(key, hints, [[id, name, step, input, answer]]);
+      const [, , key, step, hints, ...values2] = message;
+      expect(typeof name === "string" && isObject2(hints) && message.length >= 6 && message.length <= 7, kind);
+      this.#runLine(key, hints, [[id, name, step, ...values2]]);
     } else if (kind === "activate") {
       expect(isActivation(name), kind);
       const run = this.host.take(this, id);
@@ -2365,6 +2529,10 @@ setInterval(() => {
     require("node:fs").writeSync(2, "this worker is ending, since its code has blocked it for " + limitMs + " ms\\n");
   } finally {
     process.kill(process.pid, "SIGKILL");
+    // Linux drops that signal for a container's first process. The inspector can interrupt the main thread's code.
+    const session = new (require("node:inspector").Session)();
+    session.connectToMainThread();
+    session.post("Runtime.evaluate", { expression: "process.reallyExit(137)" });
   }
 }, limitMs / ${String(TICKS)});
 `;
@@ -2562,10 +2730,16 @@ async function serve(services2, options2 = {}) {
   const endWatch = longestBlockMs === null ? void 0 : exitIfBlocked(limitMs);
   const stop = () => {
     process.off("SIGTERM", stop).off("SIGINT", stop);
+    if (process.pid === 1) process.once("SIGTERM", () => process.exit(143)).once("SIGINT", () => process.exit(130));
     worker.stop();
   };
   process.on("SIGTERM", stop).on("SIGINT", stop);
-  await worker.run().finally(stop).finally(endWatch);
+  const logRejection = (reason, promise) => {
+    const isSpared = reason instanceof Abandoned || failureIn(reason) !== void 0 || contextOf(promise) !== void 0;
+    if (!isSpared) report(options2.logger ?? console, "a promise that nothing awaits", reason);
+  };
+  process.on("unhandledRejection", logRejection);
+  await worker.run().finally(stop).finally(endWatch).finally(() => process.off("unhandledRejection", logRejection));
 }
 
 // src/records.ts

@@ -1,6 +1,6 @@
-# A task that a route has spawned can block its node's ingress for good, and nothing notices
+# A task that a route has spawned could block its node's ingress for good, and nothing noticed
 
-**Open.** Hang.
+**Mended.** Hang.
 
 ## How it showed
 
@@ -11,11 +11,14 @@ The node had not restarted, and `status` was healthy. Its shards and the other i
 
 [The watchdog](poisonous-run.md) times each poll of a route. A task runs on the same thread, but between those. By reading, so does the `Drop` of a route whose client has hung up.
 
-## What is left
+## Fix
 
-It needs such a defect in a route of the application's own. A client that tries the next ingress blocks that one too. Restart the node, and move the work to `spawn_blocking`.
+While no route runs on such a thread, the watchdog gives it an empty task twice a second. Until that has run, the thread counts as being in its last route. So the log warns after a second, and the node restarts after 15 s.
 
-No fix has been tried. The watchdog could probe these threads, as it does those of outside calls, and restart the node. But it could not say which request to refuse afterwards,
-so each retry would cost a restart. Two of those at once take a quorum from shards that now go on.
+## Test
 
-The test is `a_task_that_a_route_has_left_and_that_never_returns_is_noticed`, in `processes/poison.rs`. It is marked as expected to fail. It shows only that the watchdog's warning, due after one second, has not come after two.
+`a_task_that_a_route_has_left_and_that_never_returns_is_noticed`, in `processes/poison.rs`.
+
+## Cost
+
+An idle thread that has run a route wakes twice a second. On a busy ingress the last request may be another than the guilty one. Requests just like it then get a 503 for a while, and a retry of the guilty one costs another restart.

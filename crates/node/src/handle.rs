@@ -30,7 +30,7 @@ use crate::{
         mailbox::{Envelope, ForMain, Mailboxes},
         reply,
     },
-    watchdog::Post,
+    watchdog::RoutePost,
 };
 
 /// About as long as the thread itself would have let a request wait.
@@ -57,12 +57,13 @@ pub(crate) struct Shared {
     /// The ingress needs it before the first boot, or a client's retry could bring the node down again.
     pub quarantine: Arc<Quarantine>,
     /// Of the threads that have run the application's routes.
-    pub route_posts: Mutex<Vec<Post>>,
+    pub route_posts: Mutex<Vec<RoutePost>>,
     pub founded_cluster: OnceLock<String>,
     pub workers: Directory,
     node: NodeId,
     pub is_leaving: AtomicBool,
-    has_ended_waits: AtomicBool,
+    /// Set as the node leaves: requests that are so old time out.
+    last_patience: OnceLock<Duration>,
 }
 
 impl Handle {
@@ -91,7 +92,7 @@ impl Handle {
             workers: Directory::default(),
             node,
             is_leaving: AtomicBool::new(false),
-            has_ended_waits: AtomicBool::new(false),
+            last_patience: OnceLock::new(),
         }))
     }
 
@@ -164,11 +165,12 @@ impl Handle {
     }
 
     async fn pass_on(&self, request: Request) -> Response {
-        let Some(load) = self.0.requests.take_request(&request) else {
+        let token = requester::token();
+        let Some(load) = self.0.requests.take_request(&request, token) else {
             return Response::Unavailable(Unavailable::Overloaded);
         };
-        let ((reply, response), thread) = (Reply::new(load), self.0.router.thread_for(&request));
-        let request = match (request, requester::token()) {
+        let ((reply, response), thread) = (Reply::new(load, token), self.0.router.thread_for(&request));
+        let request = match (request, token) {
             (Request::Shard(shard, request), Some(token)) => Request::WithToken { token, shard, request },
             (request, _) => request,
         };
@@ -192,7 +194,7 @@ impl Handle {
                 biased;
                 answer = &mut answer => return answer.map_err(|_| Unavailable::NodeDown),
                 () = mailbox.progress.stall.notified() => {
-                    if asked.elapsed() >= PATIENCE_WITH_A_STALL || self.0.has_ended_waits.load(Relaxed) {
+                    if asked.elapsed() >= *self.0.last_patience.get().unwrap_or(&PATIENCE_WITH_A_STALL) {
                         return Err(Unavailable::TimedOut);
                     }
                 }
@@ -200,9 +202,9 @@ impl Handle {
         }
     }
 
-    /// Has the open requests time out, so that their routes can answer before the process ends.
-    pub(crate) fn end_waits(&self) {
-        self.0.has_ended_waits.store(true, Relaxed);
+    /// Has the requests that have been open for so long time out, so that their routes can answer before the process ends.
+    pub(crate) fn end_waits(&self, older_than: Duration) {
+        self.0.last_patience.get_or_init(|| older_than);
         self.0.router.threads().for_each(|thread| self.0.mailboxes.of(thread).progress.stall.notify_waiters());
     }
 
@@ -220,7 +222,7 @@ impl Handle {
     /// Has the watchdog hold this errand to account for whatever the thread does, until the result is dropped.
     pub fn visit(&self, errand: Errand) -> impl Sized + use<> {
         if Doorway::of_this_thread().is_none() {
-            self.0.route_posts.lock().push(Post::of_this_thread());
+            self.0.route_posts.lock().push(RoutePost::of_this_thread());
         }
         errand.visit()
     }
@@ -367,6 +369,20 @@ mod tests {
     }
 
     #[test]
+    fn a_node_that_leaves_ends_long_waits_but_not_a_request_that_has_just_been_sent() {
+        for (older_than, ending) in
+            [(Duration::ZERO, Some(Response::Unavailable(Unavailable::TimedOut))), (Duration::MAX, None)]
+        {
+            let handle = ingress();
+            handle.0.mailboxes.open_for(Some(1));
+            let mut look = Box::pin(handle.request(BUY.look(handle.placement(), "id", Until::Accepted)));
+            assert_eq!((&mut look).now_or_never(), None);
+            handle.end_waits(older_than);
+            assert_eq!(look.now_or_never(), ending);
+        }
+    }
+
+    #[test]
     fn large_requests_count_until_they_are_answered_though_their_clients_have_hung_up() {
         let handle = ingress();
         handle.0.mailboxes.open_for(Some(1));
@@ -378,6 +394,8 @@ mod tests {
         assert_eq!(taken, MEMORY / 8 / (64 << 10));
         assert_eq!(send_and_hang_up(64 << 10), Some(Response::Unavailable(Unavailable::Overloaded)));
         assert_eq!(send_and_hang_up(100), None, "a small one still gets in");
+        let other_token = requester::on_behalf_of(Some(1), async { send_and_hang_up(64 << 10) });
+        assert_eq!(other_token.now_or_never(), Some(None), "and so does another token's");
 
         assert!(handle.0.mailboxes.of(ThreadId::MAIN).collect(1, [], &mut Mail::default()));
         assert_eq!(send_and_hang_up(64 << 10), None);

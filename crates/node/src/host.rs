@@ -150,10 +150,10 @@ impl Host {
 
     /// Serves HTTP, if this node is an ingress. `service` is called inside a runtime that will do so.
     ///
-    /// A connection is a stranger, with a small share of the node, until one of its requests `has_credentials`.
+    /// A connection is a stranger, with a small share of the node, until `token_in` gives an id for one of its requests.
     pub fn serve_http<S, B>(
         &mut self,
-        has_credentials: impl Fn(&HeaderMap) -> bool + Send + Sync + 'static,
+        token_in: impl Fn(&HeaderMap) -> Option<u32> + Send + Sync + 'static,
         service: impl FnOnce(Handle) -> S,
     ) -> Result<(), StartError>
     where
@@ -167,7 +167,7 @@ impl Host {
         let _inside = first.enter();
         let door = Door {
             tls: self.config.key.tls.clone(),
-            credentials: Arc::new(has_credentials),
+            credentials: Arc::new(token_in),
             runtimes,
             most_connections,
             memory: self.memory,

@@ -112,7 +112,7 @@ pub fn run_node<R: Routes>(
     let token = Token::new(&secret.operator_token(), &secret.client_token());
     let checker = token.clone();
     host.serve_http(
-        move |headers| checker.any_caller(headers).is_ok(),
+        move |headers| checker.id_of(headers),
         |handle| answerer(handle, token, &plan.tuning.cors_origins, local_plan, routes),
     )?;
     host.divide_cores();

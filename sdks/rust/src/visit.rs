@@ -180,6 +180,13 @@ impl Doorway {
         (whose != 0 && self.visits.load(Acquire) == number).then_some(glimpse)
     }
 
+    /// For a thread that serves HTTP, and is in no visit: its last, whose route may have left the work that it is doing.
+    /// That is a guess, so it is in a class of its own.
+    pub fn last_route(&self) -> Glimpse {
+        let errand = Errand { subject: self.subject.load(Acquire), ..Errand::of_request(&[], &[], 0) };
+        Glimpse { errand, number: self.visits.load(Acquire), reads: 0 }
+    }
+
     /// Has the shard put the rest of its work off, until this is called again.
     pub fn set_overdue(&self, shard: Option<ShardId>) {
         self.overdue.store(shard.map_or(0, |shard| u32::from(shard.0) + 1), Relaxed);

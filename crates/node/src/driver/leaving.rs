@@ -12,6 +12,9 @@ const TIMEOUT: Micros = 4 * SECOND;
 const TIMEOUT_FLUSHES: u64 = 12;
 /// A wait for a run could outlast that, so the waits that are still open so long after the ingress closes are ended.
 const WAITS_END_AFTER: Micros = 2_500 * MILLISECOND;
+/// A younger request, and some flushes more, is left alone. It may be a route's question whether the run that it has waited
+/// for exists.
+const SHORTEST_WAIT: Micros = SECOND;
 /// Until word of the new leaders has spread, this node passes on what is sent to the old ones.
 const LINGER: Micros = 100 * MILLISECOND;
 
@@ -72,8 +75,10 @@ impl Driver<'_> {
             self.host.close_ingress();
             leaving.waits_end = Some(now + WAITS_END_AFTER + TIMEOUT_FLUSHES / 2 * self.host.config.settings.flush);
         }
-        if leaving.waits_end.take_if(|end| now >= *end).is_some() {
-            self.host.handle.end_waits();
+        if let Some(end) = leaving.waits_end.as_mut().filter(|end| now >= **end) {
+            *end = now + SHORTEST_WAIT / 10;
+            let shortest = SHORTEST_WAIT + TIMEOUT_FLUSHES / 4 * self.host.config.settings.flush;
+            self.host.handle.end_waits(std::time::Duration::from_micros(shortest));
         }
         if now >= busy_until + TIMEOUT + TIMEOUT_FLUSHES * self.host.config.settings.flush {
             tracing::warn!(still_leads = leaving.led == now, "stopping, though the handover is not complete");

@@ -4,6 +4,8 @@
 //! refused. That does not stop a client that reads no refusals, or sends the bodies of requests that are in already. So
 //! past a third, the connections that hold most are closed. They let go only once their tasks have run, and thousands of
 //! answers may be ahead of those. So large answers are refused meanwhile. Strangers are left out, since their room bounds them.
+//!
+//! Half of what lies between the quarter and the third is a reserve for the tokens that hold little.
 
 use std::{
     cmp::Reverse,
@@ -17,6 +19,8 @@ use std::{
 use parking_lot::Mutex;
 use slab::Slab;
 use tokio::sync::Notify;
+
+use crate::memory::shares::{Share, Shares};
 
 const BYTES_OF_A_CONNECTION: usize = 16 << 10;
 /// Its task, its future and its stream.
@@ -36,6 +40,7 @@ const MOST_WHEN_CLOGGED: usize = 6 << 20;
 /// Connections count even while idle, and a client that is refused keeps its own. If they alone could shut every request
 /// out, that would never end. So this many may always be open.
 const FEWEST_REQUESTS: usize = 256;
+const RESERVE_PART_OF_MEMORY: usize = 24;
 
 pub struct Budget {
     memory: usize,
@@ -46,6 +51,7 @@ pub struct Budget {
     /// The requests of all its accounts.
     open: AtomicUsize,
     accounts: Mutex<Slab<Weak<Account>>>,
+    shares: Arc<Shares>,
 }
 
 pub struct Account {
@@ -60,6 +66,8 @@ struct Books {
     /// Its parts of the budget's sums.
     held: usize,
     lingering: usize,
+    /// That of the token which the connection last showed. Both sums count in it.
+    share: Option<Arc<Share>>,
     is_proved: bool,
     is_closed: bool,
     charges: usize,
@@ -98,8 +106,8 @@ impl Budget {
     }
 
     fn with_request_bytes(memory: usize, request_bytes: usize) -> Arc<Budget> {
-        let (held, lingering, open, accounts) = Default::default();
-        Arc::new(Budget { memory, request_bytes, held, lingering, open, accounts })
+        let (held, lingering, open, accounts, shares) = Default::default();
+        Arc::new(Budget { memory, request_bytes, held, lingering, open, accounts, shares })
     }
 
     pub fn open_account(self: Arc<Self>) -> Arc<Account> {
@@ -113,9 +121,16 @@ impl Budget {
         self.held.load(Relaxed) > self.memory / 4
     }
 
+    fn is_modest(&self, books: &Books, more: usize) -> bool {
+        books.share.as_ref().is_some_and(|share| share.fits(more, self.memory / RESERVE_PART_OF_MEMORY))
+    }
+
     fn close_the_greediest(&self) {
         let mut accounts: Vec<_> = self.accounts.lock().iter().filter_map(|(_, it)| it.upgrade()).collect();
-        accounts.sort_by_cached_key(|account| Reverse(account.books.lock().held));
+        accounts.sort_by_cached_key(|account| {
+            let books = account.books.lock();
+            (self.is_modest(&books, 0), Reverse(books.held))
+        });
         let closed = accounts.iter().take_while(|_| self.is_spent()).map(|account| account.close()).count();
         tracing::warn!(closed, "clients' requests took a third of the memory, so the largest connections were closed");
     }
@@ -136,6 +151,7 @@ impl Account {
         let mut books = self.books.lock();
         let result = change(&mut books);
         let mut now = if books.is_proved { books.estimate() } else { 0 };
+        books.share.iter().for_each(|share| share.replace(books.held + books.lingering, now));
         if books.is_closed {
             let lingering = std::mem::take(&mut now);
             self.budget.lingering.fetch_add(lingering, Relaxed);
@@ -149,6 +165,15 @@ impl Account {
             self.budget.close_the_greediest();
         }
         result
+    }
+
+    pub fn note_token(&self, token: u32) {
+        let mut books = self.books.lock();
+        if books.share.as_ref().is_none_or(|share| share.token != Some(token)) {
+            let (share, bytes) = (self.budget.shares.of(Some(token)), books.held + books.lingering);
+            share.replace(0, bytes);
+            books.share.replace(share).inspect(|earlier| earlier.replace(bytes, 0));
+        }
     }
 
     fn close(&self) {
@@ -187,6 +212,7 @@ impl Account {
         !self.budget.is_spent()
             || self.budget.open.load(Relaxed) < FEWEST_REQUESTS
             || (!has_body && self.books.lock().open == 0)
+            || self.budget.is_modest(&self.books.lock(), 0)
     }
 
     /// Whether a request is open, or its answer is still being written.
@@ -219,6 +245,8 @@ impl Drop for Account {
     fn drop(&mut self) {
         self.budget.held.fetch_sub(self.books.get_mut().held, Relaxed);
         self.budget.lingering.fetch_sub(self.books.get_mut().lingering, Relaxed);
+        let books = self.books.get_mut();
+        books.share.iter().for_each(|share| share.replace(books.held + books.lingering, 0));
         self.budget.accounts.lock().remove(self.key);
     }
 }
@@ -227,7 +255,9 @@ impl Charge {
     /// A small answer takes the place of its request.
     pub fn has_room_for_answer(&self, bytes: usize) -> bool {
         let Budget { memory, held, lingering, .. } = &*self.account.budget;
-        bytes <= BYTES_OF_A_REQUEST || held.load(Relaxed) + lingering.load(Relaxed) <= memory / 3
+        bytes <= BYTES_OF_A_REQUEST
+            || held.load(Relaxed) + lingering.load(Relaxed) <= memory / 3
+            || self.account.budget.is_modest(&self.account.books.lock(), bytes)
     }
 
     /// A further charge to the same account.

@@ -55,7 +55,10 @@ pub async fn serve<S, B>(
     let (counting, examiner, payer) = (watchdog.clone(), guest.clone(), account.clone());
     let is_proved = || guest.as_deref().is_none_or(Guest::is_proved);
     let service = service_fn(move |mut request: Request<Incoming>| {
-        let stranger = examiner.as_ref().filter(|guest| guest.examine(&mut request)).cloned();
+        if let Some(token) = examiner.as_ref().and_then(|guest| guest.examine(&mut request)) {
+            payer.note_token(token);
+        }
+        let stranger = examiner.as_ref().filter(|guest| !guest.is_proved()).cloned();
         let unanswered = counting.begin_request();
         let has_room = stranger.is_some() || payer.has_room(!request.body().is_end_stream());
         let charge = payer.charge_for(&request);

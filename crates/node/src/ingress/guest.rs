@@ -23,15 +23,15 @@ use tokio::{
     runtime,
 };
 
-use super::line::Line;
-use crate::net::preauth::{SLICE_BYTES, Visit};
+use super::{budget::MOST_BUFFERED, line::Line};
+use crate::net::preauth::{Holding, SLICE_BYTES, Visit};
 
 /// There is no telling how much of what an HTTP/2 connection has sent is still in memory, so all of it counts. One that
 /// has sent this much without a token is asked to reconnect, well before it would be turned out.
 const RECONNECT_AFTER_BYTES: usize = 4 << 10;
 
-/// Whether a request's headers prove who sent it.
-pub type Credentials = Arc<dyn Fn(&HeaderMap) -> bool + Send + Sync>;
+/// The id of the valid token in a request's headers, if they have one.
+pub type Credentials = Arc<dyn Fn(&HeaderMap) -> Option<u32> + Send + Sync>;
 
 /// Says that a request, given by its extensions, comes from a caller whom the application knows. Its connection is then
 /// served like one that has shown a token. That lets nobody through a check of the token.
@@ -52,6 +52,8 @@ pub struct Guest {
     /// Where it goes once it has proved itself.
     home: runtime::Handle,
     received: AtomicUsize,
+    /// How much it had received at its last answer. It is the largest number while a request is open.
+    head_began: AtomicUsize,
     /// What may still be read in this turn.
     ration: AtomicUsize,
     pub line: Arc<Line>,
@@ -60,8 +62,8 @@ pub struct Guest {
 
 impl Guest {
     pub fn new(visit: Visit, credentials: Credentials, home: runtime::Handle) -> Arc<Guest> {
-        let (received, ration, line, should_reconnect) = Default::default();
-        Arc::new(Guest { visit, credentials, home, received, ration, line, should_reconnect })
+        let (received, head_began, ration, line, should_reconnect) = Default::default();
+        Arc::new(Guest { visit, credentials, home, received, head_began, ration, line, should_reconnect })
     }
 
     /// Runs the connection, or one of its streams, wherever the guest belongs.
@@ -83,20 +85,23 @@ impl Guest {
         });
     }
 
-    /// Says whether the guest is still a stranger.
-    pub fn examine<B>(self: &Arc<Self>, request: &mut Request<B>) -> bool {
-        if self.visit.is_proved() {
-            return false;
-        } else if (self.credentials)(request.headers()) {
-            self.visit.prove();
-            return false;
+    /// Gives the id of the request's token.
+    pub fn examine<B>(self: &Arc<Self>, request: &mut Request<B>) -> Option<u32> {
+        let token = (self.credentials)(request.headers());
+        match token {
+            _ if self.visit.is_proved() => {}
+            Some(_) => self.visit.prove(),
+            None => {
+                self.head_began.store(usize::MAX, Relaxed);
+                request.extensions_mut().insert(self.clone());
+            }
         }
-        request.extensions_mut().insert(self.clone());
-        true
+        token
     }
 
     /// Only now is it known that the route does not vouch for it.
     pub fn note_answer(&self) {
+        self.head_began.store(self.received.load(Relaxed), Relaxed);
         if !self.visit.is_proved() && self.is_http2() && self.received.load(Relaxed) > RECONNECT_AFTER_BYTES {
             self.should_reconnect.store(true, Relaxed);
         }
@@ -118,7 +123,10 @@ impl Guest {
         let before = self.received.fetch_add(read, Relaxed);
         self.ration.fetch_sub(read, Relaxed);
         if self.is_http2() {
-            self.visit.hold(before + read);
+            self.visit.hold(Holding::Frames, before + read);
+        } else {
+            let head = (before + read).saturating_sub(self.head_began.load(Relaxed));
+            self.visit.hold(Holding::Head, head.min(MOST_BUFFERED));
         }
     }
 

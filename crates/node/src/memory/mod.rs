@@ -1,6 +1,7 @@
 //! How much memory a node may use: its share of the host's or the cgroup's, and no more than its process's limits.
 
 pub mod malloc_trim;
+pub mod shares;
 pub mod thread_cache;
 pub mod transit;
 pub mod warming;

@@ -56,15 +56,16 @@ pub async fn look_for_a_hang_up() {
 pub struct Reply {
     thread: usize,
     sender: reply::Sender<Answer>,
+    token: Option<u32>,
     _request: Load,
 }
 
 type Answer = (Response, Load);
 
 impl Reply {
-    pub fn new(request: Load) -> (Reply, oneshot::Receiver<Answer>) {
+    pub fn new(request: Load, token: Option<u32>) -> (Reply, oneshot::Receiver<Answer>) {
         let (sender, receiver) = reply::channel();
-        (Reply { thread: this_thread(), sender, _request: request }, receiver)
+        (Reply { thread: this_thread(), sender, token, _request: request }, receiver)
     }
 
     #[cfg(test)]
@@ -135,7 +136,7 @@ impl Jobs {
     pub fn respond(&mut self, reply: Reply, response: Response) {
         // An application may ask from a thread of its own, or from another node's in the same process.
         let thread = reply.thread % self.batches.len();
-        let answer = match self.side.answers.take_answer(&response) {
+        let answer = match self.side.answers.take_answer(&response, reply.token) {
             Some(load) => (response, load),
             None => (Response::Unavailable(Unavailable::Overloaded), Load::default()),
         };
@@ -184,7 +185,7 @@ mod tests {
             .unwrap()
             .jobs();
         let mut answer = |bytes| {
-            let (reply, waiting) = Reply::new(Load::default());
+            let (reply, waiting) = Reply::new(Load::default(), None);
             jobs.respond(reply, Response::Answer(Ok(Bytes::from(vec![0; bytes]))));
             jobs.hand_over(jobs.wakes.due());
             waiting

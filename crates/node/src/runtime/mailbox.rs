@@ -212,7 +212,7 @@ mod tests {
     use super::*;
 
     fn request() -> Envelope {
-        Envelope::Request(Request::Inspect, Reply::new(Default::default()).0)
+        Envelope::Request(Request::Inspect, Reply::new(Default::default(), None).0)
     }
 
     fn answer(ticket: u64) -> [Envelope; 1] {

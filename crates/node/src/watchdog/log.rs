@@ -42,9 +42,11 @@ impl Log {
         self.writer.is_busy()
     }
 
-    /// Whether it is stuck through no fault of code that keeps its lock.
+    /// Whether it is stuck through no fault of code that keeps its lock. The application's own logger may have any file and
+    /// any lock. But if it is the file that hangs, some thread is writing to it.
     pub fn hangs(&self) -> bool {
-        self.is_stuck() && (self.prober.is_busy() || !self.is_waiting_for_lock.load(Relaxed))
+        self.is_stuck()
+            && (self.prober.is_busy() || !self.is_waiting_for_lock.load(Relaxed) && may_a_thread_be_writing())
     }
 }
 
@@ -86,4 +88,31 @@ fn wait_for_the_file() {
         poll(&raw mut file, 1, -1);
         write(STDERR_FILENO, c"".as_ptr().cast(), 0);
     }
+}
+
+/// Also if the system does not tell.
+#[cfg(target_os = "linux")]
+fn may_a_thread_be_writing() -> bool {
+    use nix::libc::*;
+    const WRITING: [c_long; 9] = [
+        SYS_write,
+        SYS_writev,
+        SYS_pwrite64,
+        SYS_sendto,
+        SYS_sendmsg,
+        SYS_connect,
+        SYS_openat,
+        SYS_fsync,
+        SYS_fdatasync,
+    ];
+    let may_be_writing = |thread: std::fs::DirEntry| {
+        let Ok(call) = std::fs::read_to_string(thread.path().join("syscall")) else { return true };
+        call.split(' ').next().and_then(|number| number.parse().ok()).is_some_and(|number| WRITING.contains(&number))
+    };
+    std::fs::read_dir("/proc/self/task").map_or(true, |threads| threads.flatten().any(may_be_writing))
+}
+
+#[cfg(not(target_os = "linux"))]
+fn may_a_thread_be_writing() -> bool {
+    true
 }

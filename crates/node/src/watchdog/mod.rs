@@ -13,6 +13,7 @@ mod aborts;
 mod log;
 mod note;
 mod post;
+mod route_post;
 mod stopwatch;
 mod will;
 
@@ -34,6 +35,7 @@ pub use self::{
     aborts::catch as catch_aborts,
     note::Note,
     post::{Activity, NewPosts, Post},
+    route_post::RoutePost,
     will::Wills,
 };
 use self::{log::Log, stopwatch::Stopwatch, will::Testator};
@@ -111,12 +113,16 @@ impl Watchdog {
             let calls = self.mind_calls(&mut log);
             let mut lost: Vec<_> =
                 threads.iter_mut().filter_map(|it| self.look_at(it, &mut log)).chain(calls.abort).collect();
-            let posts = self.handle.0.route_posts.lock();
+            let mut posts = self.handle.0.route_posts.lock();
             route_stopwatches.resize_with(posts.len(), || None);
             lost.extend(
-                posts.iter().zip(&mut route_stopwatches).filter_map(|(post, it)| look_at_routes(post, it, &mut log)),
+                posts
+                    .iter_mut()
+                    .zip(&mut route_stopwatches)
+                    .filter_map(|(post, it)| look_at_routes(post, it, &mut log)),
             );
-            let visits = threads.iter().map(|it| &it.post).chain(&*posts).filter_map(Post::look);
+            let visits =
+                threads.iter().map(|it| &it.post).chain(posts.iter().map(|it| &it.post)).filter_map(Post::look);
             let visits = visits.chain(calls.visits).collect();
             drop(posts);
             for (errand, offence) in lost {
@@ -253,8 +259,8 @@ fn names(errand: Errand, handle: &Handle, catalog: &Catalog) -> (Option<String>,
 }
 
 /// Says if a thread that serves HTTP is lost, and to what. It has no shard to excuse.
-fn look_at_routes(post: &Post, stopwatch: &mut Option<Stopwatch>, log: &mut Log) -> Option<(Errand, Offence)> {
-    let (offence, earlier) = (post.take_abort(), stopwatch.take());
+fn look_at_routes(post: &mut RoutePost, stopwatch: &mut Option<Stopwatch>, log: &mut Log) -> Option<(Errand, Offence)> {
+    let (offence, earlier) = (post.post.take_abort(), stopwatch.take());
     let (seen, before) = (post.look()?, earlier.as_ref().map_or(0, |it| it.counted));
     let counted =
         stopwatch.insert(earlier.map_or_else(|| Stopwatch::start(seen), |it| it.after(seen, log.hangs()))).counted;

@@ -64,7 +64,7 @@ impl Post {
         self.aborted.take()
     }
 
-    fn activity(&self) -> Option<Activity> {
+    pub fn activity(&self) -> Option<Activity> {
         let mut text = [0; 512];
         let length = self.stat.as_ref()?.read_at(&mut text, 0).ok()?;
         Activity::from_stat(&String::from_utf8_lossy(&text[..length]))

@@ -605,15 +605,14 @@ pub fn a_route_that_never_returns_keeps_no_ingress_for_good() {
 }
 
 pub fn a_task_that_a_route_has_left_and_that_never_returns_is_noticed() {
-    // Known issue: journal/bugs/routes-task-keeps-ingress.md
-    should_panic("the watchdog has not noticed", || {
-        let (site, _up, info) = start();
-        let (url, token) = (format!("{}/open", info.ingress[0]), info.token.clone());
-        thread::spawn(move || http_with_body("PUT", &url, &token, r#""leaves a task that hangs""#));
-        eventually("the task runs", || (logged(&site, &info, "the stunt begins") > 1).then_some(()));
-        thread::sleep(Duration::from_secs(2));
-        assert!(logged(&site, &info, "has kept its thread") > 0, "the watchdog has not noticed");
-    });
+    let (site, _up, info) = start();
+    let (url, token) = (format!("{}/open", info.ingress[0]), info.token.clone());
+    thread::spawn(move || http_with_body("PUT", &url, &token, r#""leaves a task that hangs""#));
+    eventually("the task runs", || (logged(&site, &info, "the stunt begins") > 1).then_some(()));
+    eventually("the watchdog notices", || (logged(&site, &info, "has kept its thread") > 0).then_some(()));
+    eventually("the node restarts", || (logged(&site, &info, "so this node must restart") > 0).then_some(()));
+    let order = format!("{}/orders/later", info.ingress[0]);
+    eventually("that ingress serves again", || (http("PUT", &order, &info.token).0 == 200).then_some(()));
 }
 
 pub fn a_node_that_is_told_to_stop_during_slow_code_still_hands_over() {
@@ -662,20 +661,17 @@ pub fn a_step_that_hangs_is_blamed_though_nobody_reads_stderr_if_the_log_is_else
 }
 
 pub fn a_step_that_hangs_with_the_lock_of_the_applications_own_log_is_blamed_before_it_takes_a_second_node() {
-    // Known issue: journal/bugs/hang-with-the-log-locked.md
-    should_panic("it has taken a second node", || {
-        let site = Site::new();
-        std::fs::write(site.beside(LOGS_TO_STDOUT), "").unwrap();
-        let (_up, info) = site.up("--threads 1 --no-restart");
-        let boots = logged(&site, &info, "booting");
-        let mut urls = info.ingress.iter().cycle().map(|ingress| format!("{ingress}{RUN}?wait=false"));
-        let has_spread = eventually("a node restarts, or a second one runs the step", || {
-            http_with_body("PUT", &urls.next()?, &info.token, r#""handler hangs as it prints to stdout""#);
-            let has_restarted = logged(&site, &info, "booting") > boots;
-            (has_restarted || logged(&site, &info, "the stunt begins") > 1).then_some(!has_restarted)
-        });
-        assert!(!has_spread, "it has taken a second node");
+    let site = Site::new();
+    std::fs::write(site.beside(LOGS_TO_STDOUT), "").unwrap();
+    let (_up, info) = site.up("--threads 1 --no-restart");
+    let boots = logged(&site, &info, "booting");
+    let mut urls = info.ingress.iter().cycle().map(|ingress| format!("{ingress}{RUN}?wait=false"));
+    let has_spread = eventually("a node restarts, or a second one runs the step", || {
+        http_with_body("PUT", &urls.next()?, &info.token, r#""handler hangs as it prints to stdout""#);
+        let has_restarted = logged(&site, &info, "booting") > boots;
+        (has_restarted || logged(&site, &info, "the stunt begins") > 1).then_some(!has_restarted)
     });
+    assert!(!has_spread, "it has taken a second node");
 }
 
 pub fn a_strangers_poisonous_request_shuts_out_no_client_that_has_a_token() {

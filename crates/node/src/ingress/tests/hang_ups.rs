@@ -68,7 +68,7 @@ fn goes_on_before(sent: &[u8], hangs_up: bool, flood: Option<Vec<u8>>) -> bool {
     let (files, runtimes) =
         (crate::net::open_files::Files::new(1 << 20, &Default::default()), vec![home.runtime().clone()]);
     let door =
-        Door { tls: None, credentials: Arc::new(|_| true), runtimes, most_connections: 8, files, memory: 1 << 30 };
+        Door { tls: None, credentials: Arc::new(|_| Some(0)), runtimes, most_connections: 8, files, memory: 1 << 30 };
     let _ingress = Ingress::open(listener, door, service).unwrap();
     match news.recv_timeout(Duration::from_secs(60)) {
         Err(mpsc::RecvTimeoutError::Timeout) => panic!("the route neither went on nor was dropped"),

@@ -30,6 +30,13 @@ impl Server {
     }
 
     async fn send(&self, bytes: &[u8]) -> (DuplexStream, JoinHandle<()>) {
+        self.send_with(None, bytes).await
+    }
+
+    async fn send_with(&self, token: Option<u32>, bytes: &[u8]) -> (DuplexStream, JoinHandle<()>) {
+        let visit = Room::new(1).enter();
+        visit.prove();
+        let guest = token.map(|_| Guest::new(visit, Arc::new(move |_| token), Handle::current()));
         let held = Arc::downgrade(&self.held);
         let service = service_fn(move |request: Request<_>| {
             let held = Weak::upgrade(&held);
@@ -44,7 +51,7 @@ impl Server {
             }
         });
         let (mut client, server) = tokio::io::duplex(64 << 10);
-        let serving = tokio::spawn(connection::serve(server, service, None, self.budget.clone(), pending()));
+        let serving = tokio::spawn(connection::serve(server, service, guest, self.budget.clone(), pending()));
         _ = client.write_all(bytes).await;
         sleep(Duration::from_millis(1)).await;
         (client, serving)
@@ -88,6 +95,23 @@ async fn past_a_quarter_of_the_memory_requests_are_refused_until_others_have_gon
     drop(clients);
     sleep(Duration::from_millis(1)).await;
     assert!(server.put().await.ends_with("done"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_token_that_has_used_up_the_budget_gets_no_other_tokens_client_refused_or_closed() {
+    let (server, mut greedy) = (Server::new(), vec![]);
+    let (_modest, serving_modest) = server.send_with(Some(1), &requests("/never", 20)).await;
+    for _ in 0..MEMORY / 3 / (16 << 10) {
+        greedy.push(server.send_with(Some(2), &requests("/never", 2)).await);
+    }
+    assert!(greedy.iter().any(|(_, serving)| serving.is_finished()));
+    assert!(!serving_modest.is_finished(), "the largest connection was the modest client's");
+    for (token, status) in [(2, "503"), (1, "200")] {
+        let (mut client, _) = server.send_with(Some(token), b"PUT / HTTP/1.1\r\ncontent-length: 2\r\n\r\n{}").await;
+        let mut reply = [0; 12];
+        client.read_exact(&mut reply).await.unwrap();
+        assert_eq!(String::from_utf8_lossy(&reply), format!("HTTP/1.1 {status}"));
+    }
 }
 
 #[tokio::test(start_paused = true)]

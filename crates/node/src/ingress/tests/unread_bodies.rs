@@ -28,7 +28,7 @@ fn post(path: &str, version: &str, length: usize) -> String {
 fn door() -> Door {
     let (files, runtimes) =
         (crate::net::open_files::Files::new(1 << 20, &Default::default()), vec![start_thread("async", 0).unwrap()]);
-    let credentials = Arc::new(|_: &hyper::HeaderMap| true);
+    let credentials = Arc::new(|_: &hyper::HeaderMap| Some(0));
     Door { tls: None, credentials, runtimes, most_connections: 8, files, memory: 1 << 30 }
 }
 

@@ -18,8 +18,8 @@ use std::{
 
 pub use budget::Budget;
 #[cfg(all(test, feature = "slow"))]
-pub use room::ROOM_BYTES;
-pub use room::{Room, Visit};
+pub use room::{HEAD_BYTES, ROOM_BYTES};
+pub use room::{Holding, Room, Visit};
 use tokio::{
     net::{TcpListener, TcpStream},
     runtime,

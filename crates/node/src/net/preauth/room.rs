@@ -19,6 +19,15 @@ use super::{Budget, patience::Patience};
 
 /// For all of a room together. It is small because a byte of HTTP/2 can become two hundred in memory.
 pub const ROOM_BYTES: usize = 256 << 10;
+/// Likewise, for the heads of HTTP/1.1, whose buffers are at most twice as large.
+pub const HEAD_BYTES: usize = 16 << 20;
+
+/// What a visitor has sent. Each kind has a bound of its own.
+#[derive(Clone, Copy)]
+pub enum Holding {
+    Frames,
+    Head,
+}
 
 pub struct Room {
     pub budget: Budget,
@@ -31,13 +40,14 @@ pub struct Room {
 struct Visitors {
     by_arrival: BTreeMap<u64, Visitor>,
     arrivals: u64,
-    bytes: usize,
+    /// By [`Holding`].
+    bytes: [usize; 2],
     patience: Patience,
 }
 
 struct Visitor {
     arrived: Instant,
-    bytes: usize,
+    bytes: [usize; 2],
     /// Dropping it ends the visit.
     _present: watch::Sender<()>,
 }
@@ -72,7 +82,7 @@ impl Room {
         }
         visitors.arrivals += 1;
         let number = visitors.arrivals;
-        visitors.by_arrival.insert(number, Visitor { arrived: Instant::now(), bytes: 0, _present: sender });
+        visitors.by_arrival.insert(number, Visitor { arrived: Instant::now(), bytes: [0; 2], _present: sender });
         Visit { room: self.clone(), number, present, is_proved: false.into() }
     }
 
@@ -94,7 +104,9 @@ impl Room {
 
 impl Visitors {
     fn remove(&mut self, number: u64) -> Option<Visitor> {
-        self.by_arrival.remove(&number).inspect(|visitor| self.bytes -= visitor.bytes)
+        self.by_arrival
+            .remove(&number)
+            .inspect(|visitor| self.bytes = [0, 1].map(|kind| self.bytes[kind] - visitor.bytes[kind]))
     }
 }
 
@@ -114,13 +126,16 @@ impl Visit {
         output
     }
 
-    /// Says how many bytes the visitor now holds. While the room holds too many, whoever has most is turned out.
-    pub fn hold(&self, bytes: usize) {
+    /// Says how many bytes the visitor now holds at least. While the room holds too many, whoever has most is turned out.
+    pub fn hold(&self, holding: Holding, bytes: usize) {
+        let kind = holding as usize;
         let visitors = &mut *self.room.visitors.lock();
         let Some(visitor) = visitors.by_arrival.get_mut(&self.number) else { return };
-        visitors.bytes = visitors.bytes - std::mem::replace(&mut visitor.bytes, bytes) + bytes;
-        while visitors.bytes > ROOM_BYTES {
-            let most = visitors.by_arrival.iter().max_by_key(|(_, visitor)| visitor.bytes);
+        let more = bytes.saturating_sub(visitor.bytes[kind]);
+        visitor.bytes[kind] += more;
+        visitors.bytes[kind] += more;
+        while visitors.bytes[kind] > [ROOM_BYTES, HEAD_BYTES][kind] {
+            let most = visitors.by_arrival.iter().max_by_key(|(_, visitor)| visitor.bytes[kind]);
             let most = *most.expect("someone holds the bytes").0;
             self.room.turn_out(visitors, most);
             self.room.vacated.notify_one();

@@ -13,7 +13,7 @@ use tokio::{
 };
 
 use super::{
-    Room, Visit,
+    Holding, Room, Visit,
     budget::{BURST, PRICE, cpu_time},
     patience::{LONG, MEMORY, SHORT},
     room::ROOM_BYTES,
@@ -75,10 +75,10 @@ async fn a_slow_crowd_waits_its_turn_and_a_flood_gets_that_patience_only_once() 
 async fn whoever_holds_most_is_turned_out_when_the_bytes_run_short() {
     let room = Room::new(3);
     let visits = [room.enter(), room.enter(), room.enter()];
-    visits[0].hold(100);
-    visits[1].hold(ROOM_BYTES - 100);
+    visits[0].hold(Holding::Frames, 100);
+    visits[1].hold(Holding::Frames, ROOM_BYTES - 100);
     assert!(visits.iter().all(is_present));
-    visits[2].hold(1);
+    visits[2].hold(Holding::Frames, 1);
     assert_eq!(visits.each_ref().map(is_present), [true, false, true]);
 }
 

@@ -16,11 +16,13 @@ In Python and TypeScript the ingress demands such a field, and so does an effect
 
 A workflow can still meet a value that lacks the field: a stored one, or one that was sent with no type. It journals the filled value, in a patch that every node already keeps, and replays read that. A row is not replayed, and gets a new default until it is written, as in linked code.
 
-What is left: a Rust worker compares only two readings of a workflow's input. It misses a coarse clock, and does not check signals. Linked code is not affected, since the ingress writes its values anew. In TypeScript, a default that no JSON could fill, such as that of `z.date()`, is not journaled.
+A Rust worker cannot see a clock, so it journals any default other than zero or empty. Linked code is not affected, since the ingress writes its values anew.
+
+What is left: in TypeScript, a default that no JSON could fill, such as that of `z.date()`, is not journaled.
 
 ## Test
 
-`tools/cases/run python/default_is_made_anew`, `tools/cases/run python/default_renames_a_call`, `sdks/python/tests/test_replayed_defaults.py` and `sdks/typescript/test/readings.test.js`. `a_default_from_a_coarse_clock_is_seen_to_vary` is expected to fail.
+`tools/cases/run python/default_is_made_anew`, `tools/cases/run python/default_renames_a_call`, `sdks/python/tests/test_replayed_defaults.py` and `sdks/typescript/test/readings.test.js`. For Rust, `a_replay_reads_the_defaults…`.
 
 ## Cost
 

@@ -12,6 +12,7 @@ use std::{
 use player::Player;
 use serde_json::json;
 use shop::{NOTES, ROOMS, shop};
+use tidewater_protocol::{Signal, Workflow};
 
 /// Each with the reason.
 const NOT_FOR_RUST: [(&str, &str); 6] = [
@@ -155,4 +156,42 @@ fn an_input_of_another_type_is_a_defect_that_quotes_the_wrong_part() {
 > 1 ["step", "shop/enrol", "k", "1.1.1/0", {}, {"name": "ada", "credit": "much"}]
 < 1 ["failed", [], {"kind": "defect", "reason": "~much"}]"#;
     Player::play(&shop(false).application, script);
+}
+
+#[test]
+fn a_replay_reads_the_defaults_that_its_run_filled_in_though_the_clock_has_moved_on() {
+    static YEAR: AtomicU64 = AtomicU64::new(2030);
+    #[derive(PartialEq, serde::Serialize, serde::Deserialize)]
+    struct Order {
+        #[serde(default = "this_year")]
+        year: u64,
+    }
+    fn this_year() -> u64 {
+        YEAR.load(Relaxed)
+    }
+    static AMEND: Signal<Order> = Signal::new("amend");
+    let application =
+        shop(false).application.workflow(&Workflow::new("shop", "date"), |flow, order: Order| async move {
+            let years = [order.year, flow.signal(&AMEND).await?.year];
+            Ok(years)
+        });
+    let digest = xxhash_rust::xxh3::xxh3_64(b"{}");
+    let [input, signal] = [1, 2].map(|it| json!(format!(r#"tidewater.filled {it} {digest:x} {{"year":2030}}"#)));
+    let start = r#""start", "shop/date", "w", "0123456789abcdef0123456789abcdef", {}"#;
+    let live = format!(
+        r#"
+> 1 [{start}, [], [[1000, false, []]]]
+< 1 ["decision", [[["patch", {input}, false], ["signal", 1, 0, "amend"]]]]
+> 1 ["activate", [1000, false, [[1, true, {{}}]]]]
+< 1 ["decision", [[["patch", {signal}, false], ["return", [2030, 2030]]]]]"#
+    );
+    Player::play(&application, &live);
+
+    YEAR.store(2031, Relaxed);
+    let replay = format!(
+        r#"
+> 1 [{start}, [{input}, {signal}], [[1000, false, []], [1000, false, [[1, true, {{}}]]], [1000, false, []]]]
+< 1 ["decision", [[["signal", 1, 0, "amend"]], [["return", [2030, 2030]]], []]]"#
+    );
+    Player::play(&application, &replay);
 }

@@ -250,7 +250,6 @@ fn decode_step_input<Input: Value>(input: &[u8], state: &mut State) -> Result<In
 
 /// An input that this build would drop part of pauses the run.
 fn decode_workflow_input<Input: Value>(input: &[u8], flow: &Flow) -> Result<Input, Failure> {
-    flow.check_input_is_stable::<Input>(input)?;
     judge_input(flow.decode_sent(input), |loss| door::pass_on(Failure::defect(format!("it {}", loss.why))))
 }
 

@@ -103,10 +103,18 @@ pub fn decode_stored<T: Value>(bytes: &[u8]) -> Result<T, Error> {
     decode_keeping(bytes, Exact::AllNumbers)
 }
 
-/// Whether two readings of the JSON are unequal.
-pub(crate) fn varies<T: Value>(bytes: &[u8]) -> bool {
-    let differs = |first: &T| reads_as(bytes, first).is_ok_and(|is_equal| !is_equal);
-    read::<T>(bytes).is_ok_and(|first| Guarded::new(first).with(differs).unwrap_or_else(door::pass_on))
+/// [`decode`], which also gives the value's own JSON if the type has filled in a default other than zero or empty.
+pub(crate) fn decode_filling<T: Value>(bytes: &[u8]) -> Result<(T, Option<Bytes>), Error> {
+    fn filled_in(part: &json::Json) -> usize {
+        let is_filled = part.scalar().is_some_and(|it| !matches!(it, "null" | "false" | "0" | "0.0" | "\"\""));
+        let inner = part.items().iter().chain(part.fields().map(|(_, field)| field));
+        usize::from(is_filled) + inner.map(filled_in).sum::<usize>()
+    }
+    let count = |text: &[u8]| json::Json::parse(text).map(|json| filled_in(&json));
+    let has_gained = |value: &T| serde_json::to_vec(value).is_ok_and(|it| it != bytes && count(&it) > count(bytes));
+    let value = Guarded::new(decode::<T>(bytes)?);
+    let filled = value.with(|value| has_gained(value).then(|| encode(value).ok())?).unwrap_or_else(door::pass_on);
+    Ok((value.consume(|value| value).unwrap_or_else(door::pass_on), filled))
 }
 
 fn decode_keeping<T: Value>(bytes: &[u8], exact: Exact) -> Result<T, Error> {

@@ -39,6 +39,8 @@ pub(super) struct Commands {
     named_undos: (u32, u32),
     seed: String,
     draws: u64,
+    /// How many inputs, results and signals the code has read.
+    readings: u64,
     is_replaying: bool,
     journaled_patches: Vec<String>,
     patches: Vec<(&'static str, bool)>,
@@ -96,6 +98,21 @@ impl Commands {
         let draw = Sha256::digest(format!("{}:{}", self.seed, self.draws));
         self.draws += 1;
         u64::from_be_bytes(*draw.first_chunk().expect("it has 32 bytes"))
+    }
+
+    /// Gives the reading's number, and whether it is being replayed.
+    pub fn count_reading(&mut self) -> (u64, bool) {
+        self.readings += 1;
+        (self.readings, self.is_replaying)
+    }
+
+    /// Journals any text, as a patch that no build need know.
+    pub fn push_note(&mut self, text: String) {
+        self.push(&Command::Patch { name: text.as_str().into(), is_required: false });
+    }
+
+    pub fn rest_of_patch(&self, heading: &str) -> Option<String> {
+        self.journaled_patches.iter().find_map(|name| name.strip_prefix(heading)).map(String::from)
     }
 
     /// Whether the run takes the new side. `is_required` is `None` if only a run that has taken it already may.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::value::{Value, decode_stored, encode, varies};
+use crate::value::{Value, decode_stored, encode};
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct Old {
@@ -105,18 +105,4 @@ fn no_other_field_of_its_name_vouches_for_one_that_an_untagged_list_drops() {
         assert_eq!(is_loss(order(format!(r#"[{small},{{"amount":1000}}]"#))), Some(true));
         assert_eq!(is_loss(order(format!(r#"[{small}],[{small},{{"amount":1000}}],[{small}]"#))), Some(true));
     }
-}
-
-#[test]
-#[should_panic(expected = "the clock is not noticed")] // Known issue: journal/bugs/default-is-made-anew.md
-fn a_default_from_a_coarse_clock_is_seen_to_vary() {
-    fn this_year() -> u64 {
-        std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() / (365 * 86_400)
-    }
-    #[derive(PartialEq, Serialize, Deserialize)]
-    struct Order {
-        #[serde(default = "this_year")]
-        year: u64,
-    }
-    assert!(varies::<Order>(b"{}"), "the clock is not noticed");
 }

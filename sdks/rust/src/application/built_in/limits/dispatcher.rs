@@ -31,7 +31,7 @@ pub(super) async fn dispatch(flow: Flow, (): ()) -> Result<(), Failure> {
         let hands_over = flow.exchange().usage.events() > MOST_EVENTS;
         let position =
             flow.tell_queue(key, &Operation::Dispatch { gone: std::mem::take(&mut messages.gone), hands_over });
-        let answer: Answer = decode_result(&flow.result(position).await.outcome?, position, false);
+        let answer: Answer = decode_result(&flow.result(position).await.outcome?, position, None);
         let Some(Work { grants, probes, pause }) = answer.work else { return Ok(()) };
         grants.into_iter().for_each(|(ticket, to)| messages.send(ticket, &to, RunMessage::Permit(ticket)));
         probes.into_iter().for_each(|(ticket, to)| messages.send(ticket, &to, RunMessage::Probe(Some(ticket.run))));

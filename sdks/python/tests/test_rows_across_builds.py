@@ -5,6 +5,7 @@ import pytest
 from stand_in import connected
 
 from tidewater import Service
+from tidewater._json import LossyValue
 from tidewater._values import codec_of
 
 
@@ -56,3 +57,10 @@ def test_no_two_readings_share_the_inside_of_a_default():
     codec = codec_of(Customer)
     codec.read({}).wallet.cards.append("ada's card")
     assert codec.read({}).wallet.cards == []
+
+
+def test_a_models_float_waits_for_a_decimal_that_it_would_round():
+    codec = codec_of(pydantic.create_model("Account", balance=(float, ...)))
+    assert codec.read({"balance": "0.10"}).balance == 0.1
+    with pytest.raises(LossyValue):
+        codec.read({"balance": "12345678901234567.89"})

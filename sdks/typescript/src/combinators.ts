@@ -1,7 +1,8 @@
 /** Makes `Promise.all`, `allSettled`, `any` and `race` hold their members' results until the code takes the whole. */
 
 import { addResults, contextOf, currentContext, type Results, resultsIn, resultsReceived } from "./context.js";
-import { holding, Task, taskBehind } from "./task.js";
+import { NativePromise } from "./resolvers.js";
+import { holding, PlainPromise, Task, taskBehind } from "./task.js";
 
 /** Something that makes a task when it is awaited, as a chain does. */
 export const TASK_OF: unique symbol = Symbol("task of");
@@ -54,6 +55,12 @@ function combine(members: Member[], native: (held: Member[]) => Member, endsEarl
 
 /** A task cannot tell a native combinator from an `await`. The wrappers do as those do outside a workflow's code. */
 export function wrapCombinators(): void {
+  // `Promise.resolve` gives a plain promise back as it is, and so reads nothing.
+  const resolve = Reflect.get(Promise, "resolve") as (this: unknown, value: unknown) => Member;
+  Reflect.set(Promise, "resolve", function (this: unknown, value: unknown): Member {
+    const source = currentContext() && this === NativePromise && value instanceof PlainPromise && taskBehind(value);
+    return source && !source.revocation ? holding(() => resolve.call(this, value)) : resolve.call(this, value);
+  });
   for (const [name, endsEarly] of Object.entries(ENDS_EARLY)) {
     const native = Reflect.get(Promise, name) as (this: unknown, values: unknown) => Member;
     Reflect.set(Promise, name, function (this: unknown, values: Iterable<unknown>): Member {

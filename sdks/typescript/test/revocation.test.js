@@ -59,6 +59,7 @@ test("a settled call that loses Promise.race to a plain promise is given up", LI
 
 const derivations = {
   catch: (it) => it.catch(ignore),
+  "catch in Promise.resolve": (it) => Promise.resolve(it.catch(ignore)),
   finally: (it) => it.finally(ignore),
   "catch and finally": (it) => it.catch(ignore).finally(ignore).catch(ignore),
   "catch of a combinator": (it) => Promise.race([it]).catch(ignore),

@@ -1,9 +1,11 @@
 """Converts pydantic models. This module is imported only for one, so that pydantic is optional."""
 
+import contextlib
 import dataclasses
 import functools
 from collections import defaultdict, deque
 from collections.abc import Iterator
+from decimal import Decimal
 from typing import Any
 
 import pydantic
@@ -121,6 +123,14 @@ def _check_kept(before: Json, after: Json, model: Any) -> None:
             _check_kept(item, after[index], parts[index])
     elif type(before) is int and abs(before) > _EXACT_IN_A_FLOAT and type(after) is float:
         raise LossyValue("a float would round this integer")
+    elif type(before) is str and type(after) is float and _is_rounded(before, after):
+        raise LossyValue("a float would round this decimal")
+
+
+def _is_rounded(text: str, number: float) -> bool:
+    with contextlib.suppress(ValueError, ArithmeticError):
+        return float(text) == number and Decimal(text) != Decimal(repr(number))
+    return False
 
 
 def _check_fields(before: dict[str, Json], after: dict[str, Json], model: Any) -> None:

@@ -1566,6 +1566,11 @@ function combine(members, native, endsEarly) {
   });
 }
 function wrapCombinators() {
+  const resolve2 = Reflect.get(Promise, "resolve");
+  Reflect.set(Promise, "resolve", function(value) {
+    const source = currentContext() && this === NativePromise && value instanceof PlainPromise && taskBehind(value);
+    return source && !source.revocation ? holding(() => resolve2.call(this, value)) : resolve2.call(this, value);
+  });
   for (const [name, endsEarly] of Object.entries(ENDS_EARLY)) {
     const native = Reflect.get(Promise, name);
     Reflect.set(Promise, name, function(values2) {

@@ -9,6 +9,7 @@ mod doubt;
 mod keys;
 mod reckoning;
 mod restore;
+mod survey;
 mod terms;
 
 pub use ancestry::Ancestors;
@@ -19,6 +20,7 @@ pub(crate) use reckoning::Reckoning;
 pub(crate) use restore::first_serial;
 pub use restore::{Restoration, RestoreError, ShardRestoration};
 use serde::{Deserialize, Serialize};
+pub use survey::{ShardSurvey, Survey};
 pub(crate) use terms::Listing;
 pub use terms::{ListedCall, Terms};
 

@@ -199,11 +199,17 @@ impl Reckoning {
     /// Marks the lines that this run has met in the terms of its parent's step, which is at `step`.
     ///
     /// Only a line with an identity is used up. Any other may stand for a call that the parent has yet to come to.
-    pub fn report_to(&self, parents: &mut Terms, step: u32) {
+    ///
+    /// A failure may come of an old refusal that a line has brought back. Only a key rules that out, so the parent is still
+    /// owed the other lines.
+    pub fn report_to(&self, parents: &mut Terms, step: u32, has_failed: bool) {
         let marked = self.marked_before(u32::MAX);
         for (_, effect, call) in
             marked.calls().filter(|(.., it)| it.met.is_some() && (it.has_identity() || !it.is_owed))
         {
+            if has_failed && !(call.is_used_up() && call.step().is_some()) {
+                continue;
+            }
             let is_its_line = |&(_, of, line): &(u32, HandlerId, &Call)| {
                 of == effect && line.met.is_none() && line.as_listed() == call.as_listed()
             };

@@ -10,7 +10,9 @@ use std::{
 
 use bytes::Bytes;
 
-use super::{Capture, ListedCall, Part, Terms, ancestry::Legacies};
+use super::{
+    Capture, ListedCall, Part, Survey, Terms, ancestry::Legacies, keys::step_in, survey::key_of_last_watermark,
+};
 use crate::{
     ChangedRows, HandlerId, Incarnation, Layout, Micros, RunId, Settings, ShardId, Slot, StepId, StoreChange, codec,
     context::Context,
@@ -51,6 +53,8 @@ pub struct Restoration {
     term: Incarnation,
     in_doubt: BTreeMap<ShardId, Listed>,
     legacies: Legacies,
+    /// The steps of listed calls whose outcomes are in the backup.
+    answered: BTreeSet<StepId>,
 }
 
 /// The keys of the workflows that may have called outside after the backup.
@@ -64,7 +68,14 @@ impl Restoration {
         let highest = captures.values().map(|capture| capture.incarnation).max().unwrap_or(0);
         let range = 1 + xxhash_rust::xxh3::xxh3_64(cluster.as_bytes()) % TERM_RANGE;
         let term = highest + range * TERM_RANGE;
-        Restoration { layout: layout.clone(), captures, term, in_doubt: BTreeMap::new(), legacies: Legacies::default() }
+        let (in_doubt, legacies, answered) = Default::default();
+        Restoration { layout: layout.clone(), captures, term, in_doubt, legacies, answered }
+    }
+
+    /// From now on, [`list_call`](Self::list_call) passes over the calls whose outcomes the survey has found. It must have
+    /// read every shard.
+    pub fn leave_out_answered(&mut self, survey: Survey) {
+        self.answered = survey.into_answered();
     }
 
     /// Puts every call of these bare ids in doubt, and those of their descendants. Ids that had ended keep their endings.
@@ -82,6 +93,9 @@ impl Restoration {
     /// Says that the run with this workflow and id, or a descendant, has made this call.
     pub fn list_call(&mut self, (workflow, id): (&str, &str), call: ListedCall) -> Result<(), RestoreError> {
         let (service, name) = call.effect.split_once('/').ok_or_else(|| self.no_such_effect(call.effect))?;
+        if call.key.and_then(step_in).is_some_and(|step| self.answered.contains(&step)) {
+            return Ok(());
+        }
         self.list(workflow, [id].into_iter(), &Terms::of(HandlerId::of(service, name), call))
     }
 
@@ -150,6 +164,8 @@ impl Restoration {
     /// For one of the shard's founders, whose store must be given [`StoreChange::BeginInstall`] first.
     pub fn shard(&self, shard: ShardId) -> ShardRestoration<'_> {
         ShardRestoration {
+            shard,
+            anchor: self.layout.slots(shard, 0).anchor(),
             legacies: &self.legacies,
             members: Members::founding(&self.layout, shard),
             term: self.term,
@@ -163,6 +179,9 @@ impl Restoration {
 }
 
 pub struct ShardRestoration<'a> {
+    shard: ShardId,
+    /// The slot that it never gives away.
+    anchor: Slot,
     legacies: &'a Legacies,
     members: Members,
     term: Incarnation,
@@ -236,6 +255,12 @@ impl ShardRestoration<'_> {
         }
         for (key, (slot, terms)) in self.in_doubt.iter().filter(|(key, _)| !self.with_rows.contains(*key)) {
             rows.insert(key, Some(&labelled(&Ending::doubt(head.aging.age, terms), *slot)));
+        }
+        if let Some(watermark) = head.watermarks.get(&self.shard) {
+            rows.insert(
+                &key_of_last_watermark(head.last.term),
+                Some(&labelled(&codec::encode(watermark), self.anchor)),
+            );
         }
         doubt_live_runs(&mut head, &self.in_doubt, self.legacies);
         // The captured incarnation ends here. Its undecided actions stay, for the other shards' cuts to decide.

@@ -2,7 +2,8 @@
 
 use bytes::Bytes;
 use tidewater_protocol::{
-    BackupStep, Capture, NodeId, Part, Request, Response, Restoration, ShardId, ShardRequest, StoreChange, codec,
+    BackupStep, Capture, NodeId, Part, Request, Response, Restoration, ShardId, ShardRequest, StoreChange, Survey,
+    codec,
 };
 
 use super::{Blueprint, Cluster, DiskCopy};
@@ -43,6 +44,18 @@ impl Cluster {
             Ok(Response::Answer(outcome)) => outcome.ok(),
             _ => None,
         }
+    }
+
+    /// For a backup of this cluster, and a list with these idempotency keys.
+    pub fn restoration<'a>(&self, backup: &Backup, keys: impl IntoIterator<Item = &'a str>) -> Restoration {
+        let mut survey = Survey::new(&self.layout, keys);
+        for (capture, parts) in backup {
+            let mut shard = survey.shard(capture.shard);
+            parts.iter().for_each(|part| shard.take(part).expect("this build made it"));
+        }
+        let mut restoration = Restoration::new(&self.layout, backup.iter().map(|(capture, _)| capture.clone()), "new");
+        restoration.leave_out_answered(survey);
+        restoration
     }
 
     /// The new cluster's history lacks all that came before, so [`check`](crate::check) cannot judge it.

@@ -216,8 +216,8 @@ fn lose_and_restore(seed: u64) -> [usize; 2] {
     payers[10..].iter().for_each(|payer| start(&mut old, &mut dice, payer));
     old.run_for(dice.within(0..=300 * MILLISECOND));
 
-    let mut restoration = Restoration::new(old.layout(), backup.iter().map(|(capture, _)| capture.clone()), "new");
     let lost = bank.taken();
+    let mut restoration = old.restoration(&backup, lost.iter().filter_map(|(_, key)| key.as_deref()));
     for (place, call) in lost.iter().enumerate() {
         let (_, style) = payers.iter().find(|(plan, _)| plan.payer == call.0.payer).unwrap();
         if place >= before || style.is_whole_log {

@@ -16,11 +16,11 @@ use super::{
     queue::Queue,
     recall::close_step,
     split::Split,
-    watermarks::Watermarks,
+    watermarks::{Watermarks, log_if_higher},
     workflows::Workflows,
 };
 use crate::{
-    CallAnswer, NodeId, Response, ShardId, ShardRequest, Unavailable,
+    BackupStep, CallAnswer, NodeId, Response, ShardId, ShardRequest, Unavailable,
     context::{Context, Environment},
     history::Activity,
     message::LeaderMessage,
@@ -99,6 +99,10 @@ impl Leader {
                 split.move_unblocked_to(held);
             }
             LeaderMessage::Request { client, request: ShardRequest::Backup(step) } => {
+                // A restore learns from it which runs have ended, and services hear only of those that have called them.
+                if matches!(step, BackupStep::Hold { .. }) {
+                    log_if_higher(workflows.watermark(context.now), executor, context);
+                }
                 backup.answer(client, step, executor, context);
             }
             LeaderMessage::Request { client, request: ShardRequest::Activity } => {

@@ -368,12 +368,11 @@ impl Workflows {
         let outcome = ending.for_parent();
         for mut chain in std::mem::take(&mut run.parents) {
             let child = self.run(id);
-            // A failure may be an old refusal that a listed key has brought back, so the parent stays in doubt.
+            let has_failed = child.progress.phase.ending().is_some_and(|ending| ending.outcome.is_err());
             if let Some(reckoning) = &child.progress.reckoning
-                && child.progress.phase.ending().is_some_and(|ending| ending.outcome.is_ok())
                 && child.start.parent.is_some_and(|step| step == chain.step() || step == chain.original_step())
             {
-                reckoning.report_to(&mut chain.trail.terms, chain.trail.position);
+                reckoning.report_to(&mut chain.trail.terms, chain.trail.position, has_failed);
             }
             self.answer_parent(id, Box::new(chain), outcome.clone(), executor, context);
         }

@@ -378,15 +378,20 @@ impl Workflows {
     }
 
     pub fn tell_watermark(&self, asker: ShardId, context: &mut Context) {
+        context.send_to_leader(asker, LeaderMessage::LowWatermark(self.watermark(context.now)));
+    }
+
+    /// It steps over the long runs.
+    pub fn watermark(&self, now: Micros) -> LowWatermark {
         let mut watermark = LowWatermark::at(self.next_run());
         for (&id, run) in &self.live {
-            if context.now - run.since < LONG {
+            if now - run.since < LONG {
                 watermark.below = id;
                 break;
             }
             watermark.except.insert(id);
         }
-        context.send_to_leader(asker, LeaderMessage::LowWatermark(watermark));
+        watermark
     }
 
     /// No run below this one is live.

@@ -88,6 +88,10 @@ impl Lists {
         self.0.iter().flat_map(|(workflow, lines)| lines.iter().map(move |line| (workflow.as_str(), line)))
     }
 
+    pub fn keys(&self) -> impl Iterator<Item = &str> {
+        self.lines().filter_map(|(_, line)| line.call()?.key)
+    }
+
     /// The same for files that differ only in their line ends, blank lines or byte order marks.
     pub fn text(&self) -> String {
         serde_json::to_string(&self.0).expect("it is plain data")

@@ -10,14 +10,14 @@ use std::{
 
 use tidewater_protocol::{
     Application, Capture, ClientToken, Layout, NodeId, Redundancy, ReplicaCounts, Restoration, SECOND, ServicePlan,
-    ShardId, StoreChange, codec, frames,
+    ShardId, StoreChange, Survey, codec, frames,
 };
 use tidewater_storage::{Disk, DiskConfig};
 
 use super::{
     bucket::S3Args,
     files::{Manifest, SavedShard},
-    lists::ListArgs,
+    lists::{ListArgs, Lists},
     location::Location,
     progress::{self, Every, REPORT_EVERY},
 };
@@ -112,6 +112,7 @@ impl RestoreArgs {
         let captures = manifest.shards.iter().map(|shard| shard.capture.clone());
         let captures = captures.chain(added_shards(&plan, &manifest).map(|(capture, _)| capture));
         let mut restoration = Restoration::new(&plan.layout, captures, &plan.cluster);
+        restoration.leave_out_answered(survey(from, &manifest, &lists)?);
         self.lists.apply(&lists, &mut restoration)?;
         each_change("checking", from, &Vec::from_iter(&manifest.shards), &restoration, |_, _| Ok(()))?;
         print(&lists.summary());
@@ -163,6 +164,25 @@ fn fill_node(
         }
     }
     Ok(())
+}
+
+fn survey<'a>(from: &Location, manifest: &'a Manifest, lists: &Lists) -> Result<Survey<'a>, Error> {
+    let mut survey = Survey::new(&manifest.shape.layout, lists.keys());
+    if !survey.seeks_anything() {
+        return Ok(survey);
+    }
+    let (mut bytes, mut report) = (0, Every::new(REPORT_EVERY));
+    for (done, saved) in manifest.shards.iter().enumerate() {
+        let mut shard = survey.shard(saved.capture.shard);
+        saved.each_part(from, |part| {
+            bytes += part.len() as u64;
+            if report.is_due() {
+                eprintln!("{}", progress::describe("dating the listed calls", done, manifest.shards.len(), bytes));
+            }
+            Ok(shard.take(part)?)
+        })?;
+    }
+    Ok(survey)
 }
 
 fn each_change(

@@ -1,0 +1,187 @@
+//! Finding the listed calls that the backup has an outcome for already, by their idempotency keys.
+//!
+//! An external system's whole log has such calls. If they were kept as lines, a later try of the same call would be sent
+//! under the old key, and get the old answer. The run that made one may have ended, and on any shard, so all captures are
+//! read before any line is handed out. A call counts only on proof: one that is wrongly left out would be made again.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+
+use super::{Part, RestoreError, keys::step_in};
+use crate::{
+    Incarnation, Layout, Point, RunId, ShardId, Slot, StepId, codec,
+    log::EntryId,
+    speculation::Tag,
+    state_machine::{DedupRecord, EvictedRun, Head, LowWatermark, Record, Start, Write},
+};
+
+/// With an incarnation that a restore has cut short, the key of the low watermark that its shard's own runs had by then.
+const LAST_WATERMARKS: &[u8] = &[1, b'w'];
+
+pub(super) fn key_of_last_watermark(incarnation: Incarnation) -> Vec<u8> {
+    [LAST_WATERMARKS, &incarnation.to_be_bytes()].concat()
+}
+
+pub struct Survey<'a> {
+    layout: &'a Layout,
+    /// The steps that the keys name. Like all ids here, they have their runs' original ones.
+    sought: BTreeSet<StepId>,
+    answered: BTreeSet<StepId>,
+    /// The sought runs that have not ended.
+    live: BTreeSet<RunId>,
+    /// The ids under which some of those have been reloaded.
+    reloaded_as: BTreeMap<RunId, RunId>,
+    /// The steps whose services have a final outcome, under their runs' present ids, with what that still depends on.
+    done: BTreeMap<StepId, Tag>,
+    /// The last entry that each incarnation has in the backup.
+    cuts: BTreeMap<(ShardId, Incarnation), u64>,
+    watermarks: BTreeMap<ShardId, LowWatermark>,
+    /// The incarnations that led up to this backup, but for those that an earlier restore cut short. A low watermark passes
+    /// the runs that were lost then too, and they have not ended.
+    incarnations: BTreeSet<(ShardId, Incarnation)>,
+    /// What earlier restores have saved of the incarnations that they cut short.
+    last_watermarks: Vec<LowWatermark>,
+}
+
+impl<'a> Survey<'a> {
+    pub fn new<'k>(layout: &'a Layout, keys: impl IntoIterator<Item = &'k str>) -> Survey<'a> {
+        let (answered, live, reloaded_as, done, cuts, watermarks, incarnations, last_watermarks) = Default::default();
+        let sought = keys.into_iter().filter_map(step_in).collect();
+        Survey { layout, sought, answered, live, reloaded_as, done, cuts, watermarks, incarnations, last_watermarks }
+    }
+
+    pub fn seeks_anything(&self) -> bool {
+        !self.sought.is_empty()
+    }
+
+    pub fn shard(&mut self, shard: ShardId) -> ShardSurvey<'_, 'a> {
+        ShardSurvey { survey: self, shard, head: vec![], unsaved: BTreeSet::new(), evicted: BTreeMap::new() }
+    }
+
+    /// Every shard must have been read to its end, since a run has ended only if none has it.
+    pub(super) fn into_answered(self) -> BTreeSet<StepId> {
+        let has_ended = |run: RunId| {
+            let born_in = (run.home, run.incarnation);
+            let watermark = match self.incarnations.contains(&born_in) {
+                true => self.watermarks.get(&run.home),
+                false => self.last_watermarks.iter().find(|it| (it.below.home, it.below.incarnation) == born_in),
+            };
+            !self.live.contains(&run) && watermark.is_some_and(|watermark| watermark.passes(run))
+        };
+        let survives = |it: &Point| self.cuts.get(&(it.shard, it.incarnation)).is_some_and(|&cut| it.index <= cut);
+        let is_answered = |&step: &StepId| {
+            let run = self.reloaded_as.get(&step.run).copied().unwrap_or(step.run);
+            let is_done = self.done.get(&StepId { run, ..step }).is_some_and(|tag| tag.points().iter().all(survives));
+            self.answered.contains(&step) || is_done || has_ended(step.run)
+        };
+        self.sought.iter().copied().filter(is_answered).collect()
+    }
+
+    fn seeks(&self, run: RunId) -> bool {
+        self.sought.range(StepId { run, position: 0 }..).next().is_some_and(|step| step.run == run)
+    }
+
+    fn note_answered(&mut self, run: RunId, first: u32, end: u32) {
+        self.answered.extend(self.sought.range(StepId { run, position: first }..StepId { run, position: end }));
+    }
+
+    fn note_head(&mut self, shard: ShardId, head: Head) {
+        for (&id, run) in &head.runs {
+            let original = head.original_of(id);
+            if !self.seeks(original) {
+                continue;
+            }
+            self.live.insert(original);
+            self.reloaded_as.insert(original, id);
+            for line in run.journal() {
+                if let Write::Journal { position, result } = line {
+                    let is_refused = result.outcome.is_err_and(|failure| !failure.is_in_doubt());
+                    self.note_answered(original, position, position + result.succeeded + u32::from(is_refused));
+                }
+            }
+        }
+        let is_final = |it: &DedupRecord| matches!(it, DedupRecord::Done { .. }) && it.finalised().is_none();
+        let settled = head.dedup_records.iter().filter(|(_, it)| is_final(it));
+        self.done.extend(settled.map(|(&step, _)| (step, Tag::default())));
+        for action in head.undecided.values() {
+            let Record { tag, origin: Some(origin), writes, .. } = action.record() else { continue };
+            for write in writes {
+                if let Write::Remember { position, dedup } = write
+                    && is_final(&dedup)
+                {
+                    self.done.insert(StepId { run: origin.run, position }, tag.clone());
+                }
+            }
+        }
+
+        let ends = Vec::from_iter(head.cuts.iter().map(|&(term, index)| EntryId { term, index }).chain([head.last]));
+        self.cuts.extend(ends.iter().map(|end| ((shard, end.term), end.index)));
+        let whole = ends.windows(2).filter(|pair| !pair[1].is_a_restore_after(pair[0])).map(|pair| pair[0]);
+        self.incarnations.extend(whole.chain([head.last]).map(|end| (shard, end.term)));
+        for (home, watermark) in head.watermarks {
+            self.watermarks.entry(home).or_insert_with(|| LowWatermark::at(RunId::first(home))).raise(watermark);
+        }
+    }
+}
+
+pub struct ShardSurvey<'s, 'a> {
+    survey: &'s mut Survey<'a>,
+    shard: ShardId,
+    head: Vec<u8>,
+    /// The runs' keys whose stored rows are out of date.
+    unsaved: BTreeSet<Bytes>,
+    /// Each sought run's next step, and the slot of its row.
+    evicted: BTreeMap<Bytes, (StepId, Slot)>,
+}
+
+impl ShardSurvey<'_, '_> {
+    /// Takes the capture's next part.
+    pub fn take(&mut self, part: &[u8]) -> Result<(), RestoreError> {
+        match codec::decode(part)? {
+            Part::Head(bytes) => self.head.extend_from_slice(&bytes),
+            Part::Unsaved(rows) => {
+                for (key, row) in rows.into_iter().filter(|(key, _)| is_of_interest(key)) {
+                    self.evicted.remove(&key);
+                    self.note_row(&key, &row.unwrap_or_default())?;
+                    self.unsaved.insert(key);
+                }
+            }
+            Part::Stored(mut rows) => {
+                rows.retain(|(key, _)| is_of_interest(key) && !self.unsaved.contains(key));
+                rows.iter().try_for_each(|(key, row)| self.note_row(key, row))?;
+            }
+            Part::End => self.finish()?,
+        }
+        Ok(())
+    }
+
+    fn note_row(&mut self, key: &Bytes, mut row: &[u8]) -> Result<(), RestoreError> {
+        if key.starts_with(LAST_WATERMARKS) {
+            self.survey.last_watermarks.push(codec::take(&mut row)?);
+        } else if let Some(&slot) = row.last().filter(|_| EvictedRun::is_row(row)) {
+            let mut run = EvictedRun::take(&mut row)?;
+            let next = StepId { run: run.original, position: run.start_and_steps().1 };
+            self.evicted.extend(self.survey.seeks(next.run).then(|| (key.clone(), (next, slot))));
+        }
+        Ok(())
+    }
+
+    fn finish(&mut self) -> Result<(), RestoreError> {
+        let head: Head = codec::decode(&self.head)?;
+        for &(next, slot) in self.evicted.values() {
+            // A split's parent keeps the rows that it has given away until it has purged them.
+            if self.survey.layout.heir(self.shard, head.share.depth, slot).is_none() {
+                self.survey.live.insert(next.run);
+                // A run is evicted only while it awaits no call.
+                self.survey.note_answered(next.run, 0, next.position);
+            }
+        }
+        self.survey.note_head(self.shard, head);
+        Ok(())
+    }
+}
+
+fn is_of_interest(key: &[u8]) -> bool {
+    key.starts_with(Start::KEYS) || key.starts_with(LAST_WATERMARKS)
+}

@@ -67,6 +67,8 @@ pub enum ShareChange {
     /// Only logs of format 13 have these two, which change nothing.
     RetiredNote(String),
     RetiredReset,
+    /// In the parent, after its release: these steps' intents are the child's now. From runtime version 23.
+    Forget(Vec<StepId>),
 }
 
 impl Piece {
@@ -136,6 +138,7 @@ impl StateMachine {
                 share.has_strays = !is_last;
                 keys.into_iter().for_each(|key| self.rows.set_labelled(key, None));
             }
+            ShareChange::Forget(steps) => steps.iter().for_each(|step| _ = self.head.dedup_records.remove(step)),
             ShareChange::RetiredNote(_) | ShareChange::RetiredReset => {}
         }
     }

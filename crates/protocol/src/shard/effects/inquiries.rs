@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use super::{IntentId, Testimony, past::KEPT_FOR};
 use crate::{
-    Message, Micros, NodeId, ShardId, Slots, StepId,
+    HandlerId, Message, Micros, NodeId, ShardId, Slots, StepId,
     context::Context,
     log::EntryId,
     message::{Handoff, ReplicaMessage},
@@ -98,8 +98,10 @@ impl Inquiries {
         self.open.entry(step).and_modify(|inquiry| inquiry.chain.is_recalled = true);
     }
 
-    pub fn any_on(&self, slots: Slots) -> bool {
-        self.open.values().any(|inquiry| slots.contains(next_hop(&inquiry.chain).slot))
+    /// The effect of each, and when it began.
+    pub fn on(&self, slots: Slots) -> impl Iterator<Item = (HandlerId, Micros)> {
+        let all = self.open.values().map(|inquiry| (next_hop(&inquiry.chain), inquiry.since));
+        all.filter(move |(hop, _)| slots.contains(hop.slot)).map(|(hop, since)| (hop.handler, since))
     }
 
     /// `head` is that of `shard`, which asks. Gives the inquiry back if there is nothing to wait for.

@@ -16,6 +16,7 @@ mod recalling;
 mod recording;
 mod remote;
 mod rooms;
+mod splitting;
 mod takeover;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -60,6 +61,8 @@ pub struct Effects {
     /// Calls whose outcome is unclear, and when to ask about them.
     unclear: Vec<(Micros, StepId)>,
     unsent: Vec<Unsent>,
+    /// Unsent attempts whose slots a split has frozen.
+    frozen: Vec<Unsent>,
     kept: FxHashMap<StepId, KeptAnswer>,
     /// When each inherited call that has a limit on its rate may be repeated.
     repeats_due: BTreeMap<StepId, Micros>,
@@ -206,20 +209,6 @@ impl Effects {
 
     pub fn forget_longest_call(&mut self) {
         self.longest = 0;
-    }
-
-    /// Whether a split must wait for a call.
-    pub fn any_on(&self, slots: Slots) -> bool {
-        self.open.values().any(|call| call.is_on(slots) && !call.is_unclear()) || self.inquiries.any_on(slots)
-    }
-
-    /// When their steps come again, whichever shard has the slots finds the intents, and goes on asking.
-    pub fn drop_unclear_calls_on(&mut self, slots: Slots) {
-        let dropped = self.open.iter().filter(|(_, call)| call.is_on(slots) && call.is_unclear());
-        let dropped: BTreeSet<StepId> = dropped.map(|(&step, _)| step).collect();
-        self.tickets.retain(|_, step| !dropped.contains(step));
-        self.unclear.retain(|(_, step)| !dropped.contains(step));
-        dropped.into_iter().for_each(|step| drop(self.end(step)));
     }
 
     pub fn intend(&mut self, mut chain: Box<Handoff>, kind: StepKind, executor: &mut Executor, context: &mut Context) {

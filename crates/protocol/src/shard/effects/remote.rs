@@ -27,7 +27,7 @@ const UNFIT_PAUSE: Micros = SECOND;
 
 /// An attempt that waits for a worker.
 pub struct Unsent {
-    step: StepId,
+    pub step: StepId,
     effect: HandlerId,
     not_before: Micros,
 }

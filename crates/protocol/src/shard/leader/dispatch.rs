@@ -81,6 +81,7 @@ impl Leader {
                 effects.take_over_call(chain, (input, digest), (kind, caller), executor, context);
             }
             (Some(_), _) | (None, None) => refuse_unsupported(executor.shard(), &chain, context),
+            (None, Some(_)) if split.holds_back(next_hop(&chain)) => split.divert_step(chain, executor, context),
             (None, Some(StepKind::Workflow)) => {
                 workflows.run_child(chain, executor, context);
             }

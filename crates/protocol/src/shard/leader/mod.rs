@@ -183,7 +183,7 @@ impl Leader {
         self.effects.tend_unsent(&mut self.executor, context);
         self.executor.tend_remote_steps(context);
         self.effects.tend_inquiries(&mut self.executor, context);
-        self.split.tick(self.takes_work(context), &self.effects, &mut self.executor, context);
+        self.split.tick(self.takes_work(context), &mut self.effects, &mut self.executor, context);
         self.split.move_unblocked_to(&mut self.held);
         if self.takes_work(context) {
             self.workflows.give_second_tries(&mut self.executor, context);

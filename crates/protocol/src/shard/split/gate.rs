@@ -4,7 +4,7 @@ use super::Split;
 use crate::{
     Response, ShardId, ShardRequest, Slot, Slots, Unavailable,
     context::{Context, Environment},
-    message::{ClientId, Handoff, LeaderMessage},
+    message::{ClientId, Handoff, Hop, LeaderMessage},
     shard::{chain::next_hop, executor::Executor},
     state_machine::{Head, Start},
 };
@@ -18,7 +18,12 @@ impl Split {
         self.open
     }
 
-    /// For a step whose slot is not open.
+    /// Whether a new step must wait although its slot is open.
+    pub fn holds_back(&self, Hop { slot, handler, .. }: Hop) -> bool {
+        self.giving.as_ref().is_some_and(|giving| giving.holds_back(slot, handler))
+    }
+
+    /// For a step whose slot is not open, or that is held back.
     pub fn divert_step(&mut self, mut chain: Box<Handoff>, executor: &Executor, context: &mut Context) {
         let Some(heir) = self.heir(next_hop(&chain).slot, executor, context) else {
             return self.keep_waiting(LeaderMessage::Chain(chain), context);
@@ -42,7 +47,17 @@ impl Split {
         context: &mut Context,
     ) -> Option<ShardRequest> {
         let slot = request.slot(self.shard, &context.layout).unwrap_or(self.open.anchor());
-        if !self.is_open_for(slot) {
+        let is_open = match request {
+            // Until the release, the frozen rows are here and nowhere newer.
+            ShardRequest::Query { .. } if self.giving.is_some() => {
+                executor.state_machine().slots(&context.layout).contains(slot)
+            }
+            ShardRequest::Start { workflow, .. } => {
+                self.is_open_for(slot) && !self.holds_back(Hop { handler: workflow, shard: self.shard, slot })
+            }
+            _ => self.is_open_for(slot),
+        };
+        if !is_open {
             let request = LeaderMessage::Request { client, request };
             match self.heir(slot, executor, context) {
                 Some(heir) => context.send_to_leader(heir, request),

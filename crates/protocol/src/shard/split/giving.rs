@@ -1,14 +1,18 @@
 //! The parent's side of a split. Nothing but the release is logged, so a new leader simply makes a new attempt.
 
-use std::{collections::VecDeque, iter::from_fn};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    iter::from_fn,
+};
 
 use super::{
     Split, SplitMessage, change_share,
     pieces::{is_quiet, last_pieces, next_rows, undecided_on},
     report, tell_once_saved,
+    throttle::{PACE, Throttle},
 };
 use crate::{
-    MILLISECOND, Micros, SECOND, ShardId, Slots, SplitStage,
+    HandlerId, MILLISECOND, Micros, RuntimeVersion, SECOND, ShardId, Slot, Slots, SplitStage, StepId,
     context::{Context, Environment, Share},
     message::LeaderMessage,
     shard::{batch::take_about, effects::Effects, executor::Executor, workflows::Workflows},
@@ -21,8 +25,6 @@ const MOST_ROUNDS: u32 = 8;
 /// An attempt is dropped when its child has been silent this long, so that changed keys do not pile up.
 const LONGEST_SILENCE: Micros = 10 * SECOND;
 
-/// For each byte that the shard writes, the copy reads so many more. So each round is that much shorter than the last.
-const PACE: usize = 3;
 const MOST_READS_IN_A_TURN: usize = 8;
 
 /// Batches grow while each is saved within this, beyond two flushes. So a narrow link gets small ones, and none is resent.
@@ -50,10 +52,18 @@ pub struct Giving {
     has_begun: bool,
     heard: Micros,
     rounds: u32,
-    /// How long the next freeze may last.
+    throttle: Throttle,
+    holds_writers: bool,
+    /// The effects whose calls have outlasted a freeze.
+    slow_effects: BTreeSet<HandlerId>,
+    /// The steps whose open calls have been left to the child.
+    given_calls: BTreeSet<StepId>,
+    /// How long the next freeze may last, and the next wait for slow calls.
     timeout: Micros,
     /// While frozen, when to give up. Otherwise, the soonest to freeze again.
     deadline: Micros,
+    /// Until when the slow effects' new calls are held back, so that a freeze finds none under way.
+    drains_until: Option<Micros>,
 }
 
 enum Stage {
@@ -69,11 +79,29 @@ impl Giving {
         250 * MILLISECOND + 8 * env.settings.flush
     }
 
-    /// A slow outside can outlast any one freeze, so each that fails is followed by a longer one. Past a few seconds
-    /// that takes a call which did end after so long: no freeze outlasts an outside that is down, and it stops the
-    /// keys.
-    fn grow_timeout(&mut self, longest_call: Micros, env: &Environment) {
-        self.timeout = (2 * self.timeout).min((16 * Self::first_timeout(env)).max(2 * longest_call));
+    /// Each try that fails is followed by a rest, and then by a longer one.
+    fn back_off(&mut self, env: &Environment) {
+        self.timeout = (2 * self.timeout).min(16 * Self::first_timeout(env));
+        (self.deadline, self.drains_until) = (env.now + self.timeout, None);
+    }
+
+    /// Past a few seconds it takes a call which did end after so long, since no wait outlasts an external system that is down.
+    fn drain_timeout(&self, longest_call: Micros) -> Micros {
+        self.timeout.max(2 * longest_call)
+    }
+
+    pub(super) fn holds_back(&self, slot: Slot, handler: HandlerId) -> bool {
+        let is_drained = self.drains_until.is_some() && self.slow_effects.contains(&handler);
+        (self.holds_writers || is_drained) && self.moving.contains(slot)
+    }
+
+    /// Holds back the slow effects' new calls, and says whether their earlier ones have ended.
+    fn drain(&mut self, effects: &Effects, env: &Environment) -> bool {
+        if self.slow_effects.is_empty() {
+            return true;
+        }
+        self.drains_until.get_or_insert(env.now + self.drain_timeout(effects.longest_call()));
+        !effects.awaited_since(env.now, self.moving).any(|effect| self.slow_effects.contains(&effect))
     }
 
     /// A batch takes a flush, so small ones would fall behind a busy shard for ever. This fills a larger one over many turns.
@@ -125,6 +153,7 @@ impl Giving {
     }
 
     fn send(&mut self, pieces: Vec<Piece>, context: &mut Context) {
+        self.throttle.note_sent(pieces.iter().map(Piece::size).sum());
         (self.unconfirmed, self.batches, self.sent) = (Some(pieces), self.batches + 1, context.now);
         self.send_again(context);
     }
@@ -192,8 +221,13 @@ impl Split {
             has_begun: false,
             heard: context.now,
             rounds: 0,
+            throttle: Throttle::default(),
+            holds_writers: false,
+            slow_effects: BTreeSet::new(),
+            given_calls: BTreeSet::new(),
             timeout: Giving::first_timeout(context),
             deadline: 0,
+            drains_until: None,
         })
     }
 
@@ -215,14 +249,19 @@ impl Split {
             return;
         }
         if matches!(&giving.stage, Stage::Copying(walk) if walk.is_over()) {
-            self.end_round(&mut giving, executor, context);
+            self.end_round(&mut giving, effects, executor, context);
+        }
+        if matches!(giving.stage, Stage::Quieting) {
+            effects.freeze_unsent_on(giving.moving);
         }
         if matches!(giving.stage, Stage::Quieting) && is_quiet(giving.moving, executor.head(), effects, &context.fates)
         {
+            giving.given_calls.append(&mut effects.steps_on(giving.moving));
             // A late answer would write to a frozen slot.
             effects.drop_unclear_calls_on(giving.moving);
             workflows.sweep(executor, context);
-            giving.stage = Stage::Finishing(last_pieces(giving.moving, workflows, executor, context));
+            let staying = effects.steps_on(self.open);
+            giving.stage = Stage::Finishing(last_pieces(giving.moving, &staying, workflows, executor, context));
         }
         match &mut giving.stage {
             Stage::Copying(walk) if !walk.is_over() => {
@@ -234,6 +273,10 @@ impl Split {
             Stage::Finishing(pieces) if pieces.is_empty() => {
                 effects.pass_testimony_to(giving.child, context);
                 self.release(giving.child, executor, context);
+                effects.hand_unsent_to(giving.child, executor, context);
+                if !giving.given_calls.is_empty() && context.layout.runtime_version >= RuntimeVersion::V23 {
+                    change_share(ShareChange::Forget(giving.given_calls.into_iter().collect()), executor, context);
+                }
                 return workflows.take_stock_of_sleepers(executor);
             }
             Stage::Finishing(pieces) => {
@@ -245,16 +288,29 @@ impl Split {
         self.giving = Some(giving);
     }
 
-    fn end_round(&mut self, giving: &mut Giving, executor: &mut Executor, context: &mut Context) {
-        let few = context.settings.chunk_bytes / 512;
-        if executor.state_machine().rows.watched_changes() > few && giving.rounds < MOST_ROUNDS {
+    fn end_round(&mut self, giving: &mut Giving, effects: &Effects, executor: &mut Executor, context: &mut Context) {
+        let chunk = context.settings.chunk_bytes;
+        let is_much_left = executor.state_machine().rows.watched_changes() > chunk / 512
+            || giving.throttle.written_in_round() > 4 * chunk;
+        let may_freeze = context.now >= giving.deadline && giving.drain(effects, context);
+        if (is_much_left && giving.rounds < MOST_ROUNDS) || (!may_freeze && (is_much_left || giving.holds_writers)) {
             giving.stage = Stage::Copying(executor.take_changed_keys().collect());
-            giving.rounds += u32::from(context.now >= giving.deadline);
-        } else if context.now >= giving.deadline {
+            giving.throttle.begin_round();
+            giving.rounds += u32::from(may_freeze);
+        } else if may_freeze {
             self.open = context.layout.slots(self.shard, executor.head().share.depth + 1);
             (giving.stage, giving.deadline) = (Stage::Quieting, context.now + giving.timeout);
             context.watch(&undecided_on(giving.moving, executor.head()), self.shard);
             report(giving.child, SplitStage::Frozen, context);
+        }
+    }
+
+    pub(super) fn throttle_writers(&mut self, executor: &Executor, env: &Environment) {
+        let Some(giving) = &mut self.giving else { return };
+        giving.throttle.note_written(executor.state_machine().rows.bytes_of_watched_slots());
+        let is_behind = giving.throttle.is_behind_by(4 * env.settings.chunk_bytes);
+        if std::mem::replace(&mut giving.holds_writers, is_behind) && !is_behind {
+            self.unblocked.append(&mut self.waiting);
         }
     }
 
@@ -275,12 +331,16 @@ impl Split {
         self.reopen(executor, env);
     }
 
-    pub(super) fn tend_giving(&mut self, effects: &Effects, executor: &mut Executor, context: &mut Context) {
+    pub(super) fn tend_giving(&mut self, effects: &mut Effects, executor: &mut Executor, context: &mut Context) {
         let Some(mut giving) = self.giving.take() else { return };
         if context.now - giving.heard > LONGEST_SILENCE + context.settings.resend_after() {
+            effects.thaw_unsent();
             return self.stop_giving(executor, context);
         }
         match giving.stage {
+            Stage::Copying(_) if giving.drains_until.is_some_and(|end| context.now >= end) => {
+                self.thaw(&mut giving, effects, executor, context);
+            }
             Stage::Copying(_) => {}
             _ if context.now >= giving.deadline => self.thaw(&mut giving, effects, executor, context),
             _ => context.chase(undecided_on(giving.moving, executor.head()), self.shard),
@@ -289,12 +349,17 @@ impl Split {
     }
 
     /// Serving matters more than splitting. The attempt goes on, and what the child has been sent stays true.
-    fn thaw(&mut self, giving: &mut Giving, effects: &Effects, executor: &Executor, context: &mut Context) {
+    fn thaw(&mut self, giving: &mut Giving, effects: &mut Effects, executor: &Executor, context: &mut Context) {
         let unsent = if let Stage::Finishing(pieces) = &mut giving.stage { std::mem::take(pieces) } else { [].into() };
         let keys = unsent.into_iter().filter_map(|piece| if let Piece::Row(key, _) = piece { Some(key) } else { None });
-        (giving.stage, giving.rounds) = (Stage::Copying(keys.collect()), 0);
-        giving.grow_timeout(effects.longest_call(), context);
-        giving.deadline = context.now + giving.timeout;
+        if !matches!(giving.stage, Stage::Copying(_)) {
+            giving.stage = Stage::Copying(keys.collect());
+        }
+        let a_while_ago = context.now.saturating_sub(Giving::first_timeout(context) / 2);
+        giving.slow_effects.extend(effects.awaited_since(a_while_ago, giving.moving));
+        giving.rounds = 0;
+        giving.back_off(context);
+        effects.thaw_unsent();
         self.reopen(executor, context);
         report(giving.child, SplitStage::Thawed, context);
     }

@@ -11,6 +11,7 @@ mod giving;
 mod pieces;
 mod purge;
 mod taking;
+mod throttle;
 
 use serde::{Deserialize, Serialize};
 
@@ -60,7 +61,7 @@ pub struct Split {
     shard: ShardId,
     /// The slots whose work runs here now: those that the shard owns, less any that are frozen.
     open: Slots,
-    /// Work for slots that are frozen, or that have not come yet.
+    /// Work for slots that are frozen or have not come yet, and work that is held back.
     waiting: Queue<LeaderMessage>,
     /// Work that has waited, and that the leader has yet to take back.
     unblocked: Queue<LeaderMessage>,
@@ -125,6 +126,7 @@ impl Split {
     ) {
         if self.giving.is_some() {
             self.go_on_giving(effects, workflows, executor, context);
+            self.throttle_writers(executor, context);
         }
         if self.released_at.is_some() && !self.has_unsaved_release(executor, &context.fates) {
             self.released_at = None;
@@ -132,7 +134,7 @@ impl Split {
         }
     }
 
-    pub fn tick(&mut self, may_log: bool, effects: &Effects, executor: &mut Executor, context: &mut Context) {
+    pub fn tick(&mut self, may_log: bool, effects: &mut Effects, executor: &mut Executor, context: &mut Context) {
         self.tend_giving(effects, executor, context);
         if may_log {
             self.purge_some(executor, context);

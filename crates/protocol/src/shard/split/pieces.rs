@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use crate::{
-    Slots,
+    Slots, StepId,
     context::Context,
     shard::{effects::Effects, executor::Executor, workflows::Workflows},
     speculation::{Fate, Fates, Tag},
@@ -38,9 +38,11 @@ pub fn is_quiet(slots: Slots, head: &Head, effects: &Effects, fates: &Fates) -> 
     !effects.any_on(slots) && steps_on(slots, head).all(|tag| fates.of(&tag) != Fate::Undecided)
 }
 
-/// Dedup records do not know their slots, so all are sent. The child never meets the others' steps, and forgets them.
+/// Dedup records do not know their slots, so all are sent but those of the calls that are known to be `staying`. The child
+/// forgets the others with their runs.
 pub fn last_pieces(
     moving: Slots,
+    staying: &BTreeSet<StepId>,
     workflows: &Workflows,
     executor: &mut Executor,
     context: &mut Context,
@@ -52,7 +54,8 @@ pub fn last_pieces(
     let evicted = head.resident.index.evicted.iter().filter(|((_, slot), _)| moving.contains(*slot));
     pieces.push_back(Piece::Evicted(evicted.map(|(&place, &count)| (place, count)).collect()));
     pieces.extend(head.watermarks.values().cloned().map(Piece::LowWatermark));
-    pieces.extend(head.dedup_records.iter().map(|(&step, dedup)| Piece::DedupRecord(step, dedup.clone())));
+    let dedup_records = head.dedup_records.iter().filter(|(step, _)| !staying.contains(step));
+    pieces.extend(dedup_records.map(|(&step, dedup)| Piece::DedupRecord(step, dedup.clone())));
     pieces.extend(head.never_called.iter().copied().map(Piece::NeverCalled));
     pieces.extend(head.discarded.iter().map(|(&run, &attempts)| Piece::Discarded(run, attempts)));
 

@@ -73,7 +73,8 @@ impl Killing {
         open.unanswered.extend(ask_also);
         open.unanswered.retain(|shard| !open.answered.contains(shard));
         open.finding = finding.with(open.finding.clone());
-        if !open.unanswered.is_empty() {
+        // No other answer could change a success.
+        if !open.unanswered.is_empty() && open.finding != Finding::Succeeded {
             return;
         }
         // A step runs only if all before it in its chain have succeeded, so a stopped shard need not always be heard.

@@ -80,6 +80,8 @@ pub(super) struct Watch {
     changed: FxHashSet<Bytes>,
     /// About how much any slot has written meanwhile. A walk through the store meets all of that.
     bytes: usize,
+    /// The part of it that these slots have written.
+    own_bytes: usize,
 }
 
 /// A visit to rows, a few at a time, while they keep changing. It may meet a row twice.
@@ -172,12 +174,13 @@ impl Rows {
 
     /// Starts or stops noting which keys these slots change.
     pub fn watch(&mut self, slots: Option<Slots>) {
-        self.watch = slots.map(|slots| Watch { slots, changed: FxHashSet::default(), bytes: 0 });
+        self.watch = slots.map(|slots| Watch { slots, changed: FxHashSet::default(), bytes: 0, own_bytes: 0 });
     }
 
     pub(super) fn note_change(&mut self, key: &[u8], bytes: usize, slot: Slot) {
         let Some(watch) = &mut self.watch else { return };
         watch.bytes += key.len() + bytes;
+        watch.own_bytes += if watch.slots.contains(slot) { key.len() + bytes } else { 0 };
         if watch.slots.contains(slot) || is_past_signal(key) || is_holder_row(key) {
             watch.changed.insert(Bytes::copy_from_slice(key));
         }
@@ -185,6 +188,10 @@ impl Rows {
 
     pub fn watched_bytes(&self) -> usize {
         self.watch.as_ref().map_or(0, |watch| watch.bytes)
+    }
+
+    pub fn bytes_of_watched_slots(&self) -> usize {
+        self.watch.as_ref().map_or(0, |watch| watch.own_bytes)
     }
 
     pub fn watched_changes(&self) -> usize {

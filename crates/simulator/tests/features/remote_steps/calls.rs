@@ -193,3 +193,21 @@ fn a_charge_whose_resolve_waits_for_a_worker_is_not_made_again_by_the_next_leade
     shop.check_every_promise();
     assert_eq!(shop.gateway.0.lock().unwrap().charged, [7]);
 }
+
+#[test]
+fn a_split_hands_an_unsent_call_to_the_new_shard_which_makes_it() {
+    use tidewater_protocol::{Event, Growth, SplitStage, grown_shard_number};
+
+    let key = ["a", "b", "c", "d", "e", "f"].into_iter().find(|key| grown_shard_number(key, 1, 2) == 1).unwrap();
+    let mut shop = Shop::with_workers(1);
+    let (run, worker) = (shop.start(order(Charge, 7).at(key)), shop.workers()[0]);
+    await_sighting(&mut shop, is_intent);
+    shop.kill_worker(worker);
+    shop.grow(&Growth { shards: [("shop".into(), 2)].into(), ..Growth::default() }, NodeId(0)).unwrap();
+    let serves = |(_, event): (_, &Event)| matches!(event, Event::Split { stage: SplitStage::Serving, .. });
+    shop.run_for(5 * SECOND);
+    assert!(shop.history().events(0).any(serves), "the split has waited");
+    shop.start_worker("");
+    assert_eq!(shop.end(&run), Ok(7));
+    shop.check_every_promise();
+}

@@ -101,6 +101,8 @@ pub enum Event {
         shard: ShardId,
         times: usize,
     },
+    /// Whether new workflows are refused from now on, since most of some shard's replicas are short of disk space.
+    DisksAreShort(bool),
     /// So many of a home's runs wait for memory, until those with these ids have ended or others make room. It repeats.
     ShortOfMemory {
         shard: ShardId,

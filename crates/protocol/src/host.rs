@@ -54,8 +54,8 @@ pub enum Input {
     Grow(Arc<Layout>),
     /// The process is about to stop, so the node hands over what it leads. It goes on working as a follower.
     Leave,
-    /// Whether the cluster has too little disk space for new workflows.
-    DisksAreShort(bool),
+    /// All the nodes whose free disk space is under their reserve.
+    ShortOfSpace(Vec<NodeId>),
 }
 
 pub enum Output {
@@ -164,6 +164,16 @@ pub trait Store {
 
     /// One consistent view of a shard, unaffected by later changes: its head, and its rows from `first` upward.
     fn view(&self, shard: ShardId, first: &[u8]) -> Result<StoreView, StoreError>;
+
+    /// Room for a copy of the shard to be staged, until the result is dropped. `None` if the copy must wait.
+    fn claim_room_for_copy(&self, _: ShardId) -> Option<Box<dyn Send>> {
+        Some(Box::new(()))
+    }
+
+    /// Whether that copy is about to fill the disk all the same.
+    fn is_copy_out_of_room(&self, _: ShardId) -> bool {
+        false
+    }
 
     /// Whether the shard's rows may hide damage: the store has yet to read them through, or has found some.
     fn is_unchecked(&self, _: ShardId) -> bool {

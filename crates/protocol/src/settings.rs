@@ -46,6 +46,8 @@ pub struct Settings {
     pub restored_shards: usize,
     /// When the cluster began, if that was from a backup.
     pub restored_at: Option<crate::WallTime>,
+    /// The restored cluster had not begun when this node started, so that time moves on until it does.
+    pub is_just_restored: bool,
 }
 
 impl Default for Settings {
@@ -70,6 +72,7 @@ impl Default for Settings {
             trace: false,
             restored_shards: 0,
             restored_at: None,
+            is_just_restored: false,
         }
     }
 }

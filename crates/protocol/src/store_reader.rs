@@ -56,6 +56,14 @@ impl StoreReader {
         self.store.is_unchecked(shard)
     }
 
+    pub fn claim_room_for_copy(&self, shard: ShardId) -> Option<Box<dyn Send>> {
+        self.store.claim_room_for_copy(shard)
+    }
+
+    pub fn is_copy_out_of_room(&self, shard: ShardId) -> bool {
+        self.store.is_copy_out_of_room(shard)
+    }
+
     pub fn check<T>(&mut self, result: Result<T, impl Into<StoreError>>) -> Option<T> {
         result.map_err(|error| self.fail(error.into())).ok()
     }

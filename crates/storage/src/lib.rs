@@ -17,6 +17,7 @@ mod flush;
 mod folder;
 mod last_use;
 pub mod log;
+mod reading;
 mod sealed_file;
 mod set_aside;
 mod slow_syncs;

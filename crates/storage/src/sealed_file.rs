@@ -8,7 +8,7 @@ use std::{
 
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{error::Fault, system::sync_folder};
+use crate::{error::Fault, reading::read_saved, system::sync_folder};
 
 pub const SEAL_BYTES: usize = 17;
 
@@ -31,9 +31,9 @@ pub fn replace(folder: &Path, name: &str, content: &[u8]) -> io::Result<()> {
 /// `None` if there is no such file.
 pub fn read(folder: &Path, name: &str) -> Result<Option<Vec<u8>>, Fault> {
     let path = folder.join(name);
-    let mut content = match fs::read(&path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
-        other => other.map_err(Fault::of_read)?,
+    let mut content = match read_saved(&path, || fs::read(&path)) {
+        Err(fault) if fault.is_not_found() => return Ok(None),
+        other => other?,
     };
     let found = content.split_off(content.len().saturating_sub(SEAL_BYTES));
     if found != seal(&content).as_bytes() {

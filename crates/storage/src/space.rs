@@ -12,7 +12,8 @@ use crate::{folder::STORE, set_aside::size_of};
 
 const LARGEST_MARGIN: u64 = 1 << 30;
 
-/// The bytes that the merges under way may write.
+/// The bytes that this process's merges and copies may write. Other processes may share the disk, so each also looks at
+/// the free space as it goes.
 static PROMISED: AtomicU64 = AtomicU64::new(0);
 
 /// The file system of a node's data folder.
@@ -45,6 +46,12 @@ impl Space {
         self.free_bytes < self.reserve_bytes
     }
 
+    /// How much merges and copies may take. The rest is left for the log and the checkpoints.
+    pub(crate) fn usable_bytes(&self) -> u64 {
+        // Some file systems report no size.
+        if self.size_bytes == 0 { u64::MAX } else { self.free_bytes.saturating_sub(self.reserve_bytes / 4) }
+    }
+
     /// What an operator should be told, if anything. It is the rest of a sentence about the node.
     pub fn warning(&self) -> Option<String> {
         let [free, size, reserve] = [self.free_bytes, self.size_bytes, self.reserve_bytes].map(|bytes| bytes >> 20);
@@ -54,16 +61,12 @@ impl Space {
     }
 }
 
-/// Room for a merge's output, until this is dropped. A merge that filled the disk would stop the log too.
+/// Room for a merge's output or a copy of a shard, until this is dropped. One that filled the disk would stop the log too.
 pub struct Room(u64);
 
 impl Room {
-    pub fn claim(folder: &Path, bytes: u64) -> Option<Room> {
-        let space = Space::of(folder).unwrap_or_default();
-        // Some file systems report no size.
-        let usable =
-            if space.size_bytes == 0 { u64::MAX } else { space.free_bytes.saturating_sub(space.reserve_bytes / 4) };
-        let add = |promised: u64| Some(promised + bytes).filter(|&sum| sum <= usable);
+    pub fn claim(space: Space, bytes: u64) -> Option<Room> {
+        let add = |promised: u64| Some(promised + bytes).filter(|&sum| sum <= space.usable_bytes());
         PROMISED.fetch_update(Relaxed, Relaxed, add).ok().map(|_| Room(bytes))
     }
 }

@@ -1,4 +1,4 @@
-//! Refusing new workflows while some shard's disks are nearly full.
+//! Finding the nodes whose disks are nearly full. They are given no more replicas, and may have new workflows refused.
 //!
 //! A workflow may go to any shard, so a node that is short of space tells every other. Those that have heard so keep
 //! asking it until it says otherwise, since a node whose disk has filled says nothing.
@@ -13,7 +13,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use tidewater_protocol::{Input, Layout, Micros, NodeId, SECOND};
+use tidewater_protocol::{Input, Micros, NodeId, SECOND};
 use tidewater_storage::Space;
 
 use super::{Driver, Frame};
@@ -56,20 +56,13 @@ fn keep_reading(data: &std::path::Path, gauge: &Weak<Mutex<Space>>) {
 pub struct ShortNodes {
     nodes: BTreeSet<NodeId>,
     due: Micros,
-    is_refusing: bool,
+    /// As the protocol last heard them.
+    told: BTreeSet<NodeId>,
 }
 
 impl ShortNodes {
     pub fn hear(&mut self, node: NodeId, space: &Space) {
         _ = if space.is_short() { self.nodes.insert(node) } else { self.nodes.remove(&node) };
-    }
-
-    /// A shard can do without a minority of its replicas, so one machine's small disk stops nothing.
-    fn include_a_majority(&self, layout: &Layout) -> bool {
-        let is_majority = |replicas: &[NodeId]| {
-            2 * replicas.iter().filter(|&node| self.nodes.contains(node)).count() > replicas.len()
-        };
-        !self.nodes.is_empty() && layout.shards.iter().any(|shard| is_majority(&shard.preferred))
     }
 }
 
@@ -87,13 +80,11 @@ impl Driver<'_> {
                 false => self.send(node, &Frame::AskCounters),
             }
         }
-        let refuses = self.short_nodes.include_a_majority(&self.host.handle.shape().layout);
-        if std::mem::replace(&mut self.short_nodes.is_refusing, refuses) != refuses {
-            match refuses {
-                true => tracing::error!("refusing new workflows, since most of some shard's disks are short of space"),
-                false => tracing::info!("taking new workflows again, since the disks have room"),
-            }
-            self.give(now, Input::DisksAreShort(refuses));
+        let ShortNodes { nodes, told, .. } = &mut self.short_nodes;
+        if nodes != told {
+            told.clone_from(nodes);
+            let nodes = nodes.iter().copied().collect();
+            self.give(now, Input::ShortOfSpace(nodes));
         }
     }
 }

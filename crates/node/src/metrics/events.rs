@@ -78,6 +78,10 @@ pub fn record(event: Event, layout: &Layout, counters: &mut Counters) {
         Event::ChildrenPutOff { shard, times } => {
             warn!(shard = name(shard), times, "children wait for other runs to end; cancel some, or add shards");
         }
+        Event::DisksAreShort(true) => {
+            error!("refusing new workflows, since most of some shard's disks are short of space")
+        }
+        Event::DisksAreShort(false) => info!("taking new workflows again, since the disks have room"),
         Event::ShortOfMemory { shard, runs, first } => {
             warn!(shard = name(shard), runs, ?first, "runs wait for memory; cancel some, or give the nodes more");
         }

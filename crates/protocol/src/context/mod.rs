@@ -41,6 +41,8 @@ pub struct Context {
     env: Environment,
     pub fates: Fates,
     pub tallies: Tallies,
+    /// When this thread last saw a restored cluster that had yet to begin.
+    pub unbegun_at: Option<crate::WallTime>,
     /// The plain low watermarks that chains have brought to any leader on this thread.
     pub watermarks: HeardWatermarks,
     pub transfers: Transfers,
@@ -50,6 +52,8 @@ pub struct Context {
     pub is_store_behind: bool,
     /// Each replica's share of the memory for logs. There is no limit while all of them together fit.
     pub most_log_bytes: usize,
+    /// The nodes whose free disk space is under their reserve.
+    pub short_of_space: Vec<NodeId>,
     pub random: fastrand::Rng,
     pub store: StoreReader,
     pub workers: Workers,

@@ -30,6 +30,8 @@ impl Context {
             large_endings: Default::default(),
             is_store_behind: false,
             most_log_bytes: usize::MAX,
+            short_of_space: vec![],
+            unbegun_at: None,
             random: fastrand::Rng::with_seed(seed.wrapping_add(thread.0.into())),
             store: StoreReader::new(store),
             workers: Workers::new(thread_number),
@@ -84,8 +86,18 @@ impl Context {
         self.env.is_leaving = true;
     }
 
-    pub fn note_disks_are_short(&mut self, are_short: bool) {
-        self.env.are_disks_short = are_short;
+    /// A shard can do without a minority of its replicas, so one machine's small disk stops nothing.
+    pub fn judge_disk_space(&mut self) {
+        let is_short = |shard| {
+            let replicas = || self.fates.descriptor(shard).members.replicas();
+            2 * replicas().filter(|node| self.short_of_space.contains(node)).count() > replicas().count()
+        };
+        let are_short = !self.short_of_space.is_empty() && self.layout.shard_ids().any(is_short);
+        if std::mem::replace(&mut self.env.are_disks_short, are_short) != are_short
+            && self.thread == crate::ThreadId::MAIN
+        {
+            self.report(crate::Event::DisksAreShort(are_short));
+        }
     }
 
     pub fn with_time_to_spare(&mut self, chore: impl FnOnce(&mut Context)) {

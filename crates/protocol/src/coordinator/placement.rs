@@ -1,4 +1,5 @@
-//! Where replicas and leaders should be: on their preferred nodes, unless those are dead or drained.
+//! Where replicas and leaders should be: on their preferred nodes, unless those are dead or drained. A node that is
+//! short of disk space keeps its replicas, and is given no more.
 //!
 //! A lost zone's replicas are not rebuilt where that would give another zone a majority of them. With a leader zone,
 //! each shard is led from the first zone in [one order](crate::Layout::leader_rank) that has a well replica.
@@ -34,6 +35,7 @@ struct Pulse {
     /// That of the thread that has been silent longest.
     silent_for: Micros,
     alive_for: Micros,
+    short_of_space_for: Micros,
 }
 
 pub struct Health {
@@ -95,6 +97,10 @@ impl Health {
         for pulse in &mut self.pulses {
             let spans = pulse.silences.iter_mut().chain([&mut pulse.silent_for, &mut pulse.alive_for]);
             spans.for_each(|span| *span += STATUS_INTERVAL);
+        }
+        for (node, pulse) in context.layout.node_ids().zip(&mut self.pulses) {
+            let is_short = context.short_of_space.contains(&node);
+            pulse.short_of_space_for = if is_short { pulse.short_of_space_for + STATUS_INTERVAL } else { 0 };
         }
         let descriptors = context.layout.shard_ids().map(|shard| context.fates.descriptor(shard));
         let mut loads = Loads {
@@ -170,6 +176,11 @@ impl Health {
         is_dead || self.drained.contains(&node)
     }
 
+    /// A newcomer there may never have room for its copy.
+    fn stays_short(&self, node: NodeId, context: &Context) -> bool {
+        self.pulses[usize::from(node.0)].short_of_space_for > context.settings.replace_after
+    }
+
     /// A suspended replica that has come back is ready sooner than the newcomer that was to replace it.
     fn should_give_up_newcomer(&self, members: &Members, context: &Context) -> bool {
         let has_returned = members.suspended().is_some_and(|node| self.is_welcome(node));
@@ -183,7 +194,7 @@ impl Health {
         let may_leave = |node: &NodeId| suspended.is_none_or(|suspended| *node == suspended);
         if members.extra_voter().is_some()
             || members.being_suspended().is_some()
-            || members.newcomer().is_some_and(|node| self.is_welcome(node))
+            || members.newcomer().is_some_and(|node| self.is_welcome(node) && !self.stays_short(node, context))
         {
             return None;
         }
@@ -204,6 +215,7 @@ impl Health {
             let keeps_spread = |node: NodeId| crowding(leaving, node) <= least.max(minority - 1);
             let candidates = layout
                 .node_ids()
+                .filter(|node| !context.short_of_space.contains(node))
                 .filter(|&node| self.is_welcome(node) && can_replace(leaving, node) && keeps_spread(node));
             let unfitness = |&node: &NodeId| {
                 (
@@ -220,7 +232,9 @@ impl Health {
         }
         let mut stand_ins = members.replicas().filter(may_leave).filter(|voter| !shard.preferred.contains(voter));
         stand_ins.find_map(|leaving| {
-            let can_join = |&node: &NodeId| self.is_steady(node) && can_replace(leaving, node);
+            let can_join = |&node: &NodeId| {
+                self.is_steady(node) && !context.short_of_space.contains(&node) && can_replace(leaving, node)
+            };
             let preferred = shard.preferred.iter().copied();
             let has_room = |&node: &NodeId| crowding(leaving, node) < layout.count_in_zone_of(node, preferred.clone());
             let spreads = |&node: &NodeId| crowding(leaving, node) < crowding(leaving, leaving);

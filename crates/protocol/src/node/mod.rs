@@ -162,7 +162,7 @@ impl Node {
             Input::RoundTrip(time) => all.for_each(|thread| deliver(thread, Input::RoundTrip(time))),
             Input::Health(health) => all.for_each(|thread| deliver(thread, Input::Health(health.clone()))),
             Input::Busy => all.for_each(|thread| deliver(thread, Input::Busy)),
-            Input::DisksAreShort(are) => all.for_each(|thread| deliver(thread, Input::DisksAreShort(are))),
+            Input::ShortOfSpace(nodes) => all.for_each(|thread| deliver(thread, Input::ShortOfSpace(nodes.clone()))),
             Input::Leave => all.for_each(|thread| deliver(thread, Input::Leave)),
         }
     }

@@ -120,7 +120,10 @@ impl ShardThread {
             }
             Input::Worker { connection, event } => self.take_worker_event(connection, event),
             Input::Grow(layout) => self.grow(layout),
-            Input::DisksAreShort(are) => context.note_disks_are_short(are),
+            Input::ShortOfSpace(nodes) => {
+                context.short_of_space = nodes;
+                context.judge_disk_space();
+            }
             Input::Leave => {
                 context.begin_leaving();
                 self.replicas.for_each(|replica| replica.hand_over_if_leaving(context));
@@ -186,6 +189,9 @@ impl ShardThread {
         if !self.replicas.tick_slice(&mut self.log, context) {
             return;
         }
+        if context.settings.is_just_restored && context.fates.descriptor(crate::ShardId::COORDINATOR).incarnation == 0 {
+            context.unbegun_at = Some(context.wall_time());
+        }
         let is_behind = self.replicas.iter().any(|(_, replica)| replica.is_behind());
         self.pulses[context.thread.index()].set_behind(is_behind);
         let backlog = self.log.share_backlog(self.replicas.iter().map(|(_, replica)| replica.backlog()).sum());
@@ -202,6 +208,7 @@ impl ShardThread {
         let flush_takes = self.log.queue().latency(context.now);
         context.set_flush_takes(flush_takes);
         context.forget_watches();
+        context.judge_disk_space();
         self.clients.tick(context);
         self.reporter.tick(self.replicas.iter(), flush_takes, context);
         self.with_coordinator(Coordinator::tick);

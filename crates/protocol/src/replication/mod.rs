@@ -223,7 +223,7 @@ impl Replica {
         self.recovery.report_if_leaderless(&self.consensus, context);
         self.call_recovery_election_if_due(context);
         self.recovery.warn_if_waiting(&self.consensus, context);
-        self.snapshot_receiver.tick(&self.checkpoints, context);
+        self.snapshot_receiver.tick(&mut self.checkpoints, context);
         self.snapshot_sender.tick(&self.consensus, || self.recovery.overrides().last(&self.consensus), context);
         self.tend_members(context);
         self.stop_working_if_held_back(context);

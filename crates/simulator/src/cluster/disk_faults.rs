@@ -52,7 +52,12 @@ impl Cluster {
 
     /// Tells every node that is up that the cluster has too little disk space for new workflows, or enough again.
     pub fn set_disks_short(&mut self, are_short: bool) {
-        self.nodes().into_iter().for_each(|node| self.give_after(0, node, Input::DisksAreShort(are_short)));
+        self.set_short_of_space(&if are_short { self.nodes() } else { vec![] });
+    }
+
+    /// Tells every node that just these are short of disk space.
+    pub fn set_short_of_space(&mut self, short: &[NodeId]) {
+        self.nodes().into_iter().for_each(|node| self.give_after(0, node, Input::ShortOfSpace(short.to_vec())));
     }
 
     /// A node stops at its first read of a failing store.

@@ -1,13 +1,16 @@
-//! The thread that frees what is slow to free, and watches what is set aside.
+//! The thread that frees what is slow to free, and watches the free space and what is set aside.
 
 use std::{
+    collections::BTreeSet,
     sync::{Arc, mpsc::Receiver},
     time::{Duration, Instant},
 };
 
-use super::{Shared, run::Run};
+use tidewater_protocol::ShardId;
 
-/// How soon it is noticed that a reader has let go of a run, or that an operator has removed what was set aside.
+use super::{Shared, jobs::Job, run::Run};
+
+/// How soon it is noticed that a reader has let go of a run, or that an operator has made room.
 const LOOK_EVERY: Duration = Duration::from_secs(2);
 
 pub enum Chore {
@@ -16,22 +19,29 @@ pub enum Chore {
     Close(Vec<Arc<Run>>),
     /// Something has been set aside, or the store is stopping.
     Look,
+    /// A merge of this shard has found no room.
+    RetryMerge(ShardId),
 }
 
-pub fn run(shared: &Shared, chores: &Receiver<Chore>) {
+pub fn run(shared: &Arc<Shared>, chores: &Receiver<Chore>) {
     shared.enter_thread();
     let (set_aside, mut replaced, mut next_measure) = (&shared.folder.set_aside, Vec::new(), Instant::now());
+    let mut awaiting_room = BTreeSet::new();
     while !shared.is_stopping() {
         replaced.retain(|run| Arc::strong_count(run) > 1);
-        let has_set_aside = set_aside.summary().is_some();
-        if has_set_aside && Instant::now() >= next_measure {
-            set_aside.remind();
-            set_aside.measure();
+        if Instant::now() >= next_measure {
+            if set_aside.summary().is_some() {
+                set_aside.remind();
+                set_aside.measure();
+            }
+            shared.measure_space();
+            std::mem::take(&mut awaiting_room).into_iter().for_each(|shard| shared.send(shard, Job::MergeEnded));
             next_measure = Instant::now() + LOOK_EVERY;
         }
-        match chores.recv_timeout(if has_set_aside || !replaced.is_empty() { LOOK_EVERY } else { Duration::MAX }) {
+        match chores.recv_timeout(next_measure.saturating_duration_since(Instant::now())) {
             Ok(Chore::Dispose(garbage)) => drop(garbage),
             Ok(Chore::Close(runs)) => replaced.extend(runs),
+            Ok(Chore::RetryMerge(shard)) => _ = awaiting_room.insert(shard),
             Ok(Chore::Look) | Err(_) => {}
         }
     }

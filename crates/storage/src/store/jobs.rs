@@ -19,6 +19,7 @@ const MOST_THREADS: usize = 64;
 
 pub enum Job {
     Change(StoreChange),
+    /// Or there may be room for one now.
     MergeEnded,
     Rotten {
         run: Arc<Run>,

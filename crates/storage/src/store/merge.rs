@@ -8,7 +8,7 @@ use std::{
         atomic::{AtomicBool, Ordering},
     },
     thread::{self, JoinHandle},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use parking_lot::{FairMutex, FairMutexGuard};
@@ -18,7 +18,7 @@ use super::{
     run::{Run, RunWriter},
     table::{Purpose, STEP_BYTES, TableFolder},
 };
-use crate::{error::Fault, system::lower_thread_priority};
+use crate::{Space, error::Fault, system::lower_thread_priority};
 
 /// This many runs of one tier are merged into one.
 const FAN_IN: usize = 16;
@@ -60,8 +60,9 @@ pub fn choose(sizes: &[u64]) -> Option<Range<usize>> {
 /// A merge under way, on a thread of its own. Its inputs change places only when an older merge is taken in.
 pub struct Merge {
     pub inputs: Range<usize>,
+    pub began: Instant,
     flags: Arc<Flags>,
-    thread: JoinHandle<Result<Run, Fault>>,
+    thread: JoinHandle<Result<Option<Run>, Fault>>,
 }
 
 #[derive(Default)]
@@ -97,12 +98,14 @@ impl Merge {
             delay.apply_to_this_thread();
             lower_thread_priority(PRIORITY_STEPS);
             let _permit = shared.wait_for(permit);
-            let merged = merge(&runs, RunWriter::new(folder, Purpose::Lasting, older), turns, &shared);
+            let has_room = || Space::of(&folder.path).unwrap_or_default().usable_bytes() > 0;
+            let may_go_on = || !shared.is_cancelled.load(Ordering::Relaxed) && has_room();
+            let merged = merge(&runs, RunWriter::new(folder.clone(), Purpose::Lasting, older), turns, may_go_on);
             shared.has_ended.store(true, Ordering::Release);
             on_end();
             merged
         })?;
-        Ok(Merge { inputs, flags, thread })
+        Ok(Merge { inputs, began: Instant::now(), flags, thread })
     }
 
     /// Takes the number of runs that the shard has now.
@@ -114,23 +117,32 @@ impl Merge {
         self.flags.has_ended.load(Ordering::Acquire)
     }
 
-    /// Waits for the merged run.
-    pub fn finish(self) -> Result<Run, Fault> {
+    /// Waits for the merged run. `None` if the merge was given up, since the disk was filling.
+    pub fn finish(self) -> Result<Option<Run>, Fault> {
         self.thread.join().unwrap_or_else(|_| Err(Fault::Damage("a merge panicked".into())))
     }
 
     pub fn cancel(self) -> Result<(), Fault> {
         self.flags.is_cancelled.store(true, Ordering::Relaxed);
-        Ok(self.finish()?.remove_files()?)
+        Ok(self.finish()?.iter().try_for_each(Run::remove_files)?)
     }
 }
 
-fn merge(runs: &[Arc<Run>], mut writer: RunWriter, turns: &FairMutex<()>, flags: &Flags) -> Result<Run, Fault> {
+fn merge(
+    runs: &[Arc<Run>],
+    mut writer: RunWriter,
+    turns: &FairMutex<()>,
+    may_go_on: impl Fn() -> bool,
+) -> Result<Option<Run>, Fault> {
     let mut entries = Overlay::new(runs.iter().cloned().map(Run::all_blocks), &[])?;
-    while !flags.is_cancelled.load(Ordering::Relaxed) && take_turn(&mut entries, &mut writer, turns)? {
+    while take_turn(&mut entries, &mut writer, turns)? {
+        if !may_go_on() {
+            writer.finish()?.remove_files()?;
+            return Ok(None);
+        }
         writer.write_if_due()?;
     }
-    writer.finish()
+    writer.finish().map(Some)
 }
 
 /// Says whether there may be more entries.

@@ -5,6 +5,7 @@
 
 mod block;
 mod cleaner;
+mod copies;
 mod fetchers;
 mod inspection;
 mod jobs;
@@ -41,7 +42,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use snapshot::Snapshot;
 use tidewater_protocol::{Input, ShardId, StoreChange};
 
-use crate::{Wake, error::DiskError, folder::DataFolder, system::lower_thread_priority};
+use crate::{Space, Wake, error::DiskError, folder::DataFolder, system::lower_thread_priority};
 
 const PRIORITY_STEPS: i32 = 5;
 
@@ -76,6 +77,7 @@ impl SettledStore {
         let shared =
             Arc::new(Shared { folder, memory, reader, jobs: Jobs::default(), chores, is_stopping: false.into() });
         let put_back = worker::open_all(&shared)?;
+        shared.measure_space();
         let mut store = SettledStore { shared: shared.clone(), outcomes, threads: Vec::new(), fetchers: None };
         let clean = move || cleaner::run(&shared, &to_clean);
         store.threads.push(thread::Builder::new().name("store-cleaner".into()).spawn(clean)?);
@@ -151,6 +153,10 @@ impl Shared {
             published.insert(shard, snapshot.clone());
             published
         });
+    }
+
+    fn measure_space(&self) {
+        self.reader.copies.note_space(Space::of(&self.folder.store()).unwrap_or_default());
     }
 
     fn note_sound(&self, shard: ShardId) {

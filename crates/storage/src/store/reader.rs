@@ -10,7 +10,7 @@ use bytes::Bytes;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tidewater_protocol::{Input, ShardId, Store, StoreError, StoreView};
 
-use super::{snapshot::Snapshot, table::Probe};
+use super::{copies::Copies, snapshot::Snapshot, table::Probe};
 use crate::{
     Wake,
     error::{DiskError, Fault},
@@ -25,13 +25,14 @@ pub struct Reader {
     pub published: Arc<ArcSwap<FxHashMap<ShardId, Arc<Snapshot>>>>,
     /// The shards whose tables are from before the start, and have not been found sound.
     pub unchecked: Arc<ArcSwap<FxHashSet<ShardId>>>,
+    pub copies: Arc<Copies>,
     outcomes: Sender<Outcome>,
     wake: Wake,
 }
 
 impl Reader {
     pub fn new(outcomes: Sender<Outcome>, wake: Wake) -> Reader {
-        Reader { published: Arc::default(), unchecked: Arc::default(), outcomes, wake }
+        Reader { published: Arc::default(), unchecked: Arc::default(), copies: Arc::default(), outcomes, wake }
     }
 
     pub fn answer(&self, outcome: Outcome) {
@@ -72,6 +73,14 @@ impl Store for Reader {
         let reader = self.clone();
         let entries = Box::new(entries.map(move |entry| entry.map_err(|fault| reader.report(shard, fault))));
         Ok(StoreView { head: snapshot.head.clone(), entries })
+    }
+
+    fn claim_room_for_copy(&self, shard: ShardId) -> Option<Box<dyn Send>> {
+        self.copies.claim(shard, self.published.load().get(&shard).map_or(0, |snapshot| snapshot.bytes()))
+    }
+
+    fn is_copy_out_of_room(&self, shard: ShardId) -> bool {
+        self.copies.is_out_of_room(shard)
     }
 
     fn is_unchecked(&self, shard: ShardId) -> bool {

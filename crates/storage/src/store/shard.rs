@@ -1,6 +1,11 @@
 //! Changing one shard's saved state. Only that shard's worker does this.
 
-use std::{fs, io, path::Path, sync::Arc};
+use std::{
+    fs, io,
+    path::Path,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use bytes::Bytes;
 use tidewater_protocol::{ChangedRows, ShardId, prefetch};
@@ -12,12 +17,12 @@ use super::{
     run::{Run, RunWriter},
     snapshot::{MANIFEST, Snapshot},
     table::{Purpose, TableFolder},
-    waste::Waste,
+    waste::{Waste, live_bytes},
 };
 use crate::{
     error::Fault,
     sealed_file,
-    space::Room,
+    space::{Room, Space},
     system::{copy_durably, create_subfolder, numbered_entries, sync_folder, unless_missing},
 };
 
@@ -25,6 +30,7 @@ use crate::{
 const MOST_RUNS: usize = 96;
 /// A merge can last for minutes, and the runs that are added meanwhile must not pile up.
 const MOST_MERGES: usize = 3;
+const LEAST_REST: Duration = Duration::from_secs(2);
 
 /// Sorted rows lie all over memory, so each is fetched this many rows before its turn.
 const ROWS_AHEAD: usize = 12;
@@ -41,6 +47,10 @@ pub struct ShardStore {
     /// Runs that have been replaced, and that a reader may still hold.
     replaced: Vec<Arc<Run>>,
     waste: Waste,
+    /// A merge is due, and the disk has no room for it.
+    pub awaits_room: bool,
+    /// The size of the last merge that was given up, and until when none that large is begun.
+    rest: Option<(u64, Instant)>,
 }
 
 impl ShardStore {
@@ -60,7 +70,16 @@ impl ShardStore {
         let folder = Arc::new(TableFolder::new(path, shard, next_id, memory));
         let snapshot = Arc::new(Snapshot::load(&folder)?);
         let put_back = sealed_file::read(&folder.path, LOG)?.map(Bytes::from);
-        Ok(ShardStore { snapshot, folder, put_back, merges: Vec::new(), replaced: Vec::new(), waste: Waste::unknown() })
+        Ok(ShardStore {
+            snapshot,
+            folder,
+            put_back,
+            merges: Vec::new(),
+            replaced: Vec::new(),
+            waste: Waste::unknown(),
+            awaits_room: false,
+            rest: None,
+        })
     }
 
     pub fn lacks_a_file(&self) -> bool {
@@ -100,11 +119,11 @@ impl ShardStore {
         let sizes: Vec<u64> = self.snapshot.runs[first..].iter().map(|run| run.entry_bytes()).collect();
         let whole =
             (self.merges.is_empty() && self.waste.calls_for_a_merge(&self.snapshot.runs)?).then_some(0..sizes.len());
+        self.awaits_room = false;
         for chosen in whole.into_iter().chain(merge::choose(&sizes)) {
             let inputs = first + chosen.start..first + chosen.end;
-            let bytes = self.snapshot.runs[inputs.clone()].iter().map(|run| run.bytes()).sum();
             if self.merges.len() < MOST_MERGES
-                && let Some(room) = Room::claim(&self.folder.path, bytes)
+                && let Some(room) = self.claim_room(&self.snapshot.runs[inputs.clone()])?
             {
                 let on_end = move || {
                     drop(room);
@@ -113,11 +132,23 @@ impl ShardStore {
                 self.merges.push(Merge::start(self.folder.clone(), &self.snapshot.runs, inputs, on_end)?);
                 break;
             } else if self.merges.is_empty() {
-                // The next checkpoint looks at the waste again, however little it changes.
-                self.waste = Waste::unknown();
+                // The next try looks at the waste again, however little has changed.
+                (self.waste, self.awaits_room) = (Waste::unknown(), true);
             }
         }
         Ok(())
+    }
+
+    fn claim_room(&self, inputs: &[Arc<Run>]) -> Result<Option<Room>, Fault> {
+        let bytes = inputs.iter().map(|run| run.bytes()).sum();
+        if self.rest.is_some_and(|(given_up, until)| bytes >= given_up / 2 && Instant::now() < until) {
+            return Ok(None);
+        }
+        let space = Space::of(&self.folder.path).unwrap_or_default();
+        match Room::claim(space, bytes) {
+            None => Ok(Room::claim(space, live_bytes(inputs)?.max(1))),
+            room => Ok(room),
+        }
     }
 
     /// Whether the next checkpoint should wait until a merge has ended.
@@ -148,8 +179,15 @@ impl ShardStore {
 
     fn finish_merge(&mut self, place: usize) -> Result<(), Fault> {
         let (merge, mut runs) = (self.merges.remove(place), self.snapshot.runs.clone());
-        let count = runs.len();
-        let replaced = runs.splice(merge.inputs.clone(), [Arc::new(merge.finish()?)]).collect();
+        let (count, inputs, began) = (runs.len(), merge.inputs.clone(), merge.began);
+        let Some(merged) = merge.finish()? else {
+            // At random, so that nodes which share the disk come to take turns.
+            let rest = began.elapsed().max(LEAST_REST).mul_f64(1.0 + 4.0 * fastrand::f64());
+            self.rest = Some((runs[inputs].iter().map(|run| run.bytes()).sum(), Instant::now() + rest));
+            self.waste = Waste::unknown();
+            return Ok(());
+        };
+        let replaced = runs.splice(inputs, [Arc::new(merged)]).collect();
         let committed = self.commit(self.snapshot.head.clone(), runs, replaced);
         let fewer = count - self.snapshot.runs.len();
         self.merges[place..].iter_mut().for_each(|it| it.inputs = it.inputs.start - fewer..it.inputs.end - fewer);

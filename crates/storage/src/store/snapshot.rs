@@ -32,6 +32,10 @@ struct Manifest {
 }
 
 impl Snapshot {
+    pub fn bytes(&self) -> u64 {
+        self.runs.iter().map(|run| run.bytes()).sum()
+    }
+
     /// Also removes the tables that a crash left unlisted: those of a half-made checkpoint, merge or install.
     pub fn load(folder: &TableFolder) -> Result<Snapshot, Fault> {
         let manifest: Manifest = match sealed_file::read(&folder.path, MANIFEST)? {

@@ -48,10 +48,19 @@ impl Waste {
             return Ok(false);
         }
         self.changed_bytes = 0;
-        let mut random = fastrand::Rng::with_seed(bytes);
-        let dead = (0..SAMPLES).map(|_| is_dead(runs, random.u64(..bytes), &mut random).map(usize::from));
-        Ok(2 * dead.sum::<Result<usize, Fault>>()? >= SAMPLES)
+        Ok(2 * dead_samples(runs, bytes)? >= SAMPLES)
     }
+}
+
+/// About how much a merge of these runs would write.
+pub fn live_bytes(runs: &[Arc<Run>]) -> Result<u64, Fault> {
+    let bytes: u64 = runs.iter().map(|run| run.bytes()).sum();
+    Ok(bytes - bytes * dead_samples(runs, bytes.max(1))? as u64 / SAMPLES as u64)
+}
+
+fn dead_samples(runs: &[Arc<Run>], bytes: u64) -> Result<usize, Fault> {
+    let mut random = fastrand::Rng::with_seed(bytes);
+    (0..SAMPLES).map(|_| is_dead(runs, random.u64(..bytes), &mut random).map(usize::from)).sum()
 }
 
 /// Whether a newer run hides a random entry of the table that has this byte, counting through all the runs.

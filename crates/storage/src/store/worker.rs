@@ -13,6 +13,7 @@ use tidewater_protocol::{Input, ShardId, StoreChange};
 use super::{Shared, cleaner::Chore, jobs::Job, shard::ShardStore, staging::Staging};
 use crate::{
     error::Fault,
+    set_aside::size_of,
     system::{create_subfolder, numbered_entries, sync_folder},
 };
 
@@ -79,6 +80,7 @@ impl Worker {
         }
         while let Some(change) = self.next_change().filter(|_| !shared.is_stopping()) {
             self.attempt(shared, |it| it.apply(change, shared))?;
+            self.mind_room_of_copy(shared);
             shared.reader.answer(Ok(Input::Stored { shard: self.shard }));
             self.attempt(shared, |it| it.keep_merging(shared))?;
         }
@@ -157,6 +159,7 @@ impl Worker {
             StoreChange::FinishInstall { head } => {
                 store.install(self.staging.take().expect(BEGUN).finish()?, head)?;
                 self.is_damaged = false;
+                shared.reader.copies.note_installed(self.shard);
                 shared.note_sound(self.shard);
             }
         }
@@ -165,8 +168,19 @@ impl Worker {
 
     fn keep_merging(&mut self, shared: &Arc<Shared>) -> Result<(), Fault> {
         let Some(store) = self.store.as_mut().filter(|_| !self.is_damaged) else { return Ok(()) };
-        let (shared, shard) = (shared.clone(), self.shard);
-        store.keep_merging(move || shared.send(shard, Job::MergeEnded))
+        let (sender, shard) = (shared.clone(), self.shard);
+        store.keep_merging(move || sender.send(shard, Job::MergeEnded))?;
+        if store.awaits_room {
+            shared.clean(Chore::RetryMerge(shard));
+        }
+        Ok(())
+    }
+
+    fn mind_room_of_copy(&self, shared: &Shared) {
+        let Some(store) = self.store.as_ref().filter(|_| self.staging.is_some()) else { return };
+        shared.measure_space();
+        let staged_bytes = || size_of(&store.folder.path).saturating_sub(store.snapshot.bytes());
+        shared.reader.copies.note_growth(self.shard, staged_bytes);
     }
 
     fn publish(&mut self, shared: &Shared) {

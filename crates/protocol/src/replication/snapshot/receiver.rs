@@ -21,6 +21,8 @@ pub struct SnapshotReceiver {
     pulling: Option<Pulling>,
     /// The metadata of the checkpoint that the store is swapping in.
     installing: Option<Bytes>,
+    /// The store has rows of a copy that has been neither installed nor dropped.
+    has_staged: bool,
 }
 
 struct Pulling {
@@ -39,6 +41,7 @@ struct Pulling {
     /// How long to wait before asking again. Each repeat puts another copy of the chunk on the link, so it doubles this.
     patience: Micros,
     progressed: Micros,
+    _room: Box<dyn Send>,
 }
 
 impl Pulling {
@@ -50,15 +53,21 @@ impl Pulling {
 
 impl SnapshotReceiver {
     pub fn new(shard: ShardId) -> SnapshotReceiver {
-        SnapshotReceiver { shard, pulling: None, installing: None }
+        SnapshotReceiver { shard, pulling: None, installing: None, has_staged: false }
     }
 
     pub fn is_installing(&self) -> bool {
         self.installing.is_some()
     }
 
-    pub fn tick(&mut self, checkpoints: &Checkpoints, context: &mut Context) {
-        let Some(pulling) = &mut self.pulling else { return };
+    pub fn tick(&mut self, checkpoints: &mut Checkpoints, context: &mut Context) {
+        let Some(pulling) = &mut self.pulling else {
+            // A copy that was given up must not keep its disk space.
+            if std::mem::take(&mut self.has_staged) {
+                checkpoints.stage(StoreChange::BeginInstall, context);
+            }
+            return;
+        };
         // Beginning again would not make the store any faster, so the wait for it is no stall, on either side.
         if checkpoints.unanswered() >= MOST_WRITES && context.now - pulling.progressed >= CHUNK_TIME / 2 {
             pulling.progressed = context.now;
@@ -85,6 +94,7 @@ impl SnapshotReceiver {
         if !is_free || checkpoints.unanswered() > 0 {
             return;
         }
+        let Some(room) = context.store.claim_room_for_copy(self.shard) else { return };
         self.pulling = Some(Pulling {
             from,
             term,
@@ -97,6 +107,7 @@ impl SnapshotReceiver {
             last_took: 0,
             patience: context.settings.election_span(),
             progressed: context.now,
+            _room: room,
         });
         checkpoints.stage(StoreChange::BeginInstall, context);
     }
@@ -109,6 +120,7 @@ impl SnapshotReceiver {
 
     /// The next chunk travels while the store writes the last.
     pub fn pull_if_ready(&mut self, checkpoints: &Checkpoints, context: &mut Context) {
+        self.pulling.take_if(|_| context.store.is_copy_out_of_room(self.shard));
         let is_store_ready = checkpoints.unanswered() < MOST_WRITES;
         if let Some(pulling) = self.pulling.as_mut().filter(|pulling| is_store_ready && pulling.asked.is_none()) {
             pulling.asked = Some(context.now);
@@ -142,6 +154,7 @@ impl SnapshotReceiver {
             return None;
         };
         if !rows.is_empty() {
+            self.has_staged = true;
             checkpoints.stage(StoreChange::InstallRows(rows), context);
         }
         if !amendments.is_empty() {
@@ -154,7 +167,7 @@ impl SnapshotReceiver {
 
     /// Has the store swap in the staged rows and this metadata.
     pub fn begin_install(&mut self, head: Bytes, checkpoints: &mut Checkpoints, context: &mut Context) {
-        (self.pulling, self.installing) = (None, Some(head.clone()));
+        (self.pulling, self.installing, self.has_staged) = (None, Some(head.clone()), false);
         checkpoints.install(head, context);
     }
 

@@ -12,7 +12,7 @@ use std::{
 use zstd::{bulk::Decompressor, zstd_safe::get_frame_content_size};
 
 use super::format::{CHECKSUM_BYTES, PLAIN, Tail, ZSTD, checksum};
-use crate::error::Fault;
+use crate::{error::Fault, reading::read_saved};
 
 thread_local! {
     static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
@@ -32,11 +32,11 @@ pub struct TableFile {
 
 impl TableFile {
     pub fn open(path: &Path) -> Result<TableFile, Fault> {
-        Ok(TableFile { file: File::open(path).map_err(Fault::of_read)?, path: path.into() })
+        Ok(TableFile { file: read_saved(path, || File::open(path))?, path: path.into() })
     }
 
     pub fn tail(&self) -> Result<Tail, Fault> {
-        Tail::read(&self.file).map_err(Fault::of_read)
+        read_saved(&self.path, || Tail::read(&self.file))
     }
 
     /// Unchecked.
@@ -45,7 +45,7 @@ impl TableFile {
         match (source == Source::PageCache).then(|| read_cached(&self.file, &mut bytes, extent.start)).flatten() {
             Some(length) if length == bytes.len() => {}
             Some(_) => return Err(Fault::Disk(ErrorKind::WouldBlock.into())),
-            None => self.file.read_exact_at(&mut bytes, extent.start).map_err(Fault::of_read)?,
+            None => read_saved(&self.path, || self.file.read_exact_at(&mut bytes, extent.start))?,
         }
         Ok(bytes)
     }

@@ -3,7 +3,7 @@
 //! A run hands its terms to the children that it starts. Those that it had started before the backup are on any shard,
 //! and the runs between may have ended and been forgotten. So each child carries its own line of ancestors.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -53,20 +53,35 @@ impl Ancestors {
 
 /// The listed terms, as a descendant looks them up.
 #[derive(Default)]
-pub(super) struct Legacies(BTreeMap<Ancestor, Terms>);
+pub(super) struct Legacies {
+    terms: BTreeMap<Ancestor, Terms>,
+    /// The listed runs that are not running in the backup, and so will never name a call that nobody came to.
+    ended: BTreeSet<Ancestor>,
+}
 
 impl Legacies {
     pub fn add(&mut self, workflow: HandlerId, id: &str, terms: &Terms) {
         let listed = Ancestor::new(workflow, id);
         for ancestor in [listed, listed.without_id()] {
-            let legacy = self.0.entry(ancestor).or_default();
+            let legacy = self.terms.entry(ancestor).or_default();
             legacy.add(terms);
             legacy.bound();
         }
     }
 
+    pub fn note_ended(&mut self, workflow: HandlerId, id: &str) {
+        self.ended.insert(Ancestor::new(workflow, id));
+    }
+
     /// Adds the terms of all that are among these ancestors, or may be.
     pub fn hand_down(&self, ancestors: &Ancestors, heir: &mut Terms) {
-        ancestors.0.iter().filter_map(|it| self.0.get(it)).for_each(|terms| heir.inherit(terms));
+        for (ancestor, terms) in ancestors.0.iter().filter_map(|it| self.terms.get_key_value(it)) {
+            let had = heir.calls().count();
+            heir.inherit(terms);
+            if self.ended.contains(ancestor) {
+                let inherited = Vec::from_iter(heir.calls().skip(had).map(|(number, ..)| number));
+                inherited.into_iter().for_each(|number| heir.call_mut(number).expect("it is a call").is_unsure = true);
+            }
+        }
     }
 }

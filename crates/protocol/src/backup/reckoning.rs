@@ -131,7 +131,13 @@ impl Reckoning {
             self.reached.insert(hop.handler);
             if self.doubt.of_chain(position, false).is_some() {
                 let input = (step == position).then_some(&command.input[..]);
-                self.note_earlier_step((step, hop.handler), input, is_last_try, steps);
+                // Tries in place share a step, so its other keys may be those of tries that came after the backup.
+                let may_have_gone_on = step == position + result.succeeded
+                    && result.outcome.as_ref().is_err_and(|failure| failure.clone().of_step().is_retryable());
+                let is_sender = self.listed.calls().any(|(.., call)| call.sender == Sender::EarlierStep(step));
+                if !(may_have_gone_on && is_sender) {
+                    self.note_earlier_step((step, hop.handler), input, is_last_try, steps);
+                }
             }
         }
     }

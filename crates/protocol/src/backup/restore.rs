@@ -22,6 +22,8 @@ use crate::{
 
 /// A restored cluster starts in one of this many ranges of terms, each of this many terms.
 const TERM_RANGE: Incarnation = 1 << 24;
+/// A key beyond this is not believed, since it could use up the terms.
+const MOST_LISTED_TERM: Incarnation = 1 << 56;
 
 /// The serial of a leader's first run. Two restores from the same files have the same terms, so in a restored cluster it is
 /// random, and they share no run id.
@@ -50,7 +52,9 @@ pub enum RestoreError {
 pub struct Restoration {
     layout: Layout,
     captures: BTreeMap<ShardId, Capture>,
-    term: Incarnation,
+    /// The highest incarnation in the backup or in a listed key, and how far the new cluster leaps beyond it.
+    highest: Incarnation,
+    leap: Incarnation,
     in_doubt: BTreeMap<ShardId, Listed>,
     legacies: Legacies,
     /// The steps of listed calls whose outcomes are in the backup.
@@ -67,15 +71,23 @@ impl Restoration {
         let captures: BTreeMap<_, _> = captures.into_iter().map(|capture| (capture.shard, capture)).collect();
         let highest = captures.values().map(|capture| capture.incarnation).max().unwrap_or(0);
         let range = 1 + xxhash_rust::xxh3::xxh3_64(cluster.as_bytes()) % TERM_RANGE;
-        let term = highest + range * TERM_RANGE;
         let (in_doubt, legacies, answered) = Default::default();
-        Restoration { layout: layout.clone(), captures, term, in_doubt, legacies, answered }
+        Restoration {
+            layout: layout.clone(),
+            captures,
+            highest,
+            leap: range * TERM_RANGE,
+            in_doubt,
+            legacies,
+            answered,
+        }
     }
 
     /// From now on, [`list_call`](Self::list_call) passes over the calls whose outcomes the survey has found. It must have
     /// read every shard.
-    pub fn leave_out_answered(&mut self, survey: Survey) {
-        self.answered = survey.into_answered();
+    pub fn learn_from(&mut self, survey: &Survey) {
+        self.answered = survey.answered();
+        survey.ended_ids().for_each(|(workflow, id)| self.legacies.note_ended(workflow, id));
     }
 
     /// Puts every call of these bare ids in doubt, and those of their descendants. Ids that had ended keep their endings.
@@ -93,8 +105,13 @@ impl Restoration {
     /// Says that the run with this workflow and id, or a descendant, has made this call.
     pub fn list_call(&mut self, (workflow, id): (&str, &str), call: ListedCall) -> Result<(), RestoreError> {
         let (service, name) = call.effect.split_once('/').ok_or_else(|| self.no_such_effect(call.effect))?;
-        if call.key.and_then(step_in).is_some_and(|step| self.answered.contains(&step)) {
-            return Ok(());
+        match call.key.and_then(step_in) {
+            Some(step) if self.answered.contains(&step) => return Ok(()),
+            // Keys show the order of tries, so new ones must follow those of an earlier restore of this backup.
+            Some(step) if step.run.incarnation < MOST_LISTED_TERM => {
+                self.highest = self.highest.max(step.run.incarnation)
+            }
+            _ => {}
         }
         self.list(workflow, [id].into_iter(), &Terms::of(HandlerId::of(service, name), call))
     }
@@ -168,7 +185,7 @@ impl Restoration {
             anchor: self.layout.slots(shard, 0).anchor(),
             legacies: &self.legacies,
             members: Members::founding(&self.layout, shard),
-            term: self.term,
+            term: self.highest + self.leap,
             in_doubt: self.in_doubt.get(&shard).cloned().unwrap_or_default(),
             with_rows: BTreeSet::new(),
             head: vec![],

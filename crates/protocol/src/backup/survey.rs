@@ -10,7 +10,7 @@ use bytes::Bytes;
 
 use super::{Part, RestoreError, keys::step_in};
 use crate::{
-    Incarnation, Layout, Point, RunId, ShardId, Slot, StepId, codec,
+    HandlerId, Incarnation, Layout, Point, RunId, ShardId, Slot, StepId, codec,
     log::EntryId,
     speculation::Tag,
     state_machine::{DedupRecord, EvictedRun, Head, LowWatermark, Record, Start, Write},
@@ -27,6 +27,8 @@ pub struct Survey<'a> {
     layout: &'a Layout,
     /// The steps that the keys name. Like all ids here, they have their runs' original ones.
     sought: BTreeSet<StepId>,
+    /// The keys of the listed runs, less those that have been found running.
+    ended_ids: BTreeSet<Bytes>,
     answered: BTreeSet<StepId>,
     /// The sought runs that have not ended.
     live: BTreeSet<RunId>,
@@ -48,11 +50,33 @@ impl<'a> Survey<'a> {
     pub fn new<'k>(layout: &'a Layout, keys: impl IntoIterator<Item = &'k str>) -> Survey<'a> {
         let (answered, live, reloaded_as, done, cuts, watermarks, incarnations, last_watermarks) = Default::default();
         let sought = keys.into_iter().filter_map(step_in).collect();
-        Survey { layout, sought, answered, live, reloaded_as, done, cuts, watermarks, incarnations, last_watermarks }
+        Survey {
+            layout,
+            sought,
+            ended_ids: BTreeSet::new(),
+            answered,
+            live,
+            reloaded_as,
+            done,
+            cuts,
+            watermarks,
+            incarnations,
+            last_watermarks,
+        }
+    }
+
+    /// Also finds out whether a listed run is in the backup, and so will answer for its calls.
+    pub fn seek_run(&mut self, workflow: &str, id: &str) {
+        let named = workflow.split_once('/');
+        self.ended_ids.extend(named.map(|(service, name)| Start::key(HandlerId::of(service, name), id)));
     }
 
     pub fn seeks_anything(&self) -> bool {
-        !self.sought.is_empty()
+        !self.sought.is_empty() || !self.ended_ids.is_empty()
+    }
+
+    pub(super) fn ended_ids(&self) -> impl Iterator<Item = (HandlerId, &str)> {
+        self.ended_ids.iter().map(|key| (Start::workflow_in(key), Start::id_in(key)))
     }
 
     pub fn shard(&mut self, shard: ShardId) -> ShardSurvey<'_, 'a> {
@@ -60,7 +84,7 @@ impl<'a> Survey<'a> {
     }
 
     /// Every shard must have been read to its end, since a run has ended only if none has it.
-    pub(super) fn into_answered(self) -> BTreeSet<StepId> {
+    pub(super) fn answered(&self) -> BTreeSet<StepId> {
         let has_ended = |run: RunId| {
             let born_in = (run.home, run.incarnation);
             let watermark = match self.incarnations.contains(&born_in) {
@@ -88,6 +112,7 @@ impl<'a> Survey<'a> {
 
     fn note_head(&mut self, shard: ShardId, head: Head) {
         for (&id, run) in &head.runs {
+            self.ended_ids.remove(&run.start.key);
             let original = head.original_of(id);
             if !self.seeks(original) {
                 continue;
@@ -107,10 +132,12 @@ impl<'a> Survey<'a> {
         for action in head.undecided.values() {
             let Record { tag, origin: Some(origin), writes, .. } = action.record() else { continue };
             for write in writes {
-                if let Write::Remember { position, dedup } = write
-                    && is_final(&dedup)
-                {
-                    self.done.insert(StepId { run: origin.run, position }, tag.clone());
+                match write {
+                    Write::Start(start) => _ = self.ended_ids.remove(&start.key),
+                    Write::Remember { position, dedup } if is_final(&dedup) => {
+                        self.done.insert(StepId { run: origin.run, position }, tag.clone());
+                    }
+                    _ => {}
                 }
             }
         }
@@ -160,6 +187,7 @@ impl ShardSurvey<'_, '_> {
         if key.starts_with(LAST_WATERMARKS) {
             self.survey.last_watermarks.push(codec::take(&mut row)?);
         } else if let Some(&slot) = row.last().filter(|_| EvictedRun::is_row(row)) {
+            self.survey.ended_ids.remove(key);
             let mut run = EvictedRun::take(&mut row)?;
             let next = StepId { run: run.original, position: run.start_and_steps().1 };
             self.evicted.extend(self.survey.seeks(next.run).then(|| (key.clone(), (next, slot))));

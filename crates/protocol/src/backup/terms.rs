@@ -62,7 +62,7 @@ pub(super) struct Call {
     /// The run must ask about it before it ends. A descendant need not, since another may have.
     pub is_owed: bool,
     pub met: Option<Meeting>,
-    /// A predecessor was owed it, and could not tell whether it was accounted for.
+    /// A predecessor was owed it, and could not tell whether it was accounted for. Or an ancestor was, and had ended.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_unsure: bool,
     #[serde(default, skip_serializing_if = "Sender::is_unknown")]
@@ -160,9 +160,12 @@ impl Call {
 fn has_fields_of(identity: &[u8], input: &[u8]) -> bool {
     fn has_form(form: &Value, of: &Value) -> bool {
         match form {
-            _ if of.is_null() => true,
+            _ if of.is_null() || form.is_null() => true,
             Value::Object(fields) => {
                 fields.iter().all(|(name, field)| of.get(name).is_some_and(|it| has_form(field, it)))
+            }
+            Value::Array(items) if let Some(others) = of.as_array().filter(|it| it.len() == items.len()) => {
+                items.iter().zip(others).all(|(item, other)| has_form(item, other))
             }
             _ => discriminant(form) == discriminant(of),
         }
@@ -455,6 +458,18 @@ mod tests {
         for mistyped in [r#"{"period":2}"#, r#"{"month":"2"}"#, "2"] {
             assert!(look_up(mistyped, r#"{"month":2,"amount":100}"#), "{mistyped}");
         }
+    }
+
+    #[test]
+    fn an_identity_may_leave_out_fields_of_the_objects_in_an_array() {
+        let look_up = |identity, input: &str| {
+            let call = ListedCall { input: r#"{"amount":1}"#, identity: Some(identity), ..ListedCall::default() };
+            Terms::of(PAY, call).look_up(0, PAY, input.as_bytes()) != Listing::Unlisted
+        };
+        let input = r#"{"amount":1,"items":[{"month":2,"note":null,"at":5}]}"#;
+        assert!(look_up(r#"{"items":[{"month":2}]}"#, input) && look_up(r#"{"items":[{"period":2}]}"#, input));
+        assert!(!look_up(r#"{"items":[{"month":3}]}"#, input));
+        assert!(!look_up(r#"{"items":[{"month":2},{"month":3}]}"#, input));
     }
 
     #[test]

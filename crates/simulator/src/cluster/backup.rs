@@ -54,7 +54,7 @@ impl Cluster {
             parts.iter().for_each(|part| shard.take(part).expect("this build made it"));
         }
         let mut restoration = Restoration::new(&self.layout, backup.iter().map(|(capture, _)| capture.clone()), "new");
-        restoration.leave_out_answered(survey);
+        restoration.learn_from(&survey);
         restoration
     }
 

@@ -81,14 +81,17 @@ fn a_split_behind_slow_calls_holds_up_no_other_step_for_long() {
         }
         let ids = [0, 1, 2, 3].map(|number| format!("{second}.{number}"));
         let layout = cluster.layout().clone();
-        orders.extend(ids.iter().map(|id| cluster.submit(NodeId(0), ORDER.start(&layout, id, &(), Until::Ended))));
+        for order in ids.iter().map(|id| ORDER.start(&layout, id, &(), Until::Ended)) {
+            cluster.submit(NodeId(0), order.clone());
+            orders.push(order);
+        }
         let pages = ids.map(|id| cluster.submit(NodeId(0), SUBMIT.start(&layout, &id, &1, Until::Ended)));
         cluster.run_for(SECOND);
         assert!(pages.iter().all(|&it| matches!(cluster.response(it), Some(Response::Ended { .. }))), "at {second} s");
     }
     assert!(has_split(&cluster));
     cluster.run_for(30 * SECOND);
-    assert!(orders.iter().all(|&it| matches!(cluster.response(it), Some(Response::Ended { outcome: Ok(_), .. }))));
+    assert!(cluster.ask_all(&orders).iter().all(|it| matches!(it, Some(Response::Ended { outcome: Ok(_), .. }))));
 }
 
 #[test]
@@ -102,7 +105,7 @@ fn a_split_slows_the_writers_that_outrun_its_largest_batches() {
         cluster.submit(NodeId(0), SUBMIT.start(cluster.layout(), &pages.to_string(), &2_000, Until::Ended))
     };
     let mut writers = [(); 100].map(|()| write(&mut cluster));
-    for _ in 0..1_000 {
+    for _ in 0..2_500 {
         for writer in &mut writers {
             if cluster.response(*writer).is_some() {
                 *writer = write(&mut cluster);
@@ -110,7 +113,7 @@ fn a_split_slows_the_writers_that_outrun_its_largest_batches() {
         }
         cluster.run_for(2 * MILLISECOND);
     }
-    assert!(has_split(&cluster), "the split has not ended, after 2 s of load");
+    assert!(has_split(&cluster), "the split has not ended, after 5 s of load");
     cluster.run_for(2 * SECOND);
     assert_eq!(cluster.table("bank", &PAGES).unwrap().len(), pages);
 }

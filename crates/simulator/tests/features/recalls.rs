@@ -215,14 +215,14 @@ fn a_paused_run_is_killing_until_its_call_is_closed() {
     assert_eq!(report(&mut cluster), format!("{PAUSED} {steps}"));
 }
 
-/// No leader is left that knows the key of the payment, and a split has left a copy of its intent on two shards.
+/// No leader is left that knows the key of the payment, and a split has moved its intent.
 #[test]
 fn a_paused_runs_call_that_cannot_be_recorded_is_closed_and_its_answer_is_quoted() {
     let (mut cluster, bank) = kill_in_doubt(pay_and_panic, Fault::LosesAnswers);
     split_the_desk(&mut cluster);
     stage::cut_power(&mut cluster);
     cluster.run_for(10 * SECOND);
-    assert_eq!(waiting_for(&mut cluster), ["step 1 `desk/pay` on desk/0"]);
+    assert_eq!(waiting_for(&mut cluster), ["step 1 `desk/pay` on desk/1"]);
     bank.set(Fault::Mended);
     let steps = "Happened (2): step 0 `desk/hold`, step 3 `desk/hold`. Did not happen (1): step 2 `desk/hold`.";
     let doubt = "In doubt (1): step 1 `desk/pay` (not recorded, but the outside answered true).";

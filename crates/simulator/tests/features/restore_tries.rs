@@ -39,7 +39,7 @@ async fn dun(flow: Flow, (): ()) -> Result<(), Failure> {
         match order {
             Try if flow.call(&PAY, flow.id(), &INVOICE).await.is_ok() => return Ok(()),
             TryByAChild if flow.child(&CLERK, &child, &false).await.is_ok() => return Ok(()),
-            TryByASleeper => _ = flow.spawn(&CLERK, &child, &true).await?,
+            TryByASleeper => flow.spawn(&CLERK, &child, &true).await?,
             Continue => return flow.continue_as(&DUN, &()).await,
             _ => {}
         }

@@ -137,8 +137,14 @@ impl Plan {
 
     pub fn settings(&self) -> Settings {
         // The old cluster may have run on until this one begins.
-        let restored_at = (self.stage == Stage::Restored).then(wall_micros).or(self.restored_micros);
-        Settings { restored_shards: restored::shards_in(&self.cluster), restored_at, ..self.tuning.settings() }
+        let is_just_restored = self.stage == Stage::Restored;
+        let restored_at = is_just_restored.then(wall_micros).or(self.restored_micros);
+        Settings {
+            restored_shards: restored::shards_in(&self.cluster),
+            restored_at,
+            is_just_restored,
+            ..self.tuning.settings()
+        }
     }
 
     pub fn shape(&self) -> Topology {

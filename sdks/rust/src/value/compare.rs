@@ -90,9 +90,12 @@ pub fn compact(text: &str) -> Option<String> {
     Json::parse(text.as_bytes()).map(|json| json.to_string())
 }
 
-/// Whether `whole` has every field of `part`, in nested objects too. A field that it lacks counts as null.
+/// Whether `whole` has every field of `part`, in nested objects and arrays too. A field that it lacks counts as null.
 pub fn is_part(part: &[u8], whole: &[u8]) -> bool {
     fn is_in(part: &Json, whole: &Json) -> bool {
+        if let (Json::Array(items), Json::Array(all)) = (part, whole) {
+            return items.len() == all.len() && items.iter().zip(all).all(|(item, other)| is_in(item, other));
+        }
         let (Json::Object(fields), Json::Object(all)) = (part, whole) else { return part == whole };
         fields.iter().all(|(name, field)| is_in(field, all.get(name).unwrap_or(&Json::Scalar("null".into()))))
     }

@@ -29,6 +29,12 @@ impl Handoff {
         }
         let may_be_older = match dedup {
             Some(DedupRecord::Intent { caller, .. }) => !caller.is_restored,
+            // It may have been tried in place since the backup, and a line with its position be one of those tries.
+            Some(DedupRecord::Done { outcome: Err(failure), .. })
+                if failure.is_retryable() && self.trail.doubt.is_some() =>
+            {
+                return;
+            }
             Some(_) => self.trail.doubt.is_some(),
             None => false,
         };

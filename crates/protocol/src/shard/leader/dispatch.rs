@@ -98,7 +98,8 @@ impl Leader {
                 });
                 let given = given.or_else(|| {
                     ScheduleClock::STEPS.contains(&handler).then(|| {
-                        let (now, restored_at) = (context.wall_time(), context.settings.restored_at);
+                        let (now, restored_at) =
+                            (context.wall_time(), context.unbegun_at.or(context.settings.restored_at));
                         let keeps_leaps = context.layout.runtime_version >= crate::RuntimeVersion::V23;
                         codec::encode(&ScheduleClock { now, restored_at, keeps_leaps })
                     })

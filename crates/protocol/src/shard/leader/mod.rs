@@ -93,7 +93,8 @@ impl Leader {
                 close_step(recall, (split, workflows), effects, executor, context);
             }
             LeaderMessage::Recalled(answer) => workflows.take_recalled(*answer, executor, context),
-            LeaderMessage::Split(_) if !takes_work => {}
+            // A parent whose log is always full must still hear its child.
+            LeaderMessage::Split(message) if backup.is_holding() || (message.is_logged() && !takes_work) => {}
             LeaderMessage::Split(message) => {
                 split.receive(*message, effects, workflows, executor, context);
                 split.move_unblocked_to(held);

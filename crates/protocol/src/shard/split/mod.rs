@@ -44,6 +44,10 @@ pub enum SplitMessage {
 }
 
 impl SplitMessage {
+    pub(crate) fn is_logged(&self) -> bool {
+        !matches!(self, SplitMessage::Want { .. })
+    }
+
     pub(crate) fn fits(&self, layout: &Layout) -> bool {
         match self {
             SplitMessage::Want { child, .. } => layout.has_shard(*child),

@@ -36,6 +36,11 @@ pub fn routes() -> Router<Ingress> {
 }
 
 async fn capture(Operator(client): Operator) -> Result<Json<Captured>, Problem> {
+    // The captures show whether this node's layout is out of date, but only if it has a shard to capture.
+    if client.layout().shard_ids().all(|shard| shard == ShardId::COORDINATOR) && client.node().catch_up().await.is_err()
+    {
+        return Err(try_again("this node knows of no service, and the coordinator does not answer"));
+    }
     let shape = client.node().shape().clone();
     // The coordinator holds nothing that a new one cannot gather again.
     let shards: Vec<ShardId> = shape.layout.shard_ids().filter(|&shard| shard != ShardId::COORDINATOR).collect();

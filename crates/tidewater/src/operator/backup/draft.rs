@@ -14,7 +14,7 @@ use tidewater_protocol::{Capture, ShardId, codec};
 use super::{
     files::{MANIFEST, Manifest, SavedShard, ShardFile},
     layers::{Chunk, ChunkStore, Entry, LayerWriter, Layers},
-    location::{Location, if_sound},
+    location::{Location, if_sound, is_unreadable},
 };
 use crate::{Error, cluster::private_file};
 
@@ -44,6 +44,7 @@ impl Draft {
             // A base with no manifest at all is more likely a mistyped name, and is refused.
             let manifest = match Manifest::read(base) {
                 damaged @ Err(Error::DamagedBackup { .. }) => if_sound(damaged)?,
+                read if matches!(&read, Err(Error::File { reason, .. }) if is_unreadable(reason)) => if_sound(read)?,
                 read => Some(read?),
             };
             for saved in manifest.into_iter().flat_map(|manifest| manifest.shards) {

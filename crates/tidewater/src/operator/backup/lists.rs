@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, fs, path::PathBuf};
 
-use tidewater_protocol::Restoration;
+use tidewater_protocol::{Layout, Restoration, Survey};
 
 use super::lines::{self, Line};
 use crate::Error;
@@ -88,8 +88,10 @@ impl Lists {
         self.0.iter().flat_map(|(workflow, lines)| lines.iter().map(move |line| (workflow.as_str(), line)))
     }
 
-    pub fn keys(&self) -> impl Iterator<Item = &str> {
-        self.lines().filter_map(|(_, line)| line.call()?.key)
+    pub fn survey<'a>(&self, layout: &'a Layout) -> Survey<'a> {
+        let mut survey = Survey::new(layout, self.lines().filter_map(|(_, line)| line.call()?.key));
+        self.lines().for_each(|(workflow, line)| survey.seek_run(workflow, &line.id));
+        survey
     }
 
     /// The same for files that differ only in their line ends, blank lines or byte order marks.

@@ -87,11 +87,17 @@ impl Location {
     }
 }
 
+/// Disks and file systems report damage by refusing to read.
+pub fn is_unreadable(reason: &io::Error) -> bool {
+    use io::ErrorKind::{NotADirectory, NotFound, PermissionDenied};
+    reason.raw_os_error().is_some() && !matches!(reason.kind(), NotFound | NotADirectory | PermissionDenied)
+}
+
 /// `None`, with a warning, for a file that is missing or damaged. A new backup can do without any file of an earlier one.
 pub fn if_sound<T>(read: Result<T, Error>) -> Result<Option<T>, Error> {
     let path = match read {
         Err(Error::DamagedBackup { path, .. }) => path,
-        Err(Error::File { path, reason }) if reason.kind() == io::ErrorKind::NotFound => path,
+        Err(Error::File { path, reason }) if reason.kind() == io::ErrorKind::NotFound || is_unreadable(&reason) => path,
         other => return other.map(Some),
     };
     eprintln!("warning: {} is missing or damaged, so its rows are copied again", path.display());

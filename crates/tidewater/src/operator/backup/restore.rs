@@ -112,7 +112,7 @@ impl RestoreArgs {
         let captures = manifest.shards.iter().map(|shard| shard.capture.clone());
         let captures = captures.chain(added_shards(&plan, &manifest).map(|(capture, _)| capture));
         let mut restoration = Restoration::new(&plan.layout, captures, &plan.cluster);
-        restoration.leave_out_answered(survey(from, &manifest, &lists)?);
+        restoration.learn_from(&survey(from, &manifest, &lists)?);
         self.lists.apply(&lists, &mut restoration)?;
         each_change("checking", from, &Vec::from_iter(&manifest.shards), &restoration, |_, _| Ok(()))?;
         print(&lists.summary());
@@ -167,7 +167,7 @@ fn fill_node(
 }
 
 fn survey<'a>(from: &Location, manifest: &'a Manifest, lists: &Lists) -> Result<Survey<'a>, Error> {
-    let mut survey = Survey::new(&manifest.shape.layout, lists.keys());
+    let mut survey = lists.survey(&manifest.shape.layout);
     if !survey.seeks_anything() {
         return Ok(survey);
     }
@@ -177,7 +177,7 @@ fn survey<'a>(from: &Location, manifest: &'a Manifest, lists: &Lists) -> Result<
         saved.each_part(from, |part| {
             bytes += part.len() as u64;
             if report.is_due() {
-                eprintln!("{}", progress::describe("dating the listed calls", done, manifest.shards.len(), bytes));
+                eprintln!("{}", progress::describe("looking up the listed calls", done, manifest.shards.len(), bytes));
             }
             Ok(shard.take(part)?)
         })?;

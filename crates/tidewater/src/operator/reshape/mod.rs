@@ -120,8 +120,10 @@ impl Session {
 
     /// The coordinator moves replicas by itself. It moves a leader only off a crowded node, so this asks for the rest.
     fn rebalance(&self) -> Result<(), Error> {
-        let (layout, drained) = (&self.shape.layout, self.drained()?);
+        let (layout, mut drained) = (&self.shape.layout, self.drained()?);
         self.wait_until("placing shards", || {
+            // Another command may drain a machine meanwhile. The coordinator cannot say while it is itself moving.
+            self.drained().into_iter().for_each(|nodes| drained = nodes);
             let (mut survey, mut wants_handover) = (Survey::default(), false);
             for (shard, report) in layout.shards.iter().zip(self.shards()?) {
                 let name = |node: &NodeId| (!drained.contains(node)).then(|| &layout.node(*node).name);

@@ -21,4 +21,4 @@ condemn all three replicas, so their files are [set aside](verdicts-delete-data.
 
 ## Cost
 
-One failed read costs a rebuild of that replica, even if the next would have worked.
+One failed read cost a rebuild of that replica, until [passing errors were told apart](passing-read-error.md).

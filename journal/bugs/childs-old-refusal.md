@@ -20,8 +20,8 @@ A failed child now reports a line that has a key, since that can no longer be an
 
 ## Test
 
-`features/restore_tries.rs`, `tools/cases/run operator/whole_log_replays_childs_refusal`, `tools/cases/run operator/split_revives_old_refusal`.
+`features/restore_tries.rs`, `tools/cases/run operator/childs_new_refusal_is_replayed`, `tools/cases/run operator/whole_log_replays_childs_refusal`, `tools/cases/run operator/split_revives_old_refusal`.
 
 ## Cost
 
-A restore whose list has keys reads the backup once more. A backup logs one small item on each shard.
+A restore with a list reads the backup once more. A backup logs one small item on each shard.

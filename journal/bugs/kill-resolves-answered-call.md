@@ -1,6 +1,6 @@
-# After a split, a paused run's kill resolves a call that was answered
+# After a split, a paused run's kill resolved a call that was answered
 
-**Open.** Hang.
+**Mended.** Hang.
 
 ## How it showed
 
@@ -8,12 +8,16 @@ An independent test of growth found it. The kill waited for a bank that was down
 
 ## Cause
 
-A split leaves dedup records on both sides, and a paused run's recall has no key. So the former owner takes over its stale intent.
+A split leaves dedup records on both sides, and a paused run's recall has no key. So the side that did not own the step took over its stale intent.
 
-## Why it stays
+## Fix
 
-It was not attempted. Dedup records would need their slots, which changes the checkpoint. [The wrong answer](kill-during-split.md) from the same cause is fixed.
+The parent knows the slots of its open calls. It does not send the intents that stay, and from runtime version 23 it forgets those that move. An intent that no step has asked about since a change of leader still lies on both sides, so a kill also stops asking once any shard says that the step succeeded.
 
 ## Test
 
-`tools/cases/run workflows/kill_resolves_answered_call`.
+`features/held_up_split.rs`, `tools/cases/run workflows/kill_resolves_answered_call`.
+
+## Cost
+
+One more item in the log for a split with open calls.

@@ -17,8 +17,8 @@ While the child saves one batch, the parent reads ahead for the next: three byte
 they are for, since the first walk meets them all. It reads at most 512 KiB in a turn, and a batch has about 2 MiB at most. An idle
 shard is copied as gently as before. Rows that were read ahead go before any that are read later, so their order holds.
 
-The copy now gains on up to 2 MiB of moving rows for each flush and round trip, 32 times as much as it did. Past that it would
-have to slow the writers, which is not done.
+The copy now gains on up to 2 MiB of moving rows for each flush and round trip, 32 times as much as it did. Past that it
+[slows the writers](split-never-catches-up.md).
 
 ## Test
 

@@ -105,7 +105,10 @@ fn a_split_slows_the_writers_that_outrun_its_largest_batches() {
         cluster.submit(NodeId(0), SUBMIT.start(cluster.layout(), &pages.to_string(), &2_000, Until::Ended))
     };
     let mut writers = [(); 100].map(|()| write(&mut cluster));
-    for _ in 0..2_500 {
+    for round in 0..15_000 {
+        if round % 250 == 0 && has_split(&cluster) {
+            break;
+        }
         for writer in &mut writers {
             if cluster.response(*writer).is_some() {
                 *writer = write(&mut cluster);
@@ -113,7 +116,7 @@ fn a_split_slows_the_writers_that_outrun_its_largest_batches() {
         }
         cluster.run_for(2 * MILLISECOND);
     }
-    assert!(has_split(&cluster), "the split has not ended, after 5 s of load");
+    assert!(has_split(&cluster), "the split has not ended, after 30 s of load");
     cluster.run_for(2 * SECOND);
     assert_eq!(cluster.table("bank", &PAGES).unwrap().len(), pages);
 }

@@ -14,13 +14,15 @@ A run is ordered by its start, and then by its end. And stored and live runs wer
 
 A page also looks through the runs that have ended since the page before, and adds those that the listing had not reached. A run in memory hides the stored one with its key. Ordering by start alone was rejected, since it changes the index and the meaning of `since`.
 
-The first fix still missed runs, as a second test showed, because shards answer at different moments. So the newest end is found first, and the look stops there. It is bounded, and a page says so if it reached the bound. It goes by the homes' wall clocks, so a run that ends within their difference of a page's reading can still be missed.
+The first fix still missed runs, as a second test showed, because shards answer at different moments. So the newest end is found first, and the look stops there. It is bounded, and a page says so if it reached the bound.
+
+That still missed a run whose home's clock was behind. So the position at which a look begins is now a fence: a leader that has been searched from it stamps later actions after it. It ignores a fence over a minute ahead, so that one wrong clock cannot misdate every run. A front for each shard was rejected, since the cursor would grow with the cluster. A fence is not logged, so a new leader whose clock is behind knows none until the next page.
 
 ## Test
 
 `tools/cases/run speculation/listing_misses_runs`, `tools/cases/run workflows/search_lists_replaced_child`.
 
-Also `tools/cases/run operator/listing_misses_with_one_clock`.
+Also `tools/cases/run operator/listing_misses_with_one_clock`, and the tests of fences in `features/history`. The one with a new leader is expected to fail.
 
 ## Cost
 

@@ -90,6 +90,16 @@ impl Position {
         Position { time: Reverse(time), key }
     }
 
+    /// The runs after it are those with this time or an earlier one. A home that has been searched from it gives later times
+    /// to the runs that end afterwards, even if its clock is a little behind.
+    pub fn fence(time: WallTime) -> Position {
+        Position::new(time, Bytes::new())
+    }
+
+    pub fn is_fence(&self) -> bool {
+        self.key.is_empty()
+    }
+
     /// The runs after it are those with an earlier time.
     pub fn end_of(time: WallTime) -> Position {
         Position::new(time, Bytes::from_static(&[u8::MAX]))

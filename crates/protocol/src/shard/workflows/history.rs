@@ -6,7 +6,6 @@ use super::{Run, Workflows, backlog};
 use crate::{
     RunId,
     application::shorten,
-    context::Environment,
     history::{Line, Rollback, RunHistory, Summary, TEXT_BYTES, append_lines_of},
     state_machine::{Head, Origin, Write},
 };
@@ -24,8 +23,8 @@ impl Workflows {
 
 impl Run {
     /// The write for the action that is being logged, with the `lines` that have been noted for it.
-    pub(super) fn history_write(&mut self, is_first: bool, lines: &mut Vec<u8>, env: &Environment) -> Write {
-        let (now, noted) = (env.wall_time(), lines.len());
+    pub(super) fn history_write(&mut self, is_first: bool, lines: &mut Vec<u8>, now: crate::WallTime) -> Write {
+        let noted = lines.len();
         let mut stamp = |line: Line| {
             self.summary.note(&line);
             line.append_to(lines);

@@ -116,6 +116,8 @@ pub struct Workflows {
     suspects: BTreeSet<RunId>,
     slice: Slice,
     next_serial: u64,
+    /// Just after the latest fence that a listing has set.
+    earliest_stamp: crate::WallTime,
     /// How many times this leader has begun some run's code, whether to start or to replay it.
     executions: u64,
     refused_orders: aims::RefusedOrders,
@@ -249,6 +251,7 @@ impl Workflows {
             suspects: BTreeSet::new(),
             slice: Slice::default(),
             next_serial,
+            earliest_stamp: 0,
             executions: 0,
             refused_orders: Default::default(),
             stalled_through: None,

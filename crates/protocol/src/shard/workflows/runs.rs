@@ -177,6 +177,7 @@ impl Workflows {
         context: &mut Context,
     ) {
         let (id, ended, ended_at) = (origin.run, outcome.is_some(), self.retention.stamp(context));
+        let stamp = self.stamp(context);
         let run = self.live.get_mut(&id).expect("the run is live");
         // An ended run is never replayed, so of its last action only the history's lines are kept.
         if let (true, Phase::Running(running)) = (ended, &mut run.progress.phase) {
@@ -186,7 +187,7 @@ impl Workflows {
             }
         }
         let is_first = matches!(cause, Some(Write::Start(_)));
-        let history = run.history_write(is_first, &mut self.history_lines, context);
+        let history = run.history_write(is_first, &mut self.history_lines, stamp);
         let Run { start, started_by, discarded, progress, .. } = &mut **run;
         let action = context
             .settings

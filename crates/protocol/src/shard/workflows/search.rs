@@ -13,7 +13,7 @@ use super::{
     listing::{report_ended, summarise_evicted},
 };
 use crate::{
-    Response, RunId, ShardRequest, Slots, Unavailable,
+    Micros, Response, RunId, SECOND, ShardRequest, Slots, Unavailable, WallTime,
     application::KEY_BYTES,
     codec,
     context::{Context, Environment},
@@ -30,6 +30,8 @@ const SPARE_CANDIDATES: usize = 400;
 /// What reading an ending counts for in a slice, besides one for each so many of its bytes.
 const UNITS_OF_A_READ: usize = 15;
 const BYTES_OF_A_UNIT: usize = 512;
+/// A fence that is further ahead comes of a wrong clock, which must not misdate the runs of other machines.
+const MOST_CLOCK_LAG: Micros = 60 * SECOND;
 
 /// The evicted run with this key can be listed only from memory.
 struct MustReload(Bytes);
@@ -47,6 +49,9 @@ impl Workflows {
         if search.wants_any(false) && !self.backlog.is_empty() {
             return executor.ask_again_soon(client, ShardRequest::List(search), context);
         }
+        if let Some(fence) = search.after.as_ref().filter(|after| after.is_fence()) {
+            self.earliest_stamp = self.stamp(context).max(fence.time.0.saturating_add(1));
+        }
         let mut tag = Tag::from(executor.fresh_point(context));
         let response = match self.page(&search, &mut tag, executor.state_machine(), context) {
             Ok(page) => page,
@@ -60,6 +65,12 @@ impl Workflows {
         };
         let request = Some(ShardRequest::List(search));
         executor.wait(tag, false, Then::Respond { client, response, request }, context);
+    }
+
+    /// The time for a run's next action. A listing would miss a run that ended behind its fence.
+    pub(super) fn stamp(&self, env: &Environment) -> WallTime {
+        let now = env.wall_time();
+        if (now..now + MOST_CLOCK_LAG).contains(&self.earliest_stamp) { self.earliest_stamp } else { now }
     }
 
     fn page(

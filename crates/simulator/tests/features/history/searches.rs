@@ -140,3 +140,33 @@ fn a_history_and_its_rows_of_the_index_expire_with_the_outcome() {
     cluster.run_for(15 * SECOND);
     assert_eq!((found(&mut cluster, Search::default()).len(), rows(&mut cluster)), (0, 0));
 }
+
+#[test]
+fn a_run_ends_ahead_of_a_listings_fence_though_that_came_from_a_faster_clock() {
+    for (ahead, is_believed) in [(5 * SECOND, true), (3_600 * SECOND, false)] {
+        let (mut cluster, _) = start(Settings::default());
+        begin(&mut cluster, "late", vec![Listen]);
+        let front = read(&mut cluster, "late").0.position.time.0 + ahead;
+        assert_eq!(found(&mut cluster, Search { after: Some(Position::fence(front)), ..Search::default() }), ["late"]);
+
+        cluster.insist(&PLAN.signal(cluster.layout(), "late", &WORD, "1", &"go".into())).unwrap();
+        cluster.run_for(SECOND);
+        let since = found(&mut cluster, Search { has_ended: Some(true), since: front + 1, ..Search::default() });
+        assert_eq!(since == ["late"], is_believed);
+    }
+}
+
+#[test]
+#[should_panic(expected = "it ended behind the fence")] // Known issue: journal/bugs/listing-misses-runs.md
+fn a_listings_fence_outlasts_its_leader() {
+    let (mut cluster, _) = start(Settings::default());
+    begin(&mut cluster, "late", vec![Listen]);
+    let front = read(&mut cluster, "late").0.position.time.0 + 30 * SECOND;
+    found(&mut cluster, Search { after: Some(Position::fence(front)), ..Search::default() });
+
+    crate::stage::cut_power(&mut cluster);
+    cluster.insist(&PLAN.signal(cluster.layout(), "late", &WORD, "1", &"go".into())).unwrap();
+    cluster.run_for(SECOND);
+    let since = found(&mut cluster, Search { has_ended: Some(true), since: front + 1, ..Search::default() });
+    assert_eq!(since, ["late"], "it ended behind the fence");
+}

@@ -46,7 +46,7 @@ struct Overtakers {
 
 /// Ahead of every position with this one's time.
 fn just_before(position: &Position) -> Position {
-    Position::end_of(position.time.0.saturating_add(1))
+    Position::fence(position.time.0)
 }
 
 impl Client {

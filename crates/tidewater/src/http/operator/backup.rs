@@ -41,7 +41,7 @@ async fn capture(Operator(client): Operator) -> Result<Json<Captured>, Problem> 
     {
         return Err(try_again("this node knows of no service, and the coordinator does not answer"));
     }
-    let shape = client.node().shape().clone();
+    let shape = Topology::clone(&client.node().shape());
     // The coordinator holds nothing that a new one cannot gather again.
     let shards: Vec<ShardId> = shape.layout.shard_ids().filter(|&shard| shard != ShardId::COORDINATOR).collect();
     // Everyone would hold for a shard that cannot answer.

@@ -81,6 +81,7 @@ impl Leader {
                 effects.take_over_call(chain, (input, digest), (kind, caller), executor, context);
             }
             (Some(_), _) | (None, None) => refuse_unsupported(executor.shard(), &chain, context),
+            (None, Some(_)) if split.holds_back(next_hop(&chain)) => split.divert_step(chain, executor, context),
             (None, Some(StepKind::Workflow)) => {
                 workflows.run_child(chain, executor, context);
             }
@@ -97,7 +98,8 @@ impl Leader {
                 });
                 let given = given.or_else(|| {
                     ScheduleClock::STEPS.contains(&handler).then(|| {
-                        let (now, restored_at) = (context.wall_time(), context.settings.restored_at);
+                        let (now, restored_at) =
+                            (context.wall_time(), context.unbegun_at.or(context.settings.restored_at));
                         let keeps_leaps = context.layout.runtime_version >= crate::RuntimeVersion::V23;
                         codec::encode(&ScheduleClock { now, restored_at, keeps_leaps })
                     })

@@ -16,11 +16,11 @@ use super::{
     queue::Queue,
     recall::close_step,
     split::Split,
-    watermarks::Watermarks,
+    watermarks::{Watermarks, log_if_higher},
     workflows::Workflows,
 };
 use crate::{
-    CallAnswer, NodeId, Response, ShardId, ShardRequest, Unavailable,
+    BackupStep, CallAnswer, NodeId, Response, ShardId, ShardRequest, Unavailable,
     context::{Context, Environment},
     history::Activity,
     message::LeaderMessage,
@@ -98,12 +98,17 @@ impl Leader {
                 close_step(recall, (split, workflows), effects, executor, context);
             }
             LeaderMessage::Recalled(answer) => workflows.take_recalled(*answer, executor, context),
-            LeaderMessage::Split(_) if !takes_work => {}
+            // A parent whose log is always full must still hear its child.
+            LeaderMessage::Split(message) if backup.is_holding() || (message.is_logged() && !takes_work) => {}
             LeaderMessage::Split(message) => {
                 split.receive(*message, effects, workflows, executor, context);
                 split.move_unblocked_to(held);
             }
             LeaderMessage::Request { client, request: ShardRequest::Backup(step) } => {
+                // A restore learns from it which runs have ended, and services hear only of those that have called them.
+                if matches!(step, BackupStep::Hold { .. }) {
+                    log_if_higher(workflows.watermark(context.now), executor, context);
+                }
                 backup.answer(client, step, executor, context);
             }
             LeaderMessage::Request { client, request: ShardRequest::Activity } => {
@@ -185,7 +190,7 @@ impl Leader {
         self.effects.tend_unsent(&mut self.executor, context);
         self.executor.tend_remote_steps(context);
         self.effects.tend_inquiries(&mut self.executor, context);
-        self.split.tick(self.takes_work(context), &self.effects, &mut self.executor, context);
+        self.split.tick(self.takes_work(context), &mut self.effects, &mut self.executor, context);
         self.split.move_unblocked_to(&mut self.held);
         if self.takes_work(context) {
             self.workflows.give_second_tries(&mut self.executor, context);

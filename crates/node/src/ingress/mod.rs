@@ -1,6 +1,7 @@
 //! Serves HTTP/1.1 and HTTP/2 on one port: over TLS if the node has certificates, and otherwise in plain.
 
 mod answer;
+mod arrivals;
 pub mod budget;
 pub mod connection;
 mod guest;
@@ -15,6 +16,7 @@ mod watchdog;
 
 use std::{convert::Infallible, error::Error, io, sync::Arc, time::Duration};
 
+use arrivals::{Arrival, Arrivals};
 use budget::Budget;
 use bytes::Bytes;
 pub use guest::{Credentials, is_authenticated, vouch_for};
@@ -28,7 +30,7 @@ use hyper::{
 use tokio::{
     net::{TcpListener, TcpStream},
     runtime,
-    sync::{Semaphore, watch},
+    sync::watch,
     time::timeout,
 };
 use tokio_rustls::TlsAcceptor;
@@ -37,12 +39,11 @@ use crate::{
     Tls,
     net::{
         open_files::Files,
-        preauth::{self, PreauthPool, Room},
+        preauth::{PreauthPool, Room},
         socket,
     },
 };
 
-const MOST_CONNECTIONS: usize = 65_536;
 const MOST_STRANGERS: usize = 1_024;
 const TLS_HANDSHAKE_TIME: Duration = Duration::from_secs(10);
 const TIME_FOR_A_LAST_REQUEST: Duration = Duration::from_millis(250);
@@ -117,14 +118,11 @@ where
     S: Service<Request<Incoming>, Response = Response<B>, Error = Infallible, Future: Send> + Clone + Send + 'static,
     B: Body<Data = Bytes, Error: Into<Box<dyn Error + Send + Sync>>> + Unpin + Send + 'static,
 {
-    let files = Arc::new(Semaphore::new(door.most_connections.min(MOST_CONNECTIONS)));
+    let mut arrivals = Arrivals::new(listener, room, door.files.clone(), door.most_connections);
     let budget = Budget::for_routes(door.memory);
     for home in door.runtimes.iter().cycle() {
-        let Ok(file) = files.clone().acquire_owned().await else { return };
-        room.wait_for_place().await;
-        let file = (file, door.files.room_for_client().await);
-        let (stream, _) = preauth::accept(&listener).await;
-        let guest = Guest::new(room.enter(), door.credentials.clone(), home.clone());
+        let (visit, Arrival { stream, file, .. }) = arrivals.next().await;
+        let guest = Guest::new(visit, door.credentials.clone(), home.clone());
         let tls = door.tls.as_ref().map(|tls| TlsAcceptor::from(tls.current().ingress));
         let serving = serve(stream, tls, service.clone(), guest.clone(), budget.clone(), closed.clone());
         guest.spawn(futures_util::FutureExt::map(serving, |()| drop(file)));

@@ -19,8 +19,12 @@ pub struct Patience {
 
 impl Patience {
     /// It is short while more than an eighth of the places are remembered as wasted.
+    pub fn is_short(&self) -> bool {
+        self.remembered() > MEMORY / 8
+    }
+
     pub fn grace(&self) -> Duration {
-        if self.remembered() > MEMORY / 8 { SHORT } else { LONG }
+        if self.is_short() { SHORT } else { LONG }
     }
 
     pub fn note_unproved(&mut self, stay: Duration, places: usize) {

@@ -2,6 +2,7 @@
 
 use std::{
     collections::BTreeMap,
+    net::IpAddr,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -39,6 +40,7 @@ pub struct Room {
 #[derive(Default)]
 struct Visitors {
     by_arrival: BTreeMap<u64, Visitor>,
+    places_by_source: BTreeMap<Option<IpAddr>, usize>,
     arrivals: u64,
     /// By [`Holding`].
     bytes: [usize; 2],
@@ -47,6 +49,7 @@ struct Visitors {
 
 struct Visitor {
     arrived: Instant,
+    source: Option<IpAddr>,
     bytes: [usize; 2],
     /// Dropping it ends the visit.
     _present: watch::Sender<()>,
@@ -76,14 +79,40 @@ impl Room {
 
     /// If the room is full, whoever came first is turned out. So holding places keeps nobody out.
     pub fn enter(self: &Arc<Self>) -> Visit {
+        self.enter_from(None)
+    }
+
+    pub fn enter_from(self: &Arc<Self>, source: Option<IpAddr>) -> Visit {
         let (mut visitors, (sender, present)) = (self.visitors.lock(), watch::channel(()));
         if let Some(&first) = visitors.by_arrival.keys().next().filter(|_| visitors.by_arrival.len() >= self.places) {
             self.turn_out(&mut visitors, first);
         }
         visitors.arrivals += 1;
+        *visitors.places_by_source.entry(source).or_default() += 1;
         let number = visitors.arrivals;
-        visitors.by_arrival.insert(number, Visitor { arrived: Instant::now(), bytes: [0; 2], _present: sender });
+        visitors
+            .by_arrival
+            .insert(number, Visitor { arrived: Instant::now(), source, bytes: [0; 2], _present: sender });
         Visit { room: self.clone(), number, present, is_proved: false.into() }
+    }
+
+    pub fn is_flooded(&self) -> bool {
+        self.visitors.lock().patience.is_short()
+    }
+
+    /// If some address holds more than twice the places that this one would, its oldest visitor is turned out.
+    pub fn make_place_for(&self, source: IpAddr) -> bool {
+        let visitors = &mut *self.visitors.lock();
+        let own = visitors.places_by_source.get(&Some(source)).unwrap_or(&0) + 1;
+        let most = visitors
+            .places_by_source
+            .iter()
+            .max_by_key(|(_, places)| **places)
+            .filter(|(_, places)| **places > 2 * own);
+        let oldest = most.and_then(|(most, _)| visitors.by_arrival.iter().find(|(_, it)| it.source == *most));
+        let Some((&number, _)) = oldest else { return false };
+        self.turn_out(visitors, number);
+        true
     }
 
     fn full_until(&self) -> Option<Instant> {
@@ -104,9 +133,11 @@ impl Room {
 
 impl Visitors {
     fn remove(&mut self, number: u64) -> Option<Visitor> {
-        self.by_arrival
-            .remove(&number)
-            .inspect(|visitor| self.bytes = [0, 1].map(|kind| self.bytes[kind] - visitor.bytes[kind]))
+        let visitor = self.by_arrival.remove(&number)?;
+        self.bytes = [0, 1].map(|kind| self.bytes[kind] - visitor.bytes[kind]);
+        let others = self.places_by_source.remove(&visitor.source).filter(|&places| places > 1);
+        self.places_by_source.extend(others.map(|places| (visitor.source, places - 1)));
+        Some(visitor)
     }
 }
 

@@ -54,6 +54,8 @@ pub enum Input {
     Grow(Arc<Layout>),
     /// The process is about to stop, so the node hands over what it leads. It goes on working as a follower.
     Leave,
+    /// All the nodes that the host knows to be decommissioned. It keeps that list apart from the coordinator's disks.
+    Decommissioned(Vec<NodeId>),
     /// Whether the cluster has too little disk space for new workflows.
     DisksAreShort(bool),
 }

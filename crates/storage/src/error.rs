@@ -89,7 +89,8 @@ impl Fault {
     }
 }
 
-fn is_corruption(error: &io::Error) -> bool {
+/// Whether a disk or a file system refuses to read a file because it is damaged.
+pub fn is_corruption(error: &io::Error) -> bool {
     match Errno::from_io_error(error) {
         Some(Errno::IO | Errno::BADMSG) => true,
         #[cfg(target_os = "linux")]

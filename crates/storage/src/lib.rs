@@ -25,7 +25,7 @@ mod store;
 mod system;
 
 pub use disk::{Disk, DiskConfig};
-pub use error::{DiskError, OpenError};
+pub use error::{DiskError, OpenError, is_corruption};
 pub use folder::{belongs_to, has_data, take_for_lost_if_empty};
 pub use set_aside::SetAside;
 pub use slow_syncs::slow_syncs_by;

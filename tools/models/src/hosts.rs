@@ -1,13 +1,14 @@
 //! Two hosts of one node, and the two peers that must hear only one of them.
 //!
 //! A host gets its vote once both peers have saved its claim, which is all that [`rejoin`](crate::rejoin) comes to here.
-//! Either host may lose its folder, one peer may lose its own, and a peer's cluster file may name either host.
+//! Either host may lose its folder, one peer may get an old or empty one, and a peer's cluster file may name either host.
 
 use stateright::{Model, Property};
 
 use crate::search;
 
-pub const ONE_VOTE: &str = "two hosts never both vote, unless an emptied peer dials an old host that was never told";
+pub const ONE_VOTE: &str =
+    "two hosts never both vote, unless the old one was never told, and looks current to a bad disk";
 
 const ALWAYS_ONE_VOTE: &str = "two hosts never both vote";
 
@@ -28,6 +29,8 @@ pub enum Flaw {
     OustingIsNotSaved,
     /// A peer that knows no claim takes any caller's.
     AnyCallerIsBelieved,
+    /// A peer believes the claim on its disk, whatever its file says.
+    SavedClaimIsBelieved,
     /// A host that claims its node again keeps its vote.
     NewClaimKeepsTheVote,
     /// No rule is removed, but the promise makes no exception.
@@ -37,12 +40,19 @@ pub enum Flaw {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Step {
     StartEmpty(usize),
-    HostDials { host: usize, peer: usize },
+    HostDials {
+        host: usize,
+        peer: usize,
+    },
     PeerDials(usize),
-    Gossip { from: usize },
+    Gossip {
+        from: usize,
+    },
     GetVote(usize),
     ChangeFile(usize),
-    EmptyPeer(usize),
+    /// Of the first peer's folder. Until then the image is empty.
+    TakeImage,
+    PutImageBack,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -51,6 +61,8 @@ struct Host {
     claim: u8,
     has_vote: bool,
     was_told: bool,
+    /// It knows of an earlier claim from the other address.
+    has_replaced: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -58,6 +70,8 @@ struct Peer {
     /// The latest claim that it has heard of, and that claim's host.
     known: Option<(u8, usize)>,
     host_in_file: usize,
+    knows_both_addresses: bool,
+    is_doubting: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -66,7 +80,8 @@ pub struct Cluster {
     peers: [Peer; 2],
     // No node can see the rest.
     claims: u8,
-    has_emptied_a_peer: bool,
+    image: Peer,
+    has_put_image_back: bool,
     is_beyond_help: bool,
 }
 
@@ -95,26 +110,53 @@ impl Hosts {
 
     fn is_heard(self, cluster: &Cluster, host: usize, peer: usize) -> bool {
         self.takes_part(cluster.hosts[host])
-            && cluster.peers[peer].known.is_some()
+            && cluster.peers[peer].known.is_some_and(|(claim, _)| claim >= cluster.hosts[host].claim)
+            && !cluster.peers[peer].is_doubting
             && self.objection(cluster, host, peer).is_none()
     }
 
+    fn take_news(self, peer: &mut Peer, news: Peer) {
+        if news.known >= peer.known {
+            let has_moved = peer.known.zip(news.known).is_some_and(|(old, new)| old.1 != new.1);
+            peer.knows_both_addresses |= has_moved && !self.is_behind_nat;
+            peer.is_doubting = news.is_doubting && (peer.is_doubting || peer.known.is_none());
+            peer.known = news.known;
+        }
+        peer.knows_both_addresses |= news.knows_both_addresses;
+    }
+
+    fn restart(self, peer: Peer, host_in_file: usize) -> Peer {
+        let is_unheard_of = |(_, host)| self.is_behind_nat || (host != host_in_file && !peer.knows_both_addresses);
+        let is_doubting = peer.known.is_some_and(is_unheard_of) && !self.has(Flaw::SavedClaimIsBelieved);
+        Peer { host_in_file, is_doubting, ..peer }
+    }
+
+    /// The peer's file names this host, or the machine has been at the file's address before.
+    fn looks_current(self, cluster: &Cluster, host: usize, peer: Peer) -> bool {
+        let Host { was_told, has_replaced, .. } = cluster.hosts[host];
+        !was_told && (peer.host_in_file == host || peer.knows_both_addresses || has_replaced)
+    }
+
     fn shake_hands(self, cluster: &mut Cluster, host: usize, peer: usize, has_peer_dialled: bool) {
-        let Peer { known, host_in_file } = cluster.peers[peer];
+        let Peer { known, host_in_file, knows_both_addresses, is_doubting } = cluster.peers[peer];
         let is_listed = has_peer_dialled || (host == host_in_file && !self.is_behind_nat);
-        let is_believed = known.is_some() || is_listed || self.has(Flaw::AnyCallerIsBelieved);
+        let is_doubted = is_doubting || known.is_none_or(|(_, latest)| latest != host && knows_both_addresses);
+        let is_believed =
+            !is_doubted || is_listed || cluster.hosts[host].has_replaced || self.has(Flaw::AnyCallerIsBelieved);
         match self.objection(cluster, host, peer) {
             _ if cluster.hosts[host].claim == 0 => {}
             Some(true) if has_peer_dialled => {
                 let has_vote = cluster.hosts[host].has_vote && self.has(Flaw::NewClaimKeepsTheVote);
                 cluster.claims += 1;
-                cluster.hosts[host] = Host { claim: cluster.claims, has_vote, was_told: false };
+                cluster.hosts[host] = Host { claim: cluster.claims, has_vote, was_told: false, ..cluster.hosts[host] };
             }
             Some(_) => cluster.hosts[host].was_told = true,
             None if is_believed && self.takes_part(cluster.hosts[host]) => {
-                let (own, other) = (cluster.hosts[host], cluster.hosts[1 - host]);
-                cluster.is_beyond_help |= known.is_none() && is_listed && own.claim < other.claim && !own.was_told;
-                cluster.peers[peer].known = known.max(Some((own.claim, host)));
+                let own = cluster.hosts[host];
+                let news =
+                    Peer { known: Some((own.claim, host)), knows_both_addresses: own.has_replaced, ..Peer::default() };
+                self.take_news(&mut cluster.peers[peer], news);
+                cluster.hosts[host].has_replaced = cluster.peers[peer].knows_both_addresses;
             }
             None => {}
         }
@@ -134,9 +176,10 @@ impl Model for Hosts {
     }
 
     fn actions(&self, _: &Cluster, steps: &mut Vec<Step>) {
+        steps.extend([Step::TakeImage, Step::PutImageBack]);
         for id in 0..2 {
             steps.extend([Step::StartEmpty(id), Step::GetVote(id), Step::PeerDials(id), Step::Gossip { from: id }]);
-            steps.extend([Step::ChangeFile(id), Step::EmptyPeer(id)]);
+            steps.push(Step::ChangeFile(id));
             steps.extend((0..2).map(|peer| Step::HostDials { host: id, peer }));
         }
     }
@@ -150,15 +193,25 @@ impl Model for Hosts {
             }
             Step::HostDials { host, peer } => self.shake_hands(&mut cluster, host, peer, false),
             Step::PeerDials(peer) => self.shake_hands(&mut cluster, before.peers[peer].host_in_file, peer, true),
-            Step::Gossip { from } => cluster.peers[1 - from].known = before.peers[0].known.max(before.peers[1].known),
+            Step::Gossip { from } => self.take_news(&mut cluster.peers[1 - from], before.peers[from]),
             Step::GetVote(host) => {
                 let has_claim = |peer: usize| before.peers[peer].known >= Some((before.hosts[host].claim, host));
                 cluster.hosts[host].has_vote |= (0..2).all(|peer| has_claim(peer) && self.is_heard(before, host, peer));
             }
-            Step::EmptyPeer(_) if before.has_emptied_a_peer => {}
-            Step::EmptyPeer(peer) => (cluster.peers[peer].known, cluster.has_emptied_a_peer) = (None, true),
-            Step::ChangeFile(peer) => cluster.peers[peer].host_in_file ^= 1,
+            Step::TakeImage | Step::PutImageBack if before.has_put_image_back => {}
+            Step::TakeImage => cluster.image = before.peers[0],
+            Step::PutImageBack => {
+                cluster.peers[0] = self.restart(std::mem::take(&mut cluster.image), before.peers[0].host_in_file);
+                cluster.has_put_image_back = true;
+            }
+            Step::ChangeFile(peer) => {
+                cluster.peers[peer] = self.restart(before.peers[peer], before.peers[peer].host_in_file ^ 1)
+            }
         }
+        let old = usize::from(cluster.hosts[1].claim < cluster.hosts[0].claim);
+        let is_heard_again = self.is_heard(&cluster, old, 0) && !self.is_heard(before, old, 0);
+        cluster.is_beyond_help |=
+            cluster.has_put_image_back && is_heard_again && self.looks_current(&cluster, old, cluster.peers[0]);
         (cluster != *before && cluster.claims <= MOST_CLAIMS).then_some(cluster)
     }
 

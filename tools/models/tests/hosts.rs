@@ -16,7 +16,13 @@ fn hosts_behind_nat_both_vote_if_they_are_known_by_their_address() {
 #[test]
 fn an_old_host_that_goes_on_after_its_refusal_votes_beside_an_emptied_peer() {
     let steps = Hosts { is_behind_nat: false, flaw: Some(Flaw::OustingIsNotSaved) }.refute();
-    assert!(steps.iter().any(|step| matches!(step, Step::EmptyPeer(_))));
+    assert!(steps.contains(&Step::PutImageBack));
+}
+
+#[test]
+fn a_peer_that_believes_its_old_disk_against_its_file_lets_an_old_host_vote() {
+    let steps = Hosts { is_behind_nat: false, flaw: Some(Flaw::SavedClaimIsBelieved) }.refute();
+    assert!(steps.contains(&Step::TakeImage));
 }
 
 #[test]

@@ -9,9 +9,10 @@
 //! heard only where its messages could be an earlier boot's late ones, which is all that rejoining assumes. Clocks only
 //! pick the winner: with wrong ones, there is still just one.
 //!
-//! A peer that loses its folder forgets who was ousted. So a host that is told of a later claim saves that, and takes no
-//! further part. And a node believes the first claim that it hears for a peer only from a third node, or from the address
-//! that its own cluster file gives. `tools/models` checks these rules.
+//! A peer whose folder is lost or old forgets who was ousted. So a host that is told of a later claim saves that, and takes
+//! no further part. And a node whose cluster file gives a peer an address that it has never heard of *doubts* any host at
+//! another, until a third node vouches for it, or the host shows that it has replaced the one in the file. A new claim
+//! from a replaced address is doubted too. `tools/models` checks these rules.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -19,12 +20,12 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
-use tidewater_protocol::NodeId;
+use tidewater_protocol::{NodeId, SECOND};
 
-use crate::{cluster::founding::Founding, runtime::clock};
+use crate::{Place, cluster::founding::Founding, runtime::clock};
 
-/// A pod has another address at each start.
-const FORMER_ADDRESSES_KEPT: usize = 16;
+/// A pod has another address at each start, and every link carries the list.
+const FORMER_HOSTS_KEPT: usize = 4;
 
 /// All that a node has heard of claims.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,16 +38,33 @@ pub struct Generations {
     /// From this runtime version on, a claim also ousts earlier ones of its own address, since those can claim again.
     #[serde(skip)]
     pub(crate) is_version_23: bool,
+    /// The nodes whose claims here may be older than this node's cluster file.
+    #[serde(skip)]
+    doubted: BTreeSet<u16>,
+    /// This process has made the node's own claim.
+    #[serde(skip)]
+    has_claimed: bool,
 }
 
-/// What a node saves of ousted claims, and does not pass on.
+/// What a link carries of [`Generations`] from runtime version 23 on.
+#[derive(Serialize, Deserialize)]
+pub struct HostNews {
+    pub claims: Generations,
+    former: FormerHosts,
+    doubted: BTreeSet<u16>,
+    pub decommissioned: BTreeSet<NodeId>,
+}
+
+/// By node, the last claims from the addresses that it had before its present one.
+type FormerHosts = BTreeMap<u16, BTreeSet<Generation>>;
+
+/// What a node saves of ousted claims.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Oustings {
     /// The time of the last of this node's own claims that a peer has refused.
     own: Option<u64>,
-    /// By node, oldest first.
-    former_addresses: BTreeMap<u16, Vec<SocketAddr>>,
-    /// Nodes that are never to run a replica again. Unlike the rest, this is passed on.
+    former: FormerHosts,
+    /// Nodes that are never to run a replica again.
     pub(crate) decommissioned: BTreeSet<NodeId>,
 }
 
@@ -67,7 +85,7 @@ struct Generation {
 /// A node's tenancy and its cluster's founding, as they fit into a greeting.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Claim {
-    since_micros: u64,
+    pub since_micros: u64,
     address_digest: u32,
     pub founding: Founding,
 }
@@ -88,7 +106,22 @@ impl Generations {
 
     fn claim_after(&mut self, time: u64, node: NodeId, listen: SocketAddr) {
         let since_micros = clock::wall_time().max(time.max(self.claim_of(node).since_micros).saturating_add(1));
-        self.latest.insert(node.0, Generation { since_micros, listen });
+        self.take_claim(node.0, Generation { since_micros, listen });
+        self.has_claimed = true;
+    }
+
+    /// For a list that came with the node's data alone, which may be a copy of another host's. The new claim ousts that
+    /// host, and is too early to oust one that has replaced it.
+    pub fn succeed_own_claim(&mut self, own: NodeId) {
+        if !self.is_ousted(own)
+            && let Some(claim) = self.latest.get_mut(&own.0)
+        {
+            claim.since_micros = claim.since_micros.saturating_add(1 + clock::wall_time() % SECOND);
+        }
+    }
+
+    pub fn has_claim_of(&self, node: NodeId) -> bool {
+        self.latest.contains_key(&node.0)
     }
 
     pub(crate) fn is_ousted(&self, own: NodeId) -> bool {
@@ -111,26 +144,75 @@ impl Generations {
     pub fn with_copy(mut self, copy: Generations) -> Generations {
         if !self.founding.is_other_than(copy.founding) {
             self.oustings.own = self.oustings.own.max(copy.oustings.own);
-            for (&node, addresses) in &copy.oustings.former_addresses {
-                addresses.iter().for_each(|&address| self.oustings.note_former(node, address));
-            }
             self.oustings.decommissioned.extend(&copy.oustings.decommissioned);
-            self.take_news(&copy, None);
+            self.take_news(&copy.news(), None);
         }
         self
     }
 
-    fn take_news(&mut self, heard: &Generations, except_of: Option<NodeId>) {
-        for (&node, &claim) in heard.latest.iter().filter(|&(&node, _)| Some(NodeId(node)) != except_of) {
-            let known = self.latest.entry(node).or_insert(claim);
-            if claim > *known && claim.listen != known.listen {
-                self.oustings.note_former(node, known.listen);
+    pub(crate) fn news(&self) -> HostNews {
+        let Oustings { former, decommissioned, .. } = self.oustings.clone();
+        let claims = Generations { latest: self.latest.clone(), founding: self.founding, ..Generations::default() };
+        HostNews { claims, former, doubted: self.doubted.clone(), decommissioned }
+    }
+
+    fn take_news(&mut self, heard: &HostNews, own: Option<NodeId>) {
+        for (&node, &claim) in &heard.claims.latest {
+            if Some(NodeId(node)) == own {
+                self.note_former(node, claim);
+            } else if Some(&claim) >= self.latest.get(&node) {
+                if !heard.doubted.contains(&node) {
+                    self.doubted.remove(&node);
+                } else if !self.latest.contains_key(&node) {
+                    self.doubted.insert(node);
+                }
+                self.take_claim(node, claim);
             }
-            *known = claim.max(*known);
+        }
+        for (&node, claims) in &heard.former {
+            claims.iter().for_each(|&claim| self.note_former(node, claim));
         }
         if !self.founding.is_known() {
-            self.founding = heard.founding;
+            self.founding = heard.claims.founding;
         }
+    }
+
+    fn take_claim(&mut self, node: u16, claim: Generation) {
+        if let Some(earlier) = self.latest.insert(node, claim) {
+            self.note_former(node, earlier);
+        }
+    }
+
+    /// The latest are kept, so that nodes which tell each other of theirs come to agree.
+    fn note_former(&mut self, node: u16, claim: Generation) {
+        if self.latest.get(&node).is_some_and(|latest| claim < *latest && claim.listen != latest.listen) {
+            let former = self.oustings.former.entry(node).or_default();
+            former.insert(claim);
+            if former.len() > FORMER_HOSTS_KEPT {
+                former.pop_first();
+            }
+        }
+    }
+
+    /// The addresses that the node has left.
+    pub(crate) fn former_addresses(&self, node: NodeId) -> impl Iterator<Item = SocketAddr> {
+        let addresses = self.oustings.former.get(&node.0).into_iter().flatten().map(|claim| claim.listen);
+        addresses.filter(move |&address| self.has_moved(node, address))
+    }
+
+    /// Where the node is now, if it has left this address.
+    pub(crate) fn address_after(&self, node: NodeId, listed: SocketAddr) -> Option<SocketAddr> {
+        let has_left = self.former_addresses(node).any(|address| address == listed);
+        self.latest.get(&node.0).filter(|_| has_left).map(|claim| claim.listen)
+    }
+
+    /// For a list that has been read from a disk, which may be old.
+    pub fn compare_with_file(&mut self, places: &[Place]) {
+        let is_unheard_of = |&node: &u16| {
+            let listed = places.get(usize::from(node)).map(|place| place.listen).filter(|it| !it.ip().is_unspecified());
+            listed.is_some_and(|it| self.has_moved(NodeId(node), it) && self.address_after(NodeId(node), it).is_none())
+        };
+        self.doubted = self.latest.keys().copied().filter(is_unheard_of).collect();
     }
 
     pub(crate) fn is_empty(&self) -> bool {
@@ -148,9 +230,17 @@ impl Generations {
     }
 
     /// `None` if `heard` has no news for node `own`.
-    pub(crate) fn merged(&self, heard: &Generations, own: NodeId) -> Option<Generations> {
+    pub(crate) fn merged(&self, heard: &HostNews, own: NodeId) -> Option<Generations> {
         let mut merged = self.clone();
         merged.take_news(heard, Some(own));
+        // Runtime version 22 hears a folder that was put back, and the end of the upgrade must not oust it.
+        if let Some((mine, theirs)) = self.latest.get(&own.0).zip(heard.claims.latest.get(&own.0))
+            && theirs > mine
+            && theirs.listen == mine.listen
+            && !(self.is_version_23 || self.has_claimed || self.is_ousted(own))
+        {
+            merged.claim_after(theirs.since_micros, own, mine.listen);
+        }
         (merged != *self).then_some(merged)
     }
 
@@ -168,22 +258,11 @@ impl Generations {
         }
     }
 
-    /// Whether the claim may be a former host's, because this node or that host has lost its folder.
+    /// Whether the claim may be a former host's, because this node's folder or that host's is lost or old.
     pub(crate) fn doubts(&self, node: NodeId, claim: Claim) -> bool {
-        let mut former = self.oustings.former_addresses.get(&node.0).into_iter().flatten();
         match self.latest.get(&node.0) {
-            Some(latest) => !claim.is_from(latest.listen) && former.any(|&address| claim.is_from(address)),
+            Some(_) => self.doubted.contains(&node.0) || self.former_addresses(node).any(|it| claim.is_from(it)),
             None => claim.since_micros > 0,
-        }
-    }
-}
-
-impl Oustings {
-    fn note_former(&mut self, node: u16, address: SocketAddr) {
-        let addresses = self.former_addresses.entry(node).or_default();
-        if !addresses.contains(&address) {
-            addresses.push(address);
-            addresses.drain(..addresses.len().saturating_sub(FORMER_ADDRESSES_KEPT));
         }
     }
 }

@@ -5,7 +5,11 @@ use std::sync::Arc;
 use tidewater_protocol::{Input, Message, Micros, RuntimeVersion, ShardId};
 
 use super::{Driver, Fault, Frame};
-use crate::{Generations, Topology, cluster::generation::Ousted, net::links::handshake::Refusal};
+use crate::{
+    Generations, Topology,
+    cluster::generation::{HostNews, Ousted},
+    net::links::handshake::Refusal,
+};
 
 impl Driver<'_> {
     /// The shape is saved first, because from now on the node's disk may name its new shards and nodes.
@@ -53,7 +57,7 @@ impl Driver<'_> {
         if !tenancies.is_empty() && !tenancies.founding().is_known() {
             // Had the cluster begun earlier, a peer would have said so by now.
             let founders = &self.host.handle.shape().layout.shard(ShardId::COORDINATOR).founders;
-            self.take_tenancies(now, &tenancies.founded_by(founders))?;
+            self.take_tenancies(now, &tenancies.founded_by(founders).news())?;
         }
         if !self.host.config.membership.is_founded {
             self.save_as_founded(self.host.handle.clone().shape())?;
@@ -71,6 +75,7 @@ impl Driver<'_> {
 
     /// What a handshake would have refused, had the two ends known then what they know now.
     pub(super) fn objection_to(&self, frame: &Frame) -> Option<Refusal> {
+        let is_other = |it: &Generations| it.founding().is_other_than(self.host.config.membership.tenancies.founding());
         match frame {
             Frame::Topology(shape) if shape.layout.runtime_version > RuntimeVersion::OWN => {
                 Some(Refusal::Version(shape.layout.runtime_version))
@@ -78,16 +83,13 @@ impl Driver<'_> {
             Frame::Topology(shape) if !shape.layout.agrees_with(&self.host.handle.shape().layout) => {
                 Some(Refusal::OtherGrowth)
             }
-            Frame::Generations(heard) | Frame::Hosts(heard, _)
-                if heard.founding().is_other_than(self.host.config.membership.tenancies.founding()) =>
-            {
-                Some(Refusal::OtherFounding)
-            }
+            Frame::Generations(heard) if is_other(heard) => Some(Refusal::OtherFounding),
+            Frame::Hosts(news) if is_other(&news.claims) => Some(Refusal::OtherFounding),
             _ => None,
         }
     }
 
-    pub(super) fn take_tenancies(&mut self, now: Micros, heard: &Generations) -> Result<(), Fault> {
+    pub(super) fn take_tenancies(&mut self, now: Micros, heard: &HostNews) -> Result<(), Fault> {
         let merged = self.host.config.membership.tenancies.merged(heard, self.host.config.id);
         merged.map_or(Ok(()), |merged| self.change_tenancies(now, merged))
     }
@@ -128,6 +130,7 @@ impl Driver<'_> {
         }
         self.tell_links_the_shape();
         self.tell_links_the_tenancies(self.host.clock.now());
+        self.tell_shards_the_decommissioned(self.host.clock.now());
         Ok(())
     }
 
@@ -143,7 +146,7 @@ impl Driver<'_> {
         tenancies.is_version_23 = self.host.handle.shape().layout.runtime_version >= RuntimeVersion::V23;
         if !tenancies.is_empty() {
             let preface = match tenancies.is_version_23 {
-                true => Frame::Hosts(tenancies.clone(), tenancies.oustings.decommissioned.clone()),
+                true => Frame::Hosts(Box::new(tenancies.news())),
                 false => Frame::Generations(tenancies.clone()),
             };
             self.links.lock().settle(now, tenancies, &preface);

@@ -7,7 +7,7 @@ mod knocking;
 mod leaving;
 pub mod space;
 
-use std::{collections::BTreeSet, io, sync::Arc};
+use std::{collections::BTreeMap, io, sync::Arc};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -21,6 +21,7 @@ pub use self::leaving::Departure;
 use self::{holdings::Subscriptions, knocking::Knocking, leaving::Leaving, space::ShortNodes};
 use crate::{
     Counters, Generations, Host, StartError, Topology,
+    cluster::generation::HostNews,
     injected_faults::DelayLine,
     memory::{
         malloc_trim::MallocTrim,
@@ -59,8 +60,8 @@ pub enum Frame {
     Will(Option<Verdicts>),
     AskHoldings,
     Holdings(Holdings),
-    /// In place of `Generations`, from runtime version 23 on: with the nodes that are decommissioned.
-    Hosts(Generations, BTreeSet<NodeId>),
+    /// In place of `Generations`, from runtime version 23 on.
+    Hosts(Box<HostNews>),
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -101,8 +102,8 @@ pub struct Driver<'host> {
     thrift: MallocTrim,
     knocking: Knocking,
     short_nodes: ShortNodes,
-    /// Decommissioned peers that have booted with no replica.
-    emptied_peers: BTreeSet<NodeId>,
+    /// The peers that have been heard in this boot, and whether each knew itself to be decommissioned.
+    peers_heard: BTreeMap<NodeId, bool>,
     subscriptions: Subscriptions,
     leaving: Option<Leaving>,
     node: Node,
@@ -213,7 +214,7 @@ impl<'host> Driver<'host> {
             thrift: MallocTrim::default(),
             leaving: None,
             short_nodes: ShortNodes::default(),
-            emptied_peers: BTreeSet::new(),
+            peers_heard: BTreeMap::new(),
             subscriptions: Subscriptions::default(),
             node,
             disk,
@@ -336,16 +337,9 @@ impl<'host> Driver<'host> {
                 Heard::From(_, Frame::Topology(shape)) | Heard::Herald(Frame::Topology(shape)) => {
                     self.adopt(now, *shape)?
                 }
-                Heard::From(sender, Frame::Generations(heard)) => {
-                    self.emptied_peers.remove(&sender);
-                    self.take_tenancies(now, &heard)?
-                }
-                Heard::From(sender, Frame::Hosts(heard, decommissioned)) => {
-                    self.emptied_peers.remove(&sender);
-                    self.emptied_peers.extend(decommissioned.get(&sender));
-                    self.take_tenancies(now, &heard)?;
-                    self.take_decommissioned(now, decommissioned)?
-                }
+                Heard::From(sender, Frame::Generations(heard)) => self.take_host_news(now, sender, heard.news())?,
+                Heard::From(sender, Frame::Hosts(news)) => self.take_host_news(now, sender, *news)?,
+                Heard::Decommissioned(nodes) => self.boot_as_decommissioned(nodes)?,
                 Heard::From(_, Frame::Hello) | Heard::Herald(_) => {}
                 Heard::From(_, Frame::Restart { started }) => self.restart(now, self.host.config.id, started),
                 Heard::From(from, Frame::AskHoldings) => self.subscribe_to_holdings(now, from),

@@ -96,6 +96,7 @@ pub struct Progress {
     pub outside_calls: AtomicU64,
     pub worker_requests: Mutex<RequestCounts>,
     pub has_handed_over: AtomicBool,
+    pub has_no_replica: AtomicBool,
     /// The watchdog has seen no turn end for a while.
     pub is_stalled: AtomicBool,
     /// Rung now and then while that lasts, since the thread cannot time its clients out.
@@ -132,6 +133,7 @@ impl Mailboxes {
             if contents.boot_id != boot_id {
                 let earlier = std::mem::replace(&mut *contents, Contents { boot_id, ..Contents::default() });
                 mailbox.progress.has_handed_over.store(false, Relaxed);
+                mailbox.progress.has_no_replica.store(false, Relaxed);
                 mailbox.progress.is_stalled.store(false, Relaxed);
                 earlier.wake.inspect(|wake| wake());
             }

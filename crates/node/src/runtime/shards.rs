@@ -256,6 +256,7 @@ impl Shards {
         if let Some(counts) = self.protocol.worker_requests() {
             *progress.worker_requests.lock() = counts;
         }
+        progress.has_no_replica.store(self.protocol.has_no_replica(), Relaxed);
         if self.is_leaving {
             progress.has_handed_over.store(self.protocol.has_handed_over(), Relaxed);
             if self.protocol.has_calls_under_way() {

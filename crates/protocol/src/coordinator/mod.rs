@@ -195,6 +195,14 @@ impl Coordinator {
         (changes.cloned().collect(), Bookmark { coordinator: self.incarnation, version: context.fates.version() })
     }
 
+    pub fn decommission(&mut self, nodes: Vec<NodeId>, leader: &mut Leader, context: &mut Context) {
+        if !nodes.iter().all(|node| self.health.drained.contains(node)) {
+            self.health.drained.extend(&nodes);
+            Self::note(Note::Drained(self.health.drained.clone()), leader, context);
+        }
+        context.send_to_leader(ShardId::COORDINATOR, LeaderMessage::Order(Order::Decommission(nodes)));
+    }
+
     pub fn answer(&mut self, client: ClientId, request: ShardRequest, leader: &mut Leader, context: &mut Context) {
         let aim = Aim { home: ShardId::COORDINATOR, incarnation: self.incarnation, execution: self.drains };
         if matches!(request, ShardRequest::AimedDrain { .. }) && request.lacks_aim(aim) {
@@ -208,9 +216,7 @@ impl Coordinator {
             ShardRequest::Drain { ref nodes, drained: false } if nodes.iter().any(is_gone) => Response::Conflict,
             ShardRequest::Decommission { ref nodes } if nodes.iter().all(is_gone) => Response::Done,
             ShardRequest::Decommission { nodes } if nodes.iter().all(|&node| context.layout.has_node(node)) => {
-                self.health.drained.extend(&nodes);
-                Self::note(Note::Drained(self.health.drained.clone()), leader, context);
-                context.send_to_leader(ShardId::COORDINATOR, LeaderMessage::Order(Order::Decommission(nodes)));
+                self.decommission(nodes, leader, context);
                 Response::Running
             }
             ShardRequest::Recoveries => Response::Recoveries(recoveries::summarise(&self.tallies, &context.fates)),

@@ -1,7 +1,7 @@
 //! Every thread's side of its talk with the coordinator.
 
 use crate::{
-    Event, MILLISECOND, Message, Micros, NodeId, SECOND, ShardId,
+    Event, MILLISECOND, Message, Micros, NodeId, RuntimeVersion, SECOND, ShardId,
     context::Context,
     message::{Bookmark, LeaderMessage, Life, Status, StatusReply},
     replication::Replica,
@@ -154,7 +154,7 @@ impl Reporter {
     /// Only a coordinator's reply shows that such a node holds no replica any more.
     fn report_decommissioned(&mut self, context: &mut Context) {
         let listed = &context.fates.descriptor(ShardId::COORDINATOR).members.decommissioned;
-        if listed.len() == self.decommissioned {
+        if listed.len() == self.decommissioned || context.layout.runtime_version < RuntimeVersion::V23 {
             return;
         }
         let all_members = context.layout.shard_ids().map(|shard| &context.fates.descriptor(shard).members);

@@ -154,6 +154,7 @@ impl Inspection {
                 .filter(|voter| !may_vote(voter, it.term) || it.waiting_for.contains(voter))
                 .chain(members.suspended())
                 .chain(members.newcomer())
+                .chain(it.waiting_for.iter().copied().filter(|&node| !members.includes(node)))
                 .collect(),
             None => Vec::from_iter(replicas.iter().flat_map(|(_, it)| it.waiting_for.clone()).collect::<BTreeSet<_>>()),
         };

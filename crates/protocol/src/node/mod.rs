@@ -163,6 +163,7 @@ impl Node {
             Input::Health(health) => all.for_each(|thread| deliver(thread, Input::Health(health.clone()))),
             Input::Busy => all.for_each(|thread| deliver(thread, Input::Busy)),
             Input::DisksAreShort(are) => all.for_each(|thread| deliver(thread, Input::DisksAreShort(are))),
+            Input::Decommissioned(_) => deliver(router.thread_of(ShardId::COORDINATOR), input),
             Input::Leave => all.for_each(|thread| deliver(thread, Input::Leave)),
         }
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use super::{ShardThread, inspection::Inspection};
 use crate::{
-    Layout,
+    Layout, NodeId, ShardId,
     message::{LeaderMessage, Order},
     replication::{RecoveredLog, Replica},
 };
@@ -35,6 +35,20 @@ impl ShardThread {
         for shard in self.context.layout.shard_ids() {
             let to = self.context.layout.shard(shard).preferred[0];
             self.context.send_to_leader(shard, LeaderMessage::Order(Order::HandOver { to }));
+        }
+    }
+
+    pub fn has_no_replica(&self) -> bool {
+        self.replicas.iter().all(|(_, replica)| replica.is_retired())
+    }
+
+    /// A coordinator that has begun again on empty disks has forgotten who was decommissioned.
+    pub(super) fn remind_coordinator(&mut self) {
+        let listed = &self.context.fates.descriptor(ShardId::COORDINATOR).members.decommissioned;
+        let is_forgotten = |node: &NodeId| self.context.layout.has_node(*node) && !listed.contains(node);
+        let nodes: Vec<NodeId> = self.decommissioned.iter().copied().filter(is_forgotten).collect();
+        if !nodes.is_empty() {
+            self.with_coordinator(|coordinator, leader, context| coordinator.decommission(nodes, leader, context));
         }
     }
 

@@ -2,7 +2,7 @@
 
 use super::{ThreadBoot, clients::Clients, inspection::Inspection, pinging::Pinger, replicas::Replicas};
 use crate::{
-    Event, Input, MILLISECOND, Micros, Output, SECOND, Store, StoreError, ThreadId,
+    Event, Input, MILLISECOND, Micros, NodeId, Output, SECOND, Store, StoreError, ThreadId,
     context::{Context, shard_of_ticket},
     coordinator::{Coordinator, Reporter},
     health::Pulses,
@@ -20,6 +20,8 @@ pub struct ShardThread {
     pub(super) replicas: Replicas,
     /// If so, it has no replicas and takes none.
     pub(super) is_decommissioned: bool,
+    /// As its host has saved them.
+    pub(super) decommissioned: Vec<NodeId>,
     pub(super) clients: Clients,
     pub(super) inspection: Option<Inspection>,
     pub(super) reporter: Reporter,
@@ -63,6 +65,7 @@ impl ShardThread {
             context,
             replicas,
             is_decommissioned,
+            decommissioned: vec![],
             clients: Clients::default(),
             inspection: None,
             reporter: Reporter::new(has_had_coordinator, now, down_for),
@@ -121,6 +124,7 @@ impl ShardThread {
             Input::Worker { connection, event } => self.take_worker_event(connection, event),
             Input::Grow(layout) => self.grow(layout),
             Input::DisksAreShort(are) => context.note_disks_are_short(are),
+            Input::Decommissioned(nodes) => self.decommissioned = nodes,
             Input::Leave => {
                 context.begin_leaving();
                 self.replicas.for_each(|replica| replica.hand_over_if_leaving(context));
@@ -204,6 +208,7 @@ impl ShardThread {
         context.forget_watches();
         self.clients.tick(context);
         self.reporter.tick(self.replicas.iter(), flush_takes, context);
+        self.remind_coordinator();
         self.with_coordinator(Coordinator::tick);
 
         let needed = self.replicas.oldest_needed_flush().unwrap_or_else(|| self.log.ended_below());

@@ -169,6 +169,10 @@ impl Replica {
         self.leading.is_some()
     }
 
+    pub fn is_retired(&self) -> bool {
+        self.membership.is_retired()
+    }
+
     pub fn counts_as_member(&self, node: NodeId) -> bool {
         self.consensus.members().includes(node) || self.consensus.newest_members().includes(node)
     }

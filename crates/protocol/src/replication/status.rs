@@ -1,5 +1,7 @@
 //! How a replica stands, for whoever inspects the cluster.
 
+use std::collections::BTreeSet;
+
 use super::Replica;
 use crate::{
     Incarnation, Micros, NodeId, SECOND, ShardId,
@@ -26,6 +28,8 @@ impl Replica {
         let commit = self.consensus.commit();
         let due = self.commit_history.a_second_ago(context.now).unwrap_or(commit);
         let is_behind = |&voter: &NodeId| self.consensus.matched(voter) < due;
+        let callers = self.leading.iter().flat_map(|leader| leader.earlier_callers());
+        let still_calling: BTreeSet<NodeId> = callers.filter(|&it| !self.consensus.members().includes(it)).collect();
         let stuck_for = self.commit_history.stuck_for(context.now, commit);
         (!self.membership.is_retired()).then(|| ReplicaStatus {
             shard: self.shard,
@@ -42,7 +46,9 @@ impl Replica {
             filling: filling.map(|leader| leader.state_machine().head.share.rows),
             depth: share.map_or(0, |share| share.depth),
             waiting_for: match self.is_leading() {
-                true => self.consensus.members().voters.iter().copied().filter(is_behind).collect(),
+                true => {
+                    self.consensus.members().voters.iter().copied().filter(is_behind).chain(still_calling).collect()
+                }
                 false if self.is_dormant() => vec![],
                 false => self.recovery.awaited(&self.consensus, context),
             },

@@ -14,7 +14,7 @@ use super::{
     witness::{Witness, WitnessFolder},
 };
 use crate::{
-    error::Fault,
+    error::is_corruption,
     folder::DataFolder,
     log::{LogFiles, Mark},
     slow_syncs,
@@ -25,7 +25,7 @@ use crate::{
 };
 
 pub const SEGMENT_BYTES: u64 = 4 << 20;
-/// The kind of error for a segment that the disk or the file system refuses to read.
+/// The kind of error for a file that the disk or the file system refuses to read.
 pub const UNREADABLE: io::ErrorKind = io::ErrorKind::InvalidData;
 
 static ZEROS: [u8; 64 << 10] = [0; _];
@@ -43,6 +43,11 @@ impl SegmentFolder {
         create_subfolder(&path)?;
         // A killed process may have changed names and not synced them.
         sync_folder(&path)?;
+        // A file with a damaged inode cannot be renamed or replaced either.
+        for entry in fs::read_dir(&path)? {
+            let file = entry?.path();
+            fs::symlink_metadata(&file).map_err(|error| mark_if_unreadable(&file, error))?;
+        }
         let witnesses = witness.map(|witness| WitnessFolder::for_log(witness.into(), &path)).transpose()?;
         Ok(SegmentFolder { folder, file_system: file_system_of(&path), path, witnesses })
     }
@@ -117,6 +122,13 @@ impl SegmentFolder {
     }
 }
 
+fn mark_if_unreadable(file: &Path, error: io::Error) -> io::Error {
+    match is_corruption(&error) {
+        true => io::Error::new(UNREADABLE, format!("{}: a file cannot be read: {error}", file.display())),
+        false => error,
+    }
+}
+
 impl LogFiles for SegmentFolder {
     fn list(&self) -> io::Result<Vec<u64>> {
         numbered_entries(&self.path)
@@ -126,11 +138,7 @@ impl LogFiles for SegmentFolder {
         let (path, mut content) = (self.path_of(segment), Vec::new());
         // After a failed sync, Linux keeps the pages that it could not write and calls them clean.
         let read = File::open(&path).inspect(forget_cached_pages).and_then(|mut file| file.read_to_end(&mut content));
-        match read.map_err(Fault::of_read) {
-            Ok(_) => Ok(content.into()),
-            Err(Fault::Disk(error)) => Err(error),
-            Err(Fault::Damage(why)) => Err(io::Error::new(UNREADABLE, format!("{}: {why}", path.display()))),
-        }
+        read.map(|_| content.into()).map_err(|error| mark_if_unreadable(&path, error))
     }
 
     fn truncate(&self, segment: u64, length: u64) -> io::Result<()> {

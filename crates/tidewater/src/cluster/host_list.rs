@@ -4,7 +4,8 @@ use std::{fs, io, path::Path};
 
 use serde::{Deserialize, Serialize};
 use tidewater_node::{Generations, Oustings};
-use tidewater_protocol::codec;
+use tidewater_protocol::{NodeId, codec};
+use tidewater_storage::is_corruption;
 
 use super::{Folder, private_file};
 use crate::Error;
@@ -32,22 +33,33 @@ impl HostList {
         HostList { folder: folder.clone(), cluster: cluster.into(), node: node.into() }
     }
 
-    pub fn read(&self) -> Result<Generations, Error> {
-        let list = read(&self.folder.path().join(HOSTS).join(&self.node))?;
-        match self.has_data() {
-            true => Ok(list.with_copy(read(&self.folder.data(&self.node).join(self.name_in_data()))?)),
-            false => Ok(list),
+    pub fn read(&self, own: NodeId) -> Result<Generations, Error> {
+        let mut list = read(&self.folder.path().join(HOSTS).join(&self.node))?;
+        if self.has_data() {
+            let has_run_here = list.has_claim_of(own);
+            list = list.with_copy(read(&self.folder.data(&self.node).join(self.name_in_data()))?);
+            if !has_run_here {
+                list.succeed_own_claim(own);
+            }
         }
+        Ok(list)
     }
 
-    /// Writes only the copies that differ.
+    /// Writes only the copies that differ. One that can be neither read nor replaced is left to the other.
     pub fn save(&self, list: &Generations) -> Result<(), Error> {
         let mut json = serde_json::json!((checksum(list), list));
         json[1]["oustings"] = serde_json::json!((checksum(&list.oustings), &list.oustings));
         let text = format!("{json:#}");
-        let update = |folder: &Path, name: &str| match fs::read_to_string(folder.join(name)) {
-            Ok(saved) if saved == text => Ok(()),
-            _ => private_file::replace(folder, name, text.as_bytes()),
+        let mut has_spare_copy = self.has_data();
+        let mut update = |folder: &Path, name: &str| {
+            let replace = || private_file::replace(folder, name, text.as_bytes());
+            match fs::read(folder.join(name)) {
+                Ok(saved) if saved == text.as_bytes() => Ok(()),
+                Err(error) if is_corruption(&error) => {
+                    replace().or_else(|error| if std::mem::take(&mut has_spare_copy) { Ok(()) } else { Err(error) })
+                }
+                _ => replace(),
+            }
         };
         update(&self.folder.keep_up(HOSTS)?, &self.node)?;
         if self.has_data() { update(&self.folder.data(&self.node), &self.name_in_data()) } else { Ok(()) }
@@ -64,13 +76,15 @@ impl HostList {
 }
 
 fn read(path: &Path) -> Result<Generations, Error> {
-    match fs::read(path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Generations::default()),
-        read => Ok(decode(&read.map_err(Error::file(path))?).unwrap_or_else(|| {
-            tracing::error!(file = %path.display(), "the list of hosts is damaged, and is learnt anew. Check the disk");
-            Generations::default()
-        })),
-    }
+    let list = match fs::read(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Some(Generations::default()),
+        Err(error) if is_corruption(&error) => None,
+        read => decode(&read.map_err(Error::file(path))?),
+    };
+    Ok(list.unwrap_or_else(|| {
+        tracing::error!(file = %path.display(), "the list of hosts is damaged, and is learnt anew. Check the disk");
+        Generations::default()
+    }))
 }
 
 fn decode(json: &[u8]) -> Option<Generations> {

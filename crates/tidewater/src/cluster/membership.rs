@@ -39,10 +39,11 @@ fn cluster_in(data: &Path) -> Option<Founded> {
 pub fn take_up(folder: &Folder, plan: &Plan, node: NodeId, listen: SocketAddr) -> Result<Membership, Error> {
     let name = &plan.layout.node(node).name;
     let (list, data) = (HostList::new(folder, &plan.cluster, name), folder.data(name));
-    let mut tenancies = list.read()?;
+    let mut tenancies = list.read(node)?;
     if plan.machine.is_some() && tenancies.claim(node, listen) {
         list.save(&tenancies)?;
     }
+    tenancies.compare_with_file(&plan.places);
     let (folder, cluster) = (folder.clone(), plan.cluster.clone());
     let save_shape = move |shape: &Topology| {
         folder.save_founded(shape)?;

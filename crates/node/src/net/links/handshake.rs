@@ -5,13 +5,18 @@
 //! session, so that a proof cannot be passed on either. Without, what follows is neither encrypted nor signed.
 //!
 //! Some objections need what only one end knows. That end sends the hash of its proof and its objection in place of the
-//! proof, so neither end gets a link, and both can say why. An objection to a former folder is followed by the time of the
-//! later claim.
+//! proof, so neither end gets a link, and both can say why. From runtime version 23 on, each then sends a [`Parting`].
 
-use std::{collections::BTreeMap, net::SocketAddr, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    net::SocketAddr,
+    sync::Arc,
+};
 
+use serde::{Deserialize, Serialize};
 use tidewater_protocol::{Layout, NodeId, RuntimeVersion};
 
+use super::frame;
 use crate::{
     ClusterKey, Generations, HostName,
     cluster::generation::{Claim, Ousted},
@@ -59,6 +64,10 @@ pub enum Refusal {
         "it lets this host in only at the address in its own cluster file; if this lasts, give every machine the newest file"
     )]
     Doubted(Claim),
+    #[error("it has replaced the host that this machine's cluster file gives for node {}, and is let in at its next call", .0.0)]
+    Successor(NodeId, Claim),
+    #[error("it knows that this machine is decommissioned; switch it off")]
+    Decommissioned(BTreeSet<NodeId>),
     #[error("this machine has a newer host; switch this one off, or see \"A new host\" in the guide to growing")]
     Withdrawn,
     #[error("it says that it is node {}, which does not belong at that address; check the cluster file", .0.0)]
@@ -71,6 +80,13 @@ pub enum Refusal {
     Tls(rustls::Error),
 }
 
+impl Refusal {
+    /// Whether the node has more to do about it than to log it.
+    pub fn needs_action(&self) -> bool {
+        matches!(self, Self::Replaced(_) | Self::Unconfirmed(_) | Self::Successor(..) | Self::Decommissioned(_))
+    }
+}
+
 #[derive(Clone)]
 pub struct Identity {
     pub node: NodeId,
@@ -81,7 +97,7 @@ pub struct Identity {
     pub names: Vec<Option<Arc<Name>>>,
     pub layout_version: LayoutVersion,
     pub tenancies: Generations,
-    /// The claims of peers that answered a dial, but doubted this node. Two that doubt each other would otherwise never link.
+    /// The claims that a handshake has cleared of doubt, although it gave no link.
     pub confirmed: BTreeMap<NodeId, Claim>,
 }
 
@@ -150,19 +166,26 @@ impl Objection {
         }
     }
 
-    /// `None` until all of the objection has been received.
-    fn peers_refusal(self, claim: Claim, following: &[u8]) -> Option<Refusal> {
-        Some(match self {
+    fn peers_refusal(self, claim: Claim, parting: &Parting) -> Refusal {
+        match self {
             Objection::OtherFounding => Refusal::OtherFounding,
             Objection::OtherGrowth => Refusal::OtherGrowth,
             Objection::FormerHost => Refusal::Replaced(Ousted::ByOtherAddress),
-            Objection::FormerFolder => {
-                Refusal::Replaced(Ousted::BySameAddress(u64::from_le_bytes(*following.first_chunk()?)))
-            }
+            Objection::FormerFolder => Refusal::Replaced(Ousted::BySameAddress(parting.latest_claim)),
             Objection::Unconfirmed => Refusal::Doubted(claim),
             Objection::Withdrawn => Refusal::FormerHost,
-        })
+        }
     }
+}
+
+/// What an end tells a peer that has proved itself, when the two get no link.
+#[derive(Default, Serialize, Deserialize)]
+struct Parting {
+    /// The time of the latest claim to the receiver's node.
+    latest_claim: u64,
+    /// The addresses that the sender's node has left.
+    replaced: Vec<SocketAddr>,
+    decommissioned: BTreeSet<NodeId>,
 }
 
 impl Identity {
@@ -177,6 +200,10 @@ impl Identity {
 
     pub fn host_of(&self, node: NodeId) -> HostName {
         self.name_of(node).map_or_else(|| self.address_of(node).ip().into(), |name| name.host.clone())
+    }
+
+    pub fn own_claim(&self) -> Claim {
+        self.tenancies.claim_of(self.node)
     }
 
     pub fn knows(&self, node: NodeId) -> bool {
@@ -213,6 +240,8 @@ pub struct Handshake {
     /// Who the peer claims to be, and the proof that it owes.
     awaited: Option<(NodeId, blake3::Hash)>,
     objection: Option<Objection>,
+    peers_version: RuntimeVersion,
+    has_sent_parting: bool,
     /// What only the two ends of the TLS session know. Zeros without one.
     pub binding: Binding,
     pub peers_layout_version: u32,
@@ -233,11 +262,21 @@ impl Handshake {
             &cluster,
             &number.to_le_bytes(),
             &identity.layout_version.digests[number as usize].to_le_bytes(),
-            &identity.tenancies.claim_of(identity.node).to_bytes(),
+            &identity.own_claim().to_bytes(),
             &challenge,
         ];
         let (greeting, binding, peers_claim) = (greeting.concat(), Binding::default(), Claim::default());
-        Handshake { dialled, greeting, awaited: None, objection: None, binding, peers_layout_version: 0, peers_claim }
+        Handshake {
+            dialled,
+            greeting,
+            awaited: None,
+            objection: None,
+            peers_version: RuntimeVersion::default(),
+            has_sent_parting: false,
+            binding,
+            peers_layout_version: 0,
+            peers_claim,
+        }
     }
 
     /// To be sent first.
@@ -258,9 +297,6 @@ impl Handshake {
             let is_dialler = self.dialled.is_some();
             let own = proof(identity, &self.binding, is_dialler, &self.greeting, theirs);
             send(self.objection.map_or(own, |objection| objection.in_place_of(own)).as_bytes());
-            if let Some(Ousted::BySameAddress(later)) = identity.tenancies.ousting_of(peer, self.peers_claim) {
-                send(&later.to_le_bytes());
-            }
             self.awaited = Some((peer, proof(identity, &self.binding, !is_dialler, theirs, &self.greeting)));
         }
         let Some(((peer, owed), (given, following))) = self.awaited.zip(received.split_at_checked(blake3::OUT_LEN))
@@ -269,16 +305,53 @@ impl Handshake {
         };
         // A `Hash` compares in constant time.
         let theirs = Objection::ALL.into_iter().find(|objection| objection.in_place_of(owed) == *given);
-        match (self.objection, theirs.map(|objection| objection.peers_refusal(self.peers_claim, following))) {
-            (_, None) if owed != *given => Err(Refusal::WrongSecret),
-            (_, Some(None)) => Ok(None),
-            (Some(Objection::OtherFounding), _) => Err(Refusal::OtherFounding),
-            (_, Some(Some(refusal @ Refusal::Replaced(_)))) | (None, Some(Some(refusal))) => Err(refusal),
-            (Some(objection), _) => Err(objection.own_refusal(peer)),
-            (None, None) => {
-                *received = following;
-                Ok(Some(peer))
+        if theirs.is_none() && owed != *given {
+            return Err(Refusal::WrongSecret);
+        } else if theirs.or(self.objection).is_none() {
+            *received = following;
+            return Ok(Some(peer));
+        }
+        let parting = self.exchange_partings(identity, peer, following, send);
+        parting.map_or(Ok(None), |parting| Err(self.refusal(identity, peer, theirs, parting)))
+    }
+
+    /// `None` until all of the peer's has been received.
+    fn exchange_partings(
+        &mut self,
+        identity: &Identity,
+        peer: NodeId,
+        mut received: &[u8],
+        mut send: impl FnMut(&[u8]),
+    ) -> Option<Parting> {
+        if self.peers_version < RuntimeVersion::V23 {
+            return Some(Parting::default());
+        }
+        if !std::mem::replace(&mut self.has_sent_parting, true) {
+            let parting = Parting {
+                latest_claim: identity.tenancies.claim_of(peer).since_micros,
+                replaced: identity.tenancies.former_addresses(identity.node).collect(),
+                decommissioned: identity.tenancies.oustings.decommissioned.clone(),
+            };
+            let mut bytes = vec![];
+            assert!(frame::append(&parting, &mut bytes), "a list of all nodes fits a frame");
+            send(&bytes);
+        }
+        frame::take(&mut received).unwrap_or_else(|_| Some(Parting::default()))
+    }
+
+    fn refusal(&self, identity: &Identity, peer: NodeId, theirs: Option<Objection>, parting: Parting) -> Refusal {
+        let known = &identity.tenancies.oustings.decommissioned;
+        let is_struck_off = parting.decommissioned.contains(&identity.node)
+            && !known.contains(&identity.node)
+            && !known.contains(&peer);
+        match (self.objection, theirs.map(|objection| objection.peers_refusal(self.peers_claim, &parting))) {
+            (Some(Objection::OtherFounding), _) | (_, Some(Refusal::OtherFounding)) => Refusal::OtherFounding,
+            _ if is_struck_off => Refusal::Decommissioned(parting.decommissioned),
+            (_, Some(refusal @ Refusal::Replaced(_))) | (None, Some(refusal)) => refusal,
+            (Some(Objection::Unconfirmed), _) if parting.replaced.contains(&identity.address_of(peer)) => {
+                Refusal::Successor(peer, self.peers_claim)
             }
+            (objection, _) => objection.expect("one end has objected").own_refusal(peer),
         }
     }
 
@@ -288,6 +361,7 @@ impl Handshake {
         };
         let [oldest, newest] = [in_force, in_force.saturating_add(versions_ahead)].map(RuntimeVersion);
         let peer = NodeId(u16::from_le_bytes([node_low, node_high]));
+        self.peers_version = newest;
         let mut fields = &rest[blake3::OUT_LEN..];
         self.peers_layout_version = u32::from_le_bytes(field(&mut fields));
         let digest = u64::from_le_bytes(field(&mut fields));

@@ -29,6 +29,7 @@ pub struct Link {
     pub is_herald: bool,
     /// By which the peer speaks for its node.
     pub claim: Claim,
+    pub own_claim: Claim,
     /// It has carried all the claims that this node knows of.
     pub has_told_tenancies: bool,
     /// When it last carried a frame, or this end said goodbye.
@@ -52,6 +53,7 @@ impl Link {
             layout_version: 0,
             is_herald: false,
             claim: Claim::default(),
+            own_claim: Claim::default(),
             has_told_tenancies: false,
             active_at: 0,
             partial,

@@ -17,6 +17,7 @@ pub mod session;
 mod tests;
 
 use std::{
+    collections::BTreeSet,
     io,
     net::{IpAddr, SocketAddr},
     sync::Arc,
@@ -65,6 +66,8 @@ pub enum Heard<T> {
     },
     /// A caller was refused, and may be let in if this node dials it.
     Unconfirmed(NodeId),
+    /// A peer that got no link says that these nodes are decommissioned, this one among them.
+    Decommissioned(BTreeSet<NodeId>),
 }
 
 pub struct Links<T> {
@@ -168,6 +171,20 @@ impl<T: Serialize + DeserializeOwned + Send + 'static> Links<T> {
             // A dial to the address that the name had would let the former host claim again.
             refusal.inspect(|_| identity.name_of(link.peer).into_iter().for_each(Name::refresh))
         });
+        self.links
+            .iter()
+            .map(|(id, _)| id)
+            .collect::<Vec<_>>()
+            .into_iter()
+            .for_each(|id| self.renew_if_outdated(now, id));
+    }
+
+    /// A peer holds a link to the claim that it was opened with.
+    fn renew_if_outdated(&mut self, now: Micros, id: LinkId) {
+        let link = &self.links[id];
+        if link.is_open() && link.own_claim.since_micros != self.identity.own_claim().since_micros {
+            self.say_goodbye(now, link.peer, id);
+        }
     }
 
     /// Ends the links with a peer that could not open them now.
@@ -348,7 +365,13 @@ impl<T: Serialize + DeserializeOwned + Send + 'static> Links<T> {
     }
 
     fn dial(&mut self, now: Micros, node: NodeId) {
-        let address = self.identity.address_of(node);
+        let mut address = self.identity.address_of(node);
+        // A folder that was put back claims again only when it is dialled, and the file may still give a former host.
+        if std::mem::take(&mut self.peers[usize::from(node.0)].has_called_in_vain)
+            && self.identity.name_of(node).is_none()
+        {
+            address = self.identity.tenancies.address_after(node, address).unwrap_or(address);
+        }
         if address.ip().is_unspecified() {
             let why = format!("`{}` does not resolve", self.identity.host_of(node).to_str());
             return self.dial_failed(now, node, io::Error::other(why).into());
@@ -395,9 +418,14 @@ impl<T: Serialize + DeserializeOwned + Send + 'static> Links<T> {
             (&Broken::Refused(Refusal::Unconfirmed(node)), None)
                 if self.identity.knows(node) && node != self.identity.node =>
             {
+                self.peers[usize::from(node.0)].has_called_in_vain = true;
                 self.heard.push(Heard::Unconfirmed(node))
             }
-            (&Broken::Refused(Refusal::Doubted(claim)), Some(node)) => {
+            (Broken::Refused(Refusal::Decommissioned(nodes)), _) => {
+                self.heard.push(Heard::Decommissioned(nodes.clone()))
+            }
+            (&Broken::Refused(Refusal::Doubted(claim)), Some(node))
+            | (&Broken::Refused(Refusal::Successor(node, claim)), _) => {
                 self.identity.confirmed.insert(node, claim);
                 self.reception.expect(&self.identity);
             }
@@ -423,7 +451,9 @@ impl<T: Serialize + DeserializeOwned + Send + 'static> Links<T> {
         self.heard.extend(frames.into_iter().map(|frame| Heard::From(node, frame)));
         link.register(now, &self.registry, Token(self.links.vacant_key()))?;
         self.next_sweep = self.next_sweep.min(link.deadline());
-        self.peers[usize::from(node.0)].opened(now, self.links.insert(link), dialled_by_lower);
+        let id = self.links.insert(link);
+        self.peers[usize::from(node.0)].opened(now, id, dialled_by_lower);
+        self.renew_if_outdated(now, id);
         Ok(())
     }
 

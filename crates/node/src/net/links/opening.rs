@@ -71,6 +71,7 @@ impl Opening {
         let mut link = Link::new(stream.into_std()?, self.session, peer, rest.to_vec());
         (link.was_dialled, link.layout_version) = (self.was_dialled, self.handshake.peers_layout_version);
         (link.claim, link.is_herald) = (self.handshake.peers_claim, !identity.knows(peer));
+        link.own_claim = identity.own_claim();
         Ok((link, frames))
     }
 

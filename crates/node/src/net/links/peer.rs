@@ -21,6 +21,8 @@ pub struct Peer {
     pub is_backlogged: bool,
     /// All that waits is a knock, so the peer may well be switched off for good.
     pub is_knocked_at: bool,
+    /// It was refused as a possible former host, and has not been dialled since.
+    pub has_called_in_vain: bool,
     /// The open link that frames go out on.
     pub sending_on: Option<LinkId>,
     /// The lobby has a dial in hand, and will say how it ended.

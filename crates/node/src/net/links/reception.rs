@@ -25,7 +25,7 @@ use tokio::{
 
 use super::{
     Broken,
-    handshake::{self, Identity},
+    handshake::Identity,
     link::TIMEOUT,
     opening::{Opened, Opening},
 };
@@ -177,8 +177,8 @@ impl<T: DeserializeOwned + Send + 'static> Desk<T> {
         let answering = self.answer(stream, from, &visit, &mut bytes_received);
         match self.in_time(async { visit.run(answering).await.unwrap_or(Err(Broken::Silent)) }).await {
             Ok(Some(opened)) => self.announce(Arrival { dialled: None, bytes_received, outcome: Ok(opened) }),
-            Err(why @ Broken::Refused(handshake::Refusal::Replaced(_) | handshake::Refusal::Unconfirmed(_))) => {
-                self.announce(Arrival { dialled: None, bytes_received, outcome: Err(why) })
+            Err(Broken::Refused(why)) if why.needs_action() => {
+                self.announce(Arrival { dialled: None, bytes_received, outcome: Err(why.into()) })
             }
             Err(why @ (Broken::Refused(_) | Broken::Garbled)) => self.warn(from, format_args!("refused a link: {why}")),
             Ok(None) | Err(_) => {}

@@ -98,6 +98,11 @@ impl Inquiries {
         self.open.entry(step).and_modify(|inquiry| inquiry.chain.is_recalled = true);
     }
 
+    /// The nodes that may still have an earlier leader's calls under way.
+    pub fn callers(&self) -> impl Iterator<Item = NodeId> {
+        self.open.values().filter_map(|inquiry| inquiry.caller)
+    }
+
     pub fn any_on(&self, slots: Slots) -> bool {
         self.open.values().any(|inquiry| slots.contains(next_hop(&inquiry.chain).slot))
     }

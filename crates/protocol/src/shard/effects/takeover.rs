@@ -54,6 +54,10 @@ impl Effects {
         self.tickets.values().any(|step| is_first(&self.open[step]))
     }
 
+    pub fn earlier_callers(&self) -> impl Iterator<Item = NodeId> {
+        self.inquiries.callers()
+    }
+
     /// After this, no barrier can release a call of this incarnation's.
     pub fn leave_calls_to(&mut self, past: &mut PastCalls) {
         let Effects { open, tickets, .. } = std::mem::take(self);

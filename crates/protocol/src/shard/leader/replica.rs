@@ -95,6 +95,10 @@ impl Leader {
         self.effects.try_to_go_on()
     }
 
+    pub fn earlier_callers(&self) -> impl Iterator<Item = NodeId> {
+        self.effects.earlier_callers()
+    }
+
     pub fn has_calls_under_way(&self) -> bool {
         self.effects.has_calls_under_way()
     }

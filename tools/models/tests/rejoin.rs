@@ -109,6 +109,26 @@ fn two_of_four_disks_may_be_bad_at_once_if_they_share_a_machine() {
 }
 
 #[test]
+fn four_voters_may_recover_without_the_newcomer_alone_and_only_until_it_is_registered() {
+    let skipping = Rejoin { skips_fourth: true, is_joint: true, ..PAST_GROUP };
+    skipping.verify();
+    skipping.refute(Flaw::RegisteredFourthSkipped, COMMITS_LAST);
+    skipping.refute(Flaw::OldVoterSkipped, COMMITS_LAST);
+}
+
+#[test]
+#[ignore = "takes minutes and gigabytes"]
+fn recovering_without_the_newcomer_survives_all_that_asking_it_does() {
+    let machine = Rejoin { machine_goes_bad: true, bad_disks: 2, candidacies: Some(1), ..JOINT };
+    let writing = Rejoin { candidacies: Some(1), writes: 1, ..REPLACEMENT };
+    for model in
+        [REPLACEMENT, JOINT, PAST_GROUP, Rejoin { candidacies: Some(2), ..PAST_GROUP }, machine, writing, REMOVAL]
+    {
+        Rejoin { skips_fourth: true, ..model }.verify();
+    }
+}
+
+#[test]
 fn the_coordinator_may_remove_the_newcomer_though_an_earlier_leader_began_to_remove_the_old_voter() {
     Rejoin { bad_disks: 1, witness: None, ..MOVE_BACK }.verify();
 }

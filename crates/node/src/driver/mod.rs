@@ -265,6 +265,7 @@ impl<'host> Driver<'host> {
         let mut outputs = std::mem::take(&mut self.outputs);
         outputs.drain(..).try_for_each(|output| self.carry_out(now, output))?;
         self.outputs = outputs;
+        let detours_due = self.detours.poll(&self.host.handle.shape().layout, now);
         while let Some(output) = self.detours.next_output() {
             self.carry_out(now, output)?;
         }
@@ -280,7 +281,7 @@ impl<'host> Driver<'host> {
             census.finish();
         }
         let census_due = self.census.as_ref().map(|census| census.deadline);
-        Ok(census_due.into_iter().fold(shards_due.min(links_due).min(knock_due), Micros::min))
+        Ok(census_due.into_iter().fold(shards_due.min(links_due).min(knock_due).min(detours_due), Micros::min))
     }
 
     fn give(&mut self, now: Micros, input: Input) {

@@ -1,7 +1,7 @@
 //! Going round a bad link between two well nodes, by way of a third.
 //!
-//! The host passes every message through its node's [`Detours`], on the way out and on the way in. They have no timer:
-//! a [`route`] is probed only as it is used, so a node with nothing to send sleeps.
+//! The host passes every message through its node's [`Detours`], on the way out and on the way in. A [`route`] is
+//! probed only as it is used, and for a second afterwards if no echo comes, so a node with nothing to send sleeps.
 //!
 //! Nothing here bears on safety. A change of route loses or reorders a few messages, as any link may. Where the host has
 //! [`Signatures`], a relay can do no more than that to what replicas tell each other, or deliver it again.
@@ -15,7 +15,10 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use self::route::{Probe, Route, Via};
-use crate::{Class, Event, Input, Layout, Message, Micros, NodeId, Output, Settings, codec, message::ReplicaMessage};
+use crate::{
+    Class, Event, Input, Layout, Message, Micros, NodeId, Output, Settings, codec,
+    message::{LeaderMessage, ReplicaMessage},
+};
 
 /// What the [`Detours`] of two nodes send each other, directly or through one relay.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -58,6 +61,8 @@ pub struct Detours {
     id: NodeId,
     patience: Micros,
     routes: FxHashMap<NodeId, Route>,
+    /// Quiet routes that wait for an echo. No message may come to begin their races.
+    watched: Vec<NodeId>,
     outputs: VecDeque<Output>,
     seals: Option<Box<dyn Signatures>>,
 }
@@ -68,6 +73,7 @@ impl Detours {
             id,
             patience: settings.ping_interval(),
             routes: FxHashMap::default(),
+            watched: vec![],
             outputs: VecDeque::new(),
             seals: None,
         }
@@ -85,7 +91,9 @@ impl Detours {
         }
         let route = self.routes.entry(to).or_insert_with(|| Route::new(self.patience));
         let before = route.via();
-        let probe = route.carry(is_sign_of_trouble(&message), now);
+        let is_lone = route.is_quiet(now) && is_awaited(&message);
+        let probe = route.carry(is_sign_of_trouble(&message) || is_lone, now);
+        self.watched.extend((is_lone && !self.watched.contains(&to)).then_some(to));
         let via = route.via();
         if via != before {
             self.outputs.push_back(Output::Event(Event::Detour { to, via }));
@@ -119,6 +127,13 @@ impl Detours {
             }
             Content::Probe(probe) => {
                 self.send(from, via, Content::Echo(probe), parcel.may_wait);
+                // The peer doubts the link, and will want an answer by it.
+                if via.is_some()
+                    && self.routes.entry(from).or_insert_with(|| Route::new(self.patience)).is_quiet(now)
+                    && !self.watched.contains(&from)
+                {
+                    self.watched.push(from);
+                }
                 None
             }
             Content::Echo(probe) => {
@@ -128,7 +143,22 @@ impl Detours {
         }
     }
 
-    /// What else the host must send or report. It asks after steering and receiving, before it writes to its links.
+    /// Probes the quiet routes that are in doubt. Says when it is next due, unless a message is steered or received.
+    pub fn poll(&mut self, layout: &Layout, now: Micros) -> Micros {
+        let (mut watched, mut due) = (std::mem::take(&mut self.watched), Micros::MAX);
+        watched.retain(|&to| {
+            let Some(route) = self.routes.get_mut(&to).filter(|_| layout.has_node(to)) else { return false };
+            let probe = (route.is_quiet(now) || route.next_race(now).is_some()).then(|| route.probe_if_due(now));
+            let next = route.next_race(now);
+            probe.flatten().into_iter().for_each(|probe| self.send_probes(to, probe, layout));
+            due = next.into_iter().fold(due, Micros::min);
+            next.is_some()
+        });
+        self.watched = watched;
+        due
+    }
+
+    /// What else the host must send or report. It asks after steering, receiving and polling, before it writes to its links.
     pub fn next_output(&mut self) -> Option<Output> {
         self.outputs.pop_front()
     }
@@ -200,6 +230,11 @@ fn may_go_round(message: &Message) -> bool {
 /// These are few, and are sent only while a replica misses another. So they do not wait for enough company to earn a probe.
 fn is_sign_of_trouble(message: &Message) -> bool {
     matches!(message, Message::ForReplica { message: ReplicaMessage::Report(_) | ReplicaMessage::AskReport, .. })
+}
+
+/// All but what an idle node sends. On a quiet link, one request and its repeats would take seconds to earn a probe.
+fn is_awaited(message: &Message) -> bool {
+    !matches!(message, Message::StatusReply(_) | Message::ForLeader { message: LeaderMessage::Status(_), .. })
 }
 
 /// Votes, grants and the entries for a replica that rejoins are among these. Work is too plentiful to be signed.

@@ -14,6 +14,10 @@ const PROBE_INTERVAL: u64 = 5;
 /// One that goes round a link is probed more often, or a lossy link could get through its probation by luck.
 const PROBE_INTERVAL_ON_PROBATION: u64 = 2;
 
+/// One that has not been probed for this long is probed with its next message, and races by itself for a while.
+const QUIET_AFTER: Micros = SECOND / 4;
+const WATCHED_FOR: Micros = SECOND;
+
 /// A bad link is used again once it has answered every probe promptly for this long. Each relapse doubles that.
 const PROBATION: Micros = 2 * SECOND;
 const MOST_DOUBLINGS: u32 = 4;
@@ -63,6 +67,10 @@ impl Route {
         self.wait(now) >= self.patience
     }
 
+    pub fn is_quiet(&self, now: Micros) -> bool {
+        now >= self.probed + QUIET_AFTER
+    }
+
     /// Much later than it was last time, and so not merely long.
     pub fn is_lost(&self, now: Micros) -> bool {
         self.wait(now) >= 2 * self.round_trip + self.patience
@@ -86,12 +94,24 @@ impl Route {
             self.switch(None);
         }
         self.messages = self.messages.saturating_add(1);
+        let is_in_order = self.via.is_none() && self.asked.is_none() && !is_sign_of_trouble;
+        if is_in_order && self.messages < MESSAGES_FOR_A_PROBE { None } else { self.probe_if_due(now) }
+    }
+
+    fn next_probe(&self, now: Micros) -> Micros {
         let interval = self.patience * if self.via.is_some() { PROBE_INTERVAL_ON_PROBATION } else { PROBE_INTERVAL };
         // Races grow rarer as the wait goes on, since the node is probably down.
         let longest = 5 * PROBE_INTERVAL * self.patience;
-        let pause = if self.asked.is_some() { (self.wait(now) / 2).clamp(self.patience, longest) } else { interval };
-        let is_in_order = self.via.is_none() && self.asked.is_none() && !is_sign_of_trouble;
-        if now < self.probed + pause || (is_in_order && self.messages < MESSAGES_FOR_A_PROBE) {
+        self.probed + if self.asked.is_some() { (self.wait(now) / 2).clamp(self.patience, longest) } else { interval }
+    }
+
+    /// For a route that no message is taking. `None` once any way has answered, or the node seems to be down.
+    pub fn next_race(&self, now: Micros) -> Option<Micros> {
+        (self.asked.is_some() && self.rival.is_none() && self.wait(now) < WATCHED_FOR).then(|| self.next_probe(now))
+    }
+
+    pub fn probe_if_due(&mut self, now: Micros) -> Option<Probe> {
+        if now < self.next_probe(now) {
             return None;
         }
         (self.messages, self.probes, self.probed) = (0, self.probes.wrapping_add(1), now);

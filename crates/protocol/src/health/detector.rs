@@ -27,6 +27,9 @@ const LONGEST_STALL: Micros = SECOND / 2;
 /// Two followers are a quorum, so a slow disk delays nobody at first, and a passing stall is not worth a handover.
 const DISK_PATIENCE: Micros = SECOND;
 
+/// Twice the slowest sync with which a shard still works.
+const HUNG_AFTER: Micros = 20 * SECOND;
+
 /// How many times as patient a busy node is.
 const BUSY_STRETCH: u64 = 5;
 
@@ -165,6 +168,7 @@ impl Detector {
             ailment: peer.ailment,
             unreachable_since: peer.unreachable_since,
             has_quicker_disk: peer.own_disk_lost >= DISK_PATIENCE,
+            has_hung_disk: peer.flush > HUNG_AFTER && !peer.is_unreachable(),
             memory: peer.memory,
             retention: peer.retention,
             is_retention_given: peer.is_retention_given,

@@ -15,6 +15,7 @@ pub struct PeerHealth {
     pub unreachable_since: Option<Micros>,
     pub complaint: Option<HealthFault>,
     pub has_quicker_disk: bool,
+    pub has_hung_disk: bool,
     pub memory: Option<usize>,
     pub retention: Option<Micros>,
     pub is_retention_given: bool,
@@ -73,6 +74,11 @@ impl Health {
     /// Whether this node's flushes have long taken much longer than that one's, and not because of slow code.
     pub(crate) fn has_quicker_disk(&self, node: NodeId) -> bool {
         self.0.get(&node).is_some_and(|peer| peer.has_quicker_disk)
+    }
+
+    /// Whether it last said that a flush had taken so long that its shards should stop counting on it.
+    pub(crate) fn has_hung_disk(&self, node: NodeId) -> bool {
+        self.0.get(&node).is_some_and(|peer| peer.has_hung_disk)
     }
 
     /// Why the node finds this one too unwell to lead, if it does.

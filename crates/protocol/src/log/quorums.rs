@@ -6,16 +6,16 @@
 //! |---|---|---|---|
 //! | three | 3 | 2 | 3 |
 //! | three, with one suspended | 2 | 2 | 2 |
-//! | three, during a move | 4 | 3 | 4, since the old three may still be in force |
+//! | three, during a move | 4 | 3 | 4, or the old three until the register holds the fourth |
 //! | five | 5 | 3 | 4 |
 //! | five, with one suspended | 4 | 3 | 3 |
-//! | five, during a move | 6 | 4 | 5, likewise |
+//! | five, during a move | 6 | 4 | 5, since the old five may still be in force |
 //!
 //! A shard at rest has an odd number of voters. A suspended replica takes the learner's place, and a move empties that
 //! place as it adds its voter. So the members alone say which row applies.
 
 use super::Members;
-use crate::{Layout, NodeId};
+use crate::{Layout, NodeId, RuntimeVersion};
 
 impl Members {
     /// How many replicas the shard has when none is being moved.
@@ -44,12 +44,22 @@ impl Members {
         (self.replica_count() / 2).saturating_sub(1)
     }
 
-    /// The voter that leaves and the extra one, if they are on one machine. So that the shard can lose that machine, a
-    /// quorum is then a majority of the old voters and one of the new, as in Raft's joint consensus.
+    /// The voter that leaves and the extra one, if they may be lost together. So that the shard survives that, a quorum
+    /// is then a majority of the old voters and one of the new, as in Raft's joint consensus.
     pub(crate) fn swap(&self, layout: &Layout) -> Option<(NodeId, NodeId)> {
+        let is_known_to_all = |&(leaving, extra): &(NodeId, NodeId)| {
+            layout.node(leaving).machine == layout.node(extra).machine || layout.runtime_version >= RuntimeVersion::V23
+        };
+        self.neighbours_in_a_move(layout).filter(is_known_to_all)
+    }
+
+    /// The voter that leaves and the extra one, if they share a machine, or one of three or more zones.
+    pub(crate) fn neighbours_in_a_move(&self, layout: &Layout) -> Option<(NodeId, NodeId)> {
         let (leaving, extra) = (self.leaving?, self.extra_voter()?);
         let is_last_step = leaving != extra && self.voters.contains(&leaving);
-        (is_last_step && layout.node(leaving).machine == layout.node(extra).machine).then_some((leaving, extra))
+        let are_together = layout.node(leaving).machine == layout.node(extra).machine
+            || (layout.zone_of(leaving) == layout.zone_of(extra) && layout.zone_names().len() > 2);
+        (is_last_step && are_together).then_some((leaving, extra))
     }
 
     pub(crate) fn is_quorum(&self, layout: &Layout, is_in: impl Fn(NodeId) -> bool) -> bool {

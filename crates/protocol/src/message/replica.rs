@@ -57,6 +57,10 @@ pub enum ReplicaMessage {
     Ballot(RaftMessage),
     /// To the coordinator's first founder, which may then begin the cluster.
     Init(InitOrder),
+    /// From a follower of five that has been told to stop, to its leader. From runtime version 23 on.
+    Stopping,
+    /// The answer: it may, once it has saved the leader's log this far.
+    MayStop(EntryId),
 }
 
 /// From a replica that may not vote, or has no leader.
@@ -103,7 +107,7 @@ pub struct RecoveryElection {
     pub term: Incarnation,
     pub last: EntryId,
     pub members: Members,
-    /// The recovery voter that is not asked, in a shard of five.
+    /// The recovery voter that is not asked: any one of five, or the fourth during a move.
     pub skipped: Option<NodeId>,
 }
 

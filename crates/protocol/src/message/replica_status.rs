@@ -30,7 +30,7 @@ pub struct ReplicaStatus {
     /// From a replica with no leader: the nodes that it must hear from.
     pub waiting_for: Vec<NodeId>,
     pub stalled_for: Option<Micros>,
-    /// What its node finds wrong with the other members.
+    /// What its node finds wrong with the other members. It names itself if its disk hangs.
     pub unwell: Vec<(NodeId, HealthFault)>,
     /// The term of the last commit that it knows of.
     pub committed_in: Incarnation,

@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 
 use crate::{
-    Incarnation, Layout, NodeId, NotOverridden, ShardId,
+    HealthFault, Incarnation, Layout, NodeId, NotOverridden, ShardId,
     log::{EntryId, Members},
     message::{Holdings, OverrideOrder, ReplicaStatus},
     speculation::ShardDescriptor,
@@ -37,7 +37,19 @@ pub struct Survey<'a> {
 }
 
 impl Survey<'_> {
+    /// A replica whose disk hangs can save no vote, so the others do without it if they can. Its commits still count.
     pub fn order(&self, layout: &Layout) -> Result<(NodeId, OverrideOrder), NotOverridden> {
+        let hung = self.replicas.iter().filter(|(node, it)| it.unwell.contains(&(*node, HealthFault::SlowDisk)));
+        let hung: Vec<NodeId> = hung.map(|(node, _)| *node).collect();
+        match self.order_without(&hung, layout) {
+            Err(NotOverridden::TooFew(_) | NotOverridden::NothingLeft | NotOverridden::Conflict { .. }) => {
+                self.order_without(&[], layout)
+            }
+            order => order,
+        }
+    }
+
+    fn order_without(&self, left_out: &[NodeId], layout: &Layout) -> Result<(NodeId, OverrideOrder), NotOverridden> {
         let changing = self.replicas.iter().filter(|(_, it)| it.holdings.is_none()).map(|(node, _)| *node);
         refuse_if_any(changing, NotOverridden::Changing)?;
         let has_answered = |node: &NodeId| self.replicas.iter().any(|(it, _)| it == node);
@@ -47,7 +59,8 @@ impl Survey<'_> {
             let turn = it.newest_members.voters.iter().position(|voter| voter == node);
             (it.last, turn.is_some(), it.commit, it.may_start, std::cmp::Reverse(turn))
         };
-        let (caller, best) = holdings(self.replicas).max_by_key(rank).ok_or(NotOverridden::NothingLeft)?;
+        let able = holdings(self.replicas).filter(|(node, _)| !left_out.contains(node));
+        let (caller, best) = able.max_by_key(rank).ok_or(NotOverridden::NothingLeft)?;
         let disputes = |other| lacks_commits(best, other) || self.lacks_durable_entries(best, other);
         let disputing = holdings(self.replicas).filter(|(_, other)| disputes(other)).map(|(node, _)| node);
         refuse_if_any(disputing, |nodes| NotOverridden::Conflict { best: caller, nodes })?;
@@ -73,7 +86,7 @@ impl Survey<'_> {
         let may_vote = |node: NodeId| {
             let is_stopped = self.replicas.iter().any(|(it, status)| *it == node && status.takes_no_part());
             let is_free = holdings(self.replicas).any(|(it, held)| it == node && held.removal <= Some(newest.version));
-            is_free && !is_stopped && (node == caller || asked.voters.contains(&node))
+            is_free && !is_stopped && !left_out.contains(&node) && (node == caller || asked.voters.contains(&node))
         };
         // It wins by the newest members in its log, and commits by those in force. With one suspended, any quorum of the
         // former will do.

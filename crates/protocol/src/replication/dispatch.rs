@@ -57,6 +57,8 @@ impl Replica {
             ReplicaMessage::StillPulling { transfer } => self.snapshot_sender.keep_sending(from, transfer, context.now),
             ReplicaMessage::Chunk(chunk) => self.take_chunk(from, chunk, context),
             ReplicaMessage::Ballot(_) => unreachable!("it has been unwrapped"),
+            ReplicaMessage::Stopping => self.let_follower_stop(from, context),
+            ReplicaMessage::MayStop(entry) => self.stops.allow_at(entry),
             ReplicaMessage::Excuse => self.take_excuse(from, context),
             ReplicaMessage::Inquire { intent, asker } => self.tell_call_status(from, intent, asker, context),
             ReplicaMessage::Retire(members, descriptor) => {

@@ -59,6 +59,7 @@ use self::{
     proposer::Proposer,
     recovery::Recovery,
     snapshot::{Checkpoints, SnapshotReceiver, SnapshotSender, Stored},
+    stopping::Stops,
     vote_relay::VoteRelay,
 };
 use crate::{
@@ -81,6 +82,7 @@ pub struct Replica {
     unheard: workers::Unheard,
     /// The index of the last entry in which it withdrew calls.
     withdrawn_at: u64,
+    stops: Stops,
     /// A leader that the shard's own code has made slow, and until when that is not held against it.
     excused: Option<(NodeId, Micros)>,
     /// Until when that code may make this node's answers and flushes seem slow.
@@ -133,6 +135,7 @@ impl Replica {
             past_calls: PastCalls::default(),
             unheard: Default::default(),
             withdrawn_at: 0,
+            stops: Stops::default(),
             commit_history: CommitHistory::default(),
             last_service: LastService::default(),
             excused: None,
@@ -213,6 +216,7 @@ impl Replica {
         if self.recovery.may_vote() {
             self.mind_health(context);
             self.testify_if_deserted(context);
+            self.ask_to_stop_if_leaving(context);
             self.consensus.tick(context);
             self.follow_consensus(context);
         } else {

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use super::Replica;
 use crate::{
-    Incarnation, Micros, NodeId, SECOND, ShardId,
+    HealthFault, Incarnation, Micros, NodeId, SECOND, ShardId,
     context::Context,
     log::{EntryId, Members},
     message::{Holdings, ReplicaStatus},
@@ -30,6 +30,8 @@ impl Replica {
         let is_behind = |&voter: &NodeId| self.consensus.matched(voter) < due;
         let callers = self.leading.iter().flat_map(|leader| leader.earlier_callers());
         let still_calling: BTreeSet<NodeId> = callers.filter(|&it| !self.consensus.members().includes(it)).collect();
+        let unwell_peers = self.consensus.members().all().filter_map(|it| Some((it, context.health.ailment(it)?)));
+        let own_disk = self.consensus.is_disk_hung(context).then_some((context.id, HealthFault::SlowDisk));
         let stuck_for = self.commit_history.stuck_for(context.now, commit);
         (!self.membership.is_retired()).then(|| ReplicaStatus {
             shard: self.shard,
@@ -52,7 +54,7 @@ impl Replica {
                 false if self.is_dormant() => vec![],
                 false => self.recovery.awaited(&self.consensus, context),
             },
-            unwell: self.consensus.members().all().filter_map(|it| Some((it, context.health.ailment(it)?))).collect(),
+            unwell: unwell_peers.chain(own_disk).collect(),
             stalled_for: (self.is_leading() && stuck_for > SECOND + 4 * context.settings.flush).then_some(stuck_for),
             committed_in: self.consensus.last_committed().term,
             halted: self.recovery.halted(&self.consensus, context),

@@ -3,9 +3,30 @@
 //! What a leader knows of its calls dies with its process, and when every machine stops there is nobody to tell. So one
 //! that sees a stop coming, its own or its quorum's, withdraws the calls that it has not made, and says so in its log.
 //! So does one whose quorum has fallen silent: it may crash before it has a successor.
+//!
+//! Three replicas restart only with that log. Five can restart without it, so there a follower asks its leader before it
+//! stops, and whichever breaks the quorum stays until it has saved the withdrawal.
+
+use std::collections::BTreeMap;
 
 use super::Replica;
-use crate::{HealthFault, NodeId, context::Context};
+use crate::{
+    HealthFault, Micros, NodeId, RuntimeVersion, ShardId, context::Context, log::EntryId, message::ReplicaMessage,
+};
+
+#[derive(Default)]
+pub struct Stops {
+    /// When each follower last said that it is stopping.
+    announced: BTreeMap<NodeId, Micros>,
+    /// How far this follower must save the log of the leader of that term.
+    allowed_at: Option<EntryId>,
+}
+
+impl Stops {
+    pub fn allow_at(&mut self, entry: EntryId) {
+        self.allowed_at = self.allowed_at.max(Some(entry));
+    }
+}
 
 pub(super) fn is_stopping(node: NodeId, context: &Context) -> bool {
     context.is_gone(node) || context.health.ailment(node) == Some(HealthFault::Stopping)
@@ -19,7 +40,8 @@ impl Replica {
     fn is_deserted(&self, context: &Context) -> bool {
         let lately = context.now.saturating_sub(context.settings.election_span());
         let is_silent = |it| context.health.is_unreachable(it) && !self.consensus.has_answered_since(it, lately);
-        let stays = |voter| voter == context.id || !(is_stopping(voter, context) || is_silent(voter));
+        let has_asked = |it| self.stops.announced.get(&it).is_some_and(|&at| at > lately);
+        let stays = |it| it == context.id || !(is_stopping(it, context) || has_asked(it) || is_silent(it));
         !self.consensus.members().is_quorum(&context.layout, stays)
     }
 
@@ -51,6 +73,55 @@ impl Replica {
         }
     }
 
+    /// The coordinator makes no calls.
+    fn needs_withdrawals_on_two_disks(&self, context: &Context) -> bool {
+        self.consensus.members().skippable() > 0
+            && self.shard != ShardId::COORDINATOR
+            && context.layout.runtime_version >= RuntimeVersion::V23
+    }
+
+    /// The leader whose word this follower needs before it stops.
+    fn leader_to_ask(&self, context: &Context) -> Option<NodeId> {
+        let can_answer = |&leader: &NodeId| !context.is_gone(leader) && !context.health.is_unreachable(leader);
+        let takes_part = self.recovery.may_vote() && !self.is_dormant();
+        self.follows().filter(can_answer).filter(|_| takes_part && self.needs_withdrawals_on_two_disks(context))
+    }
+
+    pub(super) fn ask_to_stop_if_leaving(&self, context: &mut Context) {
+        if context.is_leaving
+            && let Some(leader) = self.leader_to_ask(context)
+        {
+            context.send_to_replica(leader, self.shard, ReplicaMessage::Stopping);
+        }
+    }
+
+    pub(super) fn let_follower_stop(&mut self, follower: NodeId, context: &mut Context) {
+        if self.consensus.is_leader() {
+            self.stops.announced.insert(follower, context.now);
+            self.mind_stops(context);
+            let entry = EntryId { term: self.consensus.term(), index: self.last_withdrawal() };
+            context.send_to_replica(follower, self.shard, ReplicaMessage::MayStop(entry));
+        }
+    }
+
+    fn last_withdrawal(&self) -> u64 {
+        self.withdrawn_at.min(self.consensus.last().index)
+    }
+
+    /// Whether this replica could still help to get a withdrawal onto a second disk.
+    fn owes_a_copy(&self, context: &Context) -> bool {
+        let consensus = &self.consensus;
+        if consensus.is_leader() {
+            let lately = context.now.saturating_sub(context.settings.election_span());
+            self.needs_withdrawals_on_two_disks(context)
+                && self.other_voters(context).all(|voter| consensus.matched(voter) < self.last_withdrawal())
+                && self.other_voters(context).any(|it| !context.is_gone(it) && consensus.has_answered_since(it, lately))
+        } else {
+            let is_met = |it: EntryId| it.term == consensus.term() && it.index <= consensus.flushed_index();
+            self.leader_to_ask(context).is_some() && !self.stops.allowed_at.is_some_and(is_met)
+        }
+    }
+
     pub fn has_calls_under_way(&self) -> bool {
         self.past_calls.are_under_way() || self.leading.as_ref().is_some_and(|leader| leader.has_calls_under_way())
     }
@@ -66,6 +137,6 @@ impl Replica {
             true => staying.any(|voter| consensus.has_answered_since(voter, lately)),
             false => staying.next().is_some() && !self.past_calls.are_told(),
         };
-        is_saved && !is_awaited && !self.has_calls_under_way()
+        is_saved && !is_awaited && !self.owes_a_copy(context) && !self.has_calls_under_way()
     }
 }

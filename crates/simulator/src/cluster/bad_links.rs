@@ -72,6 +72,11 @@ impl Cluster {
     }
 
     fn serve_detours(&mut self, node: NodeId) {
+        let (clock, host) = (self.clock(node), &mut self.hosts[usize::from(node.0)]);
+        let due = host.process.as_mut().map(|process| process.detours.poll(&host.layout, clock));
+        if let Some(due) = due.filter(|&due| due < Micros::MAX) {
+            self.poll_by(node, ThreadId::MAIN, self.now + due.saturating_sub(clock).max(1));
+        }
         while let Some(output) = self.host_mut(node).process.as_mut().and_then(|it| it.detours.next_output()) {
             match output {
                 Output::Send { to, message } => self.send(node, to, &message),

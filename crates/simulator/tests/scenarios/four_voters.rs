@@ -247,10 +247,10 @@ fn so_they_do_whether_or_not_the_one_that_restarted_has_heard_of_its_removal() {
 }
 
 /// Two of the old three have restarted, and an old disk among them could hide that the promotion has committed.
-/// Gives the former leader, and the fourth voter, whose disk hangs.
-fn restart_two_beside_a_half_promoted_fourth() -> (Stage, NodeId, NodeId) {
+/// The fourth voter's disk hangs.
+fn restart_two_beside_a_half_promoted_fourth() -> Stage {
     let mut stage = Stage::with(never_replacing());
-    let (followers, leader) = (stage.followers(ALPHA), stage.leader_of(ALPHA));
+    let followers = stage.followers(ALPHA);
     stage.ask(Request::Shard(ShardId::COORDINATOR, ShardRequest::Drain { nodes: vec![followers[0]], drained: true }));
     stage.await_event(|event| *event == Event::Trusted { shard: ALPHA });
     let (fourth, _) = stage.history().events(0).last().unwrap();
@@ -264,19 +264,26 @@ fn restart_two_beside_a_half_promoted_fourth() -> (Stage, NodeId, NodeId) {
         stage.restart(node);
     }
     stage.run_for(30 * SECOND);
-    (stage, leader, fourth)
+    stage
 }
 
 #[test]
-#[should_panic(expected = "none serves")] // Known issue: journal/bugs/second-restart-waits.md
 fn the_old_three_do_without_a_fourth_voter_whose_promotion_is_only_in_a_log() {
-    let (mut stage, ..) = restart_two_beside_a_half_promoted_fourth();
+    let mut stage = restart_two_beside_a_half_promoted_fourth();
     assert!(serves(&mut stage), "all three are well, and none serves");
+    stage.heal_and_check_every_promise();
 }
 
+/// The voter that leaves may have been removed, and then its disk and another of the three may both be bad.
 #[test]
-fn a_recovery_election_waits_for_a_fourth_voter_whose_promotion_is_only_in_a_log_and_says_so() {
-    let (mut stage, leader, fourth) = restart_two_beside_a_half_promoted_fourth();
+fn a_recovery_election_waits_for_a_fourth_voter_that_is_in_the_register_and_says_so() {
+    let mut stage = Stage::with(never_replacing());
+    stop_a_move_at_four_voters(&mut stage, ALPHA);
+    let fourth = stage.members(ALPHA)[3];
+    stage.cut_power(ALPHA);
+    stage.hold_flushes(fourth);
+    stage.lose_messages(|_| false);
+    stage.run_for(30 * SECOND);
     let status = stage.status(ALPHA);
     assert_eq!((status.leader, status.waiting_for), (None, vec![fourth]));
 
@@ -284,7 +291,6 @@ fn a_recovery_election_waits_for_a_fourth_voter_whose_promotion_is_only_in_a_log
     stage.run_for(2 * SECOND);
     assert_eq!(stage.try_override(ALPHA), Ok(()));
     stage.await_new_leader(ALPHA);
-    assert_eq!(stage.leader_of(ALPHA), leader);
     stage.heal_and_check_every_promise();
 }
 

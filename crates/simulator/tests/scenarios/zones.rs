@@ -2,14 +2,19 @@
 
 use std::collections::BTreeSet;
 
-use tidewater_protocol::{Layout, MILLISECOND, Micros, NodeId, Redundancy, SECOND, ServicePlan, Settings};
+use tidewater_protocol::{
+    Layout, MILLISECOND, Micros, NodeId, Redundancy, Request, SECOND, ServicePlan, Settings, ShardId, ShardRequest,
+};
 use tidewater_simulator::{
     Conditions, Handicap, NeverMended, Observation, Reshaped, Zoned,
     generated::{Generated, Operation, SERVICES},
     sweep,
 };
 
-use crate::stage::{ALPHA, BETA, GAMMA, HOME, Stage, effect, step};
+use crate::{
+    stage::{ALPHA, BETA, GAMMA, HOME, Stage, effect, step},
+    stalls::serves,
+};
 
 fn in_zones(machines: usize, zones: usize, leader_zone: Option<&str>, settings: Settings) -> Stage {
     let machines = Vec::from_iter((0..machines).map(|number| format!("m{number}")));
@@ -185,4 +190,21 @@ fn a_cluster_in_zones_keeps_every_promise_while_it_grows_and_changes_its_leader_
 #[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_cluster_in_zones_serves_with_a_quorum_though_the_other_faults_last() {
     sweep::<Zoned<NeverMended<Generated>>>(0..30);
+}
+
+#[test]
+fn a_shard_outlives_the_zone_within_which_one_of_its_replicas_is_moving() {
+    for zone in ["z0", "z1", "z2"] {
+        let mut stage = three_regions(None);
+        let lost = nodes_in(&stage, zone);
+        let old = stage.members(ALPHA).into_iter().find(|it| lost.contains(it)).unwrap();
+        stage.ingress = stage.nodes().into_iter().find(|it| !lost.contains(it)).unwrap();
+        stage.ask(Request::Shard(ShardId::COORDINATOR, ShardRequest::Drain { nodes: vec![old], drained: true }));
+        stage.until(|cluster| cluster.members(ALPHA).iter().filter(|it| lost.contains(it)).count() == 2);
+        stage.run_for(40 * MILLISECOND);
+        assert_eq!(stage.members(ALPHA).len(), 4);
+        lost.iter().for_each(|&node| stage.crash(node));
+        assert!(serves(&mut stage), "without {zone}: {:?}", stage.status(ALPHA));
+        stage.heal_and_check_every_promise();
+    }
 }

@@ -7,7 +7,12 @@ use std::{
 };
 
 use super::Target;
-use crate::{Error, ShardId, cluster::Folder, http::reports::ClusterReport, remote::Remote};
+use crate::{
+    Error, ShardId,
+    cluster::Folder,
+    http::reports::{ClusterReport, ShardReport},
+    remote::Remote,
+};
 
 pub const RISK: &str = "\
 A shard waits when too few of its replicas can be trusted, because a restarted replica cannot tell whether its disk is
@@ -24,6 +29,7 @@ the machines that are gone for good.";
 
 /// For how long it goes on while no further shard gets a leader. Replicas may be starting, or their disks be slow.
 const PATIENCE: Duration = Duration::from_secs(8);
+const STUCK_LEADERS_LAST_MS: u64 = 25_000;
 /// Orders that arrive together share one inspection of the cluster.
 const AT_ONCE: usize = 64;
 
@@ -95,8 +101,14 @@ impl Overrides {
         let mut reasons = BTreeMap::new();
         loop {
             let shards = self.remote.get::<ClusterReport>("/v1/cluster")?.shards.into_iter();
-            let stalled: Vec<String> =
-                shards.filter(|it| it.leader.is_none() && is_meant(&it.name)).map(|it| it.name).collect();
+            let stalled = shards.filter(|it| (it.leader.is_none() || it.stalled_ms.is_some()) && is_meant(&it.name));
+            let stalled: Vec<ShardReport> = stalled.collect();
+            // A leader whose quorum needs a hung disk steps down by itself, and only then can be overridden.
+            if stalled.iter().filter_map(|it| it.stalled_ms).any(|stalled| stalled < STUCK_LEADERS_LAST_MS) {
+                deadline = Instant::now() + self.patience;
+            }
+            reasons.extend(stalled.iter().filter(|it| it.leader.is_some()).map(|it| (it.name.clone(), stuck(it))));
+            let stalled: Vec<String> = stalled.into_iter().map(|it| it.name).collect();
             if stalled.len() < fewest {
                 if let Some(first) = stalled.first() {
                     eprintln!("shards that still have no leader: {}, such as {first}", stalled.len());
@@ -134,6 +146,11 @@ fn order(remote: &Remote, shards: &[String], even_in_doubt: bool) -> Vec<Result<
         let posts: Vec<_> = shards.iter().map(post).collect();
         posts.into_iter().map(|post| post.join().expect("a request does not panic")).collect()
     })
+}
+
+fn stuck(shard: &ShardReport) -> String {
+    let (name, nodes) = (&shard.name, shard.replicas.join(", "));
+    format!("{name} has a leader, and commits nothing; check the disks of {nodes}, and stop a node whose disk hangs")
 }
 
 fn unheeded(shard: &str) -> String {

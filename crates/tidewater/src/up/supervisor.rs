@@ -25,8 +25,8 @@ use crate::{
 
 /// How long a process has to end by itself, before it is killed.
 const GRACE: Duration = Duration::from_secs(5);
-/// A node waits for its outside calls, which may take a minute each. Otherwise it ends within seconds, even if stuck.
-const GRACE_OF_NODES: Duration = Duration::from_secs(150);
+/// A node or a worker waits for its outside calls, which may take a minute each. Otherwise it ends within seconds, even if stuck.
+const GRACE_OF_CALLERS: Duration = Duration::from_secs(150);
 
 enum Event {
     Ready,
@@ -209,10 +209,10 @@ impl Supervisor {
         true
     }
 
-    fn await_slow_nodes(&mut self) -> bool {
+    fn await_slow_callers(&mut self, count: usize, who: &str) -> bool {
         let Ok(mut signals) = Signals::new([SIGINT, SIGTERM]) else { return false };
-        say(format_args!("the nodes are finishing their work; a second Ctrl-C kills them, and may fail outside calls"));
-        self.await_ends(self.info.nodes.len(), GRACE_OF_NODES, || signals.pending().next().is_some())
+        say(format_args!("the {who} are finishing their work; a second Ctrl-C kills them, and may fail outside calls"));
+        self.await_ends(count, GRACE_OF_CALLERS, || signals.pending().next().is_some())
     }
 }
 
@@ -223,8 +223,15 @@ impl Drop for Supervisor {
         let (nodes, all) = (self.info.nodes.len(), self.children.len());
         // When a whole cluster stops, a load balancer has nowhere to go, and so needs no notice.
         let signal = if self.cluster_file.is_some() { Signal::SIGTERM } else { Signal::SIGINT };
-        if !self.end_children(nodes, signal) && !self.await_slow_nodes() {
+        let callers = (nodes + self.info.workers.len()).min(all);
+        if !self.end_children(nodes, signal) && !self.await_slow_callers(nodes, "nodes") {
             self.end_children(nodes, Signal::SIGKILL);
+        } else if self.cluster_file.is_some()
+            // They may hold the calls of other machines' nodes.
+            && !self.end_children(callers, Signal::SIGTERM)
+            && !self.await_slow_callers(callers, "workers")
+        {
+            self.end_children(callers, Signal::SIGKILL);
         }
         if !self.end_children(all, Signal::SIGTERM) && !self.end_children(all, Signal::SIGKILL) {
             say(format_args!("some processes were killed but have not ended yet; a disk may be stuck"));

@@ -169,6 +169,10 @@ impl Members {
         }
     }
 
+    pub(super) fn fourth_voter(self) -> Option<Id> {
+        self.voters().ids().nth(THREE.len()).filter(|_| !self.is_of_five())
+    }
+
     pub(super) fn is_confirmation_of_move(self) -> bool {
         [Members::CONFIRMED, Members::SIXTH_CONFIRMED].contains(&self)
     }

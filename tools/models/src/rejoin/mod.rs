@@ -47,6 +47,8 @@ pub struct Rejoin {
     pub begins_confirmed: bool,
     /// Whether the newcomer is on replica 2's machine, so that the two who stay are a quorum of the four.
     pub is_joint: bool,
+    /// Whether a recovery election among four voters may leave out the newcomer. The coordinator's may not.
+    pub skips_fourth: bool,
     /// Whether a leader may remove the newcomer in place of replica 2, as the coordinator's does if it seems dead.
     pub moves_back: bool,
     /// Whether the disks of replicas 2 and 3 may be bad together, as when their machine is replaced.
@@ -127,6 +129,10 @@ pub enum Flaw {
     OnlyVotersAreAsked,
     /// A recovery election in a group of five does without two of its recovery voters.
     TwoSkipped,
+    /// A recovery election among four voters leaves out one of the old three, in place of the newcomer.
+    OldVoterSkipped,
+    /// It leaves out the newcomer although the register holds the promotion.
+    RegisteredFourthSkipped,
     /// A new leader of five does without two of the followers, when it asks what they acknowledged.
     TwoUnasked,
 }
@@ -144,6 +150,7 @@ impl Rejoin {
         replaces_again: false,
         begins_confirmed: false,
         is_joint: false,
+        skips_fourth: false,
         moves_back: false,
         machine_goes_bad: false,
         witness: None,
@@ -179,7 +186,9 @@ impl Rejoin {
             }
             _ if !self.replaces_again => true,
             Step::Stand(term) => term == self.terms && group.candidacies_left == self.candidacies,
-            Step::CallRecoveryElection(term) => term < self.terms && group.bad_disks_left < self.bad_disks,
+            Step::CallRecoveryElection(term) | Step::CallRecoveryElectionWithout(term, _) => {
+                term < self.terms && group.bad_disks_left < self.bad_disks
+            }
             Step::RestartEmpty => group.campaigns.iter().any(|it| it.votes.has(id)),
             Step::ProposeChange => group.replicas[id].term < self.terms,
             Step::Retire => false,

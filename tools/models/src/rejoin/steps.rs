@@ -100,6 +100,11 @@ impl Rejoin {
                 } else if may_call(&Set::default()) {
                     offer(Step::CallRecoveryElection(term));
                 }
+                let fourth = newest.fourth_voter().filter(|_| self.may_skip_fourth(group));
+                let skipped =
+                    fourth.map(|fourth| Set::default().with(if self.has(Flaw::OldVoterSkipped) { 0 } else { fourth }));
+                let skipped = skipped.filter(|it| !it.has(id)).filter(may_call);
+                skipped.into_iter().for_each(|skipped| offer(Step::CallRecoveryElectionWithout(term, skipped)));
             }
         }
         if self.overrides && group.highest_term() < self.terms && group.candidacies_left != Some(0) {
@@ -157,6 +162,12 @@ impl Rejoin {
             Some(Flaw::AnswerForAnyBoot) => !restarted.has(id),
             _ => restarted.within(members.recovery_voters()).outside(skipped) == Set::default(),
         }
+    }
+
+    /// Only if the register lacked the promotion when the old three's present boots read it.
+    fn may_skip_fourth(&self, group: &Group) -> bool {
+        let restarted = group.restarted_since_witnessed.unwrap_or_default().without(Members::JOINING);
+        self.skips_fourth && (restarted == Set::default() || self.has(Flaw::RegisteredFourthSkipped))
     }
 
     /// Before a removal the register is told of the extra voter's promotion, or of the suspension.

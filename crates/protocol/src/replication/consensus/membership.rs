@@ -37,10 +37,13 @@ fn changes(from: &Members, to: &Members) -> Vec<ConfChangeSingle> {
 }
 
 impl Consensus {
+    fn is_joint(&self) -> bool {
+        !self.raw.raft.prs().conf().to_conf_state().voters_outgoing.is_empty()
+    }
+
     /// The library only checks that it is empty if, and only if, it follows a joint change.
     pub(super) fn proposal(&self) -> ConfChangeV2 {
-        let is_joint = !self.raw.raft.prs().conf().to_conf_state().voters_outgoing.is_empty();
-        let changes = (!is_joint).then(ConfChangeSingle::default);
+        let changes = (!self.is_joint()).then(ConfChangeSingle::default);
         ConfChangeV2 { changes: changes.into_iter().collect(), ..Default::default() }
     }
 
@@ -107,9 +110,11 @@ impl Consensus {
     /// The library takes one step at a time, and is shown only the last: it must commit nothing by those between.
     fn reconfigure(&mut self, members: Members, extra_learner: Option<NodeId>, layout: &Layout) {
         let (next, mut from, mut to) = (self.last().index, self.members.clone(), members.clone());
+        let was_joint = self.is_joint();
         let tracker = self.raw.raft.mut_prs();
         let progress: Vec<_> = tracker.iter().map(|(&id, progress)| (id, progress.clone())).collect();
-        if let Some((leaving, _)) = from.swap(layout) {
+        // The end of an upgrade may have made a swap of members that were put in force as none.
+        if let Some(leaving) = from.leaving.filter(|_| was_joint) {
             let (conf, changed) = Changer::new(tracker).leave_joint().expect("a swap is joint");
             tracker.apply_conf(conf, changed, next);
             from = without(&from, leaving);

@@ -208,7 +208,9 @@ impl Membership {
         if may_go(leaving) {
             return Some(leaving);
         }
-        all_but(leaving).filter(lacks_it).find(|&absent| {
+        // Those who stay in a swap are a quorum by themselves, so none of them may go.
+        let swapped = members.neighbours_in_a_move(&context.layout).map(|(_, extra)| extra);
+        all_but(leaving).filter(lacks_it).filter(|&it| swapped.is_none_or(|extra| extra == it)).find(|&absent| {
             let is_dead = absent != context.id && context.now - appended >= context.settings.replace_after;
             let others = all_but(leaving).filter(|&voter| voter != absent);
             is_dead && may_go(absent) && context.layout.is_apart(self.shard, leaving, others)

@@ -1,4 +1,4 @@
-//! Taking the vote from a replica that has long been silent, so that the others can restart without it.
+//! Taking the vote from a replica that has long been silent or saved nothing, so that the others can restart without it.
 //!
 //! A recovery election must ask every replica that could have helped to commit, since one disk may be old. So while one of
 //! three is down, a second restart would stop the shard. The leader therefore makes the silent one a learner. Every commit
@@ -35,11 +35,19 @@ impl Membership {
         self.last_report.is_some_and(|(from, at)| from == suspended && context.now - at < 3 * context.settings.tick())
     }
 
+    pub(super) fn suspend_if_due(&self, consensus: &Consensus, context: &mut Context) -> Option<Members> {
+        let members = consensus.members();
+        let is_hung = |&voter: &NodeId| context.health.has_hung_disk(voter) && can_spare(voter, consensus, context);
+        let unable = members.voters.iter().copied().find(is_hung).or_else(|| self.silent_voter(consensus, context))?;
+        let voters = members.voters.iter().copied().filter(|&voter| voter != unable).collect();
+        Some(Members { voters, joining: Some(unable), leaving: Some(unable), ..members.clone() })
+    }
+
     /// The silence is timed by the node's own pings, so a change of leader does not begin it again.
     ///
     /// A voter whose only trouble is its link to this leader answers by a relay, and keeps its vote. It and the other
     /// followers can still do without the leader.
-    pub(super) fn suspend_if_due(&self, consensus: &Consensus, context: &mut Context) -> Option<Members> {
+    fn silent_voter(&self, consensus: &Consensus, context: &mut Context) -> Option<NodeId> {
         let (members, wait) = (consensus.members(), context.settings.suspend_after);
         let silence = |&voter: &NodeId| {
             let since = context.health.unreachable_since(voter)?.max(context.last_heard(voter));
@@ -47,15 +55,13 @@ impl Membership {
         };
         let (silent_for, silent) = members.voters.iter().filter_map(silence).max()?;
         let asking_time = wait / PARTS_OF_THE_WAIT;
-        let stays = |voter| voter == context.id || (voter != silent && consensus.keeps_up(voter, context));
-        if silent_for < wait - asking_time || !members.is_quorum(&context.layout, stays) {
+        if silent_for < wait - asking_time || !can_spare(silent, consensus, context) {
             return None;
         } else if silent_for < wait || context.now - self.leading_since < asking_time {
             context.send_to_replica(silent, self.shard, ReplicaMessage::AskReport);
             return None;
         }
-        let voters = members.voters.iter().copied().filter(|&voter| voter != silent).collect();
-        Some(Members { voters, joining: Some(silent), leaving: Some(silent), ..members.clone() })
+        Some(silent)
     }
 
     /// The members that should follow those in force, which have a suspended replica.
@@ -82,11 +88,18 @@ impl Membership {
             // Its vote is of use before it has caught up, and the others still commit without it.
             None => {
                 is_leading
-                    || proposer.consensus.has_answered_lately(learner, context)
+                    || (proposer.consensus.has_answered_lately(learner, context)
+                        && !context.health.has_hung_disk(learner))
                     || self.has_reported_lately(learner, context)
             }
         };
         members.voters.push(learner);
         may_promote.then_some(Members { joining: None, leaving: None, ..members })
     }
+}
+
+fn can_spare(spared: NodeId, consensus: &Consensus, context: &Context) -> bool {
+    let saves = |voter| consensus.keeps_up(voter, context) && !context.health.has_hung_disk(voter);
+    consensus.members().is_quorum(&context.layout, |voter| voter == context.id || (voter != spared && saves(voter)))
+        && !consensus.is_disk_hung(context)
 }

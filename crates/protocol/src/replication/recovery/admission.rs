@@ -65,7 +65,9 @@ impl Admissions {
         };
         // A silent voter may return. That is the only hope, unless the election can do without it.
         let can_skip = members.recovery_voters().filter(|&voter| is_silent(voter)).count() <= members.skippable();
-        !members.is_quorum(&context.layout, |voter| !(is_waiting(voter) || (can_skip && is_silent(voter))))
+        // Raft deposes a leader whose hope is a dead voter, which lets an operator override. A hung one must not prevent that.
+        let is_given_up = |voter| is_silent(voter) && (can_skip || context.health.has_hung_disk(voter));
+        !members.is_quorum(&context.layout, |voter| !(is_waiting(voter) || is_given_up(voter)))
     }
 }
 

@@ -13,18 +13,40 @@ use crate::{
 /// The first is enough for syncs of some seconds.
 const SPANS_FOR_A_QUORUM: u64 = 64;
 const SPANS_FOR_A_SPLIT_QUORUM: u64 = 4;
+const SPANS_FOR_A_FOURTH_VOTER: u64 = 8;
 
 /// The recovery voters that an election among the caller and these `others` leaves out.
 pub(super) fn skipped(members: &Members, others: &[NodeId], caller: NodeId) -> impl Iterator<Item = NodeId> {
     members.recovery_voters().filter(move |voter| *voter != caller && !others.contains(voter))
 }
 
-/// A bootstrap asks every voter: they all seem empty, and the one that is silent may be the last that is not.
-pub(super) fn most_skipped(members: &Members, consensus: &Consensus) -> usize {
-    if consensus.last().index == 0 { 0 } else { members.skippable() }
-}
-
 impl Recovery {
+    /// Whether a recovery election may leave these voters out.
+    ///
+    /// A bootstrap asks every voter: they all seem empty, and the one that is silent may be the last that is not. Of four
+    /// voters, the old three share two with every quorum. But once the register holds the four, one of those three may have been
+    /// removed, and its disk no longer count. The fourth is given some time, since it can speak for calls.
+    pub(super) fn may_skip(
+        &self,
+        absent: &[NodeId],
+        members: &Members,
+        consensus: &Consensus,
+        context: &Context,
+    ) -> bool {
+        let has_waited = context.now - self.heard_leader > SPANS_FOR_A_FOURTH_VOTER * context.settings.election_span();
+        let is_unregistered = self.shard != ShardId::COORDINATOR
+            && context.fates.descriptor(self.shard).members.version < members.version;
+        let is_unable = |voter| !context.health.is_reachable(voter) || context.health.has_hung_disk(voter);
+        match *absent {
+            [] => true,
+            _ if consensus.last().index == 0 => false,
+            [voter] if has_waited && is_unregistered && members.extra_voter() == Some(voter) && is_unable(voter) => {
+                true
+            }
+            _ => absent.len() <= members.skippable(),
+        }
+    }
+
     pub fn awaits_bootstrap(&self, consensus: &Consensus) -> bool {
         consensus.last().index == 0 && !self.elections.may_bootstrap
     }
@@ -89,15 +111,19 @@ impl Recovery {
         // A voter whose disk hangs counts as silent, if the election can do without it.
         let is_own_hung = is_voter && own.is_disk_hung;
         let unable = others.clone().filter(|voter| heard(voter).is_none_or(|(_, report)| report.is_disk_hung));
-        let skips_hung = !is_overridden && unable.count() + usize::from(is_own_hung) <= most_skipped(&asked, consensus);
+        let unable: Vec<NodeId> = unable.chain(is_own_hung.then_some(context.id)).collect();
+        let skips_hung = match is_overridden {
+            true => !is_own_hung && asked.is_quorum(&context.layout, |voter| !unable.contains(&voter)),
+            false => self.may_skip(&unable, &asked, consensus, context),
+        };
         if skips_hung && is_own_hung {
             return None;
         }
         let is_skipped = |node, report: &Report| skips_hung && report.is_disk_hung && asked.is_recovery_voter(node);
         let heard = |node: &NodeId| heard(node).filter(|&(node, report)| !is_skipped(node, report));
-        let reports: Vec<(NodeId, &Report)> = others.filter_map(|voter| heard(&voter)).collect();
-        let silent = asked.recovery_voters().count() - reports.len() - usize::from(is_voter);
-        let is_complete = silent <= most_skipped(&asked, consensus);
+        let reports: Vec<(NodeId, &Report)> = others.clone().filter_map(|voter| heard(&voter)).collect();
+        let silent: Vec<NodeId> = others.filter(|voter| heard(voter).is_none()).collect();
+        let is_complete = self.may_skip(&silent, &asked, consensus, context);
         let report_of = |voter| if voter == context.id { Some(own) } else { heard(&voter).map(|(_, report)| report) };
         if !is_complete && (!is_overridden || !asked.is_quorum(&context.layout, |voter| report_of(voter).is_some())) {
             return None;

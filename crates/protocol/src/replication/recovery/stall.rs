@@ -1,6 +1,6 @@
 //! Telling an operator why a shard has no leader.
 
-use super::{Recovery, candidacy::most_skipped};
+use super::Recovery;
 use crate::{Event, Loss, Micros, NodeId, SECOND, context::Context, replication::consensus::Consensus};
 
 const WARNING_INTERVAL: Micros = 5 * SECOND;
@@ -14,7 +14,7 @@ impl Recovery {
         let members = consensus.newest_members();
         let mut missing: Vec<NodeId> = members.recovery_voters().collect();
         missing.retain(|&voter| voter != context.id && self.recent_reporters(context).all(|it| it != voter));
-        if missing.len() <= most_skipped(&members, consensus) {
+        if self.may_skip(&missing, &members, consensus, context) {
             missing = self.commit_probe.awaited(&context.layout);
         }
         if missing.is_empty() { self.elections.unsaved_grants(consensus, context) } else { missing }

@@ -229,6 +229,13 @@ impl Generations {
         Generations { founding, ..Generations::default() }
     }
 
+    /// A claim to each decommissioned node that no host has, and that none can outbid.
+    pub(crate) fn ousting_the_decommissioned(&self) -> Generations {
+        let claim = Generation { since_micros: u64::MAX, listen: ([0; 4], 0).into() };
+        let latest = self.oustings.decommissioned.iter().map(|node| (node.0, claim)).collect();
+        Generations { latest, founding: self.founding, ..Generations::default() }
+    }
+
     /// `None` if `heard` has no news for node `own`.
     pub(crate) fn merged(&self, heard: &HostNews, own: NodeId) -> Option<Generations> {
         let mut merged = self.clone();

@@ -7,9 +7,9 @@
 
 use std::{collections::BTreeSet, sync::atomic::Ordering::Relaxed};
 
-use tidewater_protocol::{Input, Micros, NodeId};
+use tidewater_protocol::{Input, Micros, NodeId, RuntimeVersion};
 
-use super::{Driver, Fault};
+use super::{Driver, Fault, Frame};
 use crate::{Generations, cluster::generation::HostNews};
 
 impl Driver<'_> {
@@ -57,6 +57,15 @@ impl Driver<'_> {
 
     pub(super) fn tell_shards_the_decommissioned(&mut self, now: Micros) {
         self.give(now, Input::Decommissioned(self.decommissioned().iter().copied().collect()));
+    }
+
+    pub(super) fn expel(&mut self, now: Micros, node: NodeId) {
+        let mut shape = self.host.handle.shape().clone();
+        shape.layout.runtime_version = *RuntimeVersion::supported().start();
+        let oustings = self.host.config.membership.tenancies.ousting_the_decommissioned();
+        let mut links = self.links.lock();
+        links.expel(now, node, &[Frame::Topology(Box::new(shape)), Frame::Generations(oustings)]);
+        links.knock(node, &Frame::Hello, &mut self.host.counters);
     }
 
     /// Whether the peer is decommissioned, and has not shown that it knows.

@@ -99,6 +99,8 @@ pub struct Identity {
     pub tenancies: Generations,
     /// The claims that a handshake has cleared of doubt, although it gave no link.
     pub confirmed: BTreeMap<NodeId, Claim>,
+    /// The frames of an [`expulsion`](super::expulsion), by the node that is to get them in place of a link.
+    pub expulsions: BTreeMap<NodeId, Arc<[u8]>>,
 }
 
 /// Of the layout.
@@ -242,6 +244,7 @@ pub struct Handshake {
     objection: Option<Objection>,
     peers_version: RuntimeVersion,
     has_sent_parting: bool,
+    expulsion: Option<Arc<[u8]>>,
     /// What only the two ends of the TLS session know. Zeros without one.
     pub binding: Binding,
     pub peers_layout_version: u32,
@@ -252,16 +255,20 @@ impl Handshake {
     pub fn new(identity: &Identity, dialled: Option<NodeId>) -> Handshake {
         let mut challenge = [0; CHALLENGE_BYTES];
         getrandom::fill(&mut challenge).expect("the system supplies randomness");
-        let (in_force, node, cluster) =
-            (identity.layout_version.runtime_version.0, identity.node.0, identity.cluster_hash());
-        let number = identity.layout_version.number();
+        let (node, cluster, layout) = (identity.node.0, identity.cluster_hash(), &identity.layout_version);
+        let expulsion = dialled.and_then(|node| identity.expulsions.get(&node).cloned());
+        // A peer does not judge a layout that is further on than its own.
+        let (RuntimeVersion(in_force), number) = match expulsion {
+            Some(_) => (*RuntimeVersion::supported().start(), u32::MAX),
+            None => (layout.runtime_version, layout.number()),
+        };
         let greeting = [
             &MAGIC[..],
             &[in_force, RuntimeVersion::OWN.0 - in_force],
             &node.to_le_bytes(),
             &cluster,
             &number.to_le_bytes(),
-            &identity.layout_version.digests[number as usize].to_le_bytes(),
+            &layout.digests[layout.number() as usize].to_le_bytes(),
             &identity.own_claim().to_bytes(),
             &challenge,
         ];
@@ -273,6 +280,7 @@ impl Handshake {
             objection: None,
             peers_version: RuntimeVersion::default(),
             has_sent_parting: false,
+            expulsion,
             binding,
             peers_layout_version: 0,
             peers_claim,
@@ -307,6 +315,9 @@ impl Handshake {
         let theirs = Objection::ALL.into_iter().find(|objection| objection.in_place_of(owed) == *given);
         if theirs.is_none() && owed != *given {
             return Err(Refusal::WrongSecret);
+        } else if let Some(frames) = &self.expulsion {
+            send(frames);
+            return Err(Refusal::Version(self.peers_version));
         } else if theirs.or(self.objection).is_none() {
             *received = following;
             return Ok(Some(peer));
@@ -370,6 +381,13 @@ impl Handshake {
         self.objection = (is_other.then_some(Objection::OtherFounding))
             .or(identity.layout_version.objection_to(self.peers_layout_version, digest))
             .or(identity.objection_to_host(peer, self.peers_claim, self.dialled.is_some()));
+        if self.expulsion.is_some() {
+            let is_meant = newest < RuntimeVersion::V23 && self.dialled == Some(peer) && !is_other;
+            self.objection = None;
+            return (is_meant && rest.starts_with(&identity.cluster_hash()))
+                .then_some(peer)
+                .ok_or(Refusal::Version(newest));
+        }
         // A node that a later growth has added may call, to tell of that growth.
         let may_exist = identity.knows(peer) || self.peers_layout_version > identity.layout_version.number();
         if oldest > RuntimeVersion::OWN || newest < identity.layout_version.runtime_version {

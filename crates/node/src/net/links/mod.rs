@@ -5,6 +5,7 @@
 
 mod broken;
 mod congestion;
+mod expulsion;
 pub mod frame;
 pub mod handshake;
 mod link;
@@ -68,6 +69,8 @@ pub enum Heard<T> {
     Unconfirmed(NodeId),
     /// A peer that got no link says that these nodes are decommissioned, this one among them.
     Decommissioned(BTreeSet<NodeId>),
+    /// A decommissioned node runs a build that cannot be told so.
+    OldBuild(NodeId),
 }
 
 pub struct Links<T> {
@@ -113,6 +116,7 @@ impl<T: Serialize + DeserializeOwned + Send + 'static> Links<T> {
             layout_version: LayoutVersion::default(),
             tenancies: Generations::default(),
             confirmed: Default::default(),
+            expulsions: Default::default(),
         };
         let source = listener.local_addr()?.ip();
         let reception = Reception::new(listener, &identity, wake)?;
@@ -387,6 +391,9 @@ impl<T: Serialize + DeserializeOwned + Send + 'static> Links<T> {
 
     fn dial_failed(&mut self, now: Micros, node: NodeId, why: Broken) {
         self.identity.name_of(node).into_iter().for_each(Name::refresh);
+        if self.has_found_old_build(node, &why) {
+            self.heard.push(Heard::OldBuild(node));
+        }
         let (peer, address) = (&mut self.peers[usize::from(node.0)], self.identity.address_of(node));
         let is_needed = !peer.is_knocked_at;
         if peer.sending_on.is_none() {

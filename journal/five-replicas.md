@@ -33,7 +33,7 @@ That holds in each state, because the members before the newest change may still
 - **The barrier** waits for commits, and counts no replicas. The simulator's checker did count two disks, and now counts a majority.
 - **A new host** gets its vote from three of four others, so the fourth may still hear the old host. But a claim travels ahead of every message. Whatever that replica hears from the old host could have been sent before the new one started.
 - **A leader that waits for restarted voters** stepped down only if they alone blocked its quorum. With a fourth voter dead it would have waited out Raft's check of its quorum, over a second. It now counts a silent voter that the election can skip.
-- **A diverged replica** is remembered by having to be asked again. Five can skip it, so they forget it if they all restart while it is down, until it returns. That takes three bad disks, or two and a missing replica.
+- **A diverged replica** is remembered by having to be asked again. Five can skip it, so they forget it if they all restart while it is down, until it returns. That takes three bad disks, or two and a missing replica. [It was mended later.](bugs/five-forget-a-diverged-replica.md)
 
 ### The coordinator's probe
 

@@ -108,5 +108,5 @@ The first 1,500 seeds of each sweep found nothing in the rule, and two faults of
 ## Not covered
 
 - A second restart within the 5 s. A shorter wait would make every long pause cost the case that is given up.
-- A replica that answers but saves nothing, and one that falls silent during a move. Neither is suspended.
+- A replica that falls silent during a move is not suspended. One that answers but saves nothing [now is](bugs/hung-voter-is-never-suspended.md).
 - While C is suspended, no other replica of its shard can be moved, since there is one place for a learner.

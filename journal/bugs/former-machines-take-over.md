@@ -14,19 +14,21 @@ Their layout was as old as their disks, so they asked only one another before th
 
 From runtime version 23 on, each node saves the list of decommissioned nodes, and sends it ahead of any message on a link. A node that finds itself on it saves that, and boots again with no replica. Its peers drop its messages until its own list names it.
 
+[A test of the fix](../finds/fence-fixes.md) found that the list never arrived where links were refused.
+
+- If the layout has forked, as by `tokens create`, the list now follows the refused handshake.
+- Release `6fd6bd7e` cannot read the list. So a node that finds it on a decommissioned machine dials again in runtime version 22, and sends the layout, with that version, and a claim that ousts each decommissioned node's host. The former machines then refuse each other.
+
+It also found that [the extra boot closed calls](decommission-closes-calls.md), and that [a new coordinator forgot the list](coordinator-forgets-a-decommission.md).
+
 ## What is left
 
-One more kind of frame, and one more field in the saved list of hosts. A decommissioned node boots once more.
+Machines that have all forgotten the move serve until a node that knows of it reaches them. [No fix is possible](histories-that-look-alike.md) for that time.
 
 ## Test
 
-Machines that have all forgotten the move still serve until a node that knows of it reaches them. [A test of the fix](../finds/fence-fixes.md) found four more bugs, which are open:
-
-- Images that also hold release `6fd6bd7e` go on serving. Their links are refused, so the list never arrives.
-- So do former machines whose layout has forked meanwhile, as by `tokens create`.
-- New with the fix: the extra boot drops the outside calls that the node has under way, so a `decommission` can close calls.
-- New with the fix: a coordinator that begins again on empty disks gives replicas to a decommissioned node that is up, and waits for it for ever.
+`replication/former-machines-after-the-cut`, `former-machines-with-another-layout` and `former-machines-on-the-old-release`. `replication/former-machines-take-over` also judges the time of the cut, and is expected to fail.
 
 ## Cost
 
-`tools/cases/run replication/former-machines-take-over`, which also judges the time of the cut. The script's `--after-the-cut` judges only the part that is mended.
+One more kind of frame, and one more field in the saved list of hosts. The layout that an old build is sent is no true version of it. So a machine that is only drained, is started on the old release against the guide, and meets such a node must be emptied.

@@ -18,12 +18,11 @@ But a shard said that it waited only for those that sent no reports, and a repor
 
 The caller of a recovery election names those whose grants it lacks, or itself while its own term is not saved. An override ends an election that waits for a voter which no longer reports. Any election may be given up at any time, so no rule of voting changes.
 
-The old three alone could probably decide for the four, since two of them are in every quorum. That would be a new rule of voting, for a wait that is one of [the documented stalls](../../docs/guarantees.md#what-stalls), and was not made.
-So the wait itself remains, as a case of [one replica down and a second restarted](second-restart-waits.md).
+The old three have [since learnt to do without the fourth](old-three-wait-for-a-fourth.md), unless the register holds it.
 
 ## Test
 
-`a_recovery_election_waits_for_a_fourth_voter_whose_promotion_is_only_in_a_log_and_says_so`, in `crates/simulator/tests/scenarios/four_voters.rs`, and
+`a_recovery_election_waits_for_a_fourth_voter_that_is_in_the_register_and_says_so`, in `crates/simulator/tests/scenarios/four_voters.rs`, and
 `a_shard_that_cannot_restart_names_the_voter_whose_disk_hangs_whether_or_not_it_is_the_caller`, in `recovery_elections.rs` beside it.
 
 ## Cost

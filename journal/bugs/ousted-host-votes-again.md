@@ -28,13 +28,9 @@ A first draft of the fourth rule would have kept two new nodes behind NAT apart 
 
 An old host that has never been told, and an emptied peer whose file still names it, look exactly like a pair whose third machine is down. And a copy of a machine's folder, run at the same listening address, has the same claim as its original.
 
-[A test of the fix](../finds/host-fixes.md) found more, all open:
+The same goes for a host that was never told if its machine has moved back to the address before it.
 
-- An old host and a peer on an image from before the replacement restart as the old pair, even if the peer has the new file.
-- A copy of `nodes/` alone carries the claim too, so two hosts behind NAT both vote.
-- A wiped old host ousts the new one through a peer that has had a new disk since.
-- New with the fix: while peers have the old file, a sound host is refused if it has moved back to a former address, has booted once without its volume, or has only an emptied partner.
-- New with the fix: nodes that once booted without their volumes step down at `finish-upgrade`, with no handover.
+[A test of the fix](../finds/host-fixes.md) found [two more ways to a second vote](old-disk-believes-old-host.md), and [sound hosts that were refused](sound-host-is-refused.md). Those are mended.
 
 ## Test
 
@@ -43,4 +39,4 @@ An old host that has never been told, and an emptied peer whose file still names
 
 ## Cost
 
-Three more objections in the handshake, and two more syncs when a claim is saved. A `DIR` that is put back boots once more, and rejoins about a second later. A machine can move back to a former address only once another machine's file names it.
+Three more objections in the handshake, and two more syncs when a claim is saved. A `DIR` that is put back boots once more, and rejoins about a second later.

@@ -1,6 +1,6 @@
 # One flipped bit in a machine's list of hosts shut a sound machine out, and stopped the cluster
 
-**Partly mended.** Hang.
+**Mended.** Hang.
 
 ## How it showed
 
@@ -16,9 +16,7 @@ The file had no checksum, and [claims spread](two-hosts.md): the later one wins 
 It has a checksum. A file that fails it, or cannot be parsed, is logged and treated as a lost one, which was always allowed: the node claims
 its own address anew, and hears the rest from its peers before any message. Before, one that could not be parsed stopped the start.
 
-## What is left
-
-[An independent test](../finds/host-fixes.md) found that the node stays down if the list's copy in its data folder has [a damaged inode](unreadable-file-stops-node.md).
+A copy with [a damaged inode](unreadable-file-stops-node.md) counts as lost too.
 
 ## Test
 

@@ -35,13 +35,12 @@ covering every case, and it covers only those in which they have had no time to 
 ## What is left
 
 It needs one replica down, and a second restarted before the first is suspended. A replica is not suspended while its shard has a learner or
-four voters, nor if it still answers, as it does with a hung disk. Bring the first back, or run
+four voters, and [with a hung disk](hung-voter-is-never-suspended.md) only after 20 s. Bring the first back, or run
 `override --all --accept-data-loss`. With sound disks it loses nothing. Starting the dead machine's successor on an empty folder also works.
 
 ## Test
 
-`one_machine_stays_down_and_a_second_replicas_process_restarts`, in Skylark's simulation, leaves 2 s between the two, and is expected to fail. With 10 s it passes. So is
-`the_old_three_do_without_a_fourth_voter_…`, in `scenarios/four_voters.rs`, where the one that is down is [the newcomer of a move](hung-voter-unnamed.md). The argument above is not known to cover that case. The model's test is
+`one_machine_stays_down_and_a_second_replicas_process_restarts`, in Skylark's simulation, leaves 2 s between the two, and is expected to fail. With 10 s it passes. The argument does not cover [the newcomer of a move](old-three-wait-for-a-fourth.md). The model's test is
 `going_on_with_one_replica_down_and_a_second_restarted_is_safe_only_if_no_disk_can_be_old`.
 
 ## Cost

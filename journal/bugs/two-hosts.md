@@ -29,7 +29,7 @@ one address to two hosts, and [the guide](../../docs/growing.md#a-new-host) has 
 
 ## What is left
 
-An old host can still vote beside a peer's old disk, or behind NAT if the new host has a copy of its data. [An independent test](../finds/host-fixes.md) found both after [a later fix](ousted-host-votes-again.md).
+[A later fix](ousted-host-votes-again.md) covers old and empty disks and NAT, and says what remains.
 
 ## Test
 

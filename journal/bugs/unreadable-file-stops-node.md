@@ -1,6 +1,6 @@
 # One damaged inode kept a whole node down
 
-**Partly mended.** Broken promise.
+**Mended.** Broken promise.
 
 ## How it showed
 
@@ -14,13 +14,12 @@ An [independent test of storage](../finds/storage.md) damaged one inode on ext4.
 
 Both are. Such a file can be neither copied nor removed, so all of `flush-log/` is moved to `set-aside/`, and a new log is marked as damaged.
 
-## What is left
-
-[A test of the fix](../finds/host-fixes.md) found that a damaged inode still keeps the node down if it is that of `flush-log/id`, `damaged-at`, `ended-N` or `hosts-of-NODE.json`.
+[A test of the fix](../finds/host-fixes.md) found the same for `flush-log/id`, `damaged-at`, `ended-N` and `hosts-of-NODE.json`, since nothing can be renamed over a damaged inode.
+So every file of `flush-log/` is now looked at first, and a copy of the list of hosts that can be neither read nor replaced is left to the other copy.
 
 ## Test
 
-`tools/cases/run storage/unreadable_table_stops_node storage/unreadable_wal_stops_node`.
+`tools/cases/run storage/unreadable_`.
 
 ## Cost
 

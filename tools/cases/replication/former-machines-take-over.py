@@ -4,6 +4,7 @@ disks from before the move, and for some seconds the new machines do not reach t
 
 --control: they start on the disks that they had when they were switched off.
 --after-the-cut: judge only what happens once the network is whole.
+--never-moved: the other history with the same disks and the same cut, in which the three must serve.
 """
 import sys
 import time
@@ -24,6 +25,15 @@ def case(lab):
         host.start()
         host.await_ok()
     present = lab.growth(["m3", "m4", "m5"], without=["m0", "m1", "m2"])
+    if "--never-moved" in sys.argv:
+        lab.cut(former, present)
+        for host in former:
+            host.stop()
+            host.put_image_back()
+        for host in former:
+            host.start()
+        serves = former[0].insist("trip")
+        return not serves, "a cluster that was only stopped serves", "just that" if serves else "no checkout in 30 s"
     for host in present:
         host.start()
     former[0].must("grow", "--config", lab.file)

@@ -127,6 +127,7 @@ impl Replica {
             self.take_step(members.map(|members| Step::Propose(members.reinstated())), context);
             self.recovery.stop_serving(from, &mut self.consensus);
         }
+        self.recovery.forget_dispute_if_over(from, &report, &mut self.consensus);
         self.membership.note_report(from, &report, self.consensus.members(), context.now);
         self.give_way_if_short_of(from, &report, context);
         // A leader sends no reports, and one that was quiet would not be missed for a while.

@@ -208,3 +208,15 @@ fn a_shard_outlives_the_zone_within_which_one_of_its_replicas_is_moving() {
         stage.heal_and_check_every_promise();
     }
 }
+
+#[test]
+#[should_panic(expected = "the drain waits")] // Known issue: journal/bugs/drain-waits-for-a-suspended-replica.md
+fn a_machine_can_be_drained_within_its_zone_while_another_zone_is_lost() {
+    let mut stage = three_regions(None);
+    let old = stage.members(ALPHA).into_iter().find(|it| nodes_in(&stage, "z1").contains(it)).unwrap();
+    stage.ingress = nodes_in(&stage, "z2")[0];
+    nodes_in(&stage, "z0").into_iter().for_each(|node| stage.crash(node));
+    stage.run_for(10 * SECOND);
+    stage.ask(Request::Shard(ShardId::COORDINATOR, ShardRequest::Drain { nodes: vec![old], drained: true }));
+    assert!(stage.run_until(60 * SECOND, |cluster| !cluster.members(ALPHA).contains(&old)), "the drain waits");
+}

@@ -105,6 +105,8 @@ pub enum Flaw {
     TwoBadDisksAtOnce,
     /// The caller of an override compares its log only with those of the voters that it names.
     OverrideAmongOwnVoters,
+    /// One of the three replicas that an override of five finds has a bad disk.
+    OverrideOfFiveWithBadDisk,
     /// A learner counts towards the quorum of an override.
     LearnerInOverride,
     /// A replica that has not restarted needs only one other's grant, so that the third may stay down.

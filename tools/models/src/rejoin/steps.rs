@@ -128,7 +128,7 @@ impl Rejoin {
         // that is the risk which the operator accepts.
         let may_commit_later = self.first_members().is_of_five() && up.within(group.bad_disks) != Set::default();
         up.has(id)
-            && !may_commit_later
+            && (!may_commit_later || self.has(Flaw::OverrideOfFiveWithBadDisk))
             && logs(up).any(|log| log.extends(group.committed))
             && logs(compared).all(|log| log.last() <= own.log.last())
             && self.accepts(group, id, own.log.newest_members())

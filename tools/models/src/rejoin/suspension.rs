@@ -97,7 +97,8 @@ impl Rejoin {
                 },
             )
         }));
-        examples.extend(self.overrides.then(|| {
+        let has_suspension = self.first_members().lacks_a_voter() || self.first_members() != self.last_members();
+        examples.extend((self.overrides && has_suspension).then(|| {
             Property::sometimes("an override reinstates the suspended replica", |_, group: &Group| {
                 group.committed.newest_members().is_forced()
             })

@@ -52,6 +52,14 @@ fn the_two_voters_that_an_override_of_five_did_without_count_as_bad_disks() {
     overriding.refute(Flaw::OverriddenVoterIgnored, COMMITS_LAST);
 }
 
+/// The entry is then on the two missing replicas alone, and the three look just as they would had it never been written.
+#[test]
+fn an_override_of_five_loses_nothing_unless_a_disk_of_its_three_has_forgotten_an_acknowledgement() {
+    let overriding = Rejoin { overrides: true, writes: 1, ..with_one_election(FIVE) };
+    overriding.verify();
+    overriding.refute(Flaw::OverrideOfFiveWithBadDisk, COMMITS_LAST);
+}
+
 #[test]
 fn replacing_the_suspended_fifth_survives_a_bad_disk() {
     REPLACING_THE_SUSPENDED.verify();

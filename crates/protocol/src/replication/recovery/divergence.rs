@@ -76,13 +76,26 @@ impl Recovery {
 
     pub fn stop_serving(&mut self, disputer: NodeId, consensus: &mut Consensus) {
         // After a restart, a recovery election would ask a voter again, and the leader has just made a suspended replica
-        // one. Only this disk can remember anyone else.
-        if !consensus.newest_members().replicas().any(|replica| replica == disputer) {
+        // one. Only this disk can remember anyone else, or a voter that the election may skip.
+        let members = consensus.newest_members();
+        if !members.replicas().any(|replica| replica == disputer) {
+            self.marked_for = None;
+            consensus.set_damaged(true);
+        } else if (members.skippable() > 0 || members.extra_voter() == Some(disputer)) && !consensus.is_damaged() {
+            self.marked_for = Some(disputer).filter(|_| !self.is_empty);
             consensus.set_damaged(true);
         }
         if self.may_vote {
             consensus.step_down();
             self.lose_vote();
+        }
+    }
+
+    /// A voter whose disk has been emptied disputes nothing any more.
+    pub fn forget_dispute_if_over(&mut self, from: NodeId, report: &Report, consensus: &mut Consensus) {
+        if self.marked_for == Some(from) && !self.lacks_commits_of(report, consensus) {
+            self.marked_for = None;
+            consensus.set_damaged(false);
         }
     }
 

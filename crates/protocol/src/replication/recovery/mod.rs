@@ -43,6 +43,8 @@ pub struct Recovery {
     boot: u64,
     may_vote: bool,
     has_diverged: bool,
+    /// The diverged voter for whose sake alone this replica's disk is marked as damaged.
+    marked_for: Option<NodeId>,
     /// See [`Report::is_empty`].
     is_empty: bool,
     /// When a leader was last heard from, or else when this replica started.
@@ -70,6 +72,7 @@ impl Recovery {
             boot: context.random.u64(..),
             may_vote: false,
             has_diverged: false,
+            marked_for: None,
             is_empty,
             heard_leader: context.now,
             overheard: None,

@@ -10,8 +10,8 @@ use std::{
 
 use parking_lot::Mutex;
 use tidewater_protocol::{
-    NodeId, Offence, Quarantine, Request, Response, Router, RuntimeVersion, ShardId, ShardRequest, ThreadId,
-    Unavailable,
+    Layout, NodeId, Offence, Quarantine, Request, Response, Router, RunOrder, RuntimeVersion, ShardId, ShardRequest,
+    ThreadId, Unavailable,
     visit::{Doorway, Errand},
 };
 use tokio::sync::oneshot;
@@ -19,7 +19,7 @@ use tokio::sync::oneshot;
 use crate::{
     Counters, Topology,
     cluster::{announcing::Announcer, topology::Shapes},
-    ingress::line::Line,
+    ingress::requester,
     memory::transit::Transit,
     metrics::refusals::Refusals,
     net::workers::directory::Directory,
@@ -137,10 +137,12 @@ impl Handle {
             };
             let aimed = Instant::now();
             look_for_a_hang_up().await;
-            // A process that was frozen reads a request long after its machine has got it.
-            let arrived = Line::of_this_route().and_then(|line| line.last_arrival()).map_or(began, |it| it.min(began));
+            let arrived = requester::start_of_try().map_or(began, |it| it.min(began));
             if since_refusal.is_some_and(|since| aimed - arrived > since + AGE_MARGIN) {
                 break;
+            }
+            if let Request::Shard(_, ShardRequest::Order { order: RunOrder::Supersede { age }, .. }) = &mut order {
+                *age = arrived.elapsed().as_micros() as u64;
             }
             order = order.aimed(aim);
         }
@@ -156,7 +158,7 @@ impl Handle {
 
     /// Requests name a root, but each shard that was split from it admits for itself.
     fn home_of(&self, root: ShardId, id: &str) -> ShardId {
-        let layout = &self.shape().layout;
+        let layout = self.placement();
         let service = layout.has_shard(root).then(|| &layout.services[layout.shard(root).service]);
         service.and_then(|service| layout.shard_of(&service.name, id)).unwrap_or(root)
     }
@@ -166,6 +168,10 @@ impl Handle {
             return Response::Unavailable(Unavailable::Overloaded);
         };
         let ((reply, response), thread) = (Reply::new(load), self.0.router.thread_for(&request));
+        let request = match (request, requester::token()) {
+            (Request::Shard(shard, request), Some(token)) => Request::WithToken { token, shard, request },
+            (request, _) => request,
+        };
         let answer = self.exchange(thread, Envelope::Request(request, reply), response).await;
         answer.map_or_else(Response::Unavailable, |(response, _)| response)
     }
@@ -230,8 +236,13 @@ impl Handle {
     }
 
     /// The newest that this node knows.
-    pub fn shape(&self) -> &Topology {
+    pub fn shape(&self) -> Arc<Topology> {
         self.0.shapes.newest()
+    }
+
+    /// The services, shards and nodes of the newest layout. It lacks manifests and tokens, and its version ignores them.
+    pub fn placement(&self) -> &Layout {
+        self.0.shapes.placement()
     }
 
     /// The cluster's id, once this node knows that it has been founded. Until then its shape is only a draft.
@@ -255,16 +266,15 @@ impl Handle {
     }
 }
 
-/// A route that has heard a refusal may give its order again, and that is a new try.
 fn told_to_the_route(refusal: Response) -> Response {
-    Line::of_this_route().inspect(|line| line.note_refusal());
+    requester::note_refusal();
     refusal
 }
 
 #[cfg(test)]
 mod tests {
     use futures_util::FutureExt;
-    use tidewater_protocol::{Layout, ServicePlan, Until, Workflow};
+    use tidewater_protocol::{ServicePlan, Until, Workflow};
 
     use super::*;
     use crate::runtime::{async_side::start_thread, mailbox::Mail};

@@ -10,7 +10,7 @@ use std::{collections::BTreeSet, sync::atomic::Ordering::Relaxed};
 use tidewater_protocol::{Input, Micros, NodeId, RuntimeVersion};
 
 use super::{Driver, Fault, Frame};
-use crate::{Generations, cluster::generation::HostNews};
+use crate::{Generations, Topology, cluster::generation::HostNews};
 
 impl Driver<'_> {
     fn decommissioned(&self) -> &BTreeSet<NodeId> {
@@ -60,7 +60,7 @@ impl Driver<'_> {
     }
 
     pub(super) fn expel(&mut self, now: Micros, node: NodeId) {
-        let mut shape = self.host.handle.shape().clone();
+        let mut shape = Topology::clone(&self.host.handle.shape());
         shape.layout.runtime_version = *RuntimeVersion::supported().start();
         let oustings = self.host.config.membership.tenancies.ousting_the_decommissioned();
         let mut links = self.links.lock();

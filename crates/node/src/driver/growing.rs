@@ -56,11 +56,11 @@ impl Driver<'_> {
         let tenancies = &self.host.config.membership.tenancies;
         if !tenancies.is_empty() && !tenancies.founding().is_known() {
             // Had the cluster begun earlier, a peer would have said so by now.
-            let founders = &self.host.handle.shape().layout.shard(ShardId::COORDINATOR).founders;
+            let founders = &self.host.handle.placement().shard(ShardId::COORDINATOR).founders;
             self.take_tenancies(now, &tenancies.founded_by(founders).news())?;
         }
         if !self.host.config.membership.is_founded {
-            self.save_as_founded(self.host.handle.clone().shape())?;
+            self.save_as_founded(&self.host.handle.shape())?;
         }
         Ok(())
     }
@@ -122,7 +122,7 @@ impl Driver<'_> {
     pub(super) fn introduce_to_links(&mut self) -> Result<(), Fault> {
         if self.host.config.membership.is_founded {
             // The disk may be a new one.
-            self.save_as_founded(self.host.handle.clone().shape())?;
+            self.save_as_founded(&self.host.handle.shape())?;
         }
         let membership = &self.host.config.membership;
         if !membership.tenancies.is_empty() {
@@ -137,7 +137,7 @@ impl Driver<'_> {
     fn tell_links_the_shape(&mut self) {
         let shape = self.host.handle.shape();
         if shape.layout.version > 0 {
-            self.links.lock().grow(shape, &Frame::Topology(Box::new(shape.clone())));
+            self.links.lock().grow(&shape, &Frame::Topology(Box::new(Topology::clone(&shape))));
         }
     }
 

@@ -27,11 +27,10 @@ pub const REVOKE: &str = "/v1/cluster/tokens/revoke";
 
 /// The client of the token that derives from the secret.
 const SHARED: &str = "shared";
-/// Every version of the layout holds them all, and a node keeps each version.
+/// Every version of the layout holds them all, and goes to every node.
 const MOST_TOKENS: usize = 256;
 const MOST_WORKFLOWS: usize = 64;
-/// An expiry that depends on no node's clock.
-const AT_ONCE: WallTime = 0;
+const RETRY_AFTER: Duration = Duration::from_secs(1);
 
 /// `POST /v1/cluster/tokens`
 #[derive(Serialize, Deserialize)]
@@ -81,7 +80,7 @@ pub fn routes() -> Router<Ingress> {
 
 async fn list(Operator(client): Operator) -> Result<Json<Vec<TokenReport>>, Problem> {
     client.node().catch_up().await.map_err(ClientError::from)?;
-    Ok(Json(valid_tokens(client.layout())))
+    Ok(Json(valid_tokens(&client.node().shape().layout)))
 }
 
 async fn create(Operator(client): Operator, JsonBody(order): JsonBody<TokenOrder>) -> Result<Json<NewToken>, Problem> {
@@ -94,8 +93,8 @@ async fn create(Operator(client): Operator, JsonBody(order): JsonBody<TokenOrder
         let id = shape.layout.version + 1;
         let (token, digest) = token::generate(id);
         let stored = ClientToken { digest, ..stored.clone() };
-        propose(&client, shape, shape.layout.with_token(stored.clone(), wall_time())).await?;
-        if client.layout().client_tokens.get(&id) == Some(&stored) {
+        propose(&client, &shape, shape.layout.with_token(stored.clone())).await?;
+        if client.node().shape().layout.client_tokens.get(&id) == Some(&stored) {
             return Ok(Json(NewToken { id, token }));
         }
     }
@@ -103,7 +102,7 @@ async fn create(Operator(client): Operator, JsonBody(order): JsonBody<TokenOrder
 
 async fn revoke(Operator(client): Operator, JsonBody(order): JsonBody<Revocation>) -> Result<Json<Revoked>, Problem> {
     client.node().catch_up().await.map_err(ClientError::from)?;
-    let mut meant = stored_tokens(client.layout());
+    let mut meant = stored_tokens(&client.node().shape().layout);
     meant.retain(|&id, token| token.client == order.client && order.id.is_none_or(|only| only == id));
     let ids = Vec::from_iter(meant.into_keys());
     if ids.is_empty() {
@@ -112,19 +111,48 @@ async fn revoke(Operator(client): Operator, JsonBody(order): JsonBody<Revocation
         ));
     }
     if order.after_s == 0 {
-        expire(&client, &ids, AT_ONCE).await?;
+        expire(&client, &ids, ClientToken::REVOKED).await?;
     } else {
-        expire(&client, &ids, wall_time() + u64::from(order.after_s) * SECOND).await?;
-        // This node's wall clock may be ahead of the others', so it counts the overlap too.
+        let now = cluster_time(&client).await?.unwrap_or_else(wall_time);
+        expire(&client, &ids, now + u64::from(order.after_s) * SECOND).await?;
+        // The clocks may be put back meanwhile, so this node counts the overlap too.
         let (client, ids) = (client.clone(), ids.clone());
         tokio::spawn(async move {
             sleep(Duration::from_secs(order.after_s.into())).await;
-            while expire(&client, &ids, AT_ONCE).await.is_err() {
-                sleep(Duration::from_secs(1)).await;
+            while expire(&client, &ids, ClientToken::REVOKED).await.is_err() {
+                sleep(RETRY_AFTER).await;
             }
         });
     }
     Ok(Json(Revoked { ids, silent: silent_nodes(&client).await? }))
+}
+
+/// The median of the machines' wall clocks, or the earlier of the middle two. `None` if no other machine tells its time.
+async fn cluster_time(client: &Client) -> Result<Option<WallTime>, ClientError> {
+    let nodes = client.layout().nodes.iter().zip(client.counters().await?);
+    let machines =
+        BTreeMap::from_iter(nodes.filter_map(|(node, counters)| Some((node.machine, counters?.clock_ahead?))));
+    let mut ahead = Vec::from_iter(machines.into_values());
+    ahead.sort_unstable();
+    Ok((ahead.len() > 1).then(|| wall_time().saturating_add_signed(ahead[(ahead.len() - 1) / 2])))
+}
+
+/// Revokes each token whose overlap has ended, so that a node whose clock is slow, or is put back, refuses it too. Every
+/// ingress does so, since the one that counts an overlap may restart.
+pub async fn revoke_expired(client: Client) {
+    let expired_at = |now| {
+        let layout = &client.node().shape().layout;
+        let expired = layout.client_tokens.iter().filter(|&(&id, it)| !it.is_valid_at(now) && !layout.has_revoked(id));
+        Vec::from_iter(expired.map(|(&id, _)| id))
+    };
+    loop {
+        sleep(RETRY_AFTER).await;
+        if !expired_at(wall_time()).is_empty()
+            && let Ok(Some(now)) = cluster_time(&client).await
+        {
+            _ = expire(&client, &expired_at(now), ClientToken::REVOKED).await;
+        }
+    }
 }
 
 async fn expire(client: &Client, ids: &[u32], expires: WallTime) -> Result<(), ClientError> {
@@ -137,7 +165,7 @@ async fn expire(client: &Client, ids: &[u32], expires: WallTime) -> Result<(), C
         if left.is_empty() {
             return Ok(());
         }
-        propose(client, shape, shape.layout.with_tokens_expiring(&left, expires, wall_time())).await?;
+        propose(client, &shape, shape.layout.with_tokens_expiring(&left, expires)).await?;
     }
 }
 
@@ -181,7 +209,7 @@ impl TokenOrder {
             Err(format!("name 1 to {MOST_WORKFLOWS} workflows, or leave the list out for all"))
         } else if let Some(name) = self.workflows.iter().flatten().find(|name| !is_known(name)) {
             Err(format!("there is no workflow or query `{name}`; write SERVICE/NAME, as `services` lists them"))
-        } else if valid_tokens(client.layout()).len() >= MOST_TOKENS {
+        } else if valid_tokens(&client.node().shape().layout).len() >= MOST_TOKENS {
             Err(format!("a cluster has {MOST_TOKENS} tokens at most; revoke one first"))
         } else {
             Ok(())

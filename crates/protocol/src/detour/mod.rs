@@ -15,10 +15,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use self::route::{Probe, Route, Via};
-use crate::{
-    Class, Event, Input, Layout, Message, Micros, NodeId, Output, Settings, codec,
-    message::{LeaderMessage, ReplicaMessage},
-};
+use crate::{Class, Event, Input, Layout, Message, Micros, NodeId, Output, Settings, codec, message::ReplicaMessage};
 
 /// What the [`Detours`] of two nodes send each other, directly or through one relay.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -91,7 +88,7 @@ impl Detours {
         }
         let route = self.routes.entry(to).or_insert_with(|| Route::new(self.patience));
         let before = route.via();
-        let is_lone = route.is_quiet(now) && is_awaited(&message);
+        let is_lone = route.is_quiet(now) && comes_with_a_repeat(&message);
         let probe = route.carry(is_sign_of_trouble(&message) || is_lone, now);
         self.watched.extend((is_lone && !self.watched.contains(&to)).then_some(to));
         let via = route.via();
@@ -232,9 +229,9 @@ fn is_sign_of_trouble(message: &Message) -> bool {
     matches!(message, Message::ForReplica { message: ReplicaMessage::Report(_) | ReplicaMessage::AskReport, .. })
 }
 
-/// All but what an idle node sends. On a quiet link, one request and its repeats would take seconds to earn a probe.
-fn is_awaited(message: &Message) -> bool {
-    !matches!(message, Message::StatusReply(_) | Message::ForLeader { message: LeaderMessage::Status(_), .. })
+/// Whoever sends work again also asks where its shard is. On a quiet link, that would take seconds to earn a probe.
+fn comes_with_a_repeat(message: &Message) -> bool {
+    matches!(message, Message::Locate(_))
 }
 
 /// Votes, grants and the entries for a replica that rejoins are among these. Work is too plentiful to be signed.

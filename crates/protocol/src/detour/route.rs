@@ -14,7 +14,7 @@ const PROBE_INTERVAL: u64 = 5;
 /// One that goes round a link is probed more often, or a lossy link could get through its probation by luck.
 const PROBE_INTERVAL_ON_PROBATION: u64 = 2;
 
-/// One that has not been probed for this long is probed with its next message, and races by itself for a while.
+/// One that has not been probed for this long is probed at the first repeat, and races by itself for a while.
 const QUIET_AFTER: Micros = SECOND / 4;
 const WATCHED_FOR: Micros = SECOND;
 

@@ -6,7 +6,7 @@ use tidewater_simulator::{Flaw, Response};
 use crate::stage::{HOME, Stage};
 
 #[test]
-fn a_lone_request_goes_round_a_cut_link_within_half_a_second() {
+fn a_lone_request_goes_round_a_cut_link_at_its_second_repeat() {
     let mut stage = Stage::new();
     let (layout, leader) = (stage.layout().clone(), stage.leader_of(HOME));
     let has_replica = |node| layout.shards.iter().any(|shard| shard.founders.contains(&node));
@@ -18,5 +18,6 @@ fn a_lone_request_goes_round_a_cut_link_within_half_a_second() {
     let (began, ticket) = (stage.now(), stage.poll("unknown"));
     stage.until(|cluster| cluster.response(ticket).is_some());
     assert_eq!(stage.response(ticket), Some(&Response::NotFound));
-    assert!(stage.now() - began < SECOND / 2, "it took {} µs", stage.now() - began);
+    // The third comes after over a second.
+    assert!(stage.now() - began < SECOND, "it took {} µs", stage.now() - began);
 }

@@ -25,11 +25,12 @@ pub struct ReplicaStatus {
     pub filling: Option<u64>,
     /// From a leader: how often its shard has been split.
     pub depth: Depth,
-    /// From a leader: the voters whose disks are not known to hold all that was committed a second ago.
+    /// From a leader: the voters whose disks are not known to hold all that was committed a second ago, and
+    /// the former members that still have outside calls under way.
     /// From a replica with no leader: the nodes that it must hear from.
     pub waiting_for: Vec<NodeId>,
     pub stalled_for: Option<Micros>,
-    /// What its node finds wrong with the other members.
+    /// What its node finds wrong with the other members. It names itself if its disk hangs.
     pub unwell: Vec<(NodeId, HealthFault)>,
     /// The term of the last commit that it knows of.
     pub committed_in: Incarnation,

@@ -55,6 +55,16 @@ impl Cluster {
         self.set_short_of_space(&if are_short { self.nodes() } else { vec![] });
     }
 
+    /// A shard's copy runs out of room once it has more rows than this.
+    pub fn set_room_for_copies(&mut self, node: NodeId, rows: Option<usize>) {
+        self.host(node).disk.store.room_for_copies.set(rows);
+    }
+
+    /// Of a copy that has not been installed.
+    pub fn staged_rows(&self, node: NodeId, shard: ShardId) -> usize {
+        self.host(node).disk.store.staged_rows(shard)
+    }
+
     /// Tells every node that just these are short of disk space.
     pub fn set_short_of_space(&mut self, short: &[NodeId]) {
         self.nodes().into_iter().for_each(|node| self.give_after(0, node, Input::ShortOfSpace(short.to_vec())));

@@ -48,6 +48,8 @@ pub(crate) struct MemoryStore {
     pub fetches: Rc<RefCell<BTreeMap<ShardId, usize>>>,
     /// If there is one, all other rows are cold.
     page_cache: Rc<RefCell<Option<PageCache>>>,
+    /// How many rows a shard's copy has room for, if not for all.
+    pub room_for_copies: Rc<Cell<Option<usize>>>,
     pub fails_reads: Rc<Cell<bool>>,
     /// Since the last crash. A follower hears of it only when it next needs its state machine.
     pub has_failed_a_read: Rc<Cell<bool>>,
@@ -70,6 +72,10 @@ impl MemoryStore {
 
     pub fn enqueue(&self, shard: ShardId, change: StoreChange) {
         self.shards.borrow_mut().entry(shard).or_default().waiting.push_back(change);
+    }
+
+    pub fn staged_rows(&self, shard: ShardId) -> usize {
+        self.shards.borrow().get(&shard).map_or(0, |store| store.staged.len())
     }
 
     /// Shows the oldest waiting change to reads.
@@ -182,6 +188,10 @@ fn change(rows: &mut Rows, changed: &ChangedRows) {
 }
 
 impl Store for MemoryStore {
+    fn is_copy_out_of_room(&self, shard: ShardId) -> bool {
+        self.room_for_copies.get().is_some_and(|room| self.staged_rows(shard) > room)
+    }
+
     fn get(&self, shard: ShardId, key: &[u8]) -> Result<Option<Bytes>, StoreError> {
         self.check_health(shard)?;
         *self.lookups.borrow_mut().entry(shard).or_default() += 1;

@@ -167,3 +167,17 @@ fn a_planned_restart_is_told_from_a_crash() {
     stage.restart(node);
     assert_eq!(causes(&only_incident(&mut stage)), [(node, Stop)]);
 }
+
+#[test]
+#[should_panic(expected = "misdated")] // Known issue: journal/bugs/incident-spans-two-clocks.md
+fn an_absence_has_its_true_length_though_the_coordinators_clock_changes_meanwhile() {
+    let mut stage = three_nodes();
+    let (coordinator, away) = (stage.leader_of(ShardId::COORDINATOR), stage.followers(ShardId::COORDINATOR)[0]);
+    stage.kill(away);
+    stage.run_for(5 * SECOND);
+    stage.shift_wall_clock(coordinator, 600 * SECOND as i64);
+    stage.restart(away);
+    let absences = incidents(&mut stage).into_iter().flat_map(|it| it.absences);
+    let longest = absences.filter(|it| it.node == away).map(|it| it.back.unwrap() - it.since).max().unwrap();
+    assert!(longest < 10 * SECOND, "misdated");
+}

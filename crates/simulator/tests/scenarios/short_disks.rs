@@ -1,7 +1,10 @@
 //! Nodes that are short of disk space.
 
-use tidewater_protocol::{NodeId, SECOND, Settings};
-use tidewater_simulator::{Response, generated::Operation::Put};
+use tidewater_protocol::{MILLISECOND, NodeId, SECOND, Settings};
+use tidewater_simulator::{
+    Response,
+    generated::{Operation::Put, Task},
+};
 
 use crate::stage::*;
 
@@ -38,4 +41,30 @@ fn a_short_node_that_has_been_replaced_stops_no_workflow() {
         stage.run_for(5 * SECOND);
         assert_eq!(matches!(stage.response(ticket), Some(Response::Ended { .. })), is_taken, "{short:?}");
     }
+}
+
+#[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
+fn a_copy_that_does_not_fit_is_deleted_and_is_made_once_there_is_room() {
+    let settings = Settings { chunk_bytes: 128, replace_after: 3_600 * SECOND, ..Settings::default() };
+    let mut stage = Stage::with(Settings { checkpoint_interval: SECOND / 4, retained_log_bytes: 0, ..settings });
+    let away = stage.followers(ALPHA)[0];
+    stage.crash(away);
+    for route in 0..100 {
+        stage.start(&format!("row-{route}"), [Task { route, ..step(ALPHA, [Put(1)]) }]);
+        stage.run_for(30 * MILLISECOND);
+    }
+    stage.set_room_for_copies(away, Some(10));
+    stage.restart(away);
+    let staged = Vec::from_iter((0..5_000).map(|_| {
+        stage.run_for(MILLISECOND);
+        stage.staged_rows(away, ALPHA)
+    }));
+    assert!(staged.iter().all(|&rows| rows < 50), "the copy went on");
+    assert!(staged.iter().skip_while(|&&rows| rows <= 10).any(|&rows| rows == 0), "the copy kept its room");
+
+    stage.set_room_for_copies(away, None);
+    stage.run_for(10 * SECOND);
+    assert!(stage.status(ALPHA).caught_up);
+    stage.heal_and_check_every_promise();
 }

@@ -154,3 +154,21 @@ fn an_outside_that_never_answers_does_not_make_freezes_grow_without_end() {
     assert!(times_at(SplitStage::Thawed, &stage) >= thaws + 5, "the keys are served again every ten seconds");
     stage.heal_and_check_every_promise();
 }
+
+#[test]
+#[should_panic(expected = "it started over")] // Known issue: journal/bugs/long-copies-start-over.md
+fn a_split_goes_on_under_its_parents_next_leader() {
+    let mut stage = Stage::with(Settings { chunk_bytes: 128, ..Settings::default() });
+    for route in 0..250 {
+        stage.start(&format!("row-{route}"), [Task { route, ..step(ALPHA, [Put(1)]) }]);
+    }
+    stage.run_for(SECOND);
+    split_alpha(&mut stage);
+    stage.until(|cluster| times_at(SplitStage::Copying, cluster) == 1);
+    stage.run_for(60 * MILLISECOND);
+    let leader = stage.leader_of(ALPHA);
+    stage.crash(leader);
+    stage.run_for(5 * SECOND);
+    assert_eq!(times_at(SplitStage::Serving, &stage), 1);
+    assert_eq!(times_at(SplitStage::StartedOver, &stage), 0, "it started over");
+}

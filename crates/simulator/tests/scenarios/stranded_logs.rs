@@ -65,3 +65,24 @@ fn a_stranded_log_is_set_aside_before_a_rebuild_replaces_it() {
     assert!(stage.times_set_aside(disks[0].0, ALPHA) > 0);
     assert_eq!(rows(&mut stage), Some(2));
 }
+
+#[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
+fn a_stranded_log_outlasts_disks_that_fill_at_any_moment_of_a_boot() {
+    let (mut stage, disks) = stopped_without_tables();
+    for span in (0..40).map(|count| count * MILLISECOND) {
+        disks.iter().for_each(|&(node, _)| stage.restart(node));
+        stage.run_for(span);
+        disks.iter().for_each(|&(node, _)| stage.set_disk_full(node, true));
+        stage.run_for(100 * MILLISECOND);
+        for &(node, _) in &disks {
+            stage.crash(node);
+            stage.set_disk_full(node, false);
+        }
+    }
+    for (node, disk) in disks {
+        stage.replace_store(node, disk);
+        stage.restart(node);
+    }
+    assert_eq!(rows(&mut stage), Some(2));
+}

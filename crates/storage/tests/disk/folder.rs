@@ -176,6 +176,20 @@ fn a_folder_that_has_gone_is_not_made_anew_nor_is_an_empty_one_taken_for_it() {
 }
 
 #[test]
+#[should_panic(expected = "it waits for data that is gone")] // Known issue: journal/bugs/folder-away.md
+fn a_folder_that_was_emptied_for_good_is_told_from_one_whose_files_will_be_put_back() {
+    let [deleted, away] = [(); 2].map(|()| {
+        let folder = used_folder();
+        for path in fs::read_dir(folder.path()).unwrap().map(|entry| entry.unwrap().path()) {
+            fs::remove_file(&path).or_else(|_| fs::remove_dir_all(&path)).unwrap();
+        }
+        Disk::reopen(config(folder.path()), Arc::new(|| ())).is_ok()
+    });
+    assert!(!away, "it began anew under files that were to be copied back");
+    assert!(deleted, "it waits for data that is gone");
+}
+
+#[test]
 fn a_log_with_a_flipped_bit_is_kept_whole_and_a_log_that_was_removed_is_missed() {
     let folder = used_folder();
     Host::start(folder.path()).flush(1, b"later");

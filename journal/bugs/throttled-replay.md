@@ -1,0 +1,19 @@
+# After a restore, a payment is made again if its repeat is turned away and then retried
+
+**Open.** Wrong answer.
+
+## How it showed
+
+An independent test of backups found it. The bank's rate limiter refused the repeat of a listed call, the effect made that a retryable failure, and the next try had a new key.
+
+## Cause
+
+The answer to the repeat counts as the listed call's.
+
+## Why it stays
+
+A listed try that the bank had declined gives the same line and the same kind of failure, and must be followed by a new key. Only the effect's code can tell them apart. The guides now say that such a request is `Unclear`. That is a correction, and not a fix.
+
+## Test
+
+`tools/cases/run operator/throttled_replay_pays_again`.

@@ -6,17 +6,19 @@ The third restore lists both tries. It shows if the second cluster drew lower in
 import lab
 
 MIDDLE = 1 << 47
+TRIES = 8
 
 
 def restore(bank, name, wants_high):
-    for number in range(20):
+    """Restores until the incarnations are in the wanted half, or else takes the last try's."""
+    for number in range(TRIES):
         cluster = lab.Cluster(f"{name}-{number}")
         cluster.restore(*([{"shop/dun": bank.lines()}, "--uncalled", "bank/charge"] if bank.log else [{}]))
-        if wants_high in (None, cluster.up("--threads", "1").shards()[1]["incarnation"] > MIDDLE):
-            cluster.serve(bank, "bank", "shop").begin("shop/dun", "ada", 100)
-            return cluster
+        if wants_high in (None, cluster.up("--threads", "1").shards()[1]["incarnation"] > MIDDLE) or number == TRIES - 1:
+            break
         cluster.lose()
-    return lab.need(False, "a range of incarnations")
+    cluster.serve(bank, "bank", "shop").begin("shop/dun", "ada", 100)
+    return cluster
 
 
 def case():

@@ -1,15 +1,17 @@
 """Converts pydantic models. This module is imported only for one, so that pydantic is optional."""
 
+import contextlib
 import dataclasses
 import functools
 from collections import defaultdict, deque
 from collections.abc import Iterator
+from decimal import Decimal
 from typing import Any
 
 import pydantic
 from pydantic.json_schema import GenerateJsonSchema
 
-from ._defaults import DEMANDS_UNSTABLE, is_unstable, unfilled
+from ._defaults import is_unstable, note_unfilled
 from ._json import (
     OVERLOOKS_FORBID,
     BadValue,
@@ -121,6 +123,14 @@ def _check_kept(before: Json, after: Json, model: Any) -> None:
             _check_kept(item, after[index], parts[index])
     elif type(before) is int and abs(before) > _EXACT_IN_A_FLOAT and type(after) is float:
         raise LossyValue("a float would round this integer")
+    elif type(before) is str and type(after) is float and _is_rounded(before, after):
+        raise LossyValue("a float would round this decimal")
+
+
+def _is_rounded(text: str, number: float) -> bool:
+    with contextlib.suppress(ValueError, ArithmeticError):
+        return float(text) == number and Decimal(text) != Decimal(repr(number))
+    return False
 
 
 def _check_fields(before: dict[str, Json], after: dict[str, Json], model: Any) -> None:
@@ -129,8 +139,8 @@ def _check_fields(before: dict[str, Json], after: dict[str, Json], model: Any) -
         given = next((it for it in field.read_as if it in before), None)
         if field.attribute in getattr(model, "model_fields_set", [field.attribute] if given else []):
             renamed[given] = name
-        elif field.has_unstable_default and DEMANDS_UNSTABLE.get():
-            raise unfilled(name)
+        elif field.has_unstable_default:
+            note_unfilled(name)
     for name, item in before.items():
         if (kept := name if name in after else renamed.get(name, name)) in after:
             try:

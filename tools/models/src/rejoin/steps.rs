@@ -100,6 +100,11 @@ impl Rejoin {
                 } else if may_call(&Set::default()) {
                     offer(Step::CallRecoveryElection(term));
                 }
+                let fourth = newest.fourth_voter().filter(|_| self.may_skip_fourth(group));
+                let skipped =
+                    fourth.map(|fourth| Set::default().with(if self.has(Flaw::OldVoterSkipped) { 0 } else { fourth }));
+                let skipped = skipped.filter(|it| !it.has(id)).filter(may_call);
+                skipped.into_iter().for_each(|skipped| offer(Step::CallRecoveryElectionWithout(term, skipped)));
             }
         }
         if self.overrides && group.highest_term() < self.terms && group.candidacies_left != Some(0) {
@@ -123,7 +128,7 @@ impl Rejoin {
         // that is the risk which the operator accepts.
         let may_commit_later = self.first_members().is_of_five() && up.within(group.bad_disks) != Set::default();
         up.has(id)
-            && !may_commit_later
+            && (!may_commit_later || self.has(Flaw::OverrideOfFiveWithBadDisk))
             && logs(up).any(|log| log.extends(group.committed))
             && logs(compared).all(|log| log.last() <= own.log.last())
             && self.accepts(group, id, own.log.newest_members())
@@ -157,6 +162,12 @@ impl Rejoin {
             Some(Flaw::AnswerForAnyBoot) => !restarted.has(id),
             _ => restarted.within(members.recovery_voters()).outside(skipped) == Set::default(),
         }
+    }
+
+    /// Only if the register lacked the promotion when the old three's present boots read it.
+    fn may_skip_fourth(&self, group: &Group) -> bool {
+        let restarted = group.restarted_since_witnessed.unwrap_or_default().without(Members::JOINING);
+        self.skips_fourth && (restarted == Set::default() || self.has(Flaw::RegisteredFourthSkipped))
     }
 
     /// Before a removal the register is told of the extra voter's promotion, or of the suspension.

@@ -12,6 +12,9 @@ pub struct Retries {
     /// How often a client sends its checkout: again at once after a timeout, and after a 503 when its `Retry-After` says
     #[arg(long, default_value = "1", value_name = "N|until-answered", value_parser = attempts)]
     pub attempts: u32,
+    /// After a 503 too, try again a second after the last attempt began, whatever `Retry-After` says
+    #[arg(long)]
+    pub ignore_retry_after: bool,
 }
 
 fn attempts(text: &str) -> Result<u32, &'static str> {
@@ -20,7 +23,7 @@ fn attempts(text: &str) -> Result<u32, &'static str> {
 }
 
 impl Retries {
-    pub const NONE: Retries = Retries { timeout: TIMEOUT, attempts: 1 };
-    /// Clients that make an overload worse.
-    pub const IMPATIENT: Retries = Retries { timeout: Duration::from_secs(2), attempts: 3 };
+    pub const NONE: Retries = Retries { timeout: TIMEOUT, attempts: 1, ignore_retry_after: false };
+    /// Clients that make an overload worse. If they obeyed `Retry-After`, a cluster could put them off until after the run.
+    pub const IMPATIENT: Retries = Retries { timeout: Duration::from_secs(2), attempts: 3, ignore_retry_after: true };
 }

@@ -174,7 +174,7 @@ impl Sender {
                 return answer;
             }
             // One that finds every ingress closed has nobody to tell it how long to wait.
-            let pause = answer.and_then(|refusal| refusal.retry_after);
+            let pause = answer.and_then(|refusal| refusal.retry_after).filter(|_| !retries.ignore_retry_after);
             Box::pin(tokio::time::sleep(pause.unwrap_or(LEAST_PERIOD.saturating_sub(sent.elapsed())))).await;
             (ingress, sent, attempts) = (fastrand::usize(..self.client.ingresses()), Instant::now(), attempts + 1);
         }

@@ -23,7 +23,7 @@ use crate::{
     memory::transit::Transit,
     metrics::refusals::Refusals,
     net::workers::directory::Directory,
-    overload::{Shedding, crowd, run_queue},
+    overload::{Shedding, crowd},
     runtime::{
         async_side::{Reply, look_for_a_hang_up},
         clock::Clock,
@@ -113,7 +113,7 @@ impl Handle {
         };
         let (came, home) = (Instant::now(), self.home_of(root, id));
         let mut response = Response::Unavailable(Unavailable::Saturated);
-        if !run_queue::is_behind() && !self.0.shedding.sheds(home, came) {
+        if !self.0.shedding.sheds(home, came) {
             response = self.pass_on(request).await;
             self.0.shedding.note(home, &response, Instant::now);
         }

@@ -90,6 +90,7 @@ pub async fn serve<S, B>(
     let mut serving = pin!(serving);
     let turns = poll_fn(|context| {
         account.begin_turn(is_proved());
+        guest.iter().filter(|guest| guest.is_proved()).for_each(|guest| guest.reader.begin_turn());
         serving.as_mut().poll(context)
     });
     tokio::select! {

@@ -20,10 +20,12 @@ use socket2::SockRef;
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
     net::TcpStream,
-    runtime,
 };
 
-use super::line::Line;
+use super::{
+    line::Line,
+    read_queue::{ReadQueue, Reader},
+};
 use crate::net::preauth::{SLICE_BYTES, Visit};
 
 /// There is no telling how much of what an HTTP/2 connection has sent is still in memory, so all of it counts. One that
@@ -50,7 +52,8 @@ pub struct Guest {
     visit: Visit,
     credentials: Credentials,
     /// Where it goes once it has proved itself.
-    home: runtime::Handle,
+    home: Arc<ReadQueue>,
+    pub reader: Arc<Reader>,
     received: AtomicUsize,
     /// What may still be read in this turn.
     ration: AtomicUsize,
@@ -59,16 +62,17 @@ pub struct Guest {
 }
 
 impl Guest {
-    pub fn new(visit: Visit, credentials: Credentials, home: runtime::Handle) -> Arc<Guest> {
+    pub fn new(visit: Visit, credentials: Credentials, home: Arc<ReadQueue>) -> Arc<Guest> {
         let (received, ration, line, should_reconnect) = Default::default();
-        Arc::new(Guest { visit, credentials, home, received, ration, line, should_reconnect })
+        let reader = Arc::new(home.reader());
+        Arc::new(Guest { visit, credentials, home, reader, received, ration, line, should_reconnect })
     }
 
     /// Runs the connection, or one of its streams, wherever the guest belongs.
     pub fn spawn(self: &Arc<Self>, work: impl Future<Output = ()> + Send + 'static) {
         let work = self.line.clone().carry(work);
         if self.visit.is_proved() {
-            self.home.spawn(work);
+            self.home.runtime.spawn(work);
             return;
         }
         let (guest, mut work) = (self.clone(), Box::pin(work));
@@ -78,7 +82,7 @@ impl Guest {
                 work.as_mut().poll(context)
             });
             if guest.visit.run(turns).await.is_none() && guest.visit.is_proved() {
-                guest.home.spawn(work);
+                guest.home.runtime.spawn(work);
             }
         });
     }
@@ -138,11 +142,12 @@ pub struct Rationed<Stream> {
     /// Until the socket has moved.
     guest: Option<Arc<Guest>>,
     line: Arc<Line>,
+    reader: Arc<Reader>,
 }
 
 impl<Stream: Unpin> Rationed<Stream> {
     pub fn new(stream: Stream, socket: fn(&mut Stream) -> &mut TcpStream, guest: Arc<Guest>) -> Rationed<Stream> {
-        Rationed { stream, socket, line: guest.line.clone(), guest: Some(guest) }
+        Rationed { stream, socket, line: guest.line.clone(), reader: guest.reader.clone(), guest: Some(guest) }
     }
 
     fn note_write<'a>(&self, mut bytes: impl Iterator<Item = &'a u8>) {
@@ -154,7 +159,7 @@ impl<Stream: Unpin> Rationed<Stream> {
     fn stream(&mut self) -> io::Result<Pin<&mut Stream>> {
         if let Some(guest) = self.guest.take_if(|guest| guest.visit.is_proved()) {
             // A socket reports to the runtime in which it was made.
-            let (socket, _inside) = ((self.socket)(&mut self.stream), guest.home.enter());
+            let (socket, _inside) = ((self.socket)(&mut self.stream), guest.home.runtime.enter());
             *socket = TcpStream::from_std(SockRef::from(&*socket).try_clone()?.into())?;
         }
         Ok(Pin::new(&mut self.stream))
@@ -163,9 +168,16 @@ impl<Stream: Unpin> Rationed<Stream> {
 
 impl<Stream: AsyncRead + Unpin> Rationed<Stream> {
     fn read(&mut self, context: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
+        // The socket moves even if its read is put off, since `Line` asks it about a hang-up.
+        self.stream()?;
+        if self.reader.poll_ready(context).is_pending() {
+            self.line.note_put_off_read();
+            return Poll::Pending;
+        }
         let before = buffer.filled().len();
         let read = self.stream()?.poll_read(context, buffer);
         let count = if read.is_ready() { Poll::Ready(buffer.filled().len() - before) } else { Poll::Pending };
+        self.reader.note_read(count);
         self.line.pings.lock().note_read(&mut buffer.filled_mut()[before..]);
         self.line.note_read(count, (self.socket)(&mut self.stream));
         read

@@ -140,6 +140,11 @@ impl Line {
             && reads.bytes - began < reads.most_unread + BYTES_ELSEWHERE
     }
 
+    /// The socket may no longer be empty, and what waits there may be a reset.
+    pub(super) fn note_put_off_read(&self) {
+        self.reads.lock().found_empty_on = None;
+    }
+
     pub(super) fn note_read(&self, read: Poll<usize>, socket: &TcpStream) {
         let mut reads = self.reads.lock();
         let Poll::Ready(bytes) = read else {

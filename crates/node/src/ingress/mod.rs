@@ -8,6 +8,7 @@ mod half_close;
 pub mod line;
 mod ping;
 mod probe;
+mod read_queue;
 #[cfg(all(test, feature = "slow"))]
 mod tests;
 mod watchdog;
@@ -24,6 +25,7 @@ use hyper::{
     body::{Body, Incoming},
     service::Service,
 };
+use read_queue::ReadQueue;
 use tokio::{
     net::{TcpListener, TcpStream},
     runtime,
@@ -118,7 +120,8 @@ where
 {
     let files = Arc::new(Semaphore::new(door.most_connections.min(MOST_CONNECTIONS)));
     let budget = Budget::for_routes(door.memory);
-    for home in door.runtimes.iter().cycle() {
+    let threads: Vec<_> = door.runtimes.iter().cloned().map(ReadQueue::new).collect();
+    for home in threads.iter().cycle() {
         let Ok(file) = files.clone().acquire_owned().await else { return };
         room.wait_for_place().await;
         let file = (file, door.files.room_for_client().await);

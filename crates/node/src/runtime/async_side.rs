@@ -16,7 +16,7 @@ use crate::{
     ingress::line::Line,
     memory::transit::{Load, Transit},
     net::open_files::Files,
-    overload::{crowd, run_queue},
+    overload::crowd,
     runtime::{
         calls::{Calls, OwedAnswer},
         coalescing::Coalescing,
@@ -163,10 +163,6 @@ impl Jobs {
 
 async fn respond(mut batches: mpsc::UnboundedReceiver<Responses>) {
     while let Some(responses) = batches.recv().await {
-        // A thread that keeps up seldom finds two.
-        if !batches.is_empty() {
-            run_queue::probe();
-        }
         responses.into_iter().for_each(|(reply, answer)| reply.send(answer));
     }
 }

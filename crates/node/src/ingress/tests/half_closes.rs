@@ -32,7 +32,7 @@ async fn half_close_after(request: &str, pause: Duration) -> (String, Duration) 
         };
         Ok::<_, Infallible>(Response::new(answer))
     });
-    let guest = Guest::new(Room::new(1).enter(), Arc::new(|_| true), Handle::current());
+    let guest = Guest::new(Room::new(1).enter(), Arc::new(|_| true), ReadQueue::new(Handle::current()));
     let ((mut client, server), line) = (tokio::io::duplex(1_024), guest.line.clone());
     client.write_all(request.as_bytes()).await.unwrap();
     client.shutdown().await.unwrap();

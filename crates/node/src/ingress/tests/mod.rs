@@ -16,7 +16,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use super::{budget::Budget, connection, guest::Guest, watchdog::TIMEOUT};
+use super::{budget::Budget, connection, guest::Guest, read_queue::ReadQueue, watchdog::TIMEOUT};
 use crate::net::preauth::Room;
 
 /// `/slow` takes ten times the watchdog's timeout, and `/large` answers with more than the connection holds.
@@ -63,7 +63,7 @@ async fn a_client_that_dribbles_its_headers_is_dropped() {
 #[tokio::test(start_paused = true)]
 async fn pings_keep_a_clients_connection_open_but_not_a_strangers() {
     for is_proved in [false, true] {
-        let guest = Guest::new(Room::new(1).enter(), Arc::new(move |_| is_proved), Handle::current());
+        let guest = Guest::new(Room::new(1).enter(), Arc::new(move |_| is_proved), ReadQueue::new(Handle::current()));
         let service = service_fn(async |_| Ok::<_, Infallible>(Response::new(String::new())));
         let (mut client, server) = tokio::io::duplex(1 << 20);
         let serving = tokio::spawn(connection::serve(server, service, Some(guest), Budget::new(1 << 30), pending()));

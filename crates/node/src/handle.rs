@@ -10,8 +10,8 @@ use std::{
 
 use parking_lot::Mutex;
 use tidewater_protocol::{
-    NodeId, Offence, Quarantine, Request, Response, Router, RuntimeVersion, ShardId, ShardRequest, ThreadId,
-    Unavailable,
+    NodeId, Offence, Quarantine, Request, Response, Router, RuntimeVersion, ShardId, ShardRequest, StartDigest,
+    ThreadId, Unavailable,
     visit::{Doorway, Errand},
 };
 use tokio::sync::oneshot;
@@ -108,14 +108,14 @@ impl Handle {
         if matches!(request, Request::Shard(_, ShardRequest::Order { .. } | ShardRequest::AimedDrain { .. })) {
             return self.counted(Box::pin(self.give_order(request)).await);
         }
-        let Request::Shard(root, ShardRequest::Start { ref id, .. }) = request else {
+        let Request::Shard(root, ShardRequest::Start { workflow, ref id, .. }) = request else {
             return self.counted(self.pass_on(request).await);
         };
         let (came, home) = (Instant::now(), self.home_of(root, id));
         let mut response = Response::Unavailable(Unavailable::Saturated);
-        if !self.0.shedding.sheds(home, came) {
+        if let Some(pass) = self.0.shedding.admit(home, StartDigest::of(workflow, id), came) {
             response = self.pass_on(request).await;
-            self.0.shedding.note(home, &response, Instant::now);
+            self.0.shedding.note(pass, &response, Instant::now);
         }
         // Before it is held, since its client may not wait.
         let response = self.counted(response);
@@ -285,7 +285,8 @@ mod tests {
         let handle = ingress();
         let home = handle.shape().layout.shard_of("shop", "id").unwrap();
         let stays_saturated = || Instant::now() + Duration::from_secs(60);
-        handle.0.shedding.note(home, &Response::Unavailable(Unavailable::Saturated), stays_saturated);
+        let pass = handle.0.shedding.admit(home, StartDigest::of(BUY.id, "first"), Instant::now()).unwrap();
+        handle.0.shedding.note(pass, &Response::Unavailable(Unavailable::Saturated), stays_saturated);
         handle
     }
 
@@ -382,7 +383,8 @@ mod tests {
         crowd::watch_on_this_thread();
         (0..3_000).for_each(|_| _ = crowd::count(true));
         let stays_saturated = || Instant::now() + Duration::from_secs(60);
-        handle.0.shedding.note(home, &Response::Unavailable(Unavailable::Saturated), stays_saturated);
+        let pass = handle.0.shedding.admit(home, StartDigest::of(BUY.id, "first"), Instant::now()).unwrap();
+        handle.0.shedding.note(pass, &Response::Unavailable(Unavailable::Saturated), stays_saturated);
 
         assert!(tokio::time::timeout(Duration::from_secs(1), handle.request(request)).await.is_err());
         let counted = handle.0.refusals.so_far(Instant::now());

@@ -1,6 +1,88 @@
 """Who gets in when there is not room for all."""
 
+import asyncio
+import json
+import time
+
 from harness import *
+
+CHARGES_A_SECOND, PATIENT_CLIENTS, SECONDS = 50, 100, 120
+
+
+async def read_message(reader):
+    first, *lines = (await reader.readuntil(b"\r\n\r\n")).decode().strip().split("\r\n")
+    headers = dict(line.lower().split(": ", 1) for line in lines)
+    await reader.readexactly(int(headers.get("content-length", 0)))
+    return first, headers
+
+
+class NarrowGateway:
+    """Approves every charge, one after another."""
+
+    free_at = 0
+
+    async def serve(self, reader, writer):
+        try:
+            while await read_message(reader):
+                self.free_at = max(self.free_at, time.monotonic()) + 1 / CHARGES_A_SECOND
+                await asyncio.sleep(self.free_at - time.monotonic())
+                writer.write(b'HTTP/1.1 200 OK\r\ncontent-length: 21\r\n\r\n{"status":"approved"}')
+        except (OSError, EOFError, asyncio.CancelledError):
+            writer.close()
+
+
+class Clients:
+    def __init__(self, shop):
+        self.shop, self.idle = shop, [[], [], []]
+
+    async def check_out(self, id, turn):
+        """Whether it got in, and how long it is told to wait if not."""
+        idle, address, body = self.idle[turn % 3], self.shop.ingress(turn % 3), json.dumps(order(id))
+        reader, writer = idle.pop() if idle else await asyncio.open_connection(*address.removeprefix("http://").split(":"))
+        head = f"PUT /v1/checkouts/{id} HTTP/1.1\r\nhost: x\r\nauthorization: Bearer {self.shop.token}\r\ncontent-length: {len(body)}"
+        try:
+            writer.write(f"{head}\r\n\r\n{body}".encode())
+            first, headers = await asyncio.wait_for(read_message(reader), 15)
+        except (OSError, EOFError, asyncio.TimeoutError):
+            writer.close()
+            return False, 1
+        idle.append((reader, writer))
+        return first.split()[1] == "200", int(headers.get("retry-after", 1))
+
+
+async def tries_of_seniors(shop, newcomers_a_second):
+    """Whether each try got in that a patient client made after its third second."""
+    await asyncio.start_server(NarrowGateway().serve, *Gateway.URL.removeprefix("http://").split(":"), backlog=4096)
+    clients, tries = Clients(shop), []
+    for number in range(40):
+        if not (await clients.check_out(f"early-{number}", number))[0]:
+            raise NotSetUp("it did not serve at first")
+    began = time.monotonic()
+
+    async def be_patient(number):
+        await asyncio.sleep(20 + number / 2)
+        came, turn, is_in, pause = time.monotonic(), number, False, 0
+        while not is_in and time.monotonic() + pause < began + SECONDS:
+            await asyncio.sleep(pause)
+            is_senior, turn = time.monotonic() - came > 3.1, turn + 1
+            is_in, pause = await clients.check_out(f"patient-{number}", turn)
+            tries.extend([is_in] * is_senior)
+
+    patient, newcomers = asyncio.gather(*map(be_patient, range(PATIENT_CLIENTS))), []
+    while not patient.done():
+        await asyncio.sleep(began + len(newcomers) / newcomers_a_second - time.monotonic())
+        newcomers.append(asyncio.create_task(clients.check_out(f"new-{len(newcomers)}", len(newcomers))))
+    await patient
+    return tries
+
+
+@story(seconds=130, cores=3)
+def clients_that_have_tried_for_three_seconds_get_in_first(is_control):
+    """500 newcomers a second try once, at ten times the capacity. A few others obey `Retry-After`. Control: 25 newcomers."""
+    shop = OneHost("skylark", "--gateway", Gateway.URL)
+    stock(shop)
+    tries = asyncio.run(tries_of_seniors(shop, 25 if is_control else 500))
+    demand(len(tries) <= 50 or 2 * sum(tries) >= len(tries), f"seniors got in on only {sum(tries)} of {len(tries)} tries")
 
 
 @known_issue("journal/bugs/one-gateway-of-several.md", "the gateway that is well")

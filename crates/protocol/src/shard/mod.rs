@@ -32,6 +32,7 @@ mod watermarks;
 mod workflows;
 
 pub use self::{
+    admission::{RetryAges, StartDigest},
     effects::PastCalls,
     executor::ResultBytes,
     kills::Round,

@@ -52,6 +52,8 @@ pub struct Crowd {
     pub rush: Option<(ShardId, usize)>,
     /// How often a client tries, and how long it pauses after a refusal.
     pub retries: (u8, Micros),
+    /// Refused clients are spread evenly over that pause, as `Retry-After` spreads them. Otherwise they return in bunches.
+    pub spreads_retries: bool,
     /// What a refusal takes from the throttled shards' processor.
     pub refusal_time: Micros,
     dice: Dice,
@@ -112,6 +114,7 @@ impl Crowd {
             workflow: &BUY,
             rush: None,
             retries: (ATTEMPTS, RETRY_AFTER),
+            spreads_retries: false,
             refusal_time: 0,
             dice: Dice::new(1),
             clients: 0,
@@ -212,7 +215,9 @@ impl Crowd {
             }
             let (attempts, pause) = self.retries;
             if number < attempts && is_refused {
-                self.refused.push_back(Attempt { client, number: number + 1, sent: now + pause });
+                let sent = now + if self.spreads_retries && number == 1 { self.dice.within(0..=pause) } else { pause };
+                let place = self.refused.partition_point(|other| other.sent <= sent);
+                self.refused.insert(place, Attempt { client, number: number + 1, sent });
             } else if number < attempts && is_silent {
                 self.send(Attempt { client, number: number + 1, sent: now });
             }

@@ -1,6 +1,6 @@
 //! More is asked than the cluster, or one shard, can do. A reply takes two flushes, so about 20 ms at best.
 
-use tidewater_protocol::{MILLISECOND, SECOND, Unavailable};
+use tidewater_protocol::{MILLISECOND, Micros, SECOND, Unavailable};
 use tidewater_simulator::Throttle;
 
 use crate::crowd::Crowd;
@@ -81,13 +81,11 @@ fn stalls_that_were_waited_out_before_an_overload_get_nobody_refused_after_it() 
     assert_eq!(after.refused, 0);
 }
 
-/// As on a real node, a refusal takes a tenth of what a workflow does, and `Retry-After` is 10 s at most.
-#[test]
-#[should_panic(expected = "it still refuses")] // Known issue: journal/bugs/refusals-outlast-cause.md
-fn a_backlog_of_clients_who_never_give_up_is_worked_off_near_the_limit() {
+/// At nine tenths of the capacity, after twice the capacity has come for 10 s. `Retry-After` is 10 s at most.
+fn work_off_a_backlog_near_the_limit(refusal_time: Micros) {
     let (mut crowd, can_do) = (Crowd::at(1), 500);
     crowd.cluster.set_throttle(Throttle { shards: crowd.stock(), step_time: SECOND / can_do, distance: 0 });
-    (crowd.retries, crowd.refusal_time) = ((u8::MAX, 10 * SECOND), SECOND / can_do / 10);
+    (crowd.retries, crowd.spreads_retries, crowd.refusal_time) = ((u8::MAX, 10 * SECOND), true, refusal_time);
     // A crowd rounds its rate to 500, so it comes for only a part of the time.
     let come = |crowd: &mut Crowd, rate: u64, percent: u64, seconds: u64| {
         let began = crowd.cluster.now();
@@ -106,6 +104,18 @@ fn a_backlog_of_clients_who_never_give_up_is_worked_off_near_the_limit() {
 
     let after = crowd.figures(&after, &crowd.stock());
     assert!(after.refused == 0, "it still refuses: {after:?}");
+}
+
+/// As on a real node, a refusal takes a tenth of what a workflow does.
+#[test]
+#[should_panic(expected = "it still refuses")] // Known issue: journal/bugs/refusals-outlast-cause.md
+fn a_backlog_of_clients_who_never_give_up_is_worked_off_near_the_limit() {
+    work_off_a_backlog_near_the_limit(SECOND / 500 / 10);
+}
+
+#[test]
+fn a_backlog_is_worked_off_near_the_limit_if_refusals_cost_nothing() {
+    work_off_a_backlog_near_the_limit(0);
 }
 
 #[test]

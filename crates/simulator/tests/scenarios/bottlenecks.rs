@@ -66,6 +66,25 @@ fn overload_alpha(stage: &mut Stage, span: Micros) -> (Vec<Ticket>, Vec<Ticket>)
 
 #[test]
 #[cfg_attr(not(feature = "slow"), ignore = "slow")]
+fn a_full_shard_lets_in_a_client_that_has_been_trying_ahead_of_a_newcomer() {
+    let mut stage = Stage::new();
+    overload_alpha(&mut stage, 4 * SECOND);
+    let first_try = stage.start("patient", [step(ALPHA, [])]);
+    start_many(&mut stage, 20, ALPHA);
+    overload_alpha(&mut stage, 3 * SECOND + A_MOMENT);
+    assert!(is_refused(&stage, first_try));
+
+    let second_try = stage.start("patient", [step(ALPHA, [])]);
+    let newcomer = stage.start("newcomer", [step(ALPHA, [])]);
+    start_many(&mut stage, 20, ALPHA);
+    stage.run_for(A_MOMENT);
+    assert!(is_refused(&stage, newcomer));
+    assert!(stage.await_end(second_try).0.is_ok());
+    stage.heal_and_check_every_promise();
+}
+
+#[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn only_the_workflows_bound_for_an_overloaded_shard_are_refused_and_only_until_it_has_caught_up() {
     let mut stage = Stage::new();
     let (for_alpha, _) = overload_alpha(&mut stage, 250 * MILLISECOND);
@@ -211,5 +230,35 @@ fn a_flood_that_never_gets_as_far_as_a_well_shard_does_not_use_up_its_probes() {
     stage.run_for(MILLISECOND);
     let for_beta = start_many(&mut stage, 1, BETA);
     assert!(stage.await_end(for_beta[0]).0.is_ok());
+    stage.heal_and_check_every_promise();
+}
+
+/// Alpha and beta can do 400 steps a second between them, and each is sent 1,000. Neither stands out, so the home refuses.
+fn overload_home(stage: &mut Stage, span: Micros) {
+    stage.set_throttle(Throttle { shards: vec![ALPHA, BETA], step_time: SECOND / 400, distance: 0 });
+    for _ in 0..span / MILLISECOND {
+        stage.run_for(MILLISECOND);
+        _ = (start_many(stage, 1, ALPHA), start_many(stage, 1, BETA));
+    }
+}
+
+#[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
+fn a_full_home_lets_in_a_client_that_has_been_trying_ahead_of_newcomers_before_and_after_it() {
+    const REFUSED: Option<&Response> = Some(&Response::Unavailable(Unavailable::Saturated));
+    let mut stage = Stage::new();
+    overload_home(&mut stage, 4 * SECOND);
+    let first_try = stage.start("patient", [step(ALPHA, [])]);
+    start_many(&mut stage, 200, ALPHA);
+    overload_home(&mut stage, 3 * SECOND + A_MOMENT);
+    assert_eq!(stage.response(first_try), REFUSED);
+
+    let earlier = stage.start("earlier", [step(ALPHA, [])]);
+    let second_try = stage.start("patient", [step(ALPHA, [])]);
+    let later = stage.start("later", [step(ALPHA, [])]);
+    start_many(&mut stage, 200, ALPHA);
+    stage.run_for(A_MOMENT);
+    assert_eq!((stage.response(earlier), stage.response(later)), (REFUSED, REFUSED));
+    assert!(stage.await_end(second_try).0.is_ok());
     stage.heal_and_check_every_promise();
 }

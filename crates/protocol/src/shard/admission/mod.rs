@@ -4,10 +4,11 @@
 //! A home has a [`bound`] on its runs under way. Each run also takes a place in a [`lane`] for the home, and in one for
 //! each shard on its first chains, and a lane that shows one long queue gets a narrower [`window`]. A request that finds
 //! no place is not refused, but put in the [`waitlist`]. So a bound that is wrong costs a wait, and only a wait that does
-//! not end costs a refusal.
+//! not end costs a refusal. A client that comes back after one is ranked by its entry in [`retry_ages`].
 
 mod bound;
 mod lane;
+mod retry_ages;
 mod silence;
 mod waitlist;
 mod window;
@@ -22,7 +23,11 @@ use self::{
     silence::Silence,
     waitlist::Waitlist,
 };
-pub use self::{bound::Trip, waitlist::Waiter};
+pub use self::{
+    bound::Trip,
+    retry_ages::{RetryAges, StartDigest},
+    waitlist::Waiter,
+};
 use crate::{
     HandlerId, Micros, Response, SECOND, ShardId, Unavailable,
     context::{Context, Environment},
@@ -35,6 +40,9 @@ const LONGEST_RUN: Micros = 5 * SECOND;
 const LONGEST_IN_LANES: Micros = SECOND;
 /// Less than the waitlist's patience, so that nobody is refused for runs that only wait to end.
 const LONGEST_END: Micros = SECOND;
+
+/// Its ingresses make most of a home's refusals, and remember those themselves.
+const REMEMBERED_STARTS: u64 = 25_000;
 
 /// A shard's mean time against the least of others, which is about twice in an overload that they all share.
 const MEAN_OVER_LEAST: f32 = 2.0;
@@ -83,6 +91,7 @@ pub struct Admission {
     places: usize,
     stranded: usize,
     waitlist: Waitlist,
+    retry_ages: RetryAges<REMEMBERED_STARTS>,
     next_sweep: Micros,
 }
 
@@ -126,6 +135,7 @@ impl Admission {
             places: 0,
             stranded: 0,
             waitlist,
+            retry_ages: RetryAges::default(),
             next_sweep: 0,
         }
     }
@@ -172,7 +182,8 @@ impl Admission {
         if self.waitlist.holds(waiter.client) {
             return;
         }
-        self.waitlist.add(shard, waiter);
+        let age = waiter.start().map_or(0, |start| self.retry_ages.of(start, context.now));
+        self.waitlist.add(shard, age, waiter);
         self.lanes.of(shard).dry_spell = 0;
         let most = self.lanes.of(shard).longest_line(context.now);
         for _ in 0..2 {
@@ -325,6 +336,7 @@ impl Admission {
 
     pub fn tick(&mut self, context: &mut Context) {
         self.is_busy = context.is_busy();
+        self.retry_ages.tick(context.now);
         let left = self.bound.tick(context.now);
         for lane in &mut self.lanes.0 {
             lane.travelling *= left;
@@ -382,6 +394,7 @@ impl Admission {
 
     fn refuse(&mut self, shard: ShardId, waiter: Waiter, context: &mut Context) {
         self.lanes.of(shard).last_refusal = Some(context.now);
+        waiter.start().into_iter().for_each(|start| self.retry_ages.note_refusal(start, context.now));
         let why = match shard == self.home {
             false if self.lanes.of(shard).silence.since.is_some() => Unavailable::SilentShard,
             false if self.limited.contains(&shard) => Unavailable::SlowShard,

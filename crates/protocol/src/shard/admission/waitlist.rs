@@ -2,20 +2,23 @@
 //!
 //! While the list shrinks, all will get in, so the oldest goes first. While it grows, the newest does: then those who
 //! get in have hardly waited, and those who have waited are the ones refused. It is Maurer's adaptive LIFO (2015).
+//! That orders requests of equal seniority. A client that has been retrying for seconds longer goes ahead of them all.
 
-use std::{collections::BTreeMap, ops::Bound};
+use std::{collections::BTreeMap, iter::successors, ops::Bound};
 
 use rustc_hash::FxHashSet;
 
-use super::Route;
+use super::{Route, StartDigest};
 use crate::{
-    MILLISECOND, Micros, ShardId, ShardRequest,
+    MILLISECOND, Micros, SECOND, ShardId, ShardRequest,
     message::ClientId,
     shard::queue::{MOST_BYTES, MOST_WAITING},
 };
 
 /// Enough for a backlog that takes about a second to work off, and less than a client is likely to wait.
 pub const PATIENCE: Micros = 1_500 * MILLISECOND;
+/// A client gains one step of seniority for each such span since its first refusal.
+const SENIORITY_STEP: Micros = 3 * SECOND;
 
 pub struct Waiter {
     pub client: ClientId,
@@ -26,8 +29,14 @@ pub struct Waiter {
     pub since: Micros,
 }
 
-/// A waiter's number, in the order of arrival.
-pub type Rank = u64;
+impl Waiter {
+    pub fn start(&self) -> Option<StartDigest> {
+        self.request.subject().map(|(workflow, id)| StartDigest::of(workflow, id))
+    }
+}
+
+/// A waiter's seniority, and its number in the order of arrival.
+pub type Rank = (u64, u64);
 
 #[derive(Default)]
 pub struct Waitlist {
@@ -35,15 +44,15 @@ pub struct Waitlist {
     lines: BTreeMap<ShardId, BTreeMap<Rank, Box<Waiter>>>,
     clients: FxHashSet<ClientId>,
     bytes: usize,
-    added: Rank,
+    added: u64,
     /// Its mean over the last few ticks. A list that is longer than that is growing.
     recent_length: f32,
 }
 
 impl Waitlist {
-    pub fn add(&mut self, shard: ShardId, waiter: Waiter) {
+    pub fn add(&mut self, shard: ShardId, retry_age: Micros, waiter: Waiter) {
         self.added += 1;
-        self.put_back(shard, self.added, waiter);
+        self.put_back(shard, (retry_age / SENIORITY_STEP, self.added), waiter);
     }
 
     pub fn put_back(&mut self, shard: ShardId, rank: Rank, waiter: Waiter) {
@@ -67,7 +76,9 @@ impl Waitlist {
     }
 
     pub fn take_first(&mut self, shard: ShardId, is_refusing: bool) -> (Rank, Waiter) {
-        let mut ranks = self.lines[&shard].keys();
+        let line = &self.lines[&shard];
+        let &(seniority, _) = line.keys().next_back().expect("no line is empty");
+        let mut ranks = line.range((seniority, 0)..).map(|(rank, _)| rank);
         let is_growing = self.clients.len() as f32 > self.recent_length;
         let rank = *if is_refusing || is_growing { ranks.next_back() } else { ranks.next() }.expect("no line is empty");
         (rank, self.take(shard, rank))
@@ -76,17 +87,23 @@ impl Waitlist {
     /// The last in line, if more than so many wait for this shard or the whole list is too long.
     pub fn take_last_beyond(&mut self, most: usize, shard: ShardId) -> Option<Waiter> {
         let line = self.lines.get(&shard)?;
+        let last @ (seniority, _) = *line.keys().next()?;
+        // However short a line must be, it has room for one senior.
+        let most = most.max(usize::from(seniority > 0));
         let is_too_long = line.len() > most || self.clients.len() > MOST_WAITING || self.bytes > MOST_BYTES;
-        let oldest = *line.keys().next().filter(|_| is_too_long)?;
-        Some(self.take(shard, oldest))
+        is_too_long.then(|| self.take(shard, last))
     }
 
     /// Gives those who have waited too long.
     pub fn tick(&mut self, now: Micros) -> Vec<(ShardId, Waiter)> {
         self.recent_length += (self.clients.len() as f32 - self.recent_length) / 4.0;
         let expired = self.lines.iter().flat_map(|(&shard, line)| {
-            line.iter()
-                .take_while(move |(_, waiter)| now - waiter.since >= PATIENCE)
+            let seniority_from = |least| line.range((least, 0)..).next().map(|(&(seniority, _), _)| seniority);
+            successors(seniority_from(0), move |seniority| seniority_from(seniority + 1))
+                .flat_map(move |seniority| {
+                    line.range((seniority, 0)..(seniority + 1, 0))
+                        .take_while(move |(_, waiter)| now - waiter.since >= PATIENCE)
+                })
                 .map(move |(&rank, _)| (shard, rank))
         });
         Vec::from_iter(expired).into_iter().map(|(shard, rank)| (shard, self.take(shard, rank))).collect()

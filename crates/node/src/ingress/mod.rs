@@ -9,6 +9,7 @@ pub mod line;
 mod ping;
 mod probe;
 mod read_queue;
+pub mod requester;
 #[cfg(all(test, feature = "slow"))]
 mod tests;
 mod watchdog;

@@ -11,15 +11,20 @@ pub const MOST_BYTES: usize = 64 << 20;
 const PART_OF_MEMORY: usize = 8;
 const LEAST_BYTES: usize = 4 << 20;
 
-/// Whether a queue that holds so much takes one more. Small ones are bounded by their number, so that large ones cannot
-/// crowd them out.
+/// What a message counts for against a queue's bytes. Small ones are bounded by their number instead, so that neither kind
+/// can crowd the other out.
+pub fn counted_bytes(bytes: usize) -> usize {
+    if bytes <= MOST_BYTES / MOST_WAITING { 0 } else { bytes }
+}
+
+/// Whether a queue that holds so many [`counted_bytes`] takes one more message.
 pub fn has_bytes_for(bytes: usize, held: usize, env: &Environment) -> bool {
     let share = env.memory / PART_OF_MEMORY / env.replicas.max(1);
-    bytes <= MOST_BYTES / MOST_WAITING || held < share.clamp(LEAST_BYTES, MOST_BYTES)
+    counted_bytes(bytes) == 0 || held < share.clamp(LEAST_BYTES, MOST_BYTES)
 }
 
 pub struct Queue<T> {
-    /// Each with its size.
+    /// Each with its [`counted_bytes`].
     items: VecDeque<(usize, T)>,
     bytes: usize,
 }
@@ -44,6 +49,7 @@ impl<T> Queue<T> {
     }
 
     pub fn push(&mut self, bytes: usize, item: T) {
+        let bytes = counted_bytes(bytes);
         self.bytes += bytes;
         self.items.push_back((bytes, item));
     }

@@ -58,6 +58,20 @@ fn a_node_with_eight_replicas_could_fill_a_queue_for_each() {
 }
 
 #[test]
+fn a_backlog_of_small_requests_does_not_keep_a_larger_one_out() {
+    let mut cluster = start();
+    let [small, larger] = [1_000, 2_000].map(|bytes| MEASURE.query(cluster.layout(), "key", &"z".repeat(bytes)));
+    let Request::Shard(desk, _) = small else { panic!() };
+    cluster.insist(&Request::Shard(desk, ShardRequest::Backup(BackupStep::Hold { backup: 1 }))).unwrap();
+    let leader = cluster.leader(desk).unwrap();
+    (0..5_000).for_each(|_| _ = cluster.submit(leader, small.clone()));
+    cluster.run_for(50 * MILLISECOND);
+    let ticket = cluster.submit(leader, larger);
+    cluster.run_for(SECOND);
+    assert!(matches!(cluster.response(ticket), Some(Response::Answer(Ok(_)))), "{:?}", cluster.response(ticket));
+}
+
+#[test]
 fn a_parent_soon_asks_again_for_a_result_that_its_home_had_to_drop() {
     let (mut cluster, order) = (start(), Role(ORDER, "order"));
     let due = cluster.now() + 45 * SECOND;

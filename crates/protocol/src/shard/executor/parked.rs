@@ -3,7 +3,12 @@
 
 use rustc_hash::FxHashSet;
 
-use crate::{StepId, context::Environment, message::Handoff, shard::queue::has_bytes_for};
+use crate::{
+    StepId,
+    context::Environment,
+    message::Handoff,
+    shard::queue::{counted_bytes, has_bytes_for},
+};
 
 #[derive(Default)]
 pub struct Parked {
@@ -19,11 +24,11 @@ impl Parked {
 
     pub fn add(&mut self, chain: &Handoff) {
         self.steps.insert((chain.step(), chain.trail.attempt));
-        self.bytes += chain.input.len();
+        self.bytes += counted_bytes(chain.input.len());
     }
 
     pub fn remove(&mut self, chain: &Handoff) {
         self.steps.remove(&(chain.step(), chain.trail.attempt));
-        self.bytes -= chain.input.len();
+        self.bytes -= counted_bytes(chain.input.len());
     }
 }

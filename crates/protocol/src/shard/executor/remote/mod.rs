@@ -37,7 +37,7 @@ use crate::{
     message::{ClientId, Handoff},
     shard::{
         chain::next_hop,
-        queue::{MOST_WAITING, has_bytes_for},
+        queue::{MOST_WAITING, counted_bytes, has_bytes_for},
         workflows::report_refusal,
     },
     speculation::Fate,
@@ -188,7 +188,7 @@ impl RemoteSteps {
         };
         self.barred.pardon_if_changed(&task, context);
         self.last_number += 1;
-        self.bytes += input.len();
+        self.bytes += counted_bytes(input.len());
         self.numbers.insert(subject, self.last_number);
         self.tasks.insert(self.last_number, task);
         self.last_number
@@ -202,7 +202,7 @@ impl RemoteSteps {
         self.give_up_attempt(number, context);
         let mut task = self.tasks.remove(&number).expect("the task is at hand");
         self.numbers.remove(&task.subject);
-        self.bytes -= task.input.len();
+        self.bytes -= counted_bytes(task.input.len());
         self.offers.withdraw(&mut task.offer);
     }
 

@@ -30,7 +30,9 @@ A line that is being kept short grows by one for each run that starts in a dry s
 That fades in 2 s. A true overload has no such spells, so its line stays short. Counting from the first run raised one story's p99
 from 53 to 130 ms.
 
-An ingress [asks the home](seniority.md) before it refuses, and a home with room invites everyone.
+An ingress refuses ever fewer in the second after a home's last refusal.
+
+A fifth cause was found later, and struck at any load: [an HTTP thread that was seconds behind never caught up](ingress-never-catches-up.md).
 
 A thread that has been refusing for want of capacity for 4 s books a quarter as many into a second. Refusals for an outage do not count.
 To judge that without a host's noise, the simulator's clients were given the same calendar, scaled to a capacity of 500 a second. These are the
@@ -44,8 +46,7 @@ seconds until the refusals ended, after twice the capacity had come:
 
 ## Test
 
-`stalls_that_were_waited_out_before_an_overload_get_nobody_refused_after_it`, in `crates/simulator/tests/features/overload.rs`, and
-`a_home_with_room_invites_everyone`, in `crates/simulator/tests/scenarios/seniority.rs`.
+`stalls_that_were_waited_out_before_an_overload_get_nobody_refused_after_it`, in `crates/simulator/tests/features/overload.rs`.
 `a_backlog_is_worked_off_at_seven_eighths_of_the_capacity`, in `crates/tidewater/src/http/retry_after.rs`, takes 37 s where it took 195.
 
 ## Cost
@@ -63,5 +64,4 @@ wait a minute between tries. For clients that ignore `Retry-After`, `T` is at mo
 Nothing is lost. Keep the usual load under about 70% of the highest rate, counted without one machine. If refusals go on, lower the load for a while.
 
 The test is `a_backlog_of_clients_who_never_give_up_is_worked_off_near_the_limit`, in the same `overload.rs`. Marked as expected to
-fail. The simulator has no HTTP, so the test itself charges for each refusal, and must follow any change to the ingress. Its clients all pause
-for 10 s, so they come back in a bunch, and the stock idles in between. That is why it failed even with free refusals. With the calendar it does not.
+fail. The simulator has no HTTP, so the test itself charges for each refusal, and must follow any change to the ingress. Its control, with free refusals, passes.

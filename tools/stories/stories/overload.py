@@ -2,6 +2,8 @@
 
 import asyncio
 import json
+import os
+import signal
 import time
 
 from harness import *
@@ -83,6 +85,33 @@ def clients_that_have_tried_for_three_seconds_get_in_first(is_control):
     stock(shop)
     tries = asyncio.run(tries_of_seniors(shop, 25 if is_control else 500))
     demand(len(tries) <= 50 or 2 * sum(tries) >= len(tries), f"seniors got in on only {sum(tries)} of {len(tries)} tries")
+
+
+@story(seconds=70, cores=5)
+def a_cluster_that_fell_behind_its_clients_timeouts_gains_on_its_backlog(is_control: bool) -> None:
+    """The cluster has one core. A rush leaves 200,000 clients who give up a try after 2 s and always retry, and the nodes
+    are frozen until all have timed out. Then 100 more come each second. Control: a rush of 10,000."""
+    gateway, cores, usual = Gateway(), sorted(os.sched_getaffinity(0)), 100
+    os.sched_setaffinity(0, cores[:1])
+    shop = OneHost("skylark", "--gateway", Gateway.URL)
+    os.sched_setaffinity(0, cores[1:])
+    rush = 10_000 if is_control else 200_000
+    flags = ["--rate", usual, "--surge", f"{rush // 5}@2..7", "--seconds", 90, "--warm-up", 0, "--threads", 4]
+    flags += ["--timeout", 2, "--attempts", "until-answered", "--answers-only", "--gateway-log", Gateway.LOG]
+    load = spawn("load", shop.program, "load", "--dir", shop.folder(), *flags)
+    charges = lambda: Gateway.LOG.read_bytes().count(b"\n")
+    need("the first charge", charges)
+    time.sleep(4)
+    shop.send(signal.SIGSTOP, 0, 1, 2)
+    time.sleep(10)
+    shop.send(signal.SIGCONT, 0, 1, 2)
+    # Until the nodes have taken up all connections, even a cluster that will never recover gets some work done.
+    is_nearly_done = lambda: charges() > 0.8 * rush
+    within(30, is_nearly_done)
+    before, seconds = charges(), 20
+    has_gained = within(seconds, lambda: is_nearly_done() or charges() - before > 1.5 * usual * seconds)
+    need("the load to last", lambda: load.poll() is None, seconds=0)
+    demand(has_gained, f"in {seconds} s, {usual * seconds} more clients came, and {charges() - before} were charged")
 
 
 @known_issue("journal/bugs/one-gateway-of-several.md", "the gateway that is well")

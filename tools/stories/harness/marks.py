@@ -51,7 +51,7 @@ def story(seconds, cores=2, needs=()):
 
 
 def known_issue(page, expected, by_chance=False):
-    """The story is expected to fail, with `expected` in its message. If it does so only `by_chance`, it never fails a run."""
+    """The story is expected to fail, with `expected` in its message. If it does so only `by_chance`, it may also pass."""
 
     def mark(story):
         story.known_issue = KnownIssue(page, expected, by_chance)

@@ -81,6 +81,10 @@ func checkScenario(name string) error {
 	if strings.HasPrefix(name, "gray-nodes") || strings.HasPrefix(name, "suspicion") || name == "stuck-disk" {
 		os.Setenv("TIDEWATER_NO_IO_URING", "1")
 	}
+	// This one has the same faults on the default path, so the nodes must inject them.
+	if name == "ring-disks" {
+		host.AllowInjectedFaults(*folder)
+	}
 	flags := fmt.Sprintf("%s %s --no-restart --flush-ms %d --gateway %s", scenario.flags, os.Getenv("UP_FLAGS"), scenario.flushMs, gateway.URL)
 	cluster, client, err := start("cluster", strings.Fields(flags)...)
 	if err != nil {

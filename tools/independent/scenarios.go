@@ -63,9 +63,16 @@ var repairs = []Fault{
 	KillLeader("checkout"), KillMachine, RestartBesideDead("seat-hold"),
 }
 
+var ringDisks = []Fault{
+	Afflict("payment", SlowRing), StickTwoDisks("payment", true, StuckRing(3*time.Second)),
+	StickTwoDisks("seat-hold", false, StuckRing(3*time.Second)), CrashBeside("payment", SlowRing),
+	Afflict("checkout", StuckRing(8*time.Second)), Afflict("payment", StuckRing(8*time.Second)),
+	Briefly(SlowRing, 2500*time.Millisecond), Briefly(StuckRing(2500*time.Millisecond), 2500*time.Millisecond),
+}
+
 var grayNodes = []Fault{
-	Afflict("seat-hold", SlowNode), Afflict("payment", SlowDisk), StickTwoDisks("payment", true),
-	StickTwoDisks("seat-hold", false), CrashBeside("payment", SlowDisk), CrashBeside("checkout", SlowNode),
+	Afflict("seat-hold", SlowNode), Afflict("payment", SlowDisk), StickTwoDisks("payment", true, StuckDisk),
+	StickTwoDisks("seat-hold", false, StuckDisk), CrashBeside("payment", SlowDisk), CrashBeside("checkout", SlowNode),
 }
 
 var grayLinks = []Fault{
@@ -148,6 +155,7 @@ var scenarios = map[string]scenario{
 	"bad-link-six":       {1000, 8, six, badLinks},
 	"bad-link-lossy":     {1000, 8, six, []Fault{BadLink("checkout", "cart", Lossy), BadLinkToFollower("payment", Lossy)}},
 	"stuck-disk":         {500, 8, six, []Fault{Afflict("checkout", StuckDisk), Afflict("payment", StuckDisk)}},
+	"ring-disks":         {500, 8, six, ringDisks},
 	"awaited-steps":      {1000, 8, six + " --await-steps", assorted},
 	"sale":               {1000, 8, six, assorted},
 	"sale-awaited-steps": {500, 50, six + " --await-steps", assorted},

@@ -52,7 +52,7 @@ func CrashBeside(role string, ailment Ailment) Fault {
 }
 
 // StickTwoDisks leaves all three of a shard's machines running and talking, and only one able to save anything.
-func StickTwoDisks(role string, isLeaderSound bool) Fault {
+func StickTwoDisks(role string, isLeaderSound bool, ailment Ailment) Fault {
 	return func(s *Saboteur) {
 		shard := s.anyShard(role)
 		machines := s.copyset(shard)
@@ -60,7 +60,7 @@ func StickTwoDisks(role string, isLeaderSound bool) Fault {
 		if isLeaderSound {
 			stuck = slices.Concat(machines[1:]...)
 		}
-		s.ail(stuck, StuckDisk, func() {
+		s.ail(stuck, ailment, func() {
 			s.hold(record.Fault{Name: fmt.Sprint("no sync finishes on ", machinesOf(stuck)), Unavailable: s.withoutQuorum(stuck)}, 3*time.Second)
 		})
 	}

@@ -39,16 +39,12 @@ enum Audience {
 
 /// Each time in another order.
 fn cart(stops: [u32; 2]) -> Cart {
-    cart_for(8, stops)
-}
-
-fn cart_for(users: u32, stops: [u32; 2]) -> Cart {
     let amounts = (0..8).map(|number| (format!("item{number}"), number)).collect();
     Cart {
         amounts,
         coupons: (0..8).collect(),
         stops: stops.into(),
-        audience: Audience::Only { users: (0..users).collect() },
+        audience: Audience::Only { users: (0..8).collect() },
     }
 }
 
@@ -293,11 +289,11 @@ fn a_value_that_cannot_be_encoded_or_decoded_fails_its_run_with_the_reason() {
     assert!(OTHER.try_start(cluster.layout(), "", &Unwritable, Until::Ended).unwrap_err().is_defect());
 }
 
-/// Clients send each cart three times. Workers can take only a set of one user: journal/bugs/set-in-flattened-variant.md.
-struct Shoppers<const USERS: u32 = 8>(usize);
+/// Clients send each cart three times.
+struct Shoppers(usize);
 
-impl<const USERS: u32> Workload for Shoppers<USERS> {
-    const RUNS_IN_WORKERS: bool = USERS == 1;
+impl Workload for Shoppers {
+    const RUNS_IN_WORKERS: bool = true;
 
     fn new(_: &mut Dice) -> Self {
         Shoppers(0)
@@ -316,7 +312,7 @@ impl<const USERS: u32> Workload for Shoppers<USERS> {
 
     fn next_request(&mut self, _: &mut Dice, layout: &Layout) -> Request {
         self.0 += 1;
-        BUY.start(layout, &(self.0 / 3).to_string(), &cart_for(USERS, [1, 2]), Until::Ended)
+        BUY.start(layout, &(self.0 / 3).to_string(), &cart([1, 2]), Until::Ended)
     }
 
     fn audit(&self, _: &mut Cluster, endings: &Endings) -> Result<(), Violation> {
@@ -335,10 +331,10 @@ fn workflows_that_pass_maps_and_sets_keep_every_promise() {
 
 /// Every third cart has its stops the other way round. The checkers demand a conflict for just those that differ from the
 /// cart that started the run.
-struct Muddlers<const USERS: u32 = 8>(Shoppers<USERS>);
+struct Muddlers(Shoppers);
 
-impl<const USERS: u32> Workload for Muddlers<USERS> {
-    const RUNS_IN_WORKERS: bool = USERS == 1;
+impl Workload for Muddlers {
+    const RUNS_IN_WORKERS: bool = true;
 
     fn new(dice: &mut Dice) -> Self {
         Muddlers(Shoppers::new(dice))
@@ -351,7 +347,7 @@ impl<const USERS: u32> Workload for Muddlers<USERS> {
     fn next_request(&mut self, _: &mut Dice, layout: &Layout) -> Request {
         self.0.0 += 1;
         let stops = if self.0.0 % 3 == 2 { [2, 1] } else { [1, 2] };
-        BUY.start(layout, &(self.0.0 / 3).to_string(), &cart_for(USERS, stops), Until::Ended)
+        BUY.start(layout, &(self.0.0 / 3).to_string(), &cart(stops), Until::Ended)
     }
 
     fn audit(&self, cluster: &mut Cluster, endings: &Endings) -> Result<(), Violation> {
@@ -367,8 +363,8 @@ fn the_checkers_tell_a_list_in_another_order_from_a_set_in_another_order() {
 #[test]
 #[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn workflows_that_pass_maps_and_sets_through_workers_keep_every_promise() {
-    sweep::<Shoppers<1>>(0..11);
-    sweep::<Muddlers<1>>(0..11);
+    sweep::<Shoppers>(0..11);
+    sweep::<Muddlers>(0..11);
 }
 
 #[test]

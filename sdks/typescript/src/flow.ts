@@ -19,7 +19,7 @@ import {
 } from "./failure.js";
 import { checkedText, type Json } from "./json.js";
 import { Run } from "./run.js";
-import { LossyValue, read, type Schema, write } from "./schema.js";
+import { LossyValue, type Schema, write } from "./schema.js";
 import {
   checkedName,
   type Definition,
@@ -396,6 +396,7 @@ export class Flow {
 
   #begin(side: Side<unknown>): Task<unknown> {
     if (typeof side !== "function") return side instanceof Task ? side : side.run();
+    this.#run.hasBranches = true;
     const branch = new Branch(this.#run, this.#run.branch);
     const work = runAs(branch, async () => side());
     sidesOfRaces.add(work);
@@ -421,7 +422,7 @@ export function begin(definition: Definition, [id, seed, sent, journaledPatches]
     const shared = { run, id, seed, input, draws: 0, hasNamedUndo: false, compensations: 0 };
     let value: unknown;
     try {
-      value = read(input, sent);
+      value = run.read(0, input, sent);
     } catch (error) {
       const why = `cannot read the input of \`${name}\`: ${messageOf(error)}`;
       if (error instanceof LossyValue) run.pause(why);

@@ -7,17 +7,21 @@ import asyncio
 import contextlib
 import contextvars
 import functools
+import json
 import sys
 from collections import deque
 from collections.abc import AsyncGenerator, Callable, Coroutine
 from typing import Any, NoReturn, TypeAlias
 
+from ._children import Children
 from ._failure import Failure, failure_in, from_wire, log, report, shorten
 from ._futures import GIVEN_UP, Gathering, Holder, Relay, Task, awaited_by, is_bare
 from ._generators import finalize
-from ._json import Json
+from ._json import Codec, Json, dumps
 from ._results import Numbers, Results, each
+from ._round_trip import read_and_fill
 from ._service import LATEST_MS, milliseconds
+from ._unawaited import ORIGIN_FRAMES
 
 # `asyncio.sleep` is a timer with this callback. Any other timer is a timeout.
 _ENDS_A_SLEEP = asyncio.futures._set_result_unless_cancelled  # type: ignore[attr-defined]
@@ -31,6 +35,8 @@ SHIELDED, ACCOUNTED_FOR = 1, 2
 _REVOCATION = "tidewater.revocation"
 # Likewise: in such a journal, the clean-up of a generator could send nothing.
 _CLEAN_UP = "tidewater.clean-up"
+# Begins a patch that goes on with a command's number, or 0 for the input, and the JSON that the code has read for it.
+_READING = "tidewater.read "
 
 _MAKES_A_GATHER = asyncio.tasks._GatheringFuture.__init__.__code__  # type: ignore[attr-defined]
 
@@ -63,6 +69,7 @@ class Run(asyncio.AbstractEventLoop):
     def __init__(self, name: str, seed: str, patches: list[str], time_ms: int) -> None:
         self.name, self.seed = name, seed
         self._journaled_patches = patches
+        self._readings = dict(it.split(" ", 2)[1:] for it in patches if it.startswith(_READING))
         self._patches: dict[str, bool] = {}
         self.time_ms = self._began_ms = time_ms
         self.is_cancelled = self.is_replaying = self.is_over = False
@@ -77,6 +84,7 @@ class Run(asyncio.AbstractEventLoop):
         """The futures that have entered each queue of `as_completed`, which from Python 3.13 can yield them unread."""
         self._claims: dict[int, list[Claim]] = {}
         self._given_up: dict[Claim, list[Holder]] = {}
+        self._children = Children()
         self._just_cancelled: list[Holder] = []
         self._main: Task | None = None
         self._tasks: list[Task] = []
@@ -92,6 +100,8 @@ class Run(asyncio.AbstractEventLoop):
         self.is_replaying = is_replaying
         outer, hooks = asyncio._get_running_loop(), sys.get_asyncgen_hooks()
         sys.set_asyncgen_hooks(None, functools.partial(finalize, self))
+        origin_frames = sys.get_coroutine_origin_tracking_depth()
+        sys.set_coroutine_origin_tracking_depth(ORIGIN_FRAMES)
         asyncio._set_running_loop(self)
         try:
             self._rest()
@@ -102,6 +112,7 @@ class Run(asyncio.AbstractEventLoop):
         finally:
             asyncio._set_running_loop(outer)
             sys.set_asyncgen_hooks(*hooks)
+            sys.set_coroutine_origin_tracking_depth(origin_frames)
         if not self.is_over and not self._waits:
             self.pause(f"`{self.name}` waits for something that is not from its flow")
         commands, self.commands = self.commands, []
@@ -121,7 +132,7 @@ class Run(asyncio.AbstractEventLoop):
             wait.set_exception(from_wire(value))
 
     def _rest(self) -> None:
-        ready = self._ready
+        ready, asked = self._ready, self._number
         while ready and not self.is_over:
             if not (handle := ready.popleft())._cancelled:
                 # A task keeps this exception for its awaiters, and also raises it into its loop.
@@ -129,6 +140,16 @@ class Run(asyncio.AbstractEventLoop):
                     handle._run()
             if not ready:
                 self._report_cancelled()
+                if self._children.discarded and not self.is_over:
+                    self._give_up_children_in_the_way(asked)
+
+    def _give_up_children_in_the_way(self, asked_before: int) -> None:
+        later = [it for it in self.commands if it[0] in ("chain", "child") and it[1] > asked_before]
+        for number in self._children.take_those_in_the_way(later):
+            wait = self._waits.get(number)
+            if isinstance(wait, asyncio.Future) and self.patch(_REVOCATION, is_required=False):
+                self._drop(number)
+                wait.cancel(GIVEN_UP)
 
     def command(self, *command: Json) -> None:
         if asyncio._get_running_loop() is not self:
@@ -145,13 +166,24 @@ class Run(asyncio.AbstractEventLoop):
                 self.command("patch", name, is_required)
         return self._patches[name]
 
+    def read(self, number: int, codec: Codec, value: Json) -> Any:
+        """Journals what the type fills in by chance or by the clock, so that every replay reads the same."""
+        if self._readings and str(number) in self._readings:
+            value = json.loads(self._readings[str(number)])
+        if self.is_replaying or not codec.may_vary:
+            return codec.read(value)
+        reading, filled = read_and_fill(codec, value)
+        for it in filled:
+            self.command("patch", f"{_READING}{number} {dumps(it)}", False)
+        return reading
+
     def _open(self, wait: asyncio.Future[Json] | _Timer, kind: str, *details: Json) -> int:
         self.command(kind, self._number + 1, *details)
         self._number += 1
         self._waits[self._number] = wait
         return self._number
 
-    async def result_of(self, kind: str, *details: Json) -> Json:
+    async def result_of(self, kind: str, *details: Json, codec: Codec | None = None) -> Any:
         """Sends a command and waits for its result. Cancelling the wait drops the command."""
         result: asyncio.Future[Json] = asyncio.Future(loop=self)
         task, claims = self._current(), _claims_of(kind, details)
@@ -163,6 +195,8 @@ class Run(asyncio.AbstractEventLoop):
         number = self._open(result, kind, *details)
         assert task
         task.asked |= 1 << number
+        if kind == "child":
+            self._children.open[number] = kind, number, *details
         if task.is_bare:
             self._claims[number] = claims
         if task.is_discarded:
@@ -180,9 +214,10 @@ class Run(asyncio.AbstractEventLoop):
         finally:
             # A failure's traceback has this frame, so the future would be left to the garbage collector.
             del result
+            self._children.open.pop(number, None)
         if kind not in ("sleep", "compensate"):
             self._hand_over(number, task, is_work=kind != "signal")
-        return value
+        return self.read(number, codec, value) if codec else value
 
     async def acquire(self, *details: Json) -> int:
         """Waits for a permit, and gives the number by which to `release` it."""
@@ -216,6 +251,8 @@ class Run(asyncio.AbstractEventLoop):
             if self._claims[number] and isinstance(wait := self._waits.get(number), asyncio.Future):
                 self._drop(number)
                 wait.cancel(GIVEN_UP)
+            elif number in self._children.open and number not in self._children.discarded:
+                self._children.discarded.append(number)
 
     def discard(self, part: Holder) -> None:
         """Is called for each part of a failed `gather`, but for the one whose failure that passes on."""
@@ -265,7 +302,9 @@ class Run(asyncio.AbstractEventLoop):
 
     def _drop(self, number: int) -> None:
         if self._waits.pop(number, None) and not self.is_over:
-            self.commands.append(("drop", number))
+            # A second try waits only for a child that was dropped before it, and `cancel` takes a turn to get here.
+            is_earlier_child = number in self._children.open and self._children.open[number] not in self.commands
+            self.commands.insert(0 if is_earlier_child else len(self.commands), ("drop", number))
 
     def end(self, *command: Json) -> None:
         """Ends the code, and first gives up every result that has not reached it."""
@@ -326,14 +365,31 @@ class Run(asyncio.AbstractEventLoop):
         try:
             for _ in range(_CLOSING_ROUNDS):
                 if not [task for task in self._tasks if asyncio.Task.cancel(task)]:
-                    break
-                for _ in range(_CLOSING_ROUNDS):
-                    ready, self._ready = self._ready, deque()
-                    for handle in ready:
-                        if not handle._cancelled:
-                            handle._run()
+                    return
+                self._run_briefly()
+            self.create_task(self._finalize_tasks())
+            self._run_briefly()
         finally:
             asyncio._set_running_loop(outer)
+
+    def _run_briefly(self) -> None:
+        for _ in range(_CLOSING_ROUNDS):
+            ready, self._ready = self._ready, deque()
+            for handle in ready:
+                if not handle._cancelled:
+                    with contextlib.suppress(SystemExit):
+                        handle._run()
+
+    async def _finalize_tasks(self) -> None:
+        """Ends code that catches every cancellation.
+
+        Python finalizes a coroutine once, when its last reference goes, and frees it even if it then waits again. That
+        must happen here: under the garbage collector it would wait on another run's loop, or fail to and spin.
+        """
+        for _ in range(_CLOSING_ROUNDS):
+            for task in [it for it in self._tasks if not asyncio.Future.done(it) and it is not self._current()]:
+                task.release_coroutine()
+        self._ready.clear()
 
     # The rest is what asyncio asks of a loop.
 

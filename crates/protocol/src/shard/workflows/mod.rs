@@ -116,6 +116,8 @@ pub struct Workflows {
     suspects: BTreeSet<RunId>,
     slice: Slice,
     next_serial: u64,
+    /// Just after the latest fence that a listing has set.
+    earliest_stamp: crate::WallTime,
     /// How many times this leader has begun some run's code, whether to start or to replay it.
     executions: u64,
     refused_orders: aims::RefusedOrders,
@@ -249,6 +251,7 @@ impl Workflows {
             suspects: BTreeSet::new(),
             slice: Slice::default(),
             next_serial,
+            earliest_stamp: 0,
             executions: 0,
             refused_orders: Default::default(),
             stalled_through: None,
@@ -378,15 +381,20 @@ impl Workflows {
     }
 
     pub fn tell_watermark(&self, asker: ShardId, context: &mut Context) {
+        context.send_to_leader(asker, LeaderMessage::LowWatermark(self.watermark(context.now)));
+    }
+
+    /// It steps over the long runs.
+    pub fn watermark(&self, now: Micros) -> LowWatermark {
         let mut watermark = LowWatermark::at(self.next_run());
         for (&id, run) in &self.live {
-            if context.now - run.since < LONG {
+            if now - run.since < LONG {
                 watermark.below = id;
                 break;
             }
             watermark.except.insert(id);
         }
-        context.send_to_leader(asker, LeaderMessage::LowWatermark(watermark));
+        watermark
     }
 
     /// No run below this one is live.

@@ -36,8 +36,8 @@ The rule was chosen in a model of ingresses and one home with no seniority of it
 
 ## Limits
 
-A client's age counts at each ingress from its first refusal there. An ingress has 220,000 slots and a home 25,000. An id that has come back keeps its slot until a minute after its last try.
-An id whose slot is kept by another counts as a newcomer meanwhile.
+A client's age counts at each ingress from its first refusal there. An ingress has 220,000 slots and a home 25,000. When they are full, the ids that tried longest ago and for the shortest time are forgotten.
+So a client that is new to a flood of over 220,000 others between two of its tries may count as a newcomer for a few tries more.
 
 ## Cost
 

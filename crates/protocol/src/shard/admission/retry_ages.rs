@@ -1,16 +1,18 @@
 //! How long each refused start has been retried, so that those who have tried longest can go first.
 //!
-//! Without it every retry is a new lottery, and in a long overload a few clients wait for minutes. It is a direct-mapped
-//! cache, in which an id that has come back keeps its slot, so a flood of clients that try once cannot push it out.
+//! Without it every retry is a new lottery, and in a long overload a few clients wait for minutes. It is a set-associative
+//! cache with LRU eviction, in which an id lasts the longer the longer its client has kept trying.
 //! Forgetting an id, or mistaking it for another, changes only its place in a queue.
 
 use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{HandlerId, Micros, SECOND};
 
 /// Several times the longest `Retry-After`, since a client may try other ingresses in between.
 const REMEMBERED_FOR: Micros = 60 * SECOND;
+const SLOTS_IN_A_SET: usize = 4;
 
 /// Stands for a workflow and an id.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -22,10 +24,10 @@ impl StartDigest {
     }
 }
 
-/// Only the slots that are in use take memory.
+/// Only the sets that are in use take memory.
 #[derive(Default)]
 pub struct RetryAges<const SLOTS: u64> {
-    slots: FxHashMap<u64, Refusals>,
+    sets: FxHashMap<u64, SmallVec<[Refusals; SLOTS_IN_A_SET]>>,
     last_refusal: Micros,
 }
 
@@ -39,29 +41,34 @@ struct Refusals {
 impl<const SLOTS: u64> RetryAges<SLOTS> {
     /// The time since its first refusal, or zero if none is remembered.
     pub fn of(&self, start: StartDigest, now: Micros) -> Micros {
-        let known = self.slots.get(&(start.0 % SLOTS)).filter(|it| it.start == start && now < it.last + REMEMBERED_FOR);
-        known.map_or(0, |it| now.saturating_sub(it.first))
+        let known = self.sets.get(&Self::set_of(start)).and_then(|set| set.iter().find(|it| it.start == start));
+        known.filter(|it| now < it.last + REMEMBERED_FOR).map_or(0, |it| now.saturating_sub(it.first))
     }
 
     pub fn note_refusal(&mut self, start: StartDigest, now: Micros) {
         let new = Refusals { start, first: now - self.of(start, now), last: now };
-        let held = self.slots.entry(start.0 % SLOTS).or_insert(new);
-        if held.start == start || held.first == held.last || now >= held.last + REMEMBERED_FOR {
-            *held = new;
+        let set = self.sets.entry(Self::set_of(start)).or_default();
+        set.retain(|it| it.start != start);
+        if set.len() == SLOTS_IN_A_SET {
+            set.sort_by_key(|it| it.last + (2 * (it.last - it.first)).min(REMEMBERED_FOR));
+            set.swap_remove(0);
         }
+        set.push(new);
         self.last_refusal = now;
     }
 
     pub fn forget(&mut self, start: StartDigest) {
-        if self.slots.get(&(start.0 % SLOTS)).is_some_and(|it| it.start == start) {
-            self.slots.remove(&(start.0 % SLOTS));
-        }
+        self.sets.entry(Self::set_of(start)).and_modify(|set| set.retain(|it| it.start != start));
+    }
+
+    fn set_of(start: StartDigest) -> u64 {
+        start.0 % (SLOTS / SLOTS_IN_A_SET as u64)
     }
 
     /// Gives the memory back once an overload is long over.
     pub fn tick(&mut self, now: Micros) {
         if now >= self.last_refusal + REMEMBERED_FOR {
-            self.slots = FxHashMap::default();
+            self.sets = FxHashMap::default();
         }
     }
 }
@@ -86,12 +93,15 @@ mod tests {
     }
 
     #[test]
-    fn a_flood_takes_bounded_memory_and_pushes_out_no_client_that_has_come_back() {
+    fn a_flood_takes_bounded_memory_and_pushes_out_clients_that_tried_once_first() {
         let mut ages = RetryAges::<1_000>::default();
         [0, SECOND].into_iter().for_each(|now| ages.note_refusal(start("insists"), now));
         (0..20_000).for_each(|number| ages.note_refusal(start(&number.to_string()), 2 * SECOND));
-        assert_eq!((ages.of(start("insists"), 10 * SECOND), ages.slots.len()), (10 * SECOND, 1_000));
+        assert_eq!(
+            (ages.of(start("insists"), 10 * SECOND), ages.sets.values().flatten().count()),
+            (10 * SECOND, 1_000)
+        );
         ages.tick(2 * SECOND + REMEMBERED_FOR);
-        assert_eq!(ages.slots.capacity(), 0);
+        assert_eq!(ages.sets.capacity(), 0);
     }
 }

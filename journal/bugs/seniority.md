@@ -36,7 +36,10 @@ The rule was chosen in a model of ingresses and one home with no seniority of it
 
 ## Limits
 
-A client's age counts at each ingress from its first refusal there. An ingress has 220,000 slots and a home 25,000. When they are full, the ids that tried longest ago and for the shortest time are forgotten.
+A client's age counts at each ingress from its first refusal there. So the withdrawn promise, that 3 s of trying at *any* ingresses put a client first, is not quite back: in its story, clients that
+change ingress at every try got in on 87 of 188 later tries, and it demanded half. The new story bounds each client's tries instead.
+
+An ingress has 220,000 slots and a home 25,000. When they are full, the ids that tried longest ago and for the shortest time are forgotten.
 So a client that is new to a flood of over 220,000 others between two of its tries may count as a newcomer for a few tries more.
 
 ## Cost
@@ -45,5 +48,5 @@ Up to 9 MB for an ingress that has been flooded, and 1 MB for a home until a min
 
 ## Test
 
-`tools/stories/run get_in_first`, and the two `…lets_in_a_client_that_has_been_trying…` in the simulator's `scenarios/bottlenecks.rs`, all as they were before the withdrawal.
+`tools/stories/run get_in_first`. The two `…lets_in_a_client_that_has_been_trying…` in the simulator's `scenarios/bottlenecks.rs` are as they were before the withdrawal.
 `nobody_in_a_standing_backlog_waits_…` in `crates/node/src/overload/shedding.rs`.

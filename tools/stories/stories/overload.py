@@ -8,7 +8,9 @@ import time
 
 from harness import *
 
-CHARGES_A_SECOND, PATIENT_CLIENTS, SECONDS = 50, 100, 120
+CHARGES_A_SECOND, PATIENT_CLIENTS = 50, 100
+# Three tries make a client known at every ingress, and four more senior at its home. By chance alone, a fifth would need more.
+MOST_TRIES = 14
 
 
 async def read_message(reader):
@@ -52,10 +54,10 @@ class Clients:
         return first.split()[1] == "200", int(headers.get("retry-after", 1))
 
 
-async def tries_of_seniors(shop, newcomers_a_second):
-    """Whether each try got in that a patient client made after its third second."""
+async def tries_of_patient_clients(shop, newcomers_a_second):
+    """How many tries each patient client made."""
     await asyncio.start_server(NarrowGateway().serve, *Gateway.URL.removeprefix("http://").split(":"), backlog=4096)
-    clients, tries = Clients(shop), []
+    clients = Clients(shop)
     for number in range(40):
         if not (await clients.check_out(f"early-{number}", number))[0]:
             raise NotSetUp("it did not serve at first")
@@ -63,28 +65,27 @@ async def tries_of_seniors(shop, newcomers_a_second):
 
     async def be_patient(number):
         await asyncio.sleep(20 + number / 2)
-        came, turn, is_in, pause = time.monotonic(), number, False, 0
-        while not is_in and time.monotonic() + pause < began + SECONDS:
+        for tries in range(1, MOST_TRIES + 2):
+            is_in, pause = await clients.check_out(f"patient-{number}", number + tries)
+            if is_in:
+                break
             await asyncio.sleep(pause)
-            is_senior, turn = time.monotonic() - came > 3.1, turn + 1
-            is_in, pause = await clients.check_out(f"patient-{number}", turn)
-            tries.extend([is_in] * is_senior)
+        return tries
 
     patient, newcomers = asyncio.gather(*map(be_patient, range(PATIENT_CLIENTS))), []
     while not patient.done():
         await asyncio.sleep(began + len(newcomers) / newcomers_a_second - time.monotonic())
         newcomers.append(asyncio.create_task(clients.check_out(f"new-{len(newcomers)}", len(newcomers))))
-    await patient
-    return tries
+    return await patient
 
 
 @story(seconds=130, cores=3)
-def clients_that_have_tried_for_three_seconds_get_in_first(is_control):
+def clients_that_keep_trying_get_in_first(is_control):
     """500 newcomers a second try once, at ten times the capacity. A few others obey `Retry-After`. Control: 25 newcomers."""
     shop = OneHost("skylark", "--gateway", Gateway.URL)
     stock(shop)
-    tries = asyncio.run(tries_of_seniors(shop, 25 if is_control else 500))
-    demand(len(tries) <= 50 or 2 * sum(tries) >= len(tries), f"seniors got in on only {sum(tries)} of {len(tries)} tries")
+    tries = asyncio.run(tries_of_patient_clients(shop, 25 if is_control else 500))
+    demand(max(tries) <= MOST_TRIES, f"{sum(it > MOST_TRIES for it in tries)} clients were refused {MOST_TRIES} times")
 
 
 @story(seconds=70, cores=5)

@@ -85,7 +85,7 @@ impl Guest {
                 work.as_mut().poll(context)
             });
             if guest.visit.run(turns).await.is_none() && guest.visit.is_proved() {
-                guest.home.runtime.spawn(work);
+                guest.home.clone().take_over(work);
             }
         });
     }

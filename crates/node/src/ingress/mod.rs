@@ -1,5 +1,6 @@
 //! Serves HTTP/1.1 and HTTP/2 on one port: over TLS if the node has certificates, and otherwise in plain.
 
+mod accept_queue;
 mod answer;
 pub mod budget;
 pub mod connection;
@@ -14,8 +15,15 @@ pub mod requester;
 mod tests;
 mod watchdog;
 
-use std::{convert::Infallible, error::Error, io, sync::Arc, time::Duration};
+use std::{
+    convert::Infallible,
+    error::Error,
+    io,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
+use accept_queue::{AcceptQueue, Sample};
 use budget::Budget;
 use bytes::Bytes;
 pub use guest::{Credentials, is_authenticated, vouch_for};
@@ -47,6 +55,7 @@ use crate::{
 const MOST_CONNECTIONS: usize = 65_536;
 const MOST_STRANGERS: usize = 1_024;
 const TLS_HANDSHAKE_TIME: Duration = Duration::from_secs(10);
+const WAIT_FOR_A_THREAD: Duration = Duration::from_millis(2);
 const TIME_FOR_A_LAST_REQUEST: Duration = Duration::from_millis(250);
 
 /// A server that is running.
@@ -122,11 +131,25 @@ where
     let files = Arc::new(Semaphore::new(door.most_connections.min(MOST_CONNECTIONS)));
     let budget = Budget::for_routes(door.memory);
     let threads: Vec<_> = door.runtimes.iter().cloned().map(ReadQueue::new).collect();
-    for home in threads.iter().cycle() {
+    let (mut turns, mut queue) = (threads.iter().cycle(), AcceptQueue::new(Instant::now()));
+    loop {
+        let Some(home) = turns.by_ref().take(threads.len()).find(|thread| thread.takes_connections()) else {
+            tokio::time::sleep(WAIT_FOR_A_THREAD).await;
+            continue;
+        };
         let Ok(file) = files.clone().acquire_owned().await else { return };
         room.wait_for_place().await;
         let file = (file, door.files.room_for_client().await);
         let (stream, _) = preauth::accept(&listener).await;
+        let sample = || Sample {
+            waited: socket::since_last_data(&stream).unwrap_or_default(),
+            authenticated: threads.iter().map(|thread| thread.take_count()).sum(),
+        };
+        if let Some(length) = queue.note_accepted(Instant::now(), sample)
+            && let Err(error) = socket2::SockRef::from(&listener).listen(length)
+        {
+            tracing::debug!("cannot resize the queue of new connections: {error}");
+        }
         let guest = Guest::new(room.enter(), door.credentials.clone(), home.clone());
         let tls = door.tls.as_ref().map(|tls| TlsAcceptor::from(tls.current().ingress));
         let serving = serve(stream, tls, service.clone(), guest.clone(), budget.clone(), closed.clone());

@@ -19,6 +19,8 @@ const ROUND_BYTES: usize = 64 << 10;
 const HALF_A_ROUND: usize = ROUND_BYTES / 2;
 /// What a turn counts for at least, since it takes system calls even to find nothing.
 const LEAST_TURN_BYTES: usize = 512;
+/// More new connections than this wait in the kernel, where the [accept queue](super::accept_queue) bounds their wait.
+const MOST_ARRIVING: usize = 128;
 
 pub struct ReadQueue {
     /// Of the thread.
@@ -30,6 +32,9 @@ pub struct ReadQueue {
 struct Queue {
     /// Bytes read since a round last found nobody waiting. From `ROUND_BYTES` on, a connection must be called to read.
     read: usize,
+    /// Connections that have been handed over to the thread: those that have yet to run there, and all of late.
+    arriving: usize,
+    handed_over: usize,
     tickets: u64,
     by_ticket: BTreeMap<u64, Waiter>,
     /// Each waiter's `behind_since` and ticket.
@@ -67,6 +72,26 @@ impl ReadQueue {
 
     pub fn reader(self: &Arc<Self>) -> Reader {
         Reader { queue: self.clone(), state: Mutex::default() }
+    }
+
+    /// Moves a connection that has shown credentials to this thread, or one of its streams.
+    pub fn take_over(self: Arc<Self>, work: impl Future<Output = ()> + Send + 'static) {
+        let mut queue = self.state.lock();
+        (queue.arriving, queue.handed_over) = (queue.arriving + 1, queue.handed_over + 1);
+        drop(queue);
+        self.runtime.clone().spawn(async move {
+            self.state.lock().arriving -= 1;
+            work.await;
+        });
+    }
+
+    pub fn takes_connections(&self) -> bool {
+        self.state.lock().arriving < MOST_ARRIVING
+    }
+
+    /// How many it has taken over since the last call.
+    pub fn take_count(&self) -> usize {
+        std::mem::take(&mut self.state.lock().handed_over)
     }
 
     async fn hold_rounds(self: Arc<Self>) {

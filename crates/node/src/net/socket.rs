@@ -15,7 +15,7 @@ use nix::{
 use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
 
 /// The kernel lowers this to its own limit.
-const BACKLOG: i32 = 16_384;
+pub const BACKLOG: i32 = 16_384;
 /// A node opens its ports before it has this many files.
 const MOST_EARLY_FILES: RawFd = 1_024;
 /// What is already on its way does not count, so a distant client or peer is no slower for it.

@@ -35,12 +35,21 @@ Charges a second, from single runs on a crowded host:
 | Closing connections that are far behind. | It loses the answers of the admitted, and their clients reconnect at once. |
 | Only newest first, or the shortest socket first. | Clients in a closed loop that merely keep a thread busy would starve some connection for good. |
 
+## The same with HTTP/1.1
+
+Such a client closes its connection when it times out, and opens another. The kernel queues 4,096 of those, which took a node four seconds to accept. So with the fix above, nearly all of 60,000 checkouts had been charged
+after 150 s, but their clients still kept the core busy and heard nothing.
+
+Once a second, the ingress now asks how long a connection has waited (`ingress/accept_queue.rs`). If that is over 0.5 s twice in a row, it cuts the kernel's queue to what it accepts in 0.25 s. The queue doubles again while waits are short.
+A flood without tokens never shortens it. And no more connections are accepted while every HTTP thread has 128 that it has yet to begin. All 60,000 then had their answers after 80 s.
+
 ## Cost
 
 On a flooded thread, a connection that is not among the favoured is read half as fast as before. A thread that is too busy to answer, while the homes have room, now delays requests where it refused them.
+While the accept queue is short, a connection may take a second or more to open, also an operator's or a probe's.
 
 HTTP threads that share a core with the shards still take half of it while a large backlog ignores `Retry-After`. See [refusals that outlast their cause](refusals-outlast-cause.md).
 
 ## Test
 
-`tools/stories/run fell_behind`, and `a_flooded_thread_…` in `crates/node/src/ingress/read_queue.rs`.
+`tools/stories/run fell_behind`, and `a_flooded_thread_…` in `crates/node/src/ingress/read_queue.rs`, and those in `accept_queue.rs` beside it.

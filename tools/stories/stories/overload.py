@@ -4,6 +4,7 @@ import asyncio
 import json
 import os
 import signal
+import subprocess
 import time
 
 from harness import *
@@ -88,24 +89,33 @@ def clients_that_keep_trying_get_in_first(is_control):
     demand(max(tries) <= MOST_TRIES, f"{sum(it > MOST_TRIES for it in tries)} clients were refused {MOST_TRIES} times")
 
 
-@story(seconds=70, cores=5)
-def a_cluster_that_fell_behind_its_clients_timeouts_gains_on_its_backlog(is_control: bool) -> None:
-    """The cluster has one core. A rush leaves 200,000 clients who give up a try after 2 s and always retry, and the nodes
-    are frozen until all have timed out. Then 100 more come each second. Control: a rush of 10,000."""
-    gateway, cores, usual = Gateway(), sorted(os.sched_getaffinity(0)), 100
+def charges() -> int:
+    return Gateway.LOG.read_bytes().count(b"\n")
+
+
+def fall_behind(usual: int, rush: int, *flags: object) -> subprocess.Popen:
+    """A cluster on one core is frozen in a rush, until all its clients have timed out. Gives the load, which goes on."""
+    Gateway()
+    cores = sorted(os.sched_getaffinity(0))
     os.sched_setaffinity(0, cores[:1])
     shop = OneHost("skylark", "--gateway", Gateway.URL)
     os.sched_setaffinity(0, cores[1:])
-    rush = 10_000 if is_control else 200_000
-    flags = ["--rate", usual, "--surge", f"{rush // 5}@2..7", "--seconds", 90, "--warm-up", 0, "--threads", 4]
-    flags += ["--timeout", 2, "--attempts", "until-answered", "--answers-only", "--gateway-log", Gateway.LOG]
+    flags += ("--rate", usual, "--surge", f"{rush // 5}@2..7", "--warm-up", 0, "--threads", 4)
+    flags += ("--timeout", 2, "--attempts", "until-answered", "--answers-only", "--gateway-log", Gateway.LOG)
     load = spawn("load", shop.program, "load", "--dir", shop.folder(), *flags)
-    charges = lambda: Gateway.LOG.read_bytes().count(b"\n")
     need("the first charge", charges)
     time.sleep(4)
     shop.send(signal.SIGSTOP, 0, 1, 2)
     time.sleep(10)
     shop.send(signal.SIGCONT, 0, 1, 2)
+    return load
+
+
+@story(seconds=70, cores=5)
+def a_cluster_that_fell_behind_its_clients_timeouts_gains_on_its_backlog(is_control: bool) -> None:
+    """200,000 clients give up a try after 2 s and always retry. 100 more come each second. Control: a rush of 10,000."""
+    usual, rush = 100, 10_000 if is_control else 200_000
+    load = fall_behind(usual, rush, "--seconds", 90)
     # Until the nodes have taken up all connections, even a cluster that will never recover gets some work done.
     is_nearly_done = lambda: charges() > 0.8 * rush
     within(30, is_nearly_done)
@@ -113,6 +123,14 @@ def a_cluster_that_fell_behind_its_clients_timeouts_gains_on_its_backlog(is_cont
     has_gained = within(seconds, lambda: is_nearly_done() or charges() - before > 1.5 * usual * seconds)
     need("the load to last", lambda: load.poll() is None, seconds=0)
     demand(has_gained, f"in {seconds} s, {usual * seconds} more clients came, and {charges() - before} were charged")
+
+
+@story(seconds=110, cores=5)
+def a_cluster_that_fell_behind_answers_clients_that_reconnect_for_each_try(is_control: bool) -> None:
+    """60,000 clients of HTTP/1.1 give up a try after 2 s and always retry. No more come. Control: 2,000."""
+    load = fall_behind(100, 2_000 if is_control else 60_000, "--seconds", 8, "--http1")
+    demand(within(240, lambda: load.poll() is not None), f"clients still wait after four minutes, and {charges()} are charged")
+    demand(load.returncode == 0, "the load found a wrong answer, or could not be finished")
 
 
 @known_issue("journal/bugs/one-gateway-of-several.md", "the gateway that is well")

@@ -2,6 +2,7 @@
 
 mod accept_queue;
 mod answer;
+mod arrivals;
 pub mod budget;
 pub mod connection;
 mod guest;
@@ -24,6 +25,7 @@ use std::{
 };
 
 use accept_queue::{AcceptQueue, Sample};
+use arrivals::{Arrival, Arrivals};
 use budget::Budget;
 use bytes::Bytes;
 pub use guest::{Credentials, is_authenticated, vouch_for};
@@ -38,7 +40,7 @@ use read_queue::ReadQueue;
 use tokio::{
     net::{TcpListener, TcpStream},
     runtime,
-    sync::{Semaphore, watch},
+    sync::watch,
     time::timeout,
 };
 use tokio_rustls::TlsAcceptor;
@@ -47,12 +49,11 @@ use crate::{
     Tls,
     net::{
         open_files::Files,
-        preauth::{self, PreauthPool, Room},
+        preauth::{PreauthPool, Room},
         socket,
     },
 };
 
-const MOST_CONNECTIONS: usize = 65_536;
 const MOST_STRANGERS: usize = 1_024;
 const TLS_HANDSHAKE_TIME: Duration = Duration::from_secs(10);
 const WAIT_FOR_A_THREAD: Duration = Duration::from_millis(2);
@@ -128,7 +129,7 @@ where
     S: Service<Request<Incoming>, Response = Response<B>, Error = Infallible, Future: Send> + Clone + Send + 'static,
     B: Body<Data = Bytes, Error: Into<Box<dyn Error + Send + Sync>>> + Unpin + Send + 'static,
 {
-    let files = Arc::new(Semaphore::new(door.most_connections.min(MOST_CONNECTIONS)));
+    let mut arrivals = Arrivals::new(listener, room, door.files.clone(), door.most_connections);
     let budget = Budget::for_routes(door.memory);
     let threads: Vec<_> = door.runtimes.iter().cloned().map(ReadQueue::new).collect();
     let (mut turns, mut queue) = (threads.iter().cycle(), AcceptQueue::new(Instant::now()));
@@ -137,20 +138,17 @@ where
             tokio::time::sleep(WAIT_FOR_A_THREAD).await;
             continue;
         };
-        let Ok(file) = files.clone().acquire_owned().await else { return };
-        room.wait_for_place().await;
-        let file = (file, door.files.room_for_client().await);
-        let (stream, _) = preauth::accept(&listener).await;
+        let (visit, Arrival { stream, file, .. }) = arrivals.next().await;
         let sample = || Sample {
             waited: socket::since_last_data(&stream).unwrap_or_default(),
             authenticated: threads.iter().map(|thread| thread.take_count()).sum(),
         };
         if let Some(length) = queue.note_accepted(Instant::now(), sample)
-            && let Err(error) = socket2::SockRef::from(&listener).listen(length)
+            && let Err(error) = arrivals.resize_kernel_queue(length)
         {
             tracing::debug!("cannot resize the queue of new connections: {error}");
         }
-        let guest = Guest::new(room.enter(), door.credentials.clone(), home.clone());
+        let guest = Guest::new(visit, door.credentials.clone(), home.clone());
         let tls = door.tls.as_ref().map(|tls| TlsAcceptor::from(tls.current().ingress));
         let serving = serve(stream, tls, service.clone(), guest.clone(), budget.clone(), closed.clone());
         guest.spawn(futures_util::FutureExt::map(serving, |()| drop(file)));

@@ -1,5 +1,6 @@
 //! Serves HTTP/1.1 and HTTP/2 on one port: over TLS if the node has certificates, and otherwise in plain.
 
+mod accept_queue;
 mod answer;
 mod arrivals;
 pub mod budget;
@@ -9,13 +10,21 @@ mod half_close;
 pub mod line;
 mod ping;
 mod probe;
+mod read_queue;
 pub mod requester;
 #[cfg(all(test, feature = "slow"))]
 mod tests;
 mod watchdog;
 
-use std::{convert::Infallible, error::Error, io, sync::Arc, time::Duration};
+use std::{
+    convert::Infallible,
+    error::Error,
+    io,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
+use accept_queue::{AcceptQueue, Sample};
 use arrivals::{Arrival, Arrivals};
 use budget::Budget;
 use bytes::Bytes;
@@ -27,6 +36,7 @@ use hyper::{
     body::{Body, Incoming},
     service::Service,
 };
+use read_queue::ReadQueue;
 use tokio::{
     net::{TcpListener, TcpStream},
     runtime,
@@ -46,6 +56,7 @@ use crate::{
 
 const MOST_STRANGERS: usize = 1_024;
 const TLS_HANDSHAKE_TIME: Duration = Duration::from_secs(10);
+const WAIT_FOR_A_THREAD: Duration = Duration::from_millis(2);
 const TIME_FOR_A_LAST_REQUEST: Duration = Duration::from_millis(250);
 
 /// A server that is running.
@@ -120,8 +131,23 @@ where
 {
     let mut arrivals = Arrivals::new(listener, room, door.files.clone(), door.most_connections);
     let budget = Budget::for_routes(door.memory);
-    for home in door.runtimes.iter().cycle() {
+    let threads: Vec<_> = door.runtimes.iter().cloned().map(ReadQueue::new).collect();
+    let (mut turns, mut queue) = (threads.iter().cycle(), AcceptQueue::new(Instant::now()));
+    loop {
+        let Some(home) = turns.by_ref().take(threads.len()).find(|thread| thread.takes_connections()) else {
+            tokio::time::sleep(WAIT_FOR_A_THREAD).await;
+            continue;
+        };
         let (visit, Arrival { stream, file, .. }) = arrivals.next().await;
+        let sample = || Sample {
+            waited: socket::since_last_data(&stream).unwrap_or_default(),
+            authenticated: threads.iter().map(|thread| thread.take_count()).sum(),
+        };
+        if let Some(length) = queue.note_accepted(Instant::now(), sample)
+            && let Err(error) = arrivals.resize_kernel_queue(length)
+        {
+            tracing::debug!("cannot resize the queue of new connections: {error}");
+        }
         let guest = Guest::new(visit, door.credentials.clone(), home.clone());
         let tls = door.tls.as_ref().map(|tls| TlsAcceptor::from(tls.current().ingress));
         let serving = serve(stream, tls, service.clone(), guest.clone(), budget.clone(), closed.clone());

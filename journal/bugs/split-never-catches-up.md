@@ -12,7 +12,7 @@ There were two. A parent whose log had no room dropped its child's requests, so 
 
 ## Fix
 
-The child's requests log nothing, and are always heard. New steps and starts on the moving slots wait while the copy has sent less than three times what they have written. A freeze waits until few bytes are left, and not only few rows.
+The child's requests log nothing, and are always heard. New steps and starts on the moving slots wait while the copy has sent less than three times what they have written, unless the child has stopped taking rows. A freeze waits until few bytes are left, and not only few rows.
 
 ## Test
 

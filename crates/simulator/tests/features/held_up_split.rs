@@ -6,8 +6,9 @@ use std::sync::{
 };
 
 use tidewater_protocol::{
-    Application, Effect, Event, Failure, Flow, Growth, Handler, MILLISECOND, NodeId, Outside, Response, RunOrder,
-    SECOND, Settings, Signal, SplitStage, Table, Unclear, Until, Workflow, grown_shard_number,
+    Application, Effect, Event, Failure, Flow, Growth, Handler, MILLISECOND, Message, NodeId, Outside, Response,
+    RunOrder, SECOND, Settings, Signal, SplitStage, Table, Unclear, Until, Workflow, grown_shard_number,
+    message::LeaderMessage,
 };
 use tidewater_simulator::Cluster;
 
@@ -119,6 +120,23 @@ fn a_split_slows_the_writers_that_outrun_its_largest_batches() {
     assert!(has_split(&cluster), "the split has not ended, after 30 s of load");
     cluster.run_for(2 * SECOND);
     assert_eq!(cluster.table("bank", &PAGES).unwrap().len(), pages);
+}
+
+#[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
+fn writers_do_not_wait_for_a_child_that_has_stopped() {
+    let mut cluster = start(&Bank::default(), Settings { chunk_bytes: 2 << 10, ..Settings::default() });
+    split(&mut cluster);
+    let is_copying = |(_, event): (_, &Event)| matches!(event, Event::Split { stage: SplitStage::Copying, .. });
+    assert!(cluster.run_until(5 * SECOND, |cluster| cluster.history().events(0).any(is_copying)));
+    cluster.lose_messages(|message| matches!(message, Message::ForLeader { message: LeaderMessage::Split(_), .. }));
+    for round in 0..3 {
+        let layout = cluster.layout().clone();
+        let start = |page| SUBMIT.start(&layout, &format!("{round}.{page}"), &2_000, Until::Ended);
+        let pages = Vec::from_iter((0..40).map(|page| cluster.submit(NodeId(0), start(page))));
+        cluster.run_for(2 * SECOND);
+        assert!(pages.iter().all(|&it| matches!(cluster.response(it), Some(Response::Ended { .. }))), "round {round}");
+    }
 }
 
 #[test]

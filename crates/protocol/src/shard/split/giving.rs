@@ -308,7 +308,10 @@ impl Split {
     pub(super) fn throttle_writers(&mut self, executor: &Executor, env: &Environment) {
         let Some(giving) = &mut self.giving else { return };
         giving.throttle.note_written(executor.state_machine().rows.bytes_of_watched_slots());
-        let is_behind = giving.throttle.is_behind_by(4 * env.settings.chunk_bytes);
+        // Waiting would gain the writers nothing while the child takes no rows.
+        let is_taking = giving.has_begun
+            && (giving.unconfirmed.is_none() || env.now - giving.sent < 4 * env.settings.resend_after());
+        let is_behind = is_taking && giving.throttle.is_behind_by(4 * env.settings.chunk_bytes);
         if std::mem::replace(&mut giving.holds_writers, is_behind) && !is_behind {
             self.unblocked.append(&mut self.waiting);
         }

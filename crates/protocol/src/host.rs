@@ -56,6 +56,8 @@ pub enum Input {
     Leave,
     /// All the nodes whose free disk space is under their reserve.
     ShortOfSpace(Vec<NodeId>),
+    /// All the nodes that the host knows to be decommissioned. It keeps that list apart from the coordinator's disks.
+    Decommissioned(Vec<NodeId>),
 }
 
 pub enum Output {

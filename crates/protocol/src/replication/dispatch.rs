@@ -57,6 +57,8 @@ impl Replica {
             ReplicaMessage::StillPulling { transfer } => self.snapshot_sender.keep_sending(from, transfer, context.now),
             ReplicaMessage::Chunk(chunk) => self.take_chunk(from, chunk, context),
             ReplicaMessage::Ballot(_) => unreachable!("it has been unwrapped"),
+            ReplicaMessage::Stopping => self.let_follower_stop(from, context),
+            ReplicaMessage::MayStop(entry) => self.stops.allow_at(entry),
             ReplicaMessage::Excuse => self.take_excuse(from, context),
             ReplicaMessage::Inquire { intent, asker } => self.tell_call_status(from, intent, asker, context),
             ReplicaMessage::Retire(members, descriptor) => {
@@ -125,6 +127,7 @@ impl Replica {
             self.take_step(members.map(|members| Step::Propose(members.reinstated())), context);
             self.recovery.stop_serving(from, &mut self.consensus);
         }
+        self.recovery.forget_dispute_if_over(from, &report, &mut self.consensus);
         self.membership.note_report(from, &report, self.consensus.members(), context.now);
         self.give_way_if_short_of(from, &report, context);
         // A leader sends no reports, and one that was quiet would not be missed for a while.

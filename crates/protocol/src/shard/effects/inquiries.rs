@@ -98,6 +98,11 @@ impl Inquiries {
         self.open.entry(step).and_modify(|inquiry| inquiry.chain.is_recalled = true);
     }
 
+    /// The nodes that may still have an earlier leader's calls under way.
+    pub fn callers(&self) -> impl Iterator<Item = NodeId> {
+        self.open.values().filter_map(|inquiry| inquiry.caller)
+    }
+
     /// The effect of each, and when it began.
     pub fn on(&self, slots: Slots) -> impl Iterator<Item = (HandlerId, Micros)> {
         let all = self.open.values().map(|inquiry| (next_hop(&inquiry.chain), inquiry.since));

@@ -38,8 +38,7 @@ const PATIENCE_WITH_A_STALL: Duration = Duration::from_secs(5);
 
 /// An order needs a new aim whenever its run is replayed just before it arrives.
 const MOST_AIMS: usize = 3;
-/// A try counts as older than a refusal only by this much. Less may be the time that the aim took to come.
-const AGE_MARGIN: Duration = Duration::from_millis(200);
+const AGE_MARGIN: Duration = Duration::from_micros(RunOrder::AGE_MARGIN);
 
 #[derive(Clone)]
 pub struct Handle(pub(crate) Arc<Shared>);
@@ -142,7 +141,7 @@ impl Handle {
             if since_refusal.is_some_and(|since| aimed - arrived > since + AGE_MARGIN) {
                 break;
             }
-            if let Request::Shard(_, ShardRequest::Order { order: RunOrder::Supersede { age }, .. }) = &mut order {
+            if let Request::Shard(_, ShardRequest::Order { order: RunOrder::Supersede { age, .. }, .. }) = &mut order {
                 *age = arrived.elapsed().as_micros() as u64;
             }
             order = order.aimed(aim);

@@ -84,7 +84,7 @@ impl Router {
 
     /// Any thread can look after a request. Best is that of its shard, or else the one that has the link to it.
     pub fn thread_for(&self, request: &Request) -> ThreadId {
-        let Request::Shard(shard, _) = request else { return ThreadId::MAIN };
+        let (Request::Shard(shard, _) | Request::WithToken { shard, .. }) = request else { return ThreadId::MAIN };
         self.shards.get(usize::from(shard.0)).filter(|(_, is_led)| *is_led).map_or(ThreadId::MAIN, |it| it.0)
     }
 
@@ -142,5 +142,12 @@ mod tests {
         let router = Router::new(&layout, node, 3, |service| service == "home");
         let led = layout.shard_ids().filter(|&shard| leader(shard) == node);
         assert_eq!(led.map(|shard| router.thread_of(shard).0).collect::<Vec<_>>(), [1, 2, 2]);
+    }
+
+    #[test]
+    fn a_request_with_a_token_goes_straight_to_the_thread_of_its_shard() {
+        let router = Router { threads: 3, shards: vec![(ThreadId(2), true)] };
+        let request = Request::WithToken { token: 1, shard: ShardId(0), request: crate::ShardRequest::Activity };
+        assert_eq!(router.thread_for(&request), ThreadId(2));
     }
 }

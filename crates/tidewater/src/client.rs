@@ -249,13 +249,17 @@ impl Client {
     ///
     /// It fails as unavailable if a request that reached any ingress over 200 ms later has passed this call with the same
     /// workflow and `name`, or may have. It touches no run: those two only choose the shard that keeps the order.
+    ///
+    /// If the write with the highest `turn` wins, give that. Then it also fails if a request that is so much older has passed
+    /// with a higher one. The next try must take a new turn.
     pub async fn supersede<Input: Value, Output: Value>(
         &self,
         workflow: &Workflow<Input, Output>,
         name: &str,
+        turn: Option<u64>,
     ) -> Result<(), ClientError> {
         if self.layout().runtime_version >= RuntimeVersion::V23 {
-            self.deliver(workflow.order(self.layout(), name, RunOrder::Supersede { age: 0 })).await?;
+            self.deliver(workflow.order(self.layout(), name, RunOrder::Supersede { age: 0, turn })).await?;
         } else {
             look_for_a_hang_up().await;
         }

@@ -57,7 +57,12 @@ impl CodeHost for LinkedCode {
     }
 
     fn is_same_input(&self, workflow: Site, [left, right]: [&[u8]; 2], env: &Environment) -> Option<bool> {
-        watched(workflow, &[left, right], env, || self.are_equal(workflow.1, left, right)).ok()?
+        let errand = Errand::new(workflow.0, workflow.1, &[left, right]);
+        if env.quarantine.own_refusal_of(errand, env.now).is_some() {
+            return None;
+        }
+        let _visit = errand.visit();
+        self.are_equal(workflow.1, left, right)
     }
 
     fn check_input(&self, effect: Site, input: &[u8], env: &Environment) -> Result<(), InputFault> {
@@ -69,8 +74,12 @@ impl CodeHost for LinkedCode {
         self.digest_of(effect, input)
     }
 
+    fn reason_to_put_off(&self, attempt: Errand, env: &Environment) -> Option<String> {
+        env.quarantine.class_ruling(attempt, env.now).map(|ruling| ruling.explain())
+    }
+
     fn allow_call(&self, call: &OutsideCall, env: &Environment) -> Result<(), Failure> {
-        match env.quarantine.ruling_on(call.errand, env.now).filter(|ruling| ruling.age < CALL_QUARANTINED_FOR) {
+        match env.quarantine.own_ruling(call.errand, env.now).filter(|ruling| ruling.age < CALL_QUARANTINED_FOR) {
             Some(ruling) => Err(Failure::defect(format!("its outside {}, so a node had to restart", ruling.offence))),
             None => Ok(()),
         }

@@ -35,6 +35,9 @@ pub(crate) trait CodeHost: Send + Sync {
     /// The input's part of an idempotency key, once [`check_input`](Self::check_input) has not withheld it.
     fn digest_for_key(&self, effect: Site, input: &[u8]) -> u64;
 
+    /// Why an attempt like this one should be put off, if it should. That costs its call nothing.
+    fn reason_to_put_off(&self, attempt: Errand, env: &Environment) -> Option<String>;
+
     /// Whether this attempt may leave as an [`Output`](crate::Output). A failure counts as its unclear answer.
     fn allow_call(&self, call: &OutsideCall, env: &Environment) -> Result<(), Failure>;
 

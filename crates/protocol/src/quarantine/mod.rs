@@ -154,13 +154,13 @@ impl Quarantine {
         self.own_ruling(errand, now).or_else(|| self.class_ruling(errand, now))
     }
 
-    fn class_ruling(&self, errand: Errand, now: Micros) -> Option<Ruling> {
+    pub(crate) fn class_ruling(&self, errand: Errand, now: Micros) -> Option<Ruling> {
         let entries = (self.digest() != 0).then(|| self.entries())?;
         let (offence, age) = Strikes::of_class(errand).in_force(&entries, now)?;
         Some(Ruling { offence, age, is_final: false, is_for_class: true })
     }
 
-    fn own_ruling(&self, errand: Errand, now: Micros) -> Option<Ruling> {
+    pub(crate) fn own_ruling(&self, errand: Errand, now: Micros) -> Option<Ruling> {
         let entries = (self.digest() != 0).then(|| self.entries())?;
         let entry = entries.get(&errand.subject)?;
         // Those that were accused together get their second tries one by one.
@@ -177,9 +177,14 @@ impl Quarantine {
 
     /// For an errand that no operator releases: it is refused for a while, and may then cost another restart.
     pub fn refusal_of(&self, errand: Errand, now: Micros) -> Option<Ruling> {
+        self.own_refusal_of(errand, now).or_else(|| self.class_ruling(errand, now))
+    }
+
+    /// For an errand that cannot wait, and must not fail for the offences of others.
+    pub(crate) fn own_refusal_of(&self, errand: Errand, now: Micros) -> Option<Ruling> {
         let holds = |ruling: &Ruling| ruling.age < REFUSED_FOR && ruling.consequence() != Consequence::Pauses;
         let own = self.own_ruling(errand, now).filter(holds);
-        own.or_else(|| self.greed_ruling(errand, now)).or_else(|| self.class_ruling(errand, now))
+        own.or_else(|| self.greed_ruling(errand, now))
     }
 
     fn greed_ruling(&self, errand: Errand, now: Micros) -> Option<Ruling> {

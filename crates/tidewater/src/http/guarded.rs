@@ -81,9 +81,28 @@ fn errand_of(request: &Request, token: Option<u32>) -> Errand {
     )
 }
 
-/// What a path shares with all others of its route: the names in a generated one, and the number of segments.
+/// What a path shares with all others of its route: its leading names, and the number of segments.
+///
+/// An application's routes are not known here. Their names are taken to end with the first segment that is neither `api` nor
+/// a version, and never to include the last, which is the likeliest to be an id.
 fn route_of(path: &str) -> (&str, usize) {
     let is_generated = path.starts_with("/v1/workflows/") || path.starts_with("/v1/queries/");
-    let names_end = path.match_indices('/').nth(4).filter(|_| is_generated).map_or(0, |(end, _)| end);
+    let is_prefix = |it: &&str| *it == "api" || it.strip_prefix('v').is_some_and(|it| it.parse::<u8>().is_ok());
+    let names = if is_generated { 4 } else { path.split('/').skip(1).take_while(is_prefix).count() + 1 };
+    let names_end = path.match_indices('/').take(names + 1).last().map_or(0, |(end, _)| end);
     (&path[..names_end], path.matches('/').count())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_route_is_known_by_its_names_and_not_by_its_ids() {
+        let paths = ["/v1/workflows/shop/buy/7/cancel", "/api/v2/orders/7/lines", "/orders/7", "/v1/7", "/7", "*"];
+        assert_eq!(
+            paths.map(|it| route_of(it).0),
+            ["/v1/workflows/shop/buy", "/api/v2/orders", "/orders", "/v1", "", ""]
+        );
+    }
 }

@@ -16,7 +16,7 @@ use crate::{
 
 /// The change is sent only once its turn is known here. So a try that is answered 503, or whose client has hung up,
 /// either changes nothing, or has an earlier turn than any request that comes after it. A hang-up may never arrive, so a try
-/// also stops if a later request has overtaken it.
+/// also stops if a later request has overtaken it, or an earlier one has got a later turn.
 pub async fn put(client: &Client, kind: Kind, id: Id, headers: &HeaderMap, body: &mut RequestBody) -> Reply {
     let stock = validate::stock(body::read(body).await?)?;
     // Without a key each try is a change of its own, since a price may return to an earlier one.
@@ -25,7 +25,9 @@ pub async fn put(client: &Client, kind: Kind, id: Id, headers: &HeaderMap, body:
     let keyed = key.map(|key| format!("stock:{kind:?}:{id}:{:032x}", xxh3_128(key.as_bytes())));
     let change = StockChange { kind, id, stock };
     let turn = result(client.start(&TAKE_TURN, keyed.as_ref().unwrap_or(&this_try), &change, Until::Ended).await)?;
-    client.supersede(&TAKE_TURN, &format!("stock:{kind:?}:{}", change.id)).await?;
+    // A key keeps its first turn, so its next try would be stopped too.
+    let new_turn = keyed.is_none().then_some(turn);
+    client.supersede(&TAKE_TURN, &format!("stock:{kind:?}:{}", change.id), new_turn).await?;
     result(client.start(&PUT_IN_TURN, &this_try, &(change, turn), Until::Ended).await)?;
     Ok(body::reply(StatusCode::OK, &stock))
 }

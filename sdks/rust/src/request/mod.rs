@@ -216,11 +216,15 @@ pub enum RunOrder {
         waits_since: Option<Micros>,
     },
     /// Touches no run. Once it has answered `Done`, no ingress aims such an order for this id if its client's request is
-    /// older. The ingress fills in the `age` of that request. From runtime version 23.
-    Supersede { age: Micros },
+    /// older. The ingress fills in the `age` of that request. It is also put off if an older one has passed with a later
+    /// `turn`. From runtime version 23.
+    Supersede { age: Micros, turn: Option<u64> },
 }
 
 impl RunOrder {
+    /// A try counts as older than another, or than a refusal, only by this much. Less may be the time that a message took.
+    pub const AGE_MARGIN: Micros = 200_000;
+
     pub fn view(name: &str) -> RunOrder {
         RunOrder::View { name: name.into(), waits_since: None }
     }

@@ -42,7 +42,7 @@ use super::{
 pub use crate::message::{IntentId, Testimony};
 use crate::{
     Action, CallAnswer, Failure, HandlerId, Input, MILLISECOND, Micros, Outcome, Output, OutsideCall, OutsideKind,
-    Point, RunId, ShardId, Slots, StepId,
+    Point, RunId, SECOND, ShardId, Slots, StepId,
     backup::Listing,
     catalog::StepKind,
     code_host::{Consequence, InputFault, Withheld},
@@ -108,6 +108,8 @@ struct Call {
     is_answered: bool,
     /// How the application's code failed in the latest attempt. The first is let off, since `resolve` may yet work.
     defect: Option<Failure>,
+    /// Its next attempt is put off, since its code keeps crashing on other inputs.
+    is_held_back: bool,
     /// When the latest attempt began, and the longest that an earlier one took.
     attempted: Micros,
     longest_attempt: Micros,
@@ -132,7 +134,7 @@ impl Call {
 
     /// All that is left for it is `resolve` or a repeat, which any leader can do as well.
     fn is_unclear(&self) -> bool {
-        self.unclear_answers > 0 && !self.is_answered
+        (self.unclear_answers > 0 || self.is_held_back) && !self.is_answered
     }
 
     fn is_dependent(&self) -> bool {
@@ -179,6 +181,7 @@ impl Effects {
             used_attempts: 0,
             is_answered: false,
             defect: None,
+            is_held_back: false,
             attempted: 0,
             longest_attempt: 0,
             kind: OutsideKind::Call,
@@ -238,6 +241,9 @@ impl Effects {
                 let failure = if chain.may_have_called() { Failure::in_doubt(why) } else { Failure::defect(why) };
                 return executor.refuse_step(chain, failure, context);
             }
+            Err(InputFault::Withheld(Withheld { why, consequence: Consequence::Pauses })) => {
+                return executor.report_refusal(&chain, why, Tag::default(), context);
+            }
             Err(InputFault::Withheld(_)) => {
                 let soon = executor.fresh_point(context);
                 return executor.park(chain, soon.into(), context);
@@ -248,6 +254,11 @@ impl Effects {
                 return executor.refuse_step(chain, failure, context);
             }
             _ => {}
+        }
+        // Once it has an intent, a first attempt cannot wait: the next crash would close it.
+        let first_attempt = Errand::of_call(site.0, handler, chain.step(), OutsideKind::Call, &chain.input);
+        if let Some(why) = context.code.reason_to_put_off(first_attempt, context) {
+            return executor.report_refusal(&chain, why, Tag::default(), context);
         }
         if !executor.set_memory_aside_for(&chain, context) {
             return;
@@ -353,6 +364,9 @@ impl Effects {
         if context.catalog.is_remote(effect) {
             return self.call_through_worker((step, ticket), call, executor, context);
         }
+        if kind == OutsideKind::Resolve && self.hold_back(step, errand, context) {
+            return;
+        }
         self.tickets.insert(ticket, step);
         self.open[&step].log_progress(executor, context);
         context.emit(match context.code.allow_call(&call, context) {
@@ -361,6 +375,15 @@ impl Effects {
                 Output::Local { thread: context.thread, input: Input::OutsideAnswered { ticket, answer: Err(failure) } }
             }
         });
+    }
+
+    /// Says whether the attempt is put off. Then it does not count as one.
+    fn hold_back(&mut self, step: StepId, attempt: Errand, context: &Context) -> bool {
+        let call = self.open.get_mut(&step).expect("the call is open");
+        call.obstacle = context.code.reason_to_put_off(attempt, context);
+        call.is_held_back = call.obstacle.is_some();
+        self.unclear.extend(call.is_held_back.then_some((context.now + SECOND, step)));
+        call.is_held_back
     }
 
     /// Whatever the outside said, it would be about the lost cluster's call and not about this one.

@@ -8,7 +8,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::Workflows;
 use crate::{
-    Aim, Micros, Response, RunId, RunOrder, RuntimeVersion, Slots, codec,
+    Aim, Micros, Response, RunId, RunOrder, RuntimeVersion, Slots, Unavailable, codec,
     context::{Context, Environment},
     message::ClientId,
     shard::executor::Executor,
@@ -20,6 +20,7 @@ type Group = u16;
 #[derive(Default)]
 pub struct RefusedOrders {
     groups: FxHashMap<Group, Refused>,
+    last_turns: FxHashMap<Group, PassedTurn>,
     /// Until then an earlier leader, or the shard that this one was split from, may have refused anything.
     unknown_until: Micros,
     slots: Option<Slots>,
@@ -29,6 +30,15 @@ pub struct RefusedOrders {
 struct Refused {
     count: u64,
     latest: Micros,
+}
+
+/// The latest turn with which a request has superseded others.
+#[derive(Clone, Copy)]
+struct PassedTurn {
+    /// Turns under different keys cannot be compared.
+    key_digest: u64,
+    turn: u64,
+    arrived: Micros,
 }
 
 /// A signal is known by its name and id, and any other order by its run alone.
@@ -51,6 +61,24 @@ impl RefusedOrders {
             let refused = self.groups.entry(group_of(key, order)).or_default();
             *refused = Refused { count: refused.count + 1, latest: now };
         }
+    }
+
+    /// Lets a request pass, unless a newer one has, or an older one whose turn would win over this one's.
+    fn pass(&mut self, key: &[u8], group: Group, arrived: Micros, turn: Option<u64>) -> bool {
+        let refused = self.groups.entry(group).or_default();
+        if refused.latest > arrived + RunOrder::AGE_MARGIN {
+            return false;
+        }
+        if let Some(own) = turn.map(|turn| PassedTurn { key_digest: xxh3_64(key), turn, arrived }) {
+            let last = self.last_turns.entry(group).or_insert(own);
+            if last.key_digest != own.key_digest || last.turn < own.turn {
+                *last = own;
+            } else if last.turn > own.turn && arrived > last.arrived + RunOrder::AGE_MARGIN {
+                return false;
+            }
+        }
+        refused.latest = refused.latest.max(arrived);
+        true
     }
 
     fn of(&self, key: &[u8], order: &RunOrder) -> Refused {
@@ -91,17 +119,43 @@ impl Workflows {
         &mut self,
         client: ClientId,
         key: &[u8],
-        (age, aim): (Micros, Option<Aim>),
+        (age, turn, aim): (Micros, Option<u64>, Option<Aim>),
         executor: &mut Executor,
         context: &mut Context,
     ) {
         let (order, target) =
-            (RunOrder::Supersede { age }, Aim { home: self.shard, incarnation: self.incarnation, execution: 0 });
+            (RunOrder::Supersede { age, turn }, Aim { home: self.shard, incarnation: self.incarnation, execution: 0 });
         if aim != Some(target) {
             return context.respond(client, self.offer_aim(target, key, &order, context));
         }
-        let refused = self.refused_orders.groups.entry(group_of(key, &order)).or_default();
-        refused.latest = refused.latest.max(context.now.saturating_sub(age));
+        if !self.refused_orders.pass(key, group_of(key, &order), context.now.saturating_sub(age), turn) {
+            return context.respond(client, Response::Unavailable(Unavailable::TimedOut));
+        }
         executor.vouch(client, Response::Done, context);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::SECOND;
+
+    fn second_passes(first: (Micros, u64), key: &[u8], (arrived, turn): (Micros, u64)) -> bool {
+        let mut orders = RefusedOrders::default();
+        assert!(orders.pass(b"a", 0, first.0, Some(first.1)));
+        orders.pass(key, 0, arrived, Some(turn))
+    }
+
+    #[test]
+    fn of_two_requests_whose_turns_are_against_their_ages_only_one_passes() {
+        let (older, newer) = ((0, 2), (SECOND, 1));
+        assert!(!second_passes(older, b"a", newer) && !second_passes(newer, b"a", older));
+    }
+
+    #[test]
+    fn a_turn_stops_no_copy_no_request_of_its_own_age_and_none_for_another_key() {
+        assert!(second_passes((0, 2), b"a", (SECOND, 2)));
+        assert!(second_passes((0, 2), b"a", (1, 1)));
+        assert!(second_passes((0, 2), b"b", (SECOND, 1)));
     }
 }

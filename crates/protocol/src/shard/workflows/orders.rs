@@ -42,7 +42,9 @@ impl Workflows {
                 let Some(signal) = self.start_for_signal(client, &key, (order, aim), executor, context) else { return };
                 signal
             }
-            RunOrder::Supersede { age } => return self.supersede(client, &key, (age, aim), executor, context),
+            RunOrder::Supersede { age, turn } => {
+                return self.supersede(client, &key, (age, turn, aim), executor, context);
+            }
             order if would_break_built_in_run(workflow, &order, context) => {
                 let why = "this run is the runtime's own, and ends when its schedule is deleted or its queue is empty";
                 return context.respond(client, refuse(why));

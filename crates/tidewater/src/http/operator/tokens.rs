@@ -113,7 +113,8 @@ async fn revoke(Operator(client): Operator, JsonBody(order): JsonBody<Revocation
     if order.after_s == 0 {
         expire(&client, &ids, ClientToken::REVOKED).await?;
     } else {
-        let now = cluster_time(&client).await?.unwrap_or_else(wall_time);
+        let now =
+            cluster_time(&client).await?.map_or_else(wall_time, |[earlier, later]| wall_time().clamp(earlier, later));
         expire(&client, &ids, now + u64::from(order.after_s) * SECOND).await?;
         // The clocks may be put back meanwhile, so this node counts the overlap too.
         let (client, ids) = (client.clone(), ids.clone());
@@ -127,14 +128,15 @@ async fn revoke(Operator(client): Operator, JsonBody(order): JsonBody<Revocation
     Ok(Json(Revoked { ids, silent: silent_nodes(&client).await? }))
 }
 
-/// The median of the machines' wall clocks, or the earlier of the middle two. `None` if no other machine tells its time.
-async fn cluster_time(client: &Client) -> Result<Option<WallTime>, ClientError> {
+/// The middle two of the machines' wall clocks, which may be the same one. `None` if no other machine tells its time.
+async fn cluster_time(client: &Client) -> Result<Option<[WallTime; 2]>, ClientError> {
     let nodes = client.layout().nodes.iter().zip(client.counters().await?);
     let machines =
         BTreeMap::from_iter(nodes.filter_map(|(node, counters)| Some((node.machine, counters?.clock_ahead?))));
     let mut ahead = Vec::from_iter(machines.into_values());
     ahead.sort_unstable();
-    Ok((ahead.len() > 1).then(|| wall_time().saturating_add_signed(ahead[(ahead.len() - 1) / 2])))
+    let (now, count) = (wall_time(), ahead.len());
+    Ok((count > 1).then(|| [(count - 1) / 2, count / 2].map(|middle| now.saturating_add_signed(ahead[middle]))))
 }
 
 /// Revokes each token whose overlap has ended, so that a node whose clock is slow, or is put back, refuses it too. Every
@@ -148,9 +150,9 @@ pub async fn revoke_expired(client: Client) {
     loop {
         sleep(RETRY_AFTER).await;
         if !expired_at(wall_time()).is_empty()
-            && let Ok(Some(now)) = cluster_time(&client).await
+            && let Ok(Some([earlier, _])) = cluster_time(&client).await
         {
-            _ = expire(&client, &expired_at(now), ClientToken::REVOKED).await;
+            _ = expire(&client, &expired_at(earlier), ClientToken::REVOKED).await;
         }
     }
 }

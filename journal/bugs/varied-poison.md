@@ -26,4 +26,4 @@ Refusing the token would not stop the runs that were accepted. Running suspect c
 
 ## Cost
 
-Sound inputs of the same class wait too. While poisonous runs remain, one of them costs a restart each minute, and the class hardly runs in between, until an operator kills them or mends the code. An at-most-once call that is held back is closed.
+Sound inputs of the same class wait too. While poisonous runs remain, one of them costs a restart each minute, and the class hardly runs in between, until an operator kills them or mends the code.

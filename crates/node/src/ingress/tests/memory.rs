@@ -36,7 +36,7 @@ impl Server {
     async fn send_with(&self, token: Option<u32>, bytes: &[u8]) -> (DuplexStream, JoinHandle<()>) {
         let visit = Room::new(1).enter();
         visit.prove();
-        let guest = token.map(|_| Guest::new(visit, Arc::new(move |_| token), Handle::current()));
+        let guest = token.map(|_| Guest::new(visit, Arc::new(move |_| token), ReadQueue::new(Handle::current())));
         let held = Arc::downgrade(&self.held);
         let service = service_fn(move |request: Request<_>| {
             let held = Weak::upgrade(&held);

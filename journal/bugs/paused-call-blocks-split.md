@@ -12,12 +12,14 @@ The call's intent is logged before a worker says that it does not fit. The split
 
 ## Fix
 
-The freeze keeps such calls from being sent, and a thaw lets them go on. At the release the parent gives them up, and tells the child which were never made. It cannot do that sooner, since an incarnation logs no second intent for a step.
+The freeze keeps such calls from being sent, and a thaw lets them go on. The child is not sent the intents of those that were never made, and begins them afresh. The parent gives them up only at the release, since an incarnation logs no second intent for a step.
+
+The first fix sent the intents, with word that they were never called. [An independent test](../finds/split-fixes.md) showed that idempotent calls then counted as made, and failed in doubt.
 
 ## Test
 
-`a_split_hands_an_unsent_call…` in `features/remote_steps`, `tools/cases/run workflows/paused_call_blocks_split`, `tools/cases/run operator/restored_split_waits_for_worker`.
+`a_split_hands_an_unsent_call…` in `features/remote_steps`, `tools/cases/run workflows/paused_call_blocks_split`, `tools/cases/run split_doubts_unsent_call`, `tools/cases/run operator/restored_split_waits_for_worker`.
 
 ## Cost
 
-If that message is lost, the child closes the call by `resolve`.
+A second intent for each such call, whose deadline begins again.

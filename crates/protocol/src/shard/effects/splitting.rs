@@ -4,11 +4,10 @@
 
 use std::collections::BTreeSet;
 
-use super::{Call, Effects, IntentId, Testimony};
+use super::{Call, Effects, IntentId};
 use crate::{
-    HandlerId, Micros, ShardId, Slots, StepId,
+    HandlerId, Micros, Slots, StepId,
     context::Context,
-    message::LeaderMessage,
     shard::{
         chain::next_hop,
         executor::{Executor, Then},
@@ -57,18 +56,22 @@ impl Effects {
         self.frozen.extend(self.unsent.extract_if(.., |it| self.open.get(&it.step).is_some_and(is_frozen)));
     }
 
+    /// The child is not told of these steps' intents, and so begins their calls as new ones.
+    pub fn frozen_and_unmade(&self) -> impl Iterator<Item = StepId> {
+        let is_unmade = |call: &Call| call.intent.is_some() && call.is_unmade() && !call.chain.lacks_key;
+        self.frozen.iter().map(|unsent| unsent.step).filter(move |step| self.open.get(step).is_some_and(is_unmade))
+    }
+
     pub fn thaw_unsent(&mut self) {
         self.unsent.append(&mut self.frozen);
     }
 
     /// Only once the slots are released, since an incarnation that has given up an intent may log no other for that step.
-    pub fn hand_unsent_to(&mut self, child: ShardId, executor: &mut Executor, context: &mut Context) {
+    pub fn hand_unsent_over(&mut self, executor: &mut Executor, context: &mut Context) {
         for step in std::mem::take(&mut self.frozen).into_iter().map(|unsent| unsent.step) {
             let Some(call) = self.open.contains_key(&step).then(|| self.end(step)) else { continue };
             if let Some(intent) = call.intent.filter(|_| call.is_unmade()) {
-                let intent = IntentId { step, point: intent.point };
-                executor.log_never_called(vec![intent], context);
-                context.send_to_leader(child, LeaderMessage::Testimony(Box::new((intent, Testimony::NeverCalled))));
+                executor.log_never_called(vec![IntentId { step, point: intent.point }], context);
             }
             if !call.chain.is_recalled {
                 executor.wait(Tag::default(), true, Then::Step(call.chain), context);

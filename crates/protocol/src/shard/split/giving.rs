@@ -260,8 +260,9 @@ impl Split {
             // A late answer would write to a frozen slot.
             effects.drop_unclear_calls_on(giving.moving);
             workflows.sweep(executor, context);
-            let staying = effects.steps_on(self.open);
-            giving.stage = Stage::Finishing(last_pieces(giving.moving, &staying, workflows, executor, context));
+            let mut left_out = effects.steps_on(self.open);
+            left_out.extend(effects.frozen_and_unmade());
+            giving.stage = Stage::Finishing(last_pieces(giving.moving, &left_out, workflows, executor, context));
         }
         match &mut giving.stage {
             Stage::Copying(walk) if !walk.is_over() => {
@@ -273,7 +274,7 @@ impl Split {
             Stage::Finishing(pieces) if pieces.is_empty() => {
                 effects.pass_testimony_to(giving.child, context);
                 self.release(giving.child, executor, context);
-                effects.hand_unsent_to(giving.child, executor, context);
+                effects.hand_unsent_over(executor, context);
                 if !giving.given_calls.is_empty() && context.layout.runtime_version >= RuntimeVersion::V23 {
                     change_share(ShareChange::Forget(giving.given_calls.into_iter().collect()), executor, context);
                 }

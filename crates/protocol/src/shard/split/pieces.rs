@@ -38,11 +38,11 @@ pub fn is_quiet(slots: Slots, head: &Head, effects: &Effects, fates: &Fates) -> 
     !effects.any_on(slots) && steps_on(slots, head).all(|tag| fates.of(&tag) != Fate::Undecided)
 }
 
-/// Dedup records do not know their slots, so all are sent but those of the calls that are known to be `staying`. The child
-/// forgets the others with their runs.
+/// Dedup records do not know their slots, so all are sent but those that are `left_out`. The child forgets the other
+/// slots' with their runs.
 pub fn last_pieces(
     moving: Slots,
-    staying: &BTreeSet<StepId>,
+    left_out: &BTreeSet<StepId>,
     workflows: &Workflows,
     executor: &mut Executor,
     context: &mut Context,
@@ -54,7 +54,7 @@ pub fn last_pieces(
     let evicted = head.resident.index.evicted.iter().filter(|((_, slot), _)| moving.contains(*slot));
     pieces.push_back(Piece::Evicted(evicted.map(|(&place, &count)| (place, count)).collect()));
     pieces.extend(head.watermarks.values().cloned().map(Piece::LowWatermark));
-    let dedup_records = head.dedup_records.iter().filter(|(step, _)| !staying.contains(step));
+    let dedup_records = head.dedup_records.iter().filter(|(step, _)| !left_out.contains(step));
     pieces.extend(dedup_records.map(|(&step, dedup)| Piece::DedupRecord(step, dedup.clone())));
     pieces.extend(head.never_called.iter().copied().map(Piece::NeverCalled));
     pieces.extend(head.discarded.iter().map(|(&run, &attempts)| Piece::Discarded(run, attempts)));

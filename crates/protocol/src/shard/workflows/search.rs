@@ -49,7 +49,9 @@ impl Workflows {
         if search.wants_any(false) && !self.backlog.is_empty() {
             return executor.ask_again_soon(client, ShardRequest::List(search), context);
         }
-        if let Some(fence) = search.after.as_ref().filter(|after| after.is_fence()) {
+        if let Some(fence) =
+            search.after.as_ref().filter(|it| it.is_fence() && it.time.0 < context.wall_time() + MOST_CLOCK_LAG)
+        {
             self.earliest_stamp = self.stamp(context).max(fence.time.0.saturating_add(1));
         }
         let mut tag = Tag::from(executor.fresh_point(context));

@@ -20,7 +20,7 @@ use crate::{
     message::{Handoff, LeaderMessage},
     shard::executor::{Executor, Then},
     speculation::Tag,
-    state_machine::{EvictedRun, Eviction, Holder, Start, Subscriber},
+    state_machine::{EvictedRun, Eviction, Holder, Start, Stored, Subscriber},
 };
 
 /// Of one workflow. Any more parents stay in memory, and go on asking.
@@ -199,12 +199,17 @@ impl Workflows {
         if !state_machine.is_serving(&context.layout) || !is_open(key, open, executor, context) {
             return Err(Parent::MayWait);
         }
-        if !state_machine.rows.has_in(open, key, &mut context.store) {
-            let slot = context.layout.slot_of(self.shard, Start::id_in(key));
-            let heir = context.layout.heir(self.shard, state_machine.head.share.depth, slot);
-            return Err(heir.map_or(Parent::IsDone(Box::default()), Parent::HasMovedTo));
+        let has_row = state_machine.rows.has_in(open, key, &mut context.store);
+        match has_row.then(|| state_machine.stored(key, &mut context.store)) {
+            Some(Stored::Evicted(run)) => Ok(run),
+            Some(Stored::Ended(_)) => Err(Parent::IsDone(Box::default())),
+            // A restore marks a listed id on its former owners too.
+            Some(Stored::Nothing(_)) | None => {
+                let slot = context.layout.slot_of(self.shard, Start::id_in(key));
+                let heir = context.layout.heir(self.shard, state_machine.head.share.depth, slot);
+                Err(heir.map_or(Parent::IsDone(Box::default()), Parent::HasMovedTo))
+            }
         }
-        state_machine.evicted(key, &mut context.store).ok_or(Parent::IsDone(Box::default()))
     }
 
     fn hear_of_end_in_memory(

@@ -143,12 +143,13 @@ fn a_history_and_its_rows_of_the_index_expire_with_the_outcome() {
 
 #[test]
 fn a_run_ends_ahead_of_a_listings_fence_though_that_came_from_a_faster_clock() {
-    for (ahead, is_believed) in [(5 * SECOND, true), (3_600 * SECOND, false)] {
+    for (ahead, is_believed) in [(5 * SECOND, true), (70 * SECOND, false), (3_600 * SECOND, false)] {
         let (mut cluster, _) = start(Settings::default());
         begin(&mut cluster, "late", vec![Listen]);
         let front = read(&mut cluster, "late").0.position.time.0 + ahead;
         assert_eq!(found(&mut cluster, Search { after: Some(Position::fence(front)), ..Search::default() }), ["late"]);
 
+        cluster.run_for(ahead.min(100 * SECOND) / 5);
         cluster.insist(&PLAN.signal(cluster.layout(), "late", &WORD, "1", &"go".into())).unwrap();
         cluster.run_for(SECOND);
         let since = found(&mut cluster, Search { has_ended: Some(true), since: front + 1, ..Search::default() });

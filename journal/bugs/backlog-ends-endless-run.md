@@ -12,7 +12,7 @@ Unread signals could take the journal's last byte, and each successor is charged
 
 ## Fix
 
-Once a journal is three quarters full, a run that has an unread signal answers further ones with 503, unless its code waits for that signal. The last quarter holds an input, a decision and a result of the largest size.
+Once a journal is three quarters full, a run that has 1 MiB of unread signals answers further ones with 503, unless its code waits for that signal. The last quarter holds an input, a decision and a result of the largest size.
 
 ## Cost
 

@@ -14,9 +14,9 @@ A combinator copied its members' values, nothing checked a reader's branch, and 
 
 A revoked result yields nothing, through any combinator. A loser is not called back by a task, nor by a promise from outside it, unless other code waits for that loser. A loser leaves alone a task that other code awaits, and a job with which another branch's older promise was resolved. [The design](../held-results.md) has the rules.
 
-The same goes for `job.then(resolve)`. To know whose `resolve` that is, the SDK watches `new Promise` in a run that has raced a function.
+What is left: a queue that passes a job's outcome on by `then(resolve)` shows no link until the job ends. That job is still given up with the loser that started it, and the run pauses.
 
-What is left: a queue that calls `resolve` in a function of its own shows no link until the job ends. Until then, a job that it runs for another branch looks like one that it runs for the loser. That job is still given up with the loser that started it, and the run pauses.
+Watching `new Promise`, to learn whose `resolve` a job is given, was tried and undone: [a loser's own job went on too](then-resolve-outlives-timeout.md).
 
 ## Test
 
@@ -24,4 +24,4 @@ What is left: a queue that calls `resolve` in a function of its own shows no lin
 
 ## Cost
 
-A run whose race shares a promise with other code journals the patch `tidewater.branches`. In the code of a run that has raced a function, `promise.constructor === Promise` is false, though `instanceof` holds.
+A run whose race shares a promise with other code journals the patch `tidewater.branches`.

@@ -20,4 +20,4 @@ The drop of an earlier child goes first in its decision. A failed `gather`'s chi
 
 ## Cost
 
-Code that awaits such a step, and only then joins the child again, finds the child cancelled.
+Code that awaits such a step, and only then joins the child again, [finds the child cancelled](retry-cancels-sibling-child.md).

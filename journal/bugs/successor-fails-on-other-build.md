@@ -12,7 +12,7 @@ A successor had no build to prefer, and a worker treats an input that it cannot 
 
 ## Fix
 
-The successor prefers its predecessor's build. If a successor's first command is a failure for a defect, the node takes that for a misfit, so it tries the other workers and then pauses. That holds for earlier SDKs too.
+The successor prefers its predecessor's build. If a successor's first command is a failure to read its input, the node takes that for a misfit, so it tries the other workers and then pauses. That holds for earlier SDKs too.
 
 ## Test
 

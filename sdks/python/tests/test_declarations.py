@@ -1,4 +1,5 @@
 import enum
+from dataclasses import dataclass
 from typing import Literal
 
 import pytest
@@ -80,3 +81,14 @@ def test_a_function_that_needs_more_than_an_effect_gives_is_refused():
     for call in with_amount, lambda order, *, amount: amount:
         with pytest.raises(TypeError, match="`Call`"):
             Service("s").idempotent("e", call=call)
+
+
+def test_a_manifest_has_no_default_that_could_differ_between_processes():
+    @dataclass
+    class Receipt:
+        currency: str = "EUR"
+        steps: tuple[float, ...] = (-3, 0.5)
+        folder: str = __file__
+
+    fields = codec_of(Receipt).schema["properties"].values()
+    assert [field.get("default") for field in fields] == ["EUR", [-3, 0.5], None]

@@ -3,6 +3,7 @@ import time
 import uuid
 from dataclasses import dataclass
 
+import pydantic
 import pytest
 from stand_in import connected
 from test_round_trips import as_dataclass, as_model
@@ -56,3 +57,17 @@ async def test_a_stored_value_that_lacks_a_field_with_a_changing_default_reads_a
 async def test_a_default_from_a_coarse_clock_is_journaled_and_a_filled_field_is_not(declare):
     order = declare(int, lambda: int(time.time() // 86_400))
     assert [len((await live_and_replayed(order, stored))[2]) for stored in ({}, {"ticket": 1})] == [3, 0]
+
+
+async def test_a_replay_finds_the_same_fields_of_a_model_unset():
+    class Order(pydantic.BaseModel):
+        seats: int = 1
+        meal: str = "any"
+        id: uuid.UUID = pydantic.Field(default_factory=uuid.uuid4)
+
+        @property
+        def ticket(self):
+            return self.id, self.model_dump(exclude_unset=True)
+
+    live, replayed, _ = await live_and_replayed(Order, {"meal": "vegan"})
+    assert live == replayed

@@ -8,7 +8,6 @@
 import { promiseHooks } from "node:v8";
 
 import type { Branch } from "./branch.js";
-import { promiseResolvedBy, watchResolvers } from "./resolvers.js";
 
 /** A set of commands' results, in which bit N stands for command N. */
 export type Results = bigint;
@@ -75,10 +74,11 @@ export function trackPromises(prototype: object): void {
       newest = promise[CONTEXT] = newContext(current.owner, parent);
       returnedTo = undefined;
       const { awaited } = newest;
-      if (awaited && !current.isReaction) noteAdoption(awaited, current);
+      const isAdoption = awaited && !current.isReaction && current.serial < awaited.serial;
+      if (isAdoption && !awaited.isSettled && !awaited.owner.contains(current.owner)) awaited.adopter = current.owner;
     },
     before(promise: Tracked) {
-      enter(promise[CONTEXT]);
+      current = promise[CONTEXT];
       returnedTo = newest = undefined;
       if (!current?.awaited) return;
       add(current, passedOnBy(current.awaited));
@@ -98,8 +98,7 @@ export function trackPromises(prototype: object): void {
         add(returnedTo, current.results);
         noteIfShared(returnedTo);
       }
-      enter(undefined);
-      returnedTo = newest = undefined;
+      current = returnedTo = newest = undefined;
     },
   });
   // The hooks see only promises, so a workflow's other microtasks are made into those.
@@ -108,21 +107,6 @@ export function trackPromises(prototype: object): void {
     if (current) void Promise.resolve().then(callback);
     else native(callback);
   };
-}
-
-function enter(context: Context | undefined): void {
-  current = context;
-  watchResolvers(context?.owner.run.hasBranches ?? false);
-}
-
-function noteAdoption(job: Context, by: Context): void {
-  if (by.serial < job.serial && !job.isSettled && !job.owner.contains(by.owner)) job.adopter = by.owner;
-}
-
-/** Is called for each `then`, whose handler may be the `resolve` of another branch's promise. */
-export function noteHandler(promise: Tracked, handler: unknown): void {
-  const resolved: Tracked | undefined = promiseResolvedBy(handler);
-  if (promise[CONTEXT] && resolved?.[CONTEXT]) noteAdoption(promise[CONTEXT], resolved[CONTEXT]);
 }
 
 function add(context: Context | undefined, results: Results): void {
@@ -163,11 +147,11 @@ function noteIfShared({ isSettled, reads, owner, results }: Context): void {
 /** Calls the code, which belongs to `owner` with all that it sets off. */
 export function runAs<T>(owner: Branch, code: () => T): T {
   const outer = current;
-  enter(Object.assign(newContext(owner), { isReaction: true }));
+  current = Object.assign(newContext(owner), { isReaction: true });
   try {
     return code();
   } finally {
-    enter(outer);
+    current = outer;
   }
 }
 

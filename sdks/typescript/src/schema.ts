@@ -3,6 +3,7 @@
 import { isDeepStrictEqual } from "node:util";
 
 import { atAnotherTime } from "./clock.js";
+import { gapsIn, partAt, type Path, unshared, withDatesAsText, withParts } from "./gaps.js";
 import { BadValue, copy, hasUndefined, type Json, UNDEFINED } from "./json.js";
 
 interface Issue {
@@ -17,8 +18,6 @@ interface Details extends Issue {
   readonly keys?: readonly string[];
   readonly errors?: readonly (readonly Issue[])[];
 }
-
-type Path = PropertyKey[];
 
 type Validated<T> = { readonly value: T; readonly issues?: undefined } | { readonly issues: readonly Issue[] };
 
@@ -85,29 +84,18 @@ function remove(value: unknown, [first, ...rest]: Path): boolean {
   return rest.length ? remove(field, rest) : Reflect.deleteProperty(value, first) && field !== null;
 }
 
-/** A schema gives every reader the same objects inside a default. Instances of other classes cannot be copied. */
-function unshared(value: unknown, copies = new Map<object, unknown>()): unknown {
-  if (typeof value !== "object" || value === null) return value;
-  if (!Array.isArray(value) && Object.getPrototypeOf(value) !== Object.prototype) return value;
-  if (copies.has(value)) return copies.get(value);
-  const made = Array.isArray(value) ? [...(value as unknown[])] : { ...value };
-  copies.set(value, made);
-  for (const [key, item] of Object.entries(made)) Reflect.set(made, key, unshared(item, copies));
-  return Object.isFrozen(value) ? Object.freeze(made) : made;
-}
-
 /** A strict object's unknown fields are left out, so that they are judged as any other object's are. */
 export function validate<T>(schema: Schema<T> | undefined, value: Json): T {
   if (!schema) return value as T;
-  let result = attempt(schema, value);
+  let [known, result] = [value, attempt(schema, value)];
   const unknown = result.issues && Array.from(result.issues).flatMap(unknownFields);
   if (unknown?.length) {
-    const known = copy(value);
+    known = copy(value);
     const [filled] = unknown.filter((path) => remove(known, path));
     result = attempt(schema, known);
     if (result.issues && filled) throw located(new LossyValue("the schema lacks this field"), filled);
   }
-  if (!result.issues) return hasDefaults(value, result.value) ? (unshared(result.value) as T) : result.value;
+  if (!result.issues) return unshared(value, result.value, () => Reflect.get(attempt(schema, known), "value"));
   const [issue] = result.issues;
   throw located(new BadValue(issue?.message ?? "it does not fit the schema"), pathOf(issue));
 }
@@ -122,51 +110,64 @@ export function read<T>(schema: Schema<T> | undefined, value: Json): T {
 /** Gives a copy to send, having checked that it would be read back unchanged. */
 export function write(schema: Schema<unknown> | undefined, value: unknown): Json {
   if (!schema) return copy(value, UNDEFINED);
+  const checked = (written: Json): Json => {
+    compare(written, validate(schema, written), "", retiredFields.get(schema), true);
+    return hasUndefined(written) ? copy(written, UNDEFINED) : written;
+  };
   const written = copy(value);
-  compare(written, validate(schema, written), "", retiredFields.get(schema), true);
-  return hasUndefined(written) ? copy(written, UNDEFINED) : written;
+  try {
+    return checked(written);
+  } catch (error) {
+    // A field that is `undefined` is written as null if the schema refuses to have it left out.
+    const missed = Array.from(attempt(schema, written).issues ?? [], pathOf).filter((it) => isUndefinedAt(value, it));
+    const withNulls = withParts(written, missed, () => null) as Json;
+    if (!missed.length || attempt(schema, withNulls).issues) throw error;
+    return checked(withNulls);
+  }
 }
 
-function hasDefaults(before: Json | undefined, after: unknown): boolean {
-  if (before === after || after === undefined || after === null) return false;
-  if (before === undefined || before === null) return true;
-  if (typeof before !== "object" || typeof after !== "object") return false;
-  return Object.entries(after).some(([key, item]) => hasDefaults((before as Record<string, Json>)[key], item));
+function isUndefinedAt(value: unknown, path: Path): boolean {
+  const holder = Object(partAt(value, path.slice(0, -1))) as object;
+  return path.slice(-1).some((key) => Object.hasOwn(holder, key) && Reflect.get(holder, key) === undefined);
 }
 
-function isStable(schema: Schema<unknown>, value: Json, first: unknown): boolean {
-  if (!hasDefaults(value, first)) return true;
+/** Gives `first` itself if the schema has filled nothing in. */
+function secondReading(schema: Schema<unknown>, value: Json, first: unknown): unknown {
+  if (!gapsIn(value, first).length) return first;
   const second = atAnotherTime(() => attempt(schema, value));
   // A check against the clock may fail at that time, which says nothing of the defaults.
-  return isDeepStrictEqual(first, second.issues ? validate(schema, value) : second.value);
-}
-
-function withDefaults(before: Json, after: unknown): unknown {
-  if (after instanceof Date) return before ?? after.toJSON();
-  if (typeof after !== "object" || after === null) return before ?? after ?? before;
-  const given = before ?? (Array.isArray(after) ? [] : {});
-  if (typeof given !== "object") return given;
-  const parts = Object.entries(after).map(([key, item]) => [key, withDefaults(Reflect.get(given, key) as Json, item)]);
-  return Object.assign(Array.isArray(given) ? [...given] : { ...given }, Object.fromEntries(parts));
+  return second.issues ? validate(schema, value) : second.value;
 }
 
 /** The value with its defaults filled in, if one of them is random or comes from the clock. Otherwise that very value. */
 export function stabilized(schema: Schema<unknown> | undefined, value: Json, reading: unknown): Json {
-  if (!schema || isStable(schema, value, reading)) return value;
-  try {
-    const filled = copy(withDefaults(value, reading));
-    read(schema, filled);
-    return filled;
-  } catch {
-    // No JSON could have filled this field.
-    return value;
-  }
+  const second = schema ? secondReading(schema, value, reading) : reading;
+  if (isDeepStrictEqual(reading, second)) return value;
+  const isKeptBy = (other: unknown, path: Path): boolean =>
+    isDeepStrictEqual(partAt(reading, path), partAt(other, path));
+  const fill = (paths: Path[]): [filled: Json, reading: unknown] => {
+    try {
+      const filled = copy(withParts(value, paths, (path) => withDatesAsText(partAt(reading, path))));
+      return [filled, read(schema, filled)];
+    } catch {
+      // No JSON could have filled these fields.
+      return [value, second];
+    }
+  };
+  // A schema that transforms a default would do so again if that were filled in, so each filling is read back.
+  const gaps = gapsIn(value, reading);
+  const [whole, wholeReading] = fill(gaps);
+  if (isKeptBy(wholeReading, [])) return whole;
+  const changing = gaps.filter((path) => !isKeptBy(second, path));
+  const [, partReading] = fill(changing);
+  const kept = changing.filter((path) => isKeptBy(partReading, path));
+  return kept.length ? fill(kept)[0] : value;
 }
 
 /** Each attempt of an effect reads its input anew, so a default must not be random, or come from the clock. */
 export function readStable<T>(schema: Schema<T> | undefined, value: Json): T {
   const first = read(schema, value);
-  if (!schema || isStable(schema, value, first)) return first;
+  if (!schema || isDeepStrictEqual(first, secondReading(schema, value, first))) return first;
   throw new BadValue("a field is missing whose default would differ at each reading, so its sender must fill it in");
 }
 

@@ -98,3 +98,27 @@ test("a rewritten row keeps the null fields that its schema lacks", LIMIT, async
   const [, uses] = await (await connected(t, it)).ask(1, ["step", "s/h", "k", "1.1.1/0", hints, null]);
   assert.deepEqual(uses.at(-1).at(-1), { fee: null, items: [{ id: 0 }, ...items] });
 });
+
+test("a default that its schema transforms is transformed once, beside one that is journaled", LIMIT, async (t) => {
+  let tickets = 0;
+  const ticket = z.number().default(() => tickets++);
+  for (const convert of [(dollars) => dollars * 100, String]) {
+    const Order = z.object({ price: z.number().default(5).transform(convert), ticket });
+    const [live, replayed] = await readings(t, Order, "{}");
+    assert.deepEqual([live, JSON.parse(live[0]).price], [replayed, convert(5)]);
+  }
+});
+
+test("a constant that a schema looks up is not copied", () => {
+  const plans = { free: { limits: [1] } };
+  const plan = z.enum(["free"]).default("free");
+  const Signup = z.object({ plan: plan.transform((name) => plans[name]), months: z.number().default(1) });
+  for (const sent of [{ plan: "free" }, {}]) assert.equal(read(Signup, sent).plan, plans.free);
+});
+
+test("a field that is undefined is written as null if its schema takes only that", () => {
+  const Order = z.array(z.object({ coupon: z.string().nullable(), note: z.string().optional() }));
+  assert.deepEqual(write(Order, [{ coupon: undefined, note: undefined }]), [{ coupon: null }]);
+  assert.throws(() => write(Order, [{}]), /coupon/);
+  assert.throws(() => write(z.object({ id: z.string() }), { id: undefined }), /received undefined/);
+});

@@ -25,12 +25,18 @@ def _names_in(value: Json) -> Iterator[str]:
         yield from _names_in(item)
 
 
-def _is_second_try(command: Json, child: Json) -> bool:
-    keys = {child[4], *_keys_in(child[5])}
-    if command[0] == "chain":
-        keys.update(_names_in(child[5]))
-        return any(undo and key in keys for _, key, undo in command[4])
-    return command[0] == "child" and not keys.isdisjoint(_keys_in(command[5]))
+def _code_of(command: Json) -> tuple[str, ...]:
+    return tuple(name for name, _, _ in command[4]) if command[0] == "chain" else (command[3],)
+
+
+def _keys_of(command: Json) -> set[str]:
+    """The keys on which this chain or child may do work that an undo could reverse."""
+    return {key for _, key, undo in command[4] if undo} if command[0] == "chain" else set(_keys_in(command[5]))
+
+
+def _shared_keys(command: Json, child: Json) -> set[str]:
+    names = _names_in(child[5]) if command[0] == "chain" else ()
+    return _keys_of(command) & {child[4], *_keys_of(child), *names}
 
 
 @dataclass(slots=True)
@@ -38,6 +44,23 @@ class Children:
     open: dict[int, Json] = field(default_factory=dict)
     """Their commands, by number."""
     discarded: list[int] = field(default_factory=list)
+    _failed: list[tuple[Json, int]] = field(default_factory=list)
+    """The chains and children that have failed beside an open child, each with the newest command's number then."""
+
+    def note_failure(self, command: Json, newest: int) -> None:
+        if self.open and command[0] in ("chain", "child"):
+            self._failed.append((command, newest))
+
+    def _is_second_try(self, command: Json, child: Json) -> bool:
+        """Work that has failed beside the child may be tried again, since the code has run the two together before."""
+        if not (shared := _shared_keys(command, child)):
+            return False
+        if _code_of(command) == _code_of(child) and shared >= _keys_of(child):
+            return True
+        return not any(
+            child[1] <= newest and _code_of(failed) == _code_of(command) and shared <= _keys_of(failed)
+            for failed, newest in reversed(self._failed)
+        )
 
     def take_those_in_the_way(self, later: list[Json]) -> list[int]:
         """`later` are the chains and the children that the code has just asked for."""
@@ -47,7 +70,7 @@ class Children:
             others = [it for it in later if it[1] > number]
             if any(it[0] == "child" and it[3:5] == child[3:5] for it in others):
                 self.discarded.remove(number)
-            elif any(_is_second_try(it, child) for it in others):
+            elif any(self._is_second_try(it, child) for it in others):
                 found.append(number)
         self.discarded = [it for it in self.discarded if it in self.open and it not in found]
         return found

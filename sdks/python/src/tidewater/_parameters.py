@@ -31,12 +31,13 @@ def takes_second(code: Callable[..., Any], kind: type) -> bool:
     """Whether the second parameter is for an instance of `kind`, and not a setting that should keep its default."""
     second = list(inspect.signature(code).parameters.values())[1]
     hint = Any if second.annotation is Parameter.empty else second.annotation
-    # The input's hint may name a class that is defined further down.
-    with contextlib.suppress(NameError):
+    # The input's hint may name a class that is not defined yet, and `typing` reads no hints of a `partial`.
+    with contextlib.suppress(NameError, AttributeError, TypeError):
         hint = hints_of(code)[0][1]
     if second.default is Parameter.empty:
         if hint in (bool, int, float, str, list, dict):
-            raise TypeError(f"`{second.name}`, the second parameter of `{code.__name__}`, must be a `{kind.__name__}`")
+            name = getattr(code, "__name__", code)
+            raise TypeError(f"`{second.name}`, the second parameter of `{name}`, must be a `{kind.__name__}`")
         return True
     if hint in (Any, object):
         return second.default is None or isinstance(second.default, kind)

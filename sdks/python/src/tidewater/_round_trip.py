@@ -41,8 +41,31 @@ def read_and_fill(codec: Codec, value: Json) -> tuple[object, list[Json]]:
     # A type may be good only for reading, or have an equality that raises.
     with contextlib.suppress(Exception):
         if unfilled or (first != (second := codec.read(value)) and codec.write(first, 0) != codec.write(second, 0)):
-            return first, [codec.write(first, 0)]
+            filled = codec.write(first, 0)
+            _compare(first, codec.read(filled), "would be replayed as another value")
+            return first, [filled]
     return first, []
+
+
+def read_filled(codec: Codec, value: Json, filled: Json) -> object:
+    """Repeats the reading of `value` that `read_and_fill` gave with `filled`."""
+    reading = codec.read(filled)
+    # A later build may demand a field that was filled in.
+    with contextlib.suppress(BadValue):
+        _unset_like(codec.read(value), reading)
+    return reading
+
+
+def _unset_like(original: Any, reading: Any) -> None:
+    """A model counts every field of its JSON as set, and code may apply only those that the sender has set."""
+    if type(original) is not type(reading) or original is reading:
+        return
+    if hasattr(reading, "model_validate_json"):
+        reading.model_fields_set.clear()
+        reading.model_fields_set.update(original.model_fields_set)
+    originals = _parts_of(original) or {}
+    for name, part in (_parts_of(reading) or {}).items():
+        _unset_like(originals.get(name), part)
 
 
 def with_round_trips(codec: Codec, *, may_vary: bool) -> Codec:

@@ -19,7 +19,7 @@ from ._futures import GIVEN_UP, Gathering, Holder, Relay, Task, awaited_by, is_b
 from ._generators import finalize
 from ._json import Codec, Json, dumps
 from ._results import Numbers, Results, each
-from ._round_trip import read_and_fill
+from ._round_trip import read_and_fill, read_filled
 from ._service import LATEST_MS, milliseconds
 from ._unawaited import ORIGIN_FRAMES
 
@@ -169,7 +169,7 @@ class Run(asyncio.AbstractEventLoop):
     def read(self, number: int, codec: Codec, value: Json) -> Any:
         """Journals what the type fills in by chance or by the clock, so that every replay reads the same."""
         if self._readings and str(number) in self._readings:
-            value = json.loads(self._readings[str(number)])
+            return read_filled(codec, value, json.loads(self._readings[str(number)]))
         if self.is_replaying or not codec.may_vary:
             return codec.read(value)
         reading, filled = read_and_fill(codec, value)
@@ -207,6 +207,7 @@ class Run(asyncio.AbstractEventLoop):
             self._drop(number)
             raise
         except Failure:
+            self._children.note_failure((kind, number, *details), self._number)
             # A chain may have done something before the step that failed.
             if kind == "chain" and len(details[2]) > 1:
                 self._hand_over(number, task, is_work=True)

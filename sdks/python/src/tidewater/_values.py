@@ -14,6 +14,7 @@ from collections.abc import Callable
 from typing import Any
 
 from ._defaults import is_unstable, note_unfilled
+from ._field_defaults import can_be_changed, described_default
 from ._json import (
     OVERLOOKS_FORBID,
     SCALARS,
@@ -298,11 +299,7 @@ class _Builder:
                 raise TypeError(f"{kind.__name__} has a field with `init=False`, which cannot be read back")
             names = [it.name for it in declared]
             required = {it.name for it in declared if it.default is it.default_factory is dataclasses.MISSING}
-            shared = {
-                it.name: it.default
-                for it in declared
-                if isinstance(it.default, tuple) or dataclasses.is_dataclass(it.default)
-            }
+            shared = {it.name: it.default for it in declared if can_be_changed(it.default)}
             if self.keeps_fields:
                 unstable = {
                     it.name for it in declared if callable(it.default_factory) and is_unstable(it.default_factory)
@@ -369,16 +366,10 @@ class _Builder:
             "additionalProperties": {"type": "null"},
         }
         for it in () if is_dict else dataclasses.fields(kind):
-            if it.name not in required | unstable and (default := _default_of(it, fields[it.name])) is not None:
+            default = None if it.name in required | unstable else described_default(kind, it, fields[it.name])
+            if default is not None:
                 codec.schema["properties"][it.name] = fields[it.name].schema | {"default": default}
         return codec
-
-
-def _default_of(field: dataclasses.Field[Any], codec: Codec) -> Json:
-    """By this, a node tells that a replay has left a new field as it is."""
-    with contextlib.suppress(Exception):
-        return codec.write(field.default_factory() if callable(field.default_factory) else field.default, 0)
-    return None
 
 
 def codec_of(hint: Any, *, keeps_fields: bool = True, writes_unset: bool = False) -> Codec:

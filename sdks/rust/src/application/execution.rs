@@ -233,11 +233,11 @@ impl Execution {
         self.flow.exchange().inbox.next_due().map(|(time, number, awaitable)| (time, number, awaitable.clone()))
     }
 
-    /// Whether so many signals are unread, or any in a journal that is nearly full, and the code is not waiting for one of this name.
+    /// Whether so many signals are unread, or they take too much of the journal, and the code is not waiting for one of this name.
     pub fn is_inbox_full(&self, most_unread: usize, name: &str) -> bool {
         let super::flow::Exchange { inbox, usage, .. } = &*self.flow.exchange();
-        let most_unread = if usage.is_journal_nearly_full() { 1 } else { most_unread };
-        inbox.unread().len() >= most_unread && !inbox.lacks(name)
+        let sizes = inbox.unread().map(|signal| signal.name.len() + signal.id.len() + signal.value.len());
+        (inbox.unread().len() >= most_unread || usage.is_crowded_by_signals(sizes)) && !inbox.lacks(name)
     }
 
     pub fn unread_signals(&self) -> Vec<SignalId> {

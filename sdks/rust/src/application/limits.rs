@@ -82,8 +82,10 @@ impl Usage {
 
     /// Whether signals must wait for the code to read those that it has. They would otherwise take the room that it needs to
     /// reach `continue_as`, and that its successor needs too.
-    pub(super) fn is_journal_nearly_full(&self) -> bool {
-        self.journal_bytes >= JOURNAL_BYTES / 4 * 3
+    ///
+    /// The journal's last quarter holds four of the largest values: an input, a decision, a result, and unread signals.
+    pub(super) fn is_crowded_by_signals(&self, unread_sizes: impl Iterator<Item = usize>) -> bool {
+        self.journal_bytes >= JOURNAL_BYTES / 4 * 3 && unread_sizes.sum::<usize>() >= VALUE_BYTES
     }
 
     /// What it has sent and received. Most of that is kept, here or in dedup records, until the run is over.

@@ -247,6 +247,58 @@ function atAnotherTime(code) {
   }
 }
 
+// ../../../../sdks/typescript/src/gaps.ts
+function isPlain(value) {
+  if (typeof value !== "object" || value === null) return false;
+  return Array.isArray(value) || Object.getPrototypeOf(value) === Object.prototype;
+}
+function shallowCopy(value) {
+  return Array.isArray(value) ? [...value] : { ...value };
+}
+function gapsIn(before, after) {
+  if (before === after || after === void 0 || after === null) return [];
+  if (before === void 0 || before === null) return [[]];
+  if (typeof before !== "object" || typeof after !== "object") return [];
+  return Object.entries(after).flatMap(
+    ([key, item]) => gapsIn(before[key], item).map((path) => [key, ...path])
+  );
+}
+function partAt(value, path) {
+  return path.reduce((part, key) => Reflect.get(Object(part), key), value);
+}
+function withParts(value, paths, partFor, depth = 0) {
+  const own = paths.find((path) => path.length === depth);
+  if (own) return partFor(own);
+  if (!paths.length || !isPlain(value)) return value;
+  const groups = new Map(paths.map((path) => [path[depth] ?? "", []]));
+  for (const path of paths) groups.get(path[depth] ?? "")?.push(path);
+  const made = shallowCopy(value);
+  for (const [key, inner] of groups) {
+    Reflect.set(made, key, withParts(Reflect.get(made, key), inner, partFor, depth + 1));
+  }
+  return Object.isFrozen(value) ? Object.freeze(made) : made;
+}
+function withDatesAsText(value) {
+  if (value instanceof Date) return value.toJSON();
+  const fields = isPlain(value) ? Object.keys(value).map((key) => [key]) : [];
+  return withParts(value, fields, (path) => withDatesAsText(partAt(value, path)));
+}
+function deepCopy(value, copies = /* @__PURE__ */ new Map()) {
+  if (!isPlain(value)) return value;
+  if (copies.has(value)) return copies.get(value);
+  const made = shallowCopy(value);
+  copies.set(value, made);
+  for (const [key, item] of Object.entries(made)) Reflect.set(made, key, deepCopy(item, copies));
+  return Object.isFrozen(value) ? Object.freeze(made) : made;
+}
+function unshared(value, reading, readAgain) {
+  const objects = gapsIn(value, reading).filter((path) => isPlain(partAt(reading, path)));
+  if (!objects.length) return reading;
+  const again = readAgain();
+  const defaults = objects.filter((path) => partAt(reading, path) !== partAt(again, path));
+  return withParts(reading, defaults, (path) => deepCopy(partAt(reading, path)));
+}
+
 // ../../../../sdks/typescript/src/schema.ts
 var DESCRIBING = { target: "draft-2020-12", libraryOptions: { unrepresentable: "any" } };
 var LossyValue = class extends BadValue {
@@ -284,26 +336,17 @@ function remove(value, [first, ...rest]) {
   const field = Reflect.get(value, first);
   return rest.length ? remove(field, rest) : Reflect.deleteProperty(value, first) && field !== null;
 }
-function unshared(value, copies = /* @__PURE__ */ new Map()) {
-  if (typeof value !== "object" || value === null) return value;
-  if (!Array.isArray(value) && Object.getPrototypeOf(value) !== Object.prototype) return value;
-  if (copies.has(value)) return copies.get(value);
-  const made = Array.isArray(value) ? [...value] : { ...value };
-  copies.set(value, made);
-  for (const [key, item] of Object.entries(made)) Reflect.set(made, key, unshared(item, copies));
-  return Object.isFrozen(value) ? Object.freeze(made) : made;
-}
 function validate(schema, value) {
   if (!schema) return value;
-  let result = attempt(schema, value);
+  let [known, result] = [value, attempt(schema, value)];
   const unknown = result.issues && Array.from(result.issues).flatMap(unknownFields);
   if (unknown?.length) {
-    const known = copy(value);
+    known = copy(value);
     const [filled] = unknown.filter((path) => remove(known, path));
     result = attempt(schema, known);
     if (result.issues && filled) throw located(new LossyValue("the schema lacks this field"), filled);
   }
-  if (!result.issues) return hasDefaults(value, result.value) ? unshared(result.value) : result.value;
+  if (!result.issues) return unshared(value, result.value, () => Reflect.get(attempt(schema, known), "value"));
   const [issue] = result.issues;
   throw located(new BadValue(issue?.message ?? "it does not fit the schema"), pathOf(issue));
 }
@@ -314,42 +357,52 @@ function read(schema, value) {
 }
 function write(schema, value) {
   if (!schema) return copy(value, UNDEFINED);
+  const checked = (written3) => {
+    compare(written3, validate(schema, written3), "", retiredFields.get(schema), true);
+    return hasUndefined(written3) ? copy(written3, UNDEFINED) : written3;
+  };
   const written2 = copy(value);
-  compare(written2, validate(schema, written2), "", retiredFields.get(schema), true);
-  return hasUndefined(written2) ? copy(written2, UNDEFINED) : written2;
+  try {
+    return checked(written2);
+  } catch (error) {
+    const missed = Array.from(attempt(schema, written2).issues ?? [], pathOf).filter((it) => isUndefinedAt(value, it));
+    const withNulls = withParts(written2, missed, () => null);
+    if (!missed.length || attempt(schema, withNulls).issues) throw error;
+    return checked(withNulls);
+  }
 }
-function hasDefaults(before, after) {
-  if (before === after || after === void 0 || after === null) return false;
-  if (before === void 0 || before === null) return true;
-  if (typeof before !== "object" || typeof after !== "object") return false;
-  return Object.entries(after).some(([key, item]) => hasDefaults(before[key], item));
+function isUndefinedAt(value, path) {
+  const holder = Object(partAt(value, path.slice(0, -1)));
+  return path.slice(-1).some((key) => Object.hasOwn(holder, key) && Reflect.get(holder, key) === void 0);
 }
-function isStable(schema, value, first) {
-  if (!hasDefaults(value, first)) return true;
+function secondReading(schema, value, first) {
+  if (!gapsIn(value, first).length) return first;
   const second = atAnotherTime(() => attempt(schema, value));
-  return isDeepStrictEqual(first, second.issues ? validate(schema, value) : second.value);
-}
-function withDefaults(before, after) {
-  if (after instanceof Date) return before ?? after.toJSON();
-  if (typeof after !== "object" || after === null) return before ?? after ?? before;
-  const given = before ?? (Array.isArray(after) ? [] : {});
-  if (typeof given !== "object") return given;
-  const parts = Object.entries(after).map(([key, item]) => [key, withDefaults(Reflect.get(given, key), item)]);
-  return Object.assign(Array.isArray(given) ? [...given] : { ...given }, Object.fromEntries(parts));
+  return second.issues ? validate(schema, value) : second.value;
 }
 function stabilized(schema, value, reading) {
-  if (!schema || isStable(schema, value, reading)) return value;
-  try {
-    const filled = copy(withDefaults(value, reading));
-    read(schema, filled);
-    return filled;
-  } catch {
-    return value;
-  }
+  const second = schema ? secondReading(schema, value, reading) : reading;
+  if (isDeepStrictEqual(reading, second)) return value;
+  const isKeptBy = (other, path) => isDeepStrictEqual(partAt(reading, path), partAt(other, path));
+  const fill = (paths) => {
+    try {
+      const filled = copy(withParts(value, paths, (path) => withDatesAsText(partAt(reading, path))));
+      return [filled, read(schema, filled)];
+    } catch {
+      return [value, second];
+    }
+  };
+  const gaps = gapsIn(value, reading);
+  const [whole, wholeReading] = fill(gaps);
+  if (isKeptBy(wholeReading, [])) return whole;
+  const changing = gaps.filter((path) => !isKeptBy(second, path));
+  const [, partReading] = fill(changing);
+  const kept = changing.filter((path) => isKeptBy(partReading, path));
+  return kept.length ? fill(kept)[0] : value;
 }
 function readStable(schema, value) {
   const first = read(schema, value);
-  if (!schema || isStable(schema, value, first)) return first;
+  if (!schema || isDeepStrictEqual(first, secondReading(schema, value, first))) return first;
   throw new BadValue("a field is missing whose default would differ at each reading, so its sender must fill it in");
 }
 function compare(before, after, path, retired, isWriting) {
@@ -1190,37 +1243,6 @@ var Branch = class {
 
 // ../../../../sdks/typescript/src/context.ts
 import { promiseHooks } from "node:v8";
-
-// ../../../../sdks/typescript/src/resolvers.ts
-var NativePromise = Promise;
-var promises = /* @__PURE__ */ new WeakMap();
-var WatchedPromise = new Proxy(NativePromise, {
-  construct(target, [executor], subclass) {
-    if (subclass !== WatchedPromise) return Reflect.construct(target, [executor], subclass);
-    let settlers = [];
-    const promise = new target((resolve2, reject) => {
-      settlers = [resolve2];
-      executor(resolve2, reject);
-    });
-    for (const resolve2 of settlers) promises.set(resolve2, promise);
-    return promise;
-  },
-  get(target, name, receiver) {
-    const member = Reflect.get(target, name, receiver === WatchedPromise ? target : receiver);
-    return typeof member === "function" && receiver === WatchedPromise ? member.bind(target) : member;
-  }
-});
-var isWatching = false;
-function watchResolvers(isWanted) {
-  if (isWanted === isWatching || globalThis.Promise !== (isWatching ? WatchedPromise : NativePromise)) return;
-  isWatching = isWanted;
-  globalThis.Promise = isWanted ? WatchedPromise : NativePromise;
-}
-function promiseResolvedBy(resolve2) {
-  return typeof resolve2 === "function" ? promises.get(resolve2) : void 0;
-}
-
-// ../../../../sdks/typescript/src/context.ts
 var CONTEXT = /* @__PURE__ */ Symbol("workflow context");
 var serial = 0;
 var current;
@@ -1251,10 +1273,11 @@ function trackPromises(prototype) {
       newest = promise[CONTEXT] = newContext(current.owner, parent);
       returnedTo = void 0;
       const { awaited } = newest;
-      if (awaited && !current.isReaction) noteAdoption(awaited, current);
+      const isAdoption = awaited && !current.isReaction && current.serial < awaited.serial;
+      if (isAdoption && !awaited.isSettled && !awaited.owner.contains(current.owner)) awaited.adopter = current.owner;
     },
     before(promise) {
-      enter(promise[CONTEXT]);
+      current = promise[CONTEXT];
       returnedTo = newest = void 0;
       if (!current?.awaited) return;
       add2(current, passedOnBy(current.awaited));
@@ -1274,8 +1297,7 @@ function trackPromises(prototype) {
         add2(returnedTo, current.results);
         noteIfShared(returnedTo);
       }
-      enter(void 0);
-      returnedTo = newest = void 0;
+      current = returnedTo = newest = void 0;
     }
   });
   const native = queueMicrotask;
@@ -1283,17 +1305,6 @@ function trackPromises(prototype) {
     if (current) void Promise.resolve().then(callback);
     else native(callback);
   };
-}
-function enter(context) {
-  current = context;
-  watchResolvers(context?.owner.run.hasBranches ?? false);
-}
-function noteAdoption(job, by) {
-  if (by.serial < job.serial && !job.isSettled && !job.owner.contains(by.owner)) job.adopter = by.owner;
-}
-function noteHandler(promise, handler) {
-  const resolved = promiseResolvedBy(handler);
-  if (promise[CONTEXT] && resolved?.[CONTEXT]) noteAdoption(promise[CONTEXT], resolved[CONTEXT]);
 }
 function add2(context, results) {
   if (context && results !== 0n) context.results |= results;
@@ -1323,11 +1334,11 @@ function noteIfShared({ isSettled, reads, owner, results }) {
 }
 function runAs(owner, code) {
   const outer = current;
-  enter(Object.assign(newContext(owner), { isReaction: true }));
+  current = Object.assign(newContext(owner), { isReaction: true });
   try {
     return code();
   } finally {
-    enter(outer);
+    current = outer;
   }
 }
 function resultsReceived() {
@@ -1380,7 +1391,7 @@ function isForeign(promise) {
 }
 var PlainPromise = class _PlainPromise extends Promise {
   static get [Symbol.species]() {
-    return NativePromise;
+    return Promise;
   }
   static {
     Reflect.defineProperty(this.prototype, "constructor", {
@@ -1391,12 +1402,11 @@ var PlainPromise = class _PlainPromise extends Promise {
           countRead(this);
           sources.get(this)?.addReader("taken", "taken");
         }
-        return sources.get(this)?.revocation || isForeign(this) ? _PlainPromise : NativePromise;
+        return sources.get(this)?.revocation || isForeign(this) ? _PlainPromise : Promise;
       }
     });
   }
   then(succeeded, failed) {
-    noteHandler(this, succeeded);
     const revocation = sources.get(this)?.revocation;
     if (revocation) return Promise.reject(revocation).then(succeeded, failed);
     if (isForeign(this)) [succeeded, failed] = [unlessStopped(succeeded), unlessStopped(failed)];
@@ -1425,7 +1435,7 @@ var Task = class _Task extends Promise {
   #parts = [];
   #settle;
   static get [Symbol.species]() {
-    return NativePromise;
+    return Promise;
   }
   static {
     Reflect.defineProperty(this.prototype, "constructor", {
@@ -1497,7 +1507,6 @@ var Task = class _Task extends Promise {
     for (const part of this.#parts) part.#access(access);
   }
   then(succeeded, failed) {
-    noteHandler(this, succeeded);
     const accessBy = (handler) => typeof handler === "function" && !isHolding ? "taken" : "exposed";
     const reader = this.addReader(accessBy(succeeded), accessBy(failed));
     const fail = (reason) => {
@@ -1568,7 +1577,7 @@ function combine(members, native, endsEarly) {
 function wrapCombinators() {
   const resolve2 = Reflect.get(Promise, "resolve");
   Reflect.set(Promise, "resolve", function(value) {
-    const source = currentContext() && this === NativePromise && value instanceof PlainPromise && taskBehind(value);
+    const source = currentContext() && this === Promise && value instanceof PlainPromise && taskBehind(value);
     return source && !source.revocation ? holding(() => resolve2.call(this, value)) : resolve2.call(this, value);
   });
   for (const [name, endsEarly] of Object.entries(ENDS_EARLY)) {
@@ -1602,8 +1611,6 @@ var Run = class {
   root = new Branch(this);
   /** The results that several pieces of code have awaited. */
   sharedResults = 0n;
-  /** Whether a function has been a side of a race. */
-  hasBranches = false;
   time = 0;
   isCancelled = false;
   isReplaying = false;
@@ -2044,7 +2051,6 @@ var Flow = class _Flow {
   }
   #begin(side) {
     if (typeof side !== "function") return side instanceof Task ? side : side.run();
-    this.#run.hasBranches = true;
     const branch = new Branch(this.#run, this.#run.branch);
     const work = runAs(branch, async () => side());
     sidesOfRaces.add(work);

@@ -13,7 +13,10 @@ use super::{
     decision::{Command, Decision, Misfit, Names, Seed, Wait},
     given_up::GivenUp,
 };
-use crate::{Labels, Outcome, application::limits::JOURNAL_BYTES, codec, frames};
+use crate::{Failure, Labels, Outcome, application::limits::JOURNAL_BYTES, codec, frames};
+
+/// How the SDKs begin the reason of a run whose input they cannot read.
+const UNREADABLE_INPUT: [&str; 2] = ["cannot read the input of", "not a value of type"];
 
 /// By the numbers of their commands.
 pub(super) type Results = SmallVec<[(u32, Outcome); 1]>;
@@ -173,8 +176,11 @@ impl History {
 
     /// A worker fails a run whose input it cannot read. But a successor's input is the workflow's state, which some build has written.
     fn check_succession(&self, commands: &[Command]) -> Result<(), Misfit> {
+        let is_for_input = |failure: &Failure| {
+            failure.is_defect() && UNREADABLE_INPUT.iter().any(|it| failure.reason().starts_with(it))
+        };
         match commands.iter().find(|command| !matches!(command, Command::Patch { .. })) {
-            Some(Command::Fail(failure)) if self.is_successor && self.is_unbegun() && failure.is_defect() => {
+            Some(Command::Fail(failure)) if self.is_successor && self.is_unbegun() && is_for_input(failure) => {
                 Err(failure.reason().into())
             }
             _ => Ok(()),

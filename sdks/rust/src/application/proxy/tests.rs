@@ -74,3 +74,16 @@ fn a_replay_that_keeps_what_the_journal_dropped_is_a_misfit() {
     let misfit = decide_after_replay(r#", ["drop", 1]"#, "", "").unwrap_err();
     assert!(misfit.contains("now keeps that wait"), "{misfit}");
 }
+
+#[test]
+fn a_successor_waits_for_another_build_only_if_its_input_cannot_be_read() {
+    let waits = |reason: &str| {
+        let mut history = History::new("null".into());
+        history.inherit(false);
+        let decision = serde_json::json!([[["fail", crate::Failure::defect(reason).to_frame()]]]);
+        accept_into(&mut history, &decision.to_string()).is_err()
+    };
+    assert!(waits("cannot read the input of `shop/order`: expected an integer"));
+    assert!(waits(&crate::value::decode::<u32>(b"0.5").unwrap_err().to_string()));
+    assert!(!waits("cannot write the input of `shop/hold`: JSON has no nan"));
+}

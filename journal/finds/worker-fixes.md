@@ -1,7 +1,7 @@
 # The fixes of the SDKs, workers and effects
 
 An independent test of the fixes since `40b120d8`. The scripts are in `tools/cases/reports`. Each find showed in three runs of three, with no fault but a worker's restart,
-and passes with `--control`. All are regressions: neither `40b120d8` nor the release `6fd6bd7e` has them.
+and passes with `--control`. The first ten are regressions: neither `40b120d8` nor the release `6fd6bd7e` has them.
 
 ## 1. A missing TypeScript result no longer fits a nullable field
 
@@ -28,7 +28,7 @@ The journaled reading has every default written out, so the replay finds them al
 
 ## 5. A side that has timed out goes on to charge
 
-**Wrong.** A loser's timer is withdrawn, and it sends nothing more. But a side that ends in `.then(resolve)`, for a promise of the workflow's, charges 2.5 s after its timeout. The run answers "expired", and names the charge.
+**Wrong.** A loser's timer is withdrawn, and it sends nothing more. But a side that ends in `.then(resolve)`, for a promise of the workflow's, charges 1.5 s after its timeout. The run answers "expired", and names the charge.
 `noteHandler` takes it for a job that a queue runs for someone else. It takes an earlier race in the same run, after which `promise.constructor === Promise` is false too. Case: `then_resolve_outlives_timeout`.
 
 ## 6. Trying one gathered child again cancels the other
@@ -54,6 +54,10 @@ The node takes any defect in a successor's first decision for an input that cann
 **Promise.** Builds that declare the same code count as one manifest. Python now puts a dataclass's defaults in it, so with a default such as the host's name, each process brings a new one.
 An old worker that starts during a deploy puts the old build in force, and the new build's workflow gets 404. Case: `default_reverts_deploy`.
 
+## 11. A side that has called `resolve(job)` goes on to charge
+
+**Wrong.** As 5, but the side resolves the workflow's promise with its job. `40b120d8` has this too, and the release does not. Cases: `adopted_job_outlives_timeout`, `later_job_outlives_timeout`.
+
 ## What held
 
 - Two storms of 27 and 30 faults on nodes and workers, with 67,000 requests. They broke only the rule of the known `record/history_lacks_cancellation`.
@@ -68,7 +72,6 @@ An old worker that starts during a deploy puts the old build in force, and the n
 These come from reading alone.
 
 - A pydantic or Zod default that differs between processes should revert a deploy as in 10, also in the release.
-- `resolve(job)` in a race's side is taken for a queue's job, as `then(resolve)` was in 5, so that side may go on after its timeout.
 - A null in a field that has been retired is now written back for ever.
 - A journaled reading has the fields of the build that made it, so its run may wait for that build after a deploy is rolled back.
 - A request that makes a worker close its own connection, and dial again, is never held back.

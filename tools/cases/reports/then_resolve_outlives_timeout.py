@@ -1,10 +1,15 @@
 """A side of `flow.timeout` tells the workflow of its end by `.then(resolve)`. It times out, and must charge nothing afterwards.
 
-The control calls `resolve` in a function of its own.
+With --adopted it calls `resolve(job)`, and with --later it does so after an `await`. The control calls `resolve` in a function of its own.
 """
+
+import sys
 
 import lab
 
+ADOPTS = "const job = pay(); announce(job); return job;"
+SIDES = {"--adopted": ADOPTS, "--later": "await null; " + ADOPTS}
+SIDE = next((SIDES[it] for it in sys.argv if it in SIDES), "return pay().then(announce);")
 CODE = """
 const charge = shop.atMostOnce("charge", { call: (id) => bank("/charge", id), resolve: (id) => bank("/resolve", id) });
 shop.workflow("order", { expose: true }, async (flow) => {
@@ -17,7 +22,7 @@ shop.workflow("order", { expose: true }, async (flow) => {
     return flow.call(charge, flow.id, { key: flow.id });
   };
   try {
-    await flow.timeout(500, () => pay().then(CONTROL ? (it) => announce(it) : announce));
+    await flow.timeout(1500, async () => { SIDE });
     return "paid";
   } catch (error) {
     if (!(error instanceof TimedOut)) throw error;
@@ -26,7 +31,7 @@ shop.workflow("order", { expose: true }, async (flow) => {
   }
 });
 await serve(shop);
-"""
+""".replace("SIDE", "return pay().then((it) => announce(it));" if lab.CONTROL else SIDE)
 
 
 def case(it):

@@ -1224,13 +1224,14 @@ var Branch = class {
   }
   /**
    * A queue, such as a limiter's, starts each job from the end of the last, and so in that job's branch. Such a job goes
-   * to the branch that waits for it, with all that the queue has set off since.
+   * to the branch that waits for it, with all that the queue has set off since. A job from the side's start is its own.
    */
   #handOverJobs() {
     const heirs = /* @__PURE__ */ new Map();
+    const start = this.#contexts[0]?.origin;
     for (const context of this.#contexts.splice(0)) {
       const { adopter, origin, owner } = context;
-      if (adopter && !adopter.hasLost && this.run.separatesBranches()) heirs.set(origin, adopter);
+      if (adopter && origin !== start && !adopter.hasLost && this.run.separatesBranches()) heirs.set(origin, adopter);
       const heir = heirs.get(origin);
       if (!heir) continue;
       heirs.set(context, heir);

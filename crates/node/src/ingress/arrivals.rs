@@ -4,7 +4,7 @@
 //! once the pool has seen one, they are accepted at once. Those from the addresses that hold most places wait here instead,
 //! and any other takes a place from them.
 
-use std::{collections::VecDeque, net::IpAddr, sync::Arc};
+use std::{collections::VecDeque, io, net::IpAddr, sync::Arc};
 
 use tokio::{
     net::{TcpListener, TcpStream},
@@ -69,6 +69,10 @@ impl Arrivals {
             None => self.accept().await,
         };
         (self.room.enter_from(Some(arrival.source)), arrival)
+    }
+
+    pub fn resize_kernel_queue(&self, length: i32) -> io::Result<()> {
+        socket2::SockRef::from(&self.listener).listen(length)
     }
 
     async fn accept(&self) -> Arrival {

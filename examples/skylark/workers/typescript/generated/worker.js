@@ -1672,6 +1672,8 @@ var Run = class {
           return;
         }
         if (this.#waits.size === 0) this.pause(`\`${this.name}\` waits for something that is not from its flow`);
+        const endsReplay = decisions.length === activations.length - 2;
+        if (endsReplay && this.#journaledPatches.includes(SEPARATE_BRANCHES)) this.separatesBranches();
         decisions.push(this.#commands);
         this.#commands = [];
       }
@@ -1734,9 +1736,12 @@ var Run = class {
     }
     return answer;
   }
-  /** Is asked only where a side of a race shares a promise with other code. */
+  /**
+   * Is asked only where a side of a race shares a promise with other code. The patch is required, so that an SDK
+   * which lacks it pauses the run, and does not take another path.
+   */
   separatesBranches() {
-    return this.patch(SEPARATE_BRANCHES, { mayBeNew: true, isRequired: false });
+    return this.patch(SEPARATE_BRANCHES, { mayBeNew: true, isRequired: true });
   }
   /** Pauses the run if its code was woken by something that a replay would not repeat. */
   checkActive() {

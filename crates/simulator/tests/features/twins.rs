@@ -14,6 +14,10 @@ const TRIP: Workflow<(), ()> = Workflow::new("home", "trip");
 const ADA: Role<(), ()> = Role(TRIP, "ada");
 /// Holds the room, and then waits if its id is `slow`.
 static BOOK: Workflow<String, ()> = Workflow::new("home", "book");
+/// Like `BOOK`, but for the room in lower case. If the name begins with a space, it leaves the rest to a child.
+static BOOK_ALOUD: Workflow<String, ()> = Workflow::new("home", "book-aloud");
+/// Like `BOOK`, for the first of these.
+static BOOK_FIRST: Workflow<Vec<String>, ()> = Workflow::new("home", "book-first");
 static PAY: Workflow<(), ()> = Workflow::new("home", "pay");
 const A_SECOND: Duration = Duration::from_secs(1);
 
@@ -55,6 +59,13 @@ async fn book(flow: Flow, room: String) -> Result<(), Failure> {
     flow.check_cancelled()
 }
 
+async fn book_aloud(flow: Flow, room: String) -> Result<(), Failure> {
+    match room.strip_prefix(' ') {
+        Some(rest) => flow.child(&BOOK_ALOUD, "slow", &rest.into()).await,
+        None => book(flow, room.to_lowercase()).await,
+    }
+}
+
 async fn pay(flow: Flow, (): ()) -> Result<(), Failure> {
     flow.call(&MAIL, "", &()).await?;
     flow.sleep(60 * A_SECOND).await
@@ -62,6 +73,8 @@ async fn pay(flow: Flow, (): ()) -> Result<(), Failure> {
 
 fn build<F: Future<Output = Result<(), Failure>> + 'static>(code: fn(Flow, ()) -> F) -> Application {
     let workflows = Application::new().workflow(&TRIP, code).workflow(&BOOK, book).workflow(&PAY, pay);
+    let workflows = workflows.workflow(&BOOK_ALOUD, book_aloud);
+    let workflows = workflows.workflow(&BOOK_FIRST, |flow, mut rooms: Vec<String>| book(flow, rooms.remove(0)));
     workflows.handler(&HOLD).handler(&FREE).handler(&REFUSE_ONCE).idempotent_effect(&MAIL, Post)
 }
 
@@ -121,6 +134,59 @@ fn a_child_that_wins_a_race_against_a_step_for_its_key_is_named() {
         Ok(())
     });
     assert_eq!(end(cluster).1, "May have been reversed by a loser's undo (1): step 1 `home/book`.");
+}
+
+#[test]
+fn a_second_try_waits_for_a_child_whose_input_is_large() {
+    let cluster = begin(|flow, ()| async move {
+        let rooms = ["ritz".into()].into_iter().chain((0..1_000).map(|room| room.to_string())).collect();
+        flow.timeout(A_SECOND, flow.child(&BOOK_FIRST, "slow", &rooms)).await?;
+        hold(&flow, "ritz").await
+    });
+    assert_eq!(end(cluster), (true, String::new()));
+}
+
+#[test]
+fn only_the_step_for_a_key_that_a_losing_child_or_its_child_has_computed_is_named() {
+    let by_a_child = begin(|flow, ()| async move {
+        flow.timeout(A_SECOND, flow.child(&BOOK_ALOUD, "slow", &"RITZ".into())).await?;
+        hold(&flow, "ritz").await?;
+        hold(&flow, "savoy").await
+    });
+    let by_a_grandchild = begin(|flow, ()| async move {
+        flow.timeout(A_SECOND, flow.child(&BOOK_ALOUD, "agent", &" RITZ".into())).await?;
+        flow.call(&HOLD, "ritz", &()).await?;
+        flow.call(&HOLD, "savoy", &()).await
+    });
+    for cluster in [by_a_child, by_a_grandchild] {
+        assert_eq!(end(cluster).1, "May have been reversed by a loser's undo (1): step 2 `hotel/hold`.");
+    }
+}
+
+#[test]
+fn a_child_with_another_input_is_named_if_it_may_have_a_losing_childs_key() {
+    let computed = begin(|flow, ()| async move {
+        flow.timeout(A_SECOND, flow.child(&BOOK_ALOUD, "slow", &"RITZ".into())).await?;
+        flow.child(&BOOK_ALOUD, "quick", &"Ritz".into()).await
+    });
+    assert_eq!(end(computed).1, "May have been reversed by a loser's undo (1): step 2 `home/book-aloud`.");
+    let told = begin(|flow, ()| async move {
+        flow.timeout(A_SECOND, flow.child(&BOOK_FIRST, "slow", &vec!["ritz".into()])).await?;
+        flow.child(&BOOK, "quick", &"ritz".into()).await
+    });
+    assert_eq!(end(told).1, "May have been reversed by a loser's undo (1): step 2 `home/book`.");
+}
+
+#[test]
+fn a_losing_plan_spares_a_hold_that_the_winning_join_already_had() {
+    let cluster = begin(|flow, ()| async move {
+        let fallback = async {
+            _ = flow.sleep(A_SECOND).await;
+            flow.join(hold(&flow, "ritz"), flow.sleep(9 * A_SECOND)).await
+        };
+        flow.race(flow.join(hold(&flow, "ritz"), flow.call(&MAIL, "", &())), fallback).await.into_inner().0
+    });
+    assert!(end(cluster).0);
 }
 
 #[test]

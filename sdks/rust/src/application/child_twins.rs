@@ -1,4 +1,7 @@
-//! Which work may be a child's twin. A parent cannot see its child's steps, so it goes by the child's input.
+//! Which work may be a child's twin.
+//!
+//! While a cancelled child runs, its parent has only its input to go by, which decides what waits. The child's failure then
+//! tells which undos it has sent, and that decides what else is named.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -6,13 +9,53 @@ use bytes::Bytes;
 use serde_json::Value;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::{flow::Exchange, ledger::SentStep};
 use crate::{HandlerId, value::Reader};
 
-/// An input with more strings and numbers than this is data, and is not searched for keys.
-const MOST_KEYS: usize = 256;
-
-/// The hash of a key, or of a workflow and its input. Work that shares one with a child may be that child's twin.
+/// The hash of a key, of a step and its key, or of a workflow and its input. Work that shares one with a child may be that
+/// child's twin.
 pub(super) type Mark = u64;
+
+/// Stands for all keys, in the failure of a run that has more than [`MOST_REPORTED`] marks.
+pub(super) const ANY_KEY: Mark = 0;
+
+/// A parent's journal keeps them, for each child that it has cancelled.
+const MOST_REPORTED: usize = 64;
+
+impl SentStep<'_> {
+    /// Another try of this step has it too, even one that has no undo.
+    pub fn mark(&self) -> Mark {
+        self.owner.1 ^ u64::from(self.handler.0)
+    }
+}
+
+/// What a cancelled run and its cancelled children have undone.
+#[derive(Clone, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub(super) struct Undone {
+    pub keys: BTreeSet<Mark>,
+    pub steps: BTreeSet<Mark>,
+}
+
+impl Exchange {
+    /// For a run that has ended.
+    pub(super) fn undone(&self) -> Undone {
+        let named = self.debts.named.iter().filter(|undo| undo.sent_at.is_some());
+        let named: BTreeSet<Mark> = named.map(|undo| undo.owner.1).collect();
+        let mut undone = Undone { keys: named.clone(), steps: BTreeSet::new() };
+        for step in self.ledger.steps() {
+            if named.contains(&step.owner.1) || self.debts.undone_at(step.place()).is_some() {
+                undone.keys.insert(step.owner.1);
+                undone.steps.insert(step.mark());
+            }
+        }
+        for Undone { keys, steps } in self.ledger.undone_by_children.values() {
+            undone.keys.extend(keys);
+            undone.steps.extend(steps);
+        }
+        let fits = undone.keys.len() + undone.steps.len() <= MOST_REPORTED;
+        if fits { undone } else { Undone { keys: [ANY_KEY].into(), steps: BTreeSet::new() } }
+    }
+}
 
 /// What a parent knows of one child.
 #[derive(Clone)]
@@ -39,9 +82,6 @@ impl ChildInput {
                 Value::Null | Value::Bool(_) => {}
             }
         }
-        if keys.len() > MOST_KEYS {
-            keys.clear();
-        }
         keys.insert(self.own_mark());
         keys
     }
@@ -54,7 +94,7 @@ pub(super) struct CancelledChildren {
     inputs: BTreeMap<u32, ChildInput>,
     positions: BTreeSet<u32>,
     /// A child that has ended may linger.
-    by_mark: BTreeMap<Mark, Vec<u32>>,
+    by_mark: BTreeSet<(Mark, u32)>,
 }
 
 impl CancelledChildren {
@@ -76,10 +116,14 @@ impl CancelledChildren {
     /// The position of one that has this mark.
     pub fn find(&mut self, mark: Mark) -> Option<u32> {
         for (position, child) in std::mem::take(&mut self.inputs) {
-            child.marks().into_iter().for_each(|mark| self.by_mark.entry(mark).or_default().push(position));
+            self.by_mark.extend(child.marks().into_iter().map(|mark| (mark, position)));
         }
-        let found = self.by_mark.get_mut(&mark)?;
-        while found.pop_if(|position| !self.positions.contains(position)).is_some() {}
-        found.last().copied()
+        loop {
+            let &(_, position) = self.by_mark.range((mark, 0)..=(mark, u32::MAX)).next_back()?;
+            if self.positions.contains(&position) {
+                return Some(position);
+            }
+            self.by_mark.remove(&(mark, position));
+        }
     }
 }

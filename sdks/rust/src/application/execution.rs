@@ -71,7 +71,10 @@ impl Execution {
         Execution { errand, future: Some(Guarded::new(begin(flow.clone()))), flow, panic: None }
     }
 
-    pub fn deliver(&mut self, position: u32, command: &Command, result: ChainResult) {
+    pub fn deliver(&mut self, position: u32, command: &Command, mut result: ChainResult) {
+        if let Some(undone) = result.outcome.as_mut().err().and_then(Failure::take_undone) {
+            self.flow.exchange().ledger.undone_by_children.insert(position, undone);
+        }
         let has_permits = self.flow.exchange().permits.is_in_use();
         let is_taken = has_permits && self.flow.take_result_for_permits(position, &result);
         let mut exchange = self.flow.exchange();

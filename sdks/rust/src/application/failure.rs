@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use super::child_twins::Undone;
 use crate::{
     Value,
     door::{self, Guarded},
@@ -46,6 +47,8 @@ enum Kind {
     Provisional,
     /// A run was cancelled after work that has no undo.
     CancelledInDoubt,
+    /// How a cancelled run ends if it has sent undos, of which its parent must know. No code and no client sees it.
+    AfterUndos(Box<(Kind, Undone)>),
 }
 
 impl Failure {
@@ -72,30 +75,30 @@ impl Failure {
     /// Whether the code is at fault: it panicked, was given a value of another type, or made one that cannot be
     /// encoded.
     pub fn is_defect(&self) -> bool {
-        matches!(self.kind, Kind::Defect | Kind::DefectAfterCall)
+        matches!(self.kind(), Kind::Defect | Kind::DefectAfterCall)
     }
 
     /// Whether the same step may succeed if it is tried again. It is false for a chain of which some steps have succeeded,
     /// since sending that again would repeat them.
     pub fn is_retryable(&self) -> bool {
-        self.kind == Kind::Retryable
+        *self.kind() == Kind::Retryable
     }
 
     /// Whether the workflow, or a child of it, was cancelled.
     pub fn is_cancelled(&self) -> bool {
-        matches!(self.kind, Kind::Cancelled | Kind::CancelledInDoubt)
+        matches!(self.kind(), Kind::Cancelled | Kind::CancelledInDoubt)
     }
 
     /// Whether a value was too large, or a run did more than one run may.
     pub fn is_over_limit(&self) -> bool {
-        matches!(self.kind, Kind::OverLimit | Kind::OverLimitAfterCall)
+        matches!(self.kind(), Kind::OverLimit | Kind::OverLimitAfterCall)
     }
 
     /// Whether something may have been done all the same: an effect gave up, its answer could not be recorded, or a
     /// workflow could not undo its steps.
     pub fn is_in_doubt(&self) -> bool {
         matches!(
-            self.kind,
+            self.kind(),
             Kind::InDoubt
                 | Kind::DefectAfterCall
                 | Kind::OverLimitAfterCall
@@ -106,7 +109,7 @@ impl Failure {
 
     /// Whether an operator killed the workflow, or a child of it. The reason says what was left behind.
     pub fn is_killed(&self) -> bool {
-        self.kind == Kind::Killed
+        *self.kind() == Kind::Killed
     }
 
     #[doc(hidden)]
@@ -166,6 +169,29 @@ impl Failure {
     #[doc(hidden)]
     pub fn into_output(self) -> Result<Bytes, Failure> {
         if let Kind::DoneInDoubt(output) = self.kind { Ok(*output) } else { Err(self) }
+    }
+
+    fn kind(&self) -> &Kind {
+        if let Kind::AfterUndos(inner) = &self.kind { &inner.0 } else { &self.kind }
+    }
+
+    /// For a run's own failure. Runtime version 22 cannot read it.
+    pub(super) fn after_undos(self, undone: Undone) -> Failure {
+        if undone.keys.is_empty() { self } else { Failure { kind: Kind::AfterUndos(Box::new((self.kind, undone))), ..self } }
+    }
+
+    pub(super) fn take_undone(&mut self) -> Option<Undone> {
+        let Kind::AfterUndos(inner) = &mut self.kind else { return None };
+        let undone = std::mem::take(&mut inner.1);
+        self.kind = inner.0.clone();
+        Some(undone)
+    }
+
+    /// A run's failure, without what only its parent's books need.
+    #[doc(hidden)]
+    pub fn for_client(mut self) -> Failure {
+        self.take_undone();
+        self
     }
 
     /// For a journal that has no room for values.
@@ -229,8 +255,8 @@ impl Failure {
     /// Adds the lists of what a run has left behind, if there are any. It then must not pass for a clean refusal or
     /// cancellation, after which a parent or a client would do the work again.
     #[doc(hidden)]
-    pub fn leaving(self, lists: &str, has_defect: bool) -> Failure {
-        let kind = match self.kind {
+    pub fn leaving(mut self, lists: &str, has_defect: bool) -> Failure {
+        let kind = match self.kind() {
             _ if lists.is_empty() => return self,
             Kind::Defect | Kind::DefectAfterCall => Kind::DefectAfterCall,
             Kind::OverLimit | Kind::OverLimitAfterCall => Kind::OverLimitAfterCall,
@@ -238,8 +264,9 @@ impl Failure {
             _ if has_defect => Kind::DefectAfterCall,
             _ => Kind::InDoubt,
         };
+        let undone = self.take_undone().unwrap_or_default();
         let own = shorten(self.reason, REASON_BYTES);
-        Failure { reason: format!("{}.{lists}", own.trim_end_matches('.')), keeps_writes: false, kind }
+        Failure { reason: format!("{}.{lists}", own.trim_end_matches('.')), keeps_writes: false, kind }.after_undos(undone)
     }
 
     /// For a cancellation that [`leaving`](Self::leaving) has put in doubt. Runtime version 22 cannot read it.
@@ -254,8 +281,8 @@ impl Failure {
 
     /// As a worker is told of it, or tells of it.
     pub(crate) fn to_frame(&self) -> frames::Failure<'_> {
-        let kind = match self.kind {
-            Kind::Terminal | Kind::InDoubt | Kind::HalfDone(_) | Kind::DoneInDoubt(_) => FailureKind::Terminal,
+        let kind = match self.kind() {
+            Kind::Terminal | Kind::InDoubt | Kind::HalfDone(_) | Kind::DoneInDoubt(_) | Kind::AfterUndos(_) => FailureKind::Terminal,
             Kind::Retryable | Kind::Provisional => FailureKind::Retryable,
             Kind::Defect | Kind::DefectAfterCall => FailureKind::Defect,
             Kind::Cancelled | Kind::CancelledInDoubt => FailureKind::Cancelled,

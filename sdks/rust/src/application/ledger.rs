@@ -13,7 +13,7 @@ use smallvec::SmallVec;
 use super::{
     ChildStep, Command, Failure, Purpose,
     branch::Branch,
-    child_twins::ChildInput,
+    child_twins::{ChildInput, Undone},
     route::{Owner, owners},
 };
 use crate::{ChainResult, HandlerId, Hops, Keys};
@@ -33,6 +33,8 @@ pub(super) struct Ledger {
     pub doubts: Vec<(u32, HandlerId, Failure)>,
     /// The reasons of the steps and children that failed.
     pub refusals: BTreeSet<String>,
+    /// By the positions of the cancelled children that have sent undos.
+    pub undone_by_children: BTreeMap<u32, Undone>,
     /// In the order of their positions.
     entries: SmallVec<[Entry; 1]>,
     /// The chains that went to each owner, among the first so many entries. Only a run that has losers fills it.

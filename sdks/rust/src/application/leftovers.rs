@@ -75,7 +75,11 @@ impl Exchange {
         let failure = if self.would_repeat_steps(&failure) { failure.for_good() } else { failure };
         let has_defect = self.debts.failures().any(|(.., why)| why.is_defect());
         let failure = failure.leaving(&[lists, with_no_undo, earlier].concat(), has_defect);
-        if is_cancelled && version >= RuntimeVersion::V23 { failure.still_cancelled() } else { failure }
+        if version < RuntimeVersion::V23 {
+            return failure;
+        }
+        let failure = if is_cancelled { failure.still_cancelled() } else { failure };
+        if self.inbox.is_cancelled { failure.after_undos(self.undone()) } else { failure }
     }
 
     /// For a run that has ended. A failure has its lists in its reason.

@@ -30,6 +30,7 @@ mod permits;
 pub mod proxy;
 mod registry;
 mod retry;
+mod reversals;
 mod route;
 mod sent_values;
 mod signal;

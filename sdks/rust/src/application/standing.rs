@@ -4,16 +4,14 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    ops::Range,
 };
 
 use super::{
     Failure,
-    child_twins::Mark,
     debts::NamedUndo,
     failure::{NOT_SENT, NOT_SENT_BY_SDK},
     flow::Exchange,
-    ledger::{Entry, Moment, SentStep},
+    ledger::{Moment, SentStep},
     route::Owner,
 };
 use crate::{Catalog, HandlerId, ShardId};
@@ -69,8 +67,6 @@ fn aims_at((shard, key): Owner) -> [Aim; 2] {
     [(Some(shard), key), (None, key)]
 }
 
-type Spans = BTreeMap<Mark, Vec<Range<Moment>>>;
-
 /// Why a step is named.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Ground {
@@ -117,34 +113,6 @@ impl Exchange {
         let reversed = if failure.is_none() { self.steps_reversed_across_runs() } else { vec![] };
         let reversed = reversed.into_iter().map(|step| (Ground::Reversed, step));
         steps.filter_map(|step| Some((ground_for(&step)?, step))).chain(reversed).collect()
-    }
-
-    /// A parent cannot hold back its child's undos, nor see whether a child has a twin of its own loser.
-    fn steps_reversed_across_runs(&self) -> Vec<SentStep<'_>> {
-        // From when each loser was sent until it was undone, by its marks.
-        let (mut children, mut chains) = (Spans::new(), Spans::new());
-        for SentStep { entry, .. } in self.ledger.steps_of(Entry::has_wound_up) {
-            let marks = entry.child().into_iter().flat_map(|child| child.marks());
-            marks.for_each(|mark| children.entry(mark).or_default().push(entry.position..entry.over_at));
-        }
-        for step in self.ledger.steps_of(|entry| self.debts.has_lost(entry.position)) {
-            if let Some(undone_at) = self.debts.undone_at(step.place()) {
-                chains.entry(step.owner.1).or_default().push(step.entry.position..undone_at);
-            }
-        }
-        let is_reversed = |step: &SentStep| {
-            let meets =
-                |spans: &Spans, mark| spans.get(&mark).into_iter().flatten().any(|it| step.entry.overlaps(it.clone()));
-            let Some(child) = step.entry.child() else {
-                let has_undo = step.has_own_undo() || self.debts.named_keys.contains(&step.owner.1);
-                return has_undo && meets(&children, step.owner.1);
-            };
-            (step.entry.has_passed_losers && !chains.is_empty())
-                || meets(&children, child.own_mark())
-                || child.marks().into_iter().any(|mark| meets(&chains, mark))
-        };
-        let steps = self.ledger.steps_of(|it| !(it.is_accounted_for || (children.is_empty() && chains.is_empty())));
-        steps.filter(|step| self.stands(step) && is_reversed(step)).collect()
     }
 
     /// Whether it has succeeded, and its chain's own undo has not been sent.

@@ -117,8 +117,10 @@ struct Proxy<'a> {
     signals_given: BTreeMap<u32, (usize, UnreadSignal)>,
     /// Whether the worker has decided on an activation that says that the run is cancelled.
     has_told_of_cancellation: bool,
-    /// The numbers of the chains that have undos.
+    /// The numbers of the chains that have undos, and of the children.
     undoable: BTreeSet<u32>,
+    /// Those of the results that the worker has been sent, and that a combinator or an unread task may still hold.
+    perhaps_held: Vec<u32>,
     /// Those of the commands that were lost while open, in a run of runtime version 22. They go on, and no code gets their results.
     unawaited: Vec<u32>,
     lists_lost_signals: bool,
@@ -138,6 +140,7 @@ impl<'a> Proxy<'a> {
         ) = Default::default();
         Proxy {
             flow,
+            perhaps_held: vec![],
             waits,
             applied,
             signal_waits,
@@ -167,11 +170,10 @@ impl<'a> Proxy<'a> {
             }
             if let Some(&first) = numbers.first() {
                 self.note_any_signal_given(first);
-                // The code has had the first result before it asked for anything, and the others only perhaps.
-                self.note_received(first);
             }
+            let received_later = self.note_results_given(&numbers, &decision);
             let ending = self.apply(&decision);
-            numbers.into_iter().skip(1).for_each(|number| self.note_received(number));
+            received_later.iter().for_each(|&number| self.note_received(number));
             if let Some(ending) = ending {
                 return Poll::Ready(ending.clone());
             }
@@ -183,6 +185,24 @@ impl<'a> Proxy<'a> {
         // The futures of the waits take no signal, so waking them one by one would never end.
         self.flow.exchange().inbox.withdraw_offer();
         Poll::Pending
+    }
+
+    /// A result that the code has received is no twin of a later loser, whose undo is then sent. So one counts as received
+    /// only if it alone has made the code ask for more, or once the last thing that the code waited for was a step or a child.
+    ///
+    /// Gives those that the code may have received only after it made the decision's requests.
+    fn note_results_given<'n>(&mut self, numbers: &'n [u32], decision: &Decision) -> &'n [u32] {
+        let Some((&first, &last)) = numbers.first().zip(numbers.last()) else { return &[] };
+        let is_step = self.flow.exchange().held.contains_key(&Holder::of_command(last));
+        if is_step && self.history().awaited.is_empty() {
+            std::mem::take(&mut self.perhaps_held).into_iter().chain([first]).for_each(|it| self.note_received(it));
+            return &numbers[1..];
+        } else if first == last && decision.commands.iter().any(|command| matches!(command, Command::Ask(..))) {
+            self.note_received(first);
+        } else {
+            self.perhaps_held.extend(numbers);
+        }
+        &[]
     }
 
     fn note_received(&self, number: u32) {
@@ -257,7 +277,7 @@ impl<'a> Proxy<'a> {
         };
         if let Wait::Signal(name) = wait {
             self.signal_waits.entry(name.clone()).or_default().insert(number);
-        } else if matches!(wait, Wait::Chain(steps) if !steps.undos.is_empty()) {
+        } else if matches!(wait, Wait::Chain(steps) if !steps.undos.is_empty()) || matches!(wait, Wait::Child { .. }) {
             self.undoable.insert(number);
         }
         self.waits.begin(number, wait, &self.flow.with(flags));

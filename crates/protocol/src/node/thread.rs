@@ -2,7 +2,7 @@
 
 use super::{ThreadBoot, clients::Clients, inspection::Inspection, pinging::Pinger, replicas::Replicas};
 use crate::{
-    Event, Input, MILLISECOND, Micros, Output, SECOND, Store, StoreError, ThreadId,
+    Event, Input, MILLISECOND, Micros, NodeId, Output, SECOND, Store, StoreError, ThreadId,
     context::{Context, shard_of_ticket},
     coordinator::{Coordinator, Reporter},
     health::Pulses,
@@ -20,6 +20,8 @@ pub struct ShardThread {
     pub(super) replicas: Replicas,
     /// If so, it has no replicas and takes none.
     pub(super) is_decommissioned: bool,
+    /// As its host has saved them.
+    pub(super) decommissioned: Vec<NodeId>,
     pub(super) clients: Clients,
     pub(super) inspection: Option<Inspection>,
     pub(super) reporter: Reporter,
@@ -63,6 +65,7 @@ impl ShardThread {
             context,
             replicas,
             is_decommissioned,
+            decommissioned: vec![],
             clients: Clients::default(),
             inspection: None,
             reporter: Reporter::new(has_had_coordinator, now, down_for),
@@ -120,7 +123,11 @@ impl ShardThread {
             }
             Input::Worker { connection, event } => self.take_worker_event(connection, event),
             Input::Grow(layout) => self.grow(layout),
-            Input::DisksAreShort(are) => context.note_disks_are_short(are),
+            Input::ShortOfSpace(nodes) => {
+                context.short_of_space = nodes;
+                context.judge_disk_space();
+            }
+            Input::Decommissioned(nodes) => self.decommissioned = nodes,
             Input::Leave => {
                 context.begin_leaving();
                 self.replicas.for_each(|replica| replica.hand_over_if_leaving(context));
@@ -186,6 +193,9 @@ impl ShardThread {
         if !self.replicas.tick_slice(&mut self.log, context) {
             return;
         }
+        if context.settings.is_just_restored && context.fates.descriptor(crate::ShardId::COORDINATOR).incarnation == 0 {
+            context.unbegun_at = Some(context.wall_time());
+        }
         let is_behind = self.replicas.iter().any(|(_, replica)| replica.is_behind());
         self.pulses[context.thread.index()].set_behind(is_behind);
         let backlog = self.log.share_backlog(self.replicas.iter().map(|(_, replica)| replica.backlog()).sum());
@@ -202,8 +212,10 @@ impl ShardThread {
         let flush_takes = self.log.queue().latency(context.now);
         context.set_flush_takes(flush_takes);
         context.forget_watches();
+        context.judge_disk_space();
         self.clients.tick(context);
         self.reporter.tick(self.replicas.iter(), flush_takes, context);
+        self.remind_coordinator();
         self.with_coordinator(Coordinator::tick);
 
         let needed = self.replicas.oldest_needed_flush().unwrap_or_else(|| self.log.ended_below());

@@ -5,7 +5,8 @@
 //! if [`Testimony`] shows that the call was never made. A leader that sees its end coming logs that testimony beforehand.
 //! Every other path leads to `resolve`, and so does a call that a
 //! restore has [`listed`]. A kill closes a call by [`recalling`] it. A worker makes the calls that are [`remote`].
-//! Operators hear of [`attempts`] that fail, and the next leader of their [`progress`]. A clear answer goes on to its [`recording`].
+//! Operators hear of [`attempts`] that fail, and the next leader of their [`progress`]. A clear answer goes on to its [`recording`],
+//! which may be [`refused`].
 
 mod attempts;
 mod inquiries;
@@ -14,8 +15,10 @@ mod past;
 mod progress;
 mod recalling;
 mod recording;
+mod refused;
 mod remote;
 mod rooms;
+mod splitting;
 mod takeover;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -60,6 +63,8 @@ pub struct Effects {
     /// Calls whose outcome is unclear, and when to ask about them.
     unclear: Vec<(Micros, StepId)>,
     unsent: Vec<Unsent>,
+    /// Unsent attempts whose slots a split has frozen.
+    frozen: Vec<Unsent>,
     kept: FxHashMap<StepId, KeptAnswer>,
     /// When each inherited call that has a limit on its rate may be repeated.
     repeats_due: BTreeMap<StepId, Micros>,
@@ -97,6 +102,8 @@ struct Call {
     last_error: Option<String>,
     /// How many may have been made before this call was opened.
     inherited_attempts: u32,
+    /// Those of them that are known to have been made, and so count against the effect's limit.
+    used_attempts: u32,
     /// A clear answer has come, and waits to be recorded.
     is_answered: bool,
     /// How the application's code failed in the latest attempt. The first is let off, since `resolve` may yet work.
@@ -139,7 +146,8 @@ impl Call {
         let (effect, attempts) =
             (next_hop(&self.chain).handler, self.inherited_attempts.saturating_add(self.unclear_answers));
         let limits = env.catalog.call_limits(effect);
-        (!limits.allows_more_than(self.unclear_answers) || limits.is_late(self.chain.arrived, env.now)).then(|| {
+        let used = self.used_attempts.saturating_add(self.unclear_answers);
+        (!limits.allows_more_than(used) || limits.is_late(self.chain.arrived, env.now)).then(|| {
             let effect = env.catalog.name_of(effect);
             Failure::in_doubt(format!(
                 "`{effect}` got no clear answer in {attempts} attempts, and gave up; the outside may have acted"
@@ -168,6 +176,7 @@ impl Effects {
             unclear_answers: 0,
             last_error: None,
             inherited_attempts: 0,
+            used_attempts: 0,
             is_answered: false,
             defect: None,
             attempted: 0,
@@ -206,20 +215,6 @@ impl Effects {
 
     pub fn forget_longest_call(&mut self) {
         self.longest = 0;
-    }
-
-    /// Whether a split must wait for a call.
-    pub fn any_on(&self, slots: Slots) -> bool {
-        self.open.values().any(|call| call.is_on(slots) && !call.is_unclear()) || self.inquiries.any_on(slots)
-    }
-
-    /// When their steps come again, whichever shard has the slots finds the intents, and goes on asking.
-    pub fn drop_unclear_calls_on(&mut self, slots: Slots) {
-        let dropped = self.open.iter().filter(|(_, call)| call.is_on(slots) && call.is_unclear());
-        let dropped: BTreeSet<StepId> = dropped.map(|(&step, _)| step).collect();
-        self.tickets.retain(|_, step| !dropped.contains(step));
-        self.unclear.retain(|(_, step)| !dropped.contains(step));
-        dropped.into_iter().for_each(|step| drop(self.end(step)));
     }
 
     pub fn intend(&mut self, mut chain: Box<Handoff>, kind: StepKind, executor: &mut Executor, context: &mut Context) {

@@ -76,7 +76,10 @@ impl Execution {
         self.flow.shared.runtime_version.set(version);
     }
 
-    pub fn deliver(&mut self, position: u32, command: &Command, result: ChainResult) {
+    pub fn deliver(&mut self, position: u32, command: &Command, mut result: ChainResult) {
+        if let Some(undone) = result.outcome.as_mut().err().and_then(Failure::take_undone) {
+            self.flow.exchange().ledger.undone_by_children.insert(position, undone);
+        }
         let has_permits = self.flow.exchange().permits.is_in_use();
         let is_taken = has_permits && self.flow.take_result_for_permits(position, &result);
         let mut exchange = self.flow.exchange();

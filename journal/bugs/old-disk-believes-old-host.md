@@ -13,7 +13,7 @@ A saved claim was believed whatever the file said. The copy of the list in the d
 
 ## Fix
 
-At its start a node *doubts* each peer whose address in the file it has never heard of, since its disk may be older than that file. It hears such a peer once it answers at that address, or a third node that has no doubt vouches for it.
+At its start a node *doubts* each peer whose address in the file [is new to its disk](old-host-after-a-move-back.md), since its disk may be older than that file. It hears such a peer once it answers at that address, or a third node that has no doubt vouches for it.
 Doubts travel with the claims, so that two nodes which both missed the replacement do not vouch for each other.
 
 A claim that is found only with the data is renewed. The new one is less than a second later than the old, and not of the present time: an old host that has lost `hosts/` must not oust its successor.

@@ -28,7 +28,7 @@ A first draft of the fourth rule would have kept two new nodes behind NAT apart 
 
 An old host that has never been told, and an emptied peer whose file still names it, look exactly like a pair whose third machine is down. And a copy of a machine's folder, run at the same listening address, has the same claim as its original.
 
-The same goes for a host that was never told if its machine has moved back to the address before it.
+Some old disks also take a host that was never told for the present one, [if its machine has moved back](old-host-after-a-move-back.md).
 
 [A test of the fix](../finds/host-fixes.md) found [two more ways to a second vote](old-disk-believes-old-host.md), and [sound hosts that were refused](sound-host-is-refused.md). Those are mended.
 

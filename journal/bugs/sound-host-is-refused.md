@@ -14,14 +14,16 @@ And folders that had been put back under the last release all stepped down at `f
 ## Fix
 
 - Former addresses spread with the claims, to the new host too.
-- After a refused handshake each end says which addresses its node has left. A doubted host that has left the one in the peer's file is newer than that file, and is let in.
+- After a refused handshake each end says which addresses its node has left. A host that has left the one in the peer's file is let in, unless that peer's disk is empty or in doubt.
 - A peer whose file gives a former address dials a refused caller at the present one, so that a folder that was put back can claim again.
 - Before `finish-upgrade`, such a folder renews its claim as soon as it hears of the later one. It needs no new boot, since runtime version 22 hears both anyway.
 
+[The emptied partner](emptied-partner-refuses-new-host.md) stays open.
+
 ## Test
 
-`replication/moving-back-is-not-let-in`, `emptied-partner-of-a-new-host`, `new-host-put-back-is-locked-out`, `wiped-old-host-after-a-new-disk` and `finish-upgrade-reboots-nodes`. `tools/models/src/hosts.rs` has the first two rules.
+`replication/moving-back-is-not-let-in`, `new-host-put-back-is-locked-out`, `wiped-old-host-after-a-new-disk` and `finish-upgrade-reboots-nodes`. `tools/models/src/hosts.rs` has the first two rules.
 
 ## Cost
 
-A link carries up to four former addresses of each node, and a node remembers no more. A doubted host is let in at its second call, a second later.
+A link carries up to four former addresses of each node, and a node remembers no more. A host that moves back is let in at its second call, a second later.

@@ -31,6 +31,10 @@ pub enum Flaw {
     AnyCallerIsBelieved,
     /// A peer believes the claim on its disk, whatever its file says.
     SavedClaimIsBelieved,
+    /// A peer takes its file for old if the node has left the address in it.
+    NoMachineMovesBack,
+    /// Even a peer that doubts its disk believes a host that has left the address in its file.
+    HostVouchesForItself,
     /// A host that claims its node again keeps its vote.
     NewClaimKeepsTheVote,
     /// No rule is removed, but the promise makes no exception.
@@ -72,6 +76,8 @@ struct Peer {
     host_in_file: usize,
     knows_both_addresses: bool,
     is_doubting: bool,
+    /// The last host in its file that it found to be no newer than the claim.
+    reconciled: Option<usize>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -123,26 +129,39 @@ impl Hosts {
             peer.known = news.known;
         }
         peer.knows_both_addresses |= news.knows_both_addresses;
+        *peer = self.reconcile(*peer);
+    }
+
+    fn reconcile(self, peer: Peer) -> Peer {
+        let is_known = peer.known.is_some_and(|(_, host)| host == peer.host_in_file || peer.knows_both_addresses);
+        let reconciled = (is_known && !peer.is_doubting && !self.is_behind_nat).then_some(peer.host_in_file);
+        Peer { reconciled: reconciled.or(peer.reconciled), ..peer }
     }
 
     fn restart(self, peer: Peer, host_in_file: usize) -> Peer {
-        let is_unheard_of = |(_, host)| self.is_behind_nat || (host != host_in_file && !peer.knows_both_addresses);
-        let is_doubting = peer.known.is_some_and(is_unheard_of) && !self.has(Flaw::SavedClaimIsBelieved);
-        Peer { host_in_file, is_doubting, ..peer }
+        let is_file_old =
+            peer.reconciled == Some(host_in_file) || (peer.knows_both_addresses && self.has(Flaw::NoMachineMovesBack));
+        let may_be_ousted = |(_, host)| self.is_behind_nat || (host != host_in_file && !is_file_old);
+        let is_doubting = peer.known.is_some_and(may_be_ousted) && !self.has(Flaw::SavedClaimIsBelieved);
+        self.reconcile(Peer { host_in_file, is_doubting, ..peer })
     }
 
-    /// The peer's file names this host, or the machine has been at the file's address before.
-    fn looks_current(self, cluster: &Cluster, host: usize, peer: Peer) -> bool {
-        let Host { was_told, has_replaced, .. } = cluster.hosts[host];
-        !was_told && (peer.host_in_file == host || peer.knows_both_addresses || has_replaced)
+    /// The first peer's file names this host, or the machine has moved back to an address that the image takes for old.
+    fn looks_current(self, cluster: &Cluster, host: usize) -> bool {
+        let in_file = cluster.peers[0].host_in_file;
+        let Peer { known, reconciled, .. } = cluster.image;
+        let has_moved_back = reconciled == Some(in_file) || known.is_some_and(|(_, then)| then == in_file);
+        !cluster.hosts[host].was_told && (in_file == host || has_moved_back)
     }
 
     fn shake_hands(self, cluster: &mut Cluster, host: usize, peer: usize, has_peer_dialled: bool) {
-        let Peer { known, host_in_file, knows_both_addresses, is_doubting } = cluster.peers[peer];
+        let Peer { known, host_in_file, knows_both_addresses, is_doubting, .. } = cluster.peers[peer];
         let is_listed = has_peer_dialled || (host == host_in_file && !self.is_behind_nat);
         let is_doubted = is_doubting || known.is_none_or(|(_, latest)| latest != host && knows_both_addresses);
-        let is_believed =
-            !is_doubted || is_listed || cluster.hosts[host].has_replaced || self.has(Flaw::AnyCallerIsBelieved);
+        let believes_its_disk = known.is_some() && !is_doubting;
+        let is_successor =
+            cluster.hosts[host].has_replaced && (believes_its_disk || self.has(Flaw::HostVouchesForItself));
+        let is_believed = !is_doubted || is_listed || is_successor || self.has(Flaw::AnyCallerIsBelieved);
         match self.objection(cluster, host, peer) {
             _ if cluster.hosts[host].claim == 0 => {}
             Some(true) if has_peer_dialled => {
@@ -201,7 +220,7 @@ impl Model for Hosts {
             Step::TakeImage | Step::PutImageBack if before.has_put_image_back => {}
             Step::TakeImage => cluster.image = before.peers[0],
             Step::PutImageBack => {
-                cluster.peers[0] = self.restart(std::mem::take(&mut cluster.image), before.peers[0].host_in_file);
+                cluster.peers[0] = self.restart(before.image, before.peers[0].host_in_file);
                 cluster.has_put_image_back = true;
             }
             Step::ChangeFile(peer) => {
@@ -210,8 +229,7 @@ impl Model for Hosts {
         }
         let old = usize::from(cluster.hosts[1].claim < cluster.hosts[0].claim);
         let is_heard_again = self.is_heard(&cluster, old, 0) && !self.is_heard(before, old, 0);
-        cluster.is_beyond_help |=
-            cluster.has_put_image_back && is_heard_again && self.looks_current(&cluster, old, cluster.peers[0]);
+        cluster.is_beyond_help |= cluster.has_put_image_back && is_heard_again && self.looks_current(&cluster, old);
         (cluster != *before && cluster.claims <= MOST_CLAIMS).then_some(cluster)
     }
 

@@ -31,6 +31,12 @@ fn an_emptied_peer_that_believes_any_caller_lets_an_old_host_vote() {
 }
 
 #[test]
+fn after_a_move_back_an_old_host_votes_if_its_own_word_or_a_former_address_clears_it() {
+    Hosts { is_behind_nat: false, flaw: Some(Flaw::HostVouchesForItself) }.refute();
+    Hosts { is_behind_nat: false, flaw: Some(Flaw::NoMachineMovesBack) }.refute();
+}
+
+#[test]
 fn a_host_that_claims_again_without_a_restart_votes_beside_the_other() {
     Hosts { is_behind_nat: true, flaw: Some(Flaw::NewClaimKeepsTheVote) }.refute();
 }

@@ -10,9 +10,10 @@
 //! pick the winner: with wrong ones, there is still just one.
 //!
 //! A peer whose folder is lost or old forgets who was ousted. So a host that is told of a later claim saves that, and takes
-//! no further part. And a node whose cluster file gives a peer an address that it has never heard of *doubts* any host at
-//! another, until a third node vouches for it, or the host shows that it has replaced the one in the file. A new claim
-//! from a replaced address is doubted too. `tools/models` checks these rules.
+//! no further part. And a node whose cluster file may be newer than its disk *doubts* any host at another address than the
+//! file's, until a third node vouches for it. The host's own word would not do, since its machine may have moved back.
+//! A new claim from a replaced address is doubted too, unless its host has replaced the one in the file.
+//! `tools/models` checks these rules.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -44,6 +45,12 @@ pub struct Generations {
     /// This process has made the node's own claim.
     #[serde(skip)]
     has_claimed: bool,
+    /// By node, its address in this node's cluster file.
+    #[serde(skip)]
+    listed: BTreeMap<u16, SocketAddr>,
+    /// The list was saved by a build that kept no former hosts.
+    #[serde(skip)]
+    pub lacks_former_hosts: bool,
 }
 
 /// What a link carries of [`Generations`] from runtime version 23 on.
@@ -61,6 +68,10 @@ type FormerHosts = BTreeMap<u16, BTreeSet<Generation>>;
 /// What a node saves of ousted claims.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Oustings {
+    /// The node that saved the list.
+    pub owner: Option<NodeId>,
+    /// By node, the last address in the owner's cluster file that it found to be no newer than the node's claim.
+    reconciled: BTreeMap<u16, SocketAddr>,
     /// The time of the last of this node's own claims that a peer has refused.
     own: Option<u64>,
     former: FormerHosts,
@@ -110,8 +121,8 @@ impl Generations {
         self.has_claimed = true;
     }
 
-    /// For a list that came with the node's data alone, which may be a copy of another host's. The new claim ousts that
-    /// host, and is too early to oust one that has replaced it.
+    /// For a list that is another node's, or came with the node's data alone, and so may have another host's claim.
+    /// The new claim ousts that host, and is too early to oust one that has replaced it.
     pub fn succeed_own_claim(&mut self, own: NodeId) {
         if !self.is_ousted(own)
             && let Some(claim) = self.latest.get_mut(&own.0)
@@ -122,6 +133,10 @@ impl Generations {
 
     pub fn has_claim_of(&self, node: NodeId) -> bool {
         self.latest.contains_key(&node.0)
+    }
+
+    pub(crate) fn believes_claim_of(&self, node: NodeId) -> bool {
+        self.has_claim_of(node) && !self.doubted.contains(&node.0)
     }
 
     pub(crate) fn is_ousted(&self, own: NodeId) -> bool {
@@ -146,6 +161,7 @@ impl Generations {
             self.oustings.own = self.oustings.own.max(copy.oustings.own);
             self.oustings.decommissioned.extend(&copy.oustings.decommissioned);
             self.take_news(&copy.news(), None);
+            self.oustings.reconciled = copy.oustings.reconciled.into_iter().chain(self.oustings.reconciled).collect();
         }
         self
     }
@@ -208,11 +224,23 @@ impl Generations {
 
     /// For a list that has been read from a disk, which may be old.
     pub fn compare_with_file(&mut self, places: &[Place]) {
-        let is_unheard_of = |&node: &u16| {
-            let listed = places.get(usize::from(node)).map(|place| place.listen).filter(|it| !it.ip().is_unspecified());
-            listed.is_some_and(|it| self.has_moved(NodeId(node), it) && self.address_after(NodeId(node), it).is_none())
+        let listed = (0..).zip(places).map(|(node, place)| (node, place.listen));
+        self.listed = listed.filter(|(_, address)| !address.ip().is_unspecified()).collect();
+        let may_be_newer = |node: &u16| {
+            let changed = self.listed.get(node).filter(|&it| self.oustings.reconciled.get(node) != Some(it));
+            changed.is_some_and(|&it| self.has_moved(NodeId(*node), it))
         };
-        self.doubted = self.latest.keys().copied().filter(is_unheard_of).collect();
+        self.doubted = self.latest.keys().copied().filter(may_be_newer).collect();
+        self.reconcile_with_file();
+    }
+
+    fn reconcile_with_file(&mut self) {
+        for (&node, &listed) in &self.listed {
+            let is_known = !self.has_moved(NodeId(node), listed) || self.address_after(NodeId(node), listed).is_some();
+            if self.believes_claim_of(NodeId(node)) && (is_known || self.lacks_former_hosts) {
+                self.oustings.reconciled.insert(node, listed);
+            }
+        }
     }
 
     pub(crate) fn is_empty(&self) -> bool {
@@ -240,6 +268,7 @@ impl Generations {
     pub(crate) fn merged(&self, heard: &HostNews, own: NodeId) -> Option<Generations> {
         let mut merged = self.clone();
         merged.take_news(heard, Some(own));
+        merged.reconcile_with_file();
         // Runtime version 22 hears a folder that was put back, and the end of the upgrade must not oust it.
         if let Some((mine, theirs)) = self.latest.get(&own.0).zip(heard.claims.latest.get(&own.0))
             && theirs > mine

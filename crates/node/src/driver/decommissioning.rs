@@ -7,10 +7,14 @@
 
 use std::{collections::BTreeSet, sync::atomic::Ordering::Relaxed};
 
-use tidewater_protocol::{Input, Micros, NodeId, RuntimeVersion};
+use tidewater_protocol::{Input, Micros, NodeId};
 
 use super::{Driver, Fault, Frame};
-use crate::{Generations, Topology, cluster::generation::HostNews};
+use crate::{
+    Generations, Topology,
+    cluster::generation::HostNews,
+    net::links::expulsion::{LayoutId, layout_for_old_build},
+};
 
 impl Driver<'_> {
     fn decommissioned(&self) -> &BTreeSet<NodeId> {
@@ -59,12 +63,13 @@ impl Driver<'_> {
         self.give(now, Input::Decommissioned(self.decommissioned().iter().copied().collect()));
     }
 
-    pub(super) fn expel(&mut self, now: Micros, node: NodeId) {
-        let mut shape = Topology::clone(&self.host.handle.shape());
-        shape.layout.runtime_version = *RuntimeVersion::supported().start();
-        let oustings = self.host.config.membership.tenancies.ousting_the_decommissioned();
+    pub(super) fn expel(&mut self, now: Micros, node: NodeId, its_layout: Option<LayoutId>) {
+        let shape = Topology::clone(&self.host.handle.shape());
+        let layout = layout_for_old_build(shape.layout.clone(), its_layout);
+        let mut frames = Vec::from_iter(layout.map(|layout| Frame::Topology(Box::new(Topology { layout, ..shape }))));
+        frames.push(Frame::Generations(self.host.config.membership.tenancies.ousting_the_decommissioned()));
         let mut links = self.links.lock();
-        links.expel(now, node, &[Frame::Topology(Box::new(shape)), Frame::Generations(oustings)]);
+        links.expel(now, node, &frames);
         links.knock(node, &Frame::Hello, &mut self.host.counters);
     }
 

@@ -342,7 +342,7 @@ impl<'host> Driver<'host> {
                 }
                 Heard::From(sender, Frame::Generations(heard)) => self.take_host_news(now, sender, heard.news())?,
                 Heard::From(sender, Frame::Hosts(news)) => self.take_host_news(now, sender, *news)?,
-                Heard::OldBuild(node) => self.expel(now, node),
+                Heard::OldBuild(node, layout) => self.expel(now, node, layout),
                 Heard::Decommissioned(nodes) => self.boot_as_decommissioned(nodes)?,
                 Heard::From(_, Frame::Hello) | Heard::Herald(_) => {}
                 Heard::From(_, Frame::Restart { started }) => self.restart(now, self.host.config.id, started),

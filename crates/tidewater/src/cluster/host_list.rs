@@ -35,13 +35,17 @@ impl HostList {
 
     pub fn read(&self, own: NodeId) -> Result<Generations, Error> {
         let mut list = read(&self.folder.path().join(HOSTS).join(&self.node))?;
-        if self.has_data() {
-            let has_run_here = list.has_claim_of(own);
-            list = list.with_copy(read(&self.folder.data(&self.node).join(self.name_in_data()))?);
-            if !has_run_here {
-                list.succeed_own_claim(own);
-            }
+        let has_run_here = list.has_claim_of(own) && list.oustings.owner.map_or(self.has_data(), |owner| owner == own);
+        let copy = match self.has_data() {
+            true => read(&self.folder.data(&self.node).join(self.name_in_data()))?,
+            false => Generations::default(),
+        };
+        list.lacks_former_hosts = [&list, &copy].iter().any(|it| it.has_claim_of(own) && it.oustings.owner.is_none());
+        list = list.with_copy(copy);
+        if !has_run_here {
+            list.succeed_own_claim(own);
         }
+        list.oustings.owner = Some(own);
         Ok(list)
     }
 

@@ -16,7 +16,7 @@ use std::{
 use serde::{Deserialize, Serialize};
 use tidewater_protocol::{Layout, NodeId, RuntimeVersion};
 
-use super::frame;
+use super::{expulsion::LayoutId, frame};
 use crate::{
     ClusterKey, Generations, HostName,
     cluster::generation::{Claim, Ousted},
@@ -66,6 +66,8 @@ pub enum Refusal {
     Doubted(Claim),
     #[error("it has replaced the host that this machine's cluster file gives for node {}, and is let in at its next call", .0.0)]
     Successor(NodeId, Claim),
+    #[error("it is decommissioned, and runs the last release; switch it off")]
+    Expelled(LayoutId),
     #[error("it knows that this machine is decommissioned; switch it off")]
     Decommissioned(BTreeSet<NodeId>),
     #[error("this machine has a newer host; switch this one off, or see \"A new host\" in the guide to growing")]
@@ -243,6 +245,7 @@ pub struct Handshake {
     awaited: Option<(NodeId, blake3::Hash)>,
     objection: Option<Objection>,
     peers_version: RuntimeVersion,
+    peers_layout_digest: u64,
     has_sent_parting: bool,
     expulsion: Option<Arc<[u8]>>,
     /// What only the two ends of the TLS session know. Zeros without one.
@@ -279,6 +282,7 @@ impl Handshake {
             awaited: None,
             objection: None,
             peers_version: RuntimeVersion::default(),
+            peers_layout_digest: 0,
             has_sent_parting: false,
             expulsion,
             binding,
@@ -317,7 +321,10 @@ impl Handshake {
             return Err(Refusal::WrongSecret);
         } else if let Some(frames) = &self.expulsion {
             send(frames);
-            return Err(Refusal::Version(self.peers_version));
+            return Err(Refusal::Expelled(LayoutId {
+                version: self.peers_layout_version,
+                digest: self.peers_layout_digest,
+            }));
         } else if theirs.or(self.objection).is_none() {
             *received = following;
             return Ok(Some(peer));
@@ -359,7 +366,10 @@ impl Handshake {
             (Some(Objection::OtherFounding), _) | (_, Some(Refusal::OtherFounding)) => Refusal::OtherFounding,
             _ if is_struck_off => Refusal::Decommissioned(parting.decommissioned),
             (_, Some(refusal @ Refusal::Replaced(_))) | (None, Some(refusal)) => refusal,
-            (Some(Objection::Unconfirmed), _) if parting.replaced.contains(&identity.address_of(peer)) => {
+            (Some(Objection::Unconfirmed), _)
+                if identity.tenancies.believes_claim_of(peer)
+                    && parting.replaced.contains(&identity.address_of(peer)) =>
+            {
                 Refusal::Successor(peer, self.peers_claim)
             }
             (objection, _) => objection.expect("one end has objected").own_refusal(peer),
@@ -375,11 +385,11 @@ impl Handshake {
         self.peers_version = newest;
         let mut fields = &rest[blake3::OUT_LEN..];
         self.peers_layout_version = u32::from_le_bytes(field(&mut fields));
-        let digest = u64::from_le_bytes(field(&mut fields));
+        self.peers_layout_digest = u64::from_le_bytes(field(&mut fields));
         self.peers_claim = Claim::from_bytes(field(&mut fields));
         let is_other = identity.tenancies.founding().is_other_than(self.peers_claim.founding);
         self.objection = (is_other.then_some(Objection::OtherFounding))
-            .or(identity.layout_version.objection_to(self.peers_layout_version, digest))
+            .or(identity.layout_version.objection_to(self.peers_layout_version, self.peers_layout_digest))
             .or(identity.objection_to_host(peer, self.peers_claim, self.dialled.is_some()));
         if self.expulsion.is_some() {
             let is_meant = newest < RuntimeVersion::V23 && self.dialled == Some(peer) && !is_other;

@@ -5,7 +5,7 @@
 
 mod broken;
 mod congestion;
-mod expulsion;
+pub mod expulsion;
 pub mod frame;
 pub mod handshake;
 mod link;
@@ -69,8 +69,8 @@ pub enum Heard<T> {
     Unconfirmed(NodeId),
     /// A peer that got no link says that these nodes are decommissioned, this one among them.
     Decommissioned(BTreeSet<NodeId>),
-    /// A decommissioned node runs a build that cannot be told so.
-    OldBuild(NodeId),
+    /// A decommissioned node runs a build that cannot be told so. Its layout is known once it has proved itself.
+    OldBuild(NodeId, Option<expulsion::LayoutId>),
 }
 
 pub struct Links<T> {
@@ -373,6 +373,7 @@ impl<T: Serialize + DeserializeOwned + Send + 'static> Links<T> {
         // A folder that was put back claims again only when it is dialled, and the file may still give a former host.
         if std::mem::take(&mut self.peers[usize::from(node.0)].has_called_in_vain)
             && self.identity.name_of(node).is_none()
+            && self.identity.tenancies.believes_claim_of(node)
         {
             address = self.identity.tenancies.address_after(node, address).unwrap_or(address);
         }
@@ -391,9 +392,7 @@ impl<T: Serialize + DeserializeOwned + Send + 'static> Links<T> {
 
     fn dial_failed(&mut self, now: Micros, node: NodeId, why: Broken) {
         self.identity.name_of(node).into_iter().for_each(Name::refresh);
-        if self.has_found_old_build(node, &why) {
-            self.heard.push(Heard::OldBuild(node));
-        }
+        self.report_if_old_build(node, &why);
         let (peer, address) = (&mut self.peers[usize::from(node.0)], self.identity.address_of(node));
         let is_needed = !peer.is_knocked_at;
         if peer.sending_on.is_none() {

@@ -1,0 +1,41 @@
+#!/usr/bin/env python3
+"""Under 6fd6bd7e and without TLS, m0 gets a new host, and the other two keep the old cluster file. The cluster is upgraded, and
+all is ok. Then every machine is stopped and started.
+
+--control: the other two are given the new file.
+Needs TIDEWATER_RELEASE.
+"""
+import os
+import sys
+
+sys.dont_write_bytecode = True
+from lab import CONTROL, run, say
+
+
+def case(lab):
+    newest, lab.program = lab.program, os.path.abspath(os.environ["TIDEWATER_RELEASE"] + "/bin/skylark")
+    former, m1, m2 = lab.begin(3, flags=["--stop-notice-s", "0"])
+    former.kill()
+    m0 = lab.new_host_for(former)
+    m0.start()
+    m1.await_ok()
+    lab.program = newest
+    for host in (m0, m1, m2):
+        host.stop()
+        if CONTROL:
+            host.take_file()
+        host.start()
+        m1.await_ok()
+    m1.must("finish-upgrade")
+    m1.await_ok()
+    say("upgraded, and all is ok")
+    for host in (m0, m1, m2):
+        host.stop()
+    for host in (m0, m1, m2):
+        host.start()
+    serves = m1.insist("after", 25)
+    say([line for line in m0.log().splitlines() if "refused" in line][-1:])
+    return not serves, "the cluster starts again", "just that" if serves else "503 for 25 s"
+
+
+run(case)

@@ -1,6 +1,6 @@
 # A story that was marked `by_chance` could not fail
 
-**Mended.** Test.
+**Mended.** Unsteady test.
 
 ## How it showed
 

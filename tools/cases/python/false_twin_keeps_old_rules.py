@@ -1,0 +1,79 @@
+"""A run that has met no old rule keeps the old rules through an upgrade, so a loser's undo reverses the winner's hold.
+
+Under 6fd6bd7e it paid through a `gather` with a deadline, and a later payment timed out and was refunded. Both versions' rules
+refund that. In the control the `gather` has no deadline.
+"""
+
+import asyncio
+import contextlib
+import os
+import subprocess
+
+import lab
+from tidewater import Flow, Service, Signal, State
+
+shop = Service("shop", shards=1)
+go = Signal("go")
+refunded = shop.value("refunded", bool)
+
+
+@shop.handler
+async def debit(state: State, seconds: int) -> None:
+    await asyncio.sleep(seconds)
+
+
+@shop.handler
+async def refund(state: State) -> None:
+    state.set(refunded, True)
+
+
+@shop.handler(query=True)
+async def is_refunded(state: State) -> bool:
+    return bool(await state.get(refunded))
+
+
+@shop.workflow(expose=True, signals=[go])
+async def book(flow: Flow) -> str:
+    def pay(account, seconds):
+        return flow.call(debit, seconds, key=account, undo=refund)
+
+    async with asyncio.timeout(None if lab.CONTROL else 600):
+        await asyncio.gather(pay("ada", 0), pay("bob", 1))
+    with contextlib.suppress(TimeoutError):
+        await asyncio.wait_for(pay("ada", 4), 1)
+    await flow.signal(go)
+    holds = [asyncio.create_task(flow.call(lab.hold, seconds, key="ritz", undo=lab.release)) for seconds in (0, 2)]
+    done, pending = await asyncio.wait(holds, return_when=asyncio.FIRST_COMPLETED)
+    for loser in pending:
+        loser.cancel()
+    await flow.sleep(1)
+    return done.pop().result()
+
+
+def case(it):
+    it.client.start(book, id="1")
+    lab.until(lambda: it.client.query(is_refunded, key="ada"), "the refund")
+    os.remove(lab.SERVER)
+    os.symlink(NEW_SERVER, lab.SERVER)
+    for words in (["restart", "--rolling"], ["finish-upgrade"]):
+        subprocess.run([lab.SERVER, *words, "--dir", it.folder], check=True)
+    os.environ["PYTHONPATH"] = NEW_SDK
+    it.restart_worker()
+    lab.time.sleep(2)
+    it.client.signal(book, go, None, id="1")
+    status = it.ended(book, "1")
+    assert status.output == "held", status
+    is_held = it.client.query(lab.is_held, key="ritz")
+    return is_held, "a held room", f"a {'held' if is_held else 'free'} room, with the leftovers {status.leftovers}"
+
+
+def start_on_release(it, folder, services, start=lab.Lab.__init__):
+    release = os.environ["TIDEWATER_RELEASE"]
+    lab.SERVER, os.environ["PYTHONPATH"] = f"{folder}/server", f"{release}/sdks/python/src"
+    os.symlink(f"{release}/bin/tidewater", lab.SERVER)
+    start(it, folder, services)
+
+
+NEW_SERVER, NEW_SDK = lab.SERVER, os.environ["PYTHONPATH"]
+lab.Lab.__init__ = start_on_release
+lab.main(case, shop, lab.hotel)

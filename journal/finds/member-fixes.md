@@ -29,7 +29,7 @@ The scripts are in `tools/cases/replication`. Each passes with `--control`.
 
 ## What held
 
-Under load, with every outcome, charge and seat checked afterwards, nine runs of about three minutes broke no promise. They had kills, pauses, cuts, power cuts, old and empty disks, lost `hosts/`, new hosts, one or two hung disks,
+Under load, with every outcome, charge and seat checked afterwards, twelve runs of three to nine minutes broke no promise. They had kills, pauses, cuts, power cuts, old and empty disks, lost `hosts/`, new hosts, one or two hung disks,
 and drains during which a machine, a zone or everything died. Among them were three and five replicas, three zones, 41 shards, TLS, NAT, and mixed builds before `finish-upgrade`.
 Planned stops and drains of five replicas closed no call. `up --workers` stopped in under 10 s. Former machines on the last release were stopped under TLS, with 121 shards.
 

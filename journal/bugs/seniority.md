@@ -1,6 +1,6 @@
 # In an overload, a client that had been trying for long got in no sooner than a new one
 
-**Mended.** Broken promise.
+**Partly mended.** Broken promise.
 
 ## How it showed
 

@@ -369,7 +369,11 @@ impl Ending {
 
     /// What a client is told.
     pub fn into_response(self) -> Response {
-        Response::Ended { outcome: self.outcome.map_err(Failure::for_client), rollbacks: self.rollbacks, leftovers: self.leftovers }
+        Response::Ended {
+            outcome: self.outcome.map_err(Failure::for_client),
+            rollbacks: self.rollbacks,
+            leftovers: self.leftovers,
+        }
     }
 
     /// What a parent is told. One that then fails must not hide what a success has left behind.

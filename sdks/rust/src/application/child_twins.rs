@@ -16,11 +16,15 @@ use crate::{HandlerId, value::Reader};
 /// child's twin.
 pub(super) type Mark = u64;
 
-/// Stands for all keys, in the failure of a run that has more than [`MOST_REPORTED`] marks.
+/// Stands for all keys, in the failure of a run that has more than [`MOST_REPORTED`] marks, and for an input that is
+/// too large to search.
 pub(super) const ANY_KEY: Mark = 0;
 
 /// A parent's journal keeps them, for each child that it has cancelled.
 const MOST_REPORTED: usize = 64;
+
+/// Inputs are searched on the shard's thread.
+const MOST_SEARCHED_BYTES: usize = 16 << 10;
 
 impl SentStep<'_> {
     /// Another try of this step has it too, even one that has no undo.
@@ -65,13 +69,21 @@ pub(super) struct ChildInput {
 }
 
 impl ChildInput {
-    /// It is the same in whatever order the input's maps are written.
+    pub fn may_have_any_key(&self) -> bool {
+        self.input.len() > MOST_SEARCHED_BYTES
+    }
+
+    /// It is the same in whatever order the input's maps are written, and for all inputs that are too large to search.
     pub fn own_mark(&self) -> Mark {
-        Reader::of::<Value>().digest(&self.input) ^ u64::from(self.workflow.0)
+        let digest = if self.may_have_any_key() { u64::MAX } else { Reader::of::<Value>().digest(&self.input) };
+        digest ^ u64::from(self.workflow.0)
     }
 
     /// Its own, and those of all that may be a key in its input.
     pub fn marks(&self) -> BTreeSet<Mark> {
+        if self.may_have_any_key() {
+            return [self.own_mark(), ANY_KEY].into();
+        }
         let (mut keys, mut values) = (BTreeSet::new(), vec![serde_json::from_slice(&self.input).unwrap_or_default()]);
         while let Some(value) = values.pop() {
             match value {

@@ -177,7 +177,11 @@ impl Failure {
 
     /// For a run's own failure. Runtime version 22 cannot read it.
     pub(super) fn after_undos(self, undone: Undone) -> Failure {
-        if undone.keys.is_empty() { self } else { Failure { kind: Kind::AfterUndos(Box::new((self.kind, undone))), ..self } }
+        if undone.keys.is_empty() {
+            self
+        } else {
+            Failure { kind: Kind::AfterUndos(Box::new((self.kind, undone))), ..self }
+        }
     }
 
     pub(super) fn take_undone(&mut self) -> Option<Undone> {
@@ -266,7 +270,8 @@ impl Failure {
         };
         let undone = self.take_undone().unwrap_or_default();
         let own = shorten(self.reason, REASON_BYTES);
-        Failure { reason: format!("{}.{lists}", own.trim_end_matches('.')), keeps_writes: false, kind }.after_undos(undone)
+        Failure { reason: format!("{}.{lists}", own.trim_end_matches('.')), keeps_writes: false, kind }
+            .after_undos(undone)
     }
 
     /// For a cancellation that [`leaving`](Self::leaving) has put in doubt. Runtime version 22 cannot read it.
@@ -282,7 +287,9 @@ impl Failure {
     /// As a worker is told of it, or tells of it.
     pub(crate) fn to_frame(&self) -> frames::Failure<'_> {
         let kind = match self.kind() {
-            Kind::Terminal | Kind::InDoubt | Kind::HalfDone(_) | Kind::DoneInDoubt(_) | Kind::AfterUndos(_) => FailureKind::Terminal,
+            Kind::Terminal | Kind::InDoubt | Kind::HalfDone(_) | Kind::DoneInDoubt(_) | Kind::AfterUndos(_) => {
+                FailureKind::Terminal
+            }
             Kind::Retryable | Kind::Provisional => FailureKind::Retryable,
             Kind::Defect | Kind::DefectAfterCall => FailureKind::Defect,
             Kind::Cancelled | Kind::CancelledInDoubt => FailureKind::Cancelled,

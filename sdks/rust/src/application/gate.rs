@@ -4,8 +4,14 @@
 //! must hold is checked in the very poll that sends it.
 
 use super::{
-    ChildStep, Failure, Flow, Purpose, chain::Leg, child_twins::ChildInput, compensation::Round, debts::Undos,
-    flow::Exchange, losers::Unheard, route::Target,
+    ChildStep, Failure, Flow, Purpose,
+    chain::Leg,
+    child_twins::{ANY_KEY, ChildInput},
+    compensation::Round,
+    debts::Undos,
+    flow::Exchange,
+    losers::Unheard,
+    route::Target,
 };
 
 /// What the gate must know of one try of a chain.
@@ -81,8 +87,10 @@ impl Flow {
             let twin = |exchange: &mut Exchange| exchange.cancelled_children.find(mark?);
             let (has_twin, has_losers) = (twin(&mut self.exchange()).is_some(), || self.is_behind_losers(None));
             // A child's steps may have any key. But a spawn is how a run calls for help with a step that is stuck.
-            let waits_for_losers =
-                has_losers() && (purpose != Purpose::Start || self.exchange().debts.has_loser_among(&child.marks()));
+            let waits_for_losers = has_losers()
+                && (purpose != Purpose::Start
+                    || child.may_have_any_key()
+                    || self.exchange().debts.has_loser_among(&child.marks()));
             if !((has_twin || waits_for_losers) && self.follows_v23() && self.undoes_losers()) {
                 return self.check_cancelled_ahead().map(|()| has_losers());
             }
@@ -127,7 +135,7 @@ impl Exchange {
         }
         let named = leg.route.owners().into_iter().filter(|(_, key)| self.debts.named_keys.contains(key));
         let mut owners = leg.undos.iter().map(|(_, undo)| undo.owner()).chain(named);
-        owners.find_map(|(_, key)| self.cancelled_children.find(key))
+        owners.flat_map(|(_, key)| [key, ANY_KEY]).find_map(|key| self.cancelled_children.find(key))
     }
 
     /// For a chain or a child that has just been sent.

@@ -40,7 +40,7 @@ impl Exchange {
         if losers.is_empty() && !has_undone_chains {
             return vec![];
         }
-        let own_keys: BTreeSet<Mark> = self.ledger.steps().map(|step| step.owner.1).collect();
+        let own_keys: BTreeSet<Mark> = self.ledger.steps().map(|step| step.owner.1).chain([ANY_KEY]).collect();
         for SentStep { entry, owner: (_, id), .. } in losers {
             let child = entry.child().expect("only a child is cancelled");
             let (told, span) = (child.marks(), entry.position..entry.over_at);
@@ -55,6 +55,9 @@ impl Exchange {
         }
         let is_reversed = |step: &SentStep| match step.entry.child() {
             Some(_) if step.entry.has_passed_losers && has_undone_chains => true,
+            Some(child) if child.may_have_any_key() => {
+                against_children.meet(step.entry, against_children.0.keys().copied())
+            }
             Some(child) => against_children.meet(step.entry, child.marks().into_iter().chain([ANY_KEY, step.owner.1])),
             None if step.has_own_undo() || self.debts.named_keys.contains(&step.owner.1) => {
                 against_steps.meet(step.entry, [step.owner.1, ANY_KEY])

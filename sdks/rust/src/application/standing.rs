@@ -2,9 +2,7 @@
 //!
 //! All of this follows from the journal. Where that cannot tell, a step is named: a wrong name costs someone a look.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-};
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::{
     Failure,

@@ -134,7 +134,7 @@ impl Exchange {
             return None;
         }
         let named = leg.route.owners().into_iter().filter(|(_, key)| self.debts.named_keys.contains(key));
-        let mut owners = leg.undos.iter().map(|(_, undo)| undo.owner()).chain(named);
+        let owners = leg.undos.iter().map(|(_, undo)| undo.owner()).chain(named);
         owners.flat_map(|(_, key)| [key, ANY_KEY]).find_map(|key| self.cancelled_children.find(key))
     }
 

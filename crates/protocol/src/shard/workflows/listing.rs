@@ -135,7 +135,12 @@ fn report_ending(key: &Bytes, summary: &Summary, ending: &Ending, env: &Environm
         ended: summary.latest,
         rollbacks: ending.rollbacks,
         leftovers: *ending.leftovers.clone().unwrap_or_default(),
-        ..report(key, summary, RunState::Ended { failure: ending.outcome.as_ref().err().cloned() }, env)
+        ..report(
+            key,
+            summary,
+            RunState::Ended { failure: ending.outcome.as_ref().err().cloned().map(crate::Failure::for_client) },
+            env,
+        )
     }
 }
 

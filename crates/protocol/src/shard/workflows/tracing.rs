@@ -26,7 +26,8 @@ pub fn trace_advance(
         Some(Write::Occurred(occurrence)) => Cause::Occurrence((**occurrence).clone()),
         Some(Write::Journal { position, result: ChainResult { succeeded, outcome, .. } }) => {
             let position = position + succeeded - u32::from(outcome.is_ok());
-            Cause::Result { position, outcome: outcome.clone().or_else(Failure::into_output).map_err(Failure::of_step) }
+            let outcome = outcome.clone().or_else(Failure::into_output);
+            Cause::Result { position, outcome: outcome.map_err(|failure| failure.for_client().of_step()) }
         }
         Some(Write::Killed(_)) => Cause::Kill,
         _ => Cause::Replay,
@@ -38,5 +39,6 @@ pub fn trace_advance(
     };
     let children = unsent.clone().filter_map(child).collect();
     let sent = unsent.map(|sent| (sent.position, sent.command.input.clone())).collect();
+    let ending = ending.map(|outcome| outcome.map_err(Failure::for_client));
     Action::Advance { run, id: start.id().into(), cause, sent, children, ending }
 }

@@ -7,6 +7,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 
 | kind | bug |
 |---|---|
+| Lost data | [A result that came through a `gather` passes for the twin of later losers](false-twins.md) |
 | Lost data | [Six losses in which every live process sees just what it sees in a harmless history](histories-that-look-alike.md) |
 | Lost data | [A row of folder format 13 is shared by the keys of its slot](old-row-is-shared.md) |
 | Lost data | [A TypeScript handler with no schema drops a newer build's field](schemaless-handler-drops-field.md) |
@@ -69,6 +70,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Broken promise | [In an overload, an outage of the outside of about 3 s let a flood in afterwards](flood-after-outage.md) |
 | Broken promise | [An outside that takes only so many calls a second is flooded in an overload](narrow-outside.md) |
 | Broken promise | [Near its highest rate, a cluster goes on refusing after an overload has ended](refusals-outlast-cause.md) |
+| Broken promise | [In an overload, a client that had been trying for long got in no sooner than a new one](seniority.md) |
 | Broken promise | [An idempotent call with one attempt was made twice in a deploy](unfit-record-repeats-call.md) |
 
 ## Mended
@@ -90,6 +92,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Lost data | [A data folder that was away for a few seconds was taken for damage, and all three replicas deleted their tables](folder-away.md) |
 | Lost data | [Three founders without their disks founded their shards anew, beside machines that had served](founded-beside-survivors.md) |
 | Lost data | [A try that an `HttpClient` had given up deleted a schedule that was put after it](hang-up-on-the-clients-machine.md) |
+| Lost data | [A losing fallback undid a hold that the winner's `gather` already had](held-twin-is-reversed.md) |
 | Lost data | [JavaScript combinators and `catch` hid charges and signals](javascript-combinator-hides-result.md) |
 | Lost data | [A chain that was raced by `&mut`, to keep its effects, was undone](kept-chain-is-undone.md) |
 | Lost data | [A learner counted towards the quorum of an override](learner-in-override.md) |
@@ -290,6 +293,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Hang | [With one of four voters dead and one link cut, a shard could not elect a leader](best-log-behind-a-cut.md) |
 | Hang | [One blocking call in an `Outside` stopped every effect of its node, while `status` said that all was well](blocked-call-thread.md) |
 | Hang | [A step that read a busy counter never ran](busy-counter-starves-reader.md) |
+| Hang | [Cancelling children with long lists stalled their parent's shard](cancelled-batches-stall-shard.md) |
 | Hang | [`helm install --wait` never began the cluster](chart-deadlocks-with-wait.md) |
 | Hang | [A node never came back if `hosts/`, `logs/` or `run/` was removed while it ran](cleared-folders.md) |
 | Hang | [A client hung or gave up on a healthy cluster](client-gives-up-on-healthy-cluster.md) |
@@ -475,7 +479,6 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Broken promise | [After a restore, ids that the operator had listed called outside again](restore-calls-again.md) |
 | Broken promise | [A schedule ran the times of a pause, and left other times uncounted](schedule-has-several-clocks.md) |
 | Broken promise | [A restored schedule ran a time that fell between `up` and `init`](schedule-runs-before-init.md) |
-| Broken promise | [In an overload, a client that had been trying for long got in no sooner than a new one](seniority.md) |
 | Broken promise | [A replica whose shard's folder was lost started over without end](shard-folder-lost.md) |
 | Broken promise | [Full disks of a shard's former members stopped new runs](short-disks-of-former-members.md) |
 | Broken promise | [With a slow flush and no speculation, a planned restart closed the calls that were still on their way](slow-inquiry-closes-calls.md) |

@@ -14,7 +14,7 @@ Independent tests left 247 [cases](../tools/cases/README.md) that each showed a 
 
 Every group of fixes had bred new bugs, which its own tests and the 247 cases had all missed.
 
-| fixes of | bugs found | made by the fixes | still open |
+| fixes of | bugs found | made by the fixes | left open then |
 |---|--:|--:|--:|
 | [the engine](finds/engine-fixes.md) | 12 | 9 | 0; three are only lessened |
 | [the SDKs](finds/sdk-fixes.md) | 11 | 9 | 0 |
@@ -27,6 +27,29 @@ Every group of fixes had bred new bugs, which its own tests and the 247 cases ha
 The repairs that followed have had no independent test.
 
 Two fixes were undone: [splitting chains at limited steps](bugs/permit-follows-chain.md), and the clients' guess that an equal signal is a repeat.
+
+## A second set of tests
+
+These ran on the build that had those fixes and repairs.
+
+| test | bugs | left open | what held |
+|---|--:|--:|---|
+| [Rolling upgrades, judged from a record of requests](finds/upgrades.md) | 7 | 0 | Nine storms, with 563 faults and 595,422 requests, broke only one known rule of histories. |
+| [Backups and restores](finds/backups.md) | 11 | 2 | 60 restores of Skylark under load. |
+| [Services in Python and TypeScript](finds/services.md) | 11 | 0; one is only lessened | Three loads with 81 faults. |
+
+Their bugs and most of the earlier open ones were then fixed, and those fixes were tested in turn.
+
+| fixes of | bugs found | made by the fixes | left open |
+|---|--:|--:|--:|
+| [SDKs and workers](finds/worker-fixes.md) | 11 | 10 | 2, in part |
+| [tokens, late tries and the quarantine](finds/token-fixes.md) | 4 | 3 | 0 |
+| [hosts and members](finds/member-fixes.md) | 5 | 3 | 0 |
+| [splits, restores and listings](finds/split-fixes.md) | 3 | 2 | 0 |
+| [twins](finds/twin-fixes.md) | 5 | 3 | 4 |
+
+Two more fixes were undone, since each made a worse bug: that for JavaScript's `then(resolve)`, and that for an emptied partner of a new host.
+These repairs have had no independent test. The fixes of overload, of disk space, of the console and of the Helm chart were only read.
 
 ## What they cost
 

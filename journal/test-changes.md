@@ -1450,7 +1450,11 @@ Each was judged, by reading, by a model that had not made the change.
 | `operator/second_restore_reorders_tries` | Its set-up needed what the fix rules out, and now goes on after eight tries. | A broken build could pass about once in 128 runs. |
 | `a_recovery_election_waits_for_a_fourth_voter…` | It is set where the wait remains. It had demanded the wait that K69 forbids. | Sound. It no longer checks which node wins. |
 | `so_does_one_that_has_only_just_been_elected` | Its set-up waits for two votes, which need not come in separate steps. | Sound. |
-| The model of hosts | It has old disks, and excuses more for them. | The first, wider excuse was rejected: it hid `replication/old-host-after-a-move-back`. It was narrowed. |
+| The model of hosts | It has old disks, and excuses more for them. | The first, wider excuse was rejected: it hid `replication/old-host-after-a-move-back`. It was narrowed, and a second reader found it still too wide: it excuses any image that agrees with the file. |
+| `combinators.py` | The replay is given the journal's patches, as a node gives them. | Sound. |
+| The three tests of changing defaults | They compare a run with its replay. No code can make two bare readings equal. | Sound. |
+| `values.test.js`, `mistakes.ts` | `undefined` makes the round trip, and is not refused. | Sound. |
+| The simulator's traces | They have a failure as its client sees it, without the keys that it undid. | Sound. Those checkers do not see the keys. |
 | "a function that has lost a race sends nothing…" | The patch `tidewater.branches` is required. | Sound. |
 | The test of `run_queue.rs` | It went with its rule. | Sound. No test bounds the wait of an admitted start. |
 | `a_backlog_of_clients_who_never_give_up…` (K166) | First pauses are spread, and a control passes. | Sound. |

@@ -28,4 +28,4 @@ In each, the harmless history must be served.
 
 ## What is left
 
-A peer that has heard both lives could know better in K8 and K9. For K9 a new claim at every boot would do, but every node would then sync two files on its main thread at each restart of any other. Neither was built.
+A peer that has heard both lives could know better in K8 and K9. For K9 a new claim at every boot would do, but every node would then sync two files on its main thread at each restart of any other. Neither was built. An independent reader accepted the other four as impossible, and not these two.

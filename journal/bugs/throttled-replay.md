@@ -12,7 +12,8 @@ The answer to the repeat counts as the listed call's.
 
 ## Why it stays
 
-A listed try that the bank had declined gives the same line and the same kind of failure, and must be followed by a new key. Only the effect's code can tell them apart. The guides now say that such a request is `Unclear`. That is a correction, and not a fix.
+A listed try that the bank had declined gives the same line and the same kind of failure, and must be followed by a new key. The guides advise reporting such a request as `Unclear`, which is no fix.
+A line that could say that its call succeeded would tell the two apart. That has not been tried.
 
 ## Test
 

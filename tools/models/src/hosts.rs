@@ -151,7 +151,8 @@ impl Hosts {
         let in_file = cluster.peers[0].host_in_file;
         let Peer { known, reconciled, .. } = cluster.image;
         let has_moved_back = reconciled == Some(in_file) || known.is_some_and(|(_, then)| then == in_file);
-        !cluster.hosts[host].was_told && (in_file == host || has_moved_back)
+        let predates_replacement = known.is_none_or(|(claim, _)| claim <= cluster.hosts[host].claim);
+        !cluster.hosts[host].was_told && (in_file == host || (has_moved_back && predates_replacement))
     }
 
     fn shake_hands(self, cluster: &mut Cluster, host: usize, peer: usize, has_peer_dialled: bool) {

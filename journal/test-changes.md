@@ -1450,7 +1450,8 @@ Each was judged, by reading, by a model that had not made the change.
 | `operator/second_restore_reorders_tries` | Its set-up needed what the fix rules out, and now goes on after eight tries. | A broken build could pass about once in 128 runs. |
 | `a_recovery_election_waits_for_a_fourth_voter…` | It is set where the wait remains. It had demanded the wait that K69 forbids. | Sound. It no longer checks which node wins. |
 | `so_does_one_that_has_only_just_been_elected` | Its set-up waits for two votes, which need not come in separate steps. | Sound. |
-| The model of hosts | It has old disks, and excuses more for them. | The first, wider excuse was rejected: it hid `replication/old-host-after-a-move-back`. It was narrowed, and a second reader found it still too wide: it excuses any image that agrees with the file. |
+| The model of hosts | It has old disks, and excuses more for them. | The first, wider excuse was rejected: it hid `replication/old-host-after-a-move-back`. It was narrowed twice, and covers only images from before the host's replacement, as a second reader asked. |
+| The conformance suite's random workflows | A replay's `patches` leave out those of the last activation, which a node has not yet journaled. | The comparison is unchanged. |
 | `combinators.py` | The replay is given the journal's patches, as a node gives them. | Sound. |
 | The three tests of changing defaults | They compare a run with its replay. No code can make two bare readings equal. | Sound. |
 | `values.test.js`, `mistakes.ts` | `undefined` makes the round trip, and is not refused. | Sound. |

@@ -71,7 +71,8 @@ def play(node, script, dice):
     id, activations, decisions, waits = next(node.ids), [[1000, False, []]], [], {}
 
     def start(id):
-        patches = [command[1] for commands in decisions for command in commands if command[0] == "patch"]
+        journaled = decisions[: len(activations) - 1]
+        patches = [command[1] for commands in journaled for command in commands if command[0] == "patch"]
         return node.link.ask(id, ["start", "flows/script", "w", "1" * 32, script, patches, activations])
 
     kind, answer = start(id)

@@ -65,8 +65,9 @@ export class Cluster {
 
   /** Does not wait for the nodes' open calls. */
   async kill() {
-    const stopped = this.stop();
+    // `up` removes this file as it stops.
     const nodes = existsSync(`${this.#dir}/cluster.json`) ? this.info.nodes : [];
+    const stopped = this.stop();
     await Promise.allSettled(nodes.map(async (node) => process.kill(node.pid, "SIGKILL")));
     await stopped;
   }

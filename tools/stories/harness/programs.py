@@ -68,8 +68,8 @@ def order(who, **more):
     return {"traveler": who, "card": f"visa-{who}", "flight": "f", "seats": 1, **more}
 
 
-def stock(cluster, item="flights/f", capacity=1_000_000, price=100, via=0):
-    if (answer := cluster.insist("PUT", f"/v1/{item}", {"capacity": capacity, "price": price}, via=via))[0] != 200:
+def stock(cluster, item="flights/f", capacity=1_000_000, price=100, via=0, timeout=8):
+    if (answer := cluster.insist("PUT", f"/v1/{item}", {"capacity": capacity, "price": price}, via=via, timeout=timeout))[0] != 200:
         raise NotSetUp(f"{item} was not put on sale: {answer}")
 
 

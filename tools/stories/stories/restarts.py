@@ -109,7 +109,7 @@ def a_stop_at_a_flush_of_a_second_closes_no_payment(is_control):
     """Nothing fails, and the leader of `payment` gets a SIGTERM at 50 checkouts a second. Control: it gets none."""
     gateway = Gateway()
     shop = OneHost("skylark", "--flush-ms", "1000", "--flush-depth", "1", "--gateway", Gateway.URL)
-    stock(shop)
+    stock(shop, timeout=30)
     leader = shop.leader("payment/0")
 
     def check_out(number):

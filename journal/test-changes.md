@@ -1462,3 +1462,5 @@ Each was judged, by reading, by a model that had not made the change.
 | The stories' `by_chance` (K148), the carts in workers (K157), `ring-disks` (K158), `bench`'s overloads (K161) | Each excuses less, or loads more. | Stricter. `ring-disks` is outside CI, and the rows of `bench` were not measured again. |
 | The story of seniority | The old one got 87 of 188 tries in, where it demands half. `clients_that_keep_trying_get_in_first` bounds each client's tries instead. | **Weaker.** The old test was right, so [the bug](bugs/seniority.md) stays partly open. |
 | `a_stop_at_a_flush_of_a_second_closes_no_payment` | Its set-up waits 30 s for a price, and not 8, since [ordering prices](bugs/old-price-overtakes.md) takes more flushes. | What it judges is unchanged. |
+| `a_lone_request_goes_round_a_cut_link…` | Its limit went from half a second to one, in `35e6adc9`. | **Eased.** Nobody else has judged it. |
+| A split under load, in `held_up_split.rs` | Its limit went from 2 s to 5 in `32194057`, and to 30 in `0a3d9e02`. | **Eased.** Nobody else has judged it. |

@@ -50,7 +50,7 @@ def case():
     lose(folders)
 
     owners, end, round = {}, time.monotonic() + 130, 0
-    while round < 24 and time.monotonic() < end:
+    while round < 14 or (round < 24 and time.monotonic() < end):
         round += 1
         if lab.CONTROL:
             change_id(lambda _: f"shop{round}")  # noqa: B023
@@ -67,7 +67,6 @@ def case():
         for it in filter(lambda it: "booking" in it, answers):
             if owners.setdefault(it["booking"], it["id"]) != it["id"]:
                 return False, "no booking code twice", f"{it['booking']} went to {owners[it['booking']]} and to {it['id']}"
-    lab.need(round >= 14, "time for 14 restores")
     return True, "no booking code twice", f"{len(owners)} different codes from {round} restores"
 
 

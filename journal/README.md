@@ -103,6 +103,7 @@ the [first](promise-check-1.md), [second](promise-check-2.md), [third](promise-c
 | [performance-shared-nodes](performance-shared-nodes.md) | Each run on one host since, with its build |
 | [performance-development-builds](performance-development-builds.md) | The figures of later development builds |
 | [release-figures](release-figures.md) | Every run behind the published figures |
+| [cost-since-6fd6bd7e](cost-since-6fd6bd7e.md) | The fixes since `6fd6bd7e`, timed against that release |
 | [replication-cost](replication-cost.md) | Raft's path, on a node with a hundred replicas |
 | [threads-under-load](threads-under-load.md) | Polling, shared writes and more shard threads, and why 12 nodes on one host still miss |
 | [crowded-nodes](crowded-nodes.md) | The main thread's budget, batches of Raft's messages, and a profile-guided build |

@@ -1,0 +1,30 @@
+# What the fixes since `6fd6bd7e` cost
+
+Each bug's page says what its fix adds. This page has the sum, measured against the release.
+
+## Method
+
+Release builds took turns on one virtual machine with 32 AMD EPYC cores that ran nothing else, each under its own generator:
+
+    tools/scripts/measure-figures default 12-nodes mixed-5k 150k
+
+[The guide](../docs/performance.md#how-it-is-measured) describes the rows. Ids are random, and every answer was right.
+Each cell has the three runs in their order. Times are in milliseconds. *Stolen* is the processor time, in seconds, that the physical host took from the run.
+
+## `b856fff1`
+
+| row | build | p50 | p99 | CPU a checkout | memory, GB | stolen |
+|---|---|---|---|---|---|---|
+| the default layout, 30,000 a second | release | 12.8; 11.5; 11.6 | 18.8; 14.2; 22.4 | 0.666; 0.673; 0.672 | 2.1; 1.7; 1.8 | 9.3; 0.3; 0.7 |
+| | fixed | 11.4; 12.0; 11.7 | 14.2; 16.3; 15.5 | 0.675; 0.675; 0.679 | 1.8; 1.7; 1.7 | 0.2; 2.5; 0.2 |
+| 400 shards on 12 nodes, 30,000 a second | release | 108; 35.5; 55.0 | 319; 168; 363 | 0.699; 0.663; 0.671 | 5.4; 5.2; 5.5 | 7.9; 0.1; 0.5 |
+| | fixed | 40.1; 35.9; 34.1 | 206; 134; 79.9 | 0.675; 0.672; 0.664 | 5.3; 5.2; 5.1 | 0.3; 0.3; 0.1 |
+| Python and TypeScript workers, 5,000 a second | release | 11.5; 11.8; 11.7 | 19.0; 33.7; 24.6 | 1.99; 1.99; 1.97 | 1.1; 1.1; 1.2 | 0.1; 0.6; 0.1 |
+| | fixed | 20.6; 13.1; 12.4 | 264; 31.6; 22.1 | 1.98; 1.98; 1.99 | 1.3; 1.1; 1.1 | 0.1; 0.2; 0.0 |
+
+Nothing was refused in those rows. With 150,000 a second offered for 3 s, the release refused 283,489, 279,374 and 307,349, and left 45,095 unanswered in its first run.
+The fixed build refused 294,021, 316,640 and 300,541, and left none unanswered.
+
+- The default layout takes about 1% more CPU. No cost in its latency shows through the noise.
+- With workers the median is 0.7 to 9 ms higher in every pair, and one run had a p99 of 264 ms with almost nothing stolen. The cause has not been looked for.
+- With 400 shards both builds were far slower than the guide's figures, which another host gave.

@@ -3,7 +3,8 @@
 //! Each connection has an account of what it holds, by estimate. Past a quarter of the node's memory, requests are
 //! refused. That does not stop a client that reads no refusals, or sends the bodies of requests that are in already. So
 //! past a third, the connections that hold most are closed. They let go only once their tasks have run, and thousands of
-//! answers may be ahead of those. So large answers are refused meanwhile. Strangers are left out, since their room bounds them.
+//! requests and answers may be ahead of those. So meanwhile nothing more is read, and large answers are refused. Strangers
+//! do not count, since their room bounds them.
 //!
 //! Half of what lies between the quarter and the third is a reserve for the tokens that hold little.
 
@@ -121,6 +122,17 @@ impl Budget {
         self.held.load(Relaxed) > self.memory / 4
     }
 
+    /// Whether closed connections must let go before more can be taken in.
+    fn is_overdrawn(&self) -> bool {
+        let lingering = self.lingering.load(Relaxed);
+        lingering > 0 && self.held.load(Relaxed) + lingering > self.memory / 3
+    }
+
+    #[cfg(all(test, feature = "slow"))]
+    pub fn open_requests(&self) -> usize {
+        self.open.load(Relaxed)
+    }
+
     fn is_modest(&self, books: &Books, more: usize) -> bool {
         books.share.as_ref().is_some_and(|share| share.fits(more, self.memory / RESERVE_PART_OF_MEMORY))
     }
@@ -167,8 +179,10 @@ impl Account {
         result
     }
 
+    /// The account counts from now on. Its next turn is on another thread, which may be far behind.
     pub fn note_token(&self, token: u32) {
         let mut books = self.books.lock();
+        books.is_proved = true;
         if books.share.as_ref().is_none_or(|share| share.token != Some(token)) {
             let (share, bytes) = (self.budget.shares.of(Some(token)), books.held + books.lingering);
             share.replace(0, bytes);
@@ -194,6 +208,11 @@ impl Account {
     pub fn may_read(&self) -> bool {
         let books = self.books.lock();
         !books.is_closed && books.read - books.read_before_turn < MOST_BUFFERED
+    }
+
+    /// Even a request that is refused takes memory, so a connection that must wait leaves its requests in the socket.
+    pub fn must_wait(&self) -> bool {
+        self.budget.is_overdrawn() && !self.budget.is_modest(&self.books.lock(), 0)
     }
 
     pub fn note_read(&self, bytes: usize) {

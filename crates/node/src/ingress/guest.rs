@@ -179,7 +179,12 @@ impl<Stream: AsyncRead + Unpin> Rationed<Stream> {
     fn read(&mut self, context: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
         // The socket moves even if its read is put off, since `Line` asks it about a hang-up.
         self.stream()?;
-        if self.reader.poll_ready(context).is_pending() {
+        // HTTP/2 could have thousands of requests behind its first. They are left for the thread that must serve them.
+        let is_moving = self.guest.is_none() && self.line.is_http2.get() == Some(&true) && !self.reader.has_joined();
+        if is_moving {
+            context.waker().wake_by_ref();
+        }
+        if is_moving || self.reader.poll_ready(context).is_pending() {
             self.line.note_put_off_read();
             return Poll::Pending;
         }

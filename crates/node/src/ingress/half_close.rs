@@ -39,7 +39,7 @@ pub fn note_body_pending() {
 }
 
 pub struct HalfClose {
-    line: Arc<Line>,
+    pub line: Arc<Line>,
     /// Set once the end of the stream is held back.
     grace: Option<Pin<Box<Sleep>>>,
 }

@@ -133,6 +133,10 @@ impl Reader {
         (own.has_joined, own.is_called) = (true, false);
     }
 
+    pub fn has_joined(&self) -> bool {
+        self.state.lock().has_joined
+    }
+
     /// Ready if the connection may read now.
     pub fn poll_ready(&self, context: &Context) -> Poll<()> {
         let mut own = self.state.lock();

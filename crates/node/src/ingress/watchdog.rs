@@ -13,12 +13,16 @@ use std::{
     time::Duration,
 };
 
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::{
+    io::{AsyncRead, AsyncWrite, ReadBuf},
+    time::{Sleep, sleep},
+};
 
 use super::{budget::Account, half_close::HalfClose};
 
 /// A connection lasts at least this long without progress, and at most twice as long.
 pub const TIMEOUT: Duration = Duration::from_secs(60);
+const WAIT_FOR_MEMORY: Duration = Duration::from_millis(5);
 
 #[derive(Default)]
 pub struct Watchdog {
@@ -38,6 +42,7 @@ pub struct Watched<Stream> {
     account: Arc<Account>,
     watchdog: Arc<Watchdog>,
     half_close: Option<HalfClose>,
+    wait_for_memory: Option<Pin<Box<Sleep>>>,
 }
 
 impl Watchdog {
@@ -47,7 +52,7 @@ impl Watchdog {
         account: Arc<Account>,
         half_close: Option<HalfClose>,
     ) -> Watched<Stream> {
-        Watched { stream, account, watchdog: self.clone(), half_close }
+        Watched { stream, account, watchdog: self.clone(), half_close, wait_for_memory: None }
     }
 
     pub fn begin_request(self: &Arc<Self>) -> Unanswered {
@@ -67,6 +72,16 @@ impl Watchdog {
 }
 
 impl<Stream> Watched<Stream> {
+    fn poll_memory(&mut self, context: &mut Context) -> Poll<()> {
+        while self.account.must_wait() {
+            self.half_close.iter().for_each(|it| it.line.note_put_off_read());
+            ready!(self.wait_for_memory.get_or_insert_with(|| Box::pin(sleep(WAIT_FOR_MEMORY))).as_mut().poll(context));
+            self.wait_for_memory = None;
+        }
+        self.wait_for_memory = None;
+        Poll::Ready(())
+    }
+
     fn note(&mut self, written: Poll<io::Result<usize>>) -> Poll<io::Result<usize>> {
         self.account.note_write(written.is_pending());
         if written.is_ready() {
@@ -91,6 +106,7 @@ impl<Stream: AsyncRead + Unpin> AsyncRead for Watched<Stream> {
             context.waker().wake_by_ref();
             return Poll::Pending;
         }
+        ready!(self.poll_memory(context));
         let before = buffer.filled().len();
         let Watched { stream, account, half_close, .. } = &mut *self;
         match ready!(Pin::new(stream).poll_read(context, buffer)) {

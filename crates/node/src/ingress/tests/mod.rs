@@ -1,5 +1,6 @@
 //! Slow clients, on connections in memory and in virtual time.
 
+mod backlogs;
 mod half_closes;
 mod hang_ups;
 mod memory;

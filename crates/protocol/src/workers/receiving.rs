@@ -45,12 +45,20 @@ impl Workers {
     ) -> Result<Option<Delivery<'a>>, String> {
         let split = Frame::split(bytes, LARGEST_FRAME).map_err(|error| error.to_string())?;
         let (frame, rest) = split.ok_or("a frame is cut short")?;
-        *bytes = rest;
+        let frame_bytes = std::mem::replace(bytes, rest).len() - rest.len();
+        let call = self.call_at(Address { connection, id: frame.id });
+        let _work = call.map(|origin| origin.work_on_answer(frame_bytes));
         let message = frame.decode().map_err(|error| error.to_string())?;
         match frame.id {
             0 => self.receive_about_connection(connection, message).map(|()| None),
             id => self.receive_about_request(Address { connection, id }, message),
         }
+    }
+
+    fn call_at(&self, address: Address) -> Option<Origin> {
+        let attempt = self.connections.get(&address.connection)?.open.get(&address.id)?;
+        let ticket = attempt.ticket.filter(|_| matches!(attempt.kind, Kind::Call { .. }))?;
+        Some(self.requests.get(&ticket)?.origin)
     }
 
     fn receive_about_connection(&mut self, id: ConnectionId, message: ToNode) -> Result<(), String> {

@@ -10,7 +10,11 @@ use super::{ConnectionId, Recorder, WorkerInfo};
 use crate::{
     HandlerId, Micros, ShardId, StepId,
     frames::{self, ToNode},
+    visit::Errand,
 };
+
+/// Only an external system's answer can be larger, since it is not logged.
+const LARGE_ANSWER_BYTES: usize = 1 << 20;
 
 /// Names a request until its final reply. A run's ticket also names the worker's copy of the run after that.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -26,6 +30,15 @@ pub struct Origin {
     pub step: Option<StepId>,
     /// For the sender's own use.
     pub note: u64,
+}
+
+impl Origin {
+    /// Until the result is dropped, the watchdog treats work on a large answer as it does slow linked code, and keeps
+    /// the shard's followers from electing a leader that would only ask for the same answer.
+    #[must_use]
+    pub fn work_on_answer(self, bytes: usize) -> impl Sized {
+        (bytes > LARGE_ANSWER_BYTES).then(|| Errand::new(self.shard, self.handler, &[]).visit())
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

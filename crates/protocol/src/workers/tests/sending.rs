@@ -220,3 +220,14 @@ fn consecutive_threads_prefer_different_workers() {
     };
     assert_eq!([3, 4, 5].map(first_choice), [1, 2, 3]);
 }
+
+#[test]
+fn the_watchdog_sees_a_large_answer_being_read() {
+    let (mut rig, doorway) = (Rig::with_workers(1), crate::visit::Doorway::open_on_this_thread());
+    for (id, bytes, visits) in [(1, 1_000, 0), (2, 2 << 20, 1)] {
+        let (call, before) = (rig.send(AT_MOST_ONCE, id.into()).unwrap(), doorway.last_route().number);
+        rig.say(1, id, json!(["answer", "x".repeat(bytes)]));
+        rig.expect_replies(&[(call, "answer")]);
+        assert_eq!(doorway.last_route().number - before, visits);
+    }
+}

@@ -38,6 +38,7 @@ impl Executor {
         let task = self.remote.tasks.get_mut(&number).expect("the task is at hand");
         self.remote.offers.withdraw(&mut task.offer);
         let origin = task.origin(self.shard, number);
+        let _work = origin.work_on_answer(task.answer.len());
         if !std::mem::take(&mut task.shuns_line) && self.remote.join_line(number, &origin, context) {
             return None;
         }

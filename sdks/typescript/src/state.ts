@@ -202,7 +202,12 @@ export class State {
     const own = this.#own(row);
     let written = write(row.schema, value);
     const found = this.#written?.get(own.id) ?? this.#read?.get(own.id);
-    if (row.schema && found?.length) written = withUnknownNulls(row.schema, found[0], written);
+    try {
+      if (row.schema && found?.length) written = withUnknownNulls(row.schema, found[0], written);
+    } catch (error) {
+      this.verdict ??= ["unfit", shorten(`cannot rewrite a row of \`${own.name}\`: ${messageOf(error)}`)];
+      throw error;
+    }
     (this.#written ??= new Map()).set(own.id, [written]);
     this.uses.push(["set", own.name, own.row, written]);
   }

@@ -6,52 +6,126 @@
 
 import { isDeepStrictEqual } from "node:util";
 
+import { withDatesAsText } from "./gaps.js";
 import { copy, type Json, stringify, UNDEFINED } from "./json.js";
-import { type Schema, validate } from "./schema.js";
+import { LossyValue, read, type Schema, validate } from "./schema.js";
 
-function isObject(value: Json): value is Record<string, Json> {
+type Fields = Record<string, Json>;
+
+/** An object of a row. Its path leaves arrays out. */
+interface Shape {
+  path: string;
+  fields: string[];
+  unknownNulls: string[];
+  object: Fields;
+}
+
+function isObject(value: Json): value is Fields {
   return typeof value === "object" && value !== null && value !== UNDEFINED && !Array.isArray(value);
 }
 
-function nullsIn(value: Json, path = "", found = new Set<string>()): Set<string> {
-  if (Array.isArray(value)) for (const item of value) nullsIn(item, path, found);
-  for (const [key, item] of isObject(value) ? Object.entries(value) : []) {
-    if (item === null) found.add(`${path}.${key}`);
-    else if (typeof item === "object") nullsIn(item, `${path}.${key}`, found);
-  }
-  return found;
+function hasNullField(value: Json): boolean {
+  if (Array.isArray(value)) return value.some(hasNullField);
+  return isObject(value) && Object.values(value).some((item) => item === null || hasNullField(item));
+}
+
+function unknownNulls(stored: Fields, known: Fields): string[] {
+  return Object.keys(stored).filter((key) => stored[key] === null && !Object.hasOwn(known, key));
 }
 
 /** `known` is what the schema keeps of `stored`. */
-function restore(stored: Json, known: Json, written: Json): Json {
-  if (isObject(stored) && isObject(known) && isObject(written)) {
-    const unknown = Object.entries(stored).filter(([key, item]) => item === null && !Object.hasOwn(known, key));
-    const own = Object.entries(written).map(([key, item]) => [key, restore(stored[key], known[key], item)] as const);
-    return Object.fromEntries([...unknown, ...own]);
-  }
-  if (!Array.isArray(stored) || !Array.isArray(known) || !Array.isArray(written)) return written;
-  // An item is known by its value, or if it has been changed, by its place in an array of the same length.
-  const places = new Map<string, number[]>(known.map((item) => [stringify(item), []]));
-  known.forEach((item, place) => places.get(stringify(item))?.push(place));
-  const origins = written.map((item) => places.get(stringify(item))?.shift());
-  const changed = new Set(written.length === known.length ? [...places.values()].flat() : []);
-  return written.map((item, place) => {
-    const origin = origins[place] ?? (changed.has(place) ? place : undefined);
-    return origin === undefined ? item : restore(stored[origin], known[origin], item);
-  });
+function shapesIn(stored: Json, known: Json, path: string): Shape[] {
+  if (Array.isArray(stored) && Array.isArray(known)) return known.flatMap((it, at) => shapesIn(stored[at], it, path));
+  if (!isObject(stored) || !isObject(known)) return [];
+  const fields = Object.keys(known);
+  const inner = fields.flatMap((key) => shapesIn(stored[key], known[key], `${path}.${key}`));
+  return [{ path, fields, unknownNulls: unknownNulls(stored, known), object: stored }, ...inner];
 }
 
-export function withUnknownNulls(schema: Schema<unknown>, stored: Json, written: Json): Json {
-  const nulls = nullsIn(stored);
-  if (nulls.size > 0) for (const path of nullsIn(written)) nulls.delete(path);
-  if (nulls.size === 0) return written;
+function mayBecome(one: Shape, other: Shape): boolean {
+  const [few, many] = one.fields.length < other.fields.length ? [one, other] : [other, one];
+  const isAlike = few.fields.every((key) => many.fields.includes(key));
+  return one.path === other.path || (isAlike && !few.fields.length === !many.fields.length);
+}
+
+/** Is the same for equal values, in whatever order the code has written their fields. */
+function textOf(value: Json): string {
+  if (Array.isArray(value)) return `[${value.map(textOf).join()}]`;
+  if (!isObject(value)) return stringify(value);
+  const fields = Object.entries(value).map(([key, item]) => `${stringify(key)}:${textOf(item)}`);
+  return `{${fields.sort().join()}}`;
+}
+
+/** An item is known by its value. A changed one is known by its place, if no other has moved. */
+function originsOf(stored: Json[], known: Json[], written: Json[]): (number | undefined)[] {
+  const [before, after] = [known.map(textOf), written.map(textOf)];
+  const places = new Map<string, number[]>(before.map((text) => [text, []]));
+  before.forEach((text, place) => places.get(text)?.push(place));
+  const byValue = after.map((text) => places.get(text)?.shift());
+  if (written.length !== known.length || !byValue.includes(undefined)) return byValue;
+  const changed = [...after.keys()].filter((place) => after[place] !== before[place]);
+  const displaced = new Set(changed.map((place) => before[place]));
+  const hasMoved = changed.some((place) => displaced.has(after[place]));
+  // Changed items may have swapped places, which matters only if their nulls differ.
+  const nulls = changed.map((place) => {
+    const shapes = shapesIn(stored[place], known[place], "");
+    return stringify([...new Set(shapes.flatMap((it) => it.unknownNulls.map((key) => `${it.path}.${key}`)))].sort());
+  });
+  return hasMoved || new Set(nulls).size > 1 ? byValue : [...after.keys()];
+}
+
+/** Pairs the objects of a stored row with those of the new, and notes those that have no partner. */
+class Rewrite {
+  readonly #gone: Shape[] = [];
+  readonly #new: Shape[] = [];
+
+  get doubtful(): Shape[] {
+    return this.#gone.filter((old) => old.unknownNulls.length && this.#new.some((it) => mayBecome(old, it)));
+  }
+
+  restore(stored: Json, known: Json, written: Json, path: string): Json {
+    if (isObject(stored) && isObject(known) && isObject(written)) {
+      const restored = (key: string): Json => this.restore(stored[key], known[key], written[key], `${path}.${key}`);
+      for (const key of Object.keys(known)) if (!Object.hasOwn(written, key)) restored(key);
+      const own = Object.keys(written).map((key) => [key, restored(key)] as const);
+      return Object.fromEntries<Json>([...unknownNulls(stored, known).map((key) => [key, null] as const), ...own]);
+    }
+    if (Array.isArray(stored) && Array.isArray(known) && Array.isArray(written)) {
+      const origins = originsOf(stored, known, written);
+      const kept = new Set(origins);
+      for (const place of known.keys()) if (!kept.has(place)) this.restore(stored[place], known[place], null, path);
+      return origins.map((origin = -1, place) => this.restore(stored[origin], known[origin], written[place], path));
+    }
+    for (const shape of shapesIn(stored, known, path)) this.#gone.push(shape);
+    for (const shape of shapesIn(written, written, path)) this.#new.push(shape);
+    return written;
+  }
+}
+
+/** Throws `LossyValue` if there is no telling which part of `written` such a null belongs to. */
+export function withUnknownNulls(schema: Schema<unknown>, row: Json, written: Json): Json {
+  if (!hasNullField(row)) return written;
+  const [stored, rewrite] = [copy(row), new Rewrite()];
+  const reading = (value: Json): unknown => validate(schema, copy(value));
+  let restored: Json;
   try {
-    const reading = (value: Json): unknown => validate(schema, copy(value));
-    const restored = restore(stored, copy(reading(stored), UNDEFINED), written);
+    const known = copy(withDatesAsText(reading(stored)), UNDEFINED);
+    if (isDeepStrictEqual(known, stored)) return written;
+    restored = rewrite.restore(stored, known, written, "");
     // In a union, a field may change which member is read.
-    return isDeepStrictEqual(reading(restored), reading(written)) ? restored : written;
+    if (!isDeepStrictEqual(reading(restored), reading(written))) restored = written;
   } catch {
     // What the schema makes of the row is not JSON, or it refuses the field in this member.
     return written;
   }
+  // A schema that has retired these fields reads them even if they are filled.
+  const { doubtful } = rewrite;
+  for (const { object, unknownNulls } of doubtful) for (const key of unknownNulls) object[key] = 0;
+  try {
+    if (doubtful.length) read(schema, stored);
+  } catch {
+    const [name] = doubtful.flatMap((it) => it.unknownNulls.map((key) => `${it.path}.${key}`.slice(1)));
+    throw new LossyValue(`the schema lacks \`${name}\`, which is null in a part that may have been moved`);
+  }
+  return restored;
 }

@@ -177,7 +177,11 @@ class State:
         row = self._own(row)
         written = row.codec.write(value, 0)
         if found := self._written.get((row.name, row.row), self._read.get((row.name, row.row))):
-            written = with_unknown_nulls(row.codec, found[0], written)
+            try:
+                written = with_unknown_nulls(row.codec, found[0], written)
+            except LossyValue as error:
+                self._verdict = self._verdict or ("unfit", shorten(f"cannot rewrite a row of `{row.name}`: {error}"))
+                raise
         self._written[row.name, row.row] = [written]
         self._uses.append(("set", row.name, row.row, written))
 

@@ -3,51 +3,120 @@
 A build that has such a field may give it another default, which it would read if the field were left out.
 """
 
-import contextlib
 from collections.abc import Iterator
+from typing import NamedTuple, TypeAlias
 
-from ._json import BadValue, Codec, Json
+from ._json import BadValue, Codec, Json, LossyValue
+
+_Path: TypeAlias = tuple[str, ...]
+"""The fields that lead to a part. Lists are left out."""
+
+
+class _Shape(NamedTuple):
+    path: _Path
+    fields: frozenset[str]
+    unknown_nulls: frozenset[str]
+
+    def may_become(self, other: "_Shape") -> bool:
+        is_alike = self.fields <= other.fields or self.fields >= other.fields
+        return self.path == other.path or (is_alike and bool(self.fields) == bool(other.fields))
 
 
 def with_unknown_nulls(codec: Codec, stored: Json, written: Json) -> Json:
-    if not (nulls := set(_nulls_in(stored))) or nulls <= set(_nulls_in(written)):
+    """Raises `LossyValue` if there is no telling which part of `written` such a null belongs to."""
+    if not _has_null_field(stored):
         return written
-    with contextlib.suppress(BadValue):
-        restored = _restored(stored, codec.write(codec.read(stored), 0), written)
+    rewrite = _Rewrite()
+    try:
+        known = codec.write(codec.read(stored), 0)
+        if known == stored:
+            return written
+        restored = rewrite.restore(stored, known, written, ())
         # In a union, a field may change which member is read.
-        if codec.write(codec.read(restored), 0) == written:
-            return restored
-    return written
-
-
-def _nulls_in(value: Json, path: tuple[str, ...] = ()) -> Iterator[tuple[str, ...]]:
-    if type(value) is dict:
-        for name, item in value.items():
-            if item is None:
-                yield *path, name
-            elif type(item) in (dict, list):
-                yield from _nulls_in(item, (*path, name))
-    elif type(value) is list:
-        for item in value:
-            if type(item) in (dict, list):
-                yield from _nulls_in(item, path)
-
-
-def _restored(stored: Json, known: Json, written: Json) -> Json:
-    """`known` is what the type keeps of `stored`."""
-    if type(stored) is type(known) is type(written) is dict:
-        unknown = {name: None for name, item in stored.items() if item is None and name not in known}
-        return unknown | {name: _restored(stored.get(name), known.get(name), item) for name, item in written.items()}
-    if not (type(stored) is type(known) is type(written) is list and len(stored) == len(known)):
+        if restored != written and codec.write(codec.read(restored), 0) != written:
+            restored = written
+    except BadValue:
         return written
-    # An item is known by its value, or if it has been changed, by its place in a list of the same length.
+    if doubtful := {old for old in rewrite.gone if old.unknown_nulls and any(map(old.may_become, rewrite.new))}:
+        # A type that has retired these fields reads them even if they are filled.
+        try:
+            codec.read(_filled(stored, known, (), doubtful))
+        except BadValue:
+            name = min(".".join((*it.path, min(it.unknown_nulls))) for it in doubtful)
+            raise LossyValue(f"the type lacks `{name}`, which is null in a part that may have been moved") from None
+    return restored
+
+
+def _has_null_field(value: Json) -> bool:
+    if type(value) is dict:
+        return any(item is None or _has_null_field(item) for item in value.values())
+    return type(value) is list and any(map(_has_null_field, value))
+
+
+def _shape_of(stored: Json, known: Json, path: _Path) -> _Shape:
+    return _Shape(path, frozenset(known), frozenset(name for name in stored.keys() - known if stored[name] is None))
+
+
+def _shapes_in(stored: Json, known: Json, path: _Path) -> Iterator[_Shape]:
+    """`known` is what the type keeps of `stored`."""
+    if type(stored) is type(known) is dict:
+        yield _shape_of(stored, known, path)
+        for name, item in known.items():
+            yield from _shapes_in(stored.get(name), item, (*path, name))
+    elif type(stored) is type(known) is list:
+        for item, kept in zip(stored, known, strict=False):
+            yield from _shapes_in(item, kept, path)
+
+
+def _filled(stored: Json, known: Json, path: _Path, shapes: set[_Shape]) -> Json:
+    if type(stored) is type(known) is dict:
+        shape = _shape_of(stored, known, path)
+        fields = {name: _filled(item, known.get(name), (*path, name), shapes) for name, item in stored.items()}
+        return fields | dict.fromkeys(shape.unknown_nulls if shape in shapes else (), 0)
+    if type(stored) is type(known) is list:
+        return [_filled(item, kept, path, shapes) for item, kept in zip(stored, known, strict=False)]
+    return stored
+
+
+class _Rewrite:
+    """Pairs the objects of a stored row with those of the new, and notes those that have no partner."""
+
+    def __init__(self) -> None:
+        self.gone: set[_Shape] = set()
+        self.new: set[_Shape] = set()
+
+    def restore(self, stored: Json, known: Json, written: Json, path: _Path) -> Json:
+        if type(stored) is type(known) is type(written) is dict:
+            fields = {
+                name: self.restore(stored.get(name), known.get(name), written.get(name), (*path, name))
+                for name in written | known
+            }
+            unknown = {name: None for name, item in stored.items() if item is None and name not in known}
+            return unknown | {name: fields[name] for name in written}
+        if type(stored) is type(known) is type(written) is list and len(stored) == len(known):
+            origins = _origins(stored, known, written)
+            for place in set(range(len(known))).difference(origins):
+                self.gone.update(_shapes_in(stored[place], known[place], path))
+            pairs = [(None, None) if origin is None else (stored[origin], known[origin]) for origin in origins]
+            return [self.restore(old, kept, item, path) for (old, kept), item in zip(pairs, written, strict=True)]
+        self.gone.update(_shapes_in(stored, known, path))
+        self.new.update(_shapes_in(written, written, path))
+        return written
+
+
+def _origins(stored: list[Json], known: list[Json], written: list[Json]) -> list[int | None]:
+    """An item is known by its value. A changed one is known by its place, if no other has moved."""
     places: dict[str, list[int]] = {}
     for place in reversed(range(len(known))):
         places.setdefault(repr(known[place]), []).append(place)
-    origins = [found.pop() if (found := places.get(repr(item))) else None for item in written]
-    changed = {place for left in places.values() for place in left} if len(written) == len(known) else set()
-    origins = [place if origin is None and place in changed else origin for place, origin in enumerate(origins)]
-    return [
-        item if origin is None else _restored(stored[origin], known[origin], item)
-        for origin, item in zip(origins, written, strict=True)
-    ]
+    by_value = [found.pop() if (found := places.get(repr(item))) else None for item in written]
+    if len(written) != len(known) or None not in by_value:
+        return by_value
+    changed = [place for place, item in enumerate(written) if item != known[place]]
+    has_moved = not {repr(known[it]) for it in changed}.isdisjoint(repr(written[it]) for it in changed)
+    # Changed items may have swapped places, which matters only if their nulls differ.
+    nulls = {
+        frozenset((it.path, it.unknown_nulls) for it in _shapes_in(stored[place], known[place], ()) if it.unknown_nulls)
+        for place in changed
+    }
+    return by_value if has_moved or len(nulls) > 1 else list(range(len(known)))

@@ -1,6 +1,6 @@
 # A side that had timed out went on to charge
 
-**Partly mended.** Wrong answer.
+**Mended.** Wrong answer.
 
 ## How it showed
 
@@ -12,16 +12,14 @@ Found by [an independent test of the SDKs' fixes](../finds/worker-fixes.md). A s
 
 ## Fix
 
-That fix is undone, with its proxy of the global `Promise`, since a pause is better than a charge.
+A job is handed over only if a queue has started it: from the end of an earlier job, with which one of the side's own promises was resolved. Code that merely awaits that promise does not count. Nor does a job that the queue has begun for the side itself.
 
-An earlier rule does the same for `resolve(job)`. It now leaves out a job that the side began before its first `await`, since a queue starts another's job only when one has ended.
-
-What is left: a side that begins such a job later. Its promises are then linked exactly as those of a common limiter are, which also awaits the job. The job goes on, and the run's result names its steps.
+Two earlier attempts fell short. Undoing the fix for queues left `resolve(job)`. Leaving out the jobs that a side began before its first `await` left those that it began later.
 
 ## Test
 
-`tools/cases/run reports/then_resolve_outlives_timeout reports/adopted_job_outlives_timeout`. `reports/later_job_outlives_timeout` is expected to fail.
+`tools/cases/run reports/then_resolve_outlives_timeout reports/adopted_job_outlives_timeout reports/later_job_outlives_timeout`, and `sdks/typescript/test/queues.test.js`.
 
 ## Cost
 
-A queue that passes outcomes on by `then(resolve)` can pause its run again.
+A queue that starts the next job from the promise which it gave its caller looks like that caller. Its next job is given up with a loser, as in `6fd6bd7e`, and the run pauses.

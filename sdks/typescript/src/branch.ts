@@ -1,6 +1,6 @@
 /** The functions that are sides of a race, and which promises belong to them. */
 
-import type { Context } from "./context.js";
+import { type Context, followsJob } from "./context.js";
 import type { Run } from "./run.js";
 import type { Task } from "./task.js";
 
@@ -74,14 +74,18 @@ export class Branch {
 
   /**
    * A queue, such as a limiter's, starts each job from the end of the last, and so in that job's branch. Such a job goes
-   * to the branch that waits for it, with all that the queue has set off since. A job from the side's start is its own.
+   * to the branch that waits for it, with all that the queue has set off since.
+   *
+   * A job that no other's end has started is the side's own, even if the side has resolved another's promise with it.
    */
   #handOverJobs(): void {
     const heirs = new Map<Context | undefined, Branch>();
     const start = this.#contexts[0]?.origin;
     for (const context of this.#contexts.splice(0)) {
       const { adopter, origin, owner } = context;
-      if (adopter && origin !== start && !adopter.hasLost && this.run.separatesBranches()) heirs.set(origin, adopter);
+      const isQueued = origin !== undefined && origin !== start && followsJob(origin) && !origin.hasBegunOwnJob;
+      context.followsJob ||= isQueued;
+      if (adopter && isQueued && !adopter.hasLost && this.run.separatesBranches()) heirs.set(origin, adopter);
       const heir = heirs.get(origin);
       if (!heir) continue;
       heirs.set(context, heir);

@@ -1,6 +1,7 @@
 /** Makes `Promise.all`, `allSettled`, `any` and `race` hold their members' results until the code takes the whole. */
 
 import { addResults, contextOf, currentContext, type Results, resultsIn, resultsReceived } from "./context.js";
+import { NativePromise } from "./resolvers.js";
 import { holding, PlainPromise, Task, taskBehind } from "./task.js";
 
 /** Something that makes a task when it is awaited, as a chain does. */
@@ -57,7 +58,7 @@ export function wrapCombinators(): void {
   // `Promise.resolve` gives a plain promise back as it is, and so reads nothing.
   const resolve = Reflect.get(Promise, "resolve") as (this: unknown, value: unknown) => Member;
   Reflect.set(Promise, "resolve", function (this: unknown, value: unknown): Member {
-    const source = currentContext() && this === Promise && value instanceof PlainPromise && taskBehind(value);
+    const source = currentContext() && this === NativePromise && value instanceof PlainPromise && taskBehind(value);
     return source && !source.revocation ? holding(() => resolve.call(this, value)) : resolve.call(this, value);
   });
   for (const [name, endsEarly] of Object.entries(ENDS_EARLY)) {

@@ -8,6 +8,7 @@
 import { promiseHooks } from "node:v8";
 
 import type { Branch } from "./branch.js";
+import { promiseResolvedBy, watchResolvers } from "./resolvers.js";
 
 /** A set of commands' results, in which bit N stands for command N. */
 export type Results = bigint;
@@ -32,6 +33,12 @@ export interface Context {
   origin: Context | undefined;
   /** Another branch, one of whose older promises has been resolved with this one, for as long as this is pending. */
   adopter: Branch | undefined;
+  /** Whether an older promise of its own branch has been resolved with this one, as a queue does with a job. */
+  isAdopted: boolean;
+  /** Whether this is the end of such a promise, or code that its end has set off other than through its adopter. */
+  followsJob: boolean;
+  /** Whether this code has begun a job that earlier code of its own branch had asked for. */
+  hasBegunOwnJob: boolean;
 }
 
 const CONTEXT = Symbol("workflow context");
@@ -60,6 +67,9 @@ function newContext(owner: Branch, awaited?: Tracked): Context {
     wrapped: undefined,
     origin: owner === owner.run.root ? undefined : current,
     adopter: undefined,
+    isAdopted: false,
+    followsJob: false,
+    hasBegunOwnJob: false,
   };
   current?.owner.addContext(context);
   return context;
@@ -74,14 +84,14 @@ export function trackPromises(prototype: object): void {
       newest = promise[CONTEXT] = newContext(current.owner, parent);
       returnedTo = undefined;
       const { awaited } = newest;
-      const isAdoption = awaited && !current.isReaction && current.serial < awaited.serial;
-      if (isAdoption && !awaited.isSettled && !awaited.owner.contains(current.owner)) awaited.adopter = current.owner;
+      if (awaited && !current.isReaction) noteAdoption(awaited, current);
     },
     before(promise: Tracked) {
-      current = promise[CONTEXT];
+      enter(promise[CONTEXT]);
       returnedTo = newest = undefined;
       if (!current?.awaited) return;
       add(current, passedOnBy(current.awaited));
+      current.followsJob ||= followsJob(current.awaited);
       current.awaited = undefined;
     },
     settled(promise: Tracked) {
@@ -97,8 +107,12 @@ export function trackPromises(prototype: object): void {
       if (current && returnedTo) {
         add(returnedTo, current.results);
         noteIfShared(returnedTo);
+        // An `await` of a task has a promise in between.
+        if (returnedTo.isReaction) returnedTo.followsJob ||= current.followsJob;
+        current.followsJob ||= returnedTo.isAdopted;
       }
-      current = returnedTo = newest = undefined;
+      enter(undefined);
+      returnedTo = newest = undefined;
     },
   });
   // The hooks see only promises, so a workflow's other microtasks are made into those.
@@ -107,6 +121,34 @@ export function trackPromises(prototype: object): void {
     if (current) void Promise.resolve().then(callback);
     else native(callback);
   };
+}
+
+function enter(context: Context | undefined): void {
+  current = context;
+  watchResolvers(context?.owner.run.hasBranches ?? false);
+}
+
+/** Is called for each `then`, whose handler may be the `resolve` of an older promise. */
+export function noteHandler(promise: Tracked, handler: unknown): void {
+  const resolved: Tracked | undefined = promiseResolvedBy(handler);
+  if (promise[CONTEXT] && resolved?.[CONTEXT]) noteAdoption(promise[CONTEXT], resolved[CONTEXT]);
+}
+
+function noteAdoption(job: Context, { owner: by, serial, origin }: Context): void {
+  if (serial > job.serial) return;
+  if (job.owner === by) {
+    job.isAdopted = true;
+    if (job.origin && job.origin !== origin) job.origin.hasBegunOwnJob = true;
+  }
+  // A job that ends in `then` or `finally` begins at the head of that chain.
+  for (let part: Context | undefined = job; part && part.origin === job.origin; part = part.awaited) {
+    if (part.isSettled || part.owner.contains(by)) return;
+    part.adopter = by;
+  }
+}
+
+export function followsJob(context: Context): boolean {
+  return context.followsJob || (context.isAdopted && context.isSettled);
 }
 
 function add(context: Context | undefined, results: Results): void {
@@ -147,11 +189,11 @@ function noteIfShared({ isSettled, reads, owner, results }: Context): void {
 /** Calls the code, which belongs to `owner` with all that it sets off. */
 export function runAs<T>(owner: Branch, code: () => T): T {
   const outer = current;
-  current = Object.assign(newContext(owner), { isReaction: true });
+  enter(Object.assign(newContext(owner), { isReaction: true }));
   try {
     return code();
   } finally {
-    current = outer;
+    enter(outer);
   }
 }
 

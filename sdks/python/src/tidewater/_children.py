@@ -7,6 +7,7 @@ cancelled only at the run's end could reverse a second try, so it is given up as
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 
+from ._failure import Failure, defect
 from ._json import Json
 
 
@@ -46,6 +47,19 @@ class Children:
     discarded: list[int] = field(default_factory=list)
     _failed: list[tuple[Json, int]] = field(default_factory=list)
     """The chains and children that have failed beside an open child, each with the newest command's number then."""
+    _given_up: set[tuple[str, str]] = field(default_factory=set)
+    """The workflows and ids of those that were in the way."""
+
+    def explain_cancellation(self, workflow: str, id: str, cancellation: Failure) -> Failure | None:
+        """Nobody has asked for such a cancellation, so it must not pass for that of the run which joins the child."""
+        if (workflow, id) not in self._given_up:
+            return None
+        failure = defect(
+            f"`{workflow}` with id `{id}` was given up after its `gather` failed, since later work shares a key with"
+            f" it. To keep a child, give `gather` a task for it, and await that. Its ending: {cancellation.reason}"
+        )
+        failure.in_doubt = cancellation.in_doubt
+        return failure
 
     def note_failure(self, command: Json, newest: int) -> None:
         if self.open and command[0] in ("chain", "child"):
@@ -72,5 +86,6 @@ class Children:
                 self.discarded.remove(number)
             elif any(self._is_second_try(it, child) for it in others):
                 found.append(number)
+                self._given_up.add(child[3:5])
         self.discarded = [it for it in self.discarded if it in self.open and it not in found]
         return found

@@ -206,8 +206,11 @@ class Run(asyncio.AbstractEventLoop):
         except asyncio.CancelledError:
             self._drop(number)
             raise
-        except Failure:
+        except Failure as failure:
             self._children.note_failure((kind, number, *details), self._number)
+            is_childs_own = kind == "child" and failure.kind == "cancelled" and not self.is_cancelled
+            if is_childs_own and (explained := self._children.explain_cancellation(details[1], details[2], failure)):
+                raise explained from None
             # A chain may have done something before the step that failed.
             if kind == "chain" and len(details[2]) > 1:
                 self._hand_over(number, task, is_work=True)

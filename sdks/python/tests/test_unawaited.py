@@ -47,6 +47,17 @@ async def compares_call(flow):
     return flow.call(step, key="k") != "declined"
 
 
+async def branches_on_variable(flow):
+    is_approved = flow.child(child, id="c")
+    if is_approved:
+        return f"approved: {is_approved}"
+
+
+async def compares_variable(flow):
+    answer = flow.chain(1).step(step, key="k")
+    return answer != "declined"
+
+
 MISTAKES = [it for name, it in globals().items() if name.startswith(("forgets_", "branches_", "compares_"))]
 
 
@@ -76,9 +87,28 @@ async def test_code_may_build_calls_that_it_does_not_need():
     assert await decide(code) == ["decision", [[["chain", 1, 0, None, [["other/step", "b", None]], None]]]]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Known issue: journal/bugs/python-call-is-not-awaited.md")
 async def test_a_call_that_is_kept_and_never_awaited_leaves_a_trace():
     async def code(flow):
         _receipt = flow.call(step, key="k")
+
+    assert await decide(code) != ["decision", [[["return", None]]]]
+
+
+async def test_code_may_test_a_variable_that_it_may_also_await_or_pass_on():
+    async def code(flow):
+        spare = flow.call(step, key="a")
+        if not spare:
+            await spare
+        chain = flow.chain(None).step(step, key="b")
+        enclosed = chain.run()
+        return await (lambda: enclosed)()
+
+    assert await decide(code) == ["decision", [[["chain", 1, 0, None, [["other/step", "b", None]], None]]]]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Known issue: journal/bugs/python-call-is-not-awaited.md")
+async def test_a_call_that_is_put_in_a_list_and_never_awaited_leaves_a_trace():
+    async def code(flow):
+        _receipts = [flow.call(step, key="k")]
 
     assert await decide(code) != ["decision", [[["return", None]]]]

@@ -16,7 +16,7 @@ from ._failure import INTERRUPTIONS, Failure, defect, failure_in, from_wire, rep
 from ._json import BadValue, Codec, Json, LossyValue, text
 from ._run import ACCOUNTED_FOR, SHIELDED, Run
 from ._service import Definition, Limiter, Signal, Span, Step, View, Workflow, checked_count, checked_name, milliseconds
-from ._unawaited import Origin, note_unawaited, watch_coroutines
+from ._unawaited import Origin, note_made, note_unawaited, watch_coroutines
 from ._values import codec_of
 from ._wait_for import replace_wait_for
 
@@ -101,6 +101,7 @@ class Chain(Generic[First, Last]):
             input = _written(codec if codec.schema else _own_codec(input), input, step.name)
         steps = (*self._steps, (step.name, text(key), undo and undo.name))
         caller, self._origin = sys._getframe(1), None
+        note_made(self._flow._run, caller)
         origin = caller.f_code.co_filename, caller.f_lineno
         return Chain(self._flow, input, self._retry, self._built_at, steps, step, origin)
 
@@ -178,6 +179,7 @@ class Flow:
         retry: Retry | None = None,
     ) -> Coroutine[Any, Any, T]:
         """Runs one step on the state of `key`. If the wait is cancelled, the step finishes and its `undo` runs."""
+        note_made(self._run, sys._getframe(1))
         return self.chain(input, retry=retry).step(step, key=key, undo=undo).run()
 
     def chain(self, input: T, *, retry: Retry | None = None) -> Chain[T, T]:
@@ -220,6 +222,7 @@ class Flow:
         self, workflow: Workflow[Any, Any], signal: Signal[T], value: T, *, id: str
     ) -> Coroutine[Any, Any, None]:
         """Sends a signal to another workflow, once. It fails if that has ended, and retryably if it has not started."""
+        note_made(self._run, sys._getframe(1))
         written = _written(signal._codec, value, signal.name)
         return self._send(self._shared.compensations, "send-signal", workflow.name, text(id), signal.name, written)
 
@@ -237,6 +240,7 @@ class Flow:
     def child(self, workflow: Workflow[First, T], input: First, *, id: str) -> Coroutine[Any, Any, T]: ...
     def child(self, workflow: Workflow[Any, T], input: object = None, *, id: str) -> Coroutine[Any, Any, T]:
         """Starts a workflow, or joins the one with this id and input, and waits. Cancelling the wait cancels it."""
+        note_made(self._run, sys._getframe(1))
         written = _written(workflow._input, input, workflow.name)
         return self._await_child(self._shared.compensations, workflow, text(id), written)
 
@@ -252,6 +256,7 @@ class Flow:
     def spawn(self, workflow: Workflow[T, Any], input: T, *, id: str) -> Coroutine[Any, Any, None]: ...
     def spawn(self, workflow: Workflow[Any, Any], input: object = None, *, id: str) -> Coroutine[Any, Any, None]:
         """Like `child`, but waits only until the workflow has started, and never cancels it."""
+        note_made(self._run, sys._getframe(1))
         written = _written(workflow._input, input, workflow.name)
         return self._send(self._shared.compensations, "spawn", workflow.name, text(id), written)
 

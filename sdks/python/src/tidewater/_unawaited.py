@@ -1,14 +1,16 @@
-"""Pauses a run whose code throws a call away in the expression that makes it, since that call would never be sent.
+"""Pauses a run whose code makes a call that it has no way to await, since that call would never be sent.
 
-A call that the code has kept for a while is let go, because code may rightly build one that it then does not need.
+Such a call is thrown away by the expression that makes it, or is put in a variable that is at most tested. Any other is
+let go, because code may rightly build a call that it then does not need.
 """
 
 import asyncio
 import dis
 import functools
+import itertools
 import sys
 import warnings
-from types import FrameType
+from types import CodeType, FrameType
 from typing import Any, TypeAlias
 
 from ._generators import is_collecting
@@ -37,7 +39,44 @@ def note_unawaited(origins: list[Origin], frame: FrameType) -> None:
         return
     lines = range(place.lineno or 0, (place.end_lineno or 0) + 1)
     if any(file == code.co_filename and line in lines for file, line in origins):
-        run.pause(f"`{run.name}` lacks an `await` in line {lines[0]} of {code.co_filename}, so that call is never made")
+        _pause(run, lines[0], code)
+
+
+def _pause(run: Any, line: int, code: CodeType) -> None:
+    run.pause(f"`{run.name}` lacks an `await` in line {line} of {code.co_filename}, so that call is never made")
+
+
+def note_made(run: Any, frame: FrameType) -> None:
+    """Is called as `frame` asks for a call, a chain, a child or a signal to another run."""
+    if not run.is_replaying and frame.f_lasti in _dead_ends_in(frame.f_code):
+        _pause(run, frame.f_lineno, frame.f_code)
+
+
+@functools.lru_cache(maxsize=4096)
+def _dead_ends_in(code: CodeType) -> frozenset[int]:
+    """The offsets within each call whose result goes to a local variable that nothing awaits or passes on."""
+    if not {"locals", "vars", "eval", "exec"}.isdisjoint(code.co_names):
+        return frozenset()
+    instructions = [it for it in dis.get_instructions(code) if it.opname != "EXTENDED_ARG"]
+    used: set[str] = set()
+    for place, it in enumerate(instructions):
+        if "LOAD_FAST" not in it.opname:
+            continue
+        if isinstance(it.argval, tuple):
+            used.update(it.argval)
+        elif not _only_tests([after.opname for after in instructions[place + 1 : place + 3]]):
+            used.add(it.argval)
+    return frozenset(
+        offset
+        for call, store in itertools.pairwise(instructions)
+        if call.opname.startswith("CALL") and store.opname == "STORE_FAST" and store.argval not in used
+        for offset in range(call.offset, store.offset)
+    )
+
+
+def _only_tests(operations: list[str]) -> bool:
+    is_constant = operations[0] in ("LOAD_CONST", "LOAD_SMALL_INT")
+    return operations[0].startswith(_MISUSES) or (is_constant and operations[1] in ("COMPARE_OP", "IS_OP"))
 
 
 @functools.cache

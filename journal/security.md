@@ -154,6 +154,9 @@ and again in 359. Against `transfers`, the document allowed integers too large f
 cargo-deny 0.22: licences, bans and sources pass. The advisory database could not be fetched, so that check has not
 run. The two advisories in `deny.toml` were known beforehand, and there may be others.
 
+The SDKs' npm and Python dependencies have not been checked against advisories (K48). Both tools were run through a
+package mirror that serves none: `npm audit` got 405, and `pip-audit` skipped packages as not found on PyPI.
+
 ## A second reader's attack
 
 On real processes, with dev builds on a crowded host.

@@ -6,8 +6,9 @@ import { Branch } from "./branch.js";
 import { addResults, currentContext, resultsReceived, runAs } from "./context.js";
 import { Abandoned, fromWire, type Logger, messageOf, shorten, type WireFailure } from "./failure.js";
 import { copy, hasUndefined, type Json, parse, replaced, stringify, UNDEFINED } from "./json.js";
+import { pin, withPinned } from "./pinned.js";
 import { afterTurns, atRest } from "./rest.js";
-import { read, type Schema, stabilized } from "./schema.js";
+import { changingGaps, read, type Schema, stabilized } from "./schema.js";
 import { type Access, Task } from "./task.js";
 
 export type Activation = [time: number, isCancelled: boolean, results: [number, boolean, Json][]];
@@ -18,6 +19,8 @@ const REPLAY_SLICE_MS = 20;
 const SEPARATE_BRANCHES = "tidewater.branches";
 /** Begins a patch that goes on with a command's number, or 0 for the input, and the JSON that the code has read for it. */
 const READING = "tidewater.read ";
+/** Likewise, with the parts of that reading that JSON cannot give. */
+const PINNED = "tidewater.pinned ";
 
 interface Wait {
   name: string;
@@ -56,7 +59,7 @@ export class Run {
   /** The commands whose permits are held. */
   #permits: Set<number> | undefined;
   readonly #journaledPatches: string[];
-  #readings: Map<number, string> | undefined;
+  #readings: Map<string, string> | undefined;
   #patches: Map<string, boolean> | undefined;
 
   constructor(
@@ -67,9 +70,9 @@ export class Run {
   ) {
     this.#journaledPatches = journaledPatches;
     this.#begin = begin;
-    for (const patch of journaledPatches.filter((it) => it.startsWith(READING))) {
-      const gap = patch.indexOf(" ", READING.length);
-      (this.#readings ??= new Map()).set(Number(patch.slice(READING.length, gap)), patch.slice(gap));
+    for (const patch of journaledPatches.filter((it) => it.startsWith(READING) || it.startsWith(PINNED))) {
+      const gap = patch.indexOf(" ", patch.indexOf(" ") + 1);
+      (this.#readings ??= new Map()).set(patch.slice(0, gap), patch.slice(gap + 1));
     }
   }
 
@@ -78,14 +81,20 @@ export class Run {
    * with `undefined`, which earlier nodes and SDKs take for null.
    */
   read<T>(number: number, schema: Schema<T> | undefined, sent: Json): T {
-    const journaled = this.#readings?.get(number);
-    if (journaled !== undefined) return read(schema, parse(journaled));
-    if (this.isReplaying) return read(schema, hasUndefined(sent) ? replaced(sent, undefined, null) : sent);
-    const reading = read(schema, sent);
+    const [journaled, pinned] = [READING, PINNED].map((kind) => this.#readings?.get(`${kind}${number}`));
+    if (journaled !== undefined) return withPinned(read(schema, parse(journaled)), pinned);
+    if (this.isReplaying || pinned !== undefined) {
+      return withPinned(read(schema, hasUndefined(sent) ? replaced(sent, undefined, null) : sent), pinned);
+    }
+    let reading = read(schema, sent);
     const kept = stabilized(schema, sent, reading);
-    if (kept === sent && !hasUndefined(sent)) return reading;
-    this.command(["patch", `${READING}${number} ${stringify(copy(kept, UNDEFINED))}`, false]);
-    return read(schema, kept);
+    if (kept !== sent || hasUndefined(sent)) {
+      this.command(["patch", `${READING}${number} ${stringify(copy(kept, UNDEFINED))}`, false]);
+      reading = read(schema, kept);
+    }
+    const rest = pin(reading, changingGaps(schema, kept, reading));
+    if (rest) this.command(["patch", `${PINNED}${number} ${rest}`, false]);
+    return reading;
   }
 
   /** Calls back with a list of commands for each activation. All but the last are replayed. */

@@ -133,7 +133,10 @@ function isUndefinedAt(value: unknown, path: Path): boolean {
 
 /** Gives `first` itself if the schema has filled nothing in. */
 function secondReading(schema: Schema<unknown>, value: Json, first: unknown): unknown {
-  if (!gapsIn(value, first).length) return first;
+  return gapsIn(value, first).length ? readingAtAnotherTime(schema, value) : first;
+}
+
+function readingAtAnotherTime(schema: Schema<unknown>, value: Json): unknown {
   const second = atAnotherTime(() => attempt(schema, value));
   // A check against the clock may fail at that time, which says nothing of the defaults.
   return second.issues ? validate(schema, value) : second.value;
@@ -162,6 +165,22 @@ export function stabilized(schema: Schema<unknown> | undefined, value: Json, rea
   const [, partReading] = fill(changing);
   const kept = changing.filter((path) => isKeptBy(partReading, path));
   return kept.length ? fill(kept)[0] : value;
+}
+
+/** Likewise for a row, which must not gain a field that its schema computes from the clock whatever is stored. */
+export function stabilizedRow(schema: Schema<unknown> | undefined, row: Json, reading: unknown): Json {
+  const filled = stabilized(schema, row, reading);
+  if (!schema || filled === row) return row;
+  const other = readingAtAnotherTime(schema, filled);
+  const isKept = gapsIn(row, filled).every((path) => isDeepStrictEqual(partAt(reading, path), partAt(other, path)));
+  return isKept ? filled : row;
+}
+
+/** The parts of this reading that the schema has filled in, and would fill in otherwise the next time. */
+export function changingGaps(schema: Schema<unknown> | undefined, value: Json, reading: unknown): Path[] {
+  const second = schema ? secondReading(schema, value, reading) : reading;
+  if (second === reading) return [];
+  return gapsIn(value, reading).filter((path) => !isDeepStrictEqual(partAt(reading, path), partAt(second, path)));
 }
 
 /** Each attempt of an effect reads its input anew, so a default must not be random, or come from the clock. */

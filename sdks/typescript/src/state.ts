@@ -1,13 +1,16 @@
 /** A handler's view of its key's state. It answers from hints, and notes each use for the node to validate. */
 
 import { Abandoned, defect, messageOf, shorten, type WireFailure } from "./failure.js";
-import { checkedText, copy, type Integer, type Json, narrowed, wholeKey } from "./json.js";
-import { LossyValue, read, type Schema, write } from "./schema.js";
+import { checkedText, copy, type Integer, type Json, narrowed, stringify, UNDEFINED, wholeKey } from "./json.js";
+import { LossyValue, read, type Schema, stabilizedRow, write } from "./schema.js";
 import { withUnknownNulls } from "./unknown-nulls.js";
 import type { Handler } from "./task.js";
 
 const LARGEST_AMOUNT = 2n ** 63n - 1n;
 const LARGEST_ITEM = 2 ** 32 - 1;
+/** Half of what a step may write and return. A default must not make a step fail. */
+const MOST_BYTES_WITH_DEFAULTS = 512 << 10;
+const BYTES_PER_ROW = 128;
 
 /** A row as on the wire: `[value]`, or `[]` if there is none. */
 type Found = [Json] | [];
@@ -141,6 +144,8 @@ export class State {
   readonly #send: (message: unknown) => void;
   #read: Map<string, Found> | undefined;
   #written: Map<string, Found> | undefined;
+  /** The rows for which a default was read that differs each time, with that default. */
+  #filled: Map<string, { part: Part; value: Json }> | undefined;
   #changes: Map<string, Integer> | undefined;
   #answers: { resolve(value: Json): void; reject(error: Error): void }[] | undefined;
   #lastAnswer: Promise<Json> | undefined;
@@ -189,7 +194,12 @@ export class State {
         else found = (await this.#ask(["get", own.name, own.row])) as Found;
         (this.#read ??= new Map()).set(own.id, found);
       }
-      return found.length ? this.decode("a row", own.name, row.schema, copy(found[0]), true) : undefined;
+      if (!found.length) return undefined;
+      const stored = copy(this.#filled?.get(own.id)?.value ?? found[0]);
+      const reading = this.decode("a row", own.name, row.schema, stored, true);
+      const filled = stabilizedRow(row.schema, stored, reading);
+      if (filled !== stored) (this.#filled ??= new Map()).set(own.id, { part: own, value: copy(filled, UNDEFINED) });
+      return reading;
     });
   }
 
@@ -208,13 +218,13 @@ export class State {
       this.verdict ??= ["unfit", shorten(`cannot rewrite a row of \`${own.name}\`: ${messageOf(error)}`)];
       throw error;
     }
-    (this.#written ??= new Map()).set(own.id, [written]);
-    this.uses.push(["set", own.name, own.row, written]);
+    this.#write(own, written);
   }
 
   /** Removes a row, if there is one. */
   delete<T>(row: Row<T>): void {
     const own = this.#own(row);
+    this.#filled?.delete(own.id);
     (this.#written ??= new Map()).set(own.id, []);
     this.uses.push(["delete", own.name, own.row]);
   }
@@ -306,6 +316,16 @@ export class State {
     }
   }
 
+  /** @internal Writes the defaults that the code has read, so that the next step reads the same. */
+  storeDefaults(outcome: unknown): void {
+    if (!this.#filled || this.stepId === null) return;
+    let room = MOST_BYTES_WITH_DEFAULTS - Buffer.byteLength(stringify([outcome, ...(this.#written ?? [])]));
+    for (const { part, value } of this.#filled.values()) {
+      room -= Buffer.byteLength(stringify([this.#key, part.id, value])) + BYTES_PER_ROW;
+      if (room >= 0) this.#write(part, value);
+    }
+  }
+
   /** @internal The last read that the node has yet to answer. */
   get openRead(): Promise<unknown> | undefined {
     return this.isOpen && this.#answers?.length ? this.#lastAnswer : undefined;
@@ -338,6 +358,12 @@ export class State {
     this.#changes?.forEach((change, name) => {
       if (Object.hasOwn(counters, name)) counters[name] = add(counters[name] ?? 0, change);
     });
+  }
+
+  #write(row: Part, value: Json): void {
+    this.#filled?.delete(row.id);
+    (this.#written ??= new Map()).set(row.id, [value]);
+    this.uses.push(["set", row.name, row.row, value]);
   }
 
   #counted<T>(read: () => Promise<T>): Promise<T> {

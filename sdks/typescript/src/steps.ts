@@ -77,6 +77,7 @@ export class Line {
         reply = ["failed", defect(`\`${name}\` did not await one of its reads or takes of the state`)];
       }
       const [kind, outcome] = (reply = state.verdict ?? reply);
+      if (hasWrites) state.storeDefaults(outcome);
       state.close(false);
       this.#running = undefined;
       if (this.#steps.length) state.leave(reply[0] === "failed" ? reply[1].keep_writes === true : kind === "done");

@@ -9,6 +9,7 @@ from typing import Any, Generic, Self, TypeVar
 
 from ._failure import defect, shorten, to_wire
 from ._json import BadValue, Codec, Json, LossyValue, text, whole_key
+from ._row_defaults import read_row, those_that_fit
 from ._unknown_nulls import with_unknown_nulls
 
 T = TypeVar("T")
@@ -108,6 +109,7 @@ class State:
     __slots__ = (
         "_answers",
         "_changes",
+        "_filled",
         "_hints",
         "_id",
         "_is_open",
@@ -135,6 +137,8 @@ class State:
         # A row is `[value]` or `[]`, as on the wire.
         self._read: dict[_RowName, Json] = {}
         self._written: dict[_RowName, Json] = {}
+        # The rows for which a default was read that differs each time, with that default.
+        self._filled: dict[_RowName, Json] = {}
         self._changes: dict[str, int] = {}
         self._answers: deque[asyncio.Future[Json]] | None = None
         # The reply that a row which cannot be read forces, even if the code catches the exception.
@@ -170,7 +174,19 @@ class State:
             else:
                 self._uses.append(("get", *name))
             self._read[name] = found
-        return self._decode(f"a row of `{row.name}`", row.codec, found[0], is_stored=True) if found else None
+        if not found:
+            return None
+        try:
+            if not row.codec.may_vary or name in self._written:
+                return row.codec.read(found[0])  # type: ignore[no-any-return]
+            reading, filled = read_row(row.codec, (self._filled.get(name) or found)[0])
+        except BadValue as error:
+            # Some build has written the row, and so can read it.
+            self._wait(f"cannot read a row of `{row.name}`: {error}")
+            raise
+        if filled:
+            self._filled[name] = filled
+        return reading  # type: ignore[return-value]
 
     def set(self, row: Row[T], value: T) -> None:
         """Writes a copy of the value."""
@@ -180,7 +196,7 @@ class State:
             try:
                 written = with_unknown_nulls(row.codec, found[0], written)
             except LossyValue as error:
-                self._verdict = self._verdict or ("unfit", shorten(f"cannot rewrite a row of `{row.name}`: {error}"))
+                self._wait(f"cannot rewrite a row of `{row.name}`: {error}")
                 raise
         self._written[row.name, row.row] = [written]
         self._uses.append(("set", row.name, row.row, written))
@@ -282,13 +298,23 @@ class State:
     def _offer(self, pool: Pool) -> list[int]:
         return self._hints.pools.get(pool.name, []) if pool.row is None else []
 
-    def _decode(self, what: str, codec: Codec, value: Json, *, is_stored: bool = False) -> Any:
+    def _wait(self, why: str) -> None:
+        self._verdict = self._verdict or ("unfit", shorten(why))
+
+    def _store_defaults(self, outcome: Json) -> None:
+        if not self._filled or self.step_id is None:
+            return
+        unwritten = {name: row for name, row in self._filled.items() if name not in self._written}
+        for name in those_that_fit(unwritten, self._key, [outcome, *self._written.items()]):
+            self._written[name] = unwritten[name]
+            self._uses.append(("set", *name, *unwritten[name]))
+
+    def _decode(self, what: str, codec: Codec, value: Json) -> Any:
         try:
             return codec.read(value)
         except BadValue as error:
             why = shorten(f"cannot read {what}: {error}")
-            # Some build has written a stored value, and so can read it.
-            waits = is_stored or isinstance(error, LossyValue)
+            waits = isinstance(error, LossyValue)
             self._verdict = self._verdict or (("unfit", why) if waits else ("failed", to_wire(defect(why))))
             raise
 

@@ -93,6 +93,8 @@ class Line:
             if state._unawaited and reply[0] != "again":
                 reply = "failed", to_wire(defect(f"`{name}` did not await one of its reads or takes of the state"))
             kind, outcome = state._verdict or reply
+            if has_writes:
+                state._store_defaults(outcome)
             state._close()
             self._state = self._task = None
             if self._steps:

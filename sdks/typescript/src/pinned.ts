@@ -1,0 +1,31 @@
+/** Keeps the parts of a reading that no JSON could give again, such as a `Date` from the clock, for a replay. */
+
+import { isDeepStrictEqual } from "node:util";
+import { deserialize, serialize } from "node:v8";
+
+import { partAt, type Path, withParts } from "./gaps.js";
+import { LossyValue } from "./schema.js";
+
+function canBeKept(part: unknown): boolean {
+  try {
+    return isDeepStrictEqual(deserialize(serialize(part)), part);
+  } catch {
+    return false;
+  }
+}
+
+/** Gives nothing if none of these parts can be kept, as a function or an instance of a class cannot. */
+export function pin(reading: unknown, paths: Path[]): string | undefined {
+  const parts = new Map(paths.map((path) => [path, partAt(reading, path)] as const).filter(([, it]) => canBeKept(it)));
+  return parts.size ? serialize(parts).toString("base64") : undefined;
+}
+
+export function withPinned<T>(reading: T, pinned: string | undefined): T {
+  if (pinned === undefined) return reading;
+  try {
+    const parts = deserialize(Buffer.from(pinned, "base64")) as Map<Path, unknown>;
+    return withParts(reading, [...parts.keys()], (path) => parts.get(path)) as T;
+  } catch {
+    throw new LossyValue("a later version of Node has journaled its defaults");
+  }
+}

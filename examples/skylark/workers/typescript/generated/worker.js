@@ -376,7 +376,9 @@ function isUndefinedAt(value, path) {
   return path.slice(-1).some((key) => Object.hasOwn(holder, key) && Reflect.get(holder, key) === void 0);
 }
 function secondReading(schema, value, first) {
-  if (!gapsIn(value, first).length) return first;
+  return gapsIn(value, first).length ? readingAtAnotherTime(schema, value) : first;
+}
+function readingAtAnotherTime(schema, value) {
   const second = atAnotherTime(() => attempt(schema, value));
   return second.issues ? validate(schema, value) : second.value;
 }
@@ -399,6 +401,18 @@ function stabilized(schema, value, reading) {
   const [, partReading] = fill(changing);
   const kept = changing.filter((path) => isKeptBy(partReading, path));
   return kept.length ? fill(kept)[0] : value;
+}
+function stabilizedRow(schema, row, reading) {
+  const filled = stabilized(schema, row, reading);
+  if (!schema || filled === row) return row;
+  const other = readingAtAnotherTime(schema, filled);
+  const isKept = gapsIn(row, filled).every((path) => isDeepStrictEqual(partAt(reading, path), partAt(other, path)));
+  return isKept ? filled : row;
+}
+function changingGaps(schema, value, reading) {
+  const second = schema ? secondReading(schema, value, reading) : reading;
+  if (second === reading) return [];
+  return gapsIn(value, reading).filter((path) => !isDeepStrictEqual(partAt(reading, path), partAt(second, path)));
 }
 function readStable(schema, value) {
   const first = read(schema, value);
@@ -593,46 +607,99 @@ import { isDeepStrictEqual as isDeepStrictEqual2 } from "node:util";
 function isObject(value) {
   return typeof value === "object" && value !== null && value !== UNDEFINED && !Array.isArray(value);
 }
-function nullsIn(value, path = "", found = /* @__PURE__ */ new Set()) {
-  if (Array.isArray(value)) for (const item of value) nullsIn(item, path, found);
-  for (const [key, item] of isObject(value) ? Object.entries(value) : []) {
-    if (item === null) found.add(`${path}.${key}`);
-    else if (typeof item === "object") nullsIn(item, `${path}.${key}`, found);
-  }
-  return found;
+function hasNullField(value) {
+  if (Array.isArray(value)) return value.some(hasNullField);
+  return isObject(value) && Object.values(value).some((item) => item === null || hasNullField(item));
 }
-function restore(stored, known, written2) {
-  if (isObject(stored) && isObject(known) && isObject(written2)) {
-    const unknown = Object.entries(stored).filter(([key, item]) => item === null && !Object.hasOwn(known, key));
-    const own = Object.entries(written2).map(([key, item]) => [key, restore(stored[key], known[key], item)]);
-    return Object.fromEntries([...unknown, ...own]);
-  }
-  if (!Array.isArray(stored) || !Array.isArray(known) || !Array.isArray(written2)) return written2;
-  const places = new Map(known.map((item) => [stringify(item), []]));
-  known.forEach((item, place) => places.get(stringify(item))?.push(place));
-  const origins = written2.map((item) => places.get(stringify(item))?.shift());
-  const changed = new Set(written2.length === known.length ? [...places.values()].flat() : []);
-  return written2.map((item, place) => {
-    const origin = origins[place] ?? (changed.has(place) ? place : void 0);
-    return origin === void 0 ? item : restore(stored[origin], known[origin], item);
+function unknownNulls(stored, known) {
+  return Object.keys(stored).filter((key) => stored[key] === null && !Object.hasOwn(known, key));
+}
+function shapesIn(stored, known, path) {
+  if (Array.isArray(stored) && Array.isArray(known)) return known.flatMap((it, at) => shapesIn(stored[at], it, path));
+  if (!isObject(stored) || !isObject(known)) return [];
+  const fields = Object.keys(known);
+  const inner = fields.flatMap((key) => shapesIn(stored[key], known[key], `${path}.${key}`));
+  return [{ path, fields, unknownNulls: unknownNulls(stored, known), object: stored }, ...inner];
+}
+function mayBecome(one, other) {
+  const [few, many] = one.fields.length < other.fields.length ? [one, other] : [other, one];
+  const isAlike = few.fields.every((key) => many.fields.includes(key));
+  return one.path === other.path || isAlike && !few.fields.length === !many.fields.length;
+}
+function textOf(value) {
+  if (Array.isArray(value)) return `[${value.map(textOf).join()}]`;
+  if (!isObject(value)) return stringify(value);
+  const fields = Object.entries(value).map(([key, item]) => `${stringify(key)}:${textOf(item)}`);
+  return `{${fields.sort().join()}}`;
+}
+function originsOf(stored, known, written2) {
+  const [before, after] = [known.map(textOf), written2.map(textOf)];
+  const places = new Map(before.map((text) => [text, []]));
+  before.forEach((text, place) => places.get(text)?.push(place));
+  const byValue = after.map((text) => places.get(text)?.shift());
+  if (written2.length !== known.length || !byValue.includes(void 0)) return byValue;
+  const changed = [...after.keys()].filter((place) => after[place] !== before[place]);
+  const displaced = new Set(changed.map((place) => before[place]));
+  const hasMoved = changed.some((place) => displaced.has(after[place]));
+  const nulls = changed.map((place) => {
+    const shapes = shapesIn(stored[place], known[place], "");
+    return stringify([...new Set(shapes.flatMap((it) => it.unknownNulls.map((key) => `${it.path}.${key}`)))].sort());
   });
+  return hasMoved || new Set(nulls).size > 1 ? byValue : [...after.keys()];
 }
-function withUnknownNulls(schema, stored, written2) {
-  const nulls = nullsIn(stored);
-  if (nulls.size > 0) for (const path of nullsIn(written2)) nulls.delete(path);
-  if (nulls.size === 0) return written2;
+var Rewrite = class {
+  #gone = [];
+  #new = [];
+  get doubtful() {
+    return this.#gone.filter((old) => old.unknownNulls.length && this.#new.some((it) => mayBecome(old, it)));
+  }
+  restore(stored, known, written2, path) {
+    if (isObject(stored) && isObject(known) && isObject(written2)) {
+      const restored = (key) => this.restore(stored[key], known[key], written2[key], `${path}.${key}`);
+      for (const key of Object.keys(known)) if (!Object.hasOwn(written2, key)) restored(key);
+      const own = Object.keys(written2).map((key) => [key, restored(key)]);
+      return Object.fromEntries([...unknownNulls(stored, known).map((key) => [key, null]), ...own]);
+    }
+    if (Array.isArray(stored) && Array.isArray(known) && Array.isArray(written2)) {
+      const origins = originsOf(stored, known, written2);
+      const kept = new Set(origins);
+      for (const place of known.keys()) if (!kept.has(place)) this.restore(stored[place], known[place], null, path);
+      return origins.map((origin = -1, place) => this.restore(stored[origin], known[origin], written2[place], path));
+    }
+    for (const shape of shapesIn(stored, known, path)) this.#gone.push(shape);
+    for (const shape of shapesIn(written2, written2, path)) this.#new.push(shape);
+    return written2;
+  }
+};
+function withUnknownNulls(schema, row, written2) {
+  if (!hasNullField(row)) return written2;
+  const [stored, rewrite] = [copy(row), new Rewrite()];
+  const reading = (value) => validate(schema, copy(value));
+  let restored;
   try {
-    const reading = (value) => validate(schema, copy(value));
-    const restored = restore(stored, copy(reading(stored), UNDEFINED), written2);
-    return isDeepStrictEqual2(reading(restored), reading(written2)) ? restored : written2;
+    const known = copy(withDatesAsText(reading(stored)), UNDEFINED);
+    if (isDeepStrictEqual2(known, stored)) return written2;
+    restored = rewrite.restore(stored, known, written2, "");
+    if (!isDeepStrictEqual2(reading(restored), reading(written2))) restored = written2;
   } catch {
     return written2;
   }
+  const { doubtful } = rewrite;
+  for (const { object, unknownNulls: unknownNulls2 } of doubtful) for (const key of unknownNulls2) object[key] = 0;
+  try {
+    if (doubtful.length) read(schema, stored);
+  } catch {
+    const [name] = doubtful.flatMap((it) => it.unknownNulls.map((key) => `${it.path}.${key}`.slice(1)));
+    throw new LossyValue(`the schema lacks \`${name}\`, which is null in a part that may have been moved`);
+  }
+  return restored;
 }
 
 // ../../../../sdks/typescript/src/state.ts
 var LARGEST_AMOUNT = 2n ** 63n - 1n;
 var LARGEST_ITEM = 2 ** 32 - 1;
+var MOST_BYTES_WITH_DEFAULTS = 512 << 10;
+var BYTES_PER_ROW = 128;
 var Part = class {
   constructor(service2, name, row) {
     this.service = service2;
@@ -718,6 +785,8 @@ var State = class {
   #send;
   #read;
   #written;
+  /** The rows for which a default was read that differs each time, with that default. */
+  #filled;
   #changes;
   #answers;
   #lastAnswer;
@@ -760,7 +829,12 @@ var State = class {
         else found = await this.#ask(["get", own.name, own.row]);
         (this.#read ??= /* @__PURE__ */ new Map()).set(own.id, found);
       }
-      return found.length ? this.decode("a row", own.name, row.schema, copy(found[0]), true) : void 0;
+      if (!found.length) return void 0;
+      const stored = copy(this.#filled?.get(own.id)?.value ?? found[0]);
+      const reading = this.decode("a row", own.name, row.schema, stored, true);
+      const filled = stabilizedRow(row.schema, stored, reading);
+      if (filled !== stored) (this.#filled ??= /* @__PURE__ */ new Map()).set(own.id, { part: own, value: copy(filled, UNDEFINED) });
+      return reading;
     });
   }
   /** Writes a copy of the value. `undefined` removes the row, and so is what `get` then gives. */
@@ -772,13 +846,18 @@ var State = class {
     const own = this.#own(row);
     let written2 = write(row.schema, value);
     const found = this.#written?.get(own.id) ?? this.#read?.get(own.id);
-    if (row.schema && found?.length) written2 = withUnknownNulls(row.schema, found[0], written2);
-    (this.#written ??= /* @__PURE__ */ new Map()).set(own.id, [written2]);
-    this.uses.push(["set", own.name, own.row, written2]);
+    try {
+      if (row.schema && found?.length) written2 = withUnknownNulls(row.schema, found[0], written2);
+    } catch (error) {
+      this.verdict ??= ["unfit", shorten(`cannot rewrite a row of \`${own.name}\`: ${messageOf(error)}`)];
+      throw error;
+    }
+    this.#write(own, written2);
   }
   /** Removes a row, if there is one. */
   delete(row) {
     const own = this.#own(row);
+    this.#filled?.delete(own.id);
     (this.#written ??= /* @__PURE__ */ new Map()).set(own.id, []);
     this.uses.push(["delete", own.name, own.row]);
   }
@@ -860,6 +939,15 @@ var State = class {
       throw error;
     }
   }
+  /** @internal Writes the defaults that the code has read, so that the next step reads the same. */
+  storeDefaults(outcome) {
+    if (!this.#filled || this.stepId === null) return;
+    let room = MOST_BYTES_WITH_DEFAULTS - Buffer.byteLength(stringify([outcome, ...this.#written ?? []]));
+    for (const { part, value } of this.#filled.values()) {
+      room -= Buffer.byteLength(stringify([this.#key, part.id, value])) + BYTES_PER_ROW;
+      if (room >= 0) this.#write(part, value);
+    }
+  }
   /** @internal The last read that the node has yet to answer. */
   get openRead() {
     return this.isOpen && this.#answers?.length ? this.#lastAnswer : void 0;
@@ -889,6 +977,11 @@ var State = class {
     this.#changes?.forEach((change, name) => {
       if (Object.hasOwn(counters, name)) counters[name] = add(counters[name] ?? 0, change);
     });
+  }
+  #write(row, value) {
+    this.#filled?.delete(row.id);
+    (this.#written ??= /* @__PURE__ */ new Map()).set(row.id, [value]);
+    this.uses.push(["set", row.name, row.row, value]);
   }
   #counted(read2) {
     return new Watched(read2(), this);
@@ -1166,6 +1259,180 @@ import tls from "node:tls";
 // ../../../../sdks/typescript/src/flow.ts
 import { createHash } from "node:crypto";
 
+// ../../../../sdks/typescript/src/context.ts
+import { promiseHooks } from "node:v8";
+
+// ../../../../sdks/typescript/src/resolvers.ts
+var NativePromise = Promise;
+var promises = /* @__PURE__ */ new WeakMap();
+var WatchedPromise = new Proxy(NativePromise, {
+  construct(target, [executor], subclass) {
+    if (subclass !== WatchedPromise || typeof executor !== "function") {
+      return Reflect.construct(target, [executor], subclass);
+    }
+    let settlers;
+    const promise = new target((...both) => settlers = both);
+    const [resolve2, reject] = settlers;
+    promises.set(resolve2, promise);
+    try {
+      executor(resolve2, reject);
+    } catch (error) {
+      reject(error);
+    }
+    return promise;
+  },
+  get(target, name, receiver) {
+    const member = Reflect.get(target, name, receiver === WatchedPromise ? target : receiver);
+    return typeof member === "function" && receiver === WatchedPromise ? member.bind(target) : member;
+  }
+});
+var isWatching = false;
+function watchResolvers(isWanted) {
+  if (isWanted === isWatching || globalThis.Promise !== (isWatching ? WatchedPromise : NativePromise)) return;
+  isWatching = isWanted;
+  globalThis.Promise = isWanted ? WatchedPromise : NativePromise;
+}
+function promiseResolvedBy(resolve2) {
+  return typeof resolve2 === "function" ? promises.get(resolve2) : void 0;
+}
+
+// ../../../../sdks/typescript/src/context.ts
+var CONTEXT = /* @__PURE__ */ Symbol("workflow context");
+var serial = 0;
+var current;
+var newest;
+var returnedTo;
+function newContext(owner, awaited) {
+  const context = {
+    owner,
+    serial: serial++,
+    results: resultsReceived(),
+    discarded: 0n,
+    awaited: awaited?.[CONTEXT],
+    isReaction: awaited !== void 0,
+    isSettled: false,
+    reads: 0,
+    wrapped: void 0,
+    origin: owner === owner.run.root ? void 0 : current,
+    adopter: void 0,
+    isAdopted: false,
+    followsJob: false,
+    hasBegunOwnJob: false
+  };
+  current?.owner.addContext(context);
+  return context;
+}
+function trackPromises(prototype) {
+  promiseHooks.createHook({
+    init(promise, parent) {
+      if (!current) return;
+      if (Object.getPrototypeOf(promise) === Promise.prototype) Object.setPrototypeOf(promise, prototype);
+      newest = promise[CONTEXT] = newContext(current.owner, parent);
+      returnedTo = void 0;
+      const { awaited } = newest;
+      if (awaited && !current.isReaction) noteAdoption(awaited, current);
+    },
+    before(promise) {
+      enter(promise[CONTEXT]);
+      returnedTo = newest = void 0;
+      if (!current?.awaited) return;
+      add2(current, passedOnBy(current.awaited));
+      current.followsJob ||= followsJob(current.awaited);
+      current.awaited = void 0;
+    },
+    settled(promise) {
+      const context = promise[CONTEXT];
+      if (current && context !== current) returnedTo = context;
+      if (!context) return;
+      if (context === current) add2(context, passedOnBy(context.wrapped));
+      context.isSettled = true;
+      noteIfShared(context);
+      context.adopter = context.wrapped = void 0;
+    },
+    after() {
+      if (current && returnedTo) {
+        add2(returnedTo, current.results);
+        noteIfShared(returnedTo);
+        if (returnedTo.isReaction) returnedTo.followsJob ||= current.followsJob;
+        current.followsJob ||= returnedTo.isAdopted;
+      }
+      enter(void 0);
+      returnedTo = newest = void 0;
+    }
+  });
+  const native = queueMicrotask;
+  globalThis.queueMicrotask = (callback) => {
+    if (current) void Promise.resolve().then(callback);
+    else native(callback);
+  };
+}
+function enter(context) {
+  current = context;
+  watchResolvers(context?.owner.run.hasBranches ?? false);
+}
+function noteHandler(promise, handler) {
+  const resolved = promiseResolvedBy(handler);
+  if (promise[CONTEXT] && resolved?.[CONTEXT]) noteAdoption(promise[CONTEXT], resolved[CONTEXT]);
+}
+function noteAdoption(job, { owner: by, serial: serial2, origin }) {
+  if (serial2 > job.serial) return;
+  if (job.owner === by) {
+    job.isAdopted = true;
+    if (job.origin && job.origin !== origin) job.origin.hasBegunOwnJob = true;
+  }
+  for (let part = job; part && part.origin === job.origin; part = part.awaited) {
+    if (part.isSettled || part.owner.contains(by)) return;
+    part.adopter = by;
+  }
+}
+function followsJob(context) {
+  return context.followsJob || context.isAdopted && context.isSettled;
+}
+function add2(context, results) {
+  if (context && results !== 0n) context.results |= results;
+}
+function passedOnBy(context) {
+  if (!context) return 0n;
+  return context.discarded === 0n ? context.results : context.results & ~context.discarded;
+}
+function currentContext() {
+  return current;
+}
+function contextOf(promise) {
+  return promise[CONTEXT];
+}
+function noteLookAt(promise) {
+  if (newest && !newest.isReaction) newest.wrapped = promise[CONTEXT];
+  newest = void 0;
+}
+function countRead(promise) {
+  const context = promise[CONTEXT];
+  if (!context || !current?.isReaction) return;
+  context.reads++;
+  noteIfShared(context);
+}
+function noteIfShared({ isSettled, reads, owner, results }) {
+  if (isSettled && reads > 1) owner.run.sharedResults |= results;
+}
+function runAs(owner, code) {
+  const outer = current;
+  enter(Object.assign(newContext(owner), { isReaction: true }));
+  try {
+    return code();
+  } finally {
+    enter(outer);
+  }
+}
+function resultsReceived() {
+  return current?.results ?? 0n;
+}
+function resultsIn(promise) {
+  return passedOnBy(promise[CONTEXT]);
+}
+function addResults(promise, results) {
+  add2(promise[CONTEXT], results);
+}
+
 // ../../../../sdks/typescript/src/branch.ts
 var Branch = class {
   constructor(run, parent) {
@@ -1224,14 +1491,18 @@ var Branch = class {
   }
   /**
    * A queue, such as a limiter's, starts each job from the end of the last, and so in that job's branch. Such a job goes
-   * to the branch that waits for it, with all that the queue has set off since. A job from the side's start is its own.
+   * to the branch that waits for it, with all that the queue has set off since.
+   *
+   * A job that no other's end has started is the side's own, even if the side has resolved another's promise with it.
    */
   #handOverJobs() {
     const heirs = /* @__PURE__ */ new Map();
     const start = this.#contexts[0]?.origin;
     for (const context of this.#contexts.splice(0)) {
       const { adopter, origin, owner } = context;
-      if (adopter && origin !== start && !adopter.hasLost && this.run.separatesBranches()) heirs.set(origin, adopter);
+      const isQueued = origin !== void 0 && origin !== start && followsJob(origin) && !origin.hasBegunOwnJob;
+      context.followsJob ||= isQueued;
+      if (adopter && isQueued && !adopter.hasLost && this.run.separatesBranches()) heirs.set(origin, adopter);
       const heir = heirs.get(origin);
       if (!heir) continue;
       heirs.set(context, heir);
@@ -1241,116 +1512,6 @@ var Branch = class {
     }
   }
 };
-
-// ../../../../sdks/typescript/src/context.ts
-import { promiseHooks } from "node:v8";
-var CONTEXT = /* @__PURE__ */ Symbol("workflow context");
-var serial = 0;
-var current;
-var newest;
-var returnedTo;
-function newContext(owner, awaited) {
-  const context = {
-    owner,
-    serial: serial++,
-    results: resultsReceived(),
-    discarded: 0n,
-    awaited: awaited?.[CONTEXT],
-    isReaction: awaited !== void 0,
-    isSettled: false,
-    reads: 0,
-    wrapped: void 0,
-    origin: owner === owner.run.root ? void 0 : current,
-    adopter: void 0
-  };
-  current?.owner.addContext(context);
-  return context;
-}
-function trackPromises(prototype) {
-  promiseHooks.createHook({
-    init(promise, parent) {
-      if (!current) return;
-      if (Object.getPrototypeOf(promise) === Promise.prototype) Object.setPrototypeOf(promise, prototype);
-      newest = promise[CONTEXT] = newContext(current.owner, parent);
-      returnedTo = void 0;
-      const { awaited } = newest;
-      const isAdoption = awaited && !current.isReaction && current.serial < awaited.serial;
-      if (isAdoption && !awaited.isSettled && !awaited.owner.contains(current.owner)) awaited.adopter = current.owner;
-    },
-    before(promise) {
-      current = promise[CONTEXT];
-      returnedTo = newest = void 0;
-      if (!current?.awaited) return;
-      add2(current, passedOnBy(current.awaited));
-      current.awaited = void 0;
-    },
-    settled(promise) {
-      const context = promise[CONTEXT];
-      if (current && context !== current) returnedTo = context;
-      if (!context) return;
-      if (context === current) add2(context, passedOnBy(context.wrapped));
-      context.isSettled = true;
-      noteIfShared(context);
-      context.adopter = context.wrapped = void 0;
-    },
-    after() {
-      if (current && returnedTo) {
-        add2(returnedTo, current.results);
-        noteIfShared(returnedTo);
-      }
-      current = returnedTo = newest = void 0;
-    }
-  });
-  const native = queueMicrotask;
-  globalThis.queueMicrotask = (callback) => {
-    if (current) void Promise.resolve().then(callback);
-    else native(callback);
-  };
-}
-function add2(context, results) {
-  if (context && results !== 0n) context.results |= results;
-}
-function passedOnBy(context) {
-  if (!context) return 0n;
-  return context.discarded === 0n ? context.results : context.results & ~context.discarded;
-}
-function currentContext() {
-  return current;
-}
-function contextOf(promise) {
-  return promise[CONTEXT];
-}
-function noteLookAt(promise) {
-  if (newest && !newest.isReaction) newest.wrapped = promise[CONTEXT];
-  newest = void 0;
-}
-function countRead(promise) {
-  const context = promise[CONTEXT];
-  if (!context || !current?.isReaction) return;
-  context.reads++;
-  noteIfShared(context);
-}
-function noteIfShared({ isSettled, reads, owner, results }) {
-  if (isSettled && reads > 1) owner.run.sharedResults |= results;
-}
-function runAs(owner, code) {
-  const outer = current;
-  current = Object.assign(newContext(owner), { isReaction: true });
-  try {
-    return code();
-  } finally {
-    current = outer;
-  }
-}
-function resultsReceived() {
-  return current?.results ?? 0n;
-}
-function resultsIn(promise) {
-  return passedOnBy(promise[CONTEXT]);
-}
-function addResults(promise, results) {
-  add2(promise[CONTEXT], results);
-}
 
 // ../../../../sdks/typescript/src/task.ts
 function ignore() {
@@ -1392,7 +1553,7 @@ function isForeign(promise) {
 }
 var PlainPromise = class _PlainPromise extends Promise {
   static get [Symbol.species]() {
-    return Promise;
+    return NativePromise;
   }
   static {
     Reflect.defineProperty(this.prototype, "constructor", {
@@ -1403,11 +1564,12 @@ var PlainPromise = class _PlainPromise extends Promise {
           countRead(this);
           sources.get(this)?.addReader("taken", "taken");
         }
-        return sources.get(this)?.revocation || isForeign(this) ? _PlainPromise : Promise;
+        return sources.get(this)?.revocation || isForeign(this) ? _PlainPromise : NativePromise;
       }
     });
   }
   then(succeeded, failed) {
+    noteHandler(this, succeeded);
     const revocation = sources.get(this)?.revocation;
     if (revocation) return Promise.reject(revocation).then(succeeded, failed);
     if (isForeign(this)) [succeeded, failed] = [unlessStopped(succeeded), unlessStopped(failed)];
@@ -1436,7 +1598,7 @@ var Task = class _Task extends Promise {
   #parts = [];
   #settle;
   static get [Symbol.species]() {
-    return Promise;
+    return NativePromise;
   }
   static {
     Reflect.defineProperty(this.prototype, "constructor", {
@@ -1508,6 +1670,7 @@ var Task = class _Task extends Promise {
     for (const part of this.#parts) part.#access(access);
   }
   then(succeeded, failed) {
+    noteHandler(this, succeeded);
     const accessBy = (handler) => typeof handler === "function" && !isHolding ? "taken" : "exposed";
     const reader = this.addReader(accessBy(succeeded), accessBy(failed));
     const fail = (reason) => {
@@ -1578,7 +1741,7 @@ function combine(members, native, endsEarly) {
 function wrapCombinators() {
   const resolve2 = Reflect.get(Promise, "resolve");
   Reflect.set(Promise, "resolve", function(value) {
-    const source = currentContext() && this === Promise && value instanceof PlainPromise && taskBehind(value);
+    const source = currentContext() && this === NativePromise && value instanceof PlainPromise && taskBehind(value);
     return source && !source.revocation ? holding(() => resolve2.call(this, value)) : resolve2.call(this, value);
   });
   for (const [name, endsEarly] of Object.entries(ENDS_EARLY)) {
@@ -1592,19 +1755,46 @@ function wrapCombinators() {
 
 // ../../../../sdks/typescript/src/run.ts
 import { AsyncResource as AsyncResource2 } from "node:async_hooks";
+
+// ../../../../sdks/typescript/src/pinned.ts
+import { isDeepStrictEqual as isDeepStrictEqual3 } from "node:util";
+import { deserialize, serialize } from "node:v8";
+function canBeKept(part) {
+  try {
+    return isDeepStrictEqual3(deserialize(serialize(part)), part);
+  } catch {
+    return false;
+  }
+}
+function pin(reading, paths) {
+  const parts = new Map(paths.map((path) => [path, partAt(reading, path)]).filter(([, it]) => canBeKept(it)));
+  return parts.size ? serialize(parts).toString("base64") : void 0;
+}
+function withPinned(reading, pinned) {
+  if (pinned === void 0) return reading;
+  try {
+    const parts = deserialize(Buffer.from(pinned, "base64"));
+    return withParts(reading, [...parts.keys()], (path) => parts.get(path));
+  } catch {
+    throw new LossyValue("a later version of Node has journaled its defaults");
+  }
+}
+
+// ../../../../sdks/typescript/src/run.ts
 var WORK = /* @__PURE__ */ new Set(["chain", "child", "spawn", "send-signal"]);
 var REPLAY_SLICE_MS = 20;
 var SEPARATE_BRANCHES = "tidewater.branches";
 var READING = "tidewater.read ";
+var PINNED = "tidewater.pinned ";
 var Run = class {
   constructor(name, logger, journaledPatches, begin2) {
     this.name = name;
     this.logger = logger;
     this.#journaledPatches = journaledPatches;
     this.#begin = begin2;
-    for (const patch of journaledPatches.filter((it) => it.startsWith(READING))) {
-      const gap = patch.indexOf(" ", READING.length);
-      (this.#readings ??= /* @__PURE__ */ new Map()).set(Number(patch.slice(READING.length, gap)), patch.slice(gap));
+    for (const patch of journaledPatches.filter((it) => it.startsWith(READING) || it.startsWith(PINNED))) {
+      const gap = patch.indexOf(" ", patch.indexOf(" ") + 1);
+      (this.#readings ??= /* @__PURE__ */ new Map()).set(patch.slice(0, gap), patch.slice(gap + 1));
     }
   }
   name;
@@ -1612,6 +1802,8 @@ var Run = class {
   root = new Branch(this);
   /** The results that several pieces of code have awaited. */
   sharedResults = 0n;
+  /** Whether a function has been a side of a race. */
+  hasBranches = false;
   time = 0;
   isCancelled = false;
   isReplaying = false;
@@ -1636,14 +1828,20 @@ var Run = class {
    * with `undefined`, which earlier nodes and SDKs take for null.
    */
   read(number, schema, sent) {
-    const journaled = this.#readings?.get(number);
-    if (journaled !== void 0) return read(schema, parse(journaled));
-    if (this.isReplaying) return read(schema, hasUndefined(sent) ? replaced(sent, void 0, null) : sent);
-    const reading = read(schema, sent);
+    const [journaled, pinned] = [READING, PINNED].map((kind) => this.#readings?.get(`${kind}${number}`));
+    if (journaled !== void 0) return withPinned(read(schema, parse(journaled)), pinned);
+    if (this.isReplaying || pinned !== void 0) {
+      return withPinned(read(schema, hasUndefined(sent) ? replaced(sent, void 0, null) : sent), pinned);
+    }
+    let reading = read(schema, sent);
     const kept = stabilized(schema, sent, reading);
-    if (kept === sent && !hasUndefined(sent)) return reading;
-    this.command(["patch", `${READING}${number} ${stringify(copy(kept, UNDEFINED))}`, false]);
-    return read(schema, kept);
+    if (kept !== sent || hasUndefined(sent)) {
+      this.command(["patch", `${READING}${number} ${stringify(copy(kept, UNDEFINED))}`, false]);
+      reading = read(schema, kept);
+    }
+    const rest = pin(reading, changingGaps(schema, kept, reading));
+    if (rest) this.command(["patch", `${PINNED}${number} ${rest}`, false]);
+    return reading;
   }
   /** Calls back with a list of commands for each activation. All but the last are replayed. */
   activate(activations, done) {
@@ -2057,6 +2255,7 @@ var Flow = class _Flow {
   }
   #begin(side) {
     if (typeof side !== "function") return side instanceof Task ? side : side.run();
+    this.#run.hasBranches = true;
     const branch = new Branch(this.#run, this.#run.branch);
     const work = runAs(branch, async () => side());
     sidesOfRaces.add(work);
@@ -2228,6 +2427,7 @@ var Line = class {
         reply = ["failed", defect(`\`${name}\` did not await one of its reads or takes of the state`)];
       }
       const [kind, outcome] = reply = state.verdict ?? reply;
+      if (hasWrites) state.storeDefaults(outcome);
       state.close(false);
       this.#running = void 0;
       if (this.#steps.length) state.leave(reply[0] === "failed" ? reply[1].keep_writes === true : kind === "done");

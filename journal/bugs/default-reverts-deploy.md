@@ -1,6 +1,6 @@
 # A default that differed between processes reverted a deploy
 
-**Mended.** Broken promise.
+**Partly mended.** Broken promise.
 
 ## How it showed
 
@@ -14,9 +14,13 @@ Found by [an independent test of the SDKs' fixes](../finds/worker-fixes.md). An 
 
 A manifest has only the defaults whose text and numbers are literals in the class's module. That also keeps out a secret from the environment. The nodes cannot overlook defaults instead, since stored digests cover them.
 
+That test suspected the same of pydantic and Zod, and both showed it. A model's defaults now follow the rule for dataclasses.
+
+What is left: Zod. A schema does not tell which source has made it, and leaving out all defaults would pause the replays that meet a new field.
+
 ## Test
 
-`tools/cases/run reports/default_reverts_deploy`, and `sdks/python/tests/test_declarations.py`.
+`tools/cases/run reports/default_reverts_deploy reports/model_default_reverts_deploy`, and `sdks/python/tests/test_declarations.py`. `reports/zod_default_reverts_deploy` is expected to fail.
 
 ## Cost
 

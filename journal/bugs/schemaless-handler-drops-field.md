@@ -16,6 +16,9 @@ All of it. Watching which fields the code reads would also stop a handler that r
 
 The loss stays silent, though the design asks for a refusal or a doubt where two histories look alike. Either would fall on every schemaless handler that removes a field on purpose, even with one build deployed, and such programs follow the released guide.
 
+Two more ideas fail on the test's own program. One is to stop only a build whose source never names the field, but that older build names and reads it. The other is to stamp each row with its writer, and stop older builds.
+But builds have no order except that of their arrival, and there the older arrives last. So the cluster sees exactly what it would see of a new deploy that removes the note on purpose.
+
 ## Test
 
 `tools/cases/run admitted/schemaless_handler_drops_field` is expected to fail. The other history is in `sdks/typescript/test/round-trips.test.js`.

@@ -30,18 +30,18 @@ def described_default(kind: type, field: dataclasses.Field[Any], codec: Codec) -
     """
     with contextlib.suppress(Exception):
         default = field.default_factory() if callable(field.default_factory) else field.default
-        if _is_spelled_out(default, kind):
+        if is_spelled_out(default, kind):
             return codec.write(default, 0)
     return None
 
 
-def _is_spelled_out(value: Any, kind: type) -> bool:
+def is_spelled_out(value: Any, kind: type) -> bool:
     if value is None or isinstance(value, bool | enum.Enum):
         return True
     if dataclasses.is_dataclass(value):
         value = _fields_of(value)
     if isinstance(value, dict | list | tuple | set | frozenset):
-        return all(_is_spelled_out(it, kind) for it in (value.items() if isinstance(value, dict) else value))
+        return all(is_spelled_out(it, kind) for it in (value.items() if isinstance(value, dict) else value))
     if isinstance(value, decimal.Decimal | uuid.UUID | int | float):
         value = str(value)
     return isinstance(value, str) and any(value.lstrip("-") in _literals_in(it.__module__) for it in kind.__mro__)

@@ -12,6 +12,7 @@ import pydantic
 from pydantic.json_schema import GenerateJsonSchema
 
 from ._defaults import is_unstable, note_unfilled
+from ._field_defaults import is_spelled_out
 from ._json import (
     OVERLOOKS_FORBID,
     BadValue,
@@ -33,6 +34,20 @@ class _Schemas(GenerateJsonSchema):
     def field_is_required(self, field: Any, total: bool) -> bool:
         factory = field["schema"].get("default_factory")
         return super().field_is_required(field, total) or bool(factory and is_unstable(factory))
+
+    def model_schema(self, schema: Any) -> dict[str, Json]:
+        return _without_computed_defaults(super().model_schema(schema), schema["cls"])
+
+    def dataclass_schema(self, schema: Any) -> dict[str, Json]:
+        return _without_computed_defaults(super().dataclass_schema(schema), schema["cls"])
+
+
+def _without_computed_defaults(described: dict[str, Json], kind: type) -> dict[str, Json]:
+    """Every process of one build must have the same manifest."""
+    for field in described.get("properties", {}).values():
+        if isinstance(field, dict) and not is_spelled_out(field.get("default"), kind):
+            del field["default"]
+    return described
 
 
 def model_codec(kind: Any, *, keeps_fields: bool, writes_unset: bool) -> Codec:

@@ -373,6 +373,15 @@ impl Terms {
         listing
     }
 
+    /// Whether the step is sent under a listed key, and the list has no later try of that call.
+    pub(crate) fn is_last_try(&self, step: u32, effect: HandlerId, input: &[u8]) -> bool {
+        let Some((_, call @ Call { key: Some(_), .. }, _, true)) = self.line_for(step, effect, input) else {
+            return false;
+        };
+        let is_later = |other: &Call| other.identity == call.identity && other.key != call.key && !other.is_used_up();
+        !self.calls().any(|(_, of, other)| of == effect && is_later(other))
+    }
+
     /// Notes that a step has reached its effect. One that `may_be_older` than the list may only look like the listed
     /// call, and so uses a line up only if that has its key.
     pub(crate) fn meet(&mut self, step: u32, effect: HandlerId, input: &[u8], may_be_older: bool) {

@@ -3,6 +3,7 @@
 use crate::{
     Failure,
     backup::Listing,
+    catalog::StepKind,
     context::Environment,
     message::Handoff,
     shard::chain::next_hop,
@@ -47,6 +48,24 @@ impl Handoff {
             Listing::Same { key } => key.map(Into::into),
             _ => None,
         }
+    }
+
+    /// A retryable refusal of a repeat may be the listed call's own, or come from a rate limiter that never saw the key. The
+    /// next try would have a new key, so it may follow only if the list shows that the lost cluster tried again too.
+    pub(super) fn doubt_refused_repeat(&self, failure: Failure, env: &Environment) -> Failure {
+        let effect = next_hop(self).handler;
+        if !(failure.is_retryable()
+            && self.trail.terms.is_last_try(self.step().position, effect, &self.input)
+            && env.catalog.kind_of(effect) == Some(StepKind::Idempotent)
+            && env.catalog.call_limits(effect).needs_first_key)
+        {
+            return failure;
+        }
+        let doubt = Failure::in_doubt(format!(
+            "`{}` was called before the restore and may have acted, but its repeat was refused: {failure}",
+            env.catalog.name_of(effect)
+        ));
+        if failure.keeps_writes() { doubt.keeping_writes() } else { doubt }
     }
 
     /// An idempotent call may be repeated only under the key that it had. A key follows from the run and the input, and

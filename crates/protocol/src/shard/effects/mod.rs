@@ -463,6 +463,7 @@ impl Effects {
     ) {
         made.writes.extend(call.conclude_attempts());
         let Call { mut chain, called, unclear_answers, .. } = call;
+        let outcome = outcome.map_err(|failure| chain.doubt_refused_repeat(failure, context));
         // The outcome belongs to the settled intent, not to whichever message came asking for it.
         let asker = std::mem::take(&mut chain.trail.tag);
         let outside = called.map_or(0, |called| context.now - called);

@@ -1,6 +1,6 @@
-# A search for paused runs does not replay workers' sleeping runs
+# A search for paused runs did not replay workers' sleeping runs
 
-**Open.** Broken promise.
+**Mended.** Broken promise.
 
 ## How it showed
 
@@ -10,10 +10,14 @@ An independent test of the commands found it. After a deploy that fitted none of
 
 The search replays inside the node, and a worker's code is not there.
 
-## Why it stays
+## Fix
 
-It was not attempted. A worker is sent a history only with an open activation, which a sleeper lacks. The fix is a trial like that in `trials.rs`, with the decided activations alone, judged by `check_replay`.
+The home sends a worker the run's decided activations and one empty one, compares the replay with the journal, and keeps nothing. The page waits for those answers. Without the empty activation, the last real one would not count as replayed, and would take the new side of every patch.
 
 ## Test
 
-`tools/cases/run operator/deploy_check_misses_workers_runs`.
+`tools/cases/run operator/deploy_check_misses_workers_runs`, and `a_search_finds_just_the_sleeping_runs_that_no_worker_fits`.
+
+## Cost
+
+One replay in a worker for each sleeper that is searched, 16 at a time on a shard. Only one worker is asked, so while builds are mixed a run may be listed that another build would fit.

@@ -16,14 +16,18 @@ A page also looks through the runs that have ended since the page before, and ad
 
 The first fix still missed runs, as a second test showed, because shards answer at different moments. So the newest end is found first, and the look stops there. It is bounded, and a page says so if it reached the bound.
 
-That still missed a run whose home's clock was behind. So the position at which a look begins is now a fence: a leader that has been searched from it stamps later actions after it. It ignores a fence over a minute ahead, so that one wrong clock cannot misdate every run. At first it kept such a fence until it came near, as [an independent test](../finds/split-fixes.md) showed with `workflows/listing_spreads_wrong_clock`. A front for each shard was rejected, since the cursor would grow with the cluster. A fence is not logged, so a new leader whose clock is behind knows none until the next page.
+That still missed a run whose home's clock was behind. So the position at which a look begins is now a fence: a leader that has been searched from it stamps later actions after it. It ignores a fence over a minute ahead, so that one wrong clock cannot misdate every run. At first it kept such a fence until it came near, as [an independent test](../finds/split-fixes.md) showed with `workflows/listing_spreads_wrong_clock`. A front for each shard was rejected, since the cursor would grow with the cluster. From runtime version 23 a fence is logged before its page is answered, so the next leader keeps to it.
+
+## What is left
+
+A home whose clock is over a minute behind cannot tell that from a fence that is over a minute ahead. A shard that is split off between two pages knows no fence until the next.
 
 ## Test
 
 `tools/cases/run speculation/listing_misses_runs`, `tools/cases/run workflows/search_lists_replaced_child`.
 
-Also `tools/cases/run operator/listing_misses_with_one_clock`, and the tests of fences in `features/history`. The one with a new leader is expected to fail.
+Also `tools/cases/run operator/listing_misses_with_one_clock`, and the tests of fences in `features/history`.
 
 ## Cost
 
-Up to three more requests to each shard for each page, if a listing of all states has several.
+Up to three more requests to each shard for each page, and a small log entry for each fence, if a listing of all states has several.

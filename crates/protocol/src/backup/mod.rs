@@ -11,6 +11,7 @@ mod reckoning;
 mod restore;
 mod survey;
 mod terms;
+mod unmatched;
 
 pub use ancestry::Ancestors;
 use bytes::Bytes;
@@ -23,6 +24,8 @@ use serde::{Deserialize, Serialize};
 pub use survey::{ShardSurvey, Survey};
 pub(crate) use terms::Listing;
 pub use terms::{ListedCall, Terms};
+pub use unmatched::UNMATCHED_LABEL;
+pub(crate) use unmatched::unmatched_summary;
 
 use crate::{Depth, Incarnation, Micros, Row, ShardId};
 

@@ -12,12 +12,18 @@ use bytes::Bytes;
 
 use super::{
     Capture, ListedCall, Part, Survey, Terms, ancestry::Legacies, keys::step_in, survey::key_of_last_watermark,
+    unmatched_summary,
 };
 use crate::{
-    ChangedRows, HandlerId, Incarnation, Layout, Micros, RunId, Settings, ShardId, Slot, StepId, StoreChange, codec,
+    ChangedRows, HandlerId, Incarnation, Layout, Micros, RunId, SECOND, Settings, ShardId, Slot, StepId, StoreChange,
+    codec,
     context::Context,
+    history::Standing,
     log::{EntryId, Members},
-    state_machine::{DedupRecord, Doubt, EndedRun, Ending, EvictedRun, Head, Presence, Record, Start, Write, labelled},
+    state_machine::{
+        DedupRecord, Doubt, EndedRun, Ending, EvictedRun, Head, Presence, Record, Start, Write, each_index_row,
+        labelled,
+    },
 };
 
 /// A restored cluster starts in one of this many ranges of terms, each of this many terms.
@@ -272,6 +278,8 @@ impl ShardRestoration<'_> {
         }
         for (key, (slot, terms)) in self.in_doubt.iter().filter(|(key, _)| !self.with_rows.contains(*key)) {
             rows.insert(key, Some(&labelled(&Ending::doubt(head.aging.age, terms), *slot)));
+            let stamp = labelled(&codec::encode(&(head.aging.age.div_ceil(SECOND) as u32)), *slot);
+            each_index_row(key, (Standing::Failed, &unmatched_summary()), |row| rows.insert(row, Some(&stamp)));
         }
         if let Some(watermark) = head.watermarks.get(&self.shard) {
             rows.insert(

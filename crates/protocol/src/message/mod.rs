@@ -170,6 +170,8 @@ pub enum LeaderMessage {
         request: ShardRequest,
         token: u32,
     },
+    /// To a workflow whose chain is still under way: this limited step has succeeded for good. From runtime version 23.
+    StepOver(StepId),
 }
 
 /// The point, and all before it in its incarnation, is durable.
@@ -423,7 +425,7 @@ impl LeaderMessage {
             | LeaderMessage::Delegated { client, .. } => layout.has_node(client.node),
             LeaderMessage::Split(message) => message.fits(layout),
             LeaderMessage::Status(status) => status.fits(layout),
-            LeaderMessage::Testimony(_) | LeaderMessage::KillsHeard { .. } => true,
+            LeaderMessage::Testimony(_) | LeaderMessage::KillsHeard { .. } | LeaderMessage::StepOver(_) => true,
             LeaderMessage::Kills(kills) => layout.has_shard(kills.1.below.home),
             LeaderMessage::Recalled(answer) => answer.ask_also.iter().all(|&shard| layout.has_shard(shard)),
             LeaderMessage::Subscription(message) => message.fits(layout),

@@ -97,22 +97,31 @@ pub struct Resident {
     /// By the key of a workflow that is in the head or has ended. An ending is kept as long as it has any.
     pub subscribers: BTreeMap<Bytes, Vec<Subscriber>>,
     pub index: IndexState,
+    /// Just after the latest fence of a listing. It is stored after the rest, once runtime version 23 has set it.
+    #[serde(skip)]
+    pub earliest_stamp: WallTime,
 }
 
 impl Resident {
     /// As a string of bytes, so that [`read`](Self::read) can tell a missing part from a malformed one.
     pub(super) fn write<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.serialize_bytes(&codec::encode(self))
+        let mut bytes = vec![];
+        codec::append(self, &mut bytes);
+        if self.earliest_stamp > 0 {
+            codec::append(&self.earliest_stamp, &mut bytes);
+        }
+        serializer.serialize_bytes(&bytes)
     }
 
     /// A head of format 13 ends before this part.
     pub(super) fn read<'a, D: Deserializer<'a>>(deserializer: D) -> Result<Resident, D::Error> {
-        let Ok(encoded) = <&[u8]>::deserialize(deserializer) else {
+        let Ok(mut encoded) = <&[u8]>::deserialize(deserializer) else {
             let mut resident = Resident::default();
             resident.index.note_unindexed_ending();
             return Ok(resident);
         };
-        codec::decode(encoded).map_err(serde::de::Error::custom)
+        let resident = codec::take(&mut encoded).map_err(serde::de::Error::custom)?;
+        Ok(Resident { earliest_stamp: codec::decode(encoded).unwrap_or(0), ..resident })
     }
 
     pub fn subscribers_of(&self, key: &[u8]) -> &[Subscriber] {

@@ -37,7 +37,7 @@ pub use record::{
     Aging, Caller, DedupRecord, EndedRun, Ending, GivenInput, Item, Items, Origin, Record, Start, Write, Writes,
 };
 pub use rows::{Label, Rows, Taken, Walk, is_needed_by, key_after, labelled};
-pub use run_index::{Candidates, INDEX};
+pub use run_index::{Candidates, INDEX, each_index_row};
 use serde::{Deserialize, Serialize};
 pub use share::{Attempt, Piece, Share, ShareChange};
 pub use step_digest::StepDigest;
@@ -257,6 +257,7 @@ impl StateMachine {
             Item::KillsHeard(runs) => runs.iter().for_each(|run| _ = self.head.killed.remove(run)),
             Item::Share(change) => self.change_share(*change, context),
             Item::Eviction(change) => self.apply_eviction(*change, context)?,
+            Item::EarliestStamp(time) => self.head.resident.earliest_stamp = time,
         }
         Ok(())
     }

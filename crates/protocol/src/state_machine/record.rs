@@ -37,6 +37,8 @@ pub enum Item<'a> {
     Killed(RunId),
     KillsHeard(Vec<RunId>),
     Eviction(Box<Eviction>),
+    /// No later action is stamped before this time, which is just after a listing's fence. From runtime version 23.
+    EarliestStamp(crate::WallTime),
 }
 
 /// How far a shard has got with forgetting old endings.

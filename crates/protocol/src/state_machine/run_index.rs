@@ -131,20 +131,25 @@ impl Seeker {
     }
 }
 
+/// Gives the key of each of the index's rows for the run with this key.
+pub fn each_index_row(key: &[u8], (standing, run): (Standing, &Summary), mut take: impl FnMut(&[u8])) {
+    let kind = KINDS.iter().position(|&kind| kind == standing).expect("only such runs are rows") as u8;
+    let (workflow, id) = key[Start::KEYS.len()..].split_at(KIND_AT - WORKFLOW_AT);
+    let mut row = SmallVec::<[u8; 96]>::new();
+    for part in [INDEX, &[0; 8], workflow, &[kind], &(!run.time(standing.has_ended())).to_be_bytes(), id] {
+        row.extend_from_slice(part);
+    }
+    for hash in run.labels.iter().map(hash_of).chain([0]) {
+        row[INDEX.len()..WORKFLOW_AT].copy_from_slice(&hash.to_be_bytes());
+        take(&row);
+    }
+}
+
 impl Rows {
     /// Writes the index's rows for the run with this key, or deletes them if there is no `stamp`.
     pub(super) fn index(&mut self, key: &[u8], (standing, run): (Standing, &Summary), stamp: Option<u32>, slot: Slot) {
-        let kind = KINDS.iter().position(|&kind| kind == standing).expect("only such runs are rows") as u8;
-        let (workflow, id) = key[Start::KEYS.len()..].split_at(KIND_AT - WORKFLOW_AT);
-        let mut row = SmallVec::<[u8; 96]>::new();
-        for part in [INDEX, &[0; 8], workflow, &[kind], &(!run.time(standing.has_ended())).to_be_bytes(), id] {
-            row.extend_from_slice(part);
-        }
         codec::with_small(&stamp.unwrap_or(0), |value| {
-            for hash in run.labels.iter().map(hash_of).chain([0]) {
-                row[INDEX.len()..WORKFLOW_AT].copy_from_slice(&hash.to_be_bytes());
-                self.set(&row, stamp.and(Some(value)), slot);
-            }
+            each_index_row(key, (standing, run), |row| self.set(row, stamp.and(Some(value)), slot));
         });
     }
 

@@ -174,7 +174,6 @@ fn a_schedule_goes_on_once_clocks_that_were_a_year_ahead_are_set_right() {
 }
 
 #[test]
-#[should_panic(expected = "it waits for next year")] // Known issue: journal/bugs/wrong-clock-uses-times-up.md
 fn a_schedule_that_was_put_by_a_clock_a_year_ahead_runs_once_that_is_set_right() {
     let (mut cluster, year) = (start(), 365 * 86_400 * SECOND as i64);
     cluster.nodes().into_iter().for_each(|node| cluster.shift_wall_clock(node, year));

@@ -44,8 +44,14 @@ impl Catalog {
         self.limit_on(HandlerId::of(parts.next()?, parts.next()?))
     }
 
-    fn limit_on(&self, code: HandlerId) -> Option<Limit> {
+    pub fn limit_on(&self, code: HandlerId) -> Option<Limit> {
         Some(self.limits.as_ref()?.get(&code)?.1)
+    }
+
+    /// How many uses a step may have in which period.
+    pub fn rate_of(&self, step: HandlerId) -> Option<(u32, Micros)> {
+        let rate = self.limit_on(step)?.rate?;
+        Some((rate.count.get(), rate.period_ms.get().min(1 << 50) * MILLISECOND))
     }
 
     /// A step has one permit for all its attempts. They keep to its rate if they are this far apart.
@@ -56,9 +62,8 @@ impl Catalog {
 
     /// Tries in place share one permit too. They are further apart than attempts where they alone would pass the rate.
     pub fn least_pause_between_tries(&self, step: HandlerId) -> Micros {
-        let Some(rate) = self.limit_on(step).and_then(|limit| limit.rate) else { return 0 };
-        let period = rate.period_ms.get().min(1 << 50) * MILLISECOND;
-        period.div_ceil(rate.count.get().into()).max(self.least_pause_between_attempts(step))
+        let Some((count, period)) = self.rate_of(step) else { return 0 };
+        period.div_ceil(count.into()).max(self.least_pause_between_attempts(step))
     }
 
     /// Whether runs may have their homes in this service: the application's, or the dispatchers of its limits.

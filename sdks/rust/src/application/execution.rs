@@ -102,6 +102,9 @@ impl Execution {
     pub fn witness(&mut self, occurrence: &Occurrence) -> bool {
         if let Occurrence::Permitted { position } = occurrence {
             self.flow.decide_ticket(*position, Ok(()));
+        } else if let Occurrence::StepOver { chain, code } = occurrence {
+            // It comes once for a permit at most, and does not count toward the journal's limits.
+            return self.flow.give_back_early(*chain, *code);
         }
         let mut exchange = self.flow.exchange();
         if let Occurrence::Decided(decision) = occurrence {
@@ -176,6 +179,11 @@ impl Execution {
     /// If the chain at this position should be tried again in place, its rule and how many tries the journal has.
     pub fn retry_in_place(&self, position: u32) -> Option<(super::Retry, u32)> {
         self.flow.exchange().retry_in_place(position)
+    }
+
+    /// Whether the chain at this position has a permit for this code.
+    pub fn holds_permit(&self, chain: u32, code: crate::HandlerId) -> bool {
+        self.flow.exchange().permits.ticket_of(chain, code).is_some()
     }
 
     /// Has the next refusal of each step that holds a permit count as final, so that the permit is given back.

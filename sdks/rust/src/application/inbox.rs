@@ -81,6 +81,17 @@ pub enum Occurrence {
         digest: u64,
         input: Bytes,
     },
+    /// The chain at this position is past its last step with this code, and needs that permit no more.
+    StepOver {
+        chain: u32,
+        code: crate::HandlerId,
+    },
+    /// The chain at this position, which a rate had cut short, came home after so many steps at this age of the shard.
+    PartOver {
+        chain: u32,
+        steps: u32,
+        age: crate::Micros,
+    },
 }
 
 impl Occurrence {
@@ -181,6 +192,8 @@ impl Inbox {
             | Occurrence::Decided(_)
             | Occurrence::Limited { .. }
             | Occurrence::Permitted { .. }
+            | Occurrence::StepOver { .. }
+            | Occurrence::PartOver { .. }
             | Occurrence::CancelledAt { .. }
             | Occurrence::UndoNamed { .. } => {}
         }
@@ -361,6 +374,10 @@ impl fmt::Display for Occurrence {
             Occurrence::Patched { name, .. } => write!(formatter, "patch `{name}`"),
             Occurrence::Decided(_) => Awaitable::Decision.fmt(formatter),
             Occurrence::Limited { name, .. } => write!(formatter, "the limit `{name}`"),
+            Occurrence::StepOver { chain, .. } => write!(formatter, "the end of a limited step in chain {chain}"),
+            Occurrence::PartOver { chain, steps, .. } => {
+                write!(formatter, "a rest after {steps} steps of chain {chain}")
+            }
             Occurrence::Permitted { position } => write!(formatter, "the permit that step {position} asked for"),
         }
     }

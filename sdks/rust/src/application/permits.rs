@@ -108,6 +108,12 @@ impl Permits {
         self.books.as_ref().is_some_and(|books| books.of_chains.contains_key(&position))
     }
 
+    pub fn ticket_of(&self, chain: u32, code: HandlerId) -> Option<u32> {
+        let books = self.books.as_ref()?;
+        let (name, _) = books.heeded.get(&code)?;
+        books.of_chains.get(&chain)?.iter().copied().find(|ticket| books.tickets[ticket].key == *name)
+    }
+
     /// Whether the undo that the debts have under this position has yet to be sent.
     pub fn holds_up_undo(&self, position: u32) -> bool {
         self.books.as_ref().is_some_and(|books| books.tickets.contains_key(&position))
@@ -265,6 +271,18 @@ impl Flow {
     fn give_back(&self, position: u32) {
         let ticket = self.exchange().permits.books().tickets.remove(&position).expect("a permit is given back once");
         self.tell_queue(&ticket.key, &Operation::Release(position));
+    }
+
+    /// Says whether the chain at this position had a permit for this code.
+    pub(super) fn give_back_early(&self, chain: u32, code: HandlerId) -> bool {
+        let Some(ticket) = self.exchange().permits.ticket_of(chain, code) else { return false };
+        let mut others = self.exchange().permits.books().of_chains.remove(&chain).unwrap_or_default();
+        others.retain(|&other| other != ticket);
+        if !others.is_empty() {
+            self.keep_tickets_for(chain, others);
+        }
+        self.give_back(ticket);
+        true
     }
 
     pub(super) fn tell_queue(&self, key: &str, operation: &Operation) -> u32 {

@@ -14,7 +14,7 @@ use crate::{
         effects::repeat_attempts,
         executor::Then,
         recall::close_step,
-        workflows::refuse_unsupported,
+        workflows::{refuse_unsupported, report_limited_step},
     },
     speculation::Fate,
     state_machine::DedupRecord,
@@ -28,6 +28,7 @@ impl Leader {
         match work {
             LeaderMessage::Chain(chain) => self.run_step(chain, context),
             LeaderMessage::Return(back) => self.workflows.take_result(*back, &mut self.executor, context),
+            LeaderMessage::StepOver(step) => self.workflows.release_permit_of(step, &mut self.executor, context),
             LeaderMessage::Request { client, request } => self.answer(client, request, context),
             LeaderMessage::Delegated { client, request } => self.answer_here(client, request, context),
             LeaderMessage::Subscription(message) => {
@@ -72,6 +73,9 @@ impl Leader {
         chain.meet_listed_call(dedup);
         match (dedup.cloned(), context.catalog.kind_of(handler)) {
             (Some(DedupRecord::Done { handler: remembered, outcome }), _) if remembered == handler => {
+                if outcome.is_ok() {
+                    report_limited_step(&chain, context);
+                }
                 repeat_attempts(&mut chain, executor.head());
                 executor.hand_on(chain, outcome, context);
             }
@@ -101,7 +105,7 @@ impl Leader {
                         let (now, restored_at) =
                             (context.wall_time(), context.unbegun_at.or(context.settings.restored_at));
                         let keeps_leaps = context.layout.runtime_version >= crate::RuntimeVersion::V23;
-                        codec::encode(&ScheduleClock { now, restored_at, keeps_leaps })
+                        codec::encode(&ScheduleClock { now, age: workflows.age(context), restored_at, keeps_leaps })
                     })
                 });
                 executor.run_handler(chain, &given.unwrap_or_default(), context);

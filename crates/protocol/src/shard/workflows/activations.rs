@@ -95,6 +95,9 @@ impl Workflows {
 
     /// A reply for an earlier execution of the run is ignored.
     pub fn worker_replied(&mut self, ticket: Ticket, origin: Origin, reply: Reply, context: &mut Context) {
+        if self.sleeper_checks.is_open(ticket) {
+            return self.sleeper_checks.take_reply(ticket, reply, context);
+        }
         let Some(id) = origin.step.map(|step| step.run) else { return self.trials.take_reply(ticket, reply, context) };
         let Some(Phase::Running(running)) = self.live.get_mut(&id).map(|run| &mut run.progress.phase) else { return };
         let Some(at_worker) = running.at_worker.take_if(|it| it.ticket == ticket) else { return };
@@ -169,6 +172,7 @@ impl Workflows {
         if is_new_worker {
             without_room.append(without_worker);
             *tried_with = None;
+            self.sleeper_checks.forget_results();
         }
         // Each try encodes a history, so a workflow whose queue is full is not tried again.
         let mut full = vec![];

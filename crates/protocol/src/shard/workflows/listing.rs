@@ -11,6 +11,7 @@ use super::{
 use crate::{
     Awaitable, Failure, JournalLine, RunId, RunReport, RunState,
     application::shorten,
+    backup::{Terms, unmatched_summary},
     context::{Context, Environment},
     history::{Position, RunHistory, Standing, Summary},
     message::Hop,
@@ -76,6 +77,7 @@ impl Progress {
         let name = |hop: &Hop| env.catalog.name_of(hop.handler);
         let chains = self.sent.iter().map(|it| {
             let steps = it.command.hops.iter().map(name).collect::<Vec<_>>().join(" > ");
+            let steps = if it.is_resting() { format!("{steps}, which a rate holds back") } else { steps };
             it.refusals.iter().fold(steps, |steps, refusals| format!("{steps}, {}", refusals.describe()))
         });
         let steps = lack.into_iter().chain(chains).take(SHOWN).map(|line| shorten(line, LINE_BYTES));
@@ -104,16 +106,21 @@ pub fn summarise_evicted(
     units: &mut usize,
     state_machine: &StateMachine,
     context: &mut Context,
-) -> Option<RunReport> {
+) -> Option<(RunReport, Progress)> {
     let progress =
         Progress::of_trial_replay(state_machine.shard, &state_machine.read_whole(run, &mut context.store)?, context)?;
     *units += UNITS_OF_A_READ + progress.work + run.start().input.len() / BYTES_OF_A_UNIT;
     let alarm = progress.phase.execution().map(|execution| execution.next_due().map(|(time, ..)| time));
-    alarm.is_none_or(|alarm| alarm == run.sleep.alarm).then(|| RunReport {
+    let report = alarm.is_none_or(|alarm| alarm == run.sleep.alarm).then(|| RunReport {
         is_sleeping: progress.why_paused().is_none(),
         rollbacks: run.sleep.discarded.count_ones(),
         ..progress.report(&run.start().key, &run.sleep.summary, progress.waiting_for(None, context), context)
-    })
+    })?;
+    Some((report, progress))
+}
+
+pub fn report_unmatched(key: &Bytes, listed: &Terms, env: &Environment) -> RunReport {
+    report(key, &unmatched_summary(), RunState::Ended { failure: Some(listed.as_unmatched(&env.catalog)) }, env)
 }
 
 pub fn report_ended(key: &Bytes, run: &EndedRun, env: &Environment) -> RunReport {

@@ -34,6 +34,7 @@ mod joins;
 mod kill_report;
 mod killing;
 mod large_endings;
+mod limited_chains;
 mod listing;
 mod messages;
 mod orders;
@@ -49,6 +50,7 @@ mod search;
 mod sending;
 mod shortage;
 mod signal_with_start;
+mod sleeper_checks;
 mod slice;
 mod stored_alarms;
 mod subscriptions;
@@ -64,6 +66,7 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 pub use self::large_endings::LargeEndings;
+pub use self::limited_chains::report_limited_step;
 pub use self::subscriptions::Subscription;
 pub use self::unsupported::{
     Unsupported, refusal_message, refuse_unsupported, report_attempts, report_defect, report_refusal,
@@ -135,6 +138,7 @@ pub struct Workflows {
     stored_alarms: StoredAlarms,
     notifications: Notifications,
     trials: Trials,
+    sleeper_checks: sleeper_checks::SleeperChecks,
     child_room: ChildRoom,
     retention: Retention,
     admission: Admission,
@@ -251,7 +255,7 @@ impl Workflows {
             suspects: BTreeSet::new(),
             slice: Slice::default(),
             next_serial,
-            earliest_stamp: 0,
+            earliest_stamp: executor.head().resident.earliest_stamp,
             executions: 0,
             refused_orders: Default::default(),
             stalled_through: None,
@@ -264,6 +268,7 @@ impl Workflows {
             stored_alarms: StoredAlarms::default(),
             notifications: Notifications::default(),
             trials: Trials::default(),
+            sleeper_checks: Default::default(),
             child_room: ChildRoom::default(),
             retention: Retention::take_over(next_serial, executor, context),
             admission: Admission::new(executor.shard(), context),
@@ -290,6 +295,7 @@ impl Workflows {
     pub fn tick(&mut self, executor: &mut Executor, context: &mut Context) {
         self.forget_dropped_runs(context);
         self.trials.tick(context);
+        self.sleeper_checks.tick(context.now);
         self.tend_shortages(executor, context);
         self.repeat_recalls(executor, context);
         self.send_overdue_chains(executor, context);

@@ -71,6 +71,8 @@ pub struct Sent {
     pub obstacle: Option<Box<Obstacle>>,
     /// Set while it is being tried again in place.
     pub refusals: Option<Box<super::endless_retries::Refusals>>,
+    /// Set once a chain that a rate has cut short has come home.
+    pub parts: Option<Box<super::limited_chains::Parts>>,
     /// What was last heard of a slow or failing call in it, and when.
     pub call: Option<Box<(CallAttempts, Micros)>>,
     /// It awaits a child, whose home has promised to tell of the end.
@@ -164,6 +166,7 @@ impl Progress {
                 first_sent: 0,
                 obstacle: None,
                 refusals: None,
+                parts: None,
                 call: None,
                 is_subscribed: false,
                 is_put_off: false,
@@ -253,6 +256,10 @@ impl Progress {
     /// Gives the code an occurrence, and says whether it fits the code.
     pub fn witness(&mut self, occurrence: &Occurrence) -> bool {
         self.lines += 1;
+        if let &Occurrence::PartOver { chain, steps, age } = occurrence {
+            self.sent.iter_mut().filter(|sent| sent.position == chain).for_each(|sent| sent.note_part(steps, age));
+            return true;
+        }
         self.is_cancelled |= matches!(occurrence, Occurrence::Cancelled { .. });
         if let Phase::Running(running) = &mut self.phase { running.execution.witness(occurrence) } else { true }
     }

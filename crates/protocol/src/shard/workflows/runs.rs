@@ -98,6 +98,8 @@ impl Workflows {
             return self.recall_returned_chain(&trail, result.succeeded, executor, context);
         } else if result.outcome.as_ref().is_err_and(crate::Failure::is_provisional) {
             return self.take_provisional_refusal((trail.run, trail.position), &result, executor, context);
+        } else if self.take_part(&trail, &result, executor, context) {
+            return;
         } else if let Some(shortage) = self.shortage_for(trail.run, result.size(), context) {
             return self.put_off_chain(trail.run, trail.position, shortage, context);
         }

@@ -10,10 +10,10 @@ use bytes::Bytes;
 use super::{
     Workflows,
     eviction::is_open,
-    listing::{report_ended, summarise_evicted},
+    listing::{report_ended, report_unmatched, summarise_evicted},
 };
 use crate::{
-    Micros, Response, RunId, SECOND, ShardRequest, Slots, Unavailable, WallTime,
+    Micros, Response, RunId, RuntimeVersion, SECOND, ShardRequest, Slots, Unavailable, WallTime,
     application::KEY_BYTES,
     codec,
     context::{Context, Environment},
@@ -21,7 +21,7 @@ use crate::{
     message::ClientId,
     shard::executor::{Executor, Then},
     speculation::Tag,
-    state_machine::{Aging, Candidates, EndedRun, Start, StateMachine, Stored, is_past_signal, key_after},
+    state_machine::{Aging, Candidates, EndedRun, Item, Start, StateMachine, Stored, is_past_signal, key_after},
 };
 
 const PAGE_BYTES: usize = 64 << 10;
@@ -33,8 +33,12 @@ const BYTES_OF_A_UNIT: usize = 512;
 /// A fence that is further ahead comes of a wrong clock, which must not misdate the runs of other machines.
 const MOST_CLOCK_LAG: Micros = 60 * SECOND;
 
-/// The evicted run with this key can be listed only from memory.
-struct MustReload(Bytes);
+/// Why a page cannot be given yet.
+enum Delay {
+    /// The evicted run with this key can be listed only from memory.
+    MustReload(Bytes),
+    WorkersAreReplaying,
+}
 
 impl Workflows {
     pub fn search(
@@ -53,12 +57,19 @@ impl Workflows {
             search.after.as_ref().filter(|it| it.is_fence() && it.time.0 < context.wall_time() + MOST_CLOCK_LAG)
         {
             self.earliest_stamp = self.stamp(context).max(fence.time.0.saturating_add(1));
+            // The next leader's clock may be behind. The page waits until this is durable.
+            if context.layout.runtime_version >= RuntimeVersion::V23 {
+                executor.log(Item::EarliestStamp(self.earliest_stamp), context);
+            }
         }
         let mut tag = Tag::from(executor.fresh_point(context));
         let response = match self.page(&search, &mut tag, executor.state_machine(), context) {
             Ok(page) => page,
+            Err(Delay::WorkersAreReplaying) => {
+                return executor.ask_again_soon(client, ShardRequest::List(search), context);
+            }
             Err(_) if !self.has_room_to_reload(context) => Response::Unavailable(Unavailable::Full),
-            Err(MustReload(key)) => {
+            Err(Delay::MustReload(key)) => {
                 if is_open(&key, open, executor, context) {
                     self.reload(&key, executor, context).into_iter().for_each(|id| self.run(id).pin(context));
                 }
@@ -81,10 +92,19 @@ impl Workflows {
         tag: &mut Tag,
         state_machine: &StateMachine,
         context: &mut Context,
-    ) -> Result<Response, MustReload> {
+    ) -> Result<Response, Delay> {
         let limit = usize::from(search.limit.clamp(1, Search::MOST));
         let mut candidates = self.stored_candidates(search, limit + SPARE_CANDIDATES, state_machine, context);
         let in_memory = self.found_in_memory(search, limit + 1, tag, context);
+        let (checks_sleepers, mut is_checked) = (may_find_sleepers_paused(search), true);
+        if checks_sleepers && in_memory.len() > limit {
+            in_memory
+                .iter()
+                .map(|(position, _)| position)
+                .max()
+                .into_iter()
+                .for_each(|last| candidates.stop_at(last.clone()));
+        }
         // A run whose end has just settled is in both places, and a child may have taken the place of an ending.
         let is_replaced = |key: &Bytes| self.by_key.get(key).is_some_and(|id| !self.live[id].progress.phase.has_left());
         let stored = std::mem::take(&mut candidates.found).into_iter();
@@ -105,23 +125,36 @@ impl Workflows {
             let report = match live.ok_or_else(|| state_machine.stored(&position.key, &mut context.store)) {
                 Ok(id) => {
                     tag.merge(&self.live[&id].progress.tag);
-                    Some(self.summarise(id, context))
+                    let mut report = self.summarise(id, context);
+                    if checks_sleepers && report.is_sleeping {
+                        units += UNITS_OF_A_READ;
+                        is_checked &=
+                            self.sleeper_checks.correct(&mut report, &self.live[&id].progress, self.shard, context);
+                    }
+                    Some(report)
                 }
                 Err(Stored::Evicted(run)) => match summarise_evicted(&run, &mut units, state_machine, context) {
-                    None if passed.is_none() => return Err(MustReload(position.key)),
+                    None if passed.is_none() => return Err(Delay::MustReload(position.key)),
                     None => {
                         next = passed;
                         break;
                     }
-                    report => report,
+                    Some((mut report, progress)) => {
+                        is_checked &= !checks_sleepers
+                            || self.sleeper_checks.correct(&mut report, &progress, self.shard, context);
+                        Some(report)
+                    }
                 },
                 Err(Stored::Ended(run)) => {
                     units += UNITS_OF_A_READ + run.size() / BYTES_OF_A_UNIT;
                     Some(report_ended(&position.key, &run, context))
                 }
-                Err(Stored::Nothing(_)) => {
+                Err(Stored::Nothing(listed)) => {
                     units += UNITS_OF_A_READ;
-                    None
+                    let listed = listed.filter(|_| {
+                        !search.labels.is_empty() && would_start_here(&position.key, state_machine, context)
+                    });
+                    listed.map(|listed| report_unmatched(&position.key, &listed, context))
                 }
             };
             let report = report.filter(|run| {
@@ -134,6 +167,9 @@ impl Workflows {
             passed = Some(position);
         }
         self.slice.spend(units, context);
+        if !is_checked {
+            return Err(Delay::WorkersAreReplaying);
+        }
         let children = context.layout.children(self.shard, state_machine.head.share.depth).collect();
         Ok(Response::Runs { runs, next: next.map(Box::new), children })
     }
@@ -149,7 +185,10 @@ impl Workflows {
         let found = self.live.iter().filter(|(_, run)| !run.progress.phase.has_left()).filter_map(|(&id, run)| {
             let (time, key) = (run.summary.time(run.progress.phase.has_ended()), &run.start.key);
             let is_wanted = search.wants_run(time, key, &run.summary.labels)
-                && search.wants_standing(run.progress.standing(), search.standing.and_then(|_| run.detail(env)));
+                && (search.wants_standing(run.progress.standing(), search.standing.and_then(|_| run.detail(env)))
+                    || (may_find_sleepers_paused(search)
+                        && env.catalog.is_remote(run.start.workflow())
+                        && run.detail(env) == Some(Standing::Sleeping)));
             if !is_wanted && run.summary.may_have_matched(search, key, || run.progress.standing()) {
                 tag.merge(&run.progress.tag);
             }
@@ -172,7 +211,7 @@ impl Workflows {
         if let Some(id) = &search.id {
             return Candidates { found: with_id(id, search, state_machine, context), complete_through: None };
         }
-        let may_be_paused = search.checks_sleepers && search.wants_standing(Standing::Paused, None);
+        let may_be_paused = may_find_sleepers_paused(search);
         let is_wanted = |kind: Standing| match kind.has_ended() {
             true => search.wants_standing(kind, None),
             false => search.wants_standing(kind, Some(Standing::Sleeping)) || may_be_paused,
@@ -187,6 +226,18 @@ impl Workflows {
         }
         candidates
     }
+}
+
+/// After a split, both shards have a restore's mark for an id, and a run that stayed behind replaces only one.
+fn would_start_here(key: &Bytes, state_machine: &StateMachine, env: &Environment) -> bool {
+    let address = env.layout.address_of(&env.layout.service_of(state_machine.shard).name, Start::id_in(key));
+    let share = &state_machine.head.share;
+    address.is_some_and(|(_, slot)| env.layout.heir(state_machine.shard, share.depth, slot).is_none())
+        && !share.delegated.contains_key(key)
+}
+
+fn may_find_sleepers_paused(search: &Search) -> bool {
+    search.checks_sleepers && search.wants_standing(Standing::Paused, None)
 }
 
 fn with_id(id: &str, search: &Search, state_machine: &StateMachine, context: &mut Context) -> Vec<Position> {

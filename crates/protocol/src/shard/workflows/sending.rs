@@ -59,7 +59,7 @@ impl Workflows {
         let under_way = self.run(id).progress.sent.len();
         self.slice.spend(under_way / LOOKS_OF_A_UNIT, context);
         let (is_exempt, stay) = (self.shortages.is_exempt(id), self.evictions.stay(&self.shortages, context));
-        let waiters = self.run(id).waiters(executor.head());
+        let (waiters, age) = (self.run(id).waiters(executor.head()), self.age(context));
         for which in 0..under_way {
             let &mut Run { ref start, original, attempt, ref mut progress, .. } = self.run(id);
             let sent = &mut progress.sent[which];
@@ -68,6 +68,14 @@ impl Workflows {
             }
             // The wait for memory says nothing of how the shards answer.
             sent.due = if std::mem::take(&mut sent.is_put_off) { 0 } else { sent.due };
+            let steps = match sent.next_part(age, context) {
+                Ok(steps) => steps,
+                Err(rest) => {
+                    (sent.due, sent.resends) = (context.now + rest, 0);
+                    self.agenda.insert((context.now + rest, id));
+                    continue;
+                }
+            };
             sent.went_first = is_exempt;
             sent.obstacle.take_if(|obstacle| obstacle.note_resend());
             // A child may take days, and answers unasked when it ends. Its cancellation is answered as soon as there is room.
@@ -79,7 +87,7 @@ impl Workflows {
             sent.due = context.now + resend_delay + context.random.u64(pause..pause + pause / 4);
             context.fates.prune(&mut sent.tag);
 
-            let ahead: Hops = sent.command.hops.iter().rev().map(|&hop| context.routed(hop)).collect();
+            let ahead: Hops = sent.command.hops[..steps].iter().rev().map(|&hop| context.routed(hop)).collect();
             let listener = listener(&ahead, home, context);
             let own = sent.tag.points().iter().find(|point| point.shard == home && point.incarnation == incarnation);
             let own = own.map(|point| point.index);
@@ -156,7 +164,8 @@ impl Workflows {
             }
             // Children are not counted: a shard that had no room for one relies on being asked again.
             let run = self.live.get_mut(&id).expect("the run is live");
-            let overdue = run.progress.sent.iter().find(|sent| sent.due <= now && !sent.is_child(context));
+            let overdue =
+                run.progress.sent.iter().find(|sent| sent.due <= now && !sent.is_child(context) && !sent.is_resting());
             if let Some((chain, place)) = overdue.zip(run.place.as_mut()) {
                 self.admission.strand(place, chain.first_sent, now);
                 let hops = chain.command.hops.iter().map(|&hop| context.routed(hop));

@@ -158,7 +158,6 @@ fn a_run_ends_ahead_of_a_listings_fence_though_that_came_from_a_faster_clock() {
 }
 
 #[test]
-#[should_panic(expected = "it ended behind the fence")] // Known issue: journal/bugs/listing-misses-runs.md
 fn a_listings_fence_outlasts_its_leader() {
     let (mut cluster, _) = start(Settings::default());
     begin(&mut cluster, "late", vec![Listen]);

@@ -5,6 +5,7 @@ mod away;
 mod deploys;
 #[cfg(feature = "slow")]
 mod other_stories;
+mod sleepers;
 
 use tidewater_protocol::{
     Application, Effect, Failure, Flow, Handler, Idempotent, Response, RunState, SECOND, Settings, Signal, Table,

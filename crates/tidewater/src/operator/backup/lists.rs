@@ -38,6 +38,10 @@ fn workflow_and_file(text: &str) -> Result<(String, PathBuf), &'static str> {
 pub struct Lists(Vec<(String, Vec<Line>)>);
 
 impl ListArgs {
+    pub fn are_given(&self) -> bool {
+        !self.in_doubt.is_empty()
+    }
+
     pub fn read(&self) -> Result<Lists, Error> {
         let read = |(workflow, file): &(String, PathBuf)| {
             let lines = lines::read(&fs::read_to_string(file).map_err(Error::file(file))?, self.trust_bare_ids);

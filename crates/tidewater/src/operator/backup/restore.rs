@@ -10,7 +10,7 @@ use std::{
 
 use tidewater_protocol::{
     Application, Capture, ClientToken, Layout, NodeId, Redundancy, ReplicaCounts, Restoration, SECOND, ServicePlan,
-    ShardId, StoreChange, Survey, codec, frames,
+    ShardId, StoreChange, Survey, UNMATCHED_LABEL, codec, frames,
 };
 use tidewater_storage::{Disk, DiskConfig};
 
@@ -88,6 +88,12 @@ impl RestoreArgs {
                 "The clients' tokens were left out, since some may have been revoked. Create them again, or restore with \
                  --keep-tokens.",
             );
+        }
+        if self.lists.are_given() {
+            let (name, value) = UNMATCHED_LABEL;
+            print(&format!(
+                "Once it serves, `workflows list --label {name}:{value}` names the listed calls whose ids no run has had since."
+            ));
         }
         let (dir, init) =
             (self.dir.display(), if self.config.is_some() { ", and then `init` on one machine" } else { "" });

@@ -25,6 +25,7 @@ const UNREADABLE_INPUT: [&str; 2] = ["cannot read the input of", "not a value of
 /// By the numbers of their commands.
 pub(super) type Results = SmallVec<[(u32, Outcome); 1]>;
 
+#[derive(Clone)]
 pub(super) struct Activation {
     pub is_cancelled: bool,
     pub results: Results,
@@ -178,6 +179,18 @@ impl History {
         let build = (self.build.as_ref() != Some(build)).then(|| build.clone());
         self.accepted = Some(Arc::new(Decision { time_ms: terms.time_ms, seed, build, commands }));
         Ok(())
+    }
+
+    /// A copy whose open activation is empty, by which a worker's code is tried on a run that sleeps.
+    pub fn for_trial(&self) -> Option<History> {
+        let copy = || History { decided: self.decided.clone(), ..History::new(self.input.clone()) };
+        (!self.is_unbegun()).then(copy)
+    }
+
+    /// Checks the replay in a reply to such a copy's request.
+    pub fn check_trial(&self, lists: Vec<Vec<frames::Command>>, names: Names) -> Result<(), Misfit> {
+        let journaled = self.decided.iter().flat_map(|(_, decision)| &decision.commands);
+        self.check_replay(lists, names)?.reconcile(journaled, vec![], || self.failed_waits_for_signals()).map(drop)
     }
 
     /// A worker fails a run whose input it cannot read. But a successor's input is the workflow's state, which some build has written.

@@ -2,15 +2,19 @@
 //!
 //! A clock that leaps ahead looks like the end of an outage, and the times between count as missed. If the clock then comes
 //! back among them, they are still to come. Only the times that were dealt with under the wrong clock are not.
+//!
+//! The same goes for the times that a `put`, `pause` or `resume` by such a clock has passed over. The shard's age, which no
+//! wall clock moves, tells those from the times of a real pause.
 
 use serde::{Deserialize, Serialize};
 
-use crate::WallTime;
+use super::rules::GRACE;
+use crate::{Micros, SECOND, WallTime};
 
 const MOST_SPANS: usize = 8;
 
 /// The times after the first, up to the second.
-type Span = (WallTime, WallTime);
+pub(super) type Span = (WallTime, WallTime);
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Leaps {
@@ -18,6 +22,10 @@ pub(super) struct Leaps {
     missed: Vec<Span>,
     /// The spans that had been dealt with when the cursor went back, in order.
     used: Vec<Span>,
+    /// The least by which a leader's wall clock has been ahead of the shard's age.
+    least_lead: Option<i64>,
+    /// The end of the span that the cursor has gone back into.
+    reopened_through: Option<WallTime>,
 }
 
 impl Leaps {
@@ -30,12 +38,37 @@ impl Leaps {
         self.missed.drain(..self.missed.len().saturating_sub(MOST_SPANS));
     }
 
+    pub fn note_clock(&mut self, now: WallTime, age: Micros) {
+        let lead = now.wrapping_sub(age) as i64;
+        // Jitter must not have the row written at every step.
+        if self.least_lead.is_none_or(|least| lead < least - SECOND as i64) {
+            self.least_lead = Some(lead);
+        }
+    }
+
+    /// Of a span that a change passes over, keeps the part that has not come yet by the slowest clock that the row has met.
+    pub fn note_passed_over(&mut self, (after, end): Span, age: Micros) {
+        let after = self.least_lead.map_or(end, |lead| age.saturating_add_signed(lead)).max(after);
+        if after + GRACE < end {
+            self.note_missed((after, end));
+        }
+    }
+
+    /// Once the clock is beyond the span that the cursor went back into, gives the time up to which that is closed again.
+    /// The clock that went back may have been the wrong one, and the times between are then not to be made up for.
+    pub fn close_again(&mut self, now: WallTime) -> Option<WallTime> {
+        let (end, horizon) = (self.reopened_through.filter(|&end| end <= now)?, now.saturating_sub(GRACE));
+        self.reopened_through.take_if(|_| end <= horizon);
+        Some(end.min(horizon))
+    }
+
     /// Says whether the `cursor` may go back to `now`, and if so takes note.
     pub fn go_back(&mut self, cursor: WallTime, now: WallTime) -> bool {
         let Some(&(_, end)) = self.missed.iter().find(|&&(after, end)| (after..end).contains(&now)) else {
             return false;
         };
         self.missed.retain(|&(_, end)| end <= now);
+        self.reopened_through = Some(end);
         self.used.push((end, cursor));
         self.used.sort_unstable();
         let between = |&second: &usize| self.used[second].0.saturating_sub(self.used[second - 1].1);

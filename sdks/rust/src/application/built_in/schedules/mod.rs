@@ -7,6 +7,8 @@
 //! A run's id is the schedule's id and its time. So a time that a restored cluster meets again is known by the restore's list.
 
 mod calendar;
+#[cfg(test)]
+mod clock_tests;
 mod leaps;
 mod rules;
 #[cfg(test)]
@@ -21,7 +23,7 @@ pub(super) use self::timer::LONGEST_SLEEP;
 pub use self::timer::TIMER;
 use self::{calendar::Calendar, leaps::Leaps};
 use super::{BUILT_IN_SERVICE, message::RunMessage};
-use crate::{Application, Failure, Flow, Handler, HandlerId, State, Step, Table, Value, WallTime, Workflow};
+use crate::{Application, Failure, Flow, Handler, HandlerId, Micros, State, Step, Table, Value, WallTime, Workflow};
 
 /// When to start a workflow, and with which input.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -120,6 +122,8 @@ pub struct StoredSchedule {
 #[doc(hidden)]
 pub struct ScheduleClock {
     pub now: WallTime,
+    /// The shard's age, which no wall clock moves.
+    pub age: Micros,
     /// When the cluster began, if that was from a backup.
     pub restored_at: Option<WallTime>,
     /// Whether every node can keep the row's `leaps`.
@@ -147,6 +151,9 @@ pub static SCHEDULES: Table<StoredSchedule> = Table::new(".tidewater schedules")
 
 /// How often each schedule has been changed. It outlives a deletion, or a late copy of a request could bring the schedule back.
 static VERSIONS: Table<u64> = Table::new(".tidewater schedule versions");
+
+/// The latest time that any deleted schedule with this key had dealt with.
+static LAST_CURSORS: Table<WallTime> = Table::new(".tidewater schedule cursors");
 
 /// A version counts in its upper half the changes that have found no schedule.
 const IDLE_CHANGE: u64 = 1 << 32;
@@ -238,14 +245,21 @@ fn write(
     let mut stored = match (stored, &change, state.step()) {
         (Some(stored), ..) => stored,
         (None, ScheduleChange::Put(schedule), Some(step)) => {
-            StoredSchedule::new(schedule.clone(), format!("{key}#{}", step.to_text()), now)
+            let mut stored = StoredSchedule::new(schedule.clone(), format!("{key}#{}", step.to_text()), now);
+            let unless_saved = if version.is_some_and(has_ever_existed) { now } else { 0 };
+            stored.note_beginning(state.get(&LAST_CURSORS, key).unwrap_or(unless_saved));
+            stored
         }
         (None, ..) => return Ok(None),
     };
     if change == ScheduleChange::Delete {
         state.delete(&SCHEDULES, key);
+        if clock.keeps_leaps {
+            let cursor = state.get(&LAST_CURSORS, key).unwrap_or(0).max(stored.cursor);
+            state.put(&LAST_CURSORS, key, &cursor);
+        }
     } else {
-        stored.at(clock, |stored| stored.apply(parts_of_schedule_key(key)[2], change, now))?;
+        stored.change(parts_of_schedule_key(key)[2], change, clock)?;
         state.put(&SCHEDULES, key, &stored);
     }
     Ok(Some(stored))

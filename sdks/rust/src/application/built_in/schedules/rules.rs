@@ -7,12 +7,13 @@ use serde::{Deserialize, Serialize};
 use super::{
     Missed, Overlap, Schedule, ScheduleChange, ScheduleClock, StoredSchedule,
     calendar::{Calendar, to_text},
+    leaps::Span,
     scheduled_run_id,
 };
 use crate::{Failure, MILLISECOND, Micros, SECOND, WallTime};
 
 /// A time that is met later than this is missed. No failover takes so long.
-const GRACE: Micros = 60 * SECOND;
+pub(super) const GRACE: Micros = 60 * SECOND;
 /// While so many runs are queued, later times are left where they are, and may come to be missed.
 const MOST_QUEUED: usize = 100;
 /// Of the missed times of one outage. A wrong clock can leap over billions.
@@ -81,6 +82,11 @@ impl StoredSchedule {
 
     /// Makes a `change`, once the cursor allows for a clock that has come back, and for a restore.
     pub(super) fn at<T>(&mut self, clock: ScheduleClock, change: impl FnOnce(&mut Self) -> T) -> T {
+        self.leaps.note_clock(clock.now, clock.age);
+        if let Some(through) = self.leaps.close_again(clock.now).filter(|&through| through > self.cursor) {
+            self.leaps.note_missed((self.cursor, through));
+            self.cursor = through;
+        }
         if clock.now + GRACE < self.cursor && self.leaps.go_back(self.cursor, clock.now) {
             self.cursor = clock.now;
             self.last.iter_mut().for_each(|(_, since)| *since = clock.now);
@@ -99,24 +105,41 @@ impl StoredSchedule {
         changed
     }
 
+    /// A new row has met no other clock, so it follows one that goes back to any time after `free_after`.
+    pub(super) fn note_beginning(&mut self, free_after: WallTime) {
+        self.leaps.note_missed((free_after, self.cursor));
+    }
+
+    pub(super) fn change(&mut self, id: &str, change: ScheduleChange, clock: ScheduleClock) -> Result<(), Failure> {
+        self.at(clock, |stored| {
+            let passed_over = stored.apply(id, change, clock.now)?;
+            stored.leaps.note_passed_over(passed_over, clock.age);
+            Ok(())
+        })
+    }
+
     /// The times that pass in a pause are not missed, and nor are those that a new expression would have had. No change takes
-    /// the cursor back, so no time comes twice.
-    pub(super) fn apply(&mut self, id: &str, change: ScheduleChange, now: WallTime) -> Result<(), Failure> {
+    /// the cursor back, so no time comes twice. Gives the span that the cursor has passed over with no run.
+    pub(super) fn apply(&mut self, id: &str, change: ScheduleChange, now: WallTime) -> Result<Span, Failure> {
+        let mut dealt_with = now;
         match change {
             ScheduleChange::Put(new) => {
                 if (&new.cron, &new.time_zone) != (&self.schedule.cron, &self.schedule.time_zone) {
-                    self.close_times(id, now);
+                    dealt_with = self.close_times(id, now);
                 }
                 self.schedule = new;
             }
             ScheduleChange::Pause if !self.is_paused => {
-                self.close_times(id, now);
+                dealt_with = self.close_times(id, now);
                 // A trigger has been acknowledged, and stays.
                 let before = self.queued.len();
                 self.queued.retain(|run| is_triggered(run, id));
                 (self.is_paused, self.skipped) = (true, self.skipped + (before - self.queued.len()) as u64);
             }
-            ScheduleChange::Resume if self.is_paused => (self.is_paused, self.cursor) = (false, self.cursor.max(now)),
+            ScheduleChange::Resume if self.is_paused => {
+                dealt_with = self.cursor;
+                (self.is_paused, self.cursor) = (false, self.cursor.max(now));
+            }
             ScheduleChange::Trigger(trigger)
                 if self.queued.iter().chain(&self.recent).any(|run| *run == scheduled_run_id(id, &trigger)) => {}
             ScheduleChange::Trigger(_) if self.queued.len() >= 2 * MOST_QUEUED => {
@@ -127,7 +150,7 @@ impl StoredSchedule {
             ScheduleChange::Trigger(trigger) => self.queued.push_back(scheduled_run_id(id, &trigger)),
             ScheduleChange::Pause | ScheduleChange::Resume | ScheduleChange::Delete => {}
         }
-        Ok(())
+        Ok((dealt_with, now))
     }
 
     /// Deals with the times up to `now`. The runs that the plan names count as started.
@@ -179,13 +202,17 @@ impl StoredSchedule {
         self.skipped += runs.len() as u64;
     }
 
-    /// Before a change after which the times up to `now` can fall due no more. Each is queued or counted.
-    fn close_times(&mut self, id: &str, now: WallTime) {
+    /// Before a change after which the times up to `now` can fall due no more. Each is queued or counted. Gives a time
+    /// after which none was queued.
+    fn close_times(&mut self, id: &str, now: WallTime) -> WallTime {
+        let mut dealt_with = self.cursor;
         if let Some(calendar) = self.calendar() {
             self.take_due_times(id, &calendar, now);
+            dealt_with = self.cursor;
             self.miss_times(&calendar, now);
         }
         self.cursor = self.cursor.max(now);
+        dealt_with
     }
 
     /// Gives the first time that it leaves.

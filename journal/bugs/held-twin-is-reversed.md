@@ -16,7 +16,7 @@ A result counts as received only if it alone made the code ask for more, or once
 
 ## Cost
 
-[Some losers are now named that could have been undone](false-twins.md).
+Some losers were named that could have been undone, until [workers sent receipts](false-twins.md).
 
 ## Test
 

@@ -6,6 +6,7 @@ import { Branch } from "./branch.js";
 import { addResults, currentContext, resultsReceived, runAs } from "./context.js";
 import { Abandoned, fromWire, type Logger, messageOf, shorten, type WireFailure } from "./failure.js";
 import { copy, hasUndefined, type Json, parse, replaced, stringify, UNDEFINED } from "./json.js";
+import { type Receipt, Receipts, type Steps } from "./receipts.js";
 import { afterTurns, atRest } from "./rest.js";
 import { read, type Schema, stabilized } from "./schema.js";
 import { type Access, Task } from "./task.js";
@@ -26,6 +27,8 @@ interface Wait {
   /** Whether work may stand after a success, and after a failure. */
   isWork: [boolean, boolean];
   kind: string;
+  /** Only a chain has any. */
+  steps: Steps;
 }
 
 interface Held {
@@ -51,6 +54,7 @@ export class Run {
   readonly #held = new Map<number, Held>();
   /** The work whose results some code has had, which may be in a function that nobody awaits. */
   readonly #heard = new Set<number>();
+  readonly #receipts = new Receipts();
   /** The commands whose permits are held. */
   #permits: Set<number> | undefined;
   readonly #journaledPatches: string[];
@@ -137,6 +141,7 @@ export class Run {
     const wait = this.#waits.get(number);
     if (!wait) return false;
     this.#waits.delete(number);
+    this.#receipts.noteResult(number, wait.steps);
     const isWork = wait.isWork[hasSucceeded ? 0 : 1];
     if (isWork || (hasSucceeded && wait.kind === "signal")) this.#hold(number, wait.task, isWork);
     if (hasSucceeded && wait.kind === "acquire") (this.#permits ??= new Set()).add(number);
@@ -164,6 +169,12 @@ export class Run {
         held.access = access;
       }
     };
+  }
+
+  #receiptFor(number: number): Receipt | undefined {
+    const held = this.#held.get(number);
+    if (held) return held.access === "glimpsed" ? undefined : "held";
+    return (resultsReceived() >> BigInt(number)) & 1n ? "taken" : undefined;
   }
 
   /** The branch of the calling code. */
@@ -218,10 +229,14 @@ export class Run {
     task.giveUp = () => undefined;
     if (this.hasLost) return task;
     const number = ++this.#number;
+    const steps = kind === "chain" ? (details[2] as Steps) : [];
+    for (const receipt of this.#receipts.before(steps, (it) => this.#receiptFor(it))) {
+      this.command(["patch", receipt, false]);
+    }
     this.command([kind, number, ...details]);
     // A chain may have done something before the step that failed.
-    const isWork: Wait["isWork"] = [WORK.has(kind), kind === "chain" && (details[2] as unknown[]).length > 1];
-    const wait = { name, schema, task, isWork, kind };
+    const isWork: Wait["isWork"] = [WORK.has(kind), steps.length > 1];
+    const wait = { name, schema, task, isWork, kind, steps };
     this.#waits.set(number, wait);
     task.giveUp = (isAwaitedElsewhere) => {
       const abandoned = (): Error => new Abandoned(`the wait for \`${name}\` has lost a race`);

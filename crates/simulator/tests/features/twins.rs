@@ -11,7 +11,7 @@ use tidewater_simulator::Cluster;
 use crate::stage::{self, Role};
 
 const TRIP: Workflow<(), ()> = Workflow::new("home", "trip");
-const ADA: Role<(), ()> = Role(TRIP, "ada");
+pub const ADA: Role<(), ()> = Role(TRIP, "ada");
 /// Holds the room, and then waits if its id is `slow`.
 static BOOK: Workflow<String, ()> = Workflow::new("home", "book");
 /// Like `BOOK`, but for the room in lower case. If the name begins with a space, it leaves the rest to a child.
@@ -37,7 +37,7 @@ static REFUSE_ONCE: Handler<(), ()> = Handler::new("hotel", "refuse-once", |stat
     earlier.ok_or_else(|| Failure::retryable("busy").keeping_writes())
 });
 /// Takes four seconds.
-static MAIL: Effect<(), (), ()> = Effect::new("post", "mail", |_, (), ()| Ok(()));
+pub static MAIL: Effect<(), (), ()> = Effect::new("post", "mail", |_, (), ()| Ok(()));
 
 struct Post;
 
@@ -47,7 +47,7 @@ impl Idempotent<(), ()> for Post {
     }
 }
 
-fn hold(flow: &Flow, room: &str) -> Chain<(), ()> {
+pub fn hold(flow: &Flow, room: &str) -> Chain<(), ()> {
     flow.call(&HOLD, room, &()).undo_with(&FREE)
 }
 
@@ -71,14 +71,14 @@ async fn pay(flow: Flow, (): ()) -> Result<(), Failure> {
     flow.sleep(60 * A_SECOND).await
 }
 
-fn build<F: Future<Output = Result<(), Failure>> + 'static>(code: fn(Flow, ()) -> F) -> Application {
+pub fn build<F: Future<Output = Result<(), Failure>> + 'static>(code: fn(Flow, ()) -> F) -> Application {
     let workflows = Application::new().workflow(&TRIP, code).workflow(&BOOK, book).workflow(&PAY, pay);
     let workflows = workflows.workflow(&BOOK_ALOUD, book_aloud);
     let workflows = workflows.workflow(&BOOK_FIRST, |flow, mut rooms: Vec<String>| book(flow, rooms.remove(0)));
     workflows.handler(&HOLD).handler(&FREE).handler(&REFUSE_ONCE).idempotent_effect(&MAIL, Post)
 }
 
-fn begin<F: Future<Output = Result<(), Failure>> + 'static>(code: fn(Flow, ()) -> F) -> Cluster {
+pub fn begin<F: Future<Output = Result<(), Failure>> + 'static>(code: fn(Flow, ()) -> F) -> Cluster {
     let mut cluster = stage::start(build(code), Settings::default());
     cluster.run_for(3 * SECOND);
     cluster.delay_outside(4 * SECOND);
@@ -87,7 +87,7 @@ fn begin<F: Future<Output = Result<(), Failure>> + 'static>(code: fn(Flow, ()) -
 }
 
 /// Whether the room is held once the run has succeeded, and what the run names.
-fn end(mut cluster: Cluster) -> (bool, String) {
+pub fn end(mut cluster: Cluster) -> (bool, String) {
     assert_eq!(ADA.result(&mut cluster), Ok(()));
     let Response::Ended { leftovers, .. } = ADA.poll(&mut cluster) else { panic!("it has ended") };
     (cluster.table("hotel", &ROOMS).unwrap().contains_key("ritz"), leftovers.unwrap_or_default().notes)
@@ -228,10 +228,9 @@ fn a_twin_that_an_earlier_build_has_undone_does_not_pause_its_run() {
         flow.race(hold(&flow, "ritz").then(&MAIL, ""), hold(&flow, "ritz")).await.into_inner()?;
         flow.sleep(20 * A_SECOND).await
     }
-    // Asking this first keeps the run off the runtime's patch, as a build that lacked it did.
-    let mut cluster = begin(|flow, ()| (flow.was_patched("tidewater: runtime version 23"), hedge(flow)).1);
+    let mut cluster = crate::receipts::begin_in_version_22(|flow, ()| hedge(flow));
     cluster.run_for(10 * SECOND);
-    cluster.deploy(build(|flow, ()| hedge(flow)));
+    cluster.finish_runtime_upgrade();
     stage::cut_power(&mut cluster);
     assert!(!end(cluster).0);
 }

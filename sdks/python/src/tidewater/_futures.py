@@ -51,6 +51,8 @@ class Holder(asyncio.Future[Any]):
     number: int
     results: Numbers = 0
     """The results that reach whoever reads this future."""
+    inherited: Numbers = 0
+    """The results that had reached the code which made this task."""
     asked: Numbers = 0
     """The commands that a task has sent."""
     parts: Sequence[Holder] = ()
@@ -81,6 +83,15 @@ class Holder(asyncio.Future[Any]):
         self.results |= results
         if not self.is_bare:
             self.run.results.take(results)
+
+    def known_results(self) -> Numbers:
+        """The results that have reached this task's code, or the code that made it. A group that it has left counts."""
+        known = self.inherited | (0 if self.is_bare else self.results)
+        for group, tasks in (self.groups or {}).items():
+            if group._exiting and not group._tasks and not group._aborting:  # type: ignore[attr-defined]
+                for task in tasks:
+                    known |= task.results
+        return known
 
     def leave_groups(self) -> None:
         """Leaving a `TaskGroup` with no exception tells the code that all its tasks have succeeded."""

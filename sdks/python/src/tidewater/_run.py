@@ -18,6 +18,7 @@ from ._failure import Failure, failure_in, from_wire, log, report, shorten
 from ._futures import GIVEN_UP, Gathering, Holder, Relay, Task, awaited_by, is_bare
 from ._generators import finalize
 from ._json import Codec, Json, dumps
+from ._receipts import Receipts
 from ._results import Numbers, Results, each
 from ._round_trip import read_and_fill, read_filled
 from ._service import LATEST_MS, milliseconds
@@ -80,6 +81,7 @@ class Run(asyncio.AbstractEventLoop):
         self._number = 0
         self._firing: _Timer | None = None
         self.results = Results()
+        self._receipts = Receipts()
         self.completions: dict[Any, list[Holder]] = {}
         """The futures that have entered each queue of `as_completed`, which from Python 3.13 can yield them unread."""
         self._claims: dict[int, list[Claim]] = {}
@@ -192,6 +194,9 @@ class Run(asyncio.AbstractEventLoop):
         for claim in claims:
             for holder in self._given_up.pop(claim, ()):
                 self._revoke_unless_seen(holder)
+        if task and kind == "chain":
+            for receipt in self._receipts.before(details[2], self.results, task.known_results()):
+                self.command("patch", receipt, False)
         number = self._open(result, kind, *details)
         assert task
         task.asked |= 1 << number
@@ -216,6 +221,8 @@ class Run(asyncio.AbstractEventLoop):
             # A failure's traceback has this frame, so the future would be left to the garbage collector.
             del result
             self._children.open.pop(number, None)
+            if kind == "chain":
+                self._receipts.note_result(number, details[2])
         if kind not in ("sleep", "compensate"):
             self._hand_over(number, task, is_work=kind != "signal")
         return self.read(number, codec, value) if codec else value
@@ -402,10 +409,12 @@ class Run(asyncio.AbstractEventLoop):
         self._last_task += 1
         task.run, task.number = self, self._last_task
         task.is_bare = self._main is not None and is_bare(coro)
+        if maker := self._current():
+            task.inherited = maker.known_results()
         if task.is_bare:
             task.parts = awaited_by(coro)
             task.is_anonymous = _is_called_by_gather()
-            if (maker := self._current()) and maker.is_bare:
+            if maker and maker.is_bare:
                 # In Python 3.11, `wait_for` puts its argument in a task.
                 task.is_anonymous, task.is_discarded, maker.parts = True, maker.is_discarded, [task]
         Task.__init__(task, coro, loop=self, **options)

@@ -186,6 +186,19 @@ impl Branch {
         self.forks().any(|fork| fork.sides_are == Relation::Joined)
     }
 
+    /// Whether the code on the `other` branch follows from what was received here: it is on the same side of each race and
+    /// join, or comes after it.
+    pub(super) fn has_reached(&self, other: &Branch) -> bool {
+        self.forks().all(|fork| {
+            let is_over = match fork.sides_are {
+                Relation::Rivals => fork.stage.get() == Stage::Done,
+                Relation::Joined => fork.outer.borrow().is_done(),
+                Relation::Alone => true,
+            };
+            is_over || other.forks().any(|shared| Rc::ptr_eq(&fork, &shared))
+        })
+    }
+
     /// Whether it is inside any side whose output will never reach the code.
     pub(super) fn has_lost(&self) -> bool {
         self.forks().any(|fork| matches!(fork.stage.get(), Stage::Lost | Stage::Outlived(_)))

@@ -14,6 +14,7 @@ use super::{
     ChildStep, Command, Failure, Purpose,
     branch::Branch,
     child_twins::{ChildInput, Undone},
+    receipts::Receipt,
     route::{Owner, owners},
 };
 use crate::{ChainResult, HandlerId, Hops, Keys};
@@ -62,6 +63,8 @@ pub(super) struct Entry {
     /// A child that was spawned, or joined and left, is never seen to be over.
     pub over_at: Moment,
     received_at: Moment,
+    /// Set while a worker's last word is that no code has had the result.
+    is_held_in_worker: bool,
     /// Where the workflow's own code has received the result.
     pub heard_on: Option<Branch>,
 }
@@ -143,6 +146,7 @@ impl Ledger {
             succeeded: None,
             over_at: NOT_YET,
             received_at: NOT_YET,
+            is_held_in_worker: false,
             heard_on: None,
         });
     }
@@ -174,7 +178,15 @@ impl Ledger {
 
     /// What is sent from now on follows the chain at this position, and is no twin of it.
     pub fn note_received(&mut self, position: u32, now: Moment) {
-        self.entry(position).into_iter().for_each(|entry| entry.received_at = entry.received_at.min(now));
+        let entry = self.entry(position).filter(|entry| !entry.is_held_in_worker);
+        entry.into_iter().for_each(|entry| entry.received_at = entry.received_at.min(now));
+    }
+
+    /// A worker's receipt overrules what its node has inferred.
+    pub fn take_receipt(&mut self, position: u32, receipt: Receipt, now: Moment) {
+        let Some(entry) = self.entry(position) else { return };
+        entry.is_held_in_worker = receipt == Receipt::Held;
+        entry.received_at = if entry.is_held_in_worker { NOT_YET } else { entry.received_at.min(now) };
     }
 
     fn index_of(&self, position: u32) -> Option<usize> {

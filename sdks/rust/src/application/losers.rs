@@ -110,6 +110,7 @@ impl<'a> Join<'a> {
     }
 
     pub fn hand_over(mut self) {
+        self.whole.finish::<Self>();
         let exchange = &mut *self.flow.exchange();
         for holder in self.holders() {
             exchange.inbox.take_held_by(holder).into_iter().for_each(|signal| exchange.hand_over_signal(signal));
@@ -252,7 +253,7 @@ impl Flow {
             debts.find_twins(&losers, ledger)
         };
         let mut woken = vec![];
-        if !twins.is_empty() && self.follows_v23() {
+        if !twins.is_empty() && self.spares_twins() {
             self.exchange().debts.hold_back(twins);
             woken = std::mem::take(&mut self.exchange().behind_losers);
         }

@@ -28,6 +28,7 @@ mod patch;
 mod permits;
 #[doc(hidden)]
 pub mod proxy;
+mod receipts;
 mod registry;
 mod retry;
 mod reversals;

@@ -5,7 +5,7 @@
 
 use smallvec::SmallVec;
 
-use super::{Flow, Occurrence};
+use super::{Flow, Occurrence, flow::Exchange};
 use crate::RuntimeVersion;
 
 /// The runtime's own patch, for all that runtime version 23 does differently in a run.
@@ -15,6 +15,8 @@ const RULES_OF_V23: &str = "tidewater: runtime version 23";
 const RULES_OF_NEW_WORKER: &str = "tidewater: runtime version 23, with its worker";
 /// The patches by which the SDKs of Rust, Python and TypeScript take the new rules.
 const PATCHES_OF_NEW_WORKERS: [&str; 3] = [RULES_OF_V23, "tidewater.revocation", "tidewater.branches"];
+/// Begins a patch that goes on with a position. From there on, no loser is undone while its twin stands.
+const TWINS_ARE_SPARED_FROM: &str = "tidewater: twins are spared from step ";
 /// Is listed in a `start` beside the journal's patches, if the node cannot follow its worker in that way.
 pub(super) const NODE_KEEPS_OLD_RULES: &str = "tidewater: the node follows runtime version 22";
 
@@ -27,6 +29,7 @@ pub(super) struct Patches {
     fresh: Vec<Occurrence>,
     answers: SmallVec<[(&'static str, bool); 2]>,
     has_new_worker: bool,
+    spares_twins_from: Option<u32>,
 }
 
 impl Patches {
@@ -37,6 +40,8 @@ impl Patches {
             Occurrence::Patched { name, is_retired } => Some((name.clone(), !is_retired)),
             _ => None,
         }));
+        let position = |(name, _): &(String, bool)| name.strip_prefix(TWINS_ARE_SPARED_FROM)?.parse().ok();
+        self.spares_twins_from = self.journaled.iter().find_map(position);
     }
 
     pub fn is_replaying(&self) -> bool {
@@ -111,6 +116,23 @@ impl Flow {
         let has_new_worker = self.exchange().patches.has_new_worker;
         self.patched_if(may_be_new, RULES_OF_V23)
             || (has_new_worker && self.patched_if(may_be_new, RULES_OF_NEW_WORKER))
+    }
+
+    /// Whether to hold back the undos that would take the next positions, since they would reverse a twin too.
+    ///
+    /// An undo that was sent under the old rule binds no later one. So this rule begins at a position, and any run takes it up
+    /// after `finish-upgrade`, whichever other rules it follows.
+    pub(super) fn spares_twins(&self) -> bool {
+        let Exchange { patches, next_position, .. } = &mut *self.exchange();
+        if patches.spares_twins_from.is_none() && !patches.is_replaying && self.runtime_version() >= RuntimeVersion::V23
+        {
+            patches.spares_twins_from = Some(*next_position);
+            patches.add_fresh(Occurrence::Patched {
+                name: format!("{TWINS_ARE_SPARED_FROM}{next_position}"),
+                is_retired: true,
+            });
+        }
+        patches.spares_twins_from.is_some_and(|first| first <= *next_position)
     }
 
     /// Whether the run's node follows runtime version 22, whatever its worker does. Asking settles no patch.

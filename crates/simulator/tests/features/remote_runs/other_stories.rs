@@ -2,7 +2,7 @@
 
 use std::{env, process::Command};
 
-const STORIES: [&str; 29] = [
+const STORIES: [&str; 30] = [
     "backup::",
     "careless::",
     "children::",
@@ -19,6 +19,7 @@ const STORIES: [&str; 29] = [
     "messages::",
     "opaque_sides::",
     "permits::",
+    "receipts::",
     "refusals::",
     "restore_families::",
     "restore_lists::",

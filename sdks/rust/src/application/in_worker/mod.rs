@@ -14,7 +14,7 @@ use sha2::{Digest, Sha256};
 
 pub use self::runs::WorkerRuns;
 pub(super) use self::waits::full_name;
-use super::{branch::Branch, flow::KeptWaker, signal::TakenSignal};
+use super::{branch::Branch, flow::KeptWaker, receipts::Receipts, signal::TakenSignal};
 #[cfg(doc)]
 use crate::Flow;
 use crate::{
@@ -37,6 +37,7 @@ pub(super) struct Commands {
     undoable: BTreeSet<u32>,
     /// How many undos the code has named, and how many of them a finished `compensate` has covered.
     named_undos: (u32, u32),
+    receipts: Receipts,
     seed: String,
     draws: u64,
     /// How many inputs, results and signals the code has read.
@@ -64,6 +65,7 @@ impl Commands {
     pub fn give_up(&mut self, number: u32) {
         self.signals.remove(&number);
         self.undoable.remove(&number);
+        self.receipts.forget(number);
         self.push(&Command::Drop { number });
     }
 
@@ -81,6 +83,7 @@ impl Commands {
 
     /// The workflow's own code, on this `branch`, has received the result.
     pub fn hear(&mut self, number: u32, branch: &Branch, forks: u64) {
+        self.receipts.hear(number, branch);
         match self.signals.remove(&number) {
             Some(signal) => branch.add_signals(branch.is_in_join().then_some(signal)),
             None => self.in_forks.extend(branch.is_in_fork().then(|| (forks, branch.clone(), number))),

@@ -107,6 +107,7 @@ impl Run {
     fn deliver(&mut self, CommandResult { number, outcome }: CommandResult) -> Result<(), Failure> {
         let outcome = outcome.map(copy).map_err(Failure::from);
         self.flow.exchange().usage.count_line(outcome.as_ref().map_or_else(Failure::size, Bytes::len));
+        self.flow.commands().receipts.note_result(number);
         let waker = self.flow.commands().open.get_mut(&number).and_then(|open| {
             open.outcome = Some(outcome);
             open.waker.take()

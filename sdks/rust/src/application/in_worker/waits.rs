@@ -64,8 +64,12 @@ impl Flow {
         loop {
             let mut asked = {
                 let number = self.commands().asked + 1;
+                let asker = self.exchange().branch.clone();
                 let (command, commands) = (command(number, self.flags()), &mut *self.commands());
                 commands.asked = number;
+                if let Command::Chain { steps, .. } = &command {
+                    commands.receipts.before(number, steps, &asker).into_iter().for_each(|it| commands.push_note(it));
+                }
                 commands.push(&command);
                 let is_signal = matches!(command, Command::Signal { .. });
                 commands.open.insert(number, Open { is_signal, ..Open::default() });

@@ -15,7 +15,7 @@ use super::{
 };
 use crate::{
     Failure, Labels, Outcome,
-    application::{limits::JOURNAL_BYTES, patch::NODE_KEEPS_OLD_RULES},
+    application::{limits::JOURNAL_BYTES, patch::NODE_KEEPS_OLD_RULES, receipts::Receipt},
     codec, frames,
 };
 
@@ -138,7 +138,8 @@ impl History {
         }
         let seed = self.decided.first().and_then(|(_, first)| first.seed).unwrap_or(terms.seed);
         let decided = self.decided.iter().map(|(activation, decision)| activation.to_frame(decision.time_ms));
-        let patches = self.patches().map(|(name, _)| name).chain(keeps_old_rules.then_some(NODE_KEEPS_OLD_RULES));
+        let patches = self.patches().map(|(name, _)| name).filter(|name| Receipt::in_patch(name).is_none());
+        let patches = patches.chain(keeps_old_rules.then_some(NODE_KEEPS_OLD_RULES));
         Ok(frames::ToWorker::Start {
             name: name.into(),
             workflow_id: id.into(),

@@ -41,6 +41,7 @@ use super::{
     Execution, Failure, Flow, Permit,
     branch::{Branch, Holder},
     inbox::UnreadSignal,
+    receipts::Receipt,
     route::InputType,
 };
 use crate::{Layout, MILLISECOND, Outcome, frames::Flags, visit::Errand};
@@ -188,8 +189,8 @@ impl<'a> Proxy<'a> {
         Poll::Pending
     }
 
-    /// A result that the code has received is no twin of a later loser, whose undo is then sent. So one counts as received
-    /// only if it alone has made the code ask for more, or once the last thing that the code waited for was a step or a child.
+    /// A result that the code has received is no twin of a later loser, whose undo is then sent. So one that has no receipt counts
+    /// as received only if it alone has made the code ask for more, or once the last thing that the code waited for was a step or a child.
     ///
     /// Gives those that the code may have received only after it made the decision's requests.
     fn note_results_given<'n>(&mut self, numbers: &'n [u32], decision: &Decision) -> &'n [u32] {
@@ -210,6 +211,12 @@ impl<'a> Proxy<'a> {
         let exchange = &mut *self.flow.exchange();
         let held = exchange.held.get(&Holder::of_command(number)).into_iter().flatten();
         held.for_each(|&position| exchange.ledger.note_received(position, exchange.next_position));
+    }
+
+    fn take_receipt(&self, receipt: Receipt, number: u32) {
+        let exchange = &mut *self.flow.exchange();
+        let held = exchange.held.get(&Holder::of_command(number)).into_iter().flatten();
+        held.for_each(|&position| exchange.ledger.take_receipt(position, receipt, exchange.next_position));
     }
 
     /// From now on a kill does not list it as unread.
@@ -248,6 +255,9 @@ impl<'a> Proxy<'a> {
                 }
                 Command::Label { name, value } => self.flow.label(name, value),
                 Command::Publish { name, value } => self.flow.set_view(name, value.clone()),
+                Command::Patch { name, .. } if let Some((receipt, number)) = Receipt::in_patch(name) => {
+                    self.take_receipt(receipt, number);
+                }
                 Command::Patch { name, .. } => self.lists_lost_signals |= name == LOST_SIGNALS_ARE_LISTED,
                 Command::Lost(number) => self.lose(*number),
                 // What the decision gave up is not known, so no result counts as received.

@@ -1,6 +1,6 @@
 # The undos of a child that timed out reversed the second try
 
-**Partly mended.** Lost data.
+**Mended.** Lost data.
 
 Found by reading the code for other forms of [the loser that undid its twin](loser-undoes-its-twin.md).
 
@@ -18,17 +18,21 @@ A parent goes by a child's input. A child may be the twin of another with the sa
 
 A cancelled child's failure also tells the keys that it has undone, so a key that it computed has the parent's step named. A first limit of 256 values made a larger input have no twins at all, which [a test of services](../finds/services.md) found.
 
+[An independent test](../finds/twin-fixes.md) then found two things. A *winning* child that computed its key was not matched, so its work was still reversed in silence. And a loser that computed a key had every overlapping child named, even one with no step.
+So a child that succeeds tells the keys of its standing steps too, and those of its children (`standing_marks.rs`). They are stored with its ending, and travel in front of its output. A new kind of failure could have carried them, but every reader of a result would have had to learn that it means success.
+An awaited child that cannot tell is named if it overlapped any undo.
+
 ## What is left
 
-[An independent test](../finds/twin-fixes.md) found two things. A *winning* child that computes its key is not matched, so its work is still reversed in silence. And a loser that computes a key has every overlapping child named, even one with no step.
-If a successful child told its keys too, both would end. That has not been tried.
+Work with a computed key is named and not spared, since the key is known only once the child has ended. A spawned child that is never joined tells nothing, and is judged by its input.
 
 Making all work wait for every cancelled child was rejected, since a timeout around a stuck child would then stop its parent.
 
 ## Test
 
-`features/twins.rs`, and the case `python/child_with_computed_key_is_undone`. `python/winning_child_computes_key` and `python/unrelated_child_is_named` are expected to fail.
+`features/twins.rs`, `features/winning_children.rs`, and the cases `python/child_with_computed_key_is_undone`, `python/winning_child_computes_key` and `python/unrelated_child_is_named`.
 
 ## Cost
 
 A second try waits as long as the cancelled child takes. Children's inputs stay in memory until their parent ends. A run that meets this gets the runtime's patch, which is one line in its journal.
+Each key of a child takes up to 10 bytes in its ending and in its parent's journal, for 64 keys at most. They do not count against the parent's limits.

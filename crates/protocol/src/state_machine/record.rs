@@ -8,6 +8,7 @@ use super::{EvictedRun, Eviction, Inheritance, Kill, LowWatermark, ShareChange, 
 use crate::{
     Failure, HandlerId, Leftovers, Micros, NodeId, Occurrence, Outcome, Point, Response, RunId, SECOND, Settings,
     ShardId, Slot, StepId,
+    application::StandingMarks,
     backup::{Ancestors, Doubt, Met, Terms},
     catalog::StepKind,
     codec,
@@ -165,7 +166,7 @@ pub enum Write<B = Bytes> {
     Killed(Box<Kill>),
     /// Follows the start of a successor.
     Inherit(Box<Inheritance>),
-    /// The encoded [`Leftovers`], if there are any, just before the end.
+    /// The ending's [appendix](Ending::appendix), if it has one, just before the end.
     Leftovers(B),
     /// Follows a signal that was read from JSON. The same body is a retry, even if its type fills in the time.
     SignalBody {
@@ -361,6 +362,9 @@ pub struct Ending {
     /// They are logged apart, and follow all that a row of format 13 has.
     #[serde(skip)]
     pub leftovers: Option<Box<Leftovers>>,
+    /// Those of a child that has succeeded, from runtime version 23 on. They follow the leftovers.
+    #[serde(skip)]
+    pub marks: Option<StandingMarks>,
 }
 
 impl Ending {
@@ -379,7 +383,28 @@ impl Ending {
     /// What a parent is told. One that then fails must not hide what a success has left behind.
     pub fn for_parent(&self) -> Outcome {
         let has_notes = self.leftovers.as_ref().is_some_and(|leftovers| !leftovers.notes.is_empty());
-        self.outcome.clone().and_then(|output| if has_notes { Err(Failure::done_in_doubt(output)) } else { Ok(output) })
+        self.outcome.clone().and_then(|output| match &self.marks {
+            _ if has_notes => Err(Failure::done_in_doubt(output)),
+            Some(marks) => Ok(marks.in_front_of(&output)),
+            None => Ok(output),
+        })
+    }
+
+    /// Encodes the parts that are logged apart, if it has any.
+    pub fn appendix(&self) -> Option<Bytes> {
+        match &self.marks {
+            Some(marks) => Some(codec::encode(&(self.leftovers.as_deref().unwrap_or(&Leftovers::default()), marks))),
+            None => self.leftovers.as_ref().map(codec::encode),
+        }
+    }
+
+    /// Takes an [`appendix`](Self::appendix), or no bytes.
+    pub fn with_appendix(mut self, mut appendix: &[u8]) -> Result<Ending, codec::DecodeError> {
+        if !appendix.is_empty() {
+            self.leftovers = codec::take::<Leftovers>(&mut appendix)?.boxed();
+            self.marks = (!appendix.is_empty()).then(|| codec::decode(appendix)).transpose()?;
+        }
+        Ok(self)
     }
 
     /// The encoded ending, with a stamp no earlier than this age.
@@ -425,8 +450,8 @@ pub struct EndedRun {
 impl EndedRun {
     pub fn decode(mut row: &[u8]) -> Result<EndedRun, codec::DecodeError> {
         let mut ended: EndedRun = codec::take(&mut row)?;
-        let leftovers: &[u8] = if row.is_empty() { &[] } else { codec::take(&mut row)? };
-        ended.ending.leftovers = (!leftovers.is_empty()).then(|| codec::decode(leftovers)).transpose()?;
+        let appendix: &[u8] = if row.is_empty() { &[] } else { codec::take(&mut row)? };
+        ended.ending = ended.ending.with_appendix(appendix)?;
         ended.history = Bytes::copy_from_slice(row);
         Ok(ended)
     }

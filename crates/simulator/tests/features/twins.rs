@@ -13,15 +13,15 @@ use crate::stage::{self, Role};
 const TRIP: Workflow<(), ()> = Workflow::new("home", "trip");
 pub const ADA: Role<(), ()> = Role(TRIP, "ada");
 /// Holds the room, and then waits if its id is `slow`.
-static BOOK: Workflow<String, ()> = Workflow::new("home", "book");
+pub static BOOK: Workflow<String, ()> = Workflow::new("home", "book");
 /// Like `BOOK`, but for the room in lower case. If the name begins with a space, it leaves the rest to a child.
-static BOOK_ALOUD: Workflow<String, ()> = Workflow::new("home", "book-aloud");
+pub static BOOK_ALOUD: Workflow<String, ()> = Workflow::new("home", "book-aloud");
 /// Like `BOOK`, for the first of these.
 static BOOK_FIRST: Workflow<Vec<String>, ()> = Workflow::new("home", "book-first");
 static PAY: Workflow<(), ()> = Workflow::new("home", "pay");
 const A_SECOND: Duration = Duration::from_secs(1);
 
-static ROOMS: Table<()> = Table::new("rooms");
+pub static ROOMS: Table<()> = Table::new("rooms");
 static TRIES: Table<()> = Table::new("tries");
 static HOLD: Handler<(), ()> = Handler::new("hotel", "hold", |state, ()| {
     state.put(&ROOMS, state.key(), &());

@@ -16,12 +16,12 @@ use crate::{HandlerId, value::Reader};
 /// child's twin.
 pub(super) type Mark = u64;
 
-/// Stands for all keys, in the failure of a run that has more than [`MOST_REPORTED`] marks, and for an input that is
+/// Stands for all keys, in the ending of a run that has more than [`MOST_REPORTED`] marks, and for an input that is
 /// too large to search.
 pub(super) const ANY_KEY: Mark = 0;
 
-/// A parent's journal keeps them, for each child that it has cancelled.
-const MOST_REPORTED: usize = 64;
+/// A parent's journal keeps them, for each of its children.
+pub(super) const MOST_REPORTED: usize = 64;
 
 /// Inputs are searched on the shard's thread.
 const MOST_SEARCHED_BYTES: usize = 16 << 10;

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::{
-    Awaitable, Command, Failure, Flow, Handover, Leftovers, Occurrence, SignalId,
+    Awaitable, Command, Failure, Flow, Handover, Leftovers, Occurrence, SignalId, StandingMarks,
     flow::KeptWaker,
     proxy::{History, Names, Terms},
     route::{InputType, owners},
@@ -79,6 +79,11 @@ impl Execution {
     pub fn deliver(&mut self, position: u32, command: &Command, mut result: ChainResult) {
         if let Some(undone) = result.outcome.as_mut().err().and_then(Failure::take_undone) {
             self.flow.exchange().ledger.undone_by_children.insert(position, undone);
+        }
+        if matches!(command.input_type, InputType::Child(_))
+            && let Some(marks) = result.outcome.as_mut().ok().and_then(StandingMarks::take_from)
+        {
+            self.flow.exchange().ledger.standing_in_children.insert(position, marks);
         }
         let has_permits = self.flow.exchange().permits.is_in_use();
         let is_taken = has_permits && self.flow.take_result_for_permits(position, &result);
@@ -351,6 +356,11 @@ impl Execution {
 
     pub fn leftovers(&self, has_succeeded: bool, catalog: &Catalog) -> Leftovers {
         self.flow.exchange().leftovers(has_succeeded, catalog)
+    }
+
+    /// For a run that has succeeded.
+    pub fn standing_marks(&self) -> StandingMarks {
+        self.flow.exchange().standing_marks()
     }
 
     /// Gives a replayed chain the input that it first left with, and its undos too: they must undo what was done, and

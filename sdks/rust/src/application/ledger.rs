@@ -11,7 +11,7 @@ use bytes::Bytes;
 use smallvec::SmallVec;
 
 use super::{
-    ChildStep, Command, Failure, Purpose,
+    ChildStep, Command, Failure, Purpose, StandingMarks,
     branch::Branch,
     child_twins::{ChildInput, Undone},
     receipts::Receipt,
@@ -36,6 +36,8 @@ pub(super) struct Ledger {
     pub refusals: BTreeSet<String>,
     /// By the positions of the cancelled children that have sent undos.
     pub undone_by_children: BTreeMap<u32, Undone>,
+    /// By the positions of the children that have succeeded, and have told of their steps.
+    pub standing_in_children: BTreeMap<u32, StandingMarks>,
     /// In the order of their positions.
     entries: SmallVec<[Entry; 1]>,
     /// The chains that went to each owner, among the first so many entries. Only a run that has losers fills it.

@@ -36,6 +36,7 @@ mod route;
 mod sent_values;
 mod signal;
 mod standing;
+mod standing_marks;
 mod state;
 #[cfg(test)]
 mod tests;
@@ -82,6 +83,7 @@ pub use registry::Application;
 pub(crate) use registry::written_answer;
 pub use retry::Retry;
 pub use signal::Signal;
+pub use standing_marks::StandingMarks;
 pub use state::{Counter, Pool, State, Table};
 pub use transcript::{Transcript, Use};
 pub use view::View;

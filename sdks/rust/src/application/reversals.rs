@@ -1,6 +1,6 @@
 //! Which of a successful run's work a loser's undo may have reversed, where one of the two is a child.
 //!
-//! A parent cannot hold back its child's undos, nor see whether a child has a twin of its own loser.
+//! A parent cannot hold back its child's undos, nor see a child's steps until that has ended.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -8,7 +8,8 @@ use std::{
 };
 
 use super::{
-    child_twins::{ANY_KEY, Mark, Undone},
+    Purpose, StandingMarks,
+    child_twins::{ANY_KEY, ChildInput, Mark, Undone},
     flow::Exchange,
     ledger::{Entry, Moment, SentStep},
 };
@@ -30,9 +31,14 @@ impl Spans {
 impl Exchange {
     pub(super) fn steps_reversed_across_runs(&self) -> Vec<SentStep<'_>> {
         let (mut against_steps, mut against_children) = (Spans::default(), Spans::default());
+        // All that is known to have been undone, under its marks and under none.
+        let (mut undone, mut any_undone) = (Spans::default(), Spans::default());
         for step in self.ledger.steps_of(|entry| self.debts.has_lost(entry.position)) {
             if let Some(undone_at) = self.debts.undone_at(step.place()) {
-                against_children.add([&step.owner.1], &(step.entry.position..undone_at));
+                let span = step.entry.position..undone_at;
+                against_children.add([&step.owner.1], &span);
+                undone.add([&step.owner.1, &step.mark()], &span);
+                any_undone.add([&ANY_KEY], &span);
             }
         }
         let has_undone_chains = !against_children.0.is_empty();
@@ -40,6 +46,7 @@ impl Exchange {
         if losers.is_empty() && !has_undone_chains {
             return vec![];
         }
+        let mut against_spawns = Spans::default();
         let own_keys: BTreeSet<Mark> = self.ledger.steps().map(|step| step.owner.1).chain([ANY_KEY]).collect();
         for SentStep { entry, owner: (_, id), .. } in losers {
             let child = entry.child().expect("only a child is cancelled");
@@ -48,21 +55,35 @@ impl Exchange {
             against_children.add([&child.own_mark()], &span);
             if let Some(Undone { keys, steps }) = self.ledger.undone_by_children.get(&entry.position) {
                 against_steps.add(keys.union(steps), &span);
-                // Any other child may come by a key that this one was not told.
+                against_children.add(keys, &span);
+                undone.add(keys.union(steps), &span);
+                any_undone.add([&ANY_KEY], &span);
+                // A child that tells nothing may come by a key that this one was not told.
                 let has_made_keys = keys.difference(&told).any(|&key| key != id);
-                against_children.add(keys.iter().chain(has_made_keys.then_some(&ANY_KEY)), &span);
+                against_spawns.add(has_made_keys.then_some(&ANY_KEY), &span);
             }
         }
-        let is_reversed = |step: &SentStep| match step.entry.child() {
-            Some(_) if step.entry.has_passed_losers && has_undone_chains => true,
-            Some(child) if child.may_have_any_key() => {
-                against_children.meet(step.entry, against_children.0.keys().copied())
-            }
-            Some(child) => against_children.meet(step.entry, child.marks().into_iter().chain([ANY_KEY, step.owner.1])),
-            None if step.has_own_undo() || self.debts.named_keys.contains(&step.owner.1) => {
-                against_steps.meet(step.entry, [step.owner.1, ANY_KEY])
-            }
-            None => against_steps.meet(step.entry, [step.mark(), ANY_KEY]),
+        let by_input = |step: &SentStep, child: &ChildInput| match child.may_have_any_key() {
+            true => against_children.meet(step.entry, against_children.0.keys().copied()),
+            false => against_children.meet(step.entry, child.marks().into_iter().chain([ANY_KEY, step.owner.1])),
+        };
+        // A child that was spawned tells of its steps when it is joined.
+        let told =
+            |step: SentStep| Some(((step.handler, step.owner), self.ledger.standing_in_children.get(&step.position)?));
+        let told: BTreeMap<_, _> = self.ledger.steps().filter_map(told).collect();
+        let is_reversed = |step: &SentStep| {
+            let Some(child) = step.entry.child() else {
+                return against_steps.meet(step.entry, [self.mark_of(step), ANY_KEY]);
+            };
+            let by_steps = match told.get(&(step.handler, step.owner)) {
+                Some(StandingMarks(marks)) if marks.is_empty() => return false,
+                Some(StandingMarks(marks)) if !marks.contains(&ANY_KEY) => {
+                    undone.meet(step.entry, marks.iter().copied().chain([ANY_KEY]))
+                }
+                None if step.entry.purpose == Some(Purpose::Start) => against_spawns.meet(step.entry, [ANY_KEY]),
+                _ => any_undone.meet(step.entry, [ANY_KEY]),
+            };
+            by_steps || (step.entry.has_passed_losers && has_undone_chains) || by_input(step, &child)
         };
         let steps = self.ledger.steps_of(|entry| !entry.is_accounted_for);
         steps.filter(|step| self.stands(step) && is_reversed(step)).collect()

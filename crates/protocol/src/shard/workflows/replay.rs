@@ -3,6 +3,8 @@
 //! The code may not be the code that wrote the journal. It must ask for the very same steps, with the same keys and
 //! inputs, and for no more. The run is then as if this code had run it from the start. Otherwise it is paused.
 
+use bytes::Bytes;
+
 use super::{
     Workflows,
     backlog::{Line, settled_lines},
@@ -11,7 +13,7 @@ use super::{
     progress::Progress,
 };
 use crate::{
-    Catalog, Leftovers, Occurrence, RunId, ShardId, codec,
+    Catalog, Occurrence, RunId, ShardId, codec,
     context::{Context, Environment},
     shard::executor::Executor,
     state_machine::{Ending, Inheritance, Kill, SavedRun, Write},
@@ -51,11 +53,11 @@ impl Workflows {
             if let Some((number, tag)) = undecided {
                 (progress.newest, progress.tag, progress.unannounced) = (Some(number), tag, true);
             }
-            if let Write::Leftovers(leftovers) = write {
-                replay.leftovers = context.store.decoded(executor.shard(), codec::decode(&leftovers));
+            if let Write::Leftovers(appendix) = write {
+                replay.appendix = appendix;
             } else if let Write::End(ending) = write {
-                let ending = context.store.decoded(executor.shard(), codec::decode(&ending));
-                ending.into_iter().for_each(|it| progress.end(Ending { leftovers: replay.leftovers.take(), ..it }));
+                let ending = codec::decode::<Ending>(&ending).and_then(|it| it.with_appendix(&replay.appendix));
+                context.store.decoded(executor.shard(), ending).into_iter().for_each(|it| progress.end(it));
             } else if !has_ended && let Some(why) = unknown_step_in(&write, progress, &context.catalog) {
                 self.pause(id, why, context);
                 self.activations.paused.insert(id);
@@ -112,8 +114,8 @@ impl Progress {
 pub struct Replay {
     lines: std::vec::IntoIter<Line>,
     has_ended: bool,
-    /// Those of its ending, which is the next line.
-    leftovers: Option<Box<Leftovers>>,
+    /// That of its ending, which is the next line.
+    appendix: Bytes,
     /// Between two slices it is kept here, so that nothing acts on a run that stands in its own past.
     progress: Progress,
     /// How many more lines earlier code has got through.
@@ -147,7 +149,7 @@ impl Replay {
             running.execution.begin_replay(occurrences);
         }
         let has_ended = matches!(journal.last(), Some((Write::End(_), _)));
-        Replay { lines: journal.into_iter(), has_ended, leftovers: None, progress, lines_run, steps: 0 }
+        Replay { lines: journal.into_iter(), has_ended, appendix: Bytes::new(), progress, lines_run, steps: 0 }
     }
 
     /// An error says why the code does not fit.

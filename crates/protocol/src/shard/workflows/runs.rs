@@ -7,7 +7,7 @@ use super::{
     tracing::trace_advance,
 };
 use crate::{
-    Event, Outcome, RunId,
+    Event, Outcome, RunId, RuntimeVersion,
     application::Execution,
     codec,
     context::Context,
@@ -217,8 +217,11 @@ impl Workflows {
             let mut leftovers = progress.leftovers(outcome.is_ok(), &context.catalog);
             leftovers.notes.push_str(if leftovers.notes.is_empty() { listed.trim_start() } else { &listed });
             let leftovers = leftovers.boxed();
-            writes.extend(leftovers.as_ref().map(|it| Write::Leftovers(codec::encode(it))));
-            let ending = Ending { ended_at, outcome, rollbacks: discarded.count_ones(), leftovers };
+            let has_marks =
+                outcome.is_ok() && start.parent.is_some() && context.layout.runtime_version >= RuntimeVersion::V23;
+            let marks = progress.phase.execution().filter(|_| has_marks).map(Execution::standing_marks);
+            let ending = Ending { ended_at, outcome, rollbacks: discarded.count_ones(), leftovers, marks };
+            writes.extend(ending.appendix().map(Write::Leftovers));
             writes.push(Write::End(codec::encode(&ending)));
             progress.end(ending);
         } else {

@@ -2,7 +2,9 @@
 
 use super::progress::{Progress, Sent};
 use crate::{
-    Action, Cause, Failure, Outcome, RunId, StepId, codec,
+    Action, Cause, Failure, Outcome, RunId, StepId,
+    application::StandingMarks,
+    codec,
     context::Environment,
     message::ChainResult,
     state_machine::{Start, Write},
@@ -26,7 +28,8 @@ pub fn trace_advance(
         Some(Write::Occurred(occurrence)) => Cause::Occurrence((**occurrence).clone()),
         Some(Write::Journal { position, result: ChainResult { succeeded, outcome, .. } }) => {
             let position = position + succeeded - u32::from(outcome.is_ok());
-            let outcome = outcome.clone().or_else(Failure::into_output);
+            let mut outcome = outcome.clone().or_else(Failure::into_output);
+            outcome.iter_mut().for_each(|answer| _ = StandingMarks::take_from(answer));
             Cause::Result { position, outcome: outcome.map_err(|failure| failure.for_client().of_step()) }
         }
         Some(Write::Killed(_)) => Cause::Kill,

@@ -1,6 +1,6 @@
 # The undos of a child that timed out reversed the second try
 
-**Mended.** Lost data.
+**Partly mended.** Lost data.
 
 Found by reading the code for other forms of [the loser that undid its twin](loser-undoes-its-twin.md).
 
@@ -24,13 +24,15 @@ An awaited child that cannot tell is named if it overlapped any undo.
 
 ## What is left
 
-Work with a computed key is named and not spared, since the key is known only once the child has ended. A spawned child that is never joined tells nothing, and is judged by its input.
+Work with a computed key is named and not spared, since the key is known only once the child has ended. A spawned child that is never joined tells nothing, and is judged by its input, so one that computes a loser's key is still reversed in silence.
+Naming every such child would name each spawn of any run that later undoes a loser, and put failures above that run in doubt.
 
 Making all work wait for every cancelled child was rejected, since a timeout around a stuck child would then stop its parent.
 
 ## Test
 
 `features/twins.rs`, `features/winning_children.rs`, and the cases `python/child_with_computed_key_is_undone`, `python/winning_child_computes_key` and `python/unrelated_child_is_named`.
+`a_spawned_child_that_computes_a_losers_key_is_named_though_it_is_never_joined` is expected to fail.
 
 ## Cost
 

@@ -46,7 +46,22 @@ fn a_spawned_child_that_computes_a_losers_key_is_named_if_it_is_joined_long_afte
         flow.sleep(20 * A_SECOND).await?;
         flow.child(&BOOK_ALOUD, "quick", &"Ritz".into()).await
     });
-    assert_eq!(end(cluster).1, "May have been reversed by a loser's undo (1): step 0 `home/book-aloud`.");
+    assert_eq!(
+        end(cluster).1,
+        "Done, though the code gave up waiting (1): step 2 `post/mail`. \
+         May have been reversed by a loser's undo (1): step 0 `home/book-aloud`."
+    );
+}
+
+#[test]
+#[should_panic(expected = "the child is not named")] // Known issue: journal/bugs/child-and-its-twin.md
+fn a_spawned_child_that_computes_a_losers_key_is_named_though_it_is_never_joined() {
+    let cluster = begin(|flow, ()| async move {
+        flow.spawn(&BOOK_ALOUD, "quick", &"Ritz".into()).await?;
+        flow.timeout(A_SECOND, hold(&flow, "ritz").then(&MAIL, "")).await.map(drop)
+    });
+    let (is_held, named) = end(cluster);
+    assert!(is_held || named.contains("book-aloud"), "the child is not named");
 }
 
 #[test]
@@ -65,7 +80,7 @@ fn a_child_that_computes_the_key_of_a_stuck_loser_waits_for_its_undo() {
         flow.timeout(A_SECOND, hold(&flow, "ritz").then(&MAIL, "")).await?;
         flow.child(&BOOK_ALOUD, "quick", &"Ritz".into()).await
     });
-    assert_eq!(end(cluster), (true, String::new()));
+    assert_eq!(end(cluster), (true, "Done, though the code gave up waiting (1): step 1 `post/mail`.".into()));
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use std::{env, process::Command};
 
-const STORIES: [&str; 30] = [
+const STORIES: [&str; 31] = [
     "backup::",
     "careless::",
     "children::",
@@ -33,6 +33,7 @@ const STORIES: [&str; 30] = [
     "twins::",
     "undos::",
     "unpolled_steps::",
+    "winning_children::",
 ];
 
 /// Parts of the names of those that hold only for linked code, each with the reason.

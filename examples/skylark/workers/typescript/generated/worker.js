@@ -1592,6 +1592,34 @@ function wrapCombinators() {
 
 // ../../../../sdks/typescript/src/run.ts
 import { AsyncResource as AsyncResource2 } from "node:async_hooks";
+
+// ../../../../sdks/typescript/src/receipts.ts
+var Receipts = class {
+  /** By key, the chains whose results have come, until they have been told as taken. */
+  #come = /* @__PURE__ */ new Map();
+  #told = /* @__PURE__ */ new Map();
+  noteResult(number, steps) {
+    for (const [, key] of steps) this.#come.set(key, (this.#come.get(key) ?? /* @__PURE__ */ new Set()).add(number));
+  }
+  /** Gives the patches to send before a chain. */
+  before(steps, receiptFor) {
+    const patches = [];
+    for (const [, key, undo] of steps) {
+      const earlier = undo ? this.#come.get(key) : void 0;
+      for (const number of earlier ?? []) {
+        const told = this.#told.get(number);
+        const receipt = told === "taken" ? told : receiptFor(number);
+        if (receipt === "taken") earlier?.delete(number);
+        if (!receipt || receipt === told) continue;
+        this.#told.set(number, receipt);
+        patches.push(`tidewater.${receipt} ${number}`);
+      }
+    }
+    return patches;
+  }
+};
+
+// ../../../../sdks/typescript/src/run.ts
 var WORK = /* @__PURE__ */ new Set(["chain", "child", "spawn", "send-signal"]);
 var REPLAY_SLICE_MS = 20;
 var SEPARATE_BRANCHES = "tidewater.branches";
@@ -1626,6 +1654,7 @@ var Run = class {
   #held = /* @__PURE__ */ new Map();
   /** The work whose results some code has had, which may be in a function that nobody awaits. */
   #heard = /* @__PURE__ */ new Set();
+  #receipts = new Receipts();
   /** The commands whose permits are held. */
   #permits;
   #journaledPatches;
@@ -1692,6 +1721,7 @@ var Run = class {
     const wait = this.#waits.get(number);
     if (!wait) return false;
     this.#waits.delete(number);
+    this.#receipts.noteResult(number, wait.steps);
     const isWork = wait.isWork[hasSucceeded ? 0 : 1];
     if (isWork || hasSucceeded && wait.kind === "signal") this.#hold(number, wait.task, isWork);
     if (hasSucceeded && wait.kind === "acquire") (this.#permits ??= /* @__PURE__ */ new Set()).add(number);
@@ -1716,6 +1746,11 @@ var Run = class {
         held.access = access;
       }
     };
+  }
+  #receiptFor(number) {
+    const held = this.#held.get(number);
+    if (held) return held.access === "glimpsed" ? void 0 : "held";
+    return resultsReceived() >> BigInt(number) & 1n ? "taken" : void 0;
   }
   /** The branch of the calling code. */
   get branch() {
@@ -1762,9 +1797,13 @@ var Run = class {
     task.giveUp = () => void 0;
     if (this.hasLost) return task;
     const number = ++this.#number;
+    const steps = kind === "chain" ? details[2] : [];
+    for (const receipt of this.#receipts.before(steps, (it) => this.#receiptFor(it))) {
+      this.command(["patch", receipt, false]);
+    }
     this.command([kind, number, ...details]);
-    const isWork = [WORK.has(kind), kind === "chain" && details[2].length > 1];
-    const wait = { name, schema, task, isWork, kind };
+    const isWork = [WORK.has(kind), steps.length > 1];
+    const wait = { name, schema, task, isWork, kind, steps };
     this.#waits.set(number, wait);
     task.giveUp = (isAwaitedElsewhere) => {
       const abandoned = () => new Abandoned(`the wait for \`${name}\` has lost a race`);

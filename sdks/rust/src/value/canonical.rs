@@ -15,8 +15,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed as hash;
 use super::{
     DEEPEST, Value,
     json::{Json, Parts, mix},
-    reads_as,
-    writing::with_json,
+    reads_as, write,
 };
 
 /// Each trial reads the whole value again. Places past this many are left as they are.
@@ -27,7 +26,7 @@ const LONGEST_TUPLE: usize = 4;
 const MOST_FIELDS: [usize; 2] = [24, 6];
 
 pub(super) fn digest<T: Value>(value: &T) -> Option<u64> {
-    let json = with_json(value, DEEPEST, Json::parse).ok()??;
+    let json = Json::parse(&write(value, DEEPEST).ok()?)?;
     Some(canonical(json, &|other| reads_as(other.to_string().as_bytes(), value).unwrap_or(false)).digest())
 }
 

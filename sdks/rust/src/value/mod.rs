@@ -4,6 +4,7 @@
 //! refuses a value that does not read back equal, and [`decode`] refuses text that the type would not keep whole.
 //! `docs/values.md` has the rules, and `journal/values.md` the reasons.
 
+mod bounded;
 mod buffered_sets;
 mod canonical;
 mod compare;
@@ -71,15 +72,7 @@ pub fn encode_from_client<T: Value>(value: &T) -> Result<Bytes, Error> {
 
 fn encode_within<T: Value>(value: &T, deepest: usize) -> Result<Bytes, Error> {
     const CAUSES: &str = "look for a NaN, an infinity, `Some` of a null, or a field that is skipped or renamed";
-    // One allocation of the exact size is the cheapest kind of `Bytes` to keep.
-    let copy = |text: &[u8], was_buffered: bool| match was_buffered {
-        false => Bytes::copy_from_slice(text),
-        true => {
-            let is_equal = |other: &[u8]| reads_as(other, value).unwrap_or(false);
-            buffered_sets::sort(text, &|| rewrite::<T>(text), &is_equal).into()
-        }
-    };
-    let why = match writing::with_text(value, deepest, copy) {
+    let why = match write(value, deepest) {
         Ok(text) => match reads_as(&text, value) {
             Ok(true) => return Ok(text),
             Ok(false) => {
@@ -91,6 +84,19 @@ fn encode_within<T: Value>(value: &T, deepest: usize) -> Result<Bytes, Error> {
     };
     let text = format!("a value of type {} cannot be encoded: {why}", type_name::<T>()).into();
     Err(Error { text, is_loss: false })
+}
+
+/// The value's JSON, with all of its hash sets sorted.
+fn write<T: Value>(value: &T, deepest: usize) -> serde_json::Result<Bytes> {
+    // One allocation of the exact size is the cheapest kind of `Bytes` to keep.
+    let copy = |text: &[u8], was_buffered: bool| match was_buffered {
+        false => Bytes::copy_from_slice(text),
+        true => {
+            let is_equal = |other: &[u8]| reads_as(other, value).unwrap_or(false);
+            buffered_sets::sort(text, &|| rewrite::<T>(text), &is_equal).into()
+        }
+    };
+    writing::with_text(value, deepest, copy)
 }
 
 /// The value that some JSON holds, if the type keeps all of it. A fraction is read as the nearest float.
@@ -132,7 +138,9 @@ fn decode_keeping<T: Value>(bytes: &[u8], exact: Exact) -> Result<T, Error> {
 
 fn read<T: Value>(bytes: &[u8]) -> serde_json::Result<T> {
     // Checking all the text at once is quicker than checking each string in it.
-    serde_json::from_str(str::from_utf8(bytes).map_err(serde_json::Error::custom)?)
+    let mut text = serde_json::Deserializer::from_str(str::from_utf8(bytes).map_err(serde_json::Error::custom)?);
+    let value = T::deserialize(bounded::Bounded::new(&mut text))?;
+    text.end().map(|()| value)
 }
 
 /// What the type writes for a text that it has read.

@@ -1,5 +1,6 @@
 mod equality;
 mod losses;
+mod many_sets;
 mod moved_fields;
 mod near_misses;
 mod properties;

@@ -1,0 +1,25 @@
+# Reading a type that wraps itself overflowed the stack
+
+**Mended.** Crash.
+
+## How it showed
+
+A review of changed tests suspected it (K64). Reading `1` as `struct Endless(Option<Box<Endless>>)` did abort the process.
+
+## Cause
+
+`serde_json` counts only arrays and objects against its limit on depth. An option or a newtype reads no text.
+
+## Fix
+
+Values are read through a deserializer that refuses over 100 options and newtypes around one JSON value (`value/bounded.rs`).
+
+It cannot see into serde's own buffers. So such a type still overflows inside a flattened field or an untagged or internally tagged enum, as does any `Deserialize` that calls itself for ever.
+
+## Test
+
+`a_type_that_wraps_itself_refuses_a_number_at_any_depth`.
+
+## Cost
+
+One more layer of generic code in each read, whose time has not been measured.

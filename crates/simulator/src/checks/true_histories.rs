@@ -36,6 +36,15 @@ pub(super) fn check(evidence: &Evidence) -> Result<(), String> {
     for (moment, report, history) in answers {
         // A run that was restored from a backup has done some of its work in another cluster.
         let Some(runs) = runs.get(&*report.id) else { continue };
+        let of_id = || runs.iter().flat_map(|run| &actions[run]);
+        let causes =
+            || of_id().filter_map(|it| if let Action::Advance { cause, .. } = it { Some(cause) } else { None });
+        let began_here = causes().any(|cause| matches!(cause, Cause::Start { .. } | Cause::Adoption { .. }));
+        let events = history.read().map(|(_, events)| events).unwrap_or_default();
+        for (_, inherited) in &events[..first_own(&events)] {
+            let has_happened = causes().any(|cause| event_of(cause).as_ref() == Some(inherited));
+            demand!(has_happened || !began_here, "no earlier run of {} had {inherited:?}", report.id);
+        }
         // A report does not say which of its id's runs it is about.
         let mut fits = runs.iter().rev().map(|run| compare(report, history, &actions[run]));
         if let Some(Err(why)) = fits.next().filter(|_| fits.all(|fit| fit.is_err())) {
@@ -43,6 +52,11 @@ pub(super) fn check(evidence: &Evidence) -> Result<(), String> {
         }
     }
     Ok(())
+}
+
+/// The events before a successor's start are those of earlier runs.
+fn first_own<Time>(events: &[(Time, RunEvent)]) -> usize {
+    events.iter().position(|(_, event)| *event == RunEvent::Continued).unwrap_or(0)
 }
 
 fn compare(report: &RunReport, history: &RunHistory, actions: &[&Action]) -> Result<(), String> {
@@ -91,7 +105,7 @@ fn compare(report: &RunReport, history: &RunHistory, actions: &[&Action]) -> Res
     );
     let is_traced =
         |event: &&RunEvent| matches!(event, RunEvent::Signal { .. } | RunEvent::Timer | RunEvent::Cancelled { .. });
-    let shown: Vec<_> = kinds.filter(is_traced).collect();
+    let shown: Vec<_> = kinds.skip(first_own(&events)).filter(is_traced).collect();
     let is_same = |(shown, real): (&&RunEvent, &RunEvent)| match (shown, real) {
         (RunEvent::Signal { name, id }, RunEvent::Signal { name: whole_name, id: whole_id }) => {
             is_part_of(name, whole_name) && is_part_of(id, whole_id)

@@ -6,7 +6,7 @@ use super::{Run, Workflows, backlog};
 use crate::{
     RunId,
     application::shorten,
-    history::{Line, Rollback, RunHistory, Summary, TEXT_BYTES, append_lines_of},
+    history::{Line, Rollback, RunEvent, RunHistory, Summary, TEXT_BYTES, append_lines_of},
     state_machine::{Head, Origin, Write},
 };
 
@@ -31,8 +31,12 @@ impl Run {
         };
         match self.progress.lineage {
             None if is_first => stamp(Line::Started(now)),
-            Some(lineage) if is_first && let Some(started) = lineage.started => {
-                stamp(Line::Started(started));
+            Some(lineage) if is_first => {
+                lineage.started.into_iter().for_each(|started| stamp(Line::Started(started)));
+                if let Some((time, by_parent)) = self.progress.inherited_cancellation.take() {
+                    stamp(Line::Time(time));
+                    stamp(Line::Cancelled { by_parent });
+                }
                 stamp(Line::Time(now));
             }
             _ => stamp(Line::Time(now)),
@@ -73,6 +77,15 @@ impl Run {
             }
         }
         self.discarded |= self.logged_rollbacks;
+    }
+
+    /// When its history says that it was cancelled, and whether by its parent.
+    pub(super) fn cancellation(&self, id: RunId, head: &Head) -> Option<(crate::WallTime, bool)> {
+        let (_, events) = self.history(id, head).read().ok()?;
+        events.into_iter().find_map(|(time, event)| match event {
+            RunEvent::Cancelled { by_parent } => Some((time?, by_parent)),
+            _ => None,
+        })
     }
 
     /// For a run that is in memory.

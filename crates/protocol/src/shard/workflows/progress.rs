@@ -47,6 +47,8 @@ pub struct Progress {
     pub work: usize,
     pub counted_work: usize,
     pub is_cancelled: bool,
+    /// Until a successor's first action: when an earlier run was cancelled, and whether by its parent.
+    pub inherited_cancellation: Option<(crate::WallTime, bool)>,
     /// They are known even while it is paused.
     pub signals: Signals,
     pub joins: Joins,

@@ -38,6 +38,7 @@ impl Workflows {
         self.shortages.forget(id);
 
         let (first, started) = (lineage.map_or(self.run(id).original, |it| it.first), self.run(id).summary.started);
+        let cancellation = handover.is_cancelled.then(|| self.live[&id].cancellation(id, executor.head())).flatten();
         let lineage = Lineage { first, predecessor: id, started };
         let inheritance = Box::new(Inheritance { lineage, handover });
         let (successor, first_action) = (self.enter_run(&start, executor, context), executor.head().next_number);
@@ -48,6 +49,7 @@ impl Workflows {
         }
         (run.clients, run.parents, run.execution) = (clients, parents, aim.unwrap_or(run.execution));
         (run.progress.newest, run.progress.rider) = (newest, Some(Box::new(Write::Inherit(inheritance))));
+        run.progress.inherited_cancellation = cancellation;
         executor.wait(own.into(), true, Then::Finish { run: id, end: first_action }, context);
         let origin = self.own_origin(successor);
         self.advance(origin, Some(Write::Start(Box::new(start))), executor, context);

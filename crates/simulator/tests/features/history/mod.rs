@@ -1,6 +1,7 @@
 //! What an operator can learn of runs: their [`histories`], [`searches`] among them, and their [`trouble`].
 
 mod histories;
+mod inherited_cancellations;
 mod searches;
 mod trouble;
 

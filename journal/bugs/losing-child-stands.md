@@ -16,6 +16,15 @@ A losing child is only cancelled, and cancelled code that needs nothing more suc
 
 None. The guide says so where it gives the recipe, which is no fix. Running the undos of a child whose code has succeeded was considered and rejected: code names no undo for a step after which it cannot fail, so a checkout would lose its seats and keep its charge. A child that ends just before the cancellation arrives could not be undone either.
 
+Two narrower designs were judged on paper, and not built:
+
+| design | why not |
+|---|---|
+| The child undoes itself, if every step that stands has an undo | It cannot know the winner's keys. Two children that compute the same key now both stand, and the loser would then release the winner's room. |
+| The parent sends the undos, once both children have [told their keys](child-and-its-twin.md) | By then the child has succeeded under its own id, where any client or run can read that and rely on it. |
+
+A safe fix has the child keep its ending open until its parent has compared the keys. That is a new exchange between them, and has not been tried.
+
 ## Test
 
 `tools/cases/run rust/losing_child_stands`, which is expected to fail.

@@ -16,6 +16,8 @@ All of it. Refusing the key would make one in 256 of the old rows with free name
 
 The loss stays silent, though the design asks for a refusal or a doubt where two histories look alike. Either would fall on the row's rightful key too, and nothing could lift it, since no record says which key that is.
 
+Hiding the old row from the key that deletes it, and keeping its bytes, was also judged on paper. Ada's row would survive `book-626`. But if the row was that key's own, scans and the key `ada` would go on seeing a row whose deletion was confirmed. The wrong read would stay too.
+
 ## Test
 
 `tools/cases/run rust/old_row_is_shared` is expected to fail. The other history is `rows::flat_to_nested::a_key_of_the_same_slot_as_a_name_keeps_its_old_rows_of_that_name`.

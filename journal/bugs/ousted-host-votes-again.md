@@ -26,7 +26,7 @@ A first draft of the fourth rule would have kept two new nodes behind NAT apart 
 
 ## What is left
 
-An old host that has never been told, and an emptied peer whose file still names it, look exactly like a pair whose third machine is down. And a copy of a machine's folder, run at the same listening address, has the same claim as its original.
+An old host that has never been told, and an emptied peer whose file still names it, look exactly like a pair whose third machine is down. [Copies of one folder](copied-machine-votes.md) are told apart by their boots.
 
 Some old disks also take a host that was never told for the present one, [if its machine has moved back](old-host-after-a-move-back.md).
 

@@ -29,7 +29,7 @@ one address to two hosts, and [the guide](../../docs/growing.md#a-new-host) has 
 
 ## What is left
 
-[A later fix](ousted-host-votes-again.md) covers old and empty disks and NAT, and says what remains.
+[A later fix](ousted-host-votes-again.md) covers old and empty disks and NAT, and says what remains. [Another](copied-machine-votes.md) covers copies.
 
 ## Test
 

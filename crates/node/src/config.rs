@@ -10,7 +10,7 @@ use std::{
 
 use tidewater_protocol::{Application, NodeId, Settings};
 
-use crate::{Generations, Tls, Topology};
+use crate::{Boots, Generations, Tls, Topology};
 
 pub type Save<T> = Box<dyn Fn(&T) -> io::Result<()>>;
 
@@ -49,6 +49,9 @@ pub struct Membership {
     pub save_shape: Save<Topology>,
     pub tenancies: Generations,
     pub save_tenancies: Save<Generations>,
+    pub boots: Boots,
+    /// It must not wait for the disk.
+    pub save_boots: Box<dyn Fn(&Boots)>,
 }
 
 /// For a cluster that never grows, and whose nodes never move.
@@ -59,6 +62,8 @@ impl Default for Membership {
             save_shape: Box::new(|_| Ok(())),
             tenancies: Generations::default(),
             save_tenancies: Box::new(|_| Ok(())),
+            boots: Boots::new(),
+            save_boots: Box::new(|_| {}),
         }
     }
 }

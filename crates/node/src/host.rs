@@ -83,6 +83,7 @@ pub struct Host {
     pub(crate) counters: Counters,
     pub(crate) gauge: Gauge,
     pub(crate) is_restarting: bool,
+    pub(crate) times_superseded: u64,
     pub(crate) restart: Option<Restart>,
     serving: Option<Ingress>,
     /// Keeps the ingress's port open through a restart, so that connections wait there and none is refused.
@@ -126,6 +127,7 @@ impl Host {
             cores,
             memory,
             is_restarting: false,
+            times_superseded: 0,
             restart: None,
             serving: None,
             gauge: space::start_gauge(config.data.clone())?,

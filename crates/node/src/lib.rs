@@ -27,6 +27,7 @@ mod watchdog;
 
 pub use cluster::{
     announcing::{Announced, NotAnnounced},
+    boots::{BootNumber, Boots},
     generation::{Generations, Oustings},
     topology::{Place, Topology},
 };

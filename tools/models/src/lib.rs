@@ -1,5 +1,6 @@
 //! Small models of the parts of the protocol that no library gives us, searched exhaustively.
 //!
+//! - [`boots`]: how one node has one vote, though two processes run copies of its folder.
 //! - [`calls`]: how an outside call passes from one leader to the next.
 //! - [`founding`]: how empty disks found a new shard, and no other.
 //! - [`hosts`]: how one node has one vote, though two hosts run it.
@@ -10,6 +11,7 @@
 //! Each can be run with one safeguard removed, and must then fail. The models share no code with the protocol, so a
 //! change there needs a change here. `journal/model-checks.md` has the bounds, the findings and the omissions.
 
+pub mod boots;
 pub mod calls;
 pub mod founding;
 pub mod hosts;

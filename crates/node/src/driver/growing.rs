@@ -130,6 +130,7 @@ impl Driver<'_> {
         }
         self.tell_links_the_shape();
         self.tell_links_the_tenancies(self.host.clock.now());
+        self.stamp_links(self.host.clock.now());
         self.tell_shards_the_decommissioned(self.host.clock.now());
         Ok(())
     }

@@ -6,6 +6,7 @@ mod holdings;
 mod knocking;
 mod leaving;
 pub mod space;
+mod superseding;
 
 use std::{collections::BTreeMap, io, sync::Arc};
 
@@ -32,7 +33,7 @@ use crate::{
         events,
     },
     net::{
-        links::{Heard, Links},
+        links::{Heard, Links, stamps::Stamp},
         signatures::seals_for,
         workers::{directory::Holdings, handshake::WorkerPort, token::WorkerKey},
     },
@@ -64,6 +65,8 @@ pub enum Frame {
     Hosts(Box<HostNews>),
     /// In place of `Counters`, from runtime version 23 on: with the sender's wall time.
     TimedCounters(Box<Counters>, u64),
+    /// From runtime version 23 on.
+    Stamp(Box<Stamp>),
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -80,6 +83,10 @@ pub enum Fault {
     Generations(io::Error),
     #[error("its machine has run in another folder since this one, so it has claimed its place again")]
     ClaimedAgain,
+    #[error(
+        "another process has spoken for this node: its machine has been copied or resumed from a snapshot, or its clock has gone back; if this recurs, switch the copy off"
+    )]
+    Superseded,
     #[error("its machine is decommissioned, so it will run no replica; switch the machine off")]
     Decommissioned,
     #[error("the operating system refused a resource: {0}")]
@@ -344,7 +351,8 @@ impl<'host> Driver<'host> {
                 Heard::From(sender, Frame::Hosts(news)) => self.take_host_news(now, sender, *news)?,
                 Heard::OldBuild(node, layout) => self.expel(now, node, layout),
                 Heard::Decommissioned(nodes) => self.boot_as_decommissioned(nodes)?,
-                Heard::From(_, Frame::Hello) | Heard::Herald(_) => {}
+                Heard::Boots { known, is_superseded } => self.take_boots(known, is_superseded)?,
+                Heard::From(_, Frame::Hello | Frame::Stamp(_)) | Heard::Herald(_) => {}
                 Heard::From(_, Frame::Restart { started }) => self.restart(now, self.host.config.id, started),
                 Heard::From(from, Frame::AskHoldings) => self.subscribe_to_holdings(now, from),
                 Heard::From(from, Frame::Holdings(holdings)) => self.take_holdings(from, holdings),

@@ -100,10 +100,10 @@ fn decode(json: &[u8]) -> Option<Generations> {
     Some(list)
 }
 
-fn checked<T: Serialize>((found, value): Checked<T>) -> Option<T> {
+pub(super) fn checked<T: Serialize>((found, value): Checked<T>) -> Option<T> {
     (found == checksum(&value)).then_some(value)
 }
 
-fn checksum(value: &impl Serialize) -> String {
+pub(super) fn checksum(value: &impl Serialize) -> String {
     blake3::hash(&codec::encode(value)).to_hex().to_string()
 }

@@ -5,7 +5,7 @@ use std::{fs, io, net::SocketAddr, path::Path};
 use tidewater_node::Membership;
 use tidewater_protocol::NodeId;
 
-use super::{Folder, Plan, Stage, Topology, host_list::HostList, peers::Founded, private_file};
+use super::{Folder, Plan, Stage, Topology, boot_list, host_list::HostList, peers::Founded, private_file};
 use crate::Error;
 
 /// In a node's data folder, since its data cannot be read without the layout in which it was saved.
@@ -44,6 +44,8 @@ pub fn take_up(folder: &Folder, plan: &Plan, node: NodeId, listen: SocketAddr) -
         list.save(&tenancies)?;
     }
     tenancies.compare_with_file(&plan.places);
+    let boots = boot_list::read(&data);
+    let save_boots = boot_list::start_saver(data.clone(), plan.cluster.clone()).map_err(Error::file(&data))?;
     let (folder, cluster) = (folder.clone(), plan.cluster.clone());
     let save_shape = move |shape: &Topology| {
         folder.save_founded(shape)?;
@@ -58,5 +60,7 @@ pub fn take_up(folder: &Folder, plan: &Plan, node: NodeId, listen: SocketAddr) -
         save_shape: Box::new(move |shape| save_shape(shape).map_err(plainly)),
         tenancies,
         save_tenancies: Box::new(move |tenancies| list.save(tenancies).map_err(plainly)),
+        boots,
+        save_boots: Box::new(save_boots),
     })
 }

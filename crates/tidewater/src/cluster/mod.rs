@@ -1,5 +1,6 @@
 //! What is written down about a cluster, and the counts and ports that go into it.
 
+mod boot_list;
 mod certificates;
 mod counts;
 pub(crate) mod expiry;

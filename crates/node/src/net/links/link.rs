@@ -7,7 +7,7 @@ use mio::{Interest, Registry, Token, net::TcpStream};
 use serde::de::DeserializeOwned;
 use tidewater_protocol::{Micros, NodeId, SECOND};
 
-use super::{Broken, frame, session::Session};
+use super::{Broken, frame, session::Session, stamps::Told};
 use crate::{Counters, cluster::generation::Claim, runtime::poller::Ready};
 
 /// For connecting and the handshake together, and for the answer to a goodbye.
@@ -32,6 +32,11 @@ pub struct Link {
     pub own_claim: Claim,
     /// It has carried all the claims that this node knows of.
     pub has_told_tenancies: bool,
+    pub told: Option<Told>,
+    pub has_read_stamp: bool,
+    pub is_owed_stamp: bool,
+    /// Its other end may have been put back in time, so its frames are dropped.
+    pub is_muted: bool,
     /// When it last carried a frame, or this end said goodbye.
     active_at: Micros,
     /// The start of a frame whose end has not come yet.
@@ -55,6 +60,10 @@ impl Link {
             claim: Claim::default(),
             own_claim: Claim::default(),
             has_told_tenancies: false,
+            told: None,
+            has_read_stamp: false,
+            is_owed_stamp: false,
+            is_muted: false,
             active_at: 0,
             partial,
             unsent: BytesMut::new(),

@@ -13,7 +13,9 @@ mod opening;
 mod outbox;
 mod peer;
 mod reception;
+pub mod screening;
 pub mod session;
+pub mod stamps;
 #[cfg(test)]
 mod tests;
 
@@ -31,6 +33,7 @@ use mio::{Registry, Token};
 use opening::Opened;
 use peer::Peer;
 use reception::{Arrival, Reception};
+use screening::Screen;
 use serde::{Serialize, de::DeserializeOwned};
 use slab::Slab;
 use tidewater_protocol::{
@@ -40,7 +43,7 @@ use tidewater_protocol::{
 use tidewater_storage::Wake;
 
 use crate::{
-    ClusterKey, Counters, Generations, Place, Topology,
+    Boots, ClusterKey, Counters, Generations, Place, Topology,
     cluster::generation::Ousted,
     net::{names::Name, socket, workers::handshake::WorkerPort},
     runtime::poller::Ready,
@@ -65,6 +68,11 @@ pub enum Heard<T> {
         why: Ousted,
         was_dialled: bool,
     },
+    /// A stamp has brought news.
+    Boots {
+        known: Boots,
+        is_superseded: bool,
+    },
     /// A caller was refused, and may be let in if this node dials it.
     Unconfirmed(NodeId),
     /// A peer that got no link says that these nodes are decommissioned, this one among them.
@@ -81,12 +89,14 @@ pub struct Links<T> {
     preface: Vec<u8>,
     /// Likewise for the tenancies.
     tenancies_preface: Vec<u8>,
+    screen: Option<Screen<T>>,
     registry: Registry,
     reception: Reception<T>,
     links: Slab<Link>,
     peers: Vec<Peer>,
     /// How many peers are being dialled.
     dials: usize,
+    dials_held_until: Micros,
     /// The peers whose outbox holds something, the longest waiting first.
     to_write: Vec<NodeId>,
     to_read: Vec<LinkId>,
@@ -131,6 +141,8 @@ impl<T: Serialize + DeserializeOwned + Send + 'static> Links<T> {
             reception,
             links: Slab::new(),
             dials: 0,
+            dials_held_until: 0,
+            screen: None,
             to_write: vec![],
             to_read: vec![],
             heard: vec![],
@@ -328,6 +340,11 @@ impl<T: Serialize + DeserializeOwned + Send + 'static> Links<T> {
             if !std::mem::replace(&mut link.has_told_tenancies, true) {
                 self.frames.extend_from_slice(&self.tenancies_preface);
             }
+            if let Some(screen) = self.screen.as_mut().filter(|it| it.stamps.is_due(now, link.told))
+                && self.identity.tenancies.is_version_23
+            {
+                screen.stamp(now, link, &mut self.frames);
+            }
             peer.outbox.take_write(&mut self.frames);
             counters.writes += 1;
             let written = link.write(now, &self.frames);
@@ -361,14 +378,18 @@ impl<T: Serialize + DeserializeOwned + Send + 'static> Links<T> {
         let deliver = |from, value| self.heard.push(Heard::From(from, value));
         let read = link.read(now, &mut self.scratch, counters, deliver);
         counters.messages_received += (self.heard.len() - heard_before) as u64;
-        if let Err(why) = read {
-            self.close(now, id, why);
-            return false;
+        self.screen_heard(id, heard_before);
+        match read {
+            Ok(()) => self.answer_stamp(now, id),
+            Err(why) => self.close(now, id, why),
         }
-        link.is_readable()
+        self.links.get(id).is_some_and(Link::is_readable)
     }
 
     fn dial(&mut self, now: Micros, node: NodeId) {
+        if now < self.dials_held_until {
+            return self.dial_failed(now, node, Broken::Silent);
+        }
         let mut address = self.identity.address_of(node);
         // A folder that was put back claims again only when it is dialled, and the file may still give a former host.
         if std::mem::take(&mut self.peers[usize::from(node.0)].has_called_in_vain)
@@ -454,12 +475,16 @@ impl<T: Serialize + DeserializeOwned + Send + 'static> Links<T> {
             return Err(refusal.into());
         }
         counters.messages_received += frames.len() as u64;
-        self.heard.extend(frames.into_iter().map(|frame| Heard::From(node, frame)));
         link.register(now, &self.registry, Token(self.links.vacant_key()))?;
         self.next_sweep = self.next_sweep.min(link.deadline());
         let id = self.links.insert(link);
         self.peers[usize::from(node.0)].opened(now, id, dialled_by_lower);
+        self.dials_held_until = 0;
+        let heard_before = self.heard.len();
+        self.heard.extend(frames.into_iter().map(|frame| Heard::From(node, frame)));
+        self.screen_heard(id, heard_before);
         self.renew_if_outdated(now, id);
+        self.answer_stamp(now, id);
         Ok(())
     }
 

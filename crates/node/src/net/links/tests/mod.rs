@@ -1,5 +1,6 @@
 //! Links over real loopback sockets. Time is told to them, so only a handshake's timeout is ever waited for.
 
+mod copies;
 mod encrypted;
 mod hosts;
 mod membership;

@@ -17,16 +17,17 @@ The note follows the flush, so no crash puts it ahead. It is named by a random i
 and release `6fd6bd7e`, which ignores both files, can run in between.
 
 Checking a segment's length and demanding `ended-` were the other options. They see neither zeros nor old copies, and segments on tmpfs have no fixed length.
+The length is checked as well, for the moments in which the witness is behind. On a disk every segment has its full length before its first flush, so one that ends within a flush is damaged.
 
 ## What is left
 
 A real power cut can take the witness's last 100 ms, or twenty syncs' time on a slow disk. If just those flushes are then lost as well, the log passes for one that crashed while writing them.
-For zeros the two cases leave the same bytes, so only a second sync before every acknowledgement could tell them apart. A file that is cut short in that window could be told by its length, which is not done.
+For zeros the two cases leave the same bytes, so only a second sync before every acknowledgement could tell them apart. A file that is cut just after a flush passes too, since recovery leaves files like that.
 An old copy of all of `DIR` brings its own witness.
 
 ## Test
 
-`tools/cases/run admitted/log_cut_short admitted/log_tail_zeroed admitted/newest_log_file_deleted admitted/two_old_disks admitted/old_pair_answers`, and `disk/witness.rs` in `crates/storage`, where
+`tools/cases/run admitted/log_cut_short admitted/log_tail_zeroed admitted/newest_log_file_deleted admitted/two_old_disks admitted/old_pair_answers`, and `disk/cut_short.rs` and `disk/witness.rs` in `crates/storage`, where
 `a_flush_that_is_zeroed_after_a_power_cut_took_its_witness_is_known_for_damage` is expected to fail.
 
 ## Cost

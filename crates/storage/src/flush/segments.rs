@@ -92,6 +92,8 @@ impl SegmentFolder {
             slow_syncs::before_sync();
             file.sync_data()?;
             forget_cached_pages(&file);
+        } else if !self.is_in_memory() {
+            file.set_len(SEGMENT_BYTES)?;
         }
         Ok(())
     }
@@ -181,6 +183,11 @@ impl LogFiles for SegmentFolder {
 
     fn mark(&self) -> io::Result<Mark> {
         mark::read(&self.path)
+    }
+
+    fn prepared_length(&self, life: u64) -> Option<u64> {
+        // Runtime version 22, which notes no life, let some segments grow.
+        (!self.is_in_memory() && Life::last_witnessed(&self.path)?.id == life).then_some(SEGMENT_BYTES)
     }
 
     fn noted_as_ended(&self) -> io::Result<Option<u64>> {

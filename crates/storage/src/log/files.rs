@@ -33,6 +33,11 @@ pub trait LogFiles {
 
     fn mark(&self) -> io::Result<Mark>;
 
+    /// The length that each of this life's segments had before its first flush, if that is known.
+    fn prepared_length(&self, _life: u64) -> Option<u64> {
+        None
+    }
+
     /// The last flush that was noted beside the segments as having ended. Nothing in them would show that the newest are gone.
     fn noted_as_ended(&self) -> io::Result<Option<u64>>;
 }

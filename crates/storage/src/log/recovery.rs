@@ -27,9 +27,15 @@ impl Log {
         }
         log.ended_below = log.next_flush;
         let beyond = &segments[valid_lengths.len()..];
+        // No crash shortens a prepared segment, and an earlier recovery has left only what is valid.
+        let is_cut_short = last.as_ref().zip(valid_lengths.last()).is_some_and(|((segment, content), &valid)| {
+            let prepared = Log::life_of(*segment, &content[..]).and_then(|life| files.prepared_length(life));
+            prepared.is_some_and(|prepared| (valid + 1..prepared).contains(&(content.len() as u64)))
+        });
+        let is_whole = || io::Result::Ok(!is_cut_short && !log.has_lost_flushes(files, last.clone(), beyond)?);
         let damaged_at = match files.mark()? {
-            Mark::Sound if !log.has_lost_flushes(files, last.clone(), beyond)? => None,
-            Mark::DamagedAt(flush) if flush <= log.next_flush && !log.has_lost_flushes(files, last, beyond)? => {
+            Mark::Sound if is_whole()? => None,
+            Mark::DamagedAt(flush) if flush <= log.next_flush && is_whole()? => {
                 // Once the log has been trimmed past it, every replica has written down how it stands.
                 Some(flush).filter(|&flush| log.begun.front().is_none_or(|&(_, first)| first <= flush))
             }

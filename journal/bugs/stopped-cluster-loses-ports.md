@@ -1,6 +1,6 @@
-# A stopped cluster on one host cannot resume while a newer one has its ports
+# A stopped cluster on one host could not resume while a newer one had its ports
 
-**Open.** Broken promise.
+**Mended.** Broken promise.
 
 ## How it showed
 
@@ -9,20 +9,21 @@ One `up` ended with "127.0.0.2:28736 is in use". Nothing was lost.
 
 ## Cause
 
-A local cluster takes one of 704 blocks of ports by chance, and holds it only while `up` runs. It keeps its addresses for good. The tests [avoid this](unsteady-ports.md) by saying where to search.
+A local cluster took one of 704 blocks of ports by chance, and held it only while `up` ran. It keeps its addresses for good. The tests [avoid this](unsteady-ports.md) by saying where to search.
 
 ## Fix
 
-None was tried. A stopped cluster has no process to hold its block, and its clients know its addresses.
+`up` leaves a link from each block to its folder, in `~/.local/state/tidewater/ports`. A new cluster passes over a block whose folder still exists, unless no other is free.
+Resuming on other ports was the other option, but clients know the old ones.
 
 ## What is left
 
-All of it. It needs a second local cluster that is first started while this one is stopped, and then has a chance of one in 704. Stop the other cluster, or give each a network namespace or a cluster file.
+Another user's cluster is like any other program that may take a port. So is any cluster, for a folder that has been moved or restored and has not run since.
 
 ## Test
 
-`checks/stories/run resumes_beside_a_newer`. Marked as expected to fail.
+`tools/stories/run resumes_beside_a_newer`.
 
 ## Cost
 
-None.
+At most 704 links in the user's home.

@@ -88,10 +88,10 @@ def skylark_up_takes_the_workers_flag(is_control):
     demand(flag in usage, f"`skylark up` has no {flag}")
 
 
-@known_issue("journal/bugs/stopped-cluster-loses-ports.md", "is in use")
 @story(seconds=3)
 def a_stopped_cluster_resumes_beside_a_newer_one(is_control):
     """A new cluster draws the block of ports that a stopped one has, as one in 704 does. Control: it draws another."""
+    os.environ["XDG_STATE_HOME"] = str(Path("state").absolute())
     os.environ["TIDEWATER_PORT_BLOCK"] = "5"
     older = OneHost("hello", name="older")
     older.stop()

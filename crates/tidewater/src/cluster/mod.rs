@@ -12,6 +12,7 @@ pub(crate) mod membership;
 pub(crate) mod peers;
 mod pid_file;
 mod plan;
+mod port_owners;
 mod ports;
 pub(crate) mod private_file;
 mod proposal;

@@ -9,11 +9,12 @@ use std::{
     io::ErrorKind,
     net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener, UdpSocket},
     ops::Range,
+    path::Path,
 };
 
 use tidewater_node::StartError;
 
-use super::Place;
+use super::{Place, port_owners};
 use crate::{Error, Layout};
 
 /// Below the ports that Linux and macOS hand to outgoing connections.
@@ -59,13 +60,18 @@ impl Ports {
         Ok(check_free(address)?)
     }
 
-    /// The search starts at random, so that a stopped cluster is likely to find its ports still free. Tests, which
-    /// stop and start a hundred side by side, make sure of it by saying where.
+    /// Keeps the blocks from this user's newer clusters, even while this one is stopped.
+    pub fn reserve_for(&self, cluster: &Path) {
+        self.held.keys().for_each(|&first| port_owners::note(first, cluster));
+    }
+
+    /// The search starts at random, so that another user's stopped cluster is likely to find its ports still free.
     fn hold_any_block(&mut self) -> Result<Range<u16>, Error> {
         let given = std::env::var("TIDEWATER_PORT_BLOCK").ok().and_then(|it| it.parse().ok());
         let start = given.unwrap_or_else(|| getrandom::u32().expect("the system supplies randomness"));
         let start = (start % u32::from(BLOCKS)) as u16;
-        let mut firsts = (0..BLOCKS).map(|step| PORTS.start + (start + step) % BLOCKS * BLOCK);
+        let all = (0..BLOCKS).map(|step| PORTS.start + (start + step) % BLOCKS * BLOCK);
+        let mut firsts = all.clone().filter(|&first| !port_owners::is_owned(first)).chain(all);
         firsts.find(|&first| self.hold(first)).map(|first| first..first + BLOCK).ok_or(Error::NoFreePorts)
     }
 

@@ -149,6 +149,7 @@ impl Up {
         }
         let Up { program, node_arguments, ports, .. } = self;
         let roster = Roster { folder: self.folder.clone(), program, node_arguments, ports };
+        roster.reserve_ports(&self.plan);
         let info = ClusterInfo {
             ingress: self.plan.ingress_urls(),
             token: self.secret.operator_token(),

@@ -29,6 +29,13 @@ impl Roster {
         for address in places.flat_map(Place::addresses) {
             self.ports.reclaim(address).unwrap_or_else(|error| say(format_args!("{error}")));
         }
+        self.reserve_ports(plan);
+    }
+
+    pub fn reserve_ports(&self, plan: &Plan) {
+        if plan.machine.is_none() {
+            self.ports.reserve_for(self.folder.path());
+        }
     }
 
     fn describe(&self, plan: &Plan, node: NodeId, place: &Place) -> NodeInfo {

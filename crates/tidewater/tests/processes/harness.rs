@@ -85,6 +85,7 @@ impl Process {
             .args(&command[1..])
             .env(AS_SHOP, "1")
             .env("TIDEWATER_PORT_BLOCK", port_block.to_string())
+            .env("XDG_STATE_HOME", "/dev/null")
             .process_group(0);
         Process { child: process.stdin(Stdio::null()).stdout(append()).stderr(append()).spawn().unwrap(), output }
     }

@@ -148,6 +148,7 @@ impl Up {
         command.arg("up").arg("--dir").arg(dir).args(flags).stdout(Stdio::null());
         // A cluster that is stopped holds no ports, so each begins its search elsewhere.
         static STARTED: AtomicU32 = AtomicU32::new(0);
+        command.env("XDG_STATE_HOME", "/dev/null");
         command.env("TIDEWATER_PORT_BLOCK", (std::process::id() + 3 * STARTED.fetch_add(1, Relaxed)).to_string());
         let mut up = Up(command.spawn().unwrap());
         eventually("the cluster takes checkouts", async || {

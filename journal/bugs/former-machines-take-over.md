@@ -25,11 +25,11 @@ It also found that [the extra boot closed calls](decommission-closes-calls.md), 
 ## What is left
 
 Machines that have all forgotten the move serve until a node that knows of it reaches them. [No fix is possible](histories-that-look-alike.md) for that time.
-On `6fd6bd7e` they go on serving if they were also grown meanwhile, and know no present machine: no layout that is sent has their new nodes or shards. That was read, and not run.
+On `6fd6bd7e` they go on serving if they were also grown meanwhile, and know no present machine: no layout that is sent has their new nodes or shards. The sender would need their layout, which they give to no caller that they do not know. It could fetch that from their ingress, which was not built.
 
 ## Test
 
-`replication/former-machines-after-the-cut`, `former-machines-with-another-layout`, `former-machines-on-the-old-release` and `former-machines-fork-on-the-old-release`. `replication/former-machines-take-over` also judges the time of the cut, and is expected to fail.
+`replication/former-machines-after-the-cut`, `former-machines-with-another-layout`, `former-machines-on-the-old-release` and `former-machines-fork-on-the-old-release`. `replication/former-machines-take-over` also judges the time of the cut, and is expected to fail. So is `former-machines-grown-on-the-old-release`.
 
 ## Cost
 

@@ -2,6 +2,7 @@
 """As former-machines-on-the-old-release, but the images boot behind a cut, and a token is created there.
 Only what happens once the network is whole is judged.
 
+--grown: a shard is split there too.
 --control: no token is created.
 Needs TIDEWATER_RELEASE.
 """
@@ -41,6 +42,10 @@ def case(lab):
         host.start()
     need(former[0].read("trip", 30) == 404, "the former machines do not serve behind the cut")
     CONTROL or former[0].must("tokens", "create", "shop")
+    if "--grown" in sys.argv and not CONTROL:
+        with open(former[0].file, "a") as file:
+            file.write("\n[[growth]]\nshards = { payment = 2 }\n")
+        former[0].must("grow", "--config", former[0].file)
     mend()
     time.sleep(15)
     wrong = []

@@ -35,6 +35,8 @@ pub enum Flaw {
     NoMachineMovesBack,
     /// Even a peer that doubts its disk believes a host that has left the address in its file.
     HostVouchesForItself,
+    /// A peer that has heard nobody since its start believes a move that its file does not show.
+    MoveNeedsNoThirdWord,
     /// A host that claims its node again keeps its vote.
     NewClaimKeepsTheVote,
     /// No rule is removed, but the promise makes no exception.
@@ -76,6 +78,7 @@ struct Peer {
     host_in_file: usize,
     knows_both_addresses: bool,
     is_doubting: bool,
+    has_only_its_disk: bool,
     /// The last host in its file that it found to be no newer than the claim.
     reconciled: Option<usize>,
 }
@@ -128,6 +131,7 @@ impl Hosts {
             peer.is_doubting = news.is_doubting && (peer.is_doubting || peer.known.is_none());
             peer.known = news.known;
         }
+        peer.has_only_its_disk = false;
         peer.knows_both_addresses |= news.knows_both_addresses;
         *peer = self.reconcile(*peer);
     }
@@ -143,23 +147,26 @@ impl Hosts {
             peer.reconciled == Some(host_in_file) || (peer.knows_both_addresses && self.has(Flaw::NoMachineMovesBack));
         let may_be_ousted = |(_, host)| self.is_behind_nat || (host != host_in_file && !is_file_old);
         let is_doubting = peer.known.is_some_and(may_be_ousted) && !self.has(Flaw::SavedClaimIsBelieved);
-        self.reconcile(Peer { host_in_file, is_doubting, ..peer })
+        let has_only_its_disk = !self.has(Flaw::MoveNeedsNoThirdWord);
+        self.reconcile(Peer { host_in_file, is_doubting, has_only_its_disk, ..peer })
     }
 
     /// The first peer's file names this host, or the machine has moved back to an address that the image takes for old.
     fn looks_current(self, cluster: &Cluster, host: usize) -> bool {
         let in_file = cluster.peers[0].host_in_file;
         let Peer { known, reconciled, .. } = cluster.image;
-        let has_moved_back = reconciled == Some(in_file) || known.is_some_and(|(_, then)| then == in_file);
+        let has_moved_back = reconciled == Some(in_file) && known.is_some_and(|(_, then)| then == host);
         let predates_replacement = known.is_none_or(|(claim, _)| claim <= cluster.hosts[host].claim);
         !cluster.hosts[host].was_told && (in_file == host || (has_moved_back && predates_replacement))
     }
 
     fn shake_hands(self, cluster: &mut Cluster, host: usize, peer: usize, has_peer_dialled: bool) {
-        let Peer { known, host_in_file, knows_both_addresses, is_doubting, .. } = cluster.peers[peer];
+        let Peer { known, host_in_file, knows_both_addresses, is_doubting, has_only_its_disk, .. } =
+            cluster.peers[peer];
         let is_listed = has_peer_dialled || (host == host_in_file && !self.is_behind_nat);
-        let is_doubted = is_doubting || known.is_none_or(|(_, latest)| latest != host && knows_both_addresses);
-        let believes_its_disk = known.is_some() && !is_doubting;
+        let is_doubted = is_doubting
+            || known.is_none_or(|(_, latest)| latest != host && (knows_both_addresses || has_only_its_disk));
+        let believes_its_disk = known.is_some() && !is_doubting && !has_only_its_disk;
         let is_successor =
             cluster.hosts[host].has_replaced && (believes_its_disk || self.has(Flaw::HostVouchesForItself));
         let is_believed = !is_doubted || is_listed || is_successor || self.has(Flaw::AnyCallerIsBelieved);

@@ -37,6 +37,11 @@ fn after_a_move_back_an_old_host_votes_if_its_own_word_or_a_former_address_clear
 }
 
 #[test]
+fn a_disk_from_before_a_move_and_a_move_back_lets_the_host_between_vote_unless_it_waits_for_a_third_machine() {
+    Hosts { is_behind_nat: false, flaw: Some(Flaw::MoveNeedsNoThirdWord) }.refute();
+}
+
+#[test]
 fn a_host_that_claims_again_without_a_restart_votes_beside_the_other() {
     Hosts { is_behind_nat: true, flaw: Some(Flaw::NewClaimKeepsTheVote) }.refute();
 }

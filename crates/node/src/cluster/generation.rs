@@ -13,6 +13,7 @@
 //! no further part. And a node whose cluster file may be newer than its disk *doubts* any host at another address than the
 //! file's, until a third node vouches for it. The host's own word would not do, since its machine may have moved back.
 //! A new claim from a replaced address is doubted too, unless its host has replaced the one in the file.
+//! Until a process has heard another machine, it doubts every move that its file does not show, since a move back may have followed.
 //! `tools/models` checks these rules.
 
 use std::{
@@ -42,6 +43,9 @@ pub struct Generations {
     /// The nodes whose claims here may be older than this node's cluster file.
     #[serde(skip)]
     doubted: BTreeSet<u16>,
+    /// This process has had another machine's list, and so knows more than its own disk.
+    #[serde(skip)]
+    pub(crate) has_heard_another_machine: bool,
     /// This process has made the node's own claim.
     #[serde(skip)]
     has_claimed: bool,
@@ -297,6 +301,7 @@ impl Generations {
     /// Whether the claim may be a former host's, because this node's folder or that host's is lost or old.
     pub(crate) fn doubts(&self, node: NodeId, claim: Claim) -> bool {
         match self.latest.get(&node.0) {
+            Some(latest) if !self.has_heard_another_machine && !claim.is_from(latest.listen) => true,
             Some(_) => self.doubted.contains(&node.0) || self.former_addresses(node).any(|it| claim.is_from(it)),
             None => claim.since_micros > 0,
         }

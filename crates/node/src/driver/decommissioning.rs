@@ -23,6 +23,7 @@ impl Driver<'_> {
 
     pub(super) fn take_host_news(&mut self, now: Micros, sender: NodeId, news: HostNews) -> Result<(), Fault> {
         self.take_tenancies(now, &news)?;
+        self.note_list_from(sender);
         let knows_its_fate = news.decommissioned.contains(&sender);
         if knows_its_fate || !self.decommissioned().contains(&sender) {
             self.take_decommissioned(now, news.decommissioned)?;

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tidewater_protocol::{Input, Message, Micros, RuntimeVersion, ShardId};
+use tidewater_protocol::{Input, Message, Micros, NodeId, RuntimeVersion, ShardId};
 
 use super::{Driver, Fault, Frame};
 use crate::{
@@ -92,6 +92,14 @@ impl Driver<'_> {
     pub(super) fn take_tenancies(&mut self, now: Micros, heard: &HostNews) -> Result<(), Fault> {
         let merged = self.host.config.membership.tenancies.merged(heard, self.host.config.id);
         merged.map_or(Ok(()), |merged| self.change_tenancies(now, merged))
+    }
+
+    pub(super) fn note_list_from(&mut self, sender: NodeId) {
+        let (shape, config) = (self.host.handle.shape(), &mut self.host.config);
+        let [own, theirs] = [config.id, sender].map(|node| &shape.places[usize::from(node.0)].machine);
+        if own != theirs && !std::mem::replace(&mut config.membership.tenancies.has_heard_another_machine, true) {
+            self.tell_links_the_tenancies(self.host.clock.now());
+        }
     }
 
     /// A new claim needs a new boot, which has no vote until it has caught up.

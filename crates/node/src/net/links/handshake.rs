@@ -368,6 +368,7 @@ impl Handshake {
             (_, Some(refusal @ Refusal::Replaced(_))) | (None, Some(refusal)) => refusal,
             (Some(Objection::Unconfirmed), _)
                 if identity.tenancies.believes_claim_of(peer)
+                    && identity.tenancies.has_heard_another_machine
                     && parting.replaced.contains(&identity.address_of(peer)) =>
             {
                 Refusal::Successor(peer, self.peers_claim)

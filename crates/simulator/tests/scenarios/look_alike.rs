@@ -20,13 +20,13 @@ fn rows_after_an_override_of_five(has_an_old_disk_lost_a_row: bool) -> Option<us
     stage.run_for(2 * SECOND);
     let [leader, holder, aged, behind @ ..]: [NodeId; 5] = stage.members(ALPHA).try_into().unwrap();
     let old_disk = stage.copy_disk(aged);
-    behind.into_iter().for_each(|node| stage.crash(node));
+    behind.into_iter().chain(stage.members(ShardId::COORDINATOR)).for_each(|node| stage.crash(node));
     if has_an_old_disk_lost_a_row {
         let saved = stage.start("saved", [step(ALPHA, [Put(1)])]);
         assert!(stage.await_end(saved).0.is_ok());
     }
-    // Until the home has saved the run's end, it would send the step again.
-    stage.run_for(SECOND / 5);
+    // Until the home has saved that the step is settled, it would send it again.
+    stage.run_for(3 * SECOND);
 
     let nodes = stage.nodes();
     nodes.iter().for_each(|&node| stage.crash(node));

@@ -18,6 +18,10 @@ the followers are not asked after the first two, and nobody after the third.
 A new shard's three disks, their marks of damage, and the register. Any disks may be emptied, five times in all, and no restart is without confirmed work: 122,858 states.
 Nor does healed damage halt a shard that is added later. It found [one hole](bugs/serves-before-registered.md). Three variants must fail, and do. Terms, moves and old disks are left to the next model.
 
+## Boots
+
+Two processes with copies of one node's folder, five boots in any order of their numbers, and two peers that restart. [Only one copy votes](bugs/copied-machine-votes.md). Three variants must fail, and do. Snapshots of memory are left out.
+
 ## Init
 
 Five nodes, each of which may boot with its volume or without, the operator's order, and the probe. A second cluster begins only after a second `init`, with every volume

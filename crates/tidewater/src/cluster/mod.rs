@@ -1,5 +1,6 @@
 //! What is written down about a cluster, and the counts and ports that go into it.
 
+mod boot_list;
 mod certificates;
 mod counts;
 pub(crate) mod expiry;
@@ -11,6 +12,7 @@ pub(crate) mod membership;
 pub(crate) mod peers;
 mod pid_file;
 mod plan;
+mod port_owners;
 mod ports;
 pub(crate) mod private_file;
 mod proposal;

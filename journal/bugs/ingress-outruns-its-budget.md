@@ -31,10 +31,13 @@ So requests hold at most a third of the memory, the reserve, and one turn of one
 
 Refusing in place of waiting would not do, since a refusal needs a stream and a task too.
 
+A search for other memory that nothing counted found a third gap. HTTP/2's tables of streams never shrink, so an idle connection keeps about 600 bytes for each request of its largest burst.
+280 connections that each opened and reset 8,000 streams held 1,408 MiB. Each such slot now counts as 1 KiB. While the budget is spent, a connection that holds mostly spare slots is sent `GOAWAY`, since only its end frees them.
+
 ## Test
 
-`crates/node/src/ingress/tests/backlogs.rs` has one test for each cause.
+`crates/node/src/ingress/tests/backlogs.rs` has one test for each cause, and `spare_slots.rs` beside it has those of the third gap.
 
 ## Cost
 
-After connections have been closed for their size, others wait for a pass of the HTTP thread's queue, and for 5 ms at least.
+After connections have been closed for their size, others wait for a pass of the HTTP thread's queue, and for 5 ms at least. A connection that has had a burst counts for up to 8 MiB more.

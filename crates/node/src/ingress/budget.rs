@@ -28,6 +28,9 @@ const BYTES_OF_A_CONNECTION: usize = 16 << 10;
 const BYTES_OF_A_REQUEST: usize = 8 << 10;
 /// What a node's routers and a route's own future hold for it besides.
 const BYTES_OF_A_ROUTE: usize = 4 << 10;
+/// What a stream leaves behind in HTTP/2's tables, which never shrink.
+const BYTES_OF_A_SPARE_SLOT: usize = 1 << 10;
+const SPARE_SLOTS_WORTH_A_RECONNECTION: usize = 256;
 const BYTES_OF_A_HEADER: usize = 128;
 /// A few bytes of gzip can become the largest body that a generated route takes, and a copy of it.
 const BYTES_OF_A_COMPRESSED_BODY: usize = 128 << 10;
@@ -84,6 +87,8 @@ struct Books {
     /// How many requests are open, and how many of those began in the turn after so many bytes.
     open: usize,
     open_since: BTreeMap<usize, usize>,
+    /// By how many the open requests are below their peak.
+    spare_slots: usize,
 }
 
 /// Counts for as long as it lives.
@@ -154,7 +159,8 @@ impl Books {
         let oldest = self.open_since.first_key_value().map_or(self.read, |(&since, _)| since);
         let bodies = (self.read - oldest).min(self.bodies * STREAM_WINDOW);
         let clogged = self.read_before_clog.map_or(0, |before| (self.read - before) * GROWTH_WHEN_CLOGGED);
-        BYTES_OF_A_CONNECTION + self.charges + 2 * (self.buffered + bodies) + clogged.min(MOST_WHEN_CLOGGED)
+        let idle = BYTES_OF_A_CONNECTION + self.spare_slots * BYTES_OF_A_SPARE_SLOT;
+        idle + self.charges + 2 * (self.buffered + bodies) + clogged.min(MOST_WHEN_CLOGGED)
     }
 }
 
@@ -234,6 +240,16 @@ impl Account {
             || self.budget.is_modest(&self.books.lock(), 0)
     }
 
+    /// Only a connection's end frees its spare slots, which could otherwise keep the budget spent for ever.
+    pub fn should_reconnect(&self) -> bool {
+        self.budget.is_spent() && {
+            let books = self.books.lock();
+            books.spare_slots >= SPARE_SLOTS_WORTH_A_RECONNECTION
+                && books.spare_slots * BYTES_OF_A_SPARE_SLOT > books.charges
+                && !self.budget.is_modest(&books, 0)
+        }
+    }
+
     /// Whether a request is open, or its answer is still being written.
     pub fn is_answering(&self) -> bool {
         let books = self.books.lock();
@@ -251,6 +267,7 @@ impl Account {
         let has_body = !request.body().is_end_stream();
         let since = self.update(|books| {
             books.bodies += usize::from(has_body);
+            books.spare_slots = books.spare_slots.saturating_sub(1);
             (books.charges, books.open, books.read_before_request) =
                 (books.charges + bytes, books.open + 1, books.read);
             *books.open_since.entry(books.read_before_turn).or_default() += 1;
@@ -292,7 +309,7 @@ impl Drop for Charge {
             books.charges -= self.bytes;
             books.bodies -= usize::from(self.has_body);
             if let Some(since) = self.since {
-                books.open -= 1;
+                (books.open, books.spare_slots) = (books.open - 1, books.spare_slots + 1);
                 self.account.budget.open.fetch_sub(1, Relaxed);
                 match books.open_since.get_mut(&since) {
                     Some(count) if *count > 1 => *count -= 1,

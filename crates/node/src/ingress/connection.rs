@@ -77,10 +77,11 @@ pub async fn serve<S, B>(
     let serving = async {
         let mut connection = pin!(builder.serve_connection(stream, service));
         // It needs no waker, since the answer that changes it wakes the connection.
-        let overstayed = poll_fn(|_| match guest.as_deref().is_some_and(Guest::should_reconnect) {
-            true => Poll::Ready(()),
-            false => Poll::Pending,
-        });
+        let overstayed =
+            poll_fn(|_| match guest.as_deref().is_some_and(Guest::should_reconnect) || account.should_reconnect() {
+                true => Poll::Ready(()),
+                false => Poll::Pending,
+            });
         tokio::select! {
             biased;
             () = closing => {}

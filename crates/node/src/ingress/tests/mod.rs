@@ -4,6 +4,7 @@ mod backlogs;
 mod half_closes;
 mod hang_ups;
 mod memory;
+mod spare_slots;
 mod strangers;
 mod unread_bodies;
 

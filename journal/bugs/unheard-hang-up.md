@@ -21,15 +21,22 @@ A request's age is kept with its route, so that other streams of its connection 
 
 Skylark's prices are not orders. Between taking its turn and making its change, a `PUT` now calls `Client::supersede`, which counts as a refusal at the time when that request arrived.
 
+A try that a proxy delivers only after the refusal looks like a new request, as long as the ingress fetches the aim. So the Rust, Python and TypeScript clients now fetch it themselves.
+They send `Tidewater-Aim: none`, get a 428 with the aim, and send the request again with that. A late copy of the first request cannot act, and any refusal voids the aim of the second.
+This needs no clock, and nothing new at the home. An id for each try would have had to outlast the home's leader, and a deadline needs the client's clock.
+
 ## Test
 
-`tools/cases/run http/k24-unheard-hang-up http/unheard-hang-up`. `a_try_that_a_proxy_delivers_after_the_next_was_refused_does_not_act` in `features/aims.rs` is expected to fail.
+`sdks/conformance/cases/test_late_tries.py`, and `tools/cases/run http/k24-unheard-hang-up http/unheard-hang-up`. `a_try_that_a_proxy_delivers_after_the_next_was_refused_does_not_act` in `features/aims.rs` is expected to fail.
 
 ## Cost
 
 One system call for each order. One new response and one new order, from runtime version 23. A change of stock takes one more flush. An order that is over 200 ms old when its shard loses its leader gets a 503.
+A signal or cancellation from an SDK's client takes one more round trip, and the metrics count its 428.
 
 ## What is left
 
-- A try that a proxy delivers only after the refusal cannot be told from a new request. That test and the one before it are the two histories. A deadline or an id of the try would tell them apart, but every client would have to send one.
+This concerns requests without `Tidewater-Aim`, and routes that ignore it: the operator's, an application's own, and Skylark's, whose contract has no such header.
+
+- A try that a proxy delivers only after the refusal cannot be told from a new request. That test and the one before it are the two histories.
 - A try that is less than 200 ms older than the refusal passes, as does one that later data on its connection makes look young while its node is frozen.

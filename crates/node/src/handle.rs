@@ -135,6 +135,9 @@ impl Handle {
                 refusal @ (Response::NotFound | Response::Answer(Err(_))) => return told_to_the_route(refusal),
                 response => return response,
             };
+            if !requester::may_use(aim) {
+                return Response::TakeAim(aim);
+            }
             let aimed = Instant::now();
             look_for_a_hang_up().await;
             let arrived = requester::start_of_try().map_or(began, |it| it.min(began));

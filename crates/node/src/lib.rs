@@ -34,7 +34,11 @@ pub use config::{ClusterKey, Membership, NodeConfig, Stop};
 pub use driver::Departure;
 pub use handle::Handle;
 pub use host::{Host, StartError};
-pub use ingress::{is_authenticated, note_body_pending, requester::on_behalf_of, vouch_for};
+pub use ingress::{
+    is_authenticated, note_body_pending,
+    requester::{on_behalf_of, with_clients_aim},
+    vouch_for,
+};
 pub use memory::{
     thread_cache::ThreadCached,
     warming::{keep_freed_memory, keep_memory_warm},

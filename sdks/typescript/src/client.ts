@@ -116,6 +116,8 @@ interface Request {
   body?: string;
   /** An ingress holds a wait for a run's end open, so the patience cuts no try of that short. */
   isWait?: boolean;
+  /** A signal or a cancellation acts only with an aim, which a refusal voids. So a try that comes late cannot. */
+  aim?: string;
 }
 
 interface Response {
@@ -156,6 +158,14 @@ function statusOf<Out>(workflow: Workflow<never, Out>, answer: unknown): Status<
   // A client writes nothing back, so its schema may leave out fields.
   if (state === "succeeded") return { state, output: validate(workflow.output, output), ...ending };
   return { state, reason: reason ?? state, inDoubt: in_doubt ?? false, ...ending };
+}
+
+function aimIn({ status, body }: Response): string | undefined {
+  try {
+    return status === 428 ? (JSON.parse(body) as { aim?: string }).aim : undefined;
+  } catch {
+    return undefined;
+  }
 }
 
 function rejection({ status, body }: Response): Rejected {
@@ -440,6 +450,11 @@ export class Client {
       pause = tries % this.#ingress.length === 0 ? 250 : 0;
       try {
         const response = await this.#try(ingress, request, signal);
+        const aim = aimIn(response);
+        if (aim !== undefined) {
+          [request, tries, pause] = [{ ...request, aim }, tries - 1, 0];
+          return undefined;
+        }
         if (![502, 503, 504].includes(response.status)) return response;
         cause = `${ingress.url.origin}: ${rejection(response).message}`;
         if (/^\d{1,6}$/.test(response.retryAfter ?? "")) pause = 1000 * Number(response.retryAfter);
@@ -492,9 +507,10 @@ export class Client {
     return ingress.probe;
   }
 
-  async #exchange(ingress: Ingress, { method, path, body }: Request, signal: AbortSignal): Promise<Response> {
+  async #exchange(ingress: Ingress, { method, path, body, aim }: Request, signal: AbortSignal): Promise<Response> {
     const { url, agent } = ingress;
-    const options = { method, path: url.pathname.replace(/\/$/, "") + path, headers: this.#headers, agent };
+    const headers = { ...this.#headers, "tidewater-aim": aim ?? "none" };
+    const options = { method, path: url.pathname.replace(/\/$/, "") + path, headers, agent };
     const sending = (url.protocol === "https:" ? https : http).request(url, options);
     const abort = (): void => {
       reset(sending.socket);

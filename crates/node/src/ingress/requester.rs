@@ -1,13 +1,41 @@
-//! What the cluster needs to know of the HTTP request that a route is answering: its token, and its age.
+//! What the cluster needs to know of the HTTP request that a route is answering: its token, its age, and its client's aim.
 //!
 //! It is task-local, so that an application's routes need not pass it on. A task that a route spawns has none.
 
-use std::{cell::Cell, time::Instant};
+use std::{
+    cell::{Cell, RefCell},
+    time::Instant,
+};
+
+use tidewater_protocol::{Aim, codec};
 
 use super::line::Line;
 
 tokio::task_local! {
     static REQUESTER: Requester;
+    static AIMS: Aims;
+}
+
+struct Aims {
+    sent: String,
+    needed: RefCell<Option<String>>,
+}
+
+/// Runs a route whose order may act only with the aim that its client has sent. Also gives the aim that it needs, if that is another.
+pub async fn with_clients_aim<Route: Future>(sent: String, route: Route) -> (Route::Output, Option<String>) {
+    let running = async { (route.await, AIMS.with(|aims| aims.needed.take())) };
+    AIMS.scope(Aims { sent, needed: RefCell::default() }, running).await
+}
+
+/// Says no if the client must send this aim itself, and has not.
+pub fn may_use(aim: Aim) -> bool {
+    let has_sent = |aims: &Aims| {
+        let text: String = codec::encode(&aim).iter().map(|byte| format!("{byte:02x}")).collect();
+        let has_sent = text == aims.sent;
+        aims.needed.replace((!has_sent).then_some(text));
+        has_sent
+    };
+    AIMS.try_with(has_sent).unwrap_or(true)
 }
 
 struct Requester {

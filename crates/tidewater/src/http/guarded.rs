@@ -15,7 +15,7 @@ use hyper::{
 use tidewater_node::Handle;
 use tidewater_protocol::{door::Guarded, visit::Errand};
 
-use super::{Body, Problem, Request, Response, Routes, StatusCode};
+use super::{Body, Problem, Request, Response, Routes, StatusCode, clients_aim};
 
 /// A client may send it again and again.
 static LAST_LOGGED: AtomicU64 = AtomicU64::new(0);
@@ -29,7 +29,12 @@ pub async fn answer(routes: &impl Routes, node: &Handle, request: Request, token
         let detail = format!("on a request like this, its route {offence}, so a node had to restart");
         return Problem::new(StatusCode::SERVICE_UNAVAILABLE, detail).into_response();
     }
-    let mut answering = pin!(Guarded::new(async { routes.answer(request).await }));
+    let mut answering = pin!(Guarded::new(async {
+        match clients_aim::sent_with(&request) {
+            Some(aim) => Box::pin(clients_aim::demand(aim, routes.answer(request))).await,
+            None => routes.answer(request).await,
+        }
+    }));
     let visit = poll_fn(|context| {
         let _visit = node.visit(errand);
         answering.as_mut().poll(context)

@@ -148,6 +148,14 @@ def _rejection(response: httpx.Response) -> Rejected:
     return {404: NotFound, 409: Conflict}.get(response.status_code, Rejected)(response.status_code, detail)
 
 
+def _aim_in(response: httpx.Response) -> str | None:
+    """A signal or a cancellation acts only with an aim, which a refusal voids. So a try that comes late cannot."""
+    try:
+        return str(response.json()["aim"]) if response.status_code == 428 else None
+    except (ValueError, KeyError, TypeError):
+        return None
+
+
 class AsyncClient:
     """Starts, signals and reads workflows.
 
@@ -321,7 +329,7 @@ class AsyncClient:
     async def _insist(self, method: str, path: str, body: str | None, *, is_wait: bool) -> Json:
         """An ingress holds a wait for a run's end open, so the patience cuts no try of that short."""
         cause, tries, loop = "no answer", 0, asyncio.get_running_loop()
-        deadline = float("inf")
+        deadline, aim = float("inf"), "none"
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(None if is_wait else self._patience):
                 while loop.time() < deadline:
@@ -329,12 +337,15 @@ class AsyncClient:
                     base = self._ingress[index]
                     pause = 0.25 if tries % len(self._ingress) == 0 else 0.0
                     try:
-                        response = await self._try(base, method, path, body)
+                        response = await self._try(base, method, path, body, aim)
                     except self._silences as error:
                         cause = f"{base}: {error!r}"
                     else:
                         if response.is_success:
                             return json.loads(response.content)
+                        if needed := _aim_in(response):
+                            aim, tries = needed, tries - 1
+                            continue
                         if response.status_code not in (502, 503, 504):
                             raise _rejection(response)
                         cause = f"{base}: {_rejection(response)}"
@@ -347,9 +358,9 @@ class AsyncClient:
                     await asyncio.sleep(pause * random.uniform(1, 1.25))
         raise Unavailable(f"the outcome is not known, and the same request may be sent again. The last try met {cause}")
 
-    async def _try(self, base: str, method: str, path: str, body: str | None) -> httpx.Response:
-        loop = asyncio.get_running_loop()
-        sending = asyncio.create_task(self._http.request(method, base + path, content=body, headers=self._headers))
+    async def _try(self, base: str, method: str, path: str, body: str | None, aim: str) -> httpx.Response:
+        loop, headers = asyncio.get_running_loop(), {**self._headers, "Tidewater-Aim": aim}
+        sending = asyncio.create_task(self._http.request(method, base + path, content=body, headers=headers))
         try:
             async with asyncio.timeout(_LONGEST_ANSWER_SECONDS):
                 while not sending.done():

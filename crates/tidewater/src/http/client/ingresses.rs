@@ -32,6 +32,7 @@ use tokio_rustls::TlsConnector;
 use super::HttpError;
 use crate::{
     Error,
+    http::clients_aim,
     worker::{read_cluster_json, set_up, trusting},
 };
 
@@ -85,6 +86,7 @@ impl Ingresses {
 
     pub async fn send(&self, method: Method, path: &str, body: Bytes, patience: Duration) -> Result<Bytes, HttpError> {
         let (mut cause, mut tries) = ("no answer".to_owned(), 0);
+        let mut aim = HeaderValue::from_static(clients_aim::NO_AIM);
         let trying = async {
             loop {
                 let index = self.current.load(Relaxed);
@@ -92,11 +94,16 @@ impl Ingresses {
                 let request = Request::builder().method(&method).uri(format!("{}{path}", ingress.url));
                 let request =
                     request.header(AUTHORIZATION, &self.authorization).header(CONTENT_TYPE, "application/json");
+                let request = request.header(clients_aim::HEADER, &aim);
                 let request = request.body(body.clone().into()).map_err(|why| HttpError::NotSent(why.to_string()))?;
                 tries += 1;
                 let mut pause = if tries % self.all.len() == 0 { PAUSE_AFTER_A_ROUND } else { Duration::ZERO };
                 match timeout(LONGEST_ANSWER, ingress.exchange(request)).await.unwrap_or_else(|late| Err(late.into())) {
                     Ok(response) if response.status().is_success() => return Ok(response.into_body()),
+                    Ok(response) if let Some(needed) = aim_in(&response) => {
+                        (aim, tries) = (needed, tries - 1);
+                        continue;
+                    }
                     Ok(response) if !matches!(response.status().as_u16(), 502..=504) => {
                         return Err(rejection(&response));
                     }
@@ -155,6 +162,11 @@ impl Ingress {
         kept.push(sender.clone());
         Ok(sender)
     }
+}
+
+fn aim_in(response: &Response<Bytes>) -> Option<HeaderValue> {
+    let problem: serde_json::Value = serde_json::from_slice(response.body()).ok()?;
+    problem["aim"].as_str().filter(|_| response.status() == 428)?.parse().ok()
 }
 
 fn retry_after(response: &Response<Bytes>) -> Option<Duration> {

@@ -21,7 +21,7 @@ impl Context {
         let (seed, layout) = (boot.seed, boot.layout.clone());
         let thread_number = thread.index() * layout.nodes.len() + usize::from(boot.id.0);
         let mut context = Context {
-            env: Environment::new(now, boot, thread, quarantine),
+            env: Environment::new(now, boot, thread, quarantine.clone()),
             fates: Fates::default(),
             tallies: Tallies::default(),
             watermarks: Default::default(),
@@ -34,7 +34,7 @@ impl Context {
             unbegun_at: None,
             random: fastrand::Rng::with_seed(seed.wrapping_add(thread.0.into())),
             store: StoreReader::new(store),
-            workers: Workers::new(thread_number),
+            workers: Workers::new(thread_number).sharing(quarantine),
             outbox: Outbox::default(),
             watched: FxHashSet::default(),
             next_locate: vec![],

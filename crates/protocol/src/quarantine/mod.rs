@@ -253,6 +253,16 @@ impl Quarantine {
         self.decide(errand.subject, Standing::Released, now);
     }
 
+    /// Spreads a fact that concerns no errand, as a verdict on a made-up subject.
+    pub(crate) fn note(&self, subject: u64, now: Micros) {
+        self.decide(subject, Standing::Released, now);
+    }
+
+    pub(crate) fn age_of_note(&self, subject: impl FnOnce() -> u64, now: Micros) -> Option<Micros> {
+        let subject = (self.digest() != 0).then(subject)?;
+        self.entries().get(&subject).map(|entry| entry.age(now))
+    }
+
     fn decide(&self, subject: u64, standing: Standing, now: Micros) {
         self.learn(Verdicts(vec![(subject, Verdict { version: self.next_version(), standing }, 0)]), now);
     }
@@ -402,6 +412,15 @@ mod tests {
             .map(|(code, bytes)| Errand::new(ShardId(2), HandlerId(code), &[&vec![9; bytes]]));
         assert_eq!(others.map(|it| consequence(&peer, it, 0)), [Some(Consequence::Pauses), None, None]);
         assert_eq!(consequence(&peer, errand(0), 0), Some(Consequence::Fails));
+    }
+
+    /// Until it has run, a sound input looks like one more poisonous one.
+    #[test]
+    #[should_panic(expected = "a sound input is held back")] // Known issue: journal/bugs/varied-poison.md
+    fn crashes_on_several_inputs_hold_back_no_sound_input_of_their_size() {
+        let quarantine = Quarantine::default();
+        (0..3).for_each(|number| quarantine.convict(errand(number), Offence::StackOverflow, 0));
+        assert_eq!(consequence(&quarantine, errand(3), 0), None, "a sound input is held back");
     }
 
     #[test]

@@ -3,7 +3,12 @@
 //! Steps and activations can safely run twice. A call is never sent again from here: its leader is told that the outcome is
 //! unknown.
 
-use super::{ConnectionId, Kind, Reply, Ticket, WorkerInfo, Workers, connection::Company, request::Address};
+use super::{
+    ConnectionId, Kind, Reply, Ticket, WorkerInfo, Workers,
+    connection::Company,
+    request::Address,
+    setbacks::{KILLS, OVERRUNS},
+};
 use crate::{MILLISECOND, Micros, SECOND};
 
 const CHECK_WHILE_WORKING: Micros = 20 * MILLISECOND;
@@ -148,12 +153,10 @@ impl Workers {
         let strikes = history.strikes();
         match (company, mishap) {
             (Company::AloneOnceBegun, _) => {}
-            (Company::Alone, Mishap::Closed { .. }) => {
-                history.blame("keeps killing or hanging its worker", worker, alike, self.now)
-            }
+            (Company::Alone, Mishap::Closed { .. }) => history.blame(KILLS, worker, alike, self.now),
             // A worker that answers its pings has had time for this request.
             (Company::Alone, _) | (Company::Others, Mishap::Overran { is_worker_stalled: false }) => {
-                history.blame("keeps passing its time limit", worker, alike, self.now);
+                history.blame(OVERRUNS, worker, alike, self.now);
             }
             (Company::Others | Company::Line, _) => history.suspect(self.now),
         }

@@ -6,6 +6,7 @@
 //! - `sending` is what a leader can ask, and `receiving` turns a worker's frames into replies.
 //! - `choice` picks the worker, and `queues` hold what no window has room for. `recording` keeps an answer with its worker.
 //! - `failover` moves requests from workers that die, stall or overrun, and `setbacks` finds the code that causes that.
+//!   `known_harm` tells the next leader.
 //! - A `connection` has one worker's window, pings and unsent frames, of which effects get `shares`. `host` is what the host gives and takes.
 
 mod choice;
@@ -13,6 +14,7 @@ mod connection;
 mod counts;
 mod failover;
 mod host;
+mod known_harm;
 mod queues;
 mod receiving;
 mod recording;
@@ -37,7 +39,7 @@ pub use self::request::{Body, Kind, Origin, Reply, Ticket};
 pub use self::sending::MOST_LINE_BYTES;
 pub use self::setbacks::{HELD_BACK_FOR, NEXT_TRY};
 use self::{connection::Connection, queues::Queues, request::Request, setbacks::Setbacks};
-use crate::{HandlerId, Micros, Output, ShardId};
+use crate::{HandlerId, Micros, Output, Quarantine, ShardId};
 
 pub struct Workers {
     now: Micros,
@@ -51,6 +53,7 @@ pub struct Workers {
     counts: RequestCounts,
     queues: Queues,
     setbacks: Setbacks,
+    quarantine: Arc<Quarantine>,
     /// Shards that found no room, and are told when there may be some.
     awaiting_room: Vec<ShardId>,
     /// Since the queues were last tried, some worker may have become able to take more.
@@ -81,6 +84,7 @@ impl Workers {
             counts: RequestCounts::default(),
             queues: Queues::default(),
             setbacks: Setbacks::default(),
+            quarantine: Arc::default(),
             awaiting_room: vec![],
             has_more_room: false,
             next_check: 0,

@@ -60,7 +60,8 @@ impl Workers {
             ToNode::Drain if connection.is_draining => {}
             ToNode::Drain => {
                 connection.is_draining = true;
-                self.setbacks.note_deploy(&connection.worker.build);
+                let build = connection.worker.build.clone();
+                self.note_deploy(&build);
                 self.return_activations(id);
                 self.rank();
             }

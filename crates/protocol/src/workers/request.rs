@@ -43,6 +43,10 @@ pub enum Kind {
 pub struct Body(pub(super) Bytes);
 
 impl Body {
+    pub fn digest(&self) -> u64 {
+        xxhash_rust::xxh3::xxh3_64(&self.0)
+    }
+
     pub fn new(message: &impl Serialize) -> Result<Body, frames::Error> {
         frames::write_body(message).map(|bytes| Body(bytes.into()))
     }

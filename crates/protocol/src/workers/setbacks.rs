@@ -18,6 +18,8 @@ const FIRST_WAIT_FOR_A_TURN: Micros = 5 * SECOND;
 pub const HELD_BACK_FOR: Micros = 600 * SECOND;
 /// What a run says of a harmful step or call.
 pub const NEXT_TRY: &str = "it is tried again on another build, and every ten minutes";
+pub const KILLS: &str = "keeps killing or hanging its worker";
+pub const OVERRUNS: &str = "keeps passing its time limit";
 /// Longer than any wait between two attempts. It only frees the memory of steps that never came back.
 const KEPT_FOR: Micros = 600 * SECOND;
 
@@ -62,6 +64,7 @@ struct Harm {
     /// The ids of the workers that had those builds then.
     workers: Vec<String>,
     until: Micros,
+    is_published: bool,
 }
 
 impl Subject {
@@ -127,6 +130,16 @@ impl Setbacks {
                 history.harm.take_if(|_| history.suspicions + history.faults < STRIKES_BEFORE_PAUSE);
             }
         }
+    }
+
+    pub fn knows(&self, handler: HandlerId, step: StepId) -> bool {
+        self.0.contains_key(&Subject::Step(handler, step))
+    }
+
+    /// What the step does to workers, and of which builds. It is given once for each finding.
+    pub fn take_unpublished_harm(&mut self, handler: HandlerId, step: StepId) -> Option<(&'static str, Vec<Arc<str>>)> {
+        let harm = self.0.get_mut(&Subject::Step(handler, step))?.harm.as_mut()?;
+        (!std::mem::replace(&mut harm.is_published, true)).then(|| (harm.what, harm.builds.clone()))
     }
 
     pub fn pardon(&mut self, handler: HandlerId, step: StepId) {
@@ -195,8 +208,17 @@ impl History {
         if self.suspicions + self.faults >= STRIKES_BEFORE_PAUSE {
             workers.extend(self.harm.iter().flat_map(|it| it.workers.clone()));
             let builds = self.harm.take().into_iter().flat_map(|it| it.builds).chain([worker.build.clone()]).collect();
-            self.harm = Some(Box::new(Harm { what, builds, workers, until: now + HELD_BACK_FOR }));
+            self.harm = Some(Box::new(Harm { what, builds, workers, until: now + HELD_BACK_FOR, is_published: false }));
         }
+    }
+
+    /// Another leader has found the code harmful to this worker's build.
+    pub fn inherit(&mut self, what: &'static str, worker: &WorkerInfo, until: Micros) {
+        (self.suspicions, self.faults) = (SUSPICIONS_BEFORE_ALONE, STRIKES_BEFORE_PAUSE - SUSPICIONS_BEFORE_ALONE);
+        let new = || Box::new(Harm { what, builds: vec![], workers: vec![], until, is_published: true });
+        let harm = self.harm.get_or_insert_with(new);
+        harm.builds.push(worker.build.clone());
+        harm.workers.push(worker.id.clone());
     }
 
     pub fn acquit(&mut self) {

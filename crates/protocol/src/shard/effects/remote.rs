@@ -4,6 +4,7 @@
 //! takes it, it waits *unsent*, and a first call that is unsent is still testified as never made.
 
 use smallvec::SmallVec;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Effects, lateness};
 use crate::{
@@ -73,6 +74,7 @@ impl Effects {
         });
         let kind = Kind::Call { may_repeat: is_idempotent || attempt.kind == OutsideKind::Resolve, time_limit };
         let origin = Origin { shard: executor.shard(), kind, handler: effect, step: Some(attempt.step), note: ticket };
+        context.workers.inherit_harm(effect, attempt.step, || xxh3_64(&attempt.input));
         match body.map(|body| context.workers.call(origin, body)) {
             Ok(Some(sent)) => {
                 self.tickets.insert(ticket, step);
@@ -161,6 +163,7 @@ impl Effects {
             },
             Reply::Returned => (None, 0),
             Reply::Harmful(why) => {
+                context.workers.publish_harm(effect, call.chain.original_step(), xxh3_64(&call.chain.input));
                 call.obstacle = Some(format!("{why}; {NEXT_TRY}"));
                 (None, context.now + UNFIT_PAUSE)
             }

@@ -28,6 +28,9 @@ pub struct Activations {
     tried_with: Option<Arc<Catalog>>,
 }
 
+/// With these, every leader makes the same request of one history.
+const NO_TERMS: Terms = Terms { time_ms: 0, seed: [0; 16], is_start: true };
+
 /// An execution's request to a worker, and then that worker's copy of the run. Dropping it has the worker forget the run.
 pub struct AtWorker {
     ticket: Ticket,
@@ -78,13 +81,15 @@ impl Workflows {
             return;
         }
         terms.is_start = true;
+        let step = StepId { run: id, position: 0 };
+        context.workers.inherit_harm(handler, step, || body(NO_TERMS).map_or(0, |body| body.digest()));
         let (body, build) = (body(terms), history.build());
         drop(history);
         let body = match body {
             Ok(body) => body,
             Err(why) => return self.pause_remote(id, format!("no worker can be sent its history: {why}"), context),
         };
-        let step = Some(StepId { run: id, position: 0 });
+        let step = Some(step);
         let ticket =
             context.workers.send(Origin { shard: self.shard, kind: Kind::Run, handler, step, note: 0 }, body, build);
         let Activations { ended, without_room, .. } = &mut self.activations;
@@ -108,6 +113,7 @@ impl Workflows {
             }
             Reply::Unfit(why) => self.pause_until_deploy(id, why, context),
             Reply::Harmful(why) => {
+                self.publish_harm(id, context);
                 let name = context.catalog.name_of(origin.handler);
                 let why = format!("`{name}` {why}; it is tried again on another build, or if you resume it");
                 self.pause_until_deploy(id, why, context);
@@ -116,6 +122,18 @@ impl Workflows {
             _ => drop(at_worker),
         }
         self.activate(id, context);
+    }
+
+    fn publish_harm(&self, id: RunId, context: &mut Context) {
+        let Run { start, progress, .. } = &*self.live[&id];
+        let name = context.catalog.remote(start.workflow()).map_or("", |remote| &remote.name);
+        if let Some(execution) = progress.phase.execution()
+            && let keeps_old_rules = execution.keeps_old_rules()
+            && let Some(history) = execution.history()
+            && let Ok(body) = history.request(name, start.id(), NO_TERMS, keeps_old_rules).and_then(|it| Body::new(&it))
+        {
+            context.workers.publish_harm(start.workflow(), StepId { run: id, position: 0 }, body.digest());
+        }
     }
 
     fn take_decision(

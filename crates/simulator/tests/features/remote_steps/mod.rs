@@ -3,6 +3,7 @@
 mod away;
 mod calls;
 mod hints;
+mod known_harm;
 mod limited_attempts;
 mod lines;
 mod own_answers;

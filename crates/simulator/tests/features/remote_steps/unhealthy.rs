@@ -98,7 +98,6 @@ fn runs_that_queue_for_workers_keep_their_permits_so_that_further_runs_are_refus
 
 #[test]
 #[cfg_attr(not(feature = "slow"), ignore = "slow")]
-#[should_panic(expected = "kills workers again")] // Known issue: journal/bugs/new-leader-forgets-deaths.md
 fn a_step_that_is_known_to_kill_workers_kills_none_under_the_next_leader() {
     let mut shop = Shop::with_workers(2);
     let poisonous = shop.send(order(Overwrite, 1).taking(KILLS));

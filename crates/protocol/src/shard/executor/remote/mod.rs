@@ -187,6 +187,9 @@ impl RemoteSteps {
             obstacle: None,
         };
         self.barred.pardon_if_changed(&task, context);
+        if let Some(step) = subject.step() {
+            context.workers.inherit_harm(handler, step, || rollback::digest_of(&task));
+        }
         self.last_number += 1;
         self.bytes += counted_bytes(input.len());
         self.numbers.insert(subject, self.last_number);
@@ -243,6 +246,9 @@ impl Executor {
                 Stage::Returned(returned) => {
                     let (outcome, footprint, holds) = self.validate(&job, (input, answer), &returned, context);
                     let must_wait = footprint.wait_for.is_some() && job.subject.step().is_some();
+                    if let Some(step) = job.subject.step().filter(|_| returned.verdict.is_err() && !must_wait) {
+                        context.workers.publish_harm(job.handler, step, rollback::digest_of(self.remote.task(number)));
+                    }
                     match (holds, must_wait) {
                         (true, false) => self.remote.remove(number, context),
                         (true, true) => self.remote.task(number).stage = Stage::Returned(returned),

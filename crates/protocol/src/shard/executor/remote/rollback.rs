@@ -22,7 +22,7 @@ struct Bar {
     until: Micros,
 }
 
-fn digest_of(task: &Task) -> u64 {
+pub(super) fn digest_of(task: &Task) -> u64 {
     xxh3_64_with_seed(&task.input, xxh3_64(task.key.as_bytes()))
 }
 

@@ -1,6 +1,6 @@
 # The checkout ids `.` and `..` went into the gateway's path as they were
 
-**Mended.** Security.
+**Partly mended.** Security.
 
 ## How it showed
 
@@ -22,3 +22,4 @@ They are percent-encoded in the path, and the fake gateway decodes it. Refusing 
 ## Cost
 
 A gateway must decode its paths, as HTTP asks. One that tidies them after decoding still cannot resolve these two ids.
+No spelling avoids that, since the contract both allows the ids and puts them in the path. `an_id_of_dots_is_resolved_by_a_gateway_that_tidies_paths_after_decoding` is expected to fail.

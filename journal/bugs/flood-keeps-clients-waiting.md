@@ -29,3 +29,4 @@ A flood can hold up to 4,096 more files, and never over a quarter of those for c
 ## What is left
 
 It takes the pool 10 s to recognise a flood. A client that shares the flood's address still waits, and so does everyone if the flood has some five hundred addresses, or the file limit is too low to hold its connections. Behind a proxy, one request with a token still lifts the pool's limits for all who share that connection.
+`a_flood_of_open_connections_keeps_no_client_at_its_own_address_waiting` is expected to fail.

@@ -53,3 +53,4 @@ With 32 KiB unread behind it, an order also waits for a round trip and the clien
 Its connection is ended, with the order not given, if that is not acknowledged in 10 s, as when a client reads nothing of thousands of them. So it is if none can be sent: in HTTP/1.0,
 once the answer has begun, or on another system than Linux. Reading the body first avoids all that, unless the client pipelines 32 KiB, or sends anything behind a body that long, even an empty line.
 At first [a short pipeline](probe-behind-a-short-pipeline.md) was enough.
+`an_order_with_a_long_pipeline_behind_it_gets_no_interim_response` is expected to fail. Until the ingress writes something, its client looks like the one in `be_that_a_dropped_body_or_further_requests`, which has hung up.

@@ -27,3 +27,4 @@ A request's token is checked once more. With several tokens, large requests and 
 ## What is left
 
 Shards do not count by token. So one client can still fill a home's room for runs, or use up its reads of large results. A connection that a proxy shares counts for the last token that it showed.
+`a_token_that_fills_a_home_with_runs_leaves_room_for_another_tokens_first` is expected to fail.

@@ -18,7 +18,8 @@ What is left: that pause, where `6fd6bd7e` succeeded. Two histories look alike: 
 
 ## Test
 
-`tools/cases/run workers/unfit-record-repeats-call`, and `features/remote_steps/limited_attempts.rs`.
+`tools/cases/run workers/unfit-record-repeats-call`, and `features/remote_steps/limited_attempts.rs`. There, `a_last_attempts_answer_is_recorded_by_a_new_build_that_reads_it_alike` is expected to fail.
+`tools/cases/run workers/answer-crosses-builds` is the other history.
 
 ## Cost
 

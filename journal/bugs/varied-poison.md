@@ -1,6 +1,6 @@
 # A client that varied a poisonous input took the cluster from the others
 
-**Mended.** Security.
+**Partly mended.** Security.
 
 Found by [an independent test of the admitted limits](../finds/admitted.md).
 
@@ -22,7 +22,7 @@ Refusing the token would not stop the runs that were accepted. Running suspect c
 
 ## Test
 
-`tools/cases/run admitted/varied_poison`, and the unit tests in `crates/protocol/src/quarantine/mod.rs`.
+`tools/cases/run admitted/varied_poison`, and the unit tests in `crates/protocol/src/quarantine/mod.rs`. There, `crashes_on_several_inputs_hold_back_no_sound_input_of_their_size` is expected to fail.
 
 ## Cost
 

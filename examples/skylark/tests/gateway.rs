@@ -186,3 +186,11 @@ async fn an_id_of_dots_is_escaped_in_the_path_and_resolves_its_own_charge() {
         assert_eq!(client.resolve(charge(id, "c")).await, Ok(Approved));
     }
 }
+
+#[tokio::test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
+#[should_panic(expected = "reaches another route")] // Known issue: journal/bugs/dot-checkout-ids.md
+async fn an_id_of_dots_is_resolved_by_a_gateway_that_tidies_paths_after_decoding() {
+    let decoded = request_line_of_resolving("..").await.replace("%2E", ".");
+    assert!(!decoded.contains("/../"), "once tidied, `{decoded}` reaches another route");
+}

@@ -102,6 +102,15 @@ fn a_client_that_is_still_there_is_answered_however_much_it_has_yet_to_send() {
     }
 }
 
+/// Until something is written to it, this client looks like one that has hung up behind its full socket.
+#[test]
+#[should_panic(expected = "an unasked interim response")] // Known issue: journal/bugs/hung-up-order-acts.md
+fn an_order_with_a_long_pipeline_behind_it_gets_no_interim_response() {
+    let (went_on, heard) = send(&(post("/", "1.1", 0) + &post("/", "1.1", 16 << 20)), false);
+    assert!(went_on);
+    assert!(heard.starts_with("HTTP/1.1 200 OK"), "it got an unasked interim response: {heard}");
+}
+
 #[test]
 fn and_hears_nothing_else_unless_much_is_unread() {
     assert!(send(&post("/keep", "1.1", 20_000), false).1.starts_with("HTTP/1.1 200 OK\r\n"));

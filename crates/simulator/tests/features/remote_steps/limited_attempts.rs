@@ -65,3 +65,17 @@ fn a_last_attempt_whose_answer_cannot_be_recorded_pauses_its_run_and_a_kill_give
     assert!(shop.kill_run(&run).reason().contains("the outside answered 7"));
     assert_eq!(calls(&shop), 1);
 }
+
+/// The leader sees just the same if the new build would take this answer for another amount.
+#[test]
+#[should_panic(expected = "the deploy has left the run paused")] // Known issue: journal/bugs/unfit-record-repeats-call.md
+fn a_last_attempts_answer_is_recorded_by_a_new_build_that_reads_it_alike() {
+    let (mut shop, run) = answered_in_the_old_build(1);
+    let old = shop.workers()[0];
+    start_worker(&mut shop, "new", 1);
+    shop.drain_worker(old);
+    shop.run_for(30 * SECOND);
+    let look = RUN.look(shop.layout(), &run.0, Until::Accepted);
+    assert_ne!(shop.insist(&look), Ok(Response::Running), "the deploy has left the run paused");
+    assert_eq!((shop.end(&run), calls(&shop)), (Ok(7), 1));
+}

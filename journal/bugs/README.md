@@ -7,30 +7,25 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 
 | kind | bug |
 |---|---|
-| Lost data | [A result that came through a `gather` passes for the twin of later losers](false-twins.md) |
 | Lost data | [Six losses in which every live process sees just what it sees in a harmless history](histories-that-look-alike.md) |
 | Lost data | [A row of folder format 13 is shared by the keys of its slot](old-row-is-shared.md) |
 | Lost data | [A TypeScript handler with no schema drops a newer build's field](schemaless-handler-drops-field.md) |
 | Wrong answer | [A limit is passed by uses that its queue cannot see](limits-miss-unseen-uses.md) |
 | Wrong answer | [A list without inputs or identities cannot tell two calls apart](lists-that-say-too-little.md) |
-| Wrong answer | [After a restore, a child with a random id charges again](random-child-id.md) |
-| Wrong answer | [After a restore, a payment is made again if its repeat is turned away and then retried](throttled-replay.md) |
-| Crash | [A new leader lets code that kills workers kill four more](new-leader-forgets-deaths.md) |
+| Hang | [A child waits for a stuck loser that may be its twin](child-waits-for-stuck-loser.md) |
 | Hang | [While one replica is suspended, no other replica of its shard can be moved](drain-waits-for-a-suspended-replica.md) |
 | Hang | [An emptied node with the old cluster file refuses its partner's new host](emptied-partner-refuses-new-host.md) |
 | Hang | [A split or a backup starts over when a shard changes its leader](long-copies-start-over.md) |
 | Hang | [One dead gateway of several holds up the checkouts that go to the others](one-gateway-of-several.md) |
-| Hang | [A permit covered a whole chain, and not its one step](permit-follows-chain.md) |
+| Hang | [Runs that wait for one another's permits are not shown as deadlocked](permit-deadlock.md) |
 | Hang | [A new shard that has never served halts if two of its founders' logs are damaged first](unfounded-shard-halts.md) |
 | Broken promise | [An abandoned run's open call no longer counts against its limit](abandon-beats-limit.md) |
-| Broken promise | [A search for paused runs does not replay workers' sleeping runs](deploy-check-misses-workers.md) |
 | Broken promise | [An incident's length is wrong by the difference between two coordinators' clocks](incident-spans-two-clocks.md) |
 | Broken promise | [A child that loses a race during its last step is not undone](losing-child-stands.md) |
 | Broken promise | [A cut that rejects packets closes the calls of a live leader](rejected-leader-closes-calls.md) |
 | Broken promise | [With one replica down and a second restarted, a shard waits for an operator](second-restart-waits.md) |
 | Broken promise | [When the outside turns slow by seconds, a small cluster refuses with room for a quarter of a minute](slow-outside-refused.md) |
 | Broken promise | [A node that is told to stop can take longer than 4 s](stop-outlasts-its-limit.md) |
-| Broken promise | [A stopped cluster on one host cannot resume while a newer one has its ports](stopped-cluster-loses-ports.md) |
 | Broken promise | [With two of its disks emptied at once, a shard waits for an operator](two-empty-disks-wait.md) |
 
 ## Partly mended
@@ -38,6 +33,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | kind | bug |
 |---|---|
 | Lost data | [The undos of a child that timed out reversed the second try](child-and-its-twin.md) |
+| Lost data | [A copy of a running machine, or one resumed from a snapshot, voted with forgotten state](copied-machine-votes.md) |
 | Lost data | [Two WALs that had lost their last flushes, or were old copies, passed for sound](log-tail-lost.md) |
 | Lost data | [An older worker erased a null, which came back as the field's default](null-comes-back-as-default.md) |
 | Lost data | [After a move back to a former address, the host in between voted again](old-host-after-a-move-back.md) |
@@ -50,14 +46,15 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Wrong answer | [A killed run's permit was shown as held, and cost a whole period](killed-run-keeps-permit.md) |
 | Wrong answer | [A listing missed a run that ended between two pages, and showed a replaced child twice](listing-misses-runs.md) |
 | Wrong answer | [A Python call with no `await` was never sent, and its run succeeded](python-call-is-not-awaited.md) |
+| Wrong answer | [After a restore, a child with a random id charges again](random-child-id.md) |
 | Wrong answer | [Trying one gathered child again cancelled the other](retry-cancels-sibling-child.md) |
-| Wrong answer | [A side that had timed out went on to charge](then-resolve-outlives-timeout.md) |
 | Wrong answer | [A machine's old host came back beside its new one, and both voted](two-hosts.md) |
 | Wrong answer | [An order that got 404 acted through an earlier try, whose hang-up never arrived](unheard-hang-up.md) |
-| Wrong answer | [A clock that was far ahead used a schedule's times up](wrong-clock-uses-times-up.md) |
+| Security | [The checkout ids `.` and `..` went into the gateway's path as they were](dot-checkout-ids.md) |
 | Security | [A stranger's flood of open connections kept every new client of that ingress waiting](flood-keeps-clients-waiting.md) |
 | Security | [A peer that has the cluster's secret can speak in another node's name](named-sender.md) |
 | Security | [One token could use up an ingress's memory, and get other clients refused or closed](one-token-takes-the-ingress.md) |
+| Security | [A client that varied a poisonous input took the cluster from the others](varied-poison.md) |
 | Crash | [A small node with very many shards that all move the largest values can still run out of memory](limits-add-up.md) |
 | Crash | [An endless handler, a stack overflow or a double panic stopped every service](poisonous-run.md) |
 | Crash | [Runs that were let in while they were small could grow past a node's memory](runs-that-grow.md) |
@@ -66,6 +63,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Hang | [A step that was tried again in place kept its permit, and passed its rate](tries-in-place-share-a-permit.md) |
 | Broken promise | [A cold start is refused with room to spare, if the outside takes seconds to answer](cold-start-refused.md) |
 | Broken promise | [Crashes can fail more than one checkout in a hundred as `payment_unresolved`](crashes-leave-many-unresolved.md) |
+| Broken promise | [A default that differed between processes reverted a deploy](default-reverts-deploy.md) |
 | Broken promise | [A leader whose steps were sometimes slow never gave way, however unwell its node](excused-for-everything.md) |
 | Broken promise | [In an overload, an outage of the outside of about 3 s let a flood in afterwards](flood-after-outage.md) |
 | Broken promise | [An outside that takes only so many calls a second is flooded in an overload](narrow-outside.md) |
@@ -88,6 +86,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Lost data | [An empty disk passed for a sound one after a restart, though it had not caught up](empty-disk-forgotten.md) |
 | Lost data | [An hour of failed elections passed for an override, and the only good copy was emptied](failed-elections-pass-for-override.md) |
 | Lost data | [A look at a file that failed was taken for its absence, and a node then set its sound data aside](failed-look.md) |
+| Lost data | [A result that came through a `gather` passed for the twin of later losers](false-twins.md) |
 | Lost data | [The first fixes of losers and twins had twelve faults of their own](first-fixes-of-losers.md) |
 | Lost data | [A data folder that was away for a few seconds was taken for damage, and all three replicas deleted their tables](folder-away.md) |
 | Lost data | [Three founders without their disks founded their shards anew, beside machines that had served](founded-beside-survivors.md) |
@@ -154,6 +153,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Wrong answer | [A leader whose clock ran fast forgot ids early, and they ran again](fast-clock-frees-ids.md) |
 | Wrong answer | [Five replicas forgot a diverged one if they restarted while it was down](five-forget-a-diverged-replica.md) |
 | Wrong answer | [Writes were lost if a build with `Table::new` led after one with `Table::nested`](flat-after-nested.md) |
+| Wrong answer | [Equal values with many flattened sets had different digests](flattened-set-changes-digest.md) |
 | Wrong answer | [`grow` with a stale file reported success, and grew nothing](grow-stale-file.md) |
 | Wrong answer | [A hang-up was missed behind further bytes, so a refused order acted and an old price came back](hang-up-behind-bytes.md) |
 | Wrong answer | [Code that was held back failed runs with sound inputs](held-back-code-fails-sound-runs.md) |
@@ -236,6 +236,8 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Wrong answer | [A strict type failed runs in a deploy](strict-input-fails-in-deploy.md) |
 | Wrong answer | [A time that a client had taken counted as started](taken-time-counts-as-started.md) |
 | Wrong answer | [After a restore, a child that was already running was not held to its ancestor's terms](terms-miss-live-children.md) |
+| Wrong answer | [A side that had timed out went on to charge](then-resolve-outlives-timeout.md) |
+| Wrong answer | [After a restore, a payment is made again if its repeat is turned away and then retried](throttled-replay.md) |
 | Wrong answer | [An acknowledged trigger never ran](trigger-never-runs.md) |
 | Wrong answer | [A trigger that was repeated across an upgrade cancelled a run](trigger-repeats-across-builds.md) |
 | Wrong answer | [In a list of enums with both a tuple and a set, different inputs joined and equal ones conflicted](tuple-beside-set.md) |
@@ -252,9 +254,9 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Wrong answer | [A rolling upgrade dropped a new field, and debited 100 for 70](upgrade-drops-field.md) |
 | Wrong answer | [After a restore, a paid invoice was reported as declined](whole-log-replays-refusal.md) |
 | Wrong answer | [A run failed cleanly though a step or a child had acted after its undo](work-after-named-undo.md) |
+| Wrong answer | [A clock that was far ahead used a schedule's times up](wrong-clock-uses-times-up.md) |
 | Security | [A certificate without the secret was enough to take a node's link](borrowed-proof.md) |
 | Security | [A client's control characters reached the operator's terminal](control-characters.md) |
-| Security | [The checkout ids `.` and `..` went into the gateway's path as they were](dot-checkout-ids.md) |
 | Security | [Unfinished heads of HTTP/1.1 counted in no budget](endless-heads-fill-memory.md) |
 | Security | [A peer that had the cluster's secret could crash nodes with forged log entries](forged-entries.md) |
 | Security | [A client's bidirectional and invisible characters reached the operator's terminal](invisible-characters.md) |
@@ -266,16 +268,18 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Security | [A stranger's poisonous request had the requests of clients with a token refused](stranger-gets-clients-refused.md) |
 | Security | [A stranger could take gigabytes of a node's memory](stranger-memory.md) |
 | Security | [A token outlived its overlap by as much as one node's clock was ahead](token-outlives-its-overlap.md) |
-| Security | [A client that varied a poisonous input took the cluster from the others](varied-poison.md) |
 | Crash | [A client could make a node run out of memory with long requests on which it hung up](abandoned-requests-pile-up.md) |
 | Crash | [A client could make nodes run out of memory by asking many times for one large result](crowd-asks-for-a-large-result.md) |
 | Crash | [A dropped run that caught everything spun its Python worker](dropped-run-spins-worker.md) |
+| Crash | [Reading a type that wraps itself overflowed the stack](endless-type.md) |
 | Crash | [One step's stray exit or rejection ended its worker](exit-in-a-task-stops-worker.md) |
 | Crash | [A fault that the application had dealt with restarted the node and failed the step](handled-fault.md) |
+| Crash | [An ingress that fell behind its clients took in requests past its memory budget](ingress-outruns-its-budget.md) |
 | Crash | [An answer of nearly 64 MiB on a busy key made its leader panic](large-answer-in-line.md) |
 | Crash | [A large input ended the TypeScript client's process](large-input-kills-caller.md) |
 | Crash | [A timer that outlived its run committed an entry that no replica could apply](leaked-wait.md) |
 | Crash | [A node's logs could take more memory than it had](logs-outgrow-memory.md) |
+| Crash | [A new leader let code that kills workers kill four more](new-leader-forgets-deaths.md) |
 | Crash | [After an override that lost work, another shard's new leader panicked](orphan-after-override.md) |
 | Crash | [While one shard was stopped, a well node kept every copy of the steps that waited for it](parked-copies.md) |
 | Crash | [A `resolve` that was a `partial` kept a Python worker from starting](partial-resolve-stops-worker.md) |
@@ -345,6 +349,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Hang | [A Python effect with a setting among its parameters was never called](keyword-parameter-is-never-called.md) |
 | Hang | [After a split, a paused run's kill resolved a call that was answered](kill-resolves-answered-call.md) |
 | Hang | [In a stream of kills, none was answered](kills-wait-for-each-other.md) |
+| Hang | [On a slow host, a large answer deposed each leader that asked for it](large-answer-deposes-leaders.md) |
 | Hang | [Runs that filled a shard's memory waited for good for children that had no room](large-child-fills-tiers.md) |
 | Hang | [A late report could cost a sound replica its vote, and stop its shard](late-report-costs-vote.md) |
 | Hang | [In the middle of a move, a leader that could not commit kept the lead from one that could](leader-with-two-of-four.md) |
@@ -358,6 +363,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Hang | [Catching up from the log flooded a narrow link](narrow-link-log.md) |
 | Hang | [A snapshot never arrived over a narrow link](narrow-link-snapshot.md) |
 | Hang | [A new field with a default paused the runs that had sent its type](new-default-fits-no-build.md) |
+| Hang | [Under TLS, a machine's new host was refused until the others restarted](new-host-is-refused-under-tls.md) |
 | Hang | [A run that moved from Python 3.11 to a later version could pause](newer-python-pauses-runs.md) |
 | Hang | [A cluster did not restart if its files gave an address that it no longer remembered](old-file-doubts-sound-host.md) |
 | Hang | [An override in a restored cluster that had not started yet kept its coordinator from ever being founded](override-before-first-coordinator.md) |
@@ -365,6 +371,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Hang | [A cut link between a shard's two voters stopped it, with all three machines up](pair-with-a-cut-link.md) |
 | Hang | [A passing read error of shared storage could condemn all three replicas](passing-read-error.md) |
 | Hang | [A call that fitted no worker kept a split from ending](paused-call-blocks-split.md) |
+| Hang | [A permit covered a whole chain, and not its one step](permit-follows-chain.md) |
 | Hang | [A command that places shards failed if a machine was drained meanwhile](placing-misses-a-drain.md) |
 | Hang | [Plain Python code paused its run](python-run-pauses-on-plain-code.md) |
 | Hang | [A blocked or stopped Python worker did not end](python-worker-does-not-end.md) |
@@ -445,7 +452,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Broken promise | [A cluster that was wholly down raised no alert, if Prometheus scraped another](dead-cluster-no-alert.md) |
 | Broken promise | [A drain or a decommission closed the calls that the machine had under way](decommission-closes-calls.md) |
 | Broken promise | [A request of 200 bytes was acknowledged and never ended](deep-undo.md) |
-| Broken promise | [A default that differed between processes reverted a deploy](default-reverts-deploy.md) |
+| Broken promise | [A search for paused runs did not replay workers' sleeping runs](deploy-check-misses-workers.md) |
 | Broken promise | [Times that fell due together cancelled one another](due-together-cancelled.md) |
 | Broken promise | [A child with an empty id could not be shown](empty-child-id.md) |
 | Broken promise | [Python could not write `IntEnum` keys or combined flags](enum-cannot-be-written.md) |
@@ -453,6 +460,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Broken promise | [A connection was closed for bodies that had long been answered](finished-bodies-held.md) |
 | Broken promise | [A new cluster of six machines served while one of them had never been started](founded-without-a-machine.md) |
 | Broken promise | [A change of leader delayed the suspension of a silent replica](handover-delays-suspension.md) |
+| Broken promise | [A history lacked a cancellation that came during `continue_as`](history-lacks-cancellation.md) |
 | Broken promise | [A kill was answered too soon if a shard was split just then, and a call followed](kill-answered-after-split.md) |
 | Broken promise | [A machine that was named in `without` was given replicas](left-out-machine-is-filled.md) |
 | Broken promise | [A new limit missed the runs that were waiting for a worker](limit-misses-unbegun-runs.md) |
@@ -486,6 +494,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Broken promise | [A node that was told to stop during slow code skipped its handover](stop-during-slow-code.md) |
 | Broken promise | [Stopping `up --workers` killed workers that held other machines' calls](stop-kills-calling-workers.md) |
 | Broken promise | [Stopping every machine closed calls, with five replicas](stop-of-five-closes-calls.md) |
+| Broken promise | [A stopped cluster on one host could not resume while a newer one had its ports](stopped-cluster-loses-ports.md) |
 | Broken promise | [A shard with three empty or damaged disks waited without saying why](three-bad-disks-say-nothing.md) |
 | Broken promise | [Each change of the tokens took memory until the node restarted](token-changes-keep-memory.md) |
 | Broken promise | [Traces went out under the wrong name, or with no credentials](trace-variables.md) |

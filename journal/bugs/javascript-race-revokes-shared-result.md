@@ -14,14 +14,15 @@ A combinator copied its members' values, nothing checked a reader's branch, and 
 
 A revoked result yields nothing, through any combinator. A loser is not called back by a task, nor by a promise from outside it, unless other code waits for that loser. A loser leaves alone a task that other code awaits, and a job with which another branch's older promise was resolved. [The design](../held-results.md) has the rules.
 
-A queue that passes an outcome on by `job.then(resolve)` shows the hooks no link, so the SDK watches `new Promise` to learn whose `resolve` that is. At first [a loser's own job went on too](then-resolve-outlives-timeout.md).
+What is left: a queue that passes an outcome on by `job.then(resolve)`, `resolve(await job)` or `resolve(job.finally(next))`, that returns its first job as it is, or that starts the next from its caller's promise.
+Until that job ends, it looks like the loser's own, which must send nothing more. It is given up, and the run pauses.
 
-What is left: a queue that calls `resolve` only with the job's value, or that starts the next job from its caller's promise. Until that job ends, it looks like the loser's own, which must send nothing more. It is given up, and the run pauses.
+Watching `new Promise`, to learn whose `resolve` a job is given, was tried twice and undone: [a loser's own job went on too](then-resolve-outlives-timeout.md).
 
 ## Test
 
-`tools/cases/run workers/refunded-result-is-delivered`, `tools/cases/run workers/loser-is-resumed`, `tools/cases/run workers/limiter-drops-neighbour`, `sdks/typescript/test/revocation.test.js`, and `queues.test.js`, where the test of what is left is expected to fail.
+`tools/cases/run workers/refunded-result-is-delivered`, `tools/cases/run workers/loser-is-resumed`, `tools/cases/run workers/limiter-drops-neighbour`, `sdks/typescript/test/revocation.test.js`, and `queues.test.js`, where the tests of what is left are expected to fail.
 
 ## Cost
 
-A run whose race shares a promise with other code journals the patch `tidewater.branches`. While the code of a run that has raced a function is running, the global `Promise` is a proxy, so `promise.constructor === Promise` is false there.
+A run whose race shares a promise with other code journals the patch `tidewater.branches`.

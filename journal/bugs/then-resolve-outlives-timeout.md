@@ -1,6 +1,6 @@
 # A side that had timed out went on to charge
 
-**Mended.** Wrong answer.
+**Partly mended.** Wrong answer.
 
 ## How it showed
 
@@ -12,14 +12,20 @@ Found by [an independent test of the SDKs' fixes](../finds/worker-fixes.md). A s
 
 ## Fix
 
-A job is handed over only if a queue has started it: from the end of an earlier job, with which one of the side's own promises was resolved. Code that merely awaits that promise does not count. Nor does a job that the queue has begun for the side itself.
+That fix is undone, with its proxy of the global `Promise`, since a pause is better than a charge.
 
-Two earlier attempts fell short. Undoing the fix for queues left `resolve(job)`. Leaving out the jobs that a side began before its first `await` left those that it began later.
+An earlier rule does the same for `resolve(job)`. Such a job is now handed over only if a queue has started it: from the end of an earlier job, with which one of the side's own promises was resolved. Code that merely awaits that promise does not count. Nor does a job that the queue has begun for the side itself.
+
+Leaving out only the jobs that a side began before its first `await` fell short. Bringing the proxy back under the new rule [let a side with two stages charge](../finds/sdk-fixes-2.md), so it is undone again.
+`await first.then(one); await second.then(other)` is both such a side and a queue's loop.
+
+What is left: a side that calls an outer `resolve(job)` just where a queue would, as at the end of a function whose promise another has returned. The job goes on, and the run's result names its steps.
 
 ## Test
 
-`tools/cases/run reports/then_resolve_outlives_timeout reports/adopted_job_outlives_timeout reports/later_job_outlives_timeout`, and `sdks/typescript/test/queues.test.js`.
+`tools/cases/run reports/then_resolve_outlives_timeout reports/adopted_job_outlives_timeout reports/later_job_outlives_timeout reports/second_job_outlives_timeout`, and `sdks/typescript/test/queues.test.js`.
+`reports/helpers_job_outlives_timeout` is expected to fail.
 
 ## Cost
 
-A queue that starts the next job from the promise which it gave its caller looks like that caller. Its next job is given up with a loser, as in `6fd6bd7e`, and the run pauses.
+A queue that starts the next job from the promise which it gave its caller, or whose first job had ended before any promise was resolved with it, looks like that caller. Its next job is given up with a loser, as in `6fd6bd7e`, and the run pauses.

@@ -1,7 +1,14 @@
 /** Makes `Promise.all`, `allSettled`, `any` and `race` hold their members' results until the code takes the whole. */
 
-import { addResults, contextOf, currentContext, type Results, resultsIn, resultsReceived } from "./context.js";
-import { NativePromise } from "./resolvers.js";
+import {
+  addResults,
+  contextOf,
+  currentContext,
+  followsJob,
+  type Results,
+  resultsIn,
+  resultsReceived,
+} from "./context.js";
 import { holding, PlainPromise, Task, taskBehind } from "./task.js";
 
 /** Something that makes a task when it is awaited, as a chain does. */
@@ -44,6 +51,7 @@ function combine(members: Member[], native: (held: Member[]) => Member, endsEarl
     const passedOn = decisive ? [decisive] : members;
     addResults(combined, resultsOf(passedOn));
     const context = contextOf(combined);
+    if (context) context.followsJob = passedOn.flatMap((member) => contextOf(member) ?? []).some(followsJob);
     if (context && decisive) {
       // A job that a queue starts from the end of another inherits that one's results, though its code never had them.
       const kept = before | context.owner.run.sharedResults | (taskBehind(decisive) ? resultsIn(decisive) : 0n);
@@ -58,7 +66,7 @@ export function wrapCombinators(): void {
   // `Promise.resolve` gives a plain promise back as it is, and so reads nothing.
   const resolve = Reflect.get(Promise, "resolve") as (this: unknown, value: unknown) => Member;
   Reflect.set(Promise, "resolve", function (this: unknown, value: unknown): Member {
-    const source = currentContext() && this === NativePromise && value instanceof PlainPromise && taskBehind(value);
+    const source = currentContext() && this === Promise && value instanceof PlainPromise && taskBehind(value);
     return source && !source.revocation ? holding(() => resolve.call(this, value)) : resolve.call(this, value);
   });
   for (const [name, endsEarly] of Object.entries(ENDS_EARLY)) {

@@ -8,7 +8,6 @@
 import { promiseHooks } from "node:v8";
 
 import type { Branch } from "./branch.js";
-import { promiseResolvedBy, watchResolvers } from "./resolvers.js";
 
 /** A set of commands' results, in which bit N stands for command N. */
 export type Results = bigint;
@@ -87,7 +86,7 @@ export function trackPromises(prototype: object): void {
       if (awaited && !current.isReaction) noteAdoption(awaited, current);
     },
     before(promise: Tracked) {
-      enter(promise[CONTEXT]);
+      current = promise[CONTEXT];
       returnedTo = newest = undefined;
       if (!current?.awaited) return;
       add(current, passedOnBy(current.awaited));
@@ -111,8 +110,7 @@ export function trackPromises(prototype: object): void {
         if (returnedTo.isReaction) returnedTo.followsJob ||= current.followsJob;
         current.followsJob ||= returnedTo.isAdopted;
       }
-      enter(undefined);
-      returnedTo = newest = undefined;
+      current = returnedTo = newest = undefined;
     },
   });
   // The hooks see only promises, so a workflow's other microtasks are made into those.
@@ -123,28 +121,13 @@ export function trackPromises(prototype: object): void {
   };
 }
 
-function enter(context: Context | undefined): void {
-  current = context;
-  watchResolvers(context?.owner.run.hasBranches ?? false);
-}
-
-/** Is called for each `then`, whose handler may be the `resolve` of an older promise. */
-export function noteHandler(promise: Tracked, handler: unknown): void {
-  const resolved: Tracked | undefined = promiseResolvedBy(handler);
-  if (promise[CONTEXT] && resolved?.[CONTEXT]) noteAdoption(promise[CONTEXT], resolved[CONTEXT]);
-}
-
 function noteAdoption(job: Context, { owner: by, serial, origin }: Context): void {
   if (serial > job.serial) return;
   if (job.owner === by) {
     job.isAdopted = true;
     if (job.origin && job.origin !== origin) job.origin.hasBegunOwnJob = true;
   }
-  // A job that ends in `then` or `finally` begins at the head of that chain.
-  for (let part: Context | undefined = job; part && part.origin === job.origin; part = part.awaited) {
-    if (part.isSettled || part.owner.contains(by)) return;
-    part.adopter = by;
-  }
+  if (!job.isSettled && !job.owner.contains(by)) job.adopter = by;
 }
 
 export function followsJob(context: Context): boolean {
@@ -189,11 +172,11 @@ function noteIfShared({ isSettled, reads, owner, results }: Context): void {
 /** Calls the code, which belongs to `owner` with all that it sets off. */
 export function runAs<T>(owner: Branch, code: () => T): T {
   const outer = current;
-  enter(Object.assign(newContext(owner), { isReaction: true }));
+  current = Object.assign(newContext(owner), { isReaction: true });
   try {
     return code();
   } finally {
-    enter(outer);
+    current = outer;
   }
 }
 

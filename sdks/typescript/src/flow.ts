@@ -396,7 +396,6 @@ export class Flow {
 
   #begin(side: Side<unknown>): Task<unknown> {
     if (typeof side !== "function") return side instanceof Task ? side : side.run();
-    this.#run.hasBranches = true;
     const branch = new Branch(this.#run, this.#run.branch);
     const work = runAs(branch, async () => side());
     sidesOfRaces.add(work);

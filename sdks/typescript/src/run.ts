@@ -40,8 +40,6 @@ export class Run {
   readonly root: Branch = new Branch(this);
   /** The results that several pieces of code have awaited. */
   sharedResults = 0n;
-  /** Whether a function has been a side of a race. */
-  hasBranches = false;
   time = 0;
   isCancelled = false;
   isReplaying = false;

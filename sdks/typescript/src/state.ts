@@ -195,6 +195,9 @@ export class State {
         (this.#read ??= new Map()).set(own.id, found);
       }
       if (!found.length) return undefined;
+      // The code may have written the row while the node was being asked for it.
+      const isOutdated = (this.#written?.get(own.id) ?? found) !== found;
+      if (isOutdated) return this.decode("a row", own.name, row.schema, copy(found[0]), true);
       const stored = copy(this.#filled?.get(own.id)?.value ?? found[0]);
       const reading = this.decode("a row", own.name, row.schema, stored, true);
       const filled = stabilizedRow(row.schema, stored, reading);

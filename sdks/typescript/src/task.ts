@@ -6,8 +6,7 @@
  */
 
 import type { Branch } from "./branch.js";
-import { type Context, contextOf, countRead, currentContext, noteHandler, noteLookAt } from "./context.js";
-import { NativePromise } from "./resolvers.js";
+import { type Context, contextOf, countRead, currentContext, noteLookAt } from "./context.js";
 
 type Settlers = [resolve: (value: never) => void, reject: (reason: unknown) => void];
 export type Handler<In, Out> = ((value: In) => Out | PromiseLike<Out>) | null;
@@ -82,7 +81,7 @@ function isForeign(promise: Promise<unknown>): boolean {
 /** The class that every plain promise of a workflow's code is given. */
 export class PlainPromise<T> extends Promise<T> {
   static override get [Symbol.species](): PromiseConstructor {
-    return NativePromise;
+    return Promise;
   }
 
   static {
@@ -96,13 +95,12 @@ export class PlainPromise<T> extends Promise<T> {
           countRead(this);
           sources.get(this)?.addReader("taken", "taken");
         }
-        return sources.get(this)?.revocation || isForeign(this) ? PlainPromise : NativePromise;
+        return sources.get(this)?.revocation || isForeign(this) ? PlainPromise : Promise;
       },
     });
   }
 
   override then<A = T, B = never>(succeeded?: Handler<T, A>, failed?: Handler<unknown, B>): Promise<A | B> {
-    noteHandler(this, succeeded);
     const revocation = sources.get(this)?.revocation;
     if (revocation) return Promise.reject(revocation).then(succeeded, failed);
     if (isForeign(this)) [succeeded, failed] = [unlessStopped(succeeded), unlessStopped(failed)];
@@ -136,7 +134,7 @@ export class Task<T> extends Promise<T> {
   readonly #settle: Settlers;
 
   static override get [Symbol.species](): PromiseConstructor {
-    return NativePromise;
+    return Promise;
   }
 
   static {
@@ -221,7 +219,6 @@ export class Task<T> extends Promise<T> {
   }
 
   override then<A = T, B = never>(succeeded?: Handler<T, A>, failed?: Handler<unknown, B>): Promise<A | B> {
-    noteHandler(this, succeeded);
     const accessBy = (handler: unknown): Access => (typeof handler === "function" && !isHolding ? "taken" : "exposed");
     const reader = this.addReader(accessBy(succeeded), accessBy(failed));
     const fail = (reason: unknown): B | PromiseLike<B> => {

@@ -102,6 +102,16 @@ class Rewrite {
   }
 }
 
+/** A schema that has retired a filled field reads it, and one that knows the field reads or refuses its value. */
+function isLossy(schema: Schema<unknown>, value: Json): boolean {
+  try {
+    read(schema, copy(value));
+    return false;
+  } catch (error) {
+    return error instanceof LossyValue;
+  }
+}
+
 /** Throws `LossyValue` if there is no telling which part of `written` such a null belongs to. */
 export function withUnknownNulls(schema: Schema<unknown>, row: Json, written: Json): Json {
   if (!hasNullField(row)) return written;
@@ -118,14 +128,16 @@ export function withUnknownNulls(schema: Schema<unknown>, row: Json, written: Js
     // What the schema makes of the row is not JSON, or it refuses the field in this member.
     return written;
   }
-  // A schema that has retired these fields reads them even if they are filled.
-  const { doubtful } = rewrite;
-  for (const { object, unknownNulls } of doubtful) for (const key of unknownNulls) object[key] = 0;
-  try {
-    if (doubtful.length) read(schema, stored);
-  } catch {
-    const [name] = doubtful.flatMap((it) => it.unknownNulls.map((key) => `${it.path}.${key}`.slice(1)));
-    throw new LossyValue(`the schema lacks \`${name}\`, which is null in a part that may have been moved`);
+  const holders = new Map<string, [Fields, string]>();
+  for (const { path, object, unknownNulls } of rewrite.doubtful) {
+    for (const key of unknownNulls) holders.set(`${path}.${key}`.slice(1), [object, key]);
+  }
+  for (const [name, [object, key]] of holders) {
+    object[key] = 0;
+    if (isLossy(schema, stored)) {
+      throw new LossyValue(`the schema lacks \`${name}\`, which is null in a part that may have been moved`);
+    }
+    object[key] = null;
   }
   return restored;
 }

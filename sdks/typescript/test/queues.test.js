@@ -100,8 +100,11 @@ const runners = {
     await begun;
     next();
   },
-  "adds a finally": (job, resolve, next) => resolve(job().finally(next)),
-  "gives resolve to then": (job, resolve, next) => job().then(resolve, ignore).finally(next),
+  "waits in a combinator": (job, resolve, next) => {
+    const begun = job();
+    resolve(begun);
+    Promise.allSettled([begun]).then(next);
+  },
   "has a finally block": (job, resolve, next) => {
     const run = async () => {
       try {
@@ -111,6 +114,16 @@ const runners = {
       }
     };
     resolve(run());
+  },
+};
+
+// Known issue: journal/bugs/javascript-race-revokes-shared-result.md
+const pausingRunners = {
+  "adds a finally": (job, resolve, next) => resolve(job().finally(next)),
+  "gives resolve to then": (job, resolve, next) => job().then(resolve, ignore).finally(next),
+  "resolves with a job's value": async (job, resolve, next) => {
+    resolve(await job());
+    next();
   },
 };
 
@@ -130,6 +143,15 @@ for (const [how, runner] of Object.entries(runners)) {
   test(`a queue that ${how} goes on with others' jobs after its first has lost`, LIMIT, async (t) => {
     assert.deepEqual(await stepsOf(t, behindALoser(runner)), ["1", "100", "200"]);
   });
+}
+
+for (const [how, runner] of Object.entries(pausingRunners)) {
+  test(`expected to fail: a queue that ${how} goes on after its first has lost`, LIMIT, async (t) => {
+    assert.match(await stepsOf(t, behindALoser(runner)), /not from its flow/);
+  });
+}
+
+for (const [how, runner] of Object.entries({ ...runners, ...pausingRunners })) {
   test(`a queue that ${how} sends no later job of a loser`, LIMIT, async (t) => {
     const code = async (flow) => {
       const limit = limiter(runner);
@@ -144,18 +166,28 @@ for (const [how, runner] of Object.entries(runners)) {
   });
 }
 
-// Known issue: journal/bugs/javascript-race-revokes-shared-result.md
-test(
-  "expected to fail: a queue that resolves with a job's value goes on after its first has lost",
-  LIMIT,
-  async (t) => {
-    const runner = async (job, resolve, next) => {
-      resolve(await job());
-      next();
+const reports = {
+  "then(resolve)": (job, resolve) => job.then(resolve),
+  "resolve(job.finally())": (job, resolve) => (resolve(job.finally(ignore)), job),
+};
+
+for (const [how, report] of Object.entries(reports)) {
+  test(`a loser's second stage stops if the loser reports it by ${how}`, LIMIT, async (t) => {
+    const code = async (flow) => {
+      let onPaid;
+      void new Promise((resolve) => (onPaid = resolve)).then(ignore);
+      const side = async () => {
+        const held = flow.sleep(1);
+        void new Promise((resolve) => resolve(held)).then(ignore);
+        await held;
+        await report(slowly(flow, "late"), onPaid);
+      };
+      await flow.timeout(50, side).catch(ignore);
+      await flow.sleep(1000);
     };
-    assert.match(await stepsOf(t, behindALoser(runner)), /not from its flow/);
-  },
-);
+    assert.deepEqual(await stepsOf(t, (flow) => flow.timeout(5000, () => code(flow))), []);
+  });
+}
 
 test("Promise behaves as usual in a side of a race", LIMIT, async (t) => {
   const side = async () => {
@@ -163,6 +195,7 @@ test("Promise behaves as usual in a side of a race", LIMIT, async (t) => {
     const plain = new Promise((resolve) => resolve(1));
     assert.ok(plain instanceof Promise && Own.resolve() instanceof Own && new Own(ignore) instanceof Own);
     assert.equal(Promise.resolve(plain), plain);
+    assert.equal(plain.constructor, Promise);
     assert.throws(() => new Promise(), TypeError);
     assert.equal(await new Promise(() => assert.fail("thrown")).catch((error) => error.message), "thrown");
   };

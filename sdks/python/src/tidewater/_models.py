@@ -42,10 +42,11 @@ class _Schemas(GenerateJsonSchema):
         return _without_computed_defaults(super().dataclass_schema(schema), schema["cls"])
 
 
-def _without_computed_defaults(described: dict[str, Json], kind: type) -> dict[str, Json]:
-    """Every process of one build must have the same manifest."""
-    for field in described.get("properties", {}).values():
-        if isinstance(field, dict) and not is_spelled_out(field.get("default"), kind):
+def _without_computed_defaults(described: dict[str, Json], kind: Any) -> dict[str, Json]:
+    """Every process of one build must have the same manifest. An enum's member is known only before it is written."""
+    fixed = {name for it in _fields_of(kind).values() if is_spelled_out(it.default, kind) for name in it.read_as}
+    for name, field in described.get("properties", {}).items():
+        if isinstance(field, dict) and name not in fixed and not is_spelled_out(field.get("default"), kind):
             del field["default"]
     return described
 
@@ -92,6 +93,7 @@ def _validate(kind: Any, value: Json) -> object:
 class _Field:
     attribute: str
     read_as: tuple[str, ...]
+    default: object
     has_unstable_default: bool
 
 
@@ -105,7 +107,7 @@ def _fields_of(kind: Any) -> dict[str, _Field]:
         read_as = tuple(name for name in getattr(alias, "choices", [alias]) if isinstance(name, str))
         has_unstable_default = callable(field.default_factory) and is_unstable(field.default_factory)
         written_as = getattr(field, "serialization_alias", None) or attribute
-        fields[written_as] = _Field(attribute, (*read_as, attribute), has_unstable_default)
+        fields[written_as] = _Field(attribute, (*read_as, attribute), field.default, has_unstable_default)
     return fields
 
 

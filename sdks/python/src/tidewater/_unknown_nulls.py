@@ -37,14 +37,20 @@ def with_unknown_nulls(codec: Codec, stored: Json, written: Json) -> Json:
             restored = written
     except BadValue:
         return written
-    if doubtful := {old for old in rewrite.gone if old.unknown_nulls and any(map(old.may_become, rewrite.new))}:
-        # A type that has retired these fields reads them even if they are filled.
-        try:
-            codec.read(_filled(stored, known, (), doubtful))
-        except BadValue:
-            name = min(".".join((*it.path, min(it.unknown_nulls))) for it in doubtful)
-            raise LossyValue(f"the type lacks `{name}`, which is null in a part that may have been moved") from None
+    doubtful = {old for old in rewrite.gone if old.unknown_nulls and any(map(old.may_become, rewrite.new))}
+    for field in sorted({(*it.path, name) for it in doubtful for name in it.unknown_nulls}):
+        if _is_lossy(codec, _filled(stored, known, field, doubtful)):
+            raise LossyValue(f"the type lacks `{'.'.join(field)}`, which is null in a part that may have been moved")
     return restored
+
+
+def _is_lossy(codec: Codec, value: Json) -> bool:
+    """A type that has retired a filled field reads it, and one that knows the field reads or refuses its value."""
+    try:
+        codec.read(value)
+    except BadValue as error:
+        return isinstance(error, LossyValue)
+    return False
 
 
 def _has_null_field(value: Json) -> bool:
@@ -68,13 +74,14 @@ def _shapes_in(stored: Json, known: Json, path: _Path) -> Iterator[_Shape]:
             yield from _shapes_in(item, kept, path)
 
 
-def _filled(stored: Json, known: Json, path: _Path, shapes: set[_Shape]) -> Json:
-    if type(stored) is type(known) is dict:
+def _filled(stored: Json, known: Json, field: _Path, shapes: set[_Shape], path: _Path = ()) -> Json:
+    if type(stored) is type(known) is dict and path == field[:-1]:
         shape = _shape_of(stored, known, path)
-        fields = {name: _filled(item, known.get(name), (*path, name), shapes) for name, item in stored.items()}
-        return fields | dict.fromkeys(shape.unknown_nulls if shape in shapes else (), 0)
+        return stored | {field[-1]: 0} if shape in shapes and field[-1] in shape.unknown_nulls else stored
+    if type(stored) is type(known) is dict and (name := field[len(path)]) in stored:
+        return stored | {name: _filled(stored[name], known.get(name), field, shapes, (*path, name))}
     if type(stored) is type(known) is list:
-        return [_filled(item, kept, path, shapes) for item, kept in zip(stored, known, strict=False)]
+        return [_filled(item, kept, field, shapes, path) for item, kept in zip(stored, known, strict=False)]
     return stored
 
 

@@ -671,6 +671,14 @@ var Rewrite = class {
     return written2;
   }
 };
+function isLossy(schema, value) {
+  try {
+    read(schema, copy(value));
+    return false;
+  } catch (error) {
+    return error instanceof LossyValue;
+  }
+}
 function withUnknownNulls(schema, row, written2) {
   if (!hasNullField(row)) return written2;
   const [stored, rewrite] = [copy(row), new Rewrite()];
@@ -684,13 +692,16 @@ function withUnknownNulls(schema, row, written2) {
   } catch {
     return written2;
   }
-  const { doubtful } = rewrite;
-  for (const { object, unknownNulls: unknownNulls2 } of doubtful) for (const key of unknownNulls2) object[key] = 0;
-  try {
-    if (doubtful.length) read(schema, stored);
-  } catch {
-    const [name] = doubtful.flatMap((it) => it.unknownNulls.map((key) => `${it.path}.${key}`.slice(1)));
-    throw new LossyValue(`the schema lacks \`${name}\`, which is null in a part that may have been moved`);
+  const holders = /* @__PURE__ */ new Map();
+  for (const { path, object, unknownNulls: unknownNulls2 } of rewrite.doubtful) {
+    for (const key of unknownNulls2) holders.set(`${path}.${key}`.slice(1), [object, key]);
+  }
+  for (const [name, [object, key]] of holders) {
+    object[key] = 0;
+    if (isLossy(schema, stored)) {
+      throw new LossyValue(`the schema lacks \`${name}\`, which is null in a part that may have been moved`);
+    }
+    object[key] = null;
   }
   return restored;
 }
@@ -830,6 +841,8 @@ var State = class {
         (this.#read ??= /* @__PURE__ */ new Map()).set(own.id, found);
       }
       if (!found.length) return void 0;
+      const isOutdated = (this.#written?.get(own.id) ?? found) !== found;
+      if (isOutdated) return this.decode("a row", own.name, row.schema, copy(found[0]), true);
       const stored = copy(this.#filled?.get(own.id)?.value ?? found[0]);
       const reading = this.decode("a row", own.name, row.schema, stored, true);
       const filled = stabilizedRow(row.schema, stored, reading);
@@ -1261,42 +1274,6 @@ import { createHash } from "node:crypto";
 
 // ../../../../sdks/typescript/src/context.ts
 import { promiseHooks } from "node:v8";
-
-// ../../../../sdks/typescript/src/resolvers.ts
-var NativePromise = Promise;
-var promises = /* @__PURE__ */ new WeakMap();
-var WatchedPromise = new Proxy(NativePromise, {
-  construct(target, [executor], subclass) {
-    if (subclass !== WatchedPromise || typeof executor !== "function") {
-      return Reflect.construct(target, [executor], subclass);
-    }
-    let settlers;
-    const promise = new target((...both) => settlers = both);
-    const [resolve2, reject] = settlers;
-    promises.set(resolve2, promise);
-    try {
-      executor(resolve2, reject);
-    } catch (error) {
-      reject(error);
-    }
-    return promise;
-  },
-  get(target, name, receiver) {
-    const member = Reflect.get(target, name, receiver === WatchedPromise ? target : receiver);
-    return typeof member === "function" && receiver === WatchedPromise ? member.bind(target) : member;
-  }
-});
-var isWatching = false;
-function watchResolvers(isWanted) {
-  if (isWanted === isWatching || globalThis.Promise !== (isWatching ? WatchedPromise : NativePromise)) return;
-  isWatching = isWanted;
-  globalThis.Promise = isWanted ? WatchedPromise : NativePromise;
-}
-function promiseResolvedBy(resolve2) {
-  return typeof resolve2 === "function" ? promises.get(resolve2) : void 0;
-}
-
-// ../../../../sdks/typescript/src/context.ts
 var CONTEXT = /* @__PURE__ */ Symbol("workflow context");
 var serial = 0;
 var current;
@@ -1333,7 +1310,7 @@ function trackPromises(prototype) {
       if (awaited && !current.isReaction) noteAdoption(awaited, current);
     },
     before(promise) {
-      enter(promise[CONTEXT]);
+      current = promise[CONTEXT];
       returnedTo = newest = void 0;
       if (!current?.awaited) return;
       add2(current, passedOnBy(current.awaited));
@@ -1356,8 +1333,7 @@ function trackPromises(prototype) {
         if (returnedTo.isReaction) returnedTo.followsJob ||= current.followsJob;
         current.followsJob ||= returnedTo.isAdopted;
       }
-      enter(void 0);
-      returnedTo = newest = void 0;
+      current = returnedTo = newest = void 0;
     }
   });
   const native = queueMicrotask;
@@ -1366,24 +1342,13 @@ function trackPromises(prototype) {
     else native(callback);
   };
 }
-function enter(context) {
-  current = context;
-  watchResolvers(context?.owner.run.hasBranches ?? false);
-}
-function noteHandler(promise, handler) {
-  const resolved = promiseResolvedBy(handler);
-  if (promise[CONTEXT] && resolved?.[CONTEXT]) noteAdoption(promise[CONTEXT], resolved[CONTEXT]);
-}
 function noteAdoption(job, { owner: by, serial: serial2, origin }) {
   if (serial2 > job.serial) return;
   if (job.owner === by) {
     job.isAdopted = true;
     if (job.origin && job.origin !== origin) job.origin.hasBegunOwnJob = true;
   }
-  for (let part = job; part && part.origin === job.origin; part = part.awaited) {
-    if (part.isSettled || part.owner.contains(by)) return;
-    part.adopter = by;
-  }
+  if (!job.isSettled && !job.owner.contains(by)) job.adopter = by;
 }
 function followsJob(context) {
   return context.followsJob || context.isAdopted && context.isSettled;
@@ -1416,11 +1381,11 @@ function noteIfShared({ isSettled, reads, owner, results }) {
 }
 function runAs(owner, code) {
   const outer = current;
-  enter(Object.assign(newContext(owner), { isReaction: true }));
+  current = Object.assign(newContext(owner), { isReaction: true });
   try {
     return code();
   } finally {
-    enter(outer);
+    current = outer;
   }
 }
 function resultsReceived() {
@@ -1553,7 +1518,7 @@ function isForeign(promise) {
 }
 var PlainPromise = class _PlainPromise extends Promise {
   static get [Symbol.species]() {
-    return NativePromise;
+    return Promise;
   }
   static {
     Reflect.defineProperty(this.prototype, "constructor", {
@@ -1564,12 +1529,11 @@ var PlainPromise = class _PlainPromise extends Promise {
           countRead(this);
           sources.get(this)?.addReader("taken", "taken");
         }
-        return sources.get(this)?.revocation || isForeign(this) ? _PlainPromise : NativePromise;
+        return sources.get(this)?.revocation || isForeign(this) ? _PlainPromise : Promise;
       }
     });
   }
   then(succeeded, failed) {
-    noteHandler(this, succeeded);
     const revocation = sources.get(this)?.revocation;
     if (revocation) return Promise.reject(revocation).then(succeeded, failed);
     if (isForeign(this)) [succeeded, failed] = [unlessStopped(succeeded), unlessStopped(failed)];
@@ -1598,7 +1562,7 @@ var Task = class _Task extends Promise {
   #parts = [];
   #settle;
   static get [Symbol.species]() {
-    return NativePromise;
+    return Promise;
   }
   static {
     Reflect.defineProperty(this.prototype, "constructor", {
@@ -1670,7 +1634,6 @@ var Task = class _Task extends Promise {
     for (const part of this.#parts) part.#access(access);
   }
   then(succeeded, failed) {
-    noteHandler(this, succeeded);
     const accessBy = (handler) => typeof handler === "function" && !isHolding ? "taken" : "exposed";
     const reader = this.addReader(accessBy(succeeded), accessBy(failed));
     const fail = (reason) => {
@@ -1731,6 +1694,7 @@ function combine(members, native, endsEarly) {
     const passedOn = decisive ? [decisive] : members;
     addResults(combined, resultsOf(passedOn));
     const context = contextOf(combined);
+    if (context) context.followsJob = passedOn.flatMap((member) => contextOf(member) ?? []).some(followsJob);
     if (context && decisive) {
       const kept = before | context.owner.run.sharedResults | (taskBehind(decisive) ? resultsIn(decisive) : 0n);
       context.discarded = resultsOf(members.filter((member) => member !== decisive)) & ~kept;
@@ -1741,7 +1705,7 @@ function combine(members, native, endsEarly) {
 function wrapCombinators() {
   const resolve2 = Reflect.get(Promise, "resolve");
   Reflect.set(Promise, "resolve", function(value) {
-    const source = currentContext() && this === NativePromise && value instanceof PlainPromise && taskBehind(value);
+    const source = currentContext() && this === Promise && value instanceof PlainPromise && taskBehind(value);
     return source && !source.revocation ? holding(() => resolve2.call(this, value)) : resolve2.call(this, value);
   });
   for (const [name, endsEarly] of Object.entries(ENDS_EARLY)) {
@@ -1802,8 +1766,6 @@ var Run = class {
   root = new Branch(this);
   /** The results that several pieces of code have awaited. */
   sharedResults = 0n;
-  /** Whether a function has been a side of a race. */
-  hasBranches = false;
   time = 0;
   isCancelled = false;
   isReplaying = false;
@@ -2255,7 +2217,6 @@ var Flow = class _Flow {
   }
   #begin(side) {
     if (typeof side !== "function") return side instanceof Task ? side : side.run();
-    this.#run.hasBranches = true;
     const branch = new Branch(this.#run, this.#run.branch);
     const work = runAs(branch, async () => side());
     sidesOfRaces.add(work);

@@ -30,7 +30,6 @@ pub fn greet(mut bytes: &[u8]) {
         key,
         addresses,
         names: vec![],
-        certified_names: Default::default(),
         layout_version: Default::default(),
         tenancies: Default::default(),
         confirmed: Default::default(),

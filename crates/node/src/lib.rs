@@ -45,7 +45,7 @@ pub use net::{
     expiry::Expiry,
     names::resolve,
     socket::make_room_for_files,
-    tls::{HostName, SUCCESSOR_DOMAIN, Tls, TlsError, cryptography, successor_name, trusting},
+    tls::{HostName, Tls, TlsError, cryptography, trusting},
     workers::{
         directory::{ConnectedWorker, EndpointCounters},
         token::WorkerKey,

@@ -18,7 +18,7 @@ use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 use tidewater_protocol::{Layout, LayoutError, LayoutV1, NodeId, codec};
 
-use crate::{HostName, successor_name};
+use crate::HostName;
 
 /// One that is read, be it from a peer, a backup or over HTTP, has passed [`Topology::check`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -57,14 +57,9 @@ pub struct Place {
 }
 
 impl Place {
-    /// What others dial.
+    /// What others dial, and what its machine's certificate must be for.
     pub fn host(&self) -> HostName {
         self.host_name.clone().and_then(|name| name.try_into().ok()).unwrap_or(self.listen.ip().into())
-    }
-
-    /// Its machine's certificate must be for one of these.
-    pub(crate) fn certified_names(&self) -> [HostName; 2] {
-        [self.host(), successor_name(&self.machine, &self.host().to_str())]
     }
 
     /// One of its addresses as `host:port`, which stays true if it is known by a name and moves.

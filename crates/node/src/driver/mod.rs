@@ -202,8 +202,7 @@ impl<'host> Driver<'host> {
             )?;
         }
         let handle = host.handle.clone();
-        let seals =
-            seals_for(&config.key, move |node| Some(handle.shape().places.get(usize::from(node.0))?.certified_names()));
+        let seals = seals_for(&config.key, move |node| Some(handle.shape().places.get(usize::from(node.0))?.host()));
         Ok(Driver {
             shards: Shards::start(
                 part,

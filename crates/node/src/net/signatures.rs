@@ -63,19 +63,19 @@ struct MachineSeals<AddressOf> {
     cluster_key: [u8; 32],
     address_of: AddressOf,
     /// The last good chain from each address, with its key. It is checked once, as a link's is.
-    known: FxHashMap<[HostName; 2], (Vec<Bytes>, Vec<u8>)>,
+    known: FxHashMap<HostName, (Vec<Bytes>, Vec<u8>)>,
 }
 
 /// Without TLS a machine has no key of its own, and can link as any node anyway.
 pub fn seals_for(
     key: &ClusterKey,
-    address_of: impl Fn(NodeId) -> Option<[HostName; 2]> + 'static,
+    address_of: impl Fn(NodeId) -> Option<HostName> + 'static,
 ) -> Option<Box<dyn Signatures>> {
     let (tls, cluster_key) = (key.tls.clone()?, blake3::keyed_hash(&key.secret, key.cluster.as_bytes()));
     Some(Box::new(MachineSeals { tls, cluster_key: cluster_key.into(), address_of, known: FxHashMap::default() }))
 }
 
-impl<AddressOf: Fn(NodeId) -> Option<[HostName; 2]>> MachineSeals<AddressOf> {
+impl<AddressOf: Fn(NodeId) -> Option<HostName>> MachineSeals<AddressOf> {
     fn text(&self, (from, to): (NodeId, NodeId), content: &[u8]) -> Vec<u8> {
         let mut digest = blake3::Hasher::new_keyed(&self.cluster_key);
         digest.update(&from.0.to_le_bytes()).update(&to.0.to_le_bytes()).update(content);
@@ -85,7 +85,7 @@ impl<AddressOf: Fn(NodeId) -> Option<[HostName; 2]>> MachineSeals<AddressOf> {
     fn check(&mut self, ends: (NodeId, NodeId), content: &[u8], seal: &[u8]) -> Option<()> {
         let (Seal { chain, scheme, signature }, address) = (codec::decode(seal).ok()?, (self.address_of)(ends.0)?);
         if self.known.get(&address).is_none_or(|(known, _)| *known != chain) {
-            let key = address.iter().find_map(|name| self.tls.current().signet.key_for(name, &chain))?;
+            let key = self.tls.current().signet.key_for(&address, &chain)?;
             self.known.insert(address.clone(), (chain, key));
         }
         let (key, text) = (&self.known[&address].1, self.text(ends, content));
@@ -95,7 +95,7 @@ impl<AddressOf: Fn(NodeId) -> Option<[HostName; 2]>> MachineSeals<AddressOf> {
     }
 }
 
-impl<AddressOf: Fn(NodeId) -> Option<[HostName; 2]>> Signatures for MachineSeals<AddressOf> {
+impl<AddressOf: Fn(NodeId) -> Option<HostName>> Signatures for MachineSeals<AddressOf> {
     fn seal(&self, ends: (NodeId, NodeId), content: &[u8]) -> Bytes {
         let Signet { signer, chain, .. } = &*self.tls.current().signet;
         let signature = signer.sign(&self.text(ends, content)).expect("the system supplies randomness").into();
@@ -135,8 +135,7 @@ mod tests {
         let certificate =
             CertificateParams::new([address.to_str().into()]).unwrap().signed_by(&private, authority).unwrap();
         let tls = Tls::new(&authority.pem(), &certificate.pem(), &private.serialize_pem(), &address).unwrap();
-        let names_of = |node| address_of(node).map(|address| [address.clone(), address]);
-        seals_for(&ClusterKey { cluster: cluster.into(), secret: [1; 32], tls: Some(tls) }, names_of).unwrap()
+        seals_for(&ClusterKey { cluster: cluster.into(), secret: [1; 32], tls: Some(tls) }, address_of).unwrap()
     }
 
     fn machine(node: NodeId, authority: &Authority) -> Box<dyn Signatures> {

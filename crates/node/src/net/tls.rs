@@ -138,15 +138,6 @@ pub fn cryptography() -> Arc<CryptoProvider> {
     Arc::new(ring::default_provider())
 }
 
-/// The domain of every [`successor_name`]. No host can have it.
-pub const SUCCESSOR_DOMAIN: &str = ".successor.tidewater.invalid";
-
-/// The name by which a certificate says that its holder has replaced this host as this machine, and as no other.
-pub fn successor_name(machine: &str, former_host: &str) -> HostName {
-    let digest = blake3::hash(format!("{machine}/{}", former_host.to_lowercase()).as_bytes()).to_hex();
-    format!("m{}{SUCCESSOR_DOMAIN}", &digest[..32]).try_into().expect("it is a DNS name")
-}
-
 pub(crate) fn is_for(certificate: &CertificateDer, host: &HostName) -> bool {
     ParsedCertificate::try_from(certificate).is_ok_and(|parsed| verify_server_name(&parsed, host).is_ok())
 }

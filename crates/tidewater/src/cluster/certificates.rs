@@ -9,7 +9,6 @@
 
 use std::{
     fs,
-    net::IpAddr,
     os::unix::fs::DirBuilderExt,
     path::{Path, PathBuf},
 };
@@ -18,8 +17,7 @@ use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair, KeyUsagePurpose,
     PKCS_ECDSA_P256_SHA256,
 };
-use tidewater_node::{Expiry, HostName, SUCCESSOR_DOMAIN, Tls, successor_name};
-use x509_parser::{extensions::GeneralName, pem::parse_x509_pem};
+use tidewater_node::{Expiry, HostName, Tls};
 
 use super::private_file;
 use crate::Error;
@@ -57,28 +55,6 @@ impl Certificates {
         };
         let texts = sign().map_err(|error: rcgen::Error| self.error(error))?;
         machine_files(machine).iter().zip(texts).try_for_each(|(name, text)| self.write(name, &text))
-    }
-
-    /// The names that let a machine's next certificate, which is for `host`, pass with peers that know it by an earlier one.
-    pub fn successor_names(&self, machine: &str, host: &str) -> Vec<String> {
-        let (mut kept, former): (Vec<_>, Vec<_>) =
-            self.names_of(machine).into_iter().flatten().partition(|name| name.ends_with(SUCCESSOR_DOMAIN));
-        if !former.iter().any(|name| name == host) {
-            kept.extend(former.iter().map(|name| successor_name(machine, name).to_str().into()));
-        }
-        kept
-    }
-
-    fn names_of(&self, machine: &str) -> Option<Vec<String>> {
-        let (_, pem) = parse_x509_pem(self.read(&machine_files(machine)[0]).ok()?.as_bytes()).ok()?;
-        let text = |name: &GeneralName| match *name {
-            GeneralName::DNSName(name) => Some(name.into()),
-            GeneralName::IPAddress(&[a, b, c, d]) => Some(IpAddr::from([a, b, c, d]).to_string()),
-            GeneralName::IPAddress(bytes) => Some(IpAddr::from(<[u8; 16]>::try_from(bytes).ok()?).to_string()),
-            _ => None,
-        };
-        let certificate = pem.parse_x509().ok()?;
-        Some(certificate.subject_alternative_name().ok()??.value.general_names.iter().filter_map(text).collect())
     }
 
     /// Covers every address that `up` may give a machine, now or when the cluster grows.
@@ -178,7 +154,7 @@ fn authority_params() -> CertificateParams {
 
 #[cfg(test)]
 mod tests {
-    use x509_parser::time::ASN1Time;
+    use x509_parser::{pem::parse_x509_pem, time::ASN1Time};
 
     use super::*;
 

@@ -97,8 +97,6 @@ pub struct Identity {
     pub addresses: Arc<[SocketAddr]>,
     /// By node, for those that are known by a host name. It overrides the IP address above.
     pub names: Vec<Option<Arc<Name>>>,
-    /// By node: its host, and the name of that host's successor.
-    pub certified_names: Arc<[[HostName; 2]]>,
     pub layout_version: LayoutVersion,
     pub tenancies: Generations,
     /// The claims that a handshake has cleared of doubt, although it gave no link.

@@ -123,7 +123,6 @@ impl<T: Serialize + DeserializeOwned + Send + 'static> Links<T> {
             key,
             addresses,
             names: vec![],
-            certified_names: Default::default(),
             layout_version: LayoutVersion::default(),
             tenancies: Generations::default(),
             confirmed: Default::default(),
@@ -162,7 +161,6 @@ impl<T: Serialize + DeserializeOwned + Send + 'static> Links<T> {
     pub fn learn_names(&mut self, places: &[Place]) {
         let known = self.identity.names.len();
         self.identity.names.extend(places.iter().skip(known).map(Name::of));
-        self.identity.certified_names = places.iter().map(Place::certified_names).collect();
         self.reception.expect(&self.identity);
     }
 

@@ -37,12 +37,7 @@ impl Session {
     /// Every machine has the secret, so only its certificate shows that a peer is the node that it says it is.
     pub fn check_peer_is(&self, node: NodeId, identity: &Identity) -> Result<(), Refusal> {
         let (host, shown) = (identity.host_of(node), self.0.peer_certificates().and_then(<[_]>::first));
-        let mut names = identity.certified_names.get(usize::from(node.0)).into_iter().flatten();
-        if shown.is_some_and(|it| is_for(it, &host) || names.any(|name| is_for(it, name))) {
-            Ok(())
-        } else {
-            Err(Refusal::WrongCertificate(node, host))
-        }
+        if shown.is_some_and(|it| is_for(it, &host)) { Ok(()) } else { Err(Refusal::WrongCertificate(node, host)) }
     }
 
     /// `None` until the TLS handshake is over.

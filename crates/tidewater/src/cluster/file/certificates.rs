@@ -19,7 +19,6 @@ impl ClusterFile {
             let addresses = (host.get_ref().as_str(), 0).to_socket_addrs().into_iter().flatten();
             let mut hosts: Vec<_> = addresses.map(|at| at.ip().to_string()).chain([host.to_string()]).collect();
             hosts.extend_from_slice(&self.contents.ingress_names);
-            hosts.extend(self.certificates().successor_names(name.get_ref(), host.get_ref()));
             hosts.sort();
             hosts.dedup();
             self.certificates().issue(name.get_ref(), hosts)?;

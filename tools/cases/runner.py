@@ -23,7 +23,7 @@ PROJECT = HERE.parent.parent
 RIGHT, SHOWS = "right", "shows"
 CORES_EACH = 4
 TIME_LIMIT_S = 900
-# The folder, module and function that build each application in Rust.
+# The folder, module and function that build each application in Rust, or install interpreters.
 BUILDERS = [
     ("rust", "lab", "build"),
     ("rust", "twins_lab", "build_both"),
@@ -32,6 +32,7 @@ BUILDERS = [
     ("speculation", "lab", "build_linked"),
     ("workflows", "lab", "build_linked"),
     ("http", "lab", "build_rust"),
+    ("reports", "lab", "install_pythons"),
 ]
 
 

@@ -31,15 +31,16 @@ async def by_result(task):
     task.result()
 
 
+GATHERS = [asyncio.gather, lambda task: asyncio.gather(asyncio.gather(task))]
 LOOKS = [
     by_await,
     by_result,
-    asyncio.gather,
+    GATHERS[0],
     asyncio.shield,
     lambda task: asyncio.wait([task]),
     lambda task: asyncio.wait_for(task, None),
     lambda task: next(iter(asyncio.as_completed([task]))),
-    lambda task: asyncio.gather(asyncio.gather(task)),
+    GATHERS[1],
 ]
 
 
@@ -52,7 +53,8 @@ async def test_a_result_that_the_main_task_looks_at_is_received(work, look):
         await look(task)
         raise Failure("no")
 
-    assert (await decide(code, ok(2), ok(1)))[1][-1] == [FAIL]
+    patches = [["patch", "tidewater.gather", False]] if look in GATHERS else []
+    assert (await decide(code, ok(2), ok(1)))[1][-1] == [*patches, FAIL]
 
 
 @pytest.mark.parametrize(("work", "told"), [(call, "drop"), (wrapped, "lost")])

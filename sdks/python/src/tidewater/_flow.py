@@ -13,6 +13,7 @@ from datetime import UTC, datetime, timedelta
 from typing import Any, Generic, NoReturn, TypeVar, overload
 
 from ._failure import INTERRUPTIONS, Failure, defect, failure_in, from_wire, report, to_wire
+from ._groups import watch_groups
 from ._json import BadValue, Codec, Json, LossyValue, text
 from ._run import ACCOUNTED_FOR, SHIELDED, Run
 from ._service import Definition, Limiter, Signal, Span, Step, View, Workflow, checked_count, checked_name, milliseconds
@@ -330,6 +331,7 @@ class Flow:
 def begin(definition: Definition, id: str, seed: str, input: Json, patches: list[str], time_ms: int) -> Run:
     """Makes a run whose code starts at its first activation."""
     replace_wait_for()
+    watch_groups()
     watch_coroutines()
     run = Run(definition.declared.name, seed, patches, time_ms)  # type: ignore[abstract]
     run.create_task(_main(definition, Flow(_Shared(run, id, definition.declared._input)), input))

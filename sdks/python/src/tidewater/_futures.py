@@ -4,10 +4,11 @@ from __future__ import annotations
 
 import asyncio
 import sys
-from collections.abc import Callable, Generator, Iterator, Sequence
+from collections.abc import Callable, Coroutine, Generator, Iterator, Sequence
 from types import FrameType
 from typing import TYPE_CHECKING, Any
 
+from ._releasable import Releasable
 from ._results import Numbers
 
 if TYPE_CHECKING:
@@ -119,6 +120,8 @@ class Holder(asyncio.Future[Any]):
         caller = sys._getframe(1)
         if caller.f_code is asyncio.tasks._wait.__code__:  # type: ignore[attr-defined]
             self._read()
+        elif caller.f_code is asyncio.gather.__code__:
+            return super().done() and not self.run.defers_gathers()
         self._glimpse(caller)
         return super().done()
 
@@ -169,6 +172,10 @@ class Holder(asyncio.Future[Any]):
 
 
 class Task(Holder, asyncio.Task[Any]):
+    def __init__(self, coro: Coroutine[Any, Any, Any], **options: Any) -> None:
+        self._releasable: Any = Releasable(coro)
+        super().__init__(self._releasable, **options)
+
     def cancel(self, msg: Any = None) -> bool:
         caller = sys._getframe(1)
         if not asyncio.Future.done(self):
@@ -178,9 +185,7 @@ class Task(Holder, asyncio.Task[Any]):
         return super().cancel(msg)
 
     def release_coroutine(self) -> None:
-        """A task lets go of its coroutine only if it is given another, and this one is closed."""
-        (closed := asyncio.sleep(0)).close()
-        asyncio.Task.__init__(self, closed, loop=self.run)
+        self._releasable.release()
         self._log_destroy_pending = False
 
 

@@ -35,6 +35,8 @@ SHIELDED, ACCOUNTED_FOR = 1, 2
 _REVOCATION = "tidewater.revocation"
 # Likewise: in such a journal, the clean-up of a generator could send nothing.
 _CLEAN_UP = "tidewater.clean-up"
+# Likewise: such a journal has the order of the Python that wrote it, where a `gather` had a finished part.
+_GATHER = "tidewater.gather"
 # Begins a patch that goes on with a command's number, or 0 for the input, and the JSON that the code has read for it.
 _READING = "tidewater.read "
 
@@ -165,6 +167,10 @@ class Run(asyncio.AbstractEventLoop):
             if self._patches[name]:
                 self.command("patch", name, is_required)
         return self._patches[name]
+
+    def defers_gathers(self) -> bool:
+        """Whether `gather` hears of a finished part a turn later, as in Python 3.11. From 3.12 it would at once."""
+        return self.patch(_GATHER, is_required=False)
 
     def read(self, number: int, codec: Codec, value: Json) -> Any:
         """Journals what the type fills in by chance or by the clock, so that every replay reads the same."""
@@ -480,6 +486,9 @@ class Run(asyncio.AbstractEventLoop):
             outer = caller.f_locals["self"]
             outer.__class__ = Gathering
             self._adopt(outer, caller.f_locals["children"])
+            if any(map(asyncio.Future.done, outer.parts)):
+                # Python 3.11 does not ask, but a later one may replay its journal.
+                self.defers_gathers()
         return False
 
     def is_running(self) -> bool:

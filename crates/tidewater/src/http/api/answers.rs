@@ -227,6 +227,9 @@ pub async fn start_and_report<T, Sending: Future<Output = Result<T, ClientError>
 }
 
 pub fn checked(id: String) -> Result<String, Problem> {
+    if id.is_empty() {
+        return Err(Problem::bad_request("an id or a key cannot be empty"));
+    }
     let too_long = || Problem::bad_request(format!("an id or a key has at most {LONGEST_ID} characters"));
     if id.chars().count() <= LONGEST_ID { Ok(id) } else { Err(too_long()) }
 }

@@ -12,6 +12,7 @@ use smallvec::SmallVec;
 use super::{
     decision::{Command, Decision, Misfit, Names, Seed, Wait},
     given_up::GivenUp,
+    shown::Shown,
 };
 use crate::{
     Failure, Labels, Outcome,
@@ -161,7 +162,8 @@ impl History {
         let Some(fresh) = lists.pop().filter(|_| given == replayed + 1) else {
             return Err(format!("its worker decided {given} activations of {}", replayed + 1));
         };
-        let given_up = (replayed > 0).then(|| self.check_replay(lists, names)).transpose()?;
+        let mut shown = Shown::default();
+        let given_up = (replayed > 0).then(|| self.check_replay(lists, names, &mut shown)).transpose()?;
         let mut asked = self.asked;
         let commands = fresh.into_iter().map(|command| names.resolve(command, &mut asked));
         let mut commands: Vec<_> = commands.collect::<Result<_, _>>()?;
@@ -172,6 +174,13 @@ impl History {
         self.check_ending(&commands, asked)?;
         self.check_succession(&commands)?;
         check_labels(labels, &commands)?;
+        for change in shown.changes(self.decided.iter().map(|(_, decision)| &**decision), &commands) {
+            commands.insert(0, change);
+            // The old code's labels may have left no room for this one, which is no reason to pause.
+            if check_labels(labels, &commands).is_err() {
+                commands.remove(0);
+            }
+        }
         if codec::size(&commands) > JOURNAL_BYTES {
             commands = vec![Command::TooLarge];
         }
@@ -190,7 +199,9 @@ impl History {
     /// Checks the replay in a reply to such a copy's request.
     pub fn check_trial(&self, lists: Vec<Vec<frames::Command>>, names: Names) -> Result<(), Misfit> {
         let journaled = self.decided.iter().flat_map(|(_, decision)| &decision.commands);
-        self.check_replay(lists, names)?.reconcile(journaled, vec![], || self.failed_waits_for_signals()).map(drop)
+        self.check_replay(lists, names, &mut Shown::default())?
+            .reconcile(journaled, vec![], || self.failed_waits_for_signals())
+            .map(drop)
     }
 
     /// A worker fails a run whose input it cannot read. But a successor's input is the workflow's state, which some build has written.
@@ -217,7 +228,12 @@ impl History {
     }
 
     /// Compares a replay's commands with the journal's, in order. Returns what the replay gave up, which has no fixed place.
-    fn check_replay(&self, lists: Vec<Vec<frames::Command>>, names: Names) -> Result<GivenUp, Misfit> {
+    fn check_replay(
+        &self,
+        lists: Vec<Vec<frames::Command>>,
+        names: Names,
+        shown: &mut Shown,
+    ) -> Result<GivenUp, Misfit> {
         let (mut asked, mut patches, mut given_up) = (0, BTreeSet::new(), GivenUp::default());
         for (number, (list, (_, decision))) in (1..).zip(lists.into_iter().zip(&self.decided)) {
             let mut journaled = decision.commands.iter().filter(|it| {
@@ -228,7 +244,10 @@ impl History {
                 if let Command::Patch { name, .. } = replayed {
                     patches.insert(name);
                     continue;
-                } else if replayed.is_for_show() || given_up.note(&replayed) {
+                } else if replayed.is_for_show() {
+                    shown.note(replayed);
+                    continue;
+                } else if given_up.note(&replayed) {
                     continue;
                 }
                 let expected = journaled.next();

@@ -12,6 +12,7 @@ mod decision;
 mod defaults;
 mod given_up;
 mod history;
+mod shown;
 #[cfg(test)]
 mod tests;
 mod waits;

@@ -113,6 +113,9 @@ impl Host {
         let handle = Handle::new(config.id, shape.clone(), cores.shard_threads, memory, runs_workflows);
         handle.0.announcer.own.get_or_init(|| (config.id, config.application.catalog().clone()));
         handle.0.announcer.code.get_or_init(|| config.application.code().clone());
+        if config.membership.is_founded {
+            handle.0.founded_cluster.get_or_init(|| config.key.cluster.clone());
+        }
         let listener = Some(listen(place.listen, &config)?);
         let kept_port = place.ingress.map(|address| listen(address, &config)).transpose()?;
         let mut host = Host {

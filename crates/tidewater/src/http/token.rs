@@ -60,10 +60,10 @@ impl Token {
         self.node.get_or_init(|| node.clone());
     }
 
-    /// Whether the request's token has a higher number than this node has heard of.
+    /// Whether the request's token may be one that this node has not heard of.
     pub(crate) fn is_ahead(&self, headers: &HeaderMap) -> bool {
         let numbered = bearer_in(headers).and_then(id_in).zip(self.node.get());
-        numbered.is_some_and(|(id, node)| id > node.shape().layout.version)
+        numbered.is_some_and(|(id, node)| may_have_missed(node, id))
     }
 
     /// The id of the request's token, if that is valid.
@@ -118,6 +118,10 @@ impl Token {
         if token.ct_eq(self.operator.as_bytes()).into() {
             return Ok(Caller::Operator);
         }
+        if self.is_ahead(headers) {
+            let why = "this node has not heard of this token, and cannot ask the coordinator; try again";
+            return Err(Problem::new(StatusCode::SERVICE_UNAVAILABLE, why));
+        }
         let shape = self.node.get().map(Handle::shape);
         match self.stored(token, shape.as_ref().map(|shape| &shape.layout))? {
             Some(stored) if stored.expires.is_some() && !stored.is_valid_at(wall_time()) => Err(invalid()),
@@ -135,14 +139,16 @@ impl Token {
             return Ok(layout.and_then(|layout| layout.client_tokens.get(&ClientToken::SHARED)));
         }
         let (layout, id) = layout.zip(id_in(token)).ok_or_else(invalid)?;
-        if id > layout.version {
-            let why = "this node has not heard of this token, and cannot ask the coordinator; try again";
-            return Err(Problem::new(StatusCode::SERVICE_UNAVAILABLE, why));
-        }
         let is_it =
             |stored: &&ClientToken| stored.digest.as_bytes().ct_eq(blake3::hash(token).to_hex().as_bytes()).into();
         layout.client_tokens.get(&id).filter(is_it).map(Some).ok_or_else(invalid)
     }
+}
+
+/// A draft's version counts the growths in its cluster file, and so says nothing of the cluster's tokens.
+fn may_have_missed(node: &Handle, id: u32) -> bool {
+    let (is_draft, layout) = (node.founded_cluster().is_none(), &node.shape().layout);
+    id > layout.version || is_draft && !layout.client_tokens.contains_key(&id)
 }
 
 /// A token with this id, and its digest.

@@ -31,16 +31,21 @@ impl Renewal {
         watcher.spawn(move || self.watch(seen, &in_use)).map(|_| tls).map_err(Error::System)
     }
 
-    /// A certificate and its key are not replaced at one instant, so each change of either gets another try.
+    /// A certificate and its key are not replaced at one instant, and a disk may be full for a while. So a failure is
+    /// tried again, but is logged only once for each change.
     fn watch(&self, mut seen: [Option<String>; 3], in_use: &Tls) -> ! {
+        let mut has_failed = false;
         loop {
             thread::sleep(LOOK_EVERY);
-            if std::mem::replace(&mut seen, self.texts()) == seen {
+            let has_changed = std::mem::replace(&mut seen, self.texts()) != seen;
+            if !has_changed && !has_failed {
                 continue;
             }
             let renewed = self.load().and_then(|it| it.checked().map_err(|why| Error::Refused(why.to_string())));
+            has_failed = renewed.is_err();
             match renewed.map(|renewed| in_use.replace_with(&renewed)) {
                 Ok(()) => tracing::info!("new connections use the renewed certificates"),
+                Err(_) if !has_changed => {}
                 Err(error) => tracing::warn!("the certificates have changed, and the old ones stay in use: {error}"),
             }
         }

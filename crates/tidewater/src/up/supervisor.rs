@@ -27,6 +27,7 @@ use crate::{
 const GRACE: Duration = Duration::from_secs(5);
 /// A node or a worker waits for its outside calls, which may take a minute each. Otherwise it ends within seconds, even if stuck.
 const GRACE_OF_CALLERS: Duration = Duration::from_secs(150);
+const PUBLISH_AGAIN_AFTER: Duration = Duration::from_millis(500);
 
 enum Event {
     Ready,
@@ -68,10 +69,10 @@ impl Supervisor {
             sender.send(Event::Ready).ok();
         });
 
-        let mut is_ready = false;
+        let (mut is_ready, mut is_outdated) = (false, false);
         loop {
             let mut has_news = false;
-            match self.next_event(&events) {
+            match self.next_event(&events, is_outdated) {
                 Some(Event::Stop) => return Ok(()),
                 Some(Event::Ready) => {
                     // It may have overtaken the news of the plan.
@@ -86,9 +87,13 @@ impl Supervisor {
                 Some(Event::Found(plan)) => has_news = self.join(&*plan?)?,
                 None => {}
             }
-            if (self.restart_due() || has_news) && is_ready {
+            if (self.restart_due() || has_news || is_outdated) && is_ready {
                 // A full disk is no reason to stop the cluster.
-                self.publish().unwrap_or_else(|error| say(format_args!("cluster.json is out of date: {error}")));
+                let published = self.publish();
+                if !is_outdated && let Err(error) = &published {
+                    say(format_args!("cluster.json is out of date: {error}"));
+                }
+                is_outdated = published.is_err();
             }
         }
     }
@@ -142,9 +147,10 @@ impl Supervisor {
         self.info != known
     }
 
-    /// `None` when a restart is due.
-    fn next_event(&self, events: &Receiver<Event>) -> Option<Event> {
-        match self.children.iter().filter_map(|child| child.start_at).min() {
+    /// `None` when a restart is due, or another try at writing `cluster.json`.
+    fn next_event(&self, events: &Receiver<Event>, is_outdated: bool) -> Option<Event> {
+        let next_try = is_outdated.then(|| Instant::now() + PUBLISH_AGAIN_AFTER);
+        match self.children.iter().filter_map(|child| child.start_at).chain(next_try).min() {
             Some(due) => events.recv_timeout(due.saturating_duration_since(Instant::now())).ok(),
             None => Some(events.recv().unwrap_or(Event::Stop)),
         }

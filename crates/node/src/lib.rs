@@ -23,6 +23,7 @@ mod metrics;
 mod net;
 mod overload;
 mod runtime;
+pub mod text_log;
 mod watchdog;
 
 pub use cluster::{

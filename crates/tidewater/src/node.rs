@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use tidewater_node::{ClusterKey, Departure, Host, NodeConfig, Stop};
+use tidewater_node::{ClusterKey, Departure, Host, NodeConfig, Stop, text_log};
 
 use crate::{
     Application, Error, Layout, NodeId, ShardId,
@@ -115,8 +115,11 @@ pub fn run_node<R: Routes>(
         move |headers| checker.id_of(headers),
         |handle| answerer(handle, token, &plan.tuning.cors_origins, local_plan, routes),
     )?;
+    text_log::start_writer().map_err(Error::System)?;
     host.divide_cores();
-    Err(Error::System(match host.run() {
+    let departure = host.run();
+    stopping::flush_log();
+    Err(Error::System(match departure {
         Departure::Restart => rerun.with_note(&[]),
         Departure::Stop => stopping::end(),
     }))

@@ -10,9 +10,12 @@ use std::{
         mpsc,
     },
     thread,
+    time::Duration,
 };
 
 use nix::libc::{POLLOUT, STDERR_FILENO, poll, pollfd, write};
+
+use crate::text_log;
 
 pub struct Log {
     writer: Worker,
@@ -35,6 +38,7 @@ impl Log {
             drop(io::stderr().lock());
             is_waiting.store(false, Relaxed);
             line();
+            text_log::flush(Duration::MAX);
         });
     }
 

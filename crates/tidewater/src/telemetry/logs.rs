@@ -6,6 +6,7 @@ use std::{
     panic,
 };
 
+use tidewater_node::text_log;
 use tracing_subscriber::filter::LevelFilter;
 
 use crate::printable::printable;
@@ -15,7 +16,8 @@ struct PrintableStderr;
 
 impl Write for PrintableStderr {
     fn write(&mut self, line: &[u8]) -> io::Result<usize> {
-        io::stderr().write_all(printable(&String::from_utf8_lossy(line)).as_bytes()).map(|()| line.len())
+        text_log::write(printable(&String::from_utf8_lossy(line)));
+        Ok(line.len())
     }
 
     fn flush(&mut self) -> io::Result<()> {
@@ -28,7 +30,7 @@ fn write_out_panics() {
     let earlier = panic::take_hook();
     panic::set_hook(Box::new(move |panic| match panic.payload_as_str() {
         Some(message) if printable(message) != message => {
-            PrintableStderr.write_all(format!("{panic}\n").as_bytes()).ok();
+            io::stderr().write_all(printable(&format!("{panic}\n")).as_bytes()).ok();
         }
         _ => earlier(panic),
     }));

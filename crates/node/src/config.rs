@@ -13,6 +13,7 @@ use tidewater_protocol::{Application, NodeId, Settings};
 use crate::{Generations, Tls, Topology};
 
 pub type Save<T> = Box<dyn Fn(&T) -> io::Result<()>>;
+pub type SaveShape = Arc<dyn Fn(&Topology) -> io::Result<()> + Send + Sync>;
 
 pub struct NodeConfig {
     pub id: NodeId,
@@ -45,8 +46,10 @@ pub struct Stop {
 pub struct Membership {
     /// The cluster is known to have been founded, with the node's shape or an earlier version of it.
     pub is_founded: bool,
-    /// Keeps the shape of a founded cluster durably.
-    pub save_shape: Save<Topology>,
+    /// Keeps the shape of a founded cluster durably, beside the node's data. It must wait for no other process.
+    pub save_shape: SaveShape,
+    /// Likewise in the plan, which the machine's other processes share.
+    pub save_plan: SaveShape,
     pub tenancies: Generations,
     pub save_tenancies: Save<Generations>,
 }
@@ -56,7 +59,8 @@ impl Default for Membership {
     fn default() -> Membership {
         Membership {
             is_founded: true,
-            save_shape: Box::new(|_| Ok(())),
+            save_shape: Arc::new(|_| Ok(())),
+            save_plan: Arc::new(|_| Ok(())),
             tenancies: Generations::default(),
             save_tenancies: Box::new(|_| Ok(())),
         }

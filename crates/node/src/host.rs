@@ -22,6 +22,8 @@ use tidewater_storage::{Disk, DiskConfig, OpenError, Wake};
 
 use crate::{
     Counters, Departure, Handle, NodeConfig, Place, Topology,
+    cluster::shape_saver::ShapeSaver,
+    config::SaveShape,
     driver::{
         Driver, Fault,
         space::{self, Gauge},
@@ -77,6 +79,8 @@ pub struct Host {
     pub(crate) clock: Clock,
     pub(crate) poller: Poller,
     pub(crate) handle: Handle,
+    pub(crate) shape_saver: ShapeSaver,
+    pub(crate) plan_saver: ShapeSaver,
     pub(crate) cores: Cores,
     /// In bytes.
     pub(crate) memory: usize,
@@ -118,7 +122,12 @@ impl Host {
         }
         let listener = Some(listen(place.listen, &config)?);
         let kept_port = place.ingress.map(|address| listen(address, &config)).transpose()?;
+        // A draft is not saved, since that would mark it as founded.
+        let (poller, draft) = (Poller::new()?, (!config.membership.is_founded).then_some(shape.layout.version));
+        let saver = |name, save: &SaveShape| ShapeSaver::start(name, save.clone(), draft, waker_of(&poller));
         let mut host = Host {
+            shape_saver: saver("shape-saver", &config.membership.save_shape)?,
+            plan_saver: saver("plan-saver", &config.membership.save_plan)?,
             listener,
             ingress: kept_port.as_ref().map(TcpListener::try_clone).transpose()?,
             kept_port,
@@ -133,7 +142,7 @@ impl Host {
             serving: None,
             gauge: space::start_gauge(config.data.clone())?,
             config,
-            poller: Poller::new()?,
+            poller,
             counters: Counters {
                 started_micros: clock::wall_time(),
                 runtime_version: RuntimeVersion::OWN,
@@ -287,8 +296,7 @@ impl Host {
 
     /// Wakes the main thread.
     pub(crate) fn waker(&self) -> Wake {
-        let notifier = self.poller.notifier();
-        Arc::new(move || notifier.notify())
+        waker_of(&self.poller)
     }
 
     fn open_disk(&mut self) -> Result<(Disk, Recovered), StartError> {
@@ -307,6 +315,11 @@ impl Host {
         self.has_had_disk = true;
         Ok(opened)
     }
+}
+
+fn waker_of(poller: &Poller) -> Wake {
+    let notifier = poller.notifier();
+    Arc::new(move || notifier.notify())
 }
 
 /// Tables are added over minutes, and a node that ran out then would step down again and again, on every machine at once.

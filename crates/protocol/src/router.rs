@@ -102,6 +102,7 @@ impl Router {
             Message::StatusReply(reply) => named(reply.thread),
             Message::Inspected { .. }
             | Message::Parcel(_)
+            | Message::Space(_)
             | Message::Ping(_)
             | Message::Pong(_)
             | Message::Verdicts(_) => ThreadId::MAIN,

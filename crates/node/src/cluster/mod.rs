@@ -3,4 +3,5 @@
 pub mod announcing;
 pub mod founding;
 pub mod generation;
+pub mod shape_saver;
 pub mod topology;

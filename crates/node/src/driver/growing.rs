@@ -12,7 +12,7 @@ use crate::{
 };
 
 impl Driver<'_> {
-    /// The shape is saved first, because from now on the node's disk may name its new shards and nodes.
+    /// Other threads [save](super::saving) the shape.
     pub(super) fn adopt(&mut self, now: Micros, shape: Topology) -> Result<(), Fault> {
         let (known, layout_version) = (self.host.handle.shape(), shape.layout.version);
         if layout_version <= known.layout.version {
@@ -29,7 +29,7 @@ impl Driver<'_> {
         }
         let mut shape = shape.keeping(&known.places);
         shape.layout.share_manifests_with(&known.layout);
-        self.save_as_founded(&shape)?;
+        self.note_founded(&shape)?;
         tracing::info!(
             layout_version,
             nodes = shape.places.len(),
@@ -59,15 +59,18 @@ impl Driver<'_> {
             let founders = &self.host.handle.placement().shard(ShardId::COORDINATOR).founders;
             self.take_tenancies(now, &tenancies.founded_by(founders).news())?;
         }
-        if !self.host.config.membership.is_founded {
-            self.save_as_founded(&self.host.handle.shape())?;
-        }
-        Ok(())
+        self.note_founded(&self.host.handle.shape())
     }
 
-    fn save_as_founded(&mut self, shape: &Topology) -> Result<(), Fault> {
+    /// `up` gives up a draft unless its plan says otherwise, so this once the node waits. It has served nobody yet.
+    fn note_founded(&mut self, shape: &Topology) -> Result<(), Fault> {
         let config = &mut self.host.config;
-        (config.membership.save_shape)(shape).map_err(Fault::Topology)?;
+        if config.membership.is_founded {
+            return Ok(());
+        }
+        (config.membership.save_plan)(shape).map_err(Fault::Topology)?;
+        self.host.shape_saver.forget();
+        self.host.shape_saver.wait_for(&Arc::new(shape.clone())).map_err(Fault::Topology)?;
         config.membership.is_founded = true;
         self.host.handle.0.founded_cluster.get_or_init(|| config.key.cluster.clone());
         Ok(())
@@ -113,6 +116,8 @@ impl Driver<'_> {
     }
 
     pub(super) fn save_tenancies(&mut self, next: Generations) -> Result<(), Fault> {
+        // They may name its new nodes.
+        self.wait_until_shape_is_saved()?;
         let membership = &mut self.host.config.membership;
         (membership.save_tenancies)(&next).map_err(Fault::Generations)?;
         membership.tenancies = next;
@@ -122,7 +127,8 @@ impl Driver<'_> {
     pub(super) fn introduce_to_links(&mut self) -> Result<(), Fault> {
         if self.host.config.membership.is_founded {
             // The disk may be a new one.
-            self.save_as_founded(&self.host.handle.shape())?;
+            self.host.shape_saver.forget();
+            self.wait_until_shape_is_saved()?;
         }
         let membership = &self.host.config.membership;
         if !membership.tenancies.is_empty() {

@@ -5,6 +5,8 @@ mod growing;
 mod holdings;
 mod knocking;
 mod leaving;
+mod polling;
+mod saving;
 pub mod space;
 
 use std::{collections::BTreeMap, io, sync::Arc};
@@ -18,7 +20,7 @@ use tidewater_protocol::{
 use tidewater_storage::{Disk, DiskError};
 
 pub use self::leaving::Departure;
-use self::{holdings::Subscriptions, knocking::Knocking, leaving::Leaving, space::ShortNodes};
+use self::{holdings::Subscriptions, knocking::Knocking, leaving::Leaving, saving::UntilSaved, space::ShortNodes};
 use crate::{
     Counters, Generations, Host, StartError, Topology,
     cluster::generation::HostNews,
@@ -27,16 +29,13 @@ use crate::{
         malloc_trim::MallocTrim,
         warming::{Warming, keep_memory_small, keep_memory_warm},
     },
-    metrics::{
-        counter_poll::{CounterPoll, Tally},
-        events,
-    },
+    metrics::{counter_poll::CounterPoll, events},
     net::{
         links::{Heard, Links},
         signatures::seals_for,
         workers::{directory::Holdings, handshake::WorkerPort, token::WorkerKey},
     },
-    runtime::{clock, mailbox::ForMain, poller::Ready, reply, resting::Rests, shards::Shards},
+    runtime::{clock, mailbox::ForMain, poller::Ready, resting::Rests, shards::Shards},
     watchdog::{NewPosts, Watchdog, Wills},
 };
 
@@ -62,8 +61,12 @@ pub enum Frame {
     Holdings(Holdings),
     /// In place of `Generations`, from runtime version 23 on.
     Hosts(Box<HostNews>),
-    /// In place of `Counters`, from runtime version 23 on: with the sender's wall time.
-    TimedCounters(Box<Counters>, u64),
+    /// In place of `Counters`, from runtime version 23 on: with the version of the sender's saved layout.
+    TimedCounters {
+        counters: Box<Counters>,
+        wall_time: u64,
+        saved_layout: u32,
+    },
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -96,7 +99,9 @@ pub struct Driver<'host> {
     detours: Detours,
     wills: Wills,
     delayed: DelayLine<Message>,
-    census: Option<CounterPoll>,
+    /// By the version of the layout in which each began.
+    polls: BTreeMap<u32, CounterPoll>,
+    until_saved: UntilSaved,
     rests: Rests,
     warming: Warming,
     /// Before compression and padding, which say nothing of the load.
@@ -209,7 +214,8 @@ impl<'host> Driver<'host> {
             links,
             wills: Wills::default(),
             delayed: DelayLine::new(),
-            census: None,
+            polls: BTreeMap::new(),
+            until_saved: UntilSaved::default(),
             rests: Rests::new(cores.polls_above()),
             warming: Warming::default(),
             logged_bytes: 0,
@@ -262,6 +268,8 @@ impl<'host> Driver<'host> {
         self.shards.send_envelopes();
         self.shards.tell_if_busy(&self.rests);
         self.read_mail(now)?;
+        self.mind_saves(now)?;
+        self.mind_disk_space(now);
 
         let shards_due = self.shards.poll(&mut self.outputs)?.min(self.shards.send_envelopes());
         let mut outputs = std::mem::take(&mut self.outputs);
@@ -272,18 +280,13 @@ impl<'host> Driver<'host> {
             self.carry_out(now, output)?;
         }
         self.exchange_holdings(now);
-        self.mind_disk_space(now);
         let knock_due = self.knock_if_due(now);
 
         while let Some((to, message)) = self.delayed.take_due(now) {
             self.links.lock().send_by(0, message.class(), to, &Frame::Message(message), &mut self.host.counters);
         }
         let links_due = self.links.lock().write(now, &mut self.host.counters).min(self.delayed.next_due());
-        if let Some(census) = self.census.take_if(|census| census.deadline <= now) {
-            census.finish();
-        }
-        let census_due = self.census.as_ref().map(|census| census.deadline);
-        Ok(census_due.into_iter().fold(shards_due.min(links_due).min(knock_due).min(detours_due), Micros::min))
+        Ok(self.finish_polls(now).min(shards_due).min(links_due).min(knock_due).min(detours_due))
     }
 
     fn give(&mut self, now: Micros, input: Input) {
@@ -317,7 +320,10 @@ impl<'host> Driver<'host> {
                 }
                 Heard::From(sender, Frame::Message(message)) => {
                     let Some(input) = self.detours.receive(sender, message, now) else { continue };
-                    if let Input::Message { message, .. } = &input {
+                    if let Input::Message { from, message: Message::Space(message) } = input {
+                        self.take_space_message(from, message);
+                        continue;
+                    } else if let Input::Message { message, .. } = &input {
                         self.note_founding_by(now, message)?;
                         if self.is_too_early_for(message, now) {
                             continue;
@@ -348,11 +354,11 @@ impl<'host> Driver<'host> {
                 Heard::From(_, Frame::Restart { started }) => self.restart(now, self.host.config.id, started),
                 Heard::From(from, Frame::AskHoldings) => self.subscribe_to_holdings(now, from),
                 Heard::From(from, Frame::Holdings(holdings)) => self.take_holdings(from, holdings),
-                Heard::From(from, Frame::AskCounters) => self.send_counters(from),
-                Heard::From(from, Frame::Counters(counters)) => self.take_counters(from, *counters),
-                Heard::From(from, Frame::TimedCounters(counters, time)) => {
-                    let clock_ahead = Some(time.wrapping_sub(clock::wall_time()) as i64);
-                    self.take_counters(from, Counters { clock_ahead, ..*counters })
+                Heard::From(from, Frame::AskCounters) => self.answer_poll_once_saved(from),
+                Heard::From(from, Frame::Counters(counters)) => self.take_plain_counters(from, &counters),
+                Heard::From(from, Frame::TimedCounters { counters, wall_time, saved_layout }) => {
+                    let clock_ahead = Some(wall_time.wrapping_sub(clock::wall_time()) as i64);
+                    self.count_answer(from, &Counters { clock_ahead, ..*counters }, saved_layout)
                 }
             }
         }
@@ -367,12 +373,12 @@ impl<'host> Driver<'host> {
             match envelope {
                 ForMain::Output(output) => self.carry_out(now, output)?,
                 ForMain::Failed(fault) => return Err(fault),
-                ForMain::CounterPoll(reply) => self.join_census(now, reply),
+                ForMain::CounterPoll(reply) => self.join_poll(now, reply),
                 ForMain::Adopt(shape, reply) => {
                     self.adopt(now, *shape)?;
                     // The coordinator's replies would reach every node within a second. New nodes find them all ready.
                     self.send_to_all_others(&Frame::Hello);
-                    reply.send(());
+                    self.reply_once_saved(now, reply);
                 }
                 ForMain::Restart(nodes, reply) => {
                     nodes.into_iter().for_each(|(node, started)| self.restart(now, node, started));
@@ -399,31 +405,6 @@ impl<'host> Driver<'host> {
         }
     }
 
-    fn send_counters(&mut self, to: NodeId) {
-        let counters = Box::new(self.counters());
-        match self.host.handle.placement().runtime_version >= tidewater_protocol::RuntimeVersion::V23 {
-            true => self.send(to, &Frame::TimedCounters(counters, clock::wall_time())),
-            false => self.send(to, &Frame::Counters(counters)),
-        }
-    }
-
-    fn take_counters(&mut self, from: NodeId, counters: Counters) {
-        self.short_nodes.hear(from, &counters.disk);
-        if let Some(census) = &mut self.census {
-            census.record(from, counters);
-        }
-    }
-
-    fn join_census(&mut self, now: Micros, reply: reply::Sender<Tally>) {
-        if self.census.is_none() {
-            self.send_to_all_others(&Frame::AskCounters);
-        }
-        let (own, nodes) = (self.counters(), self.host.handle.shape().layout.nodes.len());
-        let census = self.census.get_or_insert_with(|| CounterPoll::begin(now, nodes));
-        census.record(self.host.config.id, own);
-        census.add_asker(reply);
-    }
-
     fn carry_out(&mut self, now: Micros, output: Output) -> Result<(), Fault> {
         if let Output::Send { message, .. } = &output {
             self.note_founding_by(now, message)?;
@@ -440,16 +421,9 @@ impl<'host> Driver<'host> {
                     false => links.send_by(lull, message.class(), to, &Frame::Message(message), counters),
                 }
             }
-            Output::Flush { number, bytes } => {
-                counters.flushes += 1;
-                self.logged_bytes += bytes.len() as u64;
-                // Every commit waits for the compression, so a busy node pays for it only if its disk needs that.
-                self.disk.set_compression(self.rests.is_mostly_idle() || self.node.is_disk_congested(now));
-                self.disk.flush(number, bytes);
+            Output::Flush { .. } | Output::TrimLog { .. } | Output::Fetch { .. } | Output::Store { .. } => {
+                self.give_to_disk(now, output)
             }
-            Output::TrimLog { before } => self.disk.trim_log(before),
-            Output::Fetch { shard, key, ticket } => self.disk.fetch(shard, key, ticket),
-            Output::Store { shard, change } => self.disk.change(shard, change),
             Output::Dispose(garbage) => self.disk.dispose(garbage),
             Output::Event(Event::Decommissioned { nodes }) => {
                 self.take_decommissioned(now, nodes.into_iter().collect())?

@@ -9,7 +9,7 @@ const TIMEOUT: Micros = SECOND;
 /// In the layout's order, with `None` for a node that did not answer in time.
 pub type Tally = Vec<Option<Counters>>;
 
-/// One round of asking. Whoever asks while it is under way shares its result.
+/// One round of asking. Whoever asks while it is under way, and in the same layout, shares its result.
 pub struct CounterPoll {
     tally: Tally,
     askers: Vec<reply::Sender<Tally>>,
@@ -27,7 +27,9 @@ impl CounterPoll {
     }
 
     pub fn record(&mut self, node: NodeId, counters: Counters) {
-        self.tally[usize::from(node.0)] = Some(counters);
+        // The cluster may have grown since the round began.
+        let Some(slot) = self.tally.get_mut(usize::from(node.0)) else { return };
+        *slot = Some(counters);
         if self.tally.iter().all(Option::is_some) {
             self.deadline = 0;
         }

@@ -224,9 +224,13 @@ fn may_go_round(message: &Message) -> bool {
     !is_raft && !matches!(message, Message::Ping(_) | Message::Pong(_) | Message::Parcel(_))
 }
 
-/// These are few, and are sent only while a replica misses another. So they do not wait for enough company to earn a probe.
+/// These are few, and are sent only while a replica misses another or a disk is short. So they do not wait for enough
+/// company to earn a probe.
 fn is_sign_of_trouble(message: &Message) -> bool {
-    matches!(message, Message::ForReplica { message: ReplicaMessage::Report(_) | ReplicaMessage::AskReport, .. })
+    matches!(
+        message,
+        Message::ForReplica { message: ReplicaMessage::Report(_) | ReplicaMessage::AskReport, .. } | Message::Space(_)
+    )
 }
 
 /// Whoever sends work again also asks where its shard is. On a quiet link, that would take seconds to earn a probe.

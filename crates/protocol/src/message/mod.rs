@@ -108,6 +108,16 @@ pub enum Message {
     /// For a node's [`Detours`](crate::Detours), and not for its threads.
     Parcel(Box<Parcel>),
     RaftBatch(RaftBatch),
+    /// For a node's host, and not for its threads. From runtime version 23.
+    Space(SpaceMessage),
+}
+
+/// About the free space on a node's disk.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum SpaceMessage {
+    Ask,
+    Short,
+    Enough,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -371,7 +381,7 @@ impl Message {
             Message::PullNotices { shards, .. } => shards.iter().all(shard),
             Message::Gossip(gossip) => gossip.iter().all(|descriptor| descriptor.fits(layout)),
             Message::Locate(sought) => shard(sought),
-            Message::Parcel(_) => false,
+            Message::Parcel(_) | Message::Space(_) => false,
             // Each part is checked as it is taken out.
             Message::RaftBatch(_) => true,
             Message::Inspected { replicas, .. } => replicas.iter().all(|replica| replica.fits(layout)),

@@ -57,7 +57,7 @@ impl ShardThread {
             Message::Ping(ping) => self.take_ping(from, ping),
             Message::Pong(pong) => self.take_pong(from, pong),
             Message::Verdicts(verdicts) => context.quarantine.learn(verdicts, context.now),
-            Message::Parcel(_) => {}
+            Message::Parcel(_) | Message::Space(_) => {}
             Message::StatusReply(reply) => {
                 for shard in self.reporter.take_reply(reply, context) {
                     self.replicas.get_mut(shard).into_iter().for_each(|replica| replica.allow_founding(context));

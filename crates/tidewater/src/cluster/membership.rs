@@ -1,6 +1,6 @@
 //! Where a node keeps what it has learnt of its cluster's layout, and of its machines' hosts.
 
-use std::{fs, io, net::SocketAddr, path::Path};
+use std::{fs, io, net::SocketAddr, path::Path, sync::Arc};
 
 use tidewater_node::Membership;
 use tidewater_protocol::NodeId;
@@ -46,7 +46,6 @@ pub fn take_up(folder: &Folder, plan: &Plan, node: NodeId, listen: SocketAddr) -
     tenancies.compare_with_file(&plan.places);
     let (folder, cluster) = (folder.clone(), plan.cluster.clone());
     let save_shape = move |shape: &Topology| {
-        folder.save_founded(shape)?;
         if shape_in(&data, &cluster).is_some_and(|saved| saved.layout == shape.layout) {
             return Ok(());
         }
@@ -55,7 +54,8 @@ pub fn take_up(folder: &Folder, plan: &Plan, node: NodeId, listen: SocketAddr) -
     let plainly = |error: Error| io::Error::other(error.to_string());
     Ok(Membership {
         is_founded: plan.stage == Stage::Founded,
-        save_shape: Box::new(move |shape| save_shape(shape).map_err(plainly)),
+        save_shape: Arc::new(move |shape| save_shape(shape).map_err(plainly)),
+        save_plan: Arc::new(move |shape| folder.save_founded(shape).map_err(plainly)),
         tenancies,
         save_tenancies: Box::new(move |tenancies| list.save(tenancies).map_err(plainly)),
     })

@@ -79,8 +79,7 @@ impl Run {
     pub(super) fn history(&self, id: RunId, head: &Head) -> RunHistory {
         let mut lines = vec![];
         backlog::journal_of(head, id).iter().for_each(|(write, _)| append_lines_of(write, &mut lines));
-        let calls = self.progress.sent.iter().filter_map(|sent| Some(&sent.call.as_deref()?.0));
-        calls.chain(&self.progress.stopped_calls).for_each(|call| Line::Attempts(call.clone()).append_to(&mut lines));
+        self.progress.unlogged_calls().for_each(|call| Line::Attempts(call.clone()).append_to(&mut lines));
         RunHistory { input: self.start.input.clone(), output: None, lines: lines.into() }
     }
 }

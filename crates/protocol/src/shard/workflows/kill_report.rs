@@ -19,6 +19,8 @@ pub struct Steps {
     chains: BTreeMap<u32, Vec<HandlerId>>,
     /// What became of each step of the chains that have come back.
     returned: BTreeMap<u32, Finding>,
+    /// The positions whose outside calls are known to have been made.
+    pub called: BTreeSet<u32>,
     /// The positions that gave no value, as the start and the cancellation of a child do.
     receipts: BTreeSet<u32>,
     /// The names and ids of the signals that it has been sent or has inherited.
@@ -51,6 +53,8 @@ impl Steps {
                     for line in Line::all_in(&lines) {
                         if let Line::Child { position, awaited_at: Some(wait), .. } = line {
                             cancelled_waits.insert(position, wait);
+                        } else if let Line::Attempts(call) = line {
+                            steps.called.insert(call.position);
                         }
                     }
                 }
@@ -146,6 +150,7 @@ impl Steps {
         let open: BTreeSet<u32> = self.open_chains(kill).map(|(first, _)| first).collect();
         let mut findings = BTreeMap::new();
         for (first, handlers) in &self.chains {
+            let last_called = self.called.range(*first..first + handlers.len() as u32).next_back();
             for (position, &handler) in (*first..).zip(handlers) {
                 let kind = catalog.kind_of(handler);
                 let may_be_child = matches!(kind, Some(StepKind::Workflow) | None);
@@ -160,6 +165,8 @@ impl Steps {
                         Some(Finding::InDoubt("it may be a child that has started".into()))
                     }
                     None if !open.contains(first) => Some(Finding::NotDone),
+                    // A call is made only once the steps before it in its chain have succeeded and are durable.
+                    None if Some(&position) < last_called => Some(Finding::Succeeded),
                     finding => finding.cloned(),
                 };
                 findings.insert(position, (handler, finding));

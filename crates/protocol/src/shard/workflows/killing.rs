@@ -127,8 +127,11 @@ impl Workflows {
     }
 
     fn steps_of(&mut self, id: RunId, executor: &Executor, env: &Environment) -> Steps {
-        self.slice.spend(self.live[&id].progress.lines as usize, env);
-        Steps::of(id, executor.head())
+        let progress = &self.live[&id].progress;
+        self.slice.spend(progress.lines as usize, env);
+        let mut steps = Steps::of(id, executor.head());
+        steps.called.extend(progress.unlogged_calls().map(|call| call.position));
+        steps
     }
 
     /// What is left goes in the run's ending, so that it is as durable as the kill, and a retry finds it.

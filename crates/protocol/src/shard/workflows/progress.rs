@@ -288,6 +288,11 @@ impl Progress {
         self.phase = Phase::Ended { ending, bytes: self.bytes() };
     }
 
+    /// What has been heard of outside calls, and is not in the journal yet.
+    pub fn unlogged_calls(&self) -> impl Iterator<Item = &CallAttempts> {
+        self.sent.iter().filter_map(|sent| Some(&sent.call.as_deref()?.0)).chain(&self.stopped_calls)
+    }
+
     /// Drops the code, and with it the chains that it has asked for. Gives the phase that the run was in.
     pub fn stop_code(&mut self, next: Phase) -> Phase {
         self.stopped_calls.extend(self.sent.drain(..).filter_map(|sent| Some(sent.call?.0)));

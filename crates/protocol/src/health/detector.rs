@@ -27,8 +27,10 @@ const LONGEST_STALL: Micros = SECOND / 2;
 /// Two followers are a quorum, so a slow disk delays nobody at first, and a passing stall is not worth a handover.
 const DISK_PATIENCE: Micros = SECOND;
 
-/// Twice the slowest sync with which a shard still works.
+/// The slowest sync that a shard waits for.
 const HUNG_AFTER: Micros = 20 * SECOND;
+/// The usual back-off of elections is too short for a disk that is so slow.
+pub const VERY_SLOW_FLUSH: Micros = 5 * SECOND;
 
 /// How many times as patient a busy node is.
 const BUSY_STRETCH: u64 = 5;
@@ -168,6 +170,7 @@ impl Detector {
             ailment: peer.ailment,
             unreachable_since: peer.unreachable_since,
             has_quicker_disk: peer.own_disk_lost >= DISK_PATIENCE,
+            has_very_slow_disk: (VERY_SLOW_FLUSH..=HUNG_AFTER).contains(&peer.flush) && !peer.is_unreachable(),
             has_hung_disk: peer.flush > HUNG_AFTER && !peer.is_unreachable(),
             memory: peer.memory,
             retention: peer.retention,

@@ -21,6 +21,7 @@ mod pulse;
 mod view;
 
 pub use detector::Detector;
+pub(crate) use detector::VERY_SLOW_FLUSH;
 pub use pulse::{Pulse, Pulses};
 use serde::{Deserialize, Serialize};
 pub use view::Health;

@@ -7,8 +7,10 @@ use crate::{Incarnation, MILLISECOND, Micros, NodeId, Settings, context::Context
 
 /// For how many turns a follower that has abandoned its leader keeps asking, before it leaves that to Raft's timeout.
 const HASTY_TURNS: u64 = 8;
-/// About ten seconds, after which a disk counts as hung. It is also how long a shard may wait once the fault is gone.
+/// About ten seconds, which is how long a shard may wait once the fault is gone.
 const MOST_DOUBLINGS: u32 = 5;
+/// Time for three syncs of a disk that almost counts as hung.
+const MOST_DOUBLINGS_FOR_A_SLOW_DISK: u32 = 8;
 
 #[derive(Default)]
 pub struct Timers {
@@ -29,10 +31,10 @@ struct BackOff {
 
 impl BackOff {
     /// Gives how many ticks now count as one.
-    fn tick(&mut self, term: Incarnation, has_committed: bool) -> u64 {
+    fn tick(&mut self, term: Incarnation, has_committed: bool, most_doublings: u32) -> u64 {
         let is_new = std::mem::replace(&mut self.term, term) != term;
         self.fruitless_terms = if has_committed { 0 } else { self.fruitless_terms.saturating_add(is_new.into()) };
-        1 << self.fruitless_terms.saturating_sub(1).min(MOST_DOUBLINGS)
+        1 << self.fruitless_terms.saturating_sub(1).min(most_doublings)
     }
 }
 
@@ -52,7 +54,8 @@ impl Consensus {
         let missed = context.now.saturating_sub(self.timers.next_tick) / tick;
         self.timers.next_tick = self.timers.next_tick.max(context.now.saturating_sub(tick / 2)) + tick;
         self.step_down_if_disk_hangs(context);
-        let stretch = self.timers.back_off.tick(self.term(), self.last_committed().term == self.term());
+        let most = if self.has_very_slow_voter(context) { MOST_DOUBLINGS_FOR_A_SLOW_DISK } else { MOST_DOUBLINGS };
+        let stretch = self.timers.back_off.tick(self.term(), self.last_committed().term == self.term(), most);
         // By lot, or replicas that back off together would keep splitting the vote.
         let is_put_off = self.raw.raft.leader_id == INVALID_ID && stretch > 1 && context.random.u64(..stretch) > 0;
         if self.skips_tick(missed, context) || is_put_off {

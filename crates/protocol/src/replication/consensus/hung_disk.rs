@@ -4,7 +4,7 @@
 //! so a recovery election would ask such a voter, and wait for its grant.
 
 use super::Consensus;
-use crate::{Micros, SECOND, context::Context};
+use crate::{Micros, SECOND, context::Context, health::VERY_SLOW_FLUSH};
 
 /// Long enough for a handover, which loses nothing, to come first where one is possible.
 const PATIENCE: Micros = 3 * SECOND;
@@ -31,6 +31,11 @@ impl DiskWatch {
 impl Consensus {
     pub fn is_disk_hung(&self, context: &Context) -> bool {
         self.disk_watch.flush.is_some() && self.disk_watch.waited > self.disk_watch.patience(context)
+    }
+
+    pub(super) fn has_very_slow_voter(&self, context: &Context) -> bool {
+        self.disk_watch.last_wait >= VERY_SLOW_FLUSH
+            || self.members.voters.iter().any(|&voter| context.health.has_very_slow_disk(voter))
     }
 
     /// For a replica that may not vote, whose Raft clock stands still.

@@ -86,12 +86,19 @@ impl Elections {
         }
     }
 
+    /// For a voter that has restarted, since only the boot that was asked can grant.
+    fn close_if_it_awaits(&mut self, voter: NodeId, now: Micros) {
+        if let Some(open) = self.open.as_mut().filter(|open| open.voters.get(&voter).is_some_and(Option::is_none)) {
+            open.closes = open.closes.min(now);
+        }
+    }
+
     /// A new recovery election voids the grants that are on their way, so each of a series stays open longer than the
-    /// last, up to what syncs of ten seconds need.
+    /// last. A grant may wait for two syncs, of up to the 20 s after which a disk counts as hung.
     fn next_span(&self, context: &Context) -> Micros {
         let least = context.settings.election_span();
         let just_failed = self.open.as_ref().filter(|last| context.now < last.closes + least);
-        just_failed.map_or(least, |last| (2 * last.span).min(64 * least))
+        just_failed.map_or(least, |last| (2 * last.span).min(128 * least))
     }
 
     /// A voter whose disk hangs goes on reporting, and shows only by this. If it is the caller, nobody has been asked.
@@ -115,6 +122,9 @@ impl Recovery {
     pub fn take_report(&mut self, from: NodeId, report: Report, consensus: &Consensus, context: &mut Context) {
         let boot = report.boot;
         let previous = self.elections.reports.insert(from, (report, context.now));
+        if previous.as_ref().is_some_and(|(previous, _)| previous.boot != boot) {
+            self.elections.close_if_it_awaits(from, context.now);
+        }
         if previous.is_none_or(|(previous, _)| previous.boot != boot) && !self.has_leader(consensus, context) {
             self.report_to(from, consensus, context);
         }

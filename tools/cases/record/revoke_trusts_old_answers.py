@@ -12,7 +12,8 @@ ORDER = {"traveler": "t", "card": "c", "flight": "none", "seats": 1}
 async def case(root):
     cluster = lab.Cluster("skylark", root, machines=6, shards=4, flags=["--flush-ms", "1", "--threads", "1", "--gateway", "http://127.0.0.1:9000"])
     await cluster.begin()
-    client, replicas = cluster.client, {it["name"]: it["replicas"] for it in await cluster.view()}
+    client = cluster.client
+    replicas = {it["name"]: it["replicas"] for it in (await client.must("GET", "/v1/cluster")).reply["shards"]}
     dead = next(it for it in cluster.machines if it.node not in replicas["coordinator/0"])
     home = next(nodes for name, nodes in replicas.items() if name.startswith("checkout/") and dead.node in nodes)
     near, far = ([it for it in cluster.machines if (it.node in home) == is_far and it is not dead] for is_far in (False, True))

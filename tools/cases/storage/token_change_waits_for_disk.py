@@ -36,7 +36,7 @@ def case():
     [ext4(disk, 200) for disk in disks]
     c.begin()
     assert c.insist("PUT", "/v1/flights/f", {"capacity": 100, "price": 1})[0] == 200
-    leader_at = lambda at: next(it["leader"] for it in c.ask("GET", "/v1/cluster", at=at)[1]["shards"] if it["name"] == "payment/0")
+    leader_at = lambda at: next(it["leader"] for it in c.insist("GET", "/v1/cluster", None, at)[1]["shards"] if it["name"] == "payment/0")
     sick = int(within(20, lambda: leader_at(0))[-1])
     other, order = (sick + 1) % 3, {"traveler": "t", "card": "c", "flight": "f", "seats": 1}
     with ThreadPoolExecutor(ORDERS) as pool:

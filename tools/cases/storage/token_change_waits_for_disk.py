@@ -14,12 +14,15 @@ BY_LOG = "--log" in sys.argv
 
 
 class Gateway(http.server.BaseHTTPRequestHandler):
+    # When the charges arrive. It counts from the orders, so that a slow host cannot push it past a call's limit of 10 s.
+    arrival: float
+
     def do_POST(self):
         body, is_charge = self.rfile.read(int(self.headers["Content-Length"])), self.path == "/charges"
         if is_charge:
             held.append(body)
-            time.sleep(DELAY)
-        status = decisions.setdefault(json.loads(body)["checkout"] if is_charge else self.path.split("/")[2], "approved" if is_charge else "closed")
+            time.sleep(max(0, self.arrival - time.time()))
+        status = decisions.setdefault(json.loads(body)["checkout"] if is_charge else self.path.split("/")[2], "approved" if is_charge or time.time() >= self.arrival else "closed")
         self.send_response(409 if is_charge and status == "closed" else 200)
         self.end_headers()
         self.wfile.write(json.dumps({"status": status}).encode())
@@ -39,6 +42,7 @@ def case():
     leader_at = lambda at: next(it["leader"] for it in c.insist("GET", "/v1/cluster", None, at)[1]["shards"] if it["name"] == "payment/0")
     sick = int(within(20, lambda: leader_at(0))[-1])
     other, order = (sick + 1) % 3, {"traveler": "t", "card": "c", "flight": "f", "seats": 1}
+    Gateway.arrival = time.time() + DELAY
     with ThreadPoolExecutor(ORDERS) as pool:
         outcomes = [pool.submit(c.insist, "PUT", f"/v1/checkouts/k{number}", order, other) for number in range(ORDERS)]
         assert within(20, lambda: len(held) == ORDERS), "the charges have not left"

@@ -28,6 +28,7 @@ mod watchdog;
 
 pub use cluster::{
     announcing::{Announced, NotAnnounced},
+    boots::{BootNumber, Boots},
     generation::{Generations, Oustings},
     topology::{Place, Topology},
 };
@@ -35,7 +36,11 @@ pub use config::{ClusterKey, Membership, NodeConfig, Stop};
 pub use driver::Departure;
 pub use handle::Handle;
 pub use host::{Host, StartError};
-pub use ingress::{is_authenticated, note_body_pending, requester::on_behalf_of, vouch_for};
+pub use ingress::{
+    is_authenticated, note_body_pending,
+    requester::{on_behalf_of, with_clients_aim},
+    vouch_for,
+};
 pub use memory::{
     thread_cache::ThreadCached,
     warming::{keep_freed_memory, keep_memory_warm},
@@ -45,7 +50,7 @@ pub use net::{
     expiry::Expiry,
     names::resolve,
     socket::make_room_for_files,
-    tls::{HostName, Tls, TlsError, cryptography, trusting},
+    tls::{HostName, SUCCESSOR_DOMAIN, Tls, TlsError, cryptography, successor_name, trusting},
     workers::{
         directory::{ConnectedWorker, EndpointCounters},
         token::WorkerKey,

@@ -32,6 +32,12 @@ export interface Context {
   origin: Context | undefined;
   /** Another branch, one of whose older promises has been resolved with this one, for as long as this is pending. */
   adopter: Branch | undefined;
+  /** Whether an older promise of its own branch has been resolved with this one, as a queue does with a job. */
+  isAdopted: boolean;
+  /** Whether this is the end of such a promise, or code that its end has set off other than through its adopter. */
+  followsJob: boolean;
+  /** Whether this code has begun a job that earlier code of its own branch had asked for. */
+  hasBegunOwnJob: boolean;
 }
 
 const CONTEXT = Symbol("workflow context");
@@ -60,6 +66,9 @@ function newContext(owner: Branch, awaited?: Tracked): Context {
     wrapped: undefined,
     origin: owner === owner.run.root ? undefined : current,
     adopter: undefined,
+    isAdopted: false,
+    followsJob: false,
+    hasBegunOwnJob: false,
   };
   current?.owner.addContext(context);
   return context;
@@ -74,14 +83,14 @@ export function trackPromises(prototype: object): void {
       newest = promise[CONTEXT] = newContext(current.owner, parent);
       returnedTo = undefined;
       const { awaited } = newest;
-      const isAdoption = awaited && !current.isReaction && current.serial < awaited.serial;
-      if (isAdoption && !awaited.isSettled && !awaited.owner.contains(current.owner)) awaited.adopter = current.owner;
+      if (awaited && !current.isReaction) noteAdoption(awaited, current);
     },
     before(promise: Tracked) {
       current = promise[CONTEXT];
       returnedTo = newest = undefined;
       if (!current?.awaited) return;
       add(current, passedOnBy(current.awaited));
+      current.followsJob ||= followsJob(current.awaited);
       current.awaited = undefined;
     },
     settled(promise: Tracked) {
@@ -97,6 +106,9 @@ export function trackPromises(prototype: object): void {
       if (current && returnedTo) {
         add(returnedTo, current.results);
         noteIfShared(returnedTo);
+        // An `await` of a task has a promise in between.
+        if (returnedTo.isReaction) returnedTo.followsJob ||= current.followsJob;
+        current.followsJob ||= returnedTo.isAdopted;
       }
       current = returnedTo = newest = undefined;
     },
@@ -107,6 +119,19 @@ export function trackPromises(prototype: object): void {
     if (current) void Promise.resolve().then(callback);
     else native(callback);
   };
+}
+
+function noteAdoption(job: Context, { owner: by, serial, origin }: Context): void {
+  if (serial > job.serial) return;
+  if (job.owner === by) {
+    job.isAdopted = true;
+    if (job.origin && job.origin !== origin) job.origin.hasBegunOwnJob = true;
+  }
+  if (!job.isSettled && !job.owner.contains(by)) job.adopter = by;
+}
+
+export function followsJob(context: Context): boolean {
+  return context.followsJob || (context.isAdopted && context.isSettled);
 }
 
 function add(context: Context | undefined, results: Results): void {

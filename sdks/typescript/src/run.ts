@@ -6,8 +6,10 @@ import { Branch } from "./branch.js";
 import { addResults, currentContext, resultsReceived, runAs } from "./context.js";
 import { Abandoned, fromWire, type Logger, messageOf, shorten, type WireFailure } from "./failure.js";
 import { copy, hasUndefined, type Json, parse, replaced, stringify, UNDEFINED } from "./json.js";
+import { pin, withPinned } from "./pinned.js";
+import { type Receipt, Receipts, type Steps } from "./receipts.js";
 import { afterTurns, atRest } from "./rest.js";
-import { read, type Schema, stabilized } from "./schema.js";
+import { changingGaps, read, type Schema, stabilized } from "./schema.js";
 import { type Access, Task } from "./task.js";
 
 export type Activation = [time: number, isCancelled: boolean, results: [number, boolean, Json][]];
@@ -18,6 +20,8 @@ const REPLAY_SLICE_MS = 20;
 const SEPARATE_BRANCHES = "tidewater.branches";
 /** Begins a patch that goes on with a command's number, or 0 for the input, and the JSON that the code has read for it. */
 const READING = "tidewater.read ";
+/** Likewise, with the parts of that reading that JSON cannot give. */
+const PINNED = "tidewater.pinned ";
 
 interface Wait {
   name: string;
@@ -26,6 +30,8 @@ interface Wait {
   /** Whether work may stand after a success, and after a failure. */
   isWork: [boolean, boolean];
   kind: string;
+  /** Only a chain has any. */
+  steps: Steps;
 }
 
 interface Held {
@@ -51,10 +57,11 @@ export class Run {
   readonly #held = new Map<number, Held>();
   /** The work whose results some code has had, which may be in a function that nobody awaits. */
   readonly #heard = new Set<number>();
+  readonly #receipts = new Receipts();
   /** The commands whose permits are held. */
   #permits: Set<number> | undefined;
   readonly #journaledPatches: string[];
-  #readings: Map<number, string> | undefined;
+  #readings: Map<string, string> | undefined;
   #patches: Map<string, boolean> | undefined;
 
   constructor(
@@ -65,9 +72,9 @@ export class Run {
   ) {
     this.#journaledPatches = journaledPatches;
     this.#begin = begin;
-    for (const patch of journaledPatches.filter((it) => it.startsWith(READING))) {
-      const gap = patch.indexOf(" ", READING.length);
-      (this.#readings ??= new Map()).set(Number(patch.slice(READING.length, gap)), patch.slice(gap));
+    for (const patch of journaledPatches.filter((it) => it.startsWith(READING) || it.startsWith(PINNED))) {
+      const gap = patch.indexOf(" ", patch.indexOf(" ") + 1);
+      (this.#readings ??= new Map()).set(patch.slice(0, gap), patch.slice(gap + 1));
     }
   }
 
@@ -76,14 +83,20 @@ export class Run {
    * with `undefined`, which earlier nodes and SDKs take for null.
    */
   read<T>(number: number, schema: Schema<T> | undefined, sent: Json): T {
-    const journaled = this.#readings?.get(number);
-    if (journaled !== undefined) return read(schema, parse(journaled));
-    if (this.isReplaying) return read(schema, hasUndefined(sent) ? replaced(sent, undefined, null) : sent);
-    const reading = read(schema, sent);
+    const [journaled, pinned] = [READING, PINNED].map((kind) => this.#readings?.get(`${kind}${number}`));
+    if (journaled !== undefined) return withPinned(read(schema, parse(journaled)), pinned);
+    if (this.isReplaying || pinned !== undefined) {
+      return withPinned(read(schema, hasUndefined(sent) ? replaced(sent, undefined, null) : sent), pinned);
+    }
+    let reading = read(schema, sent);
     const kept = stabilized(schema, sent, reading);
-    if (kept === sent && !hasUndefined(sent)) return reading;
-    this.command(["patch", `${READING}${number} ${stringify(copy(kept, UNDEFINED))}`, false]);
-    return read(schema, kept);
+    if (kept !== sent || hasUndefined(sent)) {
+      this.command(["patch", `${READING}${number} ${stringify(copy(kept, UNDEFINED))}`, false]);
+      reading = read(schema, kept);
+    }
+    const rest = pin(reading, changingGaps(schema, kept, reading));
+    if (rest) this.command(["patch", `${PINNED}${number} ${rest}`, false]);
+    return reading;
   }
 
   /** Calls back with a list of commands for each activation. All but the last are replayed. */
@@ -137,6 +150,7 @@ export class Run {
     const wait = this.#waits.get(number);
     if (!wait) return false;
     this.#waits.delete(number);
+    this.#receipts.noteResult(number, wait.steps);
     const isWork = wait.isWork[hasSucceeded ? 0 : 1];
     if (isWork || (hasSucceeded && wait.kind === "signal")) this.#hold(number, wait.task, isWork);
     if (hasSucceeded && wait.kind === "acquire") (this.#permits ??= new Set()).add(number);
@@ -164,6 +178,12 @@ export class Run {
         held.access = access;
       }
     };
+  }
+
+  #receiptFor(number: number): Receipt | undefined {
+    const held = this.#held.get(number);
+    if (held) return held.access === "glimpsed" ? undefined : "held";
+    return (resultsReceived() >> BigInt(number)) & 1n ? "taken" : undefined;
   }
 
   /** The branch of the calling code. */
@@ -218,10 +238,14 @@ export class Run {
     task.giveUp = () => undefined;
     if (this.hasLost) return task;
     const number = ++this.#number;
+    const steps = kind === "chain" ? (details[2] as Steps) : [];
+    for (const receipt of this.#receipts.before(steps, (it) => this.#receiptFor(it))) {
+      this.command(["patch", receipt, false]);
+    }
     this.command([kind, number, ...details]);
     // A chain may have done something before the step that failed.
-    const isWork: Wait["isWork"] = [WORK.has(kind), kind === "chain" && (details[2] as unknown[]).length > 1];
-    const wait = { name, schema, task, isWork, kind };
+    const isWork: Wait["isWork"] = [WORK.has(kind), steps.length > 1];
+    const wait = { name, schema, task, isWork, kind, steps };
     this.#waits.set(number, wait);
     task.giveUp = (isAwaitedElsewhere) => {
       const abandoned = (): Error => new Abandoned(`the wait for \`${name}\` has lost a race`);

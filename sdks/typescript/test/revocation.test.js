@@ -151,9 +151,9 @@ test("expected to fail: a loser leaves alone a job whose limiter passes its outc
   const ending = await outcome(
     t,
     besideALoser(limiter((job, resolve) => job.then(resolve))),
-    ...[2, 1, 3, 5, 6].map(ok),
+    ...[2, 1, 4, 5, 6].map(ok),
   );
-  assert.throws(() => assert.equal(ending, "drop 4; return 5,6"), /not from its flow/);
+  assert.throws(() => assert.equal(ending, "drop 3; return 5,6"), /not from its flow/);
 });
 
 test("a loser leaves alone its call that other code awaits", LIMIT, async (t) => {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tidewater_protocol::{Input, Message, Micros, RuntimeVersion, ShardId};
+use tidewater_protocol::{Input, Message, Micros, NodeId, RuntimeVersion, ShardId};
 
 use super::{Driver, Fault, Frame};
 use crate::{
@@ -97,6 +97,14 @@ impl Driver<'_> {
         merged.map_or(Ok(()), |merged| self.change_tenancies(now, merged))
     }
 
+    pub(super) fn note_list_from(&mut self, sender: NodeId) {
+        let (shape, config) = (self.host.handle.shape(), &mut self.host.config);
+        let [own, theirs] = [config.id, sender].map(|node| &shape.places[usize::from(node.0)].machine);
+        if own != theirs && !std::mem::replace(&mut config.membership.tenancies.has_heard_another_machine, true) {
+            self.tell_links_the_tenancies(self.host.clock.now());
+        }
+    }
+
     /// A new claim needs a new boot, which has no vote until it has caught up.
     pub(super) fn take_ousting(&mut self, now: Micros, why: Ousted, was_dialled: bool) -> Result<(), Fault> {
         let (own, membership) = (self.host.config.id, &self.host.config.membership);
@@ -136,6 +144,7 @@ impl Driver<'_> {
         }
         self.tell_links_the_shape();
         self.tell_links_the_tenancies(self.host.clock.now());
+        self.stamp_links(self.host.clock.now());
         self.tell_shards_the_decommissioned(self.host.clock.now());
         Ok(())
     }

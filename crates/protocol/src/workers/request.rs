@@ -10,7 +10,11 @@ use super::{ConnectionId, Recorder, WorkerInfo};
 use crate::{
     HandlerId, Micros, ShardId, StepId,
     frames::{self, ToNode},
+    visit::Errand,
 };
+
+/// Only an external system's answer can be larger, since it is not logged.
+const LARGE_ANSWER_BYTES: usize = 1 << 20;
 
 /// Names a request until its final reply. A run's ticket also names the worker's copy of the run after that.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -28,6 +32,15 @@ pub struct Origin {
     pub note: u64,
 }
 
+impl Origin {
+    /// Until the result is dropped, the watchdog treats work on a large answer as it does slow linked code, and keeps
+    /// the shard's followers from electing a leader that would only ask for the same answer.
+    #[must_use]
+    pub fn work_on_answer(self, bytes: usize) -> impl Sized {
+        (bytes > LARGE_ANSWER_BYTES).then(|| Errand::new(self.shard, self.handler, &[]).visit())
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
     /// Also a query, or the recording of an effect's answer.
@@ -43,6 +56,10 @@ pub enum Kind {
 pub struct Body(pub(super) Bytes);
 
 impl Body {
+    pub fn digest(&self) -> u64 {
+        xxhash_rust::xxh3::xxh3_64(&self.0)
+    }
+
     pub fn new(message: &impl Serialize) -> Result<Body, frames::Error> {
         frames::write_body(message).map(|bytes| Body(bytes.into()))
     }

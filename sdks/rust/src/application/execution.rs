@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::{
-    Awaitable, Command, Failure, Flow, Handover, Leftovers, Occurrence, SignalId,
+    Awaitable, Command, Failure, Flow, Handover, Leftovers, Occurrence, SignalId, StandingMarks,
     flow::KeptWaker,
     proxy::{History, Names, Terms},
     route::{InputType, owners},
@@ -80,6 +80,11 @@ impl Execution {
         if let Some(undone) = result.outcome.as_mut().err().and_then(Failure::take_undone) {
             self.flow.exchange().ledger.undone_by_children.insert(position, undone);
         }
+        if matches!(command.input_type, InputType::Child(_))
+            && let Some(marks) = result.outcome.as_mut().ok().and_then(StandingMarks::take_from)
+        {
+            self.flow.exchange().ledger.standing_in_children.insert(position, marks);
+        }
         let has_permits = self.flow.exchange().permits.is_in_use();
         let is_taken = has_permits && self.flow.take_result_for_permits(position, &result);
         let mut exchange = self.flow.exchange();
@@ -102,6 +107,9 @@ impl Execution {
     pub fn witness(&mut self, occurrence: &Occurrence) -> bool {
         if let Occurrence::Permitted { position } = occurrence {
             self.flow.decide_ticket(*position, Ok(()));
+        } else if let Occurrence::StepOver { chain, code } = occurrence {
+            // It comes once for a permit at most, and does not count toward the journal's limits.
+            return self.flow.give_back_early(*chain, *code);
         }
         let mut exchange = self.flow.exchange();
         if let Occurrence::Decided(decision) = occurrence {
@@ -176,6 +184,11 @@ impl Execution {
     /// If the chain at this position should be tried again in place, its rule and how many tries the journal has.
     pub fn retry_in_place(&self, position: u32) -> Option<(super::Retry, u32)> {
         self.flow.exchange().retry_in_place(position)
+    }
+
+    /// Whether the chain at this position has a permit for this code.
+    pub fn holds_permit(&self, chain: u32, code: crate::HandlerId) -> bool {
+        self.flow.exchange().permits.ticket_of(chain, code).is_some()
     }
 
     /// Has the next refusal of each step that holds a permit count as final, so that the permit is given back.
@@ -351,6 +364,11 @@ impl Execution {
 
     pub fn leftovers(&self, has_succeeded: bool, catalog: &Catalog) -> Leftovers {
         self.flow.exchange().leftovers(has_succeeded, catalog)
+    }
+
+    /// For a run that has succeeded.
+    pub fn standing_marks(&self) -> StandingMarks {
+        self.flow.exchange().standing_marks()
     }
 
     /// Gives a replayed chain the input that it first left with, and its undos too: they must undo what was done, and

@@ -2,7 +2,7 @@
 
 use std::{env, process::Command};
 
-const STORIES: [&str; 29] = [
+const STORIES: [&str; 31] = [
     "backup::",
     "careless::",
     "children::",
@@ -19,6 +19,7 @@ const STORIES: [&str; 29] = [
     "messages::",
     "opaque_sides::",
     "permits::",
+    "receipts::",
     "refusals::",
     "restore_families::",
     "restore_lists::",
@@ -32,6 +33,7 @@ const STORIES: [&str; 29] = [
     "twins::",
     "undos::",
     "unpolled_steps::",
+    "winning_children::",
 ];
 
 /// Parts of the names of those that hold only for linked code, each with the reason.

@@ -15,7 +15,7 @@ use super::{
 };
 use crate::{
     Failure, Labels, Outcome,
-    application::{limits::JOURNAL_BYTES, patch::NODE_KEEPS_OLD_RULES},
+    application::{limits::JOURNAL_BYTES, patch::NODE_KEEPS_OLD_RULES, receipts::Receipt},
     codec, frames,
 };
 
@@ -25,6 +25,7 @@ const UNREADABLE_INPUT: [&str; 2] = ["cannot read the input of", "not a value of
 /// By the numbers of their commands.
 pub(super) type Results = SmallVec<[(u32, Outcome); 1]>;
 
+#[derive(Clone)]
 pub(super) struct Activation {
     pub is_cancelled: bool,
     pub results: Results,
@@ -138,7 +139,8 @@ impl History {
         }
         let seed = self.decided.first().and_then(|(_, first)| first.seed).unwrap_or(terms.seed);
         let decided = self.decided.iter().map(|(activation, decision)| activation.to_frame(decision.time_ms));
-        let patches = self.patches().map(|(name, _)| name).chain(keeps_old_rules.then_some(NODE_KEEPS_OLD_RULES));
+        let patches = self.patches().map(|(name, _)| name).filter(|name| Receipt::in_patch(name).is_none());
+        let patches = patches.chain(keeps_old_rules.then_some(NODE_KEEPS_OLD_RULES));
         Ok(frames::ToWorker::Start {
             name: name.into(),
             workflow_id: id.into(),
@@ -178,6 +180,18 @@ impl History {
         let build = (self.build.as_ref() != Some(build)).then(|| build.clone());
         self.accepted = Some(Arc::new(Decision { time_ms: terms.time_ms, seed, build, commands }));
         Ok(())
+    }
+
+    /// A copy whose open activation is empty, by which a worker's code is tried on a run that sleeps.
+    pub fn for_trial(&self) -> Option<History> {
+        let copy = || History { decided: self.decided.clone(), ..History::new(self.input.clone()) };
+        (!self.is_unbegun()).then(copy)
+    }
+
+    /// Checks the replay in a reply to such a copy's request.
+    pub fn check_trial(&self, lists: Vec<Vec<frames::Command>>, names: Names) -> Result<(), Misfit> {
+        let journaled = self.decided.iter().flat_map(|(_, decision)| &decision.commands);
+        self.check_replay(lists, names)?.reconcile(journaled, vec![], || self.failed_waits_for_signals()).map(drop)
     }
 
     /// A worker fails a run whose input it cannot read. But a successor's input is the workflow's state, which some build has written.

@@ -4,4 +4,5 @@ pub mod announcing;
 pub mod boots;
 pub mod founding;
 pub mod generation;
+pub mod shape_saver;
 pub mod topology;

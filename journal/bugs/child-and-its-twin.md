@@ -22,6 +22,8 @@ A cancelled child's failure also tells the keys that it has undone, so a key tha
 So a child that succeeds tells the keys of its standing steps too, and those of its children (`standing_marks.rs`). They are stored with its ending, and travel in front of its output. A new kind of failure could have carried them, but every reader of a result would have had to learn that it means success.
 An awaited child that cannot tell is named if it overlapped any undo.
 
+At first a step with no undo was told only as a try of its handler, and a spawn told nothing. [Both hid a reversal](winner-reversed-through-grandchild.md).
+
 ## What is left
 
 Work with a computed key is named and not spared, since the key is known only once the child has ended. A spawned child that is never joined tells nothing, and is judged by its input, so one that computes a loser's key is still reversed in silence.

@@ -14,7 +14,7 @@ In a run that did this under `6fd6bd7e`, the replay met an old rule there, and s
 
 ## Fix
 
-- When the code uses a key again in a step that has an undo, the SDK sends a *receipt* for each earlier result with that key: taken by the code that asks, or held where no code has seen it. A receipt overrules the node's inference. It is a patch that no build need know, so nodes of `6fd6bd7e` accept it.
+- When the code uses a key again in a step that has an undo, the SDK sends a *receipt* for each earlier result with that key: taken by the code that asks, or held where no code has seen it. A receipt overrules the node's inference, until [a third kind](held-receipt-stays.md) takes `held` back. It is a patch that no build need know, so nodes of `6fd6bd7e` accept it.
 - Sparing twins begins at a position, which the journal records. Any run takes it up after `finish-upgrade`, whichever other rules it follows.
 
 Telling of every result that any task has had was rejected. A `gather` of small functions has taken its results, so a losing fallback would again reverse the winner's hold.

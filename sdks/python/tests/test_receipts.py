@@ -2,10 +2,12 @@
 
 import asyncio
 
+import pytest
 from test_results import ok
 from test_revocation import hold, live
 
 from tidewater import Flow
+from tidewater._futures import Task
 
 
 def receipts(commands: list[list[object]]) -> list[object]:
@@ -52,3 +54,39 @@ async def test_nothing_is_told_of_a_result_that_only_another_task_has_had() -> N
         await first
 
     assert receipts(await live(code, ok(2), ok(1))) == []
+
+
+async def test_a_result_that_was_told_as_held_is_seen_once_another_task_has_had_it() -> None:
+    async def code(flow: Flow) -> None:
+        async def read() -> None:
+            await first
+
+        first = asyncio.create_task(hold(flow))
+        await flow.sleep(1)
+        second = asyncio.create_task(hold(flow))
+        reader = asyncio.create_task(read())
+        await flow.sleep(1)
+        await asyncio.gather(hold(flow), hold(flow), second, reader)
+
+    assert receipts(await live(code, ok(2), ok(1), ok(3))) == ["tidewater.seen 2"]
+
+
+async def test_a_new_task_does_not_look_at_the_tasks_of_earlier_groups(monkeypatch: pytest.MonkeyPatch) -> None:
+    looks = 0
+
+    def count(task: Task, name: str) -> object:
+        nonlocal looks
+        looks += name == "results"
+        return object.__getattribute__(task, name)
+
+    async def idle() -> None:
+        pass
+
+    async def code(flow: Flow) -> None:
+        for _ in range(200):
+            async with asyncio.TaskGroup() as group:
+                group.create_task(idle())
+
+    monkeypatch.setattr(Task, "__getattribute__", count)
+    assert await live(code) == [["return", None]]
+    assert looks < 200 * 10

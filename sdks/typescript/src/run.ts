@@ -6,7 +6,7 @@ import { Branch } from "./branch.js";
 import { addResults, currentContext, resultsReceived, runAs } from "./context.js";
 import { Abandoned, fromWire, type Logger, messageOf, shorten, type WireFailure } from "./failure.js";
 import { copy, hasUndefined, type Json, parse, replaced, stringify, UNDEFINED } from "./json.js";
-import { type Receipt, Receipts, type Steps } from "./receipts.js";
+import { Receipts, type Steps } from "./receipts.js";
 import { afterTurns, atRest } from "./rest.js";
 import { read, type Schema, stabilized } from "./schema.js";
 import { type Access, Task } from "./task.js";
@@ -141,8 +141,8 @@ export class Run {
     const wait = this.#waits.get(number);
     if (!wait) return false;
     this.#waits.delete(number);
-    this.#receipts.noteResult(number, wait.steps);
     const isWork = wait.isWork[hasSucceeded ? 0 : 1];
+    if (isWork) this.#receipts.noteResult(number, wait.steps);
     if (isWork || (hasSucceeded && wait.kind === "signal")) this.#hold(number, wait.task, isWork);
     if (hasSucceeded && wait.kind === "acquire") (this.#permits ??= new Set()).add(number);
     try {
@@ -160,6 +160,7 @@ export class Run {
     const held: Held = { isWork };
     this.#held.set(number, held);
     task.onAccess = (access) => {
+      if (access !== "exposed") this.#receipts.release(number);
       if (access === "taken") {
         this.#held.delete(number);
         this.#heard.add(number);
@@ -169,12 +170,6 @@ export class Run {
         held.access = access;
       }
     };
-  }
-
-  #receiptFor(number: number): Receipt | undefined {
-    const held = this.#held.get(number);
-    if (held) return held.access === "glimpsed" ? undefined : "held";
-    return (resultsReceived() >> BigInt(number)) & 1n ? "taken" : undefined;
   }
 
   /** The branch of the calling code. */
@@ -230,7 +225,7 @@ export class Run {
     if (this.hasLost) return task;
     const number = ++this.#number;
     const steps = kind === "chain" ? (details[2] as Steps) : [];
-    for (const receipt of this.#receipts.before(steps, (it) => this.#receiptFor(it))) {
+    for (const receipt of this.#receipts.before(steps, resultsReceived())) {
       this.command(["patch", receipt, false]);
     }
     this.command([kind, number, ...details]);
@@ -247,6 +242,7 @@ export class Run {
         // A step that a plain promise passes on is left to the run's end. A signal must reach the next wait.
         if (this.#held.get(number)?.access && !(kind === "signal" && this.separatesBranches())) return;
         this.#held.delete(number);
+        this.#receipts.release(number);
         this.command(["drop", number]);
         task.revoke(abandoned());
       } else if (!isAwaitedElsewhere && this.#heard.delete(number)) {

@@ -48,3 +48,15 @@ test("nothing is told of a result that only another function has had", LIMIT, as
   };
   assert.deepEqual(await receipts(t, code, 1, 2), []);
 });
+
+test("a result that was told as held is told as seen once another function has had it", LIMIT, async (t) => {
+  const code = async (flow) => {
+    const first = hold(flow);
+    await flow.sleep(1);
+    const second = hold(flow);
+    const reader = (async () => await first)();
+    await flow.sleep(1);
+    await Promise.all([hold(flow), hold(flow), second, reader]);
+  };
+  assert.deepEqual(await receipts(t, code, 1, 2, 4), ["tidewater.held 1", "tidewater.seen 1"]);
+});

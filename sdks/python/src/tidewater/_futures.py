@@ -52,7 +52,7 @@ class Holder(asyncio.Future[Any]):
     results: Numbers = 0
     """The results that reach whoever reads this future."""
     inherited: Numbers = 0
-    """The results that had reached the code which made this task."""
+    """The results that had reached the code which made this task, and those of the groups that it has left."""
     asked: Numbers = 0
     """The commands that a task has sent."""
     parts: Sequence[Holder] = ()
@@ -68,6 +68,8 @@ class Holder(asyncio.Future[Any]):
     """How many tasks and combinators have waited for a `gather`."""
     groups: dict[asyncio.TaskGroup, list[Holder]] | None = None
     """The groups that a task has entered, with their tasks that have ended."""
+    _in_groups: dict[asyncio.TaskGroup, Numbers] | None = None
+    """The results of those tasks, until they are `inherited`."""
 
     def __hash__(self) -> int:
         return self.number
@@ -86,12 +88,11 @@ class Holder(asyncio.Future[Any]):
 
     def known_results(self) -> Numbers:
         """The results that have reached this task's code, or the code that made it. A group that it has left counts."""
-        known = self.inherited | (0 if self.is_bare else self.results)
-        for group, tasks in (self.groups or {}).items():
-            if group._exiting and not group._tasks and not group._aborting:  # type: ignore[attr-defined]
-                for task in tasks:
-                    known |= task.results
-        return known
+        for group in list(self._in_groups or ()):
+            if self._in_groups and group._exiting and not group._tasks:  # type: ignore[attr-defined]
+                results = self._in_groups.pop(group)
+                self.inherited |= 0 if group._aborting else results  # type: ignore[attr-defined]
+        return self.inherited | (0 if self.is_bare else self.results)
 
     def leave_groups(self) -> None:
         """Leaving a `TaskGroup` with no exception tells the code that all its tasks have succeeded."""
@@ -171,6 +172,8 @@ class Holder(asyncio.Future[Any]):
             parent: Holder = owner._parent_task  # type: ignore[attr-defined]
             parent.groups = parent.groups or {}
             parent.groups.setdefault(owner, []).append(self)
+            parent._in_groups = parent._in_groups or {}
+            parent._in_groups[owner] = parent._in_groups.get(owner, 0) | self.results
         elif type(owner).__name__ == "_AsCompletedIterator":
             self.run.completions.setdefault(owner._done, []).append(self)
         elif not isinstance(owner, Holder):

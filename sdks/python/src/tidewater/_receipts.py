@@ -28,7 +28,9 @@ class Receipts:
             earlier |= self._come.get(key, 0) if undo else 0
         taken = earlier & known & ~self._told_as_taken
         self._told_as_taken |= taken
-        held = earlier & results.held & ~(results.glimpsed | self._told_as_taken | self._told_as_held)
-        self._told_as_held |= held
+        unseen = results.held & ~results.glimpsed
+        changed = earlier & ~self._told_as_taken & (unseen ^ self._told_as_held)
+        self._told_as_held ^= changed
         yield from (f"tidewater.taken {number}" for number in each(taken))
-        yield from (f"tidewater.held {number}" for number in each(held))
+        yield from (f"tidewater.held {number}" for number in each(changed & unseen))
+        yield from (f"tidewater.seen {number}" for number in each(changed & ~unseen))

@@ -84,7 +84,11 @@ impl Entry {
 
     /// Whether it was sent before the `span` was over, and was running or not yet received when that began.
     pub fn overlaps(&self, span: Range<Moment>) -> bool {
-        self.position < span.end && self.received_at.max(self.over_at) > span.start
+        self.position < span.end && self.received_at().max(self.over_at) > span.start
+    }
+
+    fn received_at(&self) -> Moment {
+        if self.is_held_in_worker { NOT_YET } else { self.received_at }
     }
 }
 
@@ -180,15 +184,16 @@ impl Ledger {
 
     /// What is sent from now on follows the chain at this position, and is no twin of it.
     pub fn note_received(&mut self, position: u32, now: Moment) {
-        let entry = self.entry(position).filter(|entry| !entry.is_held_in_worker);
-        entry.into_iter().for_each(|entry| entry.received_at = entry.received_at.min(now));
+        self.entry(position).into_iter().for_each(|entry| entry.received_at = entry.received_at.min(now));
     }
 
     /// A worker's receipt overrules what its node has inferred.
     pub fn take_receipt(&mut self, position: u32, receipt: Receipt, now: Moment) {
         let Some(entry) = self.entry(position) else { return };
+        if receipt == Receipt::Taken || (receipt == Receipt::Seen && entry.received_at != NOT_YET) {
+            entry.received_at = entry.received_at().min(now);
+        }
         entry.is_held_in_worker = receipt == Receipt::Held;
-        entry.received_at = if entry.is_held_in_worker { NOT_YET } else { entry.received_at.min(now) };
     }
 
     fn index_of(&self, position: u32) -> Option<usize> {
@@ -241,7 +246,7 @@ impl Ledger {
         }
         by_owner.get(&owner)?.iter().find_map(|&(index, number)| {
             let other = &self.entries[index];
-            let is_twin = other.received_at > chain
+            let is_twin = other.received_at() > chain
                 && other.succeeded.is_none_or(|count| number < count)
                 && (other.hops[number as usize].handler == handler || other.undos.contains(&(number, undo)))
                 && may_stand(other.position, number);

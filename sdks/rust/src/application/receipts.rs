@@ -16,6 +16,8 @@ pub(super) enum Receipt {
     Taken,
     /// No code has had it.
     Held,
+    /// It was held, and other code has had it since. The node's inference counts again.
+    Seen,
 }
 
 impl Receipt {
@@ -23,13 +25,14 @@ impl Receipt {
         match self {
             Receipt::Taken => "tidewater.taken ",
             Receipt::Held => "tidewater.held ",
+            Receipt::Seen => "tidewater.seen ",
         }
     }
 
     /// With the number of the command that it is for.
     pub fn in_patch(name: &str) -> Option<(Receipt, u32)> {
         let parse = |receipt: Receipt| Some((receipt, name.strip_prefix(receipt.heading())?.parse().ok()?));
-        parse(Receipt::Taken).or_else(|| parse(Receipt::Held))
+        [Receipt::Taken, Receipt::Held, Receipt::Seen].into_iter().find_map(parse)
     }
 }
 
@@ -60,8 +63,10 @@ impl Receipts {
                 if is_taken {
                     self.chains.remove(number);
                     patches.push(format!("{}{number}", Receipt::Taken.heading()));
-                } else if chain.heard_on.is_none() && !std::mem::replace(&mut chain.is_told_as_held, true) {
-                    patches.push(format!("{}{number}", Receipt::Held.heading()));
+                } else if chain.heard_on.is_none() != chain.is_told_as_held {
+                    chain.is_told_as_held = chain.heard_on.is_none();
+                    let receipt = if chain.is_told_as_held { Receipt::Held } else { Receipt::Seen };
+                    patches.push(format!("{}{number}", receipt.heading()));
                 }
                 !is_taken
             });

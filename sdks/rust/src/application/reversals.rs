@@ -12,6 +12,7 @@ use super::{
     child_twins::{ANY_KEY, ChildInput, Mark, Undone},
     flow::Exchange,
     ledger::{Entry, Moment, SentStep},
+    standing_marks::KEYS_OF_SPAWN,
 };
 
 /// From when each loser was sent until it was undone, by its marks.
@@ -31,13 +32,13 @@ impl Spans {
 impl Exchange {
     pub(super) fn steps_reversed_across_runs(&self) -> Vec<SentStep<'_>> {
         let (mut against_steps, mut against_children) = (Spans::default(), Spans::default());
-        // All that is known to have been undone, under its marks and under none.
+        // All that is known to have been undone, under its keys and under none.
         let (mut undone, mut any_undone) = (Spans::default(), Spans::default());
         for step in self.ledger.steps_of(|entry| self.debts.has_lost(entry.position)) {
             if let Some(undone_at) = self.debts.undone_at(step.place()) {
                 let span = step.entry.position..undone_at;
                 against_children.add([&step.owner.1], &span);
-                undone.add([&step.owner.1, &step.mark()], &span);
+                undone.add([&step.owner.1], &span);
                 any_undone.add([&ANY_KEY], &span);
             }
         }
@@ -46,7 +47,6 @@ impl Exchange {
         if losers.is_empty() && !has_undone_chains {
             return vec![];
         }
-        let mut against_spawns = Spans::default();
         let own_keys: BTreeSet<Mark> = self.ledger.steps().map(|step| step.owner.1).chain([ANY_KEY]).collect();
         for SentStep { entry, owner: (_, id), .. } in losers {
             let child = entry.child().expect("only a child is cancelled");
@@ -56,11 +56,11 @@ impl Exchange {
             if let Some(Undone { keys, steps }) = self.ledger.undone_by_children.get(&entry.position) {
                 against_steps.add(keys.union(steps), &span);
                 against_children.add(keys, &span);
-                undone.add(keys.union(steps), &span);
+                undone.add(keys, &span);
                 any_undone.add([&ANY_KEY], &span);
                 // A child that tells nothing may come by a key that this one was not told.
                 let has_made_keys = keys.difference(&told).any(|&key| key != id);
-                against_spawns.add(has_made_keys.then_some(&ANY_KEY), &span);
+                undone.add(has_made_keys.then_some(&KEYS_OF_SPAWN), &span);
             }
         }
         let by_input = |step: &SentStep, child: &ChildInput| match child.may_have_any_key() {
@@ -80,12 +80,17 @@ impl Exchange {
                 Some(StandingMarks(marks)) if !marks.contains(&ANY_KEY) => {
                     undone.meet(step.entry, marks.iter().copied().chain([ANY_KEY]))
                 }
-                None if step.entry.purpose == Some(Purpose::Start) => against_spawns.meet(step.entry, [ANY_KEY]),
+                None if step.entry.purpose == Some(Purpose::Start) => undone.meet(step.entry, [KEYS_OF_SPAWN]),
                 _ => any_undone.meet(step.entry, [ANY_KEY]),
             };
             by_steps || (step.entry.has_passed_losers && has_undone_chains) || by_input(step, &child)
         };
         let steps = self.ledger.steps_of(|entry| !entry.is_accounted_for);
         steps.filter(|step| self.stands(step) && is_reversed(step)).collect()
+    }
+
+    /// Any undo of its key may reverse a step that has an undo. Another is reversed only by the undo of a try of the same step.
+    pub(super) fn mark_of(&self, step: &SentStep) -> Mark {
+        if step.has_own_undo() || self.debts.named_keys.contains(&step.owner.1) { step.owner.1 } else { step.mark() }
     }
 }

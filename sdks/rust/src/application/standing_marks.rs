@@ -11,14 +11,17 @@ use super::{
     Purpose,
     child_twins::{ANY_KEY, MOST_REPORTED, Mark},
     flow::Exchange,
-    ledger::SentStep,
 };
 use crate::codec;
 
 /// No JSON has this byte.
 const HEADING: u8 = 0xff;
 
-/// One mark for each step that stands, in a run and in the children that it has awaited. Runtime version 22 cannot read them.
+/// Stands for the keys that a spawned child has computed.
+pub(super) const KEYS_OF_SPAWN: Mark = 1;
+
+/// The keys of the steps that stand and of the named undos, in a run and in the children that it has awaited. A step with no undo
+/// counts too, since a run above it may have named one. Runtime version 22 cannot read them.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[doc(hidden)]
 pub struct StandingMarks(pub(super) Box<[Mark]>);
@@ -40,22 +43,19 @@ impl StandingMarks {
 impl Exchange {
     /// For a run that has succeeded. One that cannot list its steps may have any key, as may one that has continued.
     pub(super) fn standing_marks(&self) -> StandingMarks {
-        let mut marks = BTreeSet::from_iter(self.is_successor.then_some(ANY_KEY));
+        let named = self.debts.named_keys.iter().copied().take(MOST_REPORTED + 1);
+        let mut marks = BTreeSet::from_iter(named.chain(self.is_successor.then_some(ANY_KEY)));
         for step in self.ledger.steps().filter(|step| self.stands(step)) {
             match (step.entry.purpose, self.ledger.standing_in_children.get(&step.position)) {
                 (_, Some(StandingMarks(of_child))) => marks.extend(of_child),
                 (Some(Purpose::AwaitEnd), None) => _ = marks.insert(ANY_KEY),
-                _ => _ = marks.insert(self.mark_of(&step)),
+                (Some(_), None) => _ = marks.insert(KEYS_OF_SPAWN),
+                (None, None) => _ = marks.insert(step.owner.1),
             }
             if marks.len() > MOST_REPORTED {
-                return StandingMarks([ANY_KEY].into());
+                break;
             }
         }
-        StandingMarks(marks.into_iter().collect())
-    }
-
-    /// Any undo of its key may reverse a step that has an undo. Another is reversed only by the undo of a try of the same step.
-    pub(super) fn mark_of(&self, step: &SentStep) -> Mark {
-        if step.has_own_undo() || self.debts.named_keys.contains(&step.owner.1) { step.owner.1 } else { step.mark() }
+        StandingMarks(if marks.len() > MOST_REPORTED { [ANY_KEY].into() } else { marks.into_iter().collect() })
     }
 }

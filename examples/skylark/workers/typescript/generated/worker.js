@@ -1594,28 +1594,37 @@ function wrapCombinators() {
 import { AsyncResource as AsyncResource2 } from "node:async_hooks";
 
 // ../../../../sdks/typescript/src/receipts.ts
+function patches(receipt, results) {
+  if (results === 0n) return [];
+  const bits = results.toString(2);
+  return Array.from(bits.matchAll(/1/g), ({ index }) => `tidewater.${receipt} ${bits.length - 1 - index}`).reverse();
+}
 var Receipts = class {
-  /** By key, the chains whose results have come, until they have been told as taken. */
+  /** By key, the chains whose results have come. */
   #come = /* @__PURE__ */ new Map();
-  #told = /* @__PURE__ */ new Map();
+  #unseen = 0n;
+  #toldAsTaken = 0n;
+  #toldAsHeld = 0n;
   noteResult(number, steps) {
-    for (const [, key] of steps) this.#come.set(key, (this.#come.get(key) ?? /* @__PURE__ */ new Set()).add(number));
+    const result = 1n << BigInt(number);
+    this.#unseen |= result;
+    for (const [, key] of steps) this.#come.set(key, (this.#come.get(key) ?? 0n) | result);
   }
-  /** Gives the patches to send before a chain. */
-  before(steps, receiptFor) {
-    const patches = [];
-    for (const [, key, undo] of steps) {
-      const earlier = undo ? this.#come.get(key) : void 0;
-      for (const number of earlier ?? []) {
-        const told = this.#told.get(number);
-        const receipt = told === "taken" ? told : receiptFor(number);
-        if (receipt === "taken") earlier?.delete(number);
-        if (!receipt || receipt === told) continue;
-        this.#told.set(number, receipt);
-        patches.push(`tidewater.${receipt} ${number}`);
-      }
-    }
-    return patches;
+  /** Some code has taken or glimpsed the result, or it is revoked. */
+  release(number) {
+    this.#unseen &= ~(1n << BigInt(number));
+  }
+  /** Gives the patches to send before a chain. `known` has the results that have reached the code which asks. */
+  before(steps, known) {
+    let earlier = 0n;
+    for (const [, key, undo] of steps) if (undo) earlier |= this.#come.get(key) ?? 0n;
+    if (earlier === 0n) return [];
+    const taken = earlier & known & ~(this.#unseen | this.#toldAsTaken);
+    this.#toldAsTaken |= taken;
+    const changed = earlier & ~this.#toldAsTaken & (this.#unseen ^ this.#toldAsHeld);
+    this.#toldAsHeld ^= changed;
+    const held = changed & this.#unseen;
+    return [...patches("taken", taken), ...patches("held", held), ...patches("seen", changed ^ held)];
   }
 };
 
@@ -1721,8 +1730,8 @@ var Run = class {
     const wait = this.#waits.get(number);
     if (!wait) return false;
     this.#waits.delete(number);
-    this.#receipts.noteResult(number, wait.steps);
     const isWork = wait.isWork[hasSucceeded ? 0 : 1];
+    if (isWork) this.#receipts.noteResult(number, wait.steps);
     if (isWork || hasSucceeded && wait.kind === "signal") this.#hold(number, wait.task, isWork);
     if (hasSucceeded && wait.kind === "acquire") (this.#permits ??= /* @__PURE__ */ new Set()).add(number);
     try {
@@ -1738,6 +1747,7 @@ var Run = class {
     const held = { isWork };
     this.#held.set(number, held);
     task.onAccess = (access) => {
+      if (access !== "exposed") this.#receipts.release(number);
       if (access === "taken") {
         this.#held.delete(number);
         this.#heard.add(number);
@@ -1746,11 +1756,6 @@ var Run = class {
         held.access = access;
       }
     };
-  }
-  #receiptFor(number) {
-    const held = this.#held.get(number);
-    if (held) return held.access === "glimpsed" ? void 0 : "held";
-    return resultsReceived() >> BigInt(number) & 1n ? "taken" : void 0;
   }
   /** The branch of the calling code. */
   get branch() {
@@ -1762,11 +1767,11 @@ var Run = class {
     return this.branch.hasLost;
   }
   patch(name, { mayBeNew, isRequired }) {
-    const patches = this.#patches ??= /* @__PURE__ */ new Map();
-    let answer = patches.get(name);
+    const patches2 = this.#patches ??= /* @__PURE__ */ new Map();
+    let answer = patches2.get(name);
     if (answer === void 0) {
       answer = this.#journaledPatches.includes(name) || mayBeNew && !this.isReplaying;
-      patches.set(name, answer);
+      patches2.set(name, answer);
       if (answer) this.command(["patch", name, isRequired]);
     }
     return answer;
@@ -1798,7 +1803,7 @@ var Run = class {
     if (this.hasLost) return task;
     const number = ++this.#number;
     const steps = kind === "chain" ? details[2] : [];
-    for (const receipt of this.#receipts.before(steps, (it) => this.#receiptFor(it))) {
+    for (const receipt of this.#receipts.before(steps, resultsReceived())) {
       this.command(["patch", receipt, false]);
     }
     this.command([kind, number, ...details]);
@@ -1813,6 +1818,7 @@ var Run = class {
       } else if (this.#held.has(number)) {
         if (this.#held.get(number)?.access && !(kind === "signal" && this.separatesBranches())) return;
         this.#held.delete(number);
+        this.#receipts.release(number);
         this.command(["drop", number]);
         task.revoke(abandoned());
       } else if (!isAwaitedElsewhere && this.#heard.delete(number)) {

@@ -106,7 +106,7 @@ fn a_split_slows_the_writers_that_outrun_its_largest_batches() {
         cluster.submit(NodeId(0), SUBMIT.start(cluster.layout(), &pages.to_string(), &2_000, Until::Ended))
     };
     let mut writers = [(); 100].map(|()| write(&mut cluster));
-    for round in 0..15_000 {
+    for round in 0..6_500 {
         if round % 250 == 0 && has_split(&cluster) {
             break;
         }
@@ -117,7 +117,7 @@ fn a_split_slows_the_writers_that_outrun_its_largest_batches() {
         }
         cluster.run_for(2 * MILLISECOND);
     }
-    assert!(has_split(&cluster), "the split has not ended, after 30 s of load");
+    assert!(has_split(&cluster), "the split has not ended, after 13 s of load");
     cluster.run_for(2 * SECOND);
     assert_eq!(cluster.table("bank", &PAGES).unwrap().len(), pages);
 }

@@ -19,5 +19,5 @@ fn a_lone_request_goes_round_a_cut_link_at_its_second_repeat() {
     stage.until(|cluster| cluster.response(ticket).is_some());
     assert_eq!(stage.response(ticket), Some(&Response::NotFound));
     // The third comes after over a second.
-    assert!(stage.now() - began < SECOND, "it took {} µs", stage.now() - began);
+    assert!(stage.now() - began < 7 * SECOND / 10, "it took {} µs", stage.now() - began);
 }

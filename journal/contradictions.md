@@ -2,6 +2,7 @@
 
 [An independent reading](finds/promises.md) listed 29 contradictions, C1 to C29, and the promises that had been weakened, as W rows.
 A *correction* changes only a sentence, where two pages disagreed or no code could keep it. It is not a fix.
+A model that had not written the corrections read them. It rejected eight wordings, one of which weakened a promise that the code keeps, and those now have its text.
 
 | row | outcome |
 |---|---|
@@ -21,8 +22,8 @@ A *correction* changes only a sentence, where two pages disagreed or no code cou
 | C19, W3 | Mended for tokens. The rise under steady load is K58, which is **open.** |
 | C20, C21, C22 | Corrected to agree with the measurements, and with the page on faulty code. |
 | C23, C24 | Corrected: the page on values says where workers differ. |
-| C25 | A wrong clock [no longer needs a deletion](bugs/wrong-clock-uses-times-up.md). Corrected: a deleted schedule remembers nothing. |
+| C25 | A wrong clock [no longer needs a deletion](bugs/wrong-clock-uses-times-up.md). Mended: a deleted schedule's cursor is kept. |
 | C26, C27, C28 | Corrected: each claim now has the exception that followed it. |
 | W9 to W12 | The eased and dropped goals are back in the guides, as not met. |
 | W30 | **Open:** [a paused caller's late call](bugs/limits-miss-unseen-uses.md) can pass a rate. |
-| W31 | Mended: a shard's leader checks the token again. |
+| W31 | Mended, unless the shard's leader has missed the revocation too. |

@@ -10,7 +10,7 @@ use std::{
 use super::print;
 use crate::{
     Application, ClusterInfo, Error, ServicePlan,
-    cluster::{ClusterFile, Folder, Plan, Stage, restored},
+    cluster::{ClusterFile, Folder, Place, Plan, Stage, restored},
     http::{operator::reshaping::INIT, reports::ClusterReport},
     remote::Remote,
 };
@@ -55,7 +55,7 @@ impl InitArgs {
                         .into(),
                 ));
             }
-            (_, Some(file)) => init_by_file(&ClusterFile::read(file)?, services)?,
+            (_, Some(file)) => init_by_file(file, services)?,
             (dir, None) => init_in(dir.as_deref().expect("clap requires one of the two"))?,
         };
         print(&if self.json { format!("{:#}", serde_json::json!({"status": status})) } else { words.into() });
@@ -77,12 +77,32 @@ fn init_in(dir: &Path) -> Result<Verdict, Error> {
     Ok(verdict)
 }
 
-fn init_by_file(file: &ClusterFile, services: &[ServicePlan]) -> Result<Verdict, Error> {
+/// The file's plan, by what its hosts resolve to now, and a way to call them.
+fn look_up(path: &Path, services: &[ServicePlan]) -> Result<(Plan, Remote), Error> {
+    let file = ClusterFile::read(path)?;
     let mut plan = file.draft(file.first_machine(), &Application::new(), services)?;
     plan.tls = plan.is_exposed();
-    let remote = Remote::with_secret(&plan, &file.certificates(), &file.secret()?)?;
+    if !plan.tls {
+        // A name that does not resolve yet may turn out to be off loopback, where the token must not go in clear.
+        plan.places.iter_mut().filter(|place| is_unresolved(place)).for_each(|place| place.ingress = None);
+    }
+    Remote::with_secret(&plan, &file.certificates(), &file.secret()?).map(|remote| (plan, remote))
+}
+
+fn is_unresolved(place: &Place) -> bool {
+    place.listen.ip().is_unspecified()
+}
+
+fn init_by_file(path: &Path, services: &[ServicePlan]) -> Result<Verdict, Error> {
+    let (mut plan, mut remote) = look_up(path, services)?;
     let (mut has_ordered, mut has_begun) = (false, false);
     keep_ordering(|| {
+        if !plan.tls && plan.places.iter().any(is_unresolved) {
+            (plan, remote) = look_up(path, services)?;
+        }
+        if plan.ingress_urls().is_empty() {
+            return Err(Error::Unreachable("no ingress's host name resolves".into()));
+        }
         // Once a cluster has been seen, the same command must not begin another in empty folders.
         let report: ClusterReport = if has_begun { remote.get("/v1/cluster") } else { remote.post(INIT) }?;
         has_begun |= report.shards.first().is_some_and(|coordinator| coordinator.leader.is_some());

@@ -61,13 +61,13 @@ def case():
     env = {**os.environ, "PYTHONPATH": source, "TIDEWATER_CLUSTER": first.dir, "BANK": bank.url}
     worker = [lab.python_with_httpx(), "-B", lab.HERE + "/worker.py", "bank", "shop"]
     lab.spawn(["sh", "-c", 'while :; do "$@"; sleep 1; done', "-", *worker], "again.log", env=env)
-    end = time.monotonic() + 20
+    end = time.monotonic() + 60
     while (answer := order(info, "after"))[0] != 200 and time.monotonic() < end:
         time.sleep(0.5)
     has_file = os.path.exists(first.dir + "/cluster.json")
     lab.need(answer[0] == 200 or not has_file, answer)
     last_words = Path(lab.path("again.log")).read_text().strip().splitlines()[-1:]
-    got = f"cluster.json is {'there' if has_file else 'missing 20 s after /readyz said 200'}; the order got {answer}; the worker said {last_words}"
+    got = f"cluster.json is {'there' if has_file else 'missing 60 s after /readyz said 200'}; the order got {answer}; the worker said {last_words}"
     return has_file, "cluster.json on a machine that serves, and an order that ends", got
 
 

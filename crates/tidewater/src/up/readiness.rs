@@ -12,7 +12,7 @@ use crate::{
     cluster::{Folder, Plan, Stage},
     http::{
         operator::reshaping::INIT,
-        reports::{ClusterReport, WorkersReport},
+        reports::{ClusterReport, ShardReport, WorkersReport},
     },
     operator::advice,
     remote::Remote,
@@ -20,10 +20,12 @@ use crate::{
 
 const ASK_EVERY: Duration = Duration::from_millis(50);
 const EXPLAIN_EVERY: Duration = Duration::from_secs(10);
+/// Machines that start together are ready together. One that is dead must not keep this one's workers from starting.
+const PATIENCE_WITH_OTHER_MACHINES: Duration = Duration::from_secs(5);
 
 /// It never gives up, because the cluster's other machines may be started at any time.
 pub fn wait(folder: &Folder, plan: Plan, companions: Vec<SocketAddr>, workers: Vec<WorkerInfo>) {
-    let mut waiter = Waiter { folder, plan, companions, workers, listening: vec![], remote: None };
+    let mut waiter = Waiter { folder, plan, companions, workers, listening: vec![], remote: None, serving_since: None };
     let mut explained = Instant::now();
     while let Some(obstacle) = waiter.obstacle().unwrap_or_else(|error| Some(error.to_string())) {
         if explained.elapsed() >= EXPLAIN_EVERY {
@@ -50,6 +52,8 @@ struct Waiter<'a> {
     workers: Vec<WorkerInfo>,
     listening: Vec<SocketAddr>,
     remote: Option<Remote>,
+    /// Since when nothing has been missing but replicas on other machines.
+    serving_since: Option<Instant>,
 }
 
 impl Waiter<'_> {
@@ -74,7 +78,9 @@ impl Waiter<'_> {
         // All of such a cluster is in this folder, so no other machine can know that it is not new.
         let is_new_on_one_host = plan.machine.is_none() && plan.stage != Stage::Founded;
         let report: ClusterReport = if is_new_on_one_host { remote.post(INIT) } else { remote.get("/v1/cluster") }?;
-        let Some(shard) = report.unhealthy().next() else {
+        self.serving_since = serves(plan, &report).then(|| self.serving_since.unwrap_or_else(Instant::now));
+        let awaits_others = self.serving_since.is_none_or(|since| since.elapsed() < PATIENCE_WITH_OTHER_MACHINES);
+        let Some(shard) = report.unhealthy().next().filter(|_| awaits_others) else {
             if !plan.has_joined() {
                 return Ok(Some(why_not_joined(plan, folder).unwrap_or("the plan is not saved yet".into())));
             }
@@ -84,6 +90,15 @@ impl Waiter<'_> {
         let look = || format!("{count} shards are not ready, such as {}; see the logs of {replicas}", shard.name);
         Ok(Some(advice::on_start(plan, folder, &report).filter(|_| !is_new_on_one_host).unwrap_or_else(look)))
     }
+}
+
+/// Whether every shard commits, and none waits for a node of this machine.
+fn serves(plan: &Plan, report: &ClusterReport) -> bool {
+    let is_local = |name: &String| plan.local_nodes().any(|(node, _)| plan.layout.node(node).name == *name);
+    let is_served = |shard: &ShardReport| {
+        shard.leader.is_some() && shard.stalled_ms.is_none() && !shard.waiting_for.iter().any(is_local)
+    };
+    plan.machine.is_some() && plan.has_joined() && report.shards.iter().all(is_served)
 }
 
 /// The report does not say which process is which, so each service's workers are counted.

@@ -18,6 +18,7 @@ use rcgen::{
     PKCS_ECDSA_P256_SHA256,
 };
 use tidewater_node::{Expiry, HostName, Tls};
+use tokio_rustls::rustls::pki_types::{CertificateDer, pem::PemObject};
 
 use super::private_file;
 use crate::Error;
@@ -44,16 +45,29 @@ impl Certificates {
     /// Makes the authority too, if there is none. `hosts` are names or addresses.
     pub fn issue(&self, machine: &str, hosts: Vec<String>) -> Result<(), Error> {
         self.create_folder()?;
-        let issuer = Issuer::new(authority_params(), self.authority_key()?);
-        let sign = || {
-            let (mut params, key) = (CertificateParams::new(hosts)?, new_key()?);
+        let (authority_key, authority) = (self.authority_key()?, self.authority()?);
+        let sign = |root: &[u8]| -> Result<[String; 2], Box<dyn std::error::Error>> {
+            let issuer = Issuer::from_ca_cert_der(&root.into(), &authority_key)?;
+            let (mut params, key) = (CertificateParams::new(hosts.clone())?, new_key()?);
             params.distinguished_name.push(DnType::CommonName, format!("Tidewater machine {machine}"));
             params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
             params.use_authority_key_identifier_extension = true;
             params.not_before = rcgen::date_time_ymd(FIRST_YEAR, 1, 1);
-            Ok([params.signed_by(&key, &issuer)?.pem(), key.serialize_pem()])
+            let (certificate, key) = (params.signed_by(&key, &issuer)?.pem(), key.serialize_pem());
+            if let Some(host) = hosts.iter().find_map(|host| HostName::try_from(host.clone()).ok()) {
+                Tls::new(&authority, &certificate, &key, &host)?.checked()?;
+            }
+            Ok([certificate, key])
         };
-        let texts = sign().map_err(|error: rcgen::Error| self.error(error))?;
+        // The file may hold several authorities, and the key is that of one.
+        let tries = CertificateDer::pem_slice_iter(authority.as_bytes()).flatten().map(|root| sign(&root));
+        let texts = tries.reduce(Result::or).unwrap_or_else(|| Err("it holds no certificate".into())).map_err(|why| {
+            Error::Refused(format!(
+                "{AUTHORITY_KEY} in {} cannot sign a certificate for machine {machine} that {AUTHORITY} accepts: {why}. \
+                 Its files are unchanged. Put the authority's own key there, or have the authority issue the certificate",
+                self.0.display()
+            ))
+        })?;
         machine_files(machine).iter().zip(texts).try_for_each(|(name, text)| self.write(name, &text))
     }
 
@@ -65,9 +79,13 @@ impl Certificates {
 
     /// Copies what one machine needs, and no other key. It copies nothing that the machine could not use at its `host`.
     pub fn copy_to(&self, other: &Certificates, machine: &str, host: &HostName) -> Result<(), Error> {
-        self.load(machine, host)?;
+        let tls = self.load(machine, host)?;
         if let Some(expiry) = self.expiry(machine).filter(Expiry::is_past) {
             return Err(self.error(format!("the certificate of machine {machine} {expiry}")));
+        }
+        // Files that are in use already are not judged again, or a wrong clock would keep the machine from starting.
+        if self.has_news_for(other, machine) {
+            tls.checked().map_err(|error| self.error(error))?;
         }
         other.create_folder()?;
         let mut names = machine_files(machine).into_iter().chain([AUTHORITY.into()]);
@@ -142,7 +160,6 @@ fn machine_files(machine: &str) -> [String; 2] {
     ["pem", "key"].map(|extension| format!("machine-{machine}.{extension}"))
 }
 
-/// Always the same, so that the key is enough for signing more certificates later.
 fn authority_params() -> CertificateParams {
     let mut params = CertificateParams::default();
     params.distinguished_name.push(DnType::CommonName, "Tidewater cluster authority");

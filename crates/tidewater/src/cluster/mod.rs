@@ -18,6 +18,7 @@ mod renewal;
 mod replicas;
 pub(crate) mod restored;
 mod secret;
+pub mod shared_hosts;
 pub mod zones;
 
 pub(crate) use certificates::Certificates;

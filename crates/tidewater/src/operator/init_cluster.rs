@@ -10,7 +10,7 @@ use tidewater_protocol::{Layout, LayoutError, Redundancy, ReplicaCounts, Service
 
 use crate::{
     Counts, Error,
-    cluster::{ClusterFile, ReplicaArgs, Secret, random_hex, resize, zones},
+    cluster::{ClusterFile, ReplicaArgs, Secret, random_hex, resize, shared_hosts, zones},
 };
 
 #[derive(Clone, Debug, clap::Args)]
@@ -62,6 +62,9 @@ impl InitClusterArgs {
             ServicePlan { shards, ..service.clone() }
         };
         let services = resize(&defaults.iter().map(spread).collect::<Vec<_>>(), &self.shards, &self.nodes)?;
+        if let Some(conflict) = shared_hosts::conflict(self.machines().map(|it| (it.host.into(), it.domain()))) {
+            return Err(Error::Refused(format!("nothing was written: {conflict}; name each host once")));
+        }
         let layout = self.layout(&services)?;
         zones::warnings(&layout, &[]).iter().for_each(|warning| eprintln!("{warning}"));
 

@@ -30,7 +30,7 @@ use supervisor::Supervisor;
 
 use crate::{
     Application, ClusterInfo, Error, ServicePlan, WorkerInfo,
-    cluster::{ClusterFile, Folder, PidFile, Plan, Ports, Secret, zones},
+    cluster::{ClusterFile, Folder, PidFile, Plan, Ports, Secret, shared_hosts, zones},
     own_path::own_path,
     worker::Access,
 };
@@ -175,6 +175,8 @@ impl Up {
             self.folder.path().display()
         ));
         zones::warnings(&self.plan.layout, &[]).iter().for_each(|warning| say(format_args!("{warning}")));
+        let ignored = self.cluster_file.iter().flat_map(|file| file.ignored_lines(&self.plan.shape()));
+        ignored.chain(shared_hosts::warning(&self.plan)).for_each(|warning| say(format_args!("{warning}")));
         let unresolved = self.plan.places.iter().filter(|place| place.listen.ip().is_unspecified());
         for name in BTreeSet::from_iter(unresolved.filter_map(|place| place.host_name.as_ref())) {
             say(format_args!("warning: `{name}` does not resolve; the nodes will keep trying it"));

@@ -4,6 +4,7 @@
 //! layout is stored, and the file gives only the [`addresses`], the secret and the settings.
 
 mod addresses;
+mod appended;
 mod certificates;
 mod draft;
 mod growth;
@@ -110,7 +111,8 @@ impl ClusterFile {
     fn parse(path: &Path, text: String) -> Result<ClusterFile, Error> {
         let contents = toml::from_str(&text)
             .map_err(|error| located(path, &text, error.span().unwrap_or_default(), error.message().into()))?;
-        let file = ClusterFile { path: path.into(), text, contents, lookups: Default::default() };
+        let mut file = ClusterFile { path: path.into(), text, contents, lookups: Default::default() };
+        file.take_appended_settings();
         for Machine { name, .. } in file.machines_after(file.sections()) {
             check_file_name(name.get_ref()).map_err(|error| file.error(name.span(), error.to_string()))?;
         }

@@ -221,8 +221,9 @@ impl One {
         let report: WorkflowReport = self.target.remote()?.post(&format!("{}/kill?abandon={abandon}", self.path()))?;
         let is_killing = report.state == "killing";
         self.target.print(&report, |report| match &report.reason {
+            // A run that is stuck has a reason too.
+            _ if is_killing => format!("It is killed, and waits to close {}.", report.waiting_for.join("; ")),
             Some(reason) => format!("It has failed: {reason}"),
-            None if is_killing => format!("It is killed, and waits to close {}.", report.waiting_for.join("; ")),
             None => format!("It had already ended, as {}.", report.state),
         });
         if is_killing { Err(Error::Refused(NOT_ENDED.into())) } else { Ok(()) }

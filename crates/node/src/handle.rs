@@ -1,6 +1,7 @@
 //! The way into a running node, from any thread.
 
 use std::{
+    collections::BTreeSet,
     sync::{
         Arc, OnceLock,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -58,6 +59,7 @@ pub(crate) struct Shared {
     /// Of the threads that have run the application's routes.
     pub route_posts: Mutex<Vec<RoutePost>>,
     pub founded_cluster: OnceLock<String>,
+    pub decommissioned: Mutex<BTreeSet<NodeId>>,
     pub workers: Directory,
     node: NodeId,
     pub is_leaving: AtomicBool,
@@ -87,6 +89,7 @@ impl Handle {
             clock: Clock::start(),
             quarantine,
             route_posts,
+            decommissioned: Mutex::default(),
             founded_cluster: OnceLock::new(),
             workers: Directory::default(),
             node,
@@ -249,6 +252,11 @@ impl Handle {
     /// The cluster's id, once this node knows that it has been founded. Until then its shape is only a draft.
     pub fn founded_cluster(&self) -> Option<&str> {
         self.0.founded_cluster.get().map(String::as_str)
+    }
+
+    /// The nodes that this node knows to be decommissioned.
+    pub fn decommissioned(&self) -> BTreeSet<NodeId> {
+        self.0.decommissioned.lock().clone()
     }
 
     /// Makes a shape that the coordinator has agreed to this node's, and through it every node's.

@@ -18,7 +18,12 @@ def case():
     fleet["m4"].lose()
 
     unwell = lab.until(lambda: [it for it in first.ask("GET", "/v1/cluster").get("unwell", []) if it["node"] == node], "an unwell node")
-    incident = lab.until(lambda: [it for it in first.ask("GET", "/v1/incidents")["incidents"] if "not back" in it["summary"]], "an incident")
+
+    def its_incidents():
+        incidents = first.ask("GET", "/v1/incidents")["incidents"]
+        return [it for it in incidents if "not back" in it["summary"] and {"m4", "rack1"} & set(it["machines"])]
+
+    incident = lab.until(its_incidents, "an incident")
     names = {
         "status": [unwell[0]["machine"]],
         "metrics": re.findall(rf'tidewater_node_up\{{node="{node}".*?machine="(\w+)"', first.ask("GET", "/metrics")),

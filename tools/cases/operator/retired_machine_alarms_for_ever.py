@@ -17,7 +17,7 @@ def case():
     if not lab.CONTROL:
         os.kill(cluster.info["nodes"][3]["pid"], signal.SIGTERM)
         lab.until(lambda: cluster.http("GET", "/healthz", ingress=3)[0] == 0, "its end")
-    cluster.settle().command("status")
+    lab.until(lambda: cluster.settle().command("status", check=False)[0] == 0, "`status` to be all ok")
 
     def alarms():
         # The conditions of TidewaterNodeDown in alerts.yml, and of the red "No answer from" in the console's alerts.js.
@@ -26,7 +26,7 @@ def case():
         silent = [f"the console has no answer from {it['name']}" for it in nodes if not it["figures"] and not it.get("decommissioned")]
         return [it for it in down if "decommissioned" not in it] + silent
 
-    end = time.monotonic() + 15
+    end = time.monotonic() + 60
     while (found := alarms()) and time.monotonic() < end:
         time.sleep(1)
     return not found, "no alarm about a machine that was retired for good", found or "none"

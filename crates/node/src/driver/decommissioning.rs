@@ -33,6 +33,7 @@ impl Driver<'_> {
 
     pub(super) fn take_decommissioned(&mut self, now: Micros, nodes: BTreeSet<NodeId>) -> Result<(), Fault> {
         let own = self.host.config.id;
+        self.host.handle.0.decommissioned.lock().extend(&nodes);
         if self.host.config.membership.tenancies.is_empty() || nodes.is_subset(self.decommissioned()) {
             return Ok(());
         } else if nodes.contains(&own) && !self.decommissioned().contains(&own) && !self.has_left_in_order(&nodes) {
@@ -60,6 +61,7 @@ impl Driver<'_> {
     }
 
     pub(super) fn tell_shards_the_decommissioned(&mut self, now: Micros) {
+        self.host.handle.0.decommissioned.lock().extend(self.decommissioned());
         self.give(now, Input::Decommissioned(self.decommissioned().iter().copied().collect()));
     }
 

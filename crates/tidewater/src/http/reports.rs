@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use tidewater_node::Counters;
+use tidewater_node::Topology;
 pub use tidewater_protocol::{HealthFault, JournalLine, history::StepOutcome};
 use tidewater_protocol::{Layout, Recovery, ShardStatus};
 
@@ -131,10 +132,9 @@ pub struct CountersReport {
 }
 
 impl ClusterReport {
-    pub(super) fn new(layout: &Layout, shards: &[ShardStatus]) -> ClusterReport {
+    pub(super) fn new(Topology { layout, places }: &Topology, shards: &[ShardStatus]) -> ClusterReport {
         let unwell = ShardStatus::unwell_nodes(shards).into_iter().map(|(node, ailment)| {
-            let node = layout.node(node);
-            let machine = layout.machines[node.machine].clone();
+            let (node, machine) = (layout.node(node), places[usize::from(node.0)].machine.clone());
             UnwellReport { node: node.name.clone(), machine, ailment, why: ailment.describe().into() }
         });
         let (shards, unwell) =

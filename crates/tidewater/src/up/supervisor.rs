@@ -96,7 +96,8 @@ impl Supervisor {
     fn announce(&self) {
         let (nodes, file) = (self.info.nodes.len(), self.folder.path().join(ClusterInfo::FILE_NAME));
         say(format_args!("ready: {nodes} nodes, with their addresses and tokens in {}", file.display()));
-        say(format_args!("the console is at {}/console", self.info.ingress[0]));
+        let own = self.folder.plan().ok().and_then(|plan| plan.local_nodes().find_map(|(_, it)| plan.ingress_url(it)));
+        say(format_args!("the console is at {}/console", own.as_ref().unwrap_or(&self.info.ingress[0])));
     }
 
     /// Takes up the plan of a founded cluster. Nodes that run another draft are ended, and the cluster's own are started.

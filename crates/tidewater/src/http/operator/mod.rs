@@ -98,7 +98,7 @@ impl<Parameters: DeserializeOwned> FromRequestParts<Ingress> for OperatorWith<Pa
 
 async fn cluster(Operator(client): Operator) -> Result<Json<ClusterReport>, Problem> {
     let shards = client.inspect().await?;
-    Ok(Json(ClusterReport::new(client.layout(), &shards)))
+    Ok(Json(ClusterReport::new(&client.node().shape(), &shards)))
 }
 
 async fn recoveries(Operator(client): Operator) -> Result<Json<RecoveriesReport>, Problem> {

@@ -64,7 +64,7 @@ async fn init(
     }
     look_for_a_hang_up().await;
     let Response::Cluster(shards) = client.ask(Request::Init).await? else { return Err(mismatch()) };
-    Ok(Json(ClusterReport::new(client.layout(), &shards)))
+    Ok(Json(ClusterReport::new(&client.node().shape(), &shards)))
 }
 
 /// It needs no coordinator, since that may be waiting for the very machine that asks.

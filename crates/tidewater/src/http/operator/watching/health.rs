@@ -73,7 +73,7 @@ impl Readiness {
             Some(_) => shard.waiting_for.contains(own) || shard.unchecked.contains(own),
             None => shard.replicas.contains(own) && self.started.elapsed() < WAIT_FOR_LEADERS,
         };
-        !ClusterReport::new(client.layout(), &shards).shards.iter().any(lags_in)
+        !ClusterReport::new(&client.node().shape(), &shards).shards.iter().any(lags_in)
     }
 }
 

@@ -5,12 +5,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use axum::Json;
 use serde::{Deserialize, Serialize};
 use tidewater_protocol::{
-    Absence, AbsenceCause, Catalog, Incident, Layout, MILLISECOND, Micros, NodeId, Response, SECOND, ShardRequest,
-    Stall,
+    Absence, AbsenceCause, Catalog, Incident, MILLISECOND, Micros, NodeId, Response, SECOND, ShardRequest, Stall,
 };
 
 use super::Operator;
-use crate::{ClientError, http::Problem};
+use crate::{ClientError, cluster::Topology, http::Problem};
 
 const MOST_NAMED: usize = 6;
 
@@ -78,16 +77,15 @@ pub(super) async fn incidents(Operator(client): Operator) -> Result<Json<Inciden
     };
     // They may name nodes and shards that were added while this node was away.
     client.node().catch_up().await.map_err(ClientError::from)?;
-    let catalog = client.node().catalog();
+    let (shape, catalog) = (client.node().shape(), client.node().catalog());
     let has_calls = |service: &str| !catalog.names_in(service, Catalog::is_effect).is_empty();
-    let incidents =
-        incidents.iter().map(|incident| IncidentReport::new(incident, client.layout(), has_calls)).collect();
+    let incidents = incidents.iter().map(|incident| IncidentReport::new(incident, &shape, has_calls)).collect();
     Ok(Json(IncidentsReport { incidents }))
 }
 
 impl IncidentReport {
-    fn new(incident: &Incident, layout: &Layout, has_calls: impl Fn(&str) -> bool) -> IncidentReport {
-        let Incident { began, whole, absences, stalls } = incident;
+    fn new(incident: &Incident, shape: &Topology, has_calls: impl Fn(&str) -> bool) -> IncidentReport {
+        let (Incident { began, whole, absences, stalls }, layout) = (incident, &shape.layout);
         let rollback = |it: &Stall| RollbackReport {
             shard: layout.shard(it.shard).name.clone(),
             incarnation: it.incarnation,
@@ -103,15 +101,13 @@ impl IncidentReport {
         };
         let causes = match absences.is_empty() {
             true if nodes.is_empty() => vec!["A leader was replaced.".into()],
-            true => vec![format!("{} stayed up, but lost the lead.", names(&nodes, layout))],
-            false => describe_absences(absences, layout),
+            true => vec![format!("{} stayed up, but lost the lead.", names(&nodes, shape))],
+            false => describe_absences(absences, shape),
         };
         let ending = whole.map_or("The cluster is not whole yet.".into(), |whole| {
             format!("All was whole after {}.", span(whole.saturating_sub(*began)))
         });
-        let was_stopped = |node| absences.iter().any(|it| it.node == node && it.cause == AbsenceCause::Stop);
-        let cut_short =
-            stalls.iter().filter(|it| !it.leader.is_some_and(was_stopped)).map(|it| &layout.shard(it.shard).name);
+        let cut_short = stalls.iter().filter(|it| !is_handover(it, absences)).map(|it| &layout.shard(it.shard).name);
         let calls_at_risk: BTreeSet<_> = cut_short
             .filter(|name| name.rsplit_once('/').is_some_and(|(service, _)| has_calls(service)))
             .cloned()
@@ -134,7 +130,7 @@ impl IncidentReport {
             summary: Vec::from_iter(sentences).join(" "),
             impact,
             calls_at_risk,
-            machines: nodes.iter().map(|&node| layout.machines[layout.node(node).machine].clone()).collect(),
+            machines: machines_of(&nodes, shape),
             began_unix_micros: *began,
             whole_unix_micros: *whole,
             outage_ms: stalls.iter().filter_map(|it| it.took).max().map(|took| took / MILLISECOND),
@@ -143,8 +139,17 @@ impl IncidentReport {
     }
 }
 
+/// Leaders are also handed back and forth around a planned stop. While nothing has failed, a change of leader that lost
+/// no work and was no outage counts as a handover, as it does outside any incident.
+fn is_handover(stall: &Stall, absences: &[Absence]) -> bool {
+    let is_stop = |absence: &Absence| absence.cause == AbsenceCause::Stop;
+    let is_planned = !absences.is_empty() && absences.iter().all(is_stop);
+    absences.iter().any(|it| is_stop(it) && Some(it.node) == stall.leader)
+        || (is_planned && !stall.has_lost_work() && !stall.is_outage())
+}
+
 /// A sentence for each group of nodes that fared alike.
-fn describe_absences(absences: &[Absence], layout: &Layout) -> Vec<String> {
+fn describe_absences(absences: &[Absence], shape: &Topology) -> Vec<String> {
     let mut groups = BTreeMap::<_, Vec<&Absence>>::new();
     absences.iter().for_each(|it| groups.entry((it.back.is_none(), it.cause)).or_default().push(it));
     let describe = |((_, cause), group): (_, Vec<&Absence>)| {
@@ -162,7 +167,7 @@ fn describe_absences(absences: &[Absence], layout: &Layout) -> Vec<String> {
             Some(_) if group.iter().all(|it| !it.is_dated) => "came back after a time that is not known".into(),
             Some(longest) => format!("{was} back after {}", span(longest)),
         };
-        format!("{} {went}{repeats}, and {back}.", names(&nodes, layout))
+        format!("{} {went}{repeats}, and {back}.", names(&nodes, shape))
     };
     groups.into_iter().map(describe).collect()
 }
@@ -192,15 +197,18 @@ fn describe_loss(rollbacks: &[RollbackReport]) -> String {
 }
 
 /// A node goes by its machine's name, unless that has other nodes that are not among these.
-fn names(nodes: &BTreeSet<NodeId>, layout: &Layout) -> String {
-    let name = |machine: usize| {
-        let on_it = layout.node_ids().filter(|&node| layout.node(node).machine == machine);
+fn names(nodes: &BTreeSet<NodeId>, shape: &Topology) -> String {
+    let name = |machine: String| {
+        let on_it = shape.nodes_on(&machine).into_iter();
         let (named, others): (Vec<_>, Vec<_>) = on_it.partition(|node| nodes.contains(node));
-        let named = list(named.into_iter().map(|node| layout.node(node).name.clone()).collect());
-        let machine = &layout.machines[machine];
-        if others.is_empty() { machine.clone() } else { format!("{named} on {machine}") }
+        let named = list(named.into_iter().map(|node| shape.layout.node(node).name.clone()).collect());
+        if others.is_empty() { machine } else { format!("{named} on {machine}") }
     };
-    list(BTreeSet::from_iter(nodes.iter().map(|&node| layout.node(node).machine)).into_iter().map(name).collect())
+    list(machines_of(nodes, shape).into_iter().map(name).collect())
+}
+
+fn machines_of(nodes: &BTreeSet<NodeId>, shape: &Topology) -> BTreeSet<String> {
+    nodes.iter().map(|node| shape.places[usize::from(node.0)].machine.clone()).collect()
 }
 
 fn list(mut names: Vec<String>) -> String {
@@ -228,12 +236,28 @@ fn span(micros: Micros) -> String {
 
 #[cfg(test)]
 mod tests {
-    use tidewater_protocol::ShardId;
+    use tidewater_protocol::{Layout, ShardId};
 
     use super::*;
+    use crate::cluster::Place;
+
+    fn three_machines_in_racks() -> Topology {
+        let place = |machine: &str| Place {
+            machine: machine.into(),
+            listen: ([127, 0, 0, 1], 1).into(),
+            ingress: None,
+            host_name: None,
+        };
+        let layout = Layout::plan(&["rack0", "rack1", "rack2"].map(String::from), &[]).unwrap();
+        Topology { layout, places: ["a", "b", "c"].map(place).into() }
+    }
 
     fn report(absences: &[(u16, AbsenceCause, Option<Micros>)], took: Option<Micros>, lost: u64) -> (String, Impact) {
-        let layout = Layout::plan(&["a", "b", "c"].map(String::from), &[]).unwrap();
+        let report = IncidentReport::new(&incident(absences, took, lost), &three_machines_in_racks(), |_| false);
+        (report.summary, report.impact)
+    }
+
+    fn incident(absences: &[(u16, AbsenceCause, Option<Micros>)], took: Option<Micros>, lost: u64) -> Incident {
         let whole = absences.iter().try_fold(SECOND, |whole, it| Some(whole.max(it.2? + SECOND)));
         let absence =
             |&(node, cause, back)| Absence { node: NodeId(node), cause, since: 0, is_dated: true, back, whole };
@@ -246,9 +270,19 @@ mod tests {
             actions_discarded: 3 * lost,
             workflows_rewound: lost,
         }];
-        let incident = Incident { began: 0, whole, absences: absences.iter().map(absence).collect(), stalls };
-        let IncidentReport { summary, impact, .. } = IncidentReport::new(&incident, &layout, |_| false);
-        (summary, impact)
+        Incident { began: 0, whole, absences: absences.iter().map(absence).collect(), stalls }
+    }
+
+    #[test]
+    fn a_handover_during_another_machines_planned_stop_puts_no_call_at_risk() {
+        let is_at_risk = |cause, took, lost| {
+            let incident = incident(&[(0, cause, Some(SECOND))], Some(took), lost);
+            !IncidentReport::new(&incident, &three_machines_in_racks(), |_| true).calls_at_risk.is_empty()
+        };
+        assert!(!is_at_risk(AbsenceCause::Stop, 5_000, 0));
+        assert!(is_at_risk(AbsenceCause::Stop, 5_000, 1));
+        assert!(is_at_risk(AbsenceCause::Stop, 3 * SECOND, 0));
+        assert!(is_at_risk(AbsenceCause::Crash, 5_000, 0));
     }
 
     #[test]

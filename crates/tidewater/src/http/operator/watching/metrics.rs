@@ -1,6 +1,6 @@
 //! `/metrics`: every node and shard of the cluster, for Prometheus. The ingress that is asked gathers them.
 
-use std::fmt;
+use std::{collections::BTreeSet, fmt};
 
 use axum::{http::header, response::IntoResponse};
 use futures_util::future::try_join;
@@ -10,10 +10,10 @@ use prometheus_client::{
     metrics::MetricType,
     registry::Registry,
 };
-use tidewater_protocol::{HealthFault, Layout, NodeId, ShardStatus};
+use tidewater_protocol::{HealthFault, NodeId, ShardStatus};
 
 use super::{Operator, work_metrics::Work};
-use crate::{Answers, Counters, http::Problem};
+use crate::{Answers, Counters, cluster::Topology, http::Problem};
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
@@ -69,6 +69,8 @@ type Labels = [(&'static str, String); 3];
 #[derive(Debug)]
 struct Scrape {
     nodes: Vec<(Labels, Option<Counters>)>,
+    /// Decommissioned and switched off, which is no fault.
+    retired: BTreeSet<NodeId>,
     unwell: Vec<(NodeId, HealthFault)>,
     shards: Vec<([(&'static str, String); 2], ShardStatus)>,
 }
@@ -76,20 +78,27 @@ struct Scrape {
 pub(super) async fn metrics(Operator(client): Operator) -> Result<impl IntoResponse, Problem> {
     let (nodes, shards) = try_join(client.counters(), client.inspect()).await?;
     let work = Work::gather(&client, &shards).await;
-    let scrape = Scrape::new(client.layout(), nodes, shards);
+    let scrape = Scrape::new(&client.node().shape(), client.node().decommissioned(), nodes, shards);
     // At hundreds of nodes this takes milliseconds, which the requests on this thread must not wait for.
     let body = tokio::task::spawn_blocking(|| scrape.text(work)).await.expect("writing metrics does not panic");
     Ok(([(header::CONTENT_TYPE, OPEN_METRICS)], body))
 }
 
 impl Scrape {
-    fn new(layout: &Layout, nodes: Vec<Option<Counters>>, shards: Vec<ShardStatus>) -> Scrape {
+    fn new(
+        Topology { layout, places }: &Topology,
+        decommissioned: BTreeSet<NodeId>,
+        nodes: Vec<Option<Counters>>,
+        shards: Vec<ShardStatus>,
+    ) -> Scrape {
+        let is_silent = |node: &NodeId| nodes.get(usize::from(node.0)).is_none_or(Option::is_none);
+        let retired = decommissioned.into_iter().filter(is_silent).collect();
         let service = |number: usize| ("service", layout.services[number].name.clone());
         let labels = layout.node_ids().zip(&layout.nodes).map(|(node, it)| {
             [
                 ("node", it.name.clone()),
                 ("service", layout.role(node).into()),
-                ("machine", layout.machines[it.machine].clone()),
+                ("machine", places[usize::from(node.0)].machine.clone()),
             ]
         });
         let labelled = |status: ShardStatus| {
@@ -97,7 +106,12 @@ impl Scrape {
             ([("shard", shard.name.clone()), service(shard.service)], status)
         };
         let unwell = ShardStatus::unwell_nodes(&shards);
-        Scrape { nodes: labels.zip(nodes).collect(), unwell, shards: shards.into_iter().map(labelled).collect() }
+        Scrape {
+            nodes: labels.zip(nodes).collect(),
+            retired,
+            unwell,
+            shards: shards.into_iter().map(labelled).collect(),
+        }
     }
 
     fn text(self, work: Work) -> String {
@@ -161,12 +175,12 @@ impl Scrape {
 impl Collector for Scrape {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
         let mut metric = encoder.encode_descriptor("node_up", "Whether the node answered", None, MetricType::Gauge)?;
-        for (labels, counters) in &self.nodes {
+        for (_, (labels, counters)) in (0..).map(NodeId).zip(&self.nodes).filter(|(it, _)| !self.retired.contains(it)) {
             metric.encode_family(labels)?.encode_gauge(&i64::from(counters.is_some()))?;
         }
         let help = "Present while the node's peers find it unwell";
         let mut metric = encoder.encode_descriptor("node_unwell", help, None, MetricType::Gauge)?;
-        for (node, ailment) in &self.unwell {
+        for (node, ailment) in self.unwell.iter().filter(|(it, _)| !self.retired.contains(it)) {
             let Some((labels, _)) = self.nodes.get(usize::from(node.0)) else { continue };
             metric.encode_family(&[&labels[..], &[("ailment", ailment.name().into())]].concat())?.encode_gauge(&1)?;
         }

@@ -21,6 +21,7 @@ use crate::{
 
 #[derive(Serialize)]
 pub(super) struct Overview {
+    /// Without those that are decommissioned and switched off.
     nodes: Vec<NodeOverview>,
     shards: Vec<ShardOverview>,
     /// What should be mended some day, though all is well for now.
@@ -66,8 +67,9 @@ pub(super) async fn overview(Operator(client): Operator) -> Result<Json<Overview
         Ok((activities(&client, &statuses).await, statuses))
     };
     let (counters, (activities, statuses)) = try_join(client.counters(), ask_shards).await?;
-    let (layout, catalog) = (client.layout(), client.node().catalog());
-    let ClusterReport { shards, unwell } = ClusterReport::new(layout, &statuses);
+    let (shape, catalog) = (client.node().shape(), client.node().catalog());
+    let (layout, decommissioned) = (&shape.layout, client.node().decommissioned());
+    let ClusterReport { shards, unwell } = ClusterReport::new(&shape, &statuses);
 
     let mut durations = BTreeMap::<_, BTreeMap<_, _>>::new();
     for (shard, activity) in shards.iter().zip(&activities) {
@@ -77,7 +79,7 @@ pub(super) async fn overview(Operator(client): Operator) -> Result<Json<Overview
     }
     let nodes = layout.node_ids().zip(&layout.nodes).zip(&counters).map(|((id, node), counters)| NodeOverview {
         name: node.name.clone(),
-        machine: layout.machines[node.machine].clone(),
+        machine: shape.places[usize::from(id.0)].machine.clone(),
         zone: layout.zone_of(id).into(),
         unwell: unwell.iter().find(|it| it.node == node.name && it.is_current()).map(|it| it.ailment.describe()),
         figures: counters.as_ref().map(|it| NodeFigures {
@@ -91,8 +93,9 @@ pub(super) async fn overview(Operator(client): Operator) -> Result<Json<Overview
     let nodes: Vec<_> = nodes.collect();
     let counters = CountersReport { nodes: nodes.iter().map(|node| node.name.clone()).zip(counters).collect() };
     let describe = |report: ShardReport| ShardOverview { state: report.state(), problems: report.problems(), report };
+    let expected = layout.node_ids().zip(nodes).filter(|(id, it)| it.figures.is_some() || !decommissioned.contains(id));
     Ok(Json(Overview {
-        nodes,
+        nodes: expected.map(|(_, node)| node).collect(),
         advice: zones::warnings(layout, &shards).into_iter().chain(counters.set_aside()).collect(),
         shards: shards.into_iter().map(describe).collect(),
         trouble: TroubleReport::new(&client, &statuses, activities),

@@ -28,6 +28,6 @@ A record in the log was rejected: the step has logged nothing yet, and splits, r
 Once the quarantine has an entry, each step, call and start for a worker takes its lock, as linked code does.
 
 A note lasts ten minutes, after which a step is due another try anyway. A leader starts counting anew if it has no note: after that time, after all nodes have restarted, or if the finding was not yet gossiped.
-So it does if the step reaches it before any worker has connected.
+So it does if the step reaches it before any worker has connected, or if [there was no room for the note](inherited-bar-is-too-wide.md).
 
 The first four deaths stay. A death with many requests open looks the same whichever caused it, or if none did, and one death with a suspect alone may be a coincidence.

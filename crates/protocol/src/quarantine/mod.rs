@@ -258,6 +258,14 @@ impl Quarantine {
         self.decide(subject, Standing::Released, now);
     }
 
+    /// Notes are cheap to cause, and must not push out a verdict that has cost a restart.
+    pub(crate) fn has_room_for_notes(&self) -> bool {
+        let entries = self.entries();
+        let verdicts = || entries.values().map(|entry| entry.verdict);
+        let oldest = verdicts().filter(|it| it.standing != Standing::Released).min();
+        oldest.is_none_or(|oldest| verdicts().filter(|&it| it >= oldest).count() < MOST_VERDICTS / 2)
+    }
+
     pub(crate) fn age_of_note(&self, subject: impl FnOnce() -> u64, now: Micros) -> Option<Micros> {
         let subject = (self.digest() != 0).then(subject)?;
         self.entries().get(&subject).map(|entry| entry.age(now))

@@ -100,7 +100,7 @@ impl Workers {
 
     pub fn connect(&mut self, id: ConnectionId, worker: Arc<WorkerInfo>) {
         self.lose(id);
-        self.setbacks.note_survivor(&worker);
+        self.setbacks.note_survivor(&worker).into_iter().for_each(|(handler, step)| self.withdraw_harm(handler, step));
         self.connections.insert(id, Connection::new(worker, self.now));
         self.rank();
         self.has_more_room = true;

@@ -160,6 +160,7 @@ impl Workers {
     /// Lets code that has harmed its workers try them once more.
     pub fn pardon(&mut self, handler: HandlerId, step: StepId) {
         self.setbacks.pardon(handler, step);
+        self.withdraw_harm(handler, step);
     }
 
     pub fn has_worker(&self, handler: HandlerId) -> bool {

@@ -58,11 +58,11 @@ enum Strike {
 }
 
 /// What the code has been shown to do to workers of these builds, from which it is therefore kept.
-struct Harm {
-    what: &'static str,
-    builds: Vec<Arc<str>>,
+pub struct Harm {
+    pub what: &'static str,
+    pub builds: Vec<Arc<str>>,
     /// The ids of the workers that had those builds then.
-    workers: Vec<String>,
+    pub workers: Vec<String>,
     until: Micros,
     is_published: bool,
 }
@@ -118,28 +118,34 @@ impl Setbacks {
             .for_each(|harm| harm.builds.retain(|it| **it != *build));
     }
 
-    /// This process has dialled again, so the connections that it lost were no deaths.
-    pub fn note_survivor(&mut self, worker: &WorkerInfo) {
-        for history in self.0.values_mut() {
+    /// This process has dialled again, so the connections that it lost were no deaths. Gives the steps that this clears.
+    pub fn note_survivor(&mut self, worker: &WorkerInfo) -> Vec<(HandlerId, StepId)> {
+        let mut cleared = vec![];
+        for (subject, history) in &mut self.0 {
             for (_, strike) in history.unproven.extract_if(.., |(id, _)| *id == worker.id) {
                 let count = match strike {
                     Strike::Suspicion => &mut history.suspicions,
                     Strike::Fault => &mut history.faults,
                 };
                 *count = count.saturating_sub(1);
-                history.harm.take_if(|_| history.suspicions + history.faults < STRIKES_BEFORE_PAUSE);
+                if history.harm.take_if(|_| history.suspicions + history.faults < STRIKES_BEFORE_PAUSE).is_some()
+                    && let Subject::Step(handler, step) = *subject
+                {
+                    cleared.push((handler, step));
+                }
             }
         }
+        cleared
     }
 
     pub fn knows(&self, handler: HandlerId, step: StepId) -> bool {
         self.0.contains_key(&Subject::Step(handler, step))
     }
 
-    /// What the step does to workers, and of which builds. It is given once for each finding.
-    pub fn take_unpublished_harm(&mut self, handler: HandlerId, step: StepId) -> Option<(&'static str, Vec<Arc<str>>)> {
+    /// It is given once for each finding.
+    pub fn take_unpublished_harm(&mut self, handler: HandlerId, step: StepId) -> Option<&Harm> {
         let harm = self.0.get_mut(&Subject::Step(handler, step))?.harm.as_mut()?;
-        (!std::mem::replace(&mut harm.is_published, true)).then(|| (harm.what, harm.builds.clone()))
+        (!std::mem::replace(&mut harm.is_published, true)).then_some(&**harm)
     }
 
     pub fn pardon(&mut self, handler: HandlerId, step: StepId) {
@@ -212,13 +218,13 @@ impl History {
         }
     }
 
-    /// Another leader has found the code harmful to this worker's build.
-    pub fn inherit(&mut self, what: &'static str, worker: &WorkerInfo, until: Micros) {
+    /// Another leader has found the code harmful to this worker's build. A worker that has come since may have a fix.
+    pub fn inherit(&mut self, what: &'static str, worker: &WorkerInfo, was_present: bool, until: Micros) {
         (self.suspicions, self.faults) = (SUSPICIONS_BEFORE_ALONE, STRIKES_BEFORE_PAUSE - SUSPICIONS_BEFORE_ALONE);
         let new = || Box::new(Harm { what, builds: vec![], workers: vec![], until, is_published: true });
         let harm = self.harm.get_or_insert_with(new);
         harm.builds.push(worker.build.clone());
-        harm.workers.push(worker.id.clone());
+        harm.workers.extend(was_present.then(|| worker.id.clone()));
     }
 
     pub fn acquit(&mut self) {

@@ -1,6 +1,7 @@
 //! A registry with stand-ins for its leaders and its workers.
 
 mod failover;
+mod known_harm;
 mod random;
 mod sending;
 mod suspects;

@@ -34,4 +34,4 @@ Neither kind of line counts toward the journal's limits, and neither needs a pat
 
 ## Cost
 
-One more message and two more kinds of journal line. A chain that is held to a rate stays in memory and, like any chain under way, is stopped by a kill but not by a cancellation. A chain that is stuck before its limited step still holds that permit.
+One more message and two more kinds of journal line. A chain that is held to a rate stays in memory and, like any chain under way, is stopped by a kill but not by a cancellation. A chain that is stuck, or rests, before its limited step still holds that permit. At first [a resting chain held them all](resting-chain-keeps-permit.md).

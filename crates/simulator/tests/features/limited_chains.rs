@@ -83,3 +83,21 @@ fn a_chain_that_has_a_step_more_often_than_its_rate_allows_keeps_to_the_rate() {
         assert!(times.len() == 6 && times.windows(3).all(|it| it[2] - it[0] >= PERIOD), "calls at {times:?}");
     }
 }
+
+#[test]
+fn a_chain_that_rests_gives_back_the_permits_of_the_steps_behind_it() {
+    let office = Application::new().workflow(&REPORT, report).idempotent_effect(&RENDER, Anything);
+    let office = office.idempotent_effect(&MAIL, Anything).limit_step(&RENDER, Limit::concurrency(1));
+    let office = office.limit_step(&MAIL, Limit::rate(1, Duration::from_secs(20)));
+    let mut cluster = stage::start(office, Settings::default());
+    cluster.run_for(2 * SECOND);
+    FIRST.start(&mut cluster, &"mrm".into());
+    cluster.run_for(SECOND);
+    SECOND_RUN.start(&mut cluster, &"r".into());
+    cluster.run_for(5 * SECOND);
+    assert_eq!(renders(&cluster).len(), 2);
+
+    stage::cut_power(&mut cluster);
+    cluster.run_for(20 * SECOND);
+    assert_eq!([FIRST, SECOND_RUN].map(|run| run.result(&mut cluster)), [Ok(3), Ok(1)]);
+}

@@ -94,6 +94,10 @@ impl Workflows {
         if is_news && progress.phase.running().is_some() {
             progress.tag.merge(&trail.tag);
             progress.unannounced = true;
+            // No copy reports these steps while the chain rests. Their lines come first, so that no rest is saved without them.
+            for position in chain..chain + steps {
+                self.release_permit_of(StepId { run: id, position }, executor, context);
+            }
             self.occur(id, Occurrence::PartOver { chain, steps, age: self.age(context) }, executor, context);
             self.send_chains(id, |sent| sent.position == chain && !sent.is_put_off, executor, context);
         }

@@ -295,7 +295,7 @@ impl Workflows {
     pub fn tick(&mut self, executor: &mut Executor, context: &mut Context) {
         self.forget_dropped_runs(context);
         self.trials.tick(context);
-        self.sleeper_checks.tick(context.now);
+        self.sleeper_checks.tick(context);
         self.tend_shortages(executor, context);
         self.repeat_recalls(executor, context);
         self.send_overdue_chains(executor, context);

@@ -65,6 +65,7 @@ impl Workflows {
         let mut tag = Tag::from(executor.fresh_point(context));
         let response = match self.page(&search, &mut tag, executor.state_machine(), context) {
             Ok(page) => page,
+            Err(Delay::WorkersAreReplaying) if !self.sleeper_checks.is_awaited_by(client, context) => return,
             Err(Delay::WorkersAreReplaying) => {
                 return executor.ask_again_soon(client, ShardRequest::List(search), context);
             }

@@ -61,3 +61,12 @@ fn times_before_a_schedule_was_put_are_not_made_up_for_after_a_slow_clock() {
     assert_eq!([80, 120].map(|age| runs_started(&mut stored, clock(RIGHT, age))), [0, 1]);
     assert_eq!(stored.missed, 0);
 }
+
+#[test]
+fn a_slow_clock_runs_no_time_of_a_pause_that_came_after_an_outage() {
+    let (mut stored, later) = (put("@hourly", clock(RIGHT, 1)), RIGHT + 600);
+    assert_eq!(runs_started(&mut stored, clock(later, 1)), 10);
+    stored.change("s", ScheduleChange::Pause, clock(later, 2)).unwrap();
+    stored.change("s", ScheduleChange::Resume, clock(later, 310)).unwrap();
+    assert_eq!([320, 360, 420].map(|age| runs_started(&mut stored, clock(later - 240, age))), [0; 3]);
+}

@@ -22,7 +22,7 @@ pub(super) struct Leaps {
     missed: Vec<Span>,
     /// The spans that had been dealt with when the cursor went back, in order.
     used: Vec<Span>,
-    /// The least by which a leader's wall clock has been ahead of the shard's age.
+    /// The least by which a leader's wall clock has been ahead of the shard's age, since the cursor last came up to one.
     least_lead: Option<i64>,
     /// The end of the span that the cursor has gone back into.
     reopened_through: Option<WallTime>,
@@ -46,7 +46,14 @@ impl Leaps {
         }
     }
 
-    /// Of a span that a change passes over, keeps the part that has not come yet by the slowest clock that the row has met.
+    /// For a clock that the cursor has just come up to. The age stands still in an outage, so an older lead would make every
+    /// later pause look like a leap.
+    pub fn follow_clock(&mut self, now: WallTime, age: Micros) {
+        self.least_lead = None;
+        self.note_clock(now, age);
+    }
+
+    /// Of a span that a change passes over, keeps the part that has not come yet by the clock with the least lead.
     pub fn note_passed_over(&mut self, (after, end): Span, age: Micros) {
         let after = self.least_lead.map_or(end, |lead| age.saturating_add_signed(lead)).max(after);
         if after + GRACE < end {

@@ -98,7 +98,11 @@ impl StoredSchedule {
         {
             self.miss_times(&calendar, restored_at);
         }
+        let before = self.cursor;
         let changed = change(self);
+        if before < self.cursor && clock.now <= self.cursor + GRACE {
+            self.leaps.follow_clock(clock.now, clock.age);
+        }
         if !clock.keeps_leaps {
             self.leaps = Default::default();
         }

@@ -16,13 +16,18 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Hang | [While one replica is suspended, no other replica of its shard can be moved](drain-waits-for-a-suspended-replica.md) |
 | Hang | [An emptied node with the old cluster file refuses its partner's new host](emptied-partner-refuses-new-host.md) |
 | Hang | [A split or a backup starts over when a shard changes its leader](long-copies-start-over.md) |
+| Hang | [One malformed signal pauses a worker's run](malformed-signal-pauses-run.md) |
+| Hang | [Under TLS, a machine's new host is refused until the others restart](new-host-is-refused-under-tls.md) |
 | Hang | [One dead gateway of several holds up the checkouts that go to the others](one-gateway-of-several.md) |
 | Hang | [Runs that wait for one another's permits are not shown as deadlocked](permit-deadlock.md) |
 | Hang | [A new shard that has never served halts if two of its founders' logs are damaged first](unfounded-shard-halts.md) |
 | Broken promise | [An abandoned run's open call no longer counts against its limit](abandon-beats-limit.md) |
+| Broken promise | [Changing a timeout pauses a worker's runs](changed-timeout-pauses-run.md) |
 | Broken promise | [An incident's length is wrong by the difference between two coordinators' clocks](incident-spans-two-clocks.md) |
 | Broken promise | [A child that loses a race during its last step is not undone](losing-child-stands.md) |
+| Broken promise | [Adding a limit fails a run that fitted its journal](new-limit-fails-long-run.md) |
 | Broken promise | [A cut that rejects packets closes the calls of a live leader](rejected-leader-closes-calls.md) |
+| Broken promise | [A removed workflow's schedule goes on starting runs](removed-workflow-is-scheduled.md) |
 | Broken promise | [With one replica down and a second restarted, a shard waits for an operator](second-restart-waits.md) |
 | Broken promise | [When the outside turns slow by seconds, a small cluster refuses with room for a quarter of a minute](slow-outside-refused.md) |
 | Broken promise | [A node that is told to stop can take longer than 4 s](stop-outlasts-its-limit.md) |
@@ -48,6 +53,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Wrong answer | [A Python call with no `await` was never sent, and its run succeeded](python-call-is-not-awaited.md) |
 | Wrong answer | [After a restore, a child with a random id charges again](random-child-id.md) |
 | Wrong answer | [Trying one gathered child again cancelled the other](retry-cancels-sibling-child.md) |
+| Wrong answer | [A side that had timed out went on to charge](then-resolve-outlives-timeout.md) |
 | Wrong answer | [A machine's old host came back beside its new one, and both voted](two-hosts.md) |
 | Wrong answer | [An order that got 404 acted through an earlier try, whose hang-up never arrived](unheard-hang-up.md) |
 | Security | [The checkout ids `.` and `..` went into the gateway's path as they were](dot-checkout-ids.md) |
@@ -94,6 +100,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Lost data | [A losing fallback undid a hold that the winner's `gather` already had](held-twin-is-reversed.md) |
 | Lost data | [JavaScript combinators and `catch` hid charges and signals](javascript-combinator-hides-result.md) |
 | Lost data | [A chain that was raced by `&mut`, to keep its effects, was undone](kept-chain-is-undone.md) |
+| Lost data | [A late read undid a TypeScript step's write](late-read-undoes-write.md) |
 | Lost data | [A learner counted towards the quorum of an override](learner-in-override.md) |
 | Lost data | [Replicas whose log files had been deleted restarted from their tables, and said nothing](log-files-deleted.md) |
 | Lost data | [A loser's undo reversed a second try that had not waited for it](loser-undoes-its-twin.md) |
@@ -115,6 +122,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Lost data | [`done()` hid a charge, and lost a signal](python-glimpse-hides-result.md) |
 | Lost data | [The check of a pydantic model missed a field in a set, and misjudged others](python-model-drops-field.md) |
 | Lost data | [A step whose result Python code had read was undone](python-read-result-is-undone.md) |
+| Lost data | [After a move back, the certificate of the host in between was good again](replaced-hosts-certificate.md) |
 | Lost data | [A shard restarted without confirmed work after two of its machines were restored a second time](restored-again.md) |
 | Lost data | [A restored shard whose coordinator died at its first election could go back to its backup](restored-shard-unregistered.md) |
 | Lost data | [One machine with a short retention still cut that of a cluster which had only ever had the default](retention-before-first-answer.md) |
@@ -124,12 +132,14 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Lost data | [A try that the TypeScript or Python client had given up was sent later](sdk-client-sends-abandoned-try.md) |
 | Lost data | [In Python, a second try did not wait for a child that the code had given up](second-try-passes-python-child.md) |
 | Lost data | [A new shard whose coordinator died at its founding could be founded again, without its confirmed work](serves-before-registered.md) |
+| Lost data | [`TaskGroup.cancel()` undid a finished step](stopped-group-is-undone.md) |
 | Lost data | [A replica that started without its tables cut off the entries that followed them](stranded-log-lost.md) |
 | Lost data | [`continue_as` handed a workflow to a build that failed it for good](successor-fails-on-other-build.md) |
 | Lost data | [A shard restarted without confirmed work, although its two bad disks could be seen](two-bad-disks.md) |
 | Lost data | [An `identity` file that failed its checksum, or was missing, emptied the whole data folder](unreadable-identity.md) |
 | Lost data | [An untagged list dropped a field that a namesake vouched for](untagged-list-drops-field.md) |
 | Lost data | [A replica that was found damaged, retired or overridden deleted what could be the only copy](verdicts-delete-data.md) |
+| Lost data | [A loser's undo reversed the winner in silence, if either worked through a child](winner-reversed-through-grandchild.md) |
 | Wrong answer | [One build's answer was recorded by another, and declined cards were reported as paid](answer-crosses-builds.md) |
 | Wrong answer | [A run that was cancelled while paused charged once its code was mended](cancelled-run-charges.md) |
 | Wrong answer | [After a restore, a child's try got an earlier child's refusal](childs-old-refusal.md) |
@@ -145,6 +155,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Wrong answer | [A defect after a charge was a clean failure](defect-hides-charge.md) |
 | Wrong answer | [Different inputs were taken for the same, so a payment was made twice, or reported and never made](different-inputs-join.md) |
 | Wrong answer | [The generated routes showed a failure in doubt as any other, and a kill left out a child's doubt](doubt-shown-as-failure.md) |
+| Wrong answer | [An emptied machine gave 401 for a valid token](draft-refuses-valid-token.md) |
 | Wrong answer | [After a restore, an endless retry paid a second time](endless-retry-pays-again.md) |
 | Wrong answer | [An undo that failed was dropped, and its failure hid the run's own](failed-undo-dropped.md) |
 | Wrong answer | [A failover renewed a call's deadline, and its history lost the earlier attempts](failover-forgets-attempts.md) |
@@ -154,6 +165,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Wrong answer | [Five replicas forgot a diverged one if they restarted while it was down](five-forget-a-diverged-replica.md) |
 | Wrong answer | [Writes were lost if a build with `Table::new` led after one with `Table::nested`](flat-after-nested.md) |
 | Wrong answer | [Equal values with many flattened sets had different digests](flattened-set-changes-digest.md) |
+| Wrong answer | [From Python 3.12, a `gather` of finished tasks charged twice or paused its run](gather-of-finished-tasks.md) |
 | Wrong answer | [`grow` with a stale file reported success, and grew nothing](grow-stale-file.md) |
 | Wrong answer | [A hang-up was missed behind further bytes, so a refused order acted and an old price came back](hang-up-behind-bytes.md) |
 | Wrong answer | [Code that was held back failed runs with sound inputs](held-back-code-fails-sound-runs.md) |
@@ -196,6 +208,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Wrong answer | [A body in another order joined, if its type made something else of that order](order-taken-for-default.md) |
 | Wrong answer | [A deposed home's late cancellation of a child made another step run twice](orphaned-cancellation.md) |
 | Wrong answer | [A machine whose cluster file told of another growth was let in](other-growth.md) |
+| Wrong answer | [After any outage, a slow clock ran the times of a schedule's later pause](outage-reopens-pause.md) |
 | Wrong answer | [A run that had joined a child, and was paused for long, ran the child again](paused-joiner-reruns-child.md) |
 | Wrong answer | [A new host behind NAT took the old host's claim from a peer's list](peers-list-makes-twin-hosts.md) |
 | Wrong answer | [A poll gave up because one of its steps had once been refused](poll-gives-up.md) |
@@ -236,7 +249,6 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Wrong answer | [A strict type failed runs in a deploy](strict-input-fails-in-deploy.md) |
 | Wrong answer | [A time that a client had taken counted as started](taken-time-counts-as-started.md) |
 | Wrong answer | [After a restore, a child that was already running was not held to its ancestor's terms](terms-miss-live-children.md) |
-| Wrong answer | [A side that had timed out went on to charge](then-resolve-outlives-timeout.md) |
 | Wrong answer | [After a restore, a payment is made again if its repeat is turned away and then retried](throttled-replay.md) |
 | Wrong answer | [An acknowledged trigger never ran](trigger-never-runs.md) |
 | Wrong answer | [A trigger that was repeated across an upgrade cancelled a run](trigger-repeats-across-builds.md) |
@@ -252,6 +264,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Wrong answer | [A charge whose result the workflow could not read passed for a refusal](unreadable-result.md) |
 | Wrong answer | [A signal that was acknowledged was dropped, if a later build could not read it](unreadable-signal.md) |
 | Wrong answer | [A rolling upgrade dropped a new field, and debited 100 for 70](upgrade-drops-field.md) |
+| Wrong answer | [After a deploy, a worker's run kept the old build's views and labels](view-keeps-old-build.md) |
 | Wrong answer | [After a restore, a paid invoice was reported as declined](whole-log-replays-refusal.md) |
 | Wrong answer | [A run failed cleanly though a step or a child had acted after its undo](work-after-named-undo.md) |
 | Wrong answer | [A clock that was far ahead used a schedule's times up](wrong-clock-uses-times-up.md) |
@@ -259,11 +272,13 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Security | [A client's control characters reached the operator's terminal](control-characters.md) |
 | Security | [Unfinished heads of HTTP/1.1 counted in no budget](endless-heads-fill-memory.md) |
 | Security | [A peer that had the cluster's secret could crash nodes with forged log entries](forged-entries.md) |
+| Security | [`init --config` sent the operator's token in clear](init-sends-token-in-clear.md) |
 | Security | [A client's bidirectional and invisible characters reached the operator's terminal](invisible-characters.md) |
 | Security | [Anyone could make a proxy take every node for dead, with large bodies](large-body-resets-proxy.md) |
 | Security | [In the Helm chart, every node could read all the machines' keys](pods-read-all-keys.md) |
 | Security | [A fallen machine could forge another's votes and log entries, by posing as a relay](relay-forges-votes.md) |
 | Security | [A restore brought revoked tokens back](restore-revives-tokens.md) |
+| Security | [A revocation counted answers that were given before it](revocation-counts-old-answers.md) |
 | Security | [A node that was cut off took requests with a revoked token, and they acted when the cut healed](revoked-token-at-a-cut-node.md) |
 | Security | [A stranger's poisonous request had the requests of clients with a token refused](stranger-gets-clients-refused.md) |
 | Security | [A stranger could take gigabytes of a node's memory](stranger-memory.md) |
@@ -284,9 +299,11 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Crash | [While one shard was stopped, a well node kept every copy of the steps that waited for it](parked-copies.md) |
 | Crash | [A `resolve` that was a `partial` kept a Python worker from starting](partial-resolve-stops-worker.md) |
 | Crash | [Nodes panicked at every boot after an item was put back as the manual said](put-back-panics.md) |
+| Crash | [On Python 3.15, a dropped run that caught everything spun its worker](python-315-spins-worker.md) |
 | Crash | [A client could make a node run out of memory with requests that it never finished](request-memory.md) |
 | Crash | [Large signals with a start, and large answers to queries, ran a node out of memory](requests-and-answers-fill-memory.md) |
 | Crash | [A route that printed while the log hung was blamed, and its node restarted](route-blamed-for-log.md) |
+| Crash | [One search for paused runs killed workers without end](search-kills-workers.md) |
 | Crash | [Signals ignored the shard's bound, so nodes ran out of memory again after every restart](signal-memory.md) |
 | Crash | [A node whose store fell behind grew without bound](store-falls-behind.md) |
 | Crash | [A limit on open files that was too low for the layout had all nodes step down, again and again](too-few-files.md) |
@@ -319,6 +336,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Hang | [A parent waited up to 45 s for a child's result that its own home had dropped](dropped-result-of-a-child.md) |
 | Hang | [One external system's outage stopped a worker's other code](effect-fills-window.md) |
 | Hang | [In the middle of a move, a leader that could not commit even its first entry kept the lead](elected-with-two-of-four.md) |
+| Hang | [A new field whose default was an enum's member paused replays](enum-default-pauses-replay.md) |
 | Hang | [Under load, slow code lost its excuse after two seconds, and was begun on one node after another](excuse-without-a-link.md) |
 | Hang | [A leader whose handovers failed did nothing else](failed-handovers.md) |
 | Hang | [Two replicas that never restarted waited for the caller of an override that had died](failed-override-costs-votes.md) |
@@ -346,9 +364,11 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Hang | [A large pool of connections made an ingress refuse every request, for as long as its clients kept trying](idle-connections-shut-out.md) |
 | Hang | [Near the limit on open files, an outside's idle connections kept its own calls from beginning](idle-pool-stalls-calls.md) |
 | Hang | [A cluster that fell behind its clients' timeouts never caught up](ingress-never-catches-up.md) |
+| Hang | [A new leader kept code from a worker that had the fix](inherited-bar-is-too-wide.md) |
 | Hang | [A Python effect with a setting among its parameters was never called](keyword-parameter-is-never-called.md) |
 | Hang | [After a split, a paused run's kill resolved a call that was answered](kill-resolves-answered-call.md) |
 | Hang | [In a stream of kills, none was answered](kills-wait-for-each-other.md) |
+| Hang | [A step waited for a field that its type had](known-null-stops-step.md) |
 | Hang | [On a slow host, a large answer deposed each leader that asked for it](large-answer-deposes-leaders.md) |
 | Hang | [Runs that filled a shard's memory waited for good for children that had no room](large-child-fills-tiers.md) |
 | Hang | [A late report could cost a sound replica its vote, and stop its shard](late-report-costs-vote.md) |
@@ -359,12 +379,13 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Hang | [One shard's long merge stopped the checkpoints of all its node's shards](long-merge.md) |
 | Hang | [One run's replay deposed leader after leader](long-replay.md) |
 | Hang | [An order or a change of stock waited for as long as its connection was busy](look-never-catches-up.md) |
+| Hang | [A change of tokens stopped a node whose disk hung, or whose sibling was paused](main-thread-saves-layout.md) |
 | Hang | [One step with very many items of a pool stalled every service](many-items.md) |
 | Hang | [Catching up from the log flooded a narrow link](narrow-link-log.md) |
 | Hang | [A snapshot never arrived over a narrow link](narrow-link-snapshot.md) |
 | Hang | [A new field with a default paused the runs that had sent its type](new-default-fits-no-build.md) |
-| Hang | [Under TLS, a machine's new host was refused until the others restarted](new-host-is-refused-under-tls.md) |
 | Hang | [A run that moved from Python 3.11 to a later version could pause](newer-python-pauses-runs.md) |
+| Hang | [With one machine dead, a rebooted machine never wrote `cluster.json`](no-cluster-json-beside-dead-machine.md) |
 | Hang | [A cluster did not restart if its files gave an address that it no longer remembered](old-file-doubts-sound-host.md) |
 | Hang | [An override in a restored cluster that had not started yet kept its coordinator from ever being founded](override-before-first-coordinator.md) |
 | Hang | [`override` was refused when a large zone was lost](override-refused-for-a-lost-zone.md) |
@@ -377,16 +398,19 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Hang | [A blocked or stopped Python worker did not end](python-worker-does-not-end.md) |
 | Hang | [In a shortage of memory, runs that race two children could wait for ever](race-in-a-shortage.md) |
 | Hang | [A large, busy shard's replica was never rebuilt](rebuild-under-load.md) |
+| Hang | [Receipts took quadratic time](receipts-take-quadratic-time.md) |
 | Hang | [Recovery elections that could not end kept two sound replicas from electing a leader](recovery-elections-starve-ordinary.md) |
 | Hang | [A caller with a slow disk could never win its recovery election](refusal-leaks-recovery-term.md) |
 | Hang | [Resets of a worker's connections barred an innocent call](resets-bar-innocent-call.md) |
 | Hang | [A rolling restart went on past a replica that had yet to find its rot](restart-past-unread-rot.md) |
 | Hang | [A node that restarted while the coordinator was down did not find shards that had moved](restart-without-coordinator.md) |
+| Hang | [A chain that rested for a rate kept its earlier steps' permits](resting-chain-keeps-permit.md) |
 | Hang | [After a restore, a sleeping parent that a split had moved never woke](restored-parent-never-wakes.md) |
 | Hang | [Two kinds of restored folder had the wrong plan](restored-plans-are-wrong.md) |
 | Hang | [A run paused for a limiter that its own worker still declared](retired-limiter.md) |
 | Hang | [The example of reviews stalled in a burst, and behind a frozen worker](reviews-example-stalls.md) |
 | Hang | [A change that revived a schedule's timer could not be replayed by the other build](revived-timer-pauses-change.md) |
+| Hang | [Room that was made behind one cut link was not heard of](room-unheard-behind-a-cut.md) |
 | Hang | [A table that rotted while its node ran halted the shard at the next rebuild](rot-after-the-start.md) |
 | Hang | [Rot that nobody had read halted a shard at the next fault, though `status` had been well in between](rot-lies-in-wait.md) |
 | Hang | [One flipped bit in a machine's list of hosts shut a sound machine out, and stopped the cluster](rotten-hosts-file.md) |
@@ -426,6 +450,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Hang | [A cluster that had never had work halted once all its data was emptied](unused-cluster-halts.md) |
 | Hang | [The new Rust SDK paused a run that had been cancelled in a join with a signal](upgrade-pauses-cancelled-join.md) |
 | Hang | [New nodes paused a run that had been cancelled between two tries of a chain](upgrade-pauses-cancelled-retry.md) |
+| Hang | [Beside one very slow disk, one restart left shards with no leader](very-slow-disk-outlasts-elections.md) |
 | Hang | [An output of `z.void()` failed or paused its run](void-output-pauses-run.md) |
 | Hang | [A replica that was taken back could retire as it became a voter, and one bad disk then halted its shard](voter-retired-by-late-notice.md) |
 | Hang | [Runs whose ends waited for a stopped shard got everyone else refused](waiting-ends-fill-bound.md) |
@@ -435,7 +460,9 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Hang | [In a Rust worker, a retry without end repeated its first try for ever](worker-repeats-first-try.md) |
 | Hang | [One stall could cut a home's bound to zero, and an idle cluster then refused everyone](zero-bound.md) |
 | Hang | [The loss of a zone during a move within it stopped the shard](zone-lost-during-a-move.md) |
+| Broken promise | [An abandon took back steps that the history showed as succeeded](abandon-takes-back-steps.md) |
 | Broken promise | [Two refusals came with a remedy that could not work](advice-that-fails.md) |
+| Broken promise | [A setting that was appended to the cluster file was ignored](appended-setting-is-ignored.md) |
 | Broken promise | [An idempotent effect's first attempt began long after its deadline](attempt-after-deadline.md) |
 | Broken promise | [No backup could be made once one row passed 10 MiB](backup-of-large-row.md) |
 | Broken promise | [The checks of a bad link missed their time limits on a crowded host](bad-link-on-a-crowded-host.md) |
@@ -444,24 +471,29 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Broken promise | [A slow outside call was blamed for a crash on any thread of its node](call-blamed-for-any-crash.md) |
 | Broken promise | [A frozen worker began a call after its run had been undone](call-from-a-closed-connection.md) |
 | Broken promise | [A call with one attempt was made again, past its deadline, after its record was rolled back](call-repeats-past-deadline.md) |
+| Broken promise | [`certificates` spoiled the certificates of an operator's own authority](certificates-spoils-own-authority.md) |
 | Broken promise | [The simulator failed an upgrade that added a field to a step's input](checkers-refuse-new-field.md) |
 | Broken promise | [A repeated restart stopped two machines, and `undrain` did nothing after a growth](commands-miss-earlier-commands.md) |
 | Broken promise | [The console told an operator twelve things that were false](console-misleads.md) |
 | Broken promise | [A crashing route had the application's other routes refused](crashing-route-bars-others.md) |
 | Broken promise | [Ctrl-C on a machine's `up` was a crash, and failed checkouts](ctrl-c.md) |
 | Broken promise | [A cluster that was wholly down raised no alert, if Prometheus scraped another](dead-cluster-no-alert.md) |
+| Broken promise | [`cluster.json` kept a dead pid after a restart on a full disk](dead-pid-after-full-disk.md) |
 | Broken promise | [A drain or a decommission closed the calls that the machine had under way](decommission-closes-calls.md) |
 | Broken promise | [A request of 200 bytes was acknowledged and never ended](deep-undo.md) |
 | Broken promise | [A search for paused runs did not replay workers' sleeping runs](deploy-check-misses-workers.md) |
 | Broken promise | [Times that fell due together cancelled one another](due-together-cancelled.md) |
 | Broken promise | [A child with an empty id could not be shown](empty-child-id.md) |
+| Broken promise | [A signal with a start took an empty id](empty-id-starts-run.md) |
 | Broken promise | [Python could not write `IntEnum` keys or combined flags](enum-cannot-be-written.md) |
 | Broken promise | [A leader that was voted out amid a backlog closed 1.7% of a run's payments](failover-into-backlog.md) |
 | Broken promise | [A connection was closed for bodies that had long been answered](finished-bodies-held.md) |
 | Broken promise | [A new cluster of six machines served while one of them had never been started](founded-without-a-machine.md) |
 | Broken promise | [A change of leader delayed the suspension of a silent replica](handover-delays-suspension.md) |
+| Broken promise | [A result stayed held after another task had read it](held-receipt-stays.md) |
 | Broken promise | [A history lacked a cancellation that came during `continue_as`](history-lacks-cancellation.md) |
 | Broken promise | [A kill was answered too soon if a shard was split just then, and a call followed](kill-answered-after-split.md) |
+| Broken promise | [`workflows kill` said that a run had failed while its charge was open](kill-says-failed-too-soon.md) |
 | Broken promise | [A machine that was named in `without` was given replicas](left-out-machine-is-filled.md) |
 | Broken promise | [A new limit missed the runs that were waiting for a worker](limit-misses-unbegun-runs.md) |
 | Broken promise | [After a restore, a listed id could expire early and call again](listed-id-expires.md) |
@@ -469,22 +501,28 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Broken promise | [Merges waited for room that they did not need, and took room that was not theirs](merges-misjudge-room.md) |
 | Broken promise | [A missing result no longer fitted a nullable field](missing-result-fails-run.md) |
 | Broken promise | [Services cannot run as programs of their own, and `skylark up` has no `--workers`](no-workers-flag.md) |
+| Broken promise | [A host that was typed twice was two failure domains](one-host-is-two-domains.md) |
 | Broken promise | [An operator could not send a declared signal to a worker's run that waited for another](operators-signal-needs-a-wait.md) |
 | Broken promise | [In a lasting overload some homes kept everyone waiting, or flooded the rest](overload-by-luck.md) |
 | Broken promise | [A run that gave turns in order failed at its limit of waits, if it often set many queued steps aside](passing-over-counts-as-waits.md) |
 | Broken promise | [A signal to a paused run was refused for good](paused-run-refuses-signals.md) |
 | Broken promise | [A connection with no token stayed open for as long as it sent pings](pinging-stranger.md) |
+| Broken promise | [A rolling restart was said to have put outside calls at risk](planned-restart-blamed-for-calls.md) |
 | Broken promise | [A planned stop failed checkouts as `payment_unresolved`](planned-stop-closes-calls.md) |
 | Broken promise | [A client that pipelined a few small orders was sent `100 Continue`, or in HTTP/1.0 was hung up on](probe-behind-a-short-pipeline.md) |
 | Broken promise | [A cut of a quiet link was found after up to 10 s](quiet-link-is-found-late.md) |
+| Broken promise | [Reports gave a rack's name as the machine's](rack-is-called-machine.md) |
 | Broken promise | [A node that could start no workflow said that it was ready](ready-without-a-home.md) |
 | Broken promise | [References in a nested model's schema led nowhere](references-under-an-id.md) |
+| Broken promise | [A renewal that was refused was installed all the same](refused-authority-is-used.md) |
 | Broken promise | [A restore that was refused could leave folders, or all its data, behind](refused-restore-leaves-files.md) |
+| Broken promise | [A certificate that was renewed while the disk was full was never taken up](renewal-lost-on-full-disk.md) |
 | Broken promise | [A start with another input got 503 and not 409, if it had waited for a quarter of a second](resent-conflict-refused.md) |
 | Broken promise | [A rolling restart closed connections that had a request open or on its way](restart-cuts-requests.md) |
 | Broken promise | [A restart ran the old build again if the program's path went through a link](restart-keeps-old-build.md) |
 | Broken promise | [A rolling restart passed over a running node, and reported success](restart-skips-node.md) |
 | Broken promise | [After a restore, ids that the operator had listed called outside again](restore-calls-again.md) |
+| Broken promise | [A decommissioned machine raised alarms for ever](retired-machine-alarms-for-ever.md) |
 | Broken promise | [A schedule ran the times of a pause, and left other times uncounted](schedule-has-several-clocks.md) |
 | Broken promise | [A restored schedule ran a time that fell between `up` and `init`](schedule-runs-before-init.md) |
 | Broken promise | [A replica whose shard's folder was lost started over without end](shard-folder-lost.md) |
@@ -495,6 +533,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Broken promise | [Stopping `up --workers` killed workers that held other machines' calls](stop-kills-calling-workers.md) |
 | Broken promise | [Stopping every machine closed calls, with five replicas](stop-of-five-closes-calls.md) |
 | Broken promise | [A stopped cluster on one host could not resume while a newer one had its ports](stopped-cluster-loses-ports.md) |
+| Broken promise | [A disk that hung stopped its node by way of the text log](text-log-stops-node.md) |
 | Broken promise | [A shard with three empty or damaged disks waited without saying why](three-bad-disks-say-nothing.md) |
 | Broken promise | [Each change of the tokens took memory until the node restarted](token-changes-keep-memory.md) |
 | Broken promise | [Traces went out under the wrong name, or with no credentials](trace-variables.md) |

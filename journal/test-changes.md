@@ -1462,5 +1462,13 @@ Each was judged, by reading, by a model that had not made the change.
 | The stories' `by_chance` (K148), the carts in workers (K157), `ring-disks` (K158), `bench`'s overloads (K161) | Each excuses less, or loads more. | Stricter. `ring-disks` is outside CI, and the rows of `bench` were not measured again. |
 | The story of seniority | The old one got 87 of 188 tries in, where it demands half. `clients_that_keep_trying_get_in_first` bounds each client's tries instead. | **Weaker.** The old test was right, so [the bug](bugs/seniority.md) stays partly open. |
 | `a_stop_at_a_flush_of_a_second_closes_no_payment` | Its set-up waits 30 s for a price, and not 8, since [ordering prices](bugs/old-price-overtakes.md) takes more flushes. | What it judges is unchanged. |
-| `a_lone_request_goes_round_a_cut_link…` | Its limit went from half a second to one, in `35e6adc9`. | **Eased.** Nobody else has judged it. |
-| A split under load, in `held_up_split.rs` | Its limit went from 2 s to 5 in `32194057`, and to 30 in `0a3d9e02`. | **Eased.** Nobody else has judged it. |
+| `a_lone_request_goes_round_a_cut_link…` | Its limit went from half a second to one, in `35e6adc9`. | **Less strict,** and the old test was not wrong: the product slowed from 0.3 s to 0.6 s. It still catches its bug. It now allows 0.7 s, as the reader asked. |
+| A split under load, in `held_up_split.rs` | Its limit went from 2 s to 5 in `32194057`, and to 30 in `0a3d9e02`. | **Rejected.** As the reader asked, it now allows 13 s, where the split takes 11. Without the throttle it fails, by the simulator's own guard against endless work. |
+| `operator/second_restore_repeats_codes` | It needed 14 restores in 130 s, which failed CI on a busy host. It now makes 14 however long they take. | As strict. |
+| `a_twin_that_an_earlier_build_has_undone…` | It begins at runtime version 22, and no longer imitates an old build. | Sound. |
+| The checker `true_histories` | A successor's history may begin with a cancellation that happened to a run of its id. | Sound. |
+| `winning_children.rs`, `token_shares.rs`, `look_alike.rs`, `host-between-two-moves.py` | Their first drafts had wrong expectations or set-ups, which were corrected before they were merged. | Sound. |
+| The flood in `strangers.rs` | It knows its client by address and port. | As strict. |
+| The harnesses of real processes | They keep no links for ports, so their blocks are chosen as before. | Sound. |
+| `revocation.test.js` | An expected failure sent a result to a dropped signal, and could never have passed. | Sound. |
+| Two queues in `queues.test.js` | They are expected to fail, since their fix let a loser charge and was undone. | Sound. Their pattern matches two kinds of pause. |

@@ -14,7 +14,7 @@ ORDER = {"traveler": "t", "card": "c", "flight": "none", "seats": 1}
 
 
 async def case(root):
-    await asyncio.create_subprocess_exec(f"{lab.BIN}/skylark", "up", "--dir", f"{root}/shop", "--shards", "1", "--flush-ms", "0")
+    await asyncio.create_subprocess_exec(f"{lab.BIN}/skylark", "up", "--dir", f"{root}/shop", "--shards", "1", "--flush-ms", "0", start_new_session=True)
     if not await lab.within(60, (file := Path(f"{root}/shop/cluster.json")).exists):
         raise lab.SetUpFailed("the cluster did not begin")
     manifest = json.loads(file.read_text())
@@ -27,6 +27,14 @@ async def case(root):
             await client.once("POST", "/v1/cluster/tokens", {"client": "shop"}, host=paused)
             await client.once("POST", "/v1/cluster/tokens/revoke", {"client": "shop"}, host=paused)
 
+    async def send(number: int) -> None:
+        try:
+            os.kill(pid, number)
+        except ProcessLookupError as error:
+            await asyncio.sleep(1)  # for `up` to say how it ended
+            print(Path(f"{root}/shop/logs/node-0.log").read_text()[-4000:])
+            raise lab.SetUpFailed("node-0 has ended") from error
+
     def holds_the_lock():
         """It only saves time: a pause that has missed the moment is ended at once."""
         inode = os.stat(f"{root}/shop/plan.lock").st_ino
@@ -35,16 +43,16 @@ async def case(root):
     rotating = asyncio.ensure_future(rotate())
     for pauses in range(1, 301):
         await asyncio.sleep(random.uniform(0.02, 0.05))
-        os.kill(pid, signal.SIGSTOP)
+        await send(signal.SIGSTOP)
         await asyncio.sleep(0.02)
         if holds_the_lock() or pauses == 300:
             client.deadline = lab.now() + 25
             listed = await client.once("GET", "/v1/cluster/tokens")
             if (last := await client.insist("PUT", f"/v1/checkouts/k{pauses}", ORDER)).status != 200:
                 break
-        os.kill(pid, signal.SIGCONT)
+        await send(signal.SIGCONT)
     rotating.cancel()
-    os.kill(pid, signal.SIGCONT)
+    await send(signal.SIGCONT)
     client.deadline = lab.now() + 40
     await client.must("PUT", "/v1/checkouts/k", ORDER)
     return last.status == 200, f"expected two nodes to serve while the third is paused; in pause {pauses}, got {listed.status} for the tokens, and {last} for a checkout"

@@ -41,7 +41,7 @@ def case(lab):
     subprocess.run(["nft", "delete", "table", "inet", "late"], check=True)
     outcomes = list(outcomes)
     need(all(outcomes), "a checkout has not ended")
-    need('no longer leading shard="payment/0"' in leader.log(), "the leader was not voted out")
+    need(within(20, lambda: 'no longer leading shard="payment/0"' in leader.log()), "the leader was not voted out")
     unresolved = sum(it.get("reason") == "payment_unresolved" for it in outcomes)
     expected = "a leader that is heard again within 4 s closes no charge"
     return unresolved > 0, expected, f"{unresolved} of 40 checkouts failed as `payment_unresolved`"

@@ -33,7 +33,7 @@ def nearly_full_disks_refuse_new_workflows_and_nothing_else(is_control):
     for disk in disks:
         fill(disk, 90)
     demand(within(10, lambda: "node-2 is running out of disk" in shop.command("status", must=False).stderr), "`status` gave no warning")
-    demand("running out of disk" in shop.log(2), "the log gave no warning")
+    demand(within(10, lambda: "running out of disk" in shop.log(2)), "the log gave no warning")
     demand("tidewater_disk_free_bytes{" in shop.insist("GET", "/metrics")[1], "no metric has the free space")
 
     fill(disks[0], 35)

@@ -38,7 +38,7 @@ pub fn an_outside_that_leaks_files_leaves_the_disk_its_share() {
     });
     let mut open_files = info.nodes.iter().map(|node| fs::read_dir(format!("/proc/{}/fd", node.pid)).unwrap().count());
     assert!(open_files.all(|count| count < 500));
-    let logs: String = info.nodes.iter().map(|node| site.log(&node.name)).collect();
-    assert!(logs.contains("open files are nearly used up") && !logs.contains("stepped down"), "{logs}");
+    let logs = site.logs_with(&info, "open files are nearly used up");
+    assert!(!logs.contains("stepped down"), "{logs}");
     info.nodes.iter().for_each(|node| signal(node.pid, nix::sys::signal::Signal::SIGKILL));
 }

@@ -204,6 +204,13 @@ impl Site {
         fs::read_to_string(self.dir().join(format!("logs/{node}.log"))).unwrap()
     }
 
+    /// The logs of all nodes, once they have these words. A node writes each line some time after its event.
+    #[track_caller]
+    pub fn logs_with(&self, info: &ClusterInfo, words: &str) -> String {
+        let logs = || info.nodes.iter().map(|node| self.log(&node.name)).collect::<String>();
+        eventually(&format!("a log says `{words}`"), || Some(logs()).filter(|logs| logs.contains(words)))
+    }
+
     #[track_caller]
     pub fn wait_for_status(&self, code: i32) {
         eventually("`status` agrees", || (self.run("status").wait().code() == Some(code)).then_some(()));

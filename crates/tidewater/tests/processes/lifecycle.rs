@@ -201,9 +201,10 @@ pub fn a_damaged_table_is_rebuilt_while_its_node_goes_on_with_the_other_shards()
 
     assert_eq!(ask(&info, "GET", "/taken"), r#"["first","second"]"#);
     site.wait_for_status(0);
-    let log = site.log(&victim.name);
+    let is_complete = |log: &String| log.contains("it will catch up") && log.contains("set-aside/001-shard-2");
+    let log = eventually("the damage is logged", || Some(site.log(&victim.name)).filter(is_complete));
     assert!(log.matches("it will catch up").count() == 1 && !log.contains("has stepped down"), "{log}");
-    assert!(log.contains("set-aside/001-shard-2") && victim.data.join("set-aside/001-shard-2/0").exists(), "{log}");
+    assert!(victim.data.join("set-aside/001-shard-2/0").exists(), "{log}");
     // The shard is about to be handed back, and has no leader for a moment.
     let report = eventually("all is well", || {
         let mut status = site.run("status");

@@ -227,7 +227,7 @@ pub fn a_machine_that_slept_through_the_growth_catches_up_with_its_old_cluster_f
     let (third, mut fourth) = (start(2, &old), start(3, &new));
     grow.ends_with(0, "placing shards: 7 of 7");
     assert!(replicas_on(&sites[3].ready(&mut fourth), "m3") >= 4);
-    assert!(sites[2].log("node-2").contains("the cluster has grown"));
+    eventually("m2 has heard", || sites[2].log("node-2").contains("the cluster has grown").then_some(()));
 
     third.stop(Signal::SIGTERM);
     let mut third = start(2, &old);

@@ -89,9 +89,11 @@ pub fn the_metrics_and_status_say_how_many_requests_were_refused_and_why() {
 pub fn logs_can_be_json() {
     let site = Site::new();
     let (_up, info) = up_with(&site, "TIDEWATER_LOG_FORMAT=json");
-    let logs: String = info.nodes.iter().map(|node| site.log(&node.name)).collect();
-    let lines: Vec<Value> = logs.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
-    assert!(lines.iter().any(|line| line["message"] == "leading" && line["shard"] == "stock/0"), "{logs}");
+    eventually("a log names the leader", || {
+        let logs: String = info.nodes.iter().map(|node| site.log(&node.name)).collect();
+        let lines: Vec<Value> = logs.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
+        lines.iter().any(|line| line["message"] == "leading" && line["shard"] == "stock/0").then_some(())
+    });
 }
 
 pub fn a_sampled_caller_gets_a_span_for_each_step_and_an_unsampled_one_gets_none() {

@@ -92,7 +92,7 @@ pub fn a_worker_that_its_code_has_blocked_is_given_up_and_then_ends_itself() {
     let worker = start_worker(&site, "faulty");
     start_without_waiting(&info, "block");
     worker.ends_with(1, "its code has blocked it");
-    assert!(info.nodes.iter().any(|node| site.log(&node.name).contains("it has been silent for 10 s")));
+    site.logs_with(&info, "it has been silent for 10 s");
 }
 
 pub fn with_tls_a_worker_needs_the_authority_and_one_without_is_told_so() {
@@ -141,8 +141,8 @@ pub fn wrong_tokens_and_frames_are_refused_with_their_reason_and_harm_no_node() 
     }
 
     assert_eq!(metric(&info, "reboots_total"), 0.0);
-    let logs: String = info.nodes.iter().map(|node| site.log(&node.name)).collect();
-    assert!(logs.contains("request 7 is not open") && !logs.contains(token.trim().rsplit(':').next().unwrap()));
+    let logs = site.logs_with(&info, "request 7 is not open");
+    assert!(!logs.contains(token.trim().rsplit(':').next().unwrap()));
 }
 
 fn run_worker(site: &Site, build: &str) -> Process {

@@ -15,7 +15,7 @@ The file ends in the table `[nodes]`, whose names were checked only for a new cl
 ## Fix
 
 A setting's name there counts as that setting, unless a service has the name. `up` warns of any other name that is no service.
-A refusal would have kept machines that run with such a file from starting after an upgrade. For the same reason `up` still accepts a changed count in `[nodes]`, and a machine's removal from `machines`. Neither has an effect.
+A refusal would have kept machines that run with such a file from starting after an upgrade. For the same reason `up` [still accepts](edit-of-file-is-ignored.md) a changed count in `[nodes]`, and a machine's removal from `machines`. Neither has an effect.
 
 ## Test
 
@@ -23,4 +23,4 @@ A refusal would have kept machines that run with such a file from starting after
 
 ## Cost
 
-A line that was ignored takes effect at the upgrade, even if it shortens the retention.
+A line that was ignored takes effect at the upgrade, even if it shortens the retention, [unless a longer one is at the top](appended-line-cuts-retention.md).

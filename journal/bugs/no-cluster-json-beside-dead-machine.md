@@ -23,4 +23,4 @@ The 5 s let machines that start together be ready together.
 
 ## Cost
 
-The file no longer shows that other machines have caught up. A shard with no leader still holds it back.
+The file no longer shows that other machines have caught up. A shard with no leader [still holds it back](no-cluster-json-beside-stopped-shard.md).

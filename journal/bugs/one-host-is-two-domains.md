@@ -14,7 +14,7 @@ A domain defaults to the machine's name, and hosts were never compared.
 
 ## Fix
 
-Off loopback, `init-cluster` refuses a host in two domains. A cluster that exists must still start, so `up` only warns, also of a file that was edited by hand.
+Off loopback, `init-cluster` refuses a host in two domains. A cluster that exists must still start, so `up` only warns, also of a file that was [edited by hand](edited-host-is-two-domains.md).
 
 ## Test
 

@@ -22,4 +22,4 @@ Both leave out a node that is decommissioned and does not answer. `up` gives the
 
 ## Cost
 
-Nodes learn who is decommissioned only at version 23, so the alarm lasts until `finish-upgrade`.
+Nodes learn who is decommissioned only at version 23, so [the alarm lasts](retired-machine-alarms-in-upgrade.md) until `finish-upgrade`.

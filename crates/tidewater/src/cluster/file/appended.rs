@@ -7,11 +7,14 @@ use super::ClusterFile;
 use crate::cluster::{Topology, Tuning};
 
 impl ClusterFile {
-    /// Moves each setting out of `[nodes]`, unless a service has its name. It overrides the same setting at the top.
+    /// Moves each setting out of `[nodes]`, unless a service has its name. It overrides the same setting at the top,
+    /// except for a longer retention: earlier builds obeyed that, and an upgrade must forget no run.
     pub(super) fn take_appended_settings(&mut self) {
         let mut appended = self.contents.nodes.clone();
         appended.retain(|name, _| self.first_count_of(name).is_none());
         let contents = &mut self.contents;
+        let hours_above = contents.retention_hours.as_ref().map_or(0, |hours| *hours.get_ref());
+        appended.retain(|name, value| name != "retention_hours" || *value.get_ref() >= hours_above);
         for (name, setting, allowed) in [
             ("flush_ms", &mut contents.flush_ms, Tuning::FLUSH_MS),
             ("flush_depth", &mut contents.flush_depth, Tuning::FLUSH_DEPTH),
@@ -30,7 +33,7 @@ impl ClusterFile {
     /// A warning for each line of `[nodes]` that means nothing to this cluster. A new cluster refuses such a line.
     pub fn ignored_lines(&self, shape: &Topology) -> Vec<String> {
         let unknown = self.contents.nodes.iter().filter(|(name, _)| shape.layout.service(name).is_none());
-        let problem = |name| format!("`{name}` is ignored: it is neither a service nor a setting within its range");
+        let problem = |name| format!("`{name}` is ignored: it is no service, and settings belong at the top");
         unknown.map(|(name, value)| format!("warning: {}", self.error(value.span(), problem(name)))).collect()
     }
 }
@@ -50,6 +53,15 @@ mod tests {
         let file = ending_in("retention_hours = 2160\nflush_ms = 8");
         let tuning = file.tuning().unwrap();
         assert_eq!((tuning.retention_hours, tuning.flush_ms, file.contents.nodes.len()), (Some(2160), Some(8), 0));
+    }
+
+    #[test]
+    fn of_two_retentions_the_longer_holds() {
+        for (above, appended) in [(2160, 24), (24, 2160)] {
+            let rest = ending_in(&format!("retention_hours = {appended}")).text;
+            let file = ClusterFile::parse("cluster.toml".as_ref(), format!("retention_hours = {above}\n{rest}"));
+            assert_eq!(file.unwrap().tuning().unwrap().retention_hours, Some(2160));
+        }
     }
 
     #[test]

@@ -19,6 +19,8 @@ impl ClusterFile {
             let addresses = (host.get_ref().as_str(), 0).to_socket_addrs().into_iter().flatten();
             let mut hosts: Vec<_> = addresses.map(|at| at.ip().to_string()).chain([host.to_string()]).collect();
             hosts.extend_from_slice(&self.contents.ingress_names);
+            // A certificate's names have no final dot, and match a name that has one.
+            hosts.iter_mut().for_each(|host| host.truncate(host.trim_end_matches('.').len()));
             hosts.sort();
             hosts.dedup();
             self.certificates().issue(name.get_ref(), hosts)?;

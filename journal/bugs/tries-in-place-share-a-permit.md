@@ -20,7 +20,7 @@ The first fix had them a whole period apart, and an independent test found that 
 
 ## What is left
 
-The queue counts all tries in place as one use. They keep to the rate by themselves, but can pass it together with other uses. That has no test yet.
+The queue counts all tries in place as one use. They keep to the rate by themselves, but can pass it together with other uses. `tries_in_place_keep_to_a_rate…` shows that, and is expected to fail.
 
 ## Test
 

@@ -208,6 +208,23 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "it counts as a newcomer at ingress 1")] // Known issue: journal/bugs/seniority.md
+    fn a_client_keeps_its_seniority_when_it_changes_its_ingress() {
+        let (ingresses, began) = ([(); 2].map(|()| Shedding::default()), Instant::now());
+        let (senior, refusal) = (newcomer(), Response::Unavailable(Unavailable::Saturated));
+        let refuse =
+            |ingress: &Shedding, start, now| ingress.note(ingress.admit(HOME, start, now).unwrap(), &refusal, || now);
+        (0..10).for_each(|second| refuse(&ingresses[0], senior, began + Duration::from_secs(second)));
+
+        let now = began + Duration::from_secs(10);
+        for (number, ingress) in ingresses.iter().enumerate() {
+            refuse(ingress, newcomer(), now);
+            assert!(ingress.admit(HOME, newcomer(), now).is_none());
+            assert!(ingress.admit(HOME, senior, now).is_some(), "it counts as a newcomer at ingress {number}");
+        }
+    }
+
+    #[test]
     fn refusals_for_one_slow_shard_shed_nothing_since_the_ingress_cannot_tell_who_is_bound_for_it() {
         assert_eq!(sent_in_a_second(&Shedding::default(), &mut Instant::now(), 1, Unavailable::Overloaded), 10_000);
     }

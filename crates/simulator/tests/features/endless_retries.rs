@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use tidewater_protocol::{
-    Application, Effect, Failure, Flow, Handler, HandlerId, Idempotent, Layout, Outside, Request, Retry, RunOrder,
-    SECOND, Settings, State, Table, Unclear, Until, Workflow,
+    Application, Effect, Failure, Flow, Handler, HandlerId, Idempotent, Layout, Limit, Outside, Request, Retry,
+    RunOrder, SECOND, Settings, State, Table, Unclear, Until, Workflow,
 };
-use tidewater_simulator::{Cluster, Dice, Endings, Promise, Reshaped, Violation, Workload, sweep};
+use tidewater_simulator::{Cluster, Dice, Endings, Observation, Promise, Reshaped, Violation, Workload, sweep};
 
 use crate::stage::{self, Role};
 
@@ -114,6 +114,35 @@ fn a_kill_between_a_trys_intent_and_its_call_tells_of_the_refusals_before() {
     doors.iter().for_each(|&node| cluster.release_flushes(node));
     let ending = visitor.result(&mut cluster).unwrap_err();
     assert!(ending.is_killed() && !ending.reason().contains("Did not happen"), "{ending}");
+}
+
+#[test]
+#[should_panic(expected = "together they pass the rate")] // Known issue: journal/bugs/tries-in-place-share-a-permit.md
+fn tries_in_place_keep_to_a_rate_together_with_another_runs_use() {
+    static PEDLAR: Workflow<(), ()> = Workflow::new("visitors", "pedlar");
+    async fn pedlar(flow: Flow, (): ()) -> Result<(), Failure> {
+        flow.join_all((0..ENOUGH_TIMERS).map(|_| flow.sleep(Duration::from_millis(1)))).await;
+        flow.retry(Retry::forever(), || flow.call(&RING, flow.id(), &())).await
+    }
+    // Tries would be a whole period apart if that were short.
+    let limited = house().workflow(&PEDLAR, pedlar).limit_step(&RING, Limit::rate(2, Duration::from_secs(120)));
+    let mut cluster = stage::start(limited, Settings::default());
+    let rings = |cluster: &Cluster| -> Vec<_> {
+        let calls = cluster.history().iter().filter(|it| matches!(it.observation, Observation::CalledOutside(_)));
+        calls.map(|it| it.time).collect()
+    };
+    let keep_to_the_rate = |times: &[u64]| times.windows(3).all(|it| it[2] - it[0] >= 120 * SECOND);
+    Role(PORTER, "porter").start(&mut cluster, &("welcome".into(), 0));
+    Role(PEDLAR, "shut out").start(&mut cluster, &());
+    cluster.run_for(150 * SECOND);
+    let alone = rings(&cluster);
+    assert!(alone.len() >= 3 && keep_to_the_rate(&alone), "calls at {alone:?}");
+
+    let welcome = Role(VISITOR, "welcome");
+    welcome.start(&mut cluster, &(0, 1));
+    assert_eq!(welcome.result(&mut cluster), Ok(()));
+    let together = rings(&cluster);
+    assert!(keep_to_the_rate(&together), "together they pass the rate, with calls at {together:?}");
 }
 
 struct Visits {

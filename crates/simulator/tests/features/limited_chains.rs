@@ -68,6 +68,22 @@ fn a_chain_that_is_stuck_after_its_limited_step_gives_the_permit_back() {
 }
 
 #[test]
+#[should_panic(expected = "the press is idle, and a run waits for it")] // Known issue: journal/bugs/permit-follows-chain.md
+fn a_chain_that_is_stuck_before_its_limited_step_keeps_no_other_run_from_it() {
+    let mut cluster = start(Limit::concurrency(1));
+    stop_the_post(&mut cluster);
+    FIRST.start(&mut cluster, &"mr".into());
+    SECOND_RUN.start(&mut cluster, &"r".into());
+    cluster.run_for(30 * SECOND);
+    let meanwhile = renders(&cluster).len();
+
+    cluster.mend_everything();
+    stage::cut_power(&mut cluster);
+    assert_eq!([FIRST, SECOND_RUN].map(|run| run.result(&mut cluster)), [Ok(2), Ok(1)]);
+    assert!(meanwhile > 0, "the press is idle, and a run waits for it");
+}
+
+#[test]
 fn a_chain_that_has_a_step_more_often_than_its_rate_allows_keeps_to_the_rate() {
     for power_cut in [None, Some(2 * SECOND), Some(6 * SECOND)] {
         let mut cluster = start(Limit::rate(2, Duration::from_micros(PERIOD)));

@@ -294,6 +294,25 @@ fn a_recovery_election_waits_for_a_fourth_voter_that_is_in_the_register_and_says
     stage.heal_and_check_every_promise();
 }
 
+#[test]
+#[should_panic(expected = "the old three are well, and wait for the fourth")] // Known issue: journal/bugs/old-three-wait-for-a-fourth.md
+fn two_restarts_late_in_a_move_need_no_help_from_a_newcomer_that_has_died() {
+    let mut stage = Stage::with(never_replacing());
+    let followers = stop_a_move_at_four_voters(&mut stage, ALPHA);
+    let fourth = stage.members(ALPHA)[3];
+    followers.into_iter().for_each(|node| stage.crash(node));
+    followers.into_iter().filter(|&node| node != fourth).for_each(|node| stage.restart(node));
+    stage.run_for(30 * SECOND);
+    stage.lose_messages(|_| false);
+    let (has_served, status) = (serves(&mut stage), stage.status(ALPHA));
+    assert!(has_served || status.waiting_for == [fourth], "{status:?}");
+
+    stage.restart(fourth);
+    assert!(serves(&mut stage), "its return is not enough: {:?}", stage.status(ALPHA));
+    stage.heal_and_check_every_promise();
+    assert!(has_served, "the old three are well, and wait for the fourth");
+}
+
 /// Word of its removal may still be on its way, and it would obey that as a voter: an empty disk that nobody spoilt.
 #[test]
 #[cfg_attr(not(feature = "slow"), ignore = "slow")]

@@ -170,3 +170,29 @@ fn a_listings_fence_outlasts_its_leader() {
     let since = found(&mut cluster, Search { has_ended: Some(true), since: front + 1, ..Search::default() });
     assert_eq!(since, ["late"], "it ended behind the fence");
 }
+
+#[test]
+#[should_panic(expected = "ended behind the fence, on 4 homes")] // Known issue: journal/bugs/listing-misses-runs.md
+fn a_listings_fence_holds_in_a_home_that_is_split_off_before_the_next_page() {
+    for homes in [1, 4] {
+        let (mut cluster, _) = start(Settings { evict_after: SECOND, ..Settings::default() });
+        let ids: Vec<_> = (0..12).map(|number| number.to_string()).collect();
+        ids.iter().for_each(|id| begin(&mut cluster, id, vec![Listen]));
+        cluster.run_for(3 * SECOND);
+        let front = read(&mut cluster, "0").0.position.time.0 + 50 * SECOND;
+        found(&mut cluster, Search { after: Some(Position::fence(front)), ..Search::default() });
+
+        if homes > 1 {
+            cluster.grow(&Growth { shards: [("home".into(), homes)].into(), ..Growth::default() }, NodeId(0)).unwrap();
+        }
+        cluster.run_for(10 * SECOND);
+        for id in &ids {
+            cluster.insist(&PLAN.signal(cluster.layout(), id, &WORD, "1", &"go".into())).unwrap();
+        }
+        cluster.run_for(SECOND);
+        let ended = Search { has_ended: Some(true), ..Search::default() };
+        assert_eq!(found(&mut cluster, ended.clone()).len(), ids.len());
+        let missed = ids.len() - found(&mut cluster, Search { since: front + 1, ..ended }).len();
+        assert!(missed == 0, "{missed} ended behind the fence, on {homes} homes");
+    }
+}

@@ -22,4 +22,4 @@ A journal of an earlier SDK does not say which Python wrote it. A run that has p
 
 ## Cost
 
-One patch for each run that gathers a finished task.
+One patch for each run that gathers a finished task. From 3.12, an earlier SDK may replay such a run in another order, so going back to that SDK pauses the run until this one returns.

@@ -14,7 +14,7 @@ The node discarded a replay's `publish` and `label` commands.
 
 Where a replay's last value differs from the journal's, the next decision carries it. So a run shows the old values until it is next activated, and what the new code no longer sets stays.
 
-A label for which the old ones leave no room is left out. So are all changes once the journal has 1 MiB more of views and labels than the replay, lest a value that differs in every replay fill it.
+A label for which the old ones leave no room is left out, as is [a new one beside one that the code no longer sets](renamed-labels-pause-run.md). So are all changes once the journal has 1 MiB more of views and labels than the replay, lest a value that differs in every replay fill it.
 
 ## Test
 

@@ -1,6 +1,6 @@
 //! The views and labels of a replay. New code may show other values than the journal has, and the next decision carries those.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::decision::{Command, Decision};
 use crate::{application::limits::JOURNAL_BYTES, codec};
@@ -47,8 +47,16 @@ impl Shown {
         if journaled_bytes > self.replayed_bytes + MOST_SURPLUS_BYTES {
             return vec![];
         }
-        fresh.iter().filter_map(subject_of).for_each(|subject| _ = self.last.remove(&subject));
-        self.last.retain(|subject, replayed| journaled.get(subject) != Some(&&*replayed));
+        let fresh: BTreeSet<_> = fresh.iter().filter_map(subject_of).collect();
+        let is_label = |subject: &Subject| matches!(subject, Subject::Label(_));
+        // No label can be removed. Beside one that the code no longer sets, a new one may take the room of a later one.
+        let has_stale_label =
+            journaled.keys().any(|it| is_label(it) && !self.last.contains_key(it) && !fresh.contains(it));
+        self.last.retain(|subject, replayed| match journaled.get(subject) {
+            _ if fresh.contains(subject) => false,
+            Some(&last) => last != replayed,
+            None => !(has_stale_label && is_label(subject)),
+        });
         self.last.into_values().collect()
     }
 }

@@ -18,16 +18,23 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Hang | [A split or a backup starts over when a shard changes its leader](long-copies-start-over.md) |
 | Hang | [One malformed signal pauses a worker's run](malformed-signal-pauses-run.md) |
 | Hang | [Under TLS, a machine's new host is refused until the others restart](new-host-is-refused-under-tls.md) |
+| Hang | [While one shard is stopped, a restarted machine writes no `cluster.json`](no-cluster-json-beside-stopped-shard.md) |
 | Hang | [One dead gateway of several holds up the checkouts that go to the others](one-gateway-of-several.md) |
 | Hang | [Runs that wait for one another's permits are not shown as deadlocked](permit-deadlock.md) |
 | Hang | [A new shard that has never served halts if two of its founders' logs are damaged first](unfounded-shard-halts.md) |
 | Broken promise | [An abandoned run's open call no longer counts against its limit](abandon-beats-limit.md) |
+| Broken promise | [`certificates` cannot sign with an authority whose name has a field twice](authority-with-repeated-field.md) |
 | Broken promise | [Changing a timeout pauses a worker's runs](changed-timeout-pauses-run.md) |
+| Broken promise | [`up` does not refuse a changed count in `[nodes]`, or a machine's removal from `machines`](edit-of-file-is-ignored.md) |
+| Broken promise | [A cluster file that is edited by hand can put two replicas of a shard on one host](edited-host-is-two-domains.md) |
 | Broken promise | [An incident's length is wrong by the difference between two coordinators' clocks](incident-spans-two-clocks.md) |
+| Broken promise | [`init --config` cannot begin a cluster that has `--no-tls` off loopback, or `--tls` on it](init-guesses-the-scheme.md) |
 | Broken promise | [A child that loses a race during its last step is not undone](losing-child-stands.md) |
 | Broken promise | [Adding a limit fails a run that fitted its journal](new-limit-fails-long-run.md) |
 | Broken promise | [A cut that rejects packets closes the calls of a live leader](rejected-leader-closes-calls.md) |
 | Broken promise | [A removed workflow's schedule goes on starting runs](removed-workflow-is-scheduled.md) |
+| Broken promise | [A search by a renamed label misses a worker's older runs](renamed-label-is-not-found.md) |
+| Broken promise | [A decommissioned machine raises alarms until `finish-upgrade`](retired-machine-alarms-in-upgrade.md) |
 | Broken promise | [With one replica down and a second restarted, a shard waits for an operator](second-restart-waits.md) |
 | Broken promise | [When the outside turns slow by seconds, a small cluster refuses with room for a quarter of a minute](slow-outside-refused.md) |
 | Broken promise | [A node that is told to stop can take longer than 4 s](stop-outlasts-its-limit.md) |
@@ -81,6 +88,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 
 | kind | bug |
 |---|---|
+| Lost data | [An upgrade let a forgotten line shorten the retention](appended-line-cuts-retention.md) |
 | Lost data | [Acknowledged signals ended a workflow that continues after each](backlog-ends-endless-run.md) |
 | Lost data | [Damage to one backup spoiled those built on it](backups-share-damage.md) |
 | Lost data | [A run that was in memory at `finish-upgrade` kept the old rules](busy-run-misses-finish-upgrade.md) |
@@ -401,6 +409,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Hang | [Receipts took quadratic time](receipts-take-quadratic-time.md) |
 | Hang | [Recovery elections that could not end kept two sound replicas from electing a leader](recovery-elections-starve-ordinary.md) |
 | Hang | [A caller with a slow disk could never win its recovery election](refusal-leaks-recovery-term.md) |
+| Hang | [Renaming labels paused a worker's run](renamed-labels-pause-run.md) |
 | Hang | [Resets of a worker's connections barred an innocent call](resets-bar-innocent-call.md) |
 | Hang | [A rolling restart went on past a replica that had yet to find its rot](restart-past-unread-rot.md) |
 | Hang | [A node that restarted while the coordinator was down did not find shards that had moved](restart-without-coordinator.md) |
@@ -492,6 +501,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Broken promise | [A change of leader delayed the suspension of a silent replica](handover-delays-suspension.md) |
 | Broken promise | [A result stayed held after another task had read it](held-receipt-stays.md) |
 | Broken promise | [A history lacked a cancellation that came during `continue_as`](history-lacks-cancellation.md) |
+| Broken promise | [`init-cluster` refused a host name that ends in a dot](host-with-final-dot.md) |
 | Broken promise | [A kill was answered too soon if a shard was split just then, and a call followed](kill-answered-after-split.md) |
 | Broken promise | [`workflows kill` said that a run had failed while its charge was open](kill-says-failed-too-soon.md) |
 | Broken promise | [A machine that was named in `without` was given replicas](left-out-machine-is-filled.md) |

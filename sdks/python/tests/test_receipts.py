@@ -68,7 +68,7 @@ async def test_a_result_that_was_told_as_held_is_seen_once_another_task_has_had_
         await flow.sleep(1)
         await asyncio.gather(hold(flow), hold(flow), second, reader)
 
-    assert receipts(await live(code, ok(2), ok(1), ok(3))) == ["tidewater.seen 2"]
+    assert receipts(await live(code, ok(2), ok(1), ok(3))) == ["tidewater.gather", "tidewater.seen 2"]
 
 
 async def test_a_new_task_does_not_look_at_the_tasks_of_earlier_groups(monkeypatch: pytest.MonkeyPatch) -> None:

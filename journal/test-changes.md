@@ -1472,3 +1472,6 @@ Each was judged, by reading, by a model that had not made the change.
 | The harnesses of real processes | They keep no links for ports, so their blocks are chosen as before. | Sound. |
 | `revocation.test.js` | An expected failure sent a result to a dropped signal, and could never have passed. | Sound. |
 | Two queues in `queues.test.js` | They are expected to fail, since their fix let a loser charge and was undone. | Sound. Their pattern matches two kinds of pause. |
+| The cases of [the commands](finds/commands.md) and of [strain](finds/strain.md) | Some wait longer, or repeat a step of their set-up. One gave way to a unit test. | As strict, but for `token_change_waits_for_disk`, whose bug a very slow host could hide. The unit test is narrower. |
+| Four gathers in `test_results.py`, and one in `test_receipts.py` | They also expect the patch `tidewater.gather`. | The four are sound. Nobody else has judged the fifth. |
+| The console's "a crash hides neither stuck runs…" | It failed if the header never changed. It now judges the header's first text too. | Nobody else has judged it. |

@@ -112,6 +112,7 @@ describe("the truth", () => {
     await tab.open("incidents");
     await tab.shows("#alerts .bad", /stuck/);
     await tab.page.$eval("#health", (health) => {
+      health.dataset.said = health.textContent;
       const note = () => (health.dataset.said += health.textContent);
       new MutationObserver(note).observe(health, { childList: true, characterData: true, subtree: true });
     });

@@ -70,7 +70,8 @@ fn goes_on_before(sent: &[u8], hangs_up: bool, flood: Option<Vec<u8>>) -> bool {
     let door =
         Door { tls: None, credentials: Arc::new(|_| Some(0)), runtimes, most_connections: 8, files, memory: 1 << 30 };
     let _ingress = Ingress::open(listener, door, service).unwrap();
-    match news.recv_timeout(Duration::from_secs(60)) {
+    // A flood ends the look by its bytes, which the slowed thread takes about a minute to read.
+    match news.recv_timeout(Duration::from_secs(600)) {
         Err(mpsc::RecvTimeoutError::Timeout) => panic!("the route neither went on nor was dropped"),
         news => news.is_ok(),
     }

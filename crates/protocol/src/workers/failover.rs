@@ -145,7 +145,8 @@ impl Workers {
         request.attempts.retain(|attempt| *attempt != address);
         let origin = request.origin;
         self.counts.lost += 1;
-        let time_limits = self.holders_of(origin.handler).map(|(_, it)| it.worker.time_limits[&origin.handler]);
+        let request = &self.requests[&ticket];
+        let time_limits = self.holders_of(origin.handler).map(|(_, it)| request.time_limit_at(&it.worker));
         let next_verdict = self.now.saturating_add(time_limits.max().unwrap_or(0));
         let alike = self.holders_of(origin.handler).filter(|(_, it)| it.worker.build == worker.build);
         let alike = alike.map(|(_, it)| it.worker.id.clone()).collect();

@@ -3,13 +3,12 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use serde::Serialize;
 use smallvec::SmallVec;
 
 use super::{ConnectionId, Recorder, WorkerInfo};
 use crate::{
     HandlerId, Micros, ShardId, StepId,
-    frames::{self, ToNode},
+    frames::{self, ToNode, ToWorker},
     visit::Errand,
 };
 
@@ -51,17 +50,21 @@ pub enum Kind {
     Run,
 }
 
-/// An encoded [`ToWorker`](frames::ToWorker).
+/// An encoded [`ToWorker`], and how many activations it has the worker replay.
 #[derive(Clone, Debug, Default)]
-pub struct Body(pub(super) Bytes);
+pub struct Body(pub(super) Bytes, pub(super) u64);
 
 impl Body {
     pub fn digest(&self) -> u64 {
         xxhash_rust::xxh3::xxh3_64(&self.0)
     }
 
-    pub fn new(message: &impl Serialize) -> Result<Body, frames::Error> {
-        frames::write_body(message).map(|bytes| Body(bytes.into()))
+    pub fn new(message: &ToWorker) -> Result<Body, frames::Error> {
+        let replayed = match message {
+            ToWorker::Start { activations, .. } => activations.len().saturating_sub(1),
+            _ => 0,
+        };
+        frames::write_body(message).map(|bytes| Body(bytes.into(), replayed as u64))
     }
 }
 
@@ -130,5 +133,11 @@ impl Request {
             kept_at,
             queued_at,
         }
+    }
+
+    /// How long this worker may take. A replay gets as long for each activation as it had the first time.
+    pub fn time_limit_at(&self, worker: &WorkerInfo) -> Micros {
+        let replayed = self.resendable.as_ref().map_or(0, |body| body.1);
+        worker.time_limits[&self.origin.handler].saturating_mul(1 + replayed)
     }
 }

@@ -212,7 +212,7 @@ impl Workers {
         let mut company = Company::Others;
         if history.is_some_and(History::must_run_alone) && !matches!(origin.kind, Kind::Call { may_repeat: false, .. })
         {
-            (body, company) = (Body(frames::alone(&body.0).into()), Company::AloneOnceBegun);
+            (body, company) = (Body(frames::alone(&body.0).into(), body.1), Company::AloneOnceBegun);
         }
         let state = self.connections.get_mut(&connection).expect("it was chosen");
         let (id, bytes) = (state.new_id(), body.0.len());
@@ -264,7 +264,7 @@ impl Workers {
         let Origin { kind, handler: code, .. } = request.origin;
         let time_limit = match kind {
             Kind::Call { time_limit, .. } => time_limit.saturating_add(CALL_GRACE),
-            Kind::Step | Kind::Run => connection.worker.time_limits[&request.origin.handler],
+            Kind::Step | Kind::Run => request.time_limit_at(&connection.worker),
         };
         request.attempts.push(address);
         self.counts.sent += 1;

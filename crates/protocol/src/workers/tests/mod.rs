@@ -3,6 +3,7 @@
 mod failover;
 mod known_harm;
 mod random;
+mod replays;
 mod sending;
 mod suspects;
 
@@ -51,7 +52,7 @@ fn origin(kind: Kind, serial: u64) -> Origin {
 
 /// The registry never looks inside a body.
 fn body(name: &str, serial: u64) -> Body {
-    Body::new(&(name, serial)).unwrap()
+    Body(crate::frames::write_body(&(name, serial)).unwrap().into(), 0)
 }
 
 impl Rig {

@@ -1,14 +1,16 @@
 """The two ways to run a cluster. A node is spoken of by its place in the list of nodes."""
 
-import json
 import os
 import signal
 import subprocess
-import time
 from pathlib import Path
 
+from . import launch, web
+from .builds import program
+from .processes import end, last_words
 from .programs import Gateway
-from .world import NotSetUp, ask, end, last_words, need, program, spawn, within
+from .waiting import NotSetUp, need, within
+from .world import ask, spawn
 
 
 class Cluster:
@@ -16,26 +18,22 @@ class Cluster:
 
     token = ""
 
-    def ask(self, method, path, body=None, via=0, headers={}, timeout=8):
-        return ask(method, self.ingress(via), path, body, {"Authorization": f"Bearer {self.token}", **headers}, timeout)
+    def ask(self, method, path, body=None, via=0, headers=None, timeout=8):
+        return ask(method, self.ingress(via), path, body, {"Authorization": f"Bearer {self.token}", **(headers or {})}, timeout)
 
     def insist(self, *request, seconds=20, **options):
         """Asks until the answer is something other than silence or a refusal that may pass."""
-        deadline = time.monotonic() + seconds
-        while (answer := self.ask(*request, **options))[0] in (0, 503) and time.monotonic() < deadline:
-            time.sleep(0.1)
-        return answer
+        return web.insist(lambda: self.ask(*request, **options), seconds)
 
     def command(self, *words, via=0, must=True):
-        done = subprocess.run([self.program, *words, "--dir", self.folder(via)], capture_output=True, text=True)
+        done = subprocess.run([self.program, *words, "--dir", self.folder(via)], capture_output=True, text=True, check=False)
         print(*words, "->", last_words(done))
         if must and done.returncode != 0:
             raise NotSetUp(f"`{words[0]}` gave {last_words(done)}")
         return done
 
     def shards(self, via=0):
-        status, report = self.ask("GET", "/v1/cluster", via=via)
-        return {it["name"]: it for it in report["shards"]} if status == 200 else {}
+        return {it["name"]: it for it in launch.shards_in(self.ask("GET", "/v1/cluster", via=via))}
 
     def leaderless(self, via=0):
         return [name for name, it in need("a report", lambda: self.shards(via)).items() if not it["leader"]]
@@ -47,8 +45,7 @@ class Cluster:
         return [self.names.index(it) for it in need("a report", self.shards)[shard]["replicas"]]
 
     def is_well(self, via=0):
-        shards = self.shards(via).values()
-        return bool(shards) and all(it["leader"] and it["caught_up"] for it in shards)
+        return launch.are_well(self.shards(via).values())
 
     def holds_replicas(self, node, via=0):
         return any(self.names[node] in it["replicas"] for it in need("a report", lambda: self.shards(via)).values())
@@ -94,8 +91,7 @@ class OneHost(Cluster):
 
     def resume(self):
         self.start_up()
-        need("the cluster to start", (self.folder() / "cluster.json").exists)
-        self.info = json.loads((self.folder() / "cluster.json").read_text())
+        self.info = launch.await_listing(self.folder())
         self.token, self.names = self.info["token"], [it["name"] for it in self.info["nodes"]]
         need("every shard to catch up", self.is_well)
 
@@ -125,7 +121,7 @@ class OneHost(Cluster):
     def ask_any(self, *request, **options):
         """Tries each ingress once, until one gives an answer that is no refusal."""
         for via in range(len(self.info["ingress"])):
-            if (answer := self.ask(*request, via=via, **options))[0] not in (0, 503):
+            if (answer := self.ask(*request, via=via, **options))[0] not in web.UNCLEAR:
                 break
         return answer
 
@@ -136,8 +132,7 @@ class Machines(Cluster):
     def __init__(self, count, name="shop", shards=1, flush_ms=0, threads=1, settings="", path=None):
         self.program, self.name, self.file, self.ups = path or program("skylark"), name, Path(f"{name}.toml").absolute(), {}
         self.hosts, self.names = [f"127.0.0.{2 + it}" for it in range(16)], [f"node-{it}" for it in range(16)]
-        words = ["init-cluster", ",".join(self.hosts[:count]), "--out", self.file, "--shards", str(shards)]
-        subprocess.run([self.program, *words], check=True, capture_output=True)
+        launch.write_cluster_file(self.program, self.hosts[:count], self.file, "--shards", shards)
         self.has_init = False
         self.edit("flush_ms = 0", f"flush_ms = {flush_ms}\nthreads = {threads}\n{settings}")
 
@@ -163,8 +158,8 @@ class Machines(Cluster):
 
     def start(self, *machines, file=None, flags=(), **environment):
         for it in machines:
-            words = ["--dir", self.folder(it), "--config", file or self.file, "--machine", f"m{it}", "--gateway", Gateway.URL]
-            self.ups[it] = spawn(f"{self.name}-m{it}", self.program, "up", *words, *flags, **environment)
+            command = launch.machine_command(self.program, self.folder(it), file or self.file, f"m{it}")
+            self.ups[it] = spawn(f"{self.name}-m{it}", *command, "--gateway", Gateway.URL, *flags, **environment)
         return self
 
     def init(self):
@@ -180,7 +175,7 @@ class Machines(Cluster):
         paths = [self.folder(it) / "cluster.json" for it in self.ups]
         if not within(60, paths[0].exists):
             return False
-        self.token = json.loads(paths[0].read_text())["token"]
+        self.token = launch.listing(paths[0].parent)["token"]
         return within(60, lambda: self.is_well() and all(it.exists() for it in paths))
 
     def ready(self):

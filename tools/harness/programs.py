@@ -6,7 +6,10 @@ import time
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
-from .world import NotSetUp, ask, end, need, program, spawn
+from .builds import program
+from .processes import end
+from .waiting import NotSetUp, need
+from .world import ask, spawn
 
 
 class Gateway:

@@ -1,16 +1,18 @@
 """How a story is declared, how it says that a promise is broken, and how an open bug is marked."""
 
-from dataclasses import dataclass
-from typing import Callable
+from __future__ import annotations
 
-STORIES = {}
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass
+
+STORIES: dict[str, Story] = {}
 
 
 class Broken(Exception):
     """The system has broken a promise. Any other exception means that the story has shown nothing."""
 
 
-def demand(is_kept, otherwise):
+def demand(is_kept: object, otherwise: object) -> None:
     if not is_kept:
         raise Broken(otherwise)
 
@@ -28,21 +30,21 @@ class Story:
     tell: Callable[[bool], None]
     seconds: int
     cores: int
-    needs: tuple
-    known_issue: KnownIssue = None
+    needs: tuple[str, ...]
+    known_issue: KnownIssue | None = None
 
     @property
-    def time_limit(self):
+    def time_limit(self) -> int:
         return 2 * self.seconds + 120
 
 
-def story(seconds, cores=2, needs=()):
+def story(seconds: int, cores: int = 2, needs: Iterable[str] = ()) -> Callable[[Callable[[bool], None]], Story]:
     """Declares a function of one argument, which says whether to tell the control: the same story without the bug's cause.
 
     It usually takes at most `seconds`, gets `cores` to itself, and `needs` these commands.
     """
 
-    def declare(tell):
+    def declare(tell: Callable[[bool], None]) -> Story:
         assert tell.__name__ not in STORIES, f"two stories are named {tell.__name__}"
         STORIES[tell.__name__] = Story(tell.__name__, tell, seconds, cores, tuple(needs))
         return STORIES[tell.__name__]
@@ -50,10 +52,10 @@ def story(seconds, cores=2, needs=()):
     return declare
 
 
-def known_issue(page, expected, by_chance=False):
+def known_issue(page: str, expected: str, by_chance: bool = False) -> Callable[[Story], Story]:
     """The story is expected to fail, with `expected` in its message. If it does so only `by_chance`, it may also pass."""
 
-    def mark(story):
+    def mark(story: Story) -> Story:
         story.known_issue = KnownIssue(page, expected, by_chance)
         return story
 

@@ -1,19 +1,15 @@
 """A SeaweedFS server in the case's own network, behind a proxy that can spoil exchanges."""
 import http.server
 import threading
-from pathlib import Path
 
 import lab
 from lab import *
+from harness import builds, launch
+from harness.processes import Process
 
 
 def install():
-    prefix = f"{os.path.abspath(os.environ['CARGO_TARGET_DIR'])}/admitted-seaweedfs"
-    with open(f"{prefix}.lock", "w") as lock:
-        fcntl.flock(lock, fcntl.LOCK_EX)
-        if not os.path.exists(f"{prefix}/bin/weed"):
-            sh("micromamba", "create", "--quiet", "--yes", "--prefix", prefix, "--channel", "conda-forge", "seaweedfs=4.18")
-    return {"WEED": f"{prefix}/bin/weed"}
+    return {"WEED": builds.from_conda_forge("admitted-seaweedfs", "seaweedfs=4.18") + "/weed"}
 
 
 def exchange(port, method, path, body=b"", headers=None):
@@ -39,7 +35,7 @@ class Bucket:
             -volume.minFreeSpace=0 -filer.localSocket=filer.sock -s3 -s3.config=s3.json -s3.localSocket=s3.sock -s3.port.iceberg=0"""
         # The server keeps sockets with fixed names in /tmp, so it gets a /tmp of its own.
         alone = 'exec 3< "$WEED" && mount -t tmpfs tmpfs /tmp && cp s3.json /tmp && cd /tmp && TMPDIR=/tmp exec /proc/self/fd/3 "$@"'
-        lab.UPS.append(subprocess.Popen(["unshare", "--mount", "sh", "-c", alone, "-", *flags.split()], cwd=lab.ROOT, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL, start_new_session=True))
+        Process(f"{lab.ROOT}/weed.output", ["unshare", "--mount", "sh", "-c", alone, "-", *flags.split()], cwd=lab.ROOT)
         os.environ.update(AWS_ENDPOINT_URL="http://127.0.0.1:8400", AWS_REGION="us-east-1", AWS_ACCESS_KEY_ID="test", AWS_SECRET_ACCESS_KEY="test-secret", AWS_SESSION_TOKEN="")
 
         class Proxy(http.server.BaseHTTPRequestHandler):
@@ -70,12 +66,9 @@ class Restored(Cluster):
 
     def __init__(self, program, folder):
         self.program, self.folder = program, folder
-        with open(f"{folder}.out", "w") as out:
-            self.ups = {0: subprocess.Popen([program, "up", "--dir", folder], stdout=out, stderr=out, start_new_session=True)}
-        lab.UPS.append(self.ups[0])
-        assert within(60, lambda: os.path.exists(f"{folder}/cluster.json")), "the restored cluster does not start"
-        cluster = json.loads(Path(f"{folder}/cluster.json").read_text())
-        self.token, self.ingress = cluster["token"], cluster["ingress"][0].split("//")[1]
+        self.ups = {0: Process(f"{folder}.out", [program, "up", "--dir", folder])}
+        listed = launch.await_listing(folder)
+        self.token, self.ingress = listed["token"], launch.ingresses(listed)[0]
 
     def address(self, n):
         return self.ingress

@@ -4,9 +4,9 @@ import glob
 import os
 import shutil
 import subprocess
-import sys
 
 import lab
+from harness import builds
 
 URL, RUNS = "postgresql://postgres@127.0.0.1/postgres", "/v1/workflows/reviews/submit/"
 
@@ -16,11 +16,7 @@ def example(name):
 
 
 def make_venv():
-    with lab.locked("reviews-venv") as folder:
-        if not os.path.exists(folder + "/ready"):
-            subprocess.run([sys.executable, "-m", "venv", folder], check=True)
-            subprocess.run([folder + "/bin/pip", "install", "-q", "httpx>=0.27,<1", "-r", example("requirements.txt")], check=True)
-            open(folder + "/ready", "w").close()
+    builds.python_with("reviews-venv", builds.HTTPX, "-r", example("requirements.txt"))
 
 
 def sql(*words):
@@ -46,9 +42,7 @@ class Reviews:
         return len(self.cluster.ask("GET", "/v1/workers")["workers"])
 
     def start_worker(self):
-        env = {"DATABASE_URL": URL, "MODEL_URL": "http://127.0.0.1:8500", "TIDEWATER_CLUSTER": self.cluster.dir}
-        env |= {"PYTHONPATH": lab.under("TIDEWATER_SOURCE", "sdks/python/src")}
-        worker = lab.spawn([self.python, "-B", example("reviews.py")], "worker.log", env={**os.environ, **env})
+        worker = self.cluster.start_python_worker(self.python, example("reviews.py"), DATABASE_URL=URL, MODEL_URL="http://127.0.0.1:8500")
         lab.until(self.workers, "the worker")
         self.cluster.settle()
         return worker

@@ -3,13 +3,14 @@
 from __future__ import annotations
 
 import contextlib
+import http.client
 import json
 import ssl
 import threading
 import time
 import urllib.request
 from collections.abc import Callable, Container
-from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnection
+from http.client import HTTPException, HTTPResponse
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from typing import Any
 
@@ -24,10 +25,12 @@ OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 def send(
     method: str, address: str, path: str, body: Any = ..., *, timeout: float,
     token: str | None = None, headers: dict[str, str] | None = None, tls: ssl.SSLContext | None = None,
-) -> HTTPConnection:
+) -> http.client.HTTPConnection:
     """Sends a request on a new connection, and gives that. A body of `...` is left out, bytes go as they are, and all else as JSON."""
     scheme, _, host = address.rpartition("://")
-    connection = HTTPSConnection(host, timeout=timeout, context=tls) if tls or scheme == "https" else HTTPConnection(host, timeout=timeout)
+    is_secure = tls or scheme == "https"
+    # Looked up at each call, since storage/renewal_lost_on_full_disk.py replaces the class.
+    connection = http.client.HTTPSConnection(host, timeout=timeout, context=tls) if is_secure else http.client.HTTPConnection(host, timeout=timeout)
     data = None if body is ... else body if isinstance(body, bytes) else json.dumps(body).encode()
     connection.request(method, path, data, {**({"Authorization": f"Bearer {token}"} if token else {}), **(headers or {})})
     return connection

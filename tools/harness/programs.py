@@ -1,15 +1,21 @@
 """Skylark's gateway, and what clients ask of Skylark and of `hello`."""
 
+from __future__ import annotations
+
 import json
 import threading
 import time
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
+from typing import TYPE_CHECKING, Any
 
 from .builds import program
 from .processes import end
 from .waiting import NotSetUp, need
 from .world import ask, spawn
+
+if TYPE_CHECKING:
+    from .clusters import Cluster, OneHost
 
 
 class Gateway:
@@ -17,28 +23,28 @@ class Gateway:
 
     URL, LOG = "http://127.0.0.1:6999", Path("gateway.jsonl")
 
-    def __init__(self):
+    def __init__(self) -> None:
         self.start()
 
-    def start(self):
+    def start(self) -> None:
         self.process = spawn("gateway", program("skylark"), "gateway", "--listen", self.URL.removeprefix("http://"), "--log", self.LOG)
         self.takes(0)
 
-    def stop(self):
+    def stop(self) -> None:
         end(self.process)
 
-    def takes(self, milliseconds):
+    def takes(self, milliseconds: int) -> None:
         faults = [{"fault": {"slow_ms": milliseconds}, "probability": 1}] if milliseconds else []
         need("the gateway to answer", lambda: ask("PUT", self.URL, "/faults", faults)[0] == 200)
 
-    def calls(self):
+    def calls(self) -> list[Any]:
         # The last line may be half written.
         return [json.loads(line) for line in self.LOG.read_text().split("\n")[:-1]]
 
-    def charges(self, checkout=None):
+    def charges(self, checkout: str | None = None) -> list[Any]:
         return [it for it in self.calls() if it["kind"] == "charge" and checkout in (None, it["checkout"])]
 
-    def closed(self):
+    def closed(self) -> set[str]:
         """The checkouts that failed as `payment_unresolved`."""
         return {it["checkout"] for it in self.calls() if it.get("answer") == "closed"}
 
@@ -46,13 +52,14 @@ class Gateway:
 class PlainGateway:
     """Approves every charge, and says no more of it than a gateway must."""
 
-    def __init__(self):
-        taken = self.taken = []
+    def __init__(self) -> None:
+        taken: list[Any] = []
+        self.taken = taken
 
         class Route(BaseHTTPRequestHandler):
             protocol_version = "HTTP/1.1"
 
-            def do_POST(self):
+            def do_POST(self) -> None:
                 body = self.rfile.read(int(self.headers.get("content-length", 0)))
                 if self.path == "/charges":
                     taken.append({"checkout": json.loads(body)["checkout"], "body": json.loads(body)})
@@ -63,20 +70,20 @@ class PlainGateway:
         host, port = Gateway.URL.removeprefix("http://").split(":")
         threading.Thread(target=ThreadingHTTPServer((host, int(port)), Route).serve_forever, daemon=True).start()
 
-    def charges(self, checkout=None):
+    def charges(self, checkout: str | None = None) -> list[Any]:
         return [it for it in self.taken if checkout in (None, it["checkout"])]
 
 
-def order(who, **more):
+def order(who: str, **more: Any) -> dict[str, Any]:
     return {"traveler": who, "card": f"visa-{who}", "flight": "f", "seats": 1, **more}
 
 
-def stock(cluster, item="flights/f", capacity=1_000_000, price=100, via=0, timeout=8):
+def stock(cluster: Cluster, item: str = "flights/f", capacity: int = 1_000_000, price: int = 100, via: int = 0, timeout: float = 8) -> None:
     if (answer := cluster.insist("PUT", f"/v1/{item}", {"capacity": capacity, "price": price}, via=via, timeout=timeout))[0] != 200:
         raise NotSetUp(f"{item} was not put on sale: {answer}")
 
 
-def book(cluster, checkout, via=0, **more):
+def book(cluster: Cluster, checkout: str, via: int = 0, **more: Any) -> Any:
     path = f"/v1/checkouts/{checkout}"
     answer = cluster.insist("PUT", path, order(checkout, **more), via=via)
     if answer[0] != 200 or answer[1]["status"] != "confirmed":
@@ -84,7 +91,7 @@ def book(cluster, checkout, via=0, **more):
     return answer[1]
 
 
-def greet(cluster, id, name="Ada", seconds=20):
+def greet(cluster: OneHost, id: str, name: str = "Ada", seconds: float = 20) -> int | None:
     """Which visit of that name this is, or None if no node says so in time."""
     deadline = time.monotonic() + seconds
     while time.monotonic() < deadline:
@@ -92,3 +99,4 @@ def greet(cluster, id, name="Ada", seconds=20):
         if status == 200 and answer["status"] == "succeeded":
             return int(answer["output"].rstrip(".").split()[-1])
         time.sleep(0.05)
+    return None

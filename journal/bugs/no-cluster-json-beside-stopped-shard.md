@@ -1,6 +1,6 @@
 # While one shard is stopped, a restarted machine writes no `cluster.json`
 
-**Open.** Hang.
+**Mended.** Hang.
 
 Shown by [an independent test of the fixes to the operator's tools](../finds/command-fixes.md).
 
@@ -10,12 +10,17 @@ With two machines of seven dead, a third was restarted and served the other shar
 
 ## Cause
 
-`serves`, in `up/readiness.rs`, wants a leader for every shard.
+`up/readiness.rs` wanted a leader for every shard.
 
-## Why it stays
+## Fix
 
-Scripts take the file to mean that the whole cluster serves. Workers need their addresses apart from that signal.
+A machine of a cluster that had begun before its start is also ready once, for 15 s, some shard has committed and none that commits has waited for this machine.
+A second file for workers was the other option. Every SDK and every team's script would have had to learn of it.
 
 ## Test
 
 `tools/cases/run operator/no_cluster_json_beside_stopped_shard`.
+
+## Cost
+
+After a restart, the file no longer shows that every shard serves. `status` does. A new or restored cluster, and one on a single host, still wait for all.

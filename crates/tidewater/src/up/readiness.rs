@@ -22,10 +22,24 @@ const ASK_EVERY: Duration = Duration::from_millis(50);
 const EXPLAIN_EVERY: Duration = Duration::from_secs(10);
 /// Machines that start together are ready together. One that is dead must not keep this one's workers from starting.
 const PATIENCE_WITH_OTHER_MACHINES: Duration = Duration::from_secs(5);
+/// Nor must a shard that has stopped. But scripts take `cluster.json` to mean that all serve, so a slow start gets its time.
+const PATIENCE_WITH_STOPPED_SHARDS: Duration = Duration::from_secs(15);
 
 /// It never gives up, because the cluster's other machines may be started at any time.
 pub fn wait(folder: &Folder, plan: Plan, companions: Vec<SocketAddr>, workers: Vec<WorkerInfo>) {
-    let mut waiter = Waiter { folder, plan, companions, workers, listening: vec![], remote: None, serving_since: None };
+    let (was_founded, (listening, remote, serving_since, partly_serving_since)) =
+        (plan.stage == Stage::Founded, Default::default());
+    let mut waiter = Waiter {
+        folder,
+        plan,
+        was_founded,
+        companions,
+        workers,
+        listening,
+        remote,
+        serving_since,
+        partly_serving_since,
+    };
     let mut explained = Instant::now();
     while let Some(obstacle) = waiter.obstacle().unwrap_or_else(|error| Some(error.to_string())) {
         if explained.elapsed() >= EXPLAIN_EVERY {
@@ -48,12 +62,16 @@ pub fn why_not_joined(plan: &Plan, folder: &Folder) -> Option<String> {
 struct Waiter<'a> {
     folder: &'a Folder,
     plan: Plan,
+    /// Before this start. A cluster that is just beginning is ready only as a whole.
+    was_founded: bool,
     companions: Vec<SocketAddr>,
     workers: Vec<WorkerInfo>,
     listening: Vec<SocketAddr>,
     remote: Option<Remote>,
     /// Since when nothing has been missing but replicas on other machines.
     serving_since: Option<Instant>,
+    /// Likewise, but for shards that have stopped.
+    partly_serving_since: Option<Instant>,
 }
 
 impl Waiter<'_> {
@@ -78,8 +96,10 @@ impl Waiter<'_> {
         // All of such a cluster is in this folder, so no other machine can know that it is not new.
         let is_new_on_one_host = plan.machine.is_none() && plan.stage != Stage::Founded;
         let report: ClusterReport = if is_new_on_one_host { remote.post(INIT) } else { remote.get("/v1/cluster") }?;
-        self.serving_since = serves(plan, &report).then(|| self.serving_since.unwrap_or_else(Instant::now));
-        let awaits_others = self.serving_since.is_none_or(|since| since.elapsed() < PATIENCE_WITH_OTHER_MACHINES);
+        let serves = serves_what_commits(plan, &report);
+        let (wholly, partly) = (serves && report.shards.iter().all(commits), serves && self.was_founded);
+        let awaits_others = !has_held(wholly, &mut self.serving_since, PATIENCE_WITH_OTHER_MACHINES)
+            & !has_held(partly, &mut self.partly_serving_since, PATIENCE_WITH_STOPPED_SHARDS);
         let Some(shard) = report.unhealthy().next().filter(|_| awaits_others) else {
             if !plan.has_joined() {
                 return Ok(Some(why_not_joined(plan, folder).unwrap_or("the plan is not saved yet".into())));
@@ -92,13 +112,23 @@ impl Waiter<'_> {
     }
 }
 
-/// Whether every shard commits, and none waits for a node of this machine.
-fn serves(plan: &Plan, report: &ClusterReport) -> bool {
+fn has_held(holds: bool, since: &mut Option<Instant>, span: Duration) -> bool {
+    *since = holds.then(|| since.unwrap_or_else(Instant::now));
+    since.is_some_and(|since| since.elapsed() >= span)
+}
+
+fn commits(shard: &ShardReport) -> bool {
+    shard.leader.is_some() && shard.stalled_ms.is_none()
+}
+
+/// Whether some shard commits, and none that does waits for a node of this machine.
+fn serves_what_commits(plan: &Plan, report: &ClusterReport) -> bool {
     let is_local = |name: &String| plan.local_nodes().any(|(node, _)| plan.layout.node(node).name == *name);
-    let is_served = |shard: &ShardReport| {
-        shard.leader.is_some() && shard.stalled_ms.is_none() && !shard.waiting_for.iter().any(is_local)
-    };
-    plan.machine.is_some() && plan.has_joined() && report.shards.iter().all(is_served)
+    let mut committing = report.shards.iter().filter(|shard| commits(shard)).peekable();
+    plan.machine.is_some()
+        && plan.has_joined()
+        && committing.peek().is_some()
+        && committing.all(|shard| !shard.waiting_for.iter().any(is_local))
 }
 
 /// The report does not say which process is which, so each service's workers are counted.

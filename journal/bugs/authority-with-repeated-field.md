@@ -1,6 +1,6 @@
 # `certificates` cannot sign with an authority whose name has a field twice
 
-**Open.** Broken promise.
+**Mended.** Broken promise.
 
 Shown by [an independent test of the fixes to the operator's tools](../finds/command-fixes.md).
 
@@ -10,12 +10,16 @@ With `DC=com, DC=skylark` in the name, it refused the authority's own key. It ch
 
 ## Cause
 
-`Certificates::issue` signs with rcgen, whose names hold one value for each field. The issuer then differs from the authority's name.
+`Certificates::issue` signed with rcgen, whose names hold one value for each field. The issuer then differed from the authority's name.
 
-## Why it stays
+## Fix
 
-It was not attempted. The name must be copied as bytes.
+`cluster/issuer.rs` puts the authority's name into the certificate as bytes, and signs that.
 
 ## Test
 
 `tools/cases/run operator/authority_with_repeated_field`.
+
+## Cost
+
+Two libraries that rcgen already used are now direct dependencies.

@@ -1,6 +1,6 @@
 # A cluster file that is edited by hand can put two replicas of a shard on one host
 
-**Open.** Broken promise.
+**Mended.** Broken promise.
 
 Shown by [an independent test of the fixes to the operator's tools](../finds/command-fixes.md).
 
@@ -10,12 +10,21 @@ A host was mistyped before `init`. All five shards had a majority on one host, s
 
 ## Cause
 
-Only `init-cluster` refuses what `shared_hosts::conflict` finds. `up` warns.
+Only `init-cluster` refused what `shared_hosts::conflict` finds. `up` warned.
 
-## Why it stays
+## Fix
 
-It was not attempted. `init` and `grow` could refuse, though a cluster that exists must still start.
+Each step that puts a machine on a host refuses it: `init`, `grow`, and `up` on a machine whose `host` has changed.
+`up` cannot refuse every shared host, since a cluster that has one must still start, and an emptied machine must be able to rejoin it.
+
+## What is left
+
+`up` only warns if the coordinator cannot say whether the other machine is drained, or if the peer that gives it the layout already has the edited file.
 
 ## Test
 
-`tools/cases/run operator/edited_host_is_two_domains`.
+`tools/cases/run operator/edited_host_is_two_domains operator/grown_host_is_two_domains`, and `a_shared_host_counts_only_against_its_own_nodes…`.
+
+## Cost
+
+A trial with several domains on one host needs loopback addresses.

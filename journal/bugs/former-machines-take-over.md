@@ -19,17 +19,18 @@ From runtime version 23 on, each node saves the list of decommissioned nodes, an
 - If the layout has forked, as by `tokens create`, the list now follows the refused handshake.
 - Release `6fd6bd7e` cannot read the list. So a node that finds it on a decommissioned machine dials again in runtime version 22, and sends the layout, with that version, and a claim that ousts each decommissioned node's host. The former machines then refuse each other.
 - [A later test](../finds/member-fixes.md) forked the layout under that release, which then refused the one that it was sent. So that one now names the fork as its ancestor, by the digest in the old build's greeting.
+- If they had also been grown, no layout of the sender's extended theirs. So the sender now fetches theirs from their ingress, and sends its next version, with the present nodes appended.
 
 It also found that [the extra boot closed calls](decommission-closes-calls.md), and that [a new coordinator forgot the list](coordinator-forgets-a-decommission.md).
 
 ## What is left
 
 Machines that have all forgotten the move serve until a node that knows of it reaches them. [No fix is possible](histories-that-look-alike.md) for that time.
-On `6fd6bd7e` they go on serving if they were also grown meanwhile, and know no present machine: no layout that is sent has their new nodes or shards. The sender would need their layout, which they give to no caller that they do not know. It could fetch that from their ingress, which was not built.
+On `6fd6bd7e` under TLS, a former cluster that has added machines of its own may have given every present node's id to another host. It then refuses their certificates. That comes from reading, and was not run.
 
 ## Test
 
-`replication/former-machines-after-the-cut`, `former-machines-with-another-layout`, `former-machines-on-the-old-release` and `former-machines-fork-on-the-old-release`. `replication/former-machines-take-over` also judges the time of the cut, and is expected to fail. So is `former-machines-grown-on-the-old-release`.
+`replication/former-machines-after-the-cut`, `former-machines-with-another-layout`, `former-machines-on-the-old-release`, `former-machines-fork-on-the-old-release` and `former-machines-grown-on-the-old-release`. `replication/former-machines-take-over` also judges the time of the cut, and is expected to fail.
 
 ## Cost
 

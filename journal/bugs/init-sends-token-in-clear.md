@@ -23,4 +23,4 @@ Counting an unresolved name as off loopback would have broken a loopback cluster
 
 ## Cost
 
-None. It [still cannot reach](init-guesses-the-scheme.md) a cluster that has `--no-tls` off loopback, since a fallback to plain HTTP would leak the token again. `init --dir` can.
+None. [A later fix](init-guesses-the-scheme.md) replaced this rule: the addresses no longer decide the scheme.

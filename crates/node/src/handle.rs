@@ -267,6 +267,18 @@ impl Handle {
         self.ask(|reply| ForMain::Adopt(Box::new(shape), reply)).await
     }
 
+    /// Tells the node of each other machine that these places give another host than it knows. Between boots that is lost.
+    pub fn take_new_hosts(&self, places: &[crate::Place]) {
+        let shape = self.shape();
+        let own = &shape.places[usize::from(self.id().0)].machine;
+        let pairs = shape.layout.node_ids().zip(shape.places.iter().zip(places));
+        let moved = pairs.filter(|(_, (known, place))| place.machine != *own && place.host() != known.host());
+        let moved = Vec::from_iter(moved.map(|(node, (_, place))| (node, place.clone())));
+        if !moved.is_empty() {
+            self.0.mailboxes.of(ThreadId::MAIN).post_to_any_boot(Envelope::ForMain(ForMain::NewHosts(moved)));
+        }
+    }
+
     /// Orders each of these nodes to restart, if its process is still the one with that `started_micros`.
     pub async fn restart(&self, nodes: Vec<(NodeId, u64)>) -> Result<(), Unavailable> {
         self.ask(|reply| ForMain::Restart(nodes, reply)).await

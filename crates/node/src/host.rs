@@ -162,6 +162,10 @@ impl Host {
         Ok(host)
     }
 
+    pub fn handle(&self) -> Handle {
+        self.handle.clone()
+    }
+
     /// Serves HTTP, if this node is an ingress. `service` is called inside a runtime that will do so.
     ///
     /// A connection is a stranger, with a small share of the node, until `token_in` gives an id for one of its requests.

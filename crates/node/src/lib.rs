@@ -48,6 +48,7 @@ pub use memory::{
 pub use metrics::{answers::Answers, counters::Counters, refusals::Refused};
 pub use net::{
     expiry::Expiry,
+    links::probe::runs_without_tls,
     names::resolve,
     socket::make_room_for_files,
     tls::{HostName, Tls, TlsError, cryptography, trusting},

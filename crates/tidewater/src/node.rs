@@ -12,7 +12,7 @@ use tidewater_node::{ClusterKey, Departure, Host, NodeConfig, Stop, text_log};
 
 use crate::{
     Application, Error, Layout, NodeId, ShardId,
-    cluster::{Folder, PidFile, Place, Plan, Renewal, Stage, check_services, membership, peers},
+    cluster::{Folder, PidFile, Place, Plan, Renewal, Stage, check_services, membership, new_hosts, peers},
     http::{Ingress, Routes, Token, server::answerer},
     own_path::own_path,
     remote::Remote,
@@ -98,6 +98,9 @@ pub fn run_node<R: Routes>(
         listen_on: plan.tuning.listen,
     };
     let mut host = Host::start(config, shape)?;
+    if plan.tls && plan.machine.is_some() {
+        new_hosts::keep_node_current(folder.clone(), host.handle())?;
+    }
     if !has_had_data {
         note_first_data(&folder, &args.name)?;
     }

@@ -80,7 +80,7 @@ pub struct Oustings {
     own: Option<u64>,
     former: FormerHosts,
     /// Nodes that are never to run a replica again.
-    pub(crate) decommissioned: BTreeSet<NodeId>,
+    pub decommissioned: BTreeSet<NodeId>,
 }
 
 /// Why a host is not heard.
@@ -235,6 +235,15 @@ impl Generations {
             changed.is_some_and(|&it| self.has_moved(NodeId(*node), it))
         };
         self.doubted = self.latest.keys().copied().filter(may_be_newer).collect();
+        self.reconcile_with_file();
+    }
+
+    /// The same for one node, whose address in the file has changed since.
+    pub(crate) fn compare_with_place(&mut self, node: NodeId, listed: SocketAddr) {
+        self.listed.insert(node.0, listed);
+        if self.has_claim_of(node) && self.has_moved(node, listed) {
+            self.doubted.insert(node.0);
+        }
         self.reconcile_with_file();
     }
 

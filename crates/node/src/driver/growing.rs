@@ -149,14 +149,14 @@ impl Driver<'_> {
         Ok(())
     }
 
-    fn tell_links_the_shape(&mut self) {
+    pub(super) fn tell_links_the_shape(&mut self) {
         let shape = self.host.handle.shape();
         if shape.layout.version > 0 {
             self.links.lock().grow(&shape, &Frame::Topology(Box::new(Topology::clone(&shape))));
         }
     }
 
-    fn tell_links_the_tenancies(&mut self, now: Micros) {
+    pub(super) fn tell_links_the_tenancies(&mut self, now: Micros) {
         let tenancies = &mut self.host.config.membership.tenancies;
         tenancies.is_version_23 = self.host.handle.shape().layout.runtime_version >= RuntimeVersion::V23;
         if !tenancies.is_empty() {

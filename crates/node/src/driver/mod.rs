@@ -5,6 +5,7 @@ mod growing;
 mod holdings;
 mod knocking;
 mod leaving;
+mod new_hosts;
 mod polling;
 mod saving;
 pub mod space;
@@ -24,7 +25,7 @@ pub use self::leaving::Departure;
 use self::{holdings::Subscriptions, knocking::Knocking, leaving::Leaving, saving::UntilSaved, space::ShortNodes};
 use crate::{
     Counters, Generations, Host, StartError, Topology,
-    cluster::generation::HostNews,
+    cluster::{forks::Forks, generation::HostNews},
     injected_faults::DelayLine,
     memory::{
         malloc_trim::MallocTrim,
@@ -118,6 +119,7 @@ pub struct Driver<'host> {
     short_nodes: ShortNodes,
     /// The peers that have been heard in this boot, and whether each knew itself to be decommissioned.
     peers_heard: BTreeMap<NodeId, bool>,
+    forks: Forks,
     subscriptions: Subscriptions,
     leaving: Option<Leaving>,
     node: Node,
@@ -229,6 +231,7 @@ impl<'host> Driver<'host> {
             thrift: MallocTrim::default(),
             leaving: None,
             short_nodes: ShortNodes::default(),
+            forks: Forks::default(),
             peers_heard: BTreeMap::new(),
             subscriptions: Subscriptions::default(),
             node,
@@ -388,6 +391,7 @@ impl<'host> Driver<'host> {
                     self.send_to_all_others(&Frame::Hello);
                     self.reply_once_saved(now, reply);
                 }
+                ForMain::NewHosts(moved) => self.take_new_hosts(now, moved),
                 ForMain::Restart(nodes, reply) => {
                     nodes.into_iter().for_each(|(node, started)| self.restart(now, node, started));
                     reply.send(());
@@ -434,7 +438,7 @@ impl<'host> Driver<'host> {
             }
             Output::Dispose(garbage) => self.disk.dispose(garbage),
             Output::Event(Event::Decommissioned { nodes }) => {
-                self.take_decommissioned(now, nodes.into_iter().collect())?
+                self.take_coordinators_list(now, nodes.into_iter().collect())?
             }
             Output::Event(event) => events::record(event, &handle.shape().layout, counters),
             Output::Local { .. }

@@ -40,6 +40,7 @@ pub enum ForMain {
     Failed(Fault),
     CounterPoll(reply::Sender<Tally>),
     Adopt(Box<Topology>, reply::Sender<()>),
+    NewHosts(Vec<(NodeId, crate::Place)>),
     Restart(Vec<(NodeId, u64)>, reply::Sender<()>),
 }
 

@@ -16,8 +16,8 @@ const LOCATED_AT_ONCE: usize = 64;
 
 #[derive(Default)]
 pub struct Reporter {
-    /// How many decommissioned nodes the host has been told of.
-    decommissioned: usize,
+    /// How many decommissioned nodes the host has been told of, and in which runtime version. It saves them from 23 on.
+    decommissioned: (usize, RuntimeVersion),
     next_status: Micros,
     unanswered: u32,
     bookmark: Bookmark,
@@ -154,13 +154,15 @@ impl Reporter {
     /// Only a coordinator's reply shows that such a node holds no replica any more.
     fn report_decommissioned(&mut self, context: &mut Context) {
         let listed = &context.fates.descriptor(ShardId::COORDINATOR).members.decommissioned;
-        if listed.len() == self.decommissioned || context.layout.runtime_version < RuntimeVersion::V23 {
+        let version = context.layout.runtime_version;
+        if listed.is_empty() || (listed.len(), version) == self.decommissioned {
             return;
         }
         let all_members = context.layout.shard_ids().map(|shard| &context.fates.descriptor(shard).members);
         let is_empty = |node: &NodeId| !all_members.clone().any(|it| it.includes(*node) || it.leaving == Some(*node));
         let nodes: Vec<NodeId> = listed.iter().copied().filter(is_empty).collect();
-        if std::mem::replace(&mut self.decommissioned, nodes.len()) != nodes.len() {
+        let told = (nodes.len(), version);
+        if std::mem::replace(&mut self.decommissioned, told) != told && !nodes.is_empty() {
             context.report(Event::Decommissioned { nodes });
         }
     }

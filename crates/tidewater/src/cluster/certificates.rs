@@ -14,13 +14,13 @@ use std::{
 };
 
 use rcgen::{
-    BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair, KeyUsagePurpose,
+    BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, KeyPair, KeyUsagePurpose,
     PKCS_ECDSA_P256_SHA256,
 };
 use tidewater_node::{Expiry, HostName, Tls};
 use tokio_rustls::rustls::pki_types::{CertificateDer, pem::PemObject};
 
-use super::private_file;
+use super::{issuer, private_file};
 use crate::Error;
 
 const AUTHORITY: &str = "authority.pem";
@@ -47,13 +47,12 @@ impl Certificates {
         self.create_folder()?;
         let (authority_key, authority) = (self.authority_key()?, self.authority()?);
         let sign = |root: &[u8]| -> Result<[String; 2], Box<dyn std::error::Error>> {
-            let issuer = Issuer::from_ca_cert_der(&root.into(), &authority_key)?;
             let (mut params, key) = (CertificateParams::new(hosts.clone())?, new_key()?);
             params.distinguished_name.push(DnType::CommonName, format!("Tidewater machine {machine}"));
             params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
             params.use_authority_key_identifier_extension = true;
             params.not_before = rcgen::date_time_ymd(FIRST_YEAR, 1, 1);
-            let (certificate, key) = (params.signed_by(&key, &issuer)?.pem(), key.serialize_pem());
+            let (certificate, key) = (issuer::sign(&params, &key, root, &authority_key)?, key.serialize_pem());
             if let Some(host) = hosts.iter().find_map(|host| HostName::try_from(host.clone()).ok()) {
                 Tls::new(&authority, &certificate, &key, &host)?.checked()?;
             }

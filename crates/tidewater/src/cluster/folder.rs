@@ -154,6 +154,11 @@ impl Folder {
         self.replace_json("plan.json", plan)
     }
 
+    /// It changes whenever the plan is saved.
+    pub fn plan_version(&self) -> Option<(u64, std::time::SystemTime)> {
+        fs::metadata(self.plan_file()).and_then(|file| Ok((file.len(), file.modified()?))).ok()
+    }
+
     /// All of the folder's nodes do this at about the same time, and most find it done.
     pub fn save_founded(&self, shape: &Topology) -> Result<(), Error> {
         let is_behind =

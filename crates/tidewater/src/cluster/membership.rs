@@ -1,12 +1,17 @@
 //! Where a node keeps what it has learnt of its cluster's layout, and of its machines' hosts.
 
-use std::{fs, io, net::SocketAddr, path::Path, sync::Arc};
+use std::{collections::BTreeSet, fs, io, net::SocketAddr, path::Path, sync::Arc};
 
 use tidewater_node::Membership;
 use tidewater_protocol::NodeId;
 
-use super::{Folder, Plan, Stage, Topology, boot_list, host_list::HostList, peers::Founded, private_file};
-use crate::Error;
+use super::{
+    Folder, Plan, Stage, Topology, boot_list,
+    host_list::HostList,
+    peers::{self, Founded},
+    private_file,
+};
+use crate::{Error, remote::Remote};
 
 /// In a node's data folder, since its data cannot be read without the layout in which it was saved.
 const SHAPE: &str = "grown-shape.json";
@@ -25,6 +30,13 @@ pub fn clusters_in_data(folder: &Folder) -> impl Iterator<Item = Founded> {
     fs::read_dir(folder.data("")).into_iter().flatten().flatten().filter_map(|data| cluster_in(&data.path()))
 }
 
+/// The nodes that a growth has left out, and those that this machine has saved as decommissioned.
+pub fn retired_nodes(folder: &Folder, plan: &Plan) -> BTreeSet<NodeId> {
+    let list_of = |node| HostList::new(folder, &plan.cluster, &plan.layout.node(node).name).read(node).ok();
+    let lists = plan.local_nodes().filter_map(|(node, _)| list_of(node));
+    lists.flat_map(|list| list.oustings.decommissioned).chain(plan.layout.unused_nodes()).collect()
+}
+
 fn shape_in(data: &Path, cluster: &str) -> Option<Topology> {
     cluster_in(data).filter(|saved| saved.cluster == cluster).map(|saved| saved.shape)
 }
@@ -33,6 +45,11 @@ fn shape_in(data: &Path, cluster: &str) -> Option<Topology> {
 fn cluster_in(data: &Path) -> Option<Founded> {
     let (cluster, shape) = serde_json::from_slice(&fs::read(data.join(SHAPE)).ok()?).ok()?;
     Some(Founded { cluster, shape, retention_hours: None })
+}
+
+fn fetch_shape(folder: &Folder, digest: u64) -> Option<Topology> {
+    let remote = Remote::new(&folder.plan().ok()?, folder).ok()?;
+    peers::ask(&remote, |it| it.shape.layout.digest() == digest).map(|it| it.shape)
 }
 
 /// Only a node of a cluster file can get another host, so only that claims its own.
@@ -47,6 +64,10 @@ pub fn take_up(folder: &Folder, plan: &Plan, node: NodeId, listen: SocketAddr) -
     let boots = boot_list::read(&data);
     let save_boots = boot_list::start_saver(data.clone(), plan.cluster.clone()).map_err(Error::file(&data))?;
     let (folder, cluster) = (folder.clone(), plan.cluster.clone());
+    let fetch_shape = {
+        let folder = folder.clone();
+        move |digest| fetch_shape(&folder, digest)
+    };
     let save_shape = move |shape: &Topology| {
         if shape_in(&data, &cluster).is_some_and(|saved| saved.layout == shape.layout) {
             return Ok(());
@@ -58,6 +79,7 @@ pub fn take_up(folder: &Folder, plan: &Plan, node: NodeId, listen: SocketAddr) -
         is_founded: plan.stage == Stage::Founded,
         save_shape: Arc::new(move |shape| save_shape(shape).map_err(plainly)),
         save_plan: Arc::new(move |shape| folder.save_founded(shape).map_err(plainly)),
+        fetch_shape: Arc::new(fetch_shape),
         tenancies,
         save_tenancies: Box::new(move |tenancies| list.save(tenancies).map_err(plainly)),
         boots,

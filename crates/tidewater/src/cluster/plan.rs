@@ -15,7 +15,7 @@ use tidewater_protocol::{
     Application, Layout, MILLISECOND, NodeId, NodeLayout, SECOND, ServicePlan, Settings, ThreadId, check_file_name,
 };
 
-use super::{Certificates, Place, Topology, restored};
+use super::{Certificates, Place, Topology, file::origin, restored};
 use crate::{Error, http::Origin};
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -40,6 +40,9 @@ pub struct Plan {
     /// When `restore` filled this folder, by the wall clock.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub restored_micros: Option<u64>,
+    /// The top of the cluster file, as this machine first saw it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub origin: Option<origin::Origin>,
 }
 
 /// How far a cluster has come, as this machine knows it.
@@ -83,6 +86,7 @@ impl Plan {
         let restored_micros = (stage == Stage::Restored).then(wall_micros);
         Plan {
             restored_micros,
+            origin: None,
             format,
             cluster,
             machine,

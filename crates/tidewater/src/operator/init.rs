@@ -7,10 +7,10 @@ use std::{
     time::{Duration, Instant},
 };
 
-use super::print;
+use super::{either_scheme::EitherScheme, print};
 use crate::{
     Application, ClusterInfo, Error, ServicePlan,
-    cluster::{ClusterFile, Folder, Place, Plan, Stage, restored},
+    cluster::{ClusterFile, Folder, Plan, Stage, restored},
     http::{operator::reshaping::INIT, reports::ClusterReport},
     remote::Remote,
 };
@@ -77,34 +77,14 @@ fn init_in(dir: &Path) -> Result<Verdict, Error> {
     Ok(verdict)
 }
 
-/// The file's plan, by what its hosts resolve to now, and a way to call them.
-fn look_up(path: &Path, services: &[ServicePlan]) -> Result<(Plan, Remote), Error> {
-    let file = ClusterFile::read(path)?;
-    let mut plan = file.draft(file.first_machine(), &Application::new(), services)?;
-    plan.tls = plan.is_exposed();
-    if !plan.tls {
-        // A name that does not resolve yet may turn out to be off loopback, where the token must not go in clear.
-        plan.places.iter_mut().filter(|place| is_unresolved(place)).for_each(|place| place.ingress = None);
-    }
-    Remote::with_secret(&plan, &file.certificates(), &file.secret()?).map(|remote| (plan, remote))
-}
-
-fn is_unresolved(place: &Place) -> bool {
-    place.listen.ip().is_unspecified()
-}
-
 fn init_by_file(path: &Path, services: &[ServicePlan]) -> Result<Verdict, Error> {
-    let (mut plan, mut remote) = look_up(path, services)?;
+    let file = ClusterFile::read(path)?;
+    let plan = file.draft(file.first_machine(), &Application::new(), services)?;
+    let mut remote = EitherScheme::new(&plan, &file)?;
     let (mut has_ordered, mut has_begun) = (false, false);
     keep_ordering(|| {
-        if !plan.tls && plan.places.iter().any(is_unresolved) {
-            (plan, remote) = look_up(path, services)?;
-        }
-        if plan.ingress_urls().is_empty() {
-            return Err(Error::Unreachable("no ingress's host name resolves".into()));
-        }
         // Once a cluster has been seen, the same command must not begin another in empty folders.
-        let report: ClusterReport = if has_begun { remote.get("/v1/cluster") } else { remote.post(INIT) }?;
+        let report: ClusterReport = remote.call(|it| if has_begun { it.get("/v1/cluster") } else { it.post(INIT) })?;
         has_begun |= report.shards.first().is_some_and(|coordinator| coordinator.leader.is_some());
         match judge(&report, &plan, &mut has_ordered)? {
             Progress::FoundedEarlier if !has_begun => Ok(Progress::Waiting("its coordinator has no leader yet".into())),

@@ -2,6 +2,7 @@
 
 pub(crate) mod advice;
 mod backup;
+mod either_scheme;
 mod init;
 mod init_cluster;
 mod limits;

@@ -7,8 +7,9 @@ use std::{thread, time::Duration};
 
 use super::say;
 use crate::{
-    Error, ServicePlan,
-    cluster::{ClusterFile, Folder, Plan, Secret, Stage, peers},
+    Error, NodeId, ServicePlan,
+    cluster::{ClusterFile, Folder, Place, Plan, Secret, Stage, peers, shared_hosts},
+    http::operator::reshaping::DRAINED,
     remote::Remote,
 };
 
@@ -53,8 +54,26 @@ fn look(plan: &Plan, file: &ClusterFile, folder: &Folder, secret: &Secret) -> Re
     if plan.tuning.retention_hours.is_none() {
         (joined.tuning.retention_hours, joined.tuning.is_retention_inherited) = (found.retention_hours, true);
     }
-    joined.reshape(file.with_addresses(found.shape)?);
-    Ok(Some(joined))
+    joined.reshape(file.with_addresses(found.shape.clone())?);
+    check_new_host(&found.shape.places, &joined, folder, secret).map(|()| Some(joined))
+}
+
+/// Fails if the plan moves this machine from its `former` host to that of another failure domain. The machine there may
+/// have been drained, which only the coordinator can say. Without its answer, this machine may be needed, and starts.
+pub fn check_new_host(former: &[Place], plan: &Plan, folder: &Folder, secret: &Secret) -> Result<(), Error> {
+    let has_moved = |NodeId(id)| {
+        let places = former.get(usize::from(id)).zip(plan.places.get(usize::from(id)));
+        places.is_some_and(|(then, now)| plan.is_local(now) && then.host() != now.host())
+    };
+    let conflict =
+        |drained: &[NodeId]| shared_hosts::new_conflict(&plan.shape(), has_moved, drained, shared_hosts::written);
+    if conflict(&[]).is_some()
+        && let Ok(drained) = Remote::with_secret(plan, &folder.certificates(), secret)?.get::<Vec<NodeId>>(DRAINED)
+        && let Some(conflict) = conflict(&drained)
+    {
+        return Err(Error::Refused(format!("nothing was started: {conflict}; give this machine a host of its own")));
+    }
+    Ok(())
 }
 
 /// Passes on what each [`look`] finds, until the machine has nodes in a founded cluster or `take` wants no more.

@@ -30,7 +30,7 @@ use supervisor::Supervisor;
 
 use crate::{
     Application, ClusterInfo, Error, ServicePlan, WorkerInfo,
-    cluster::{ClusterFile, Folder, PidFile, Plan, Ports, Secret, shared_hosts, zones},
+    cluster::{ClusterFile, Folder, PidFile, Plan, Ports, Secret, new_hosts, shared_hosts, zones},
     own_path::own_path,
     worker::Access,
 };
@@ -146,6 +146,10 @@ impl Up {
         self.folder.save(&self.plan, &self.secret)?;
         if self.plan.tls {
             encryption::keep_warning_of_expiry(&self.plan, &self.folder);
+            if let Some(file) = self.cluster_file.clone() {
+                let (folder, say) = (self.folder.clone(), |news| say(format_args!("{news}")));
+                std::thread::spawn(move || new_hosts::keep_plan_current(file.path(), &folder, say));
+            }
         }
         let Up { program, node_arguments, ports, .. } = self;
         let roster = Roster { folder: self.folder.clone(), program, node_arguments, ports };

@@ -74,6 +74,9 @@ impl<'a> Requested<'a> {
             }
             (Some((file, machine)), Some(saved_machine)) => {
                 file.check_against(&saved.shape())?;
+                if let Some(origin) = &saved.origin {
+                    file.check_origin(origin, &saved.shape(), &membership::retired_nodes(folder, saved))?;
+                }
                 vec![[saved_machine, *machine].map(|machine| format!("--machine {machine}"))]
             }
         };
@@ -98,7 +101,10 @@ impl<'a> Requested<'a> {
             plan.restored_micros = saved.restored_micros;
             (plan.companions, plan.tls) = (saved.companions.clone(), saved.tls);
         }
+        let begun = saved.as_ref().filter(|saved| saved.stage != Stage::Draft);
+        plan.origin = begun.and_then(|saved| saved.origin.clone()).or(file.map(ClusterFile::origin));
         encryption::settle(&mut plan, file, self.args, folder)?;
+        begun.iter().try_for_each(|saved| joining::check_new_host(&saved.places, &plan, folder, &secret))?;
         plan.local_addresses().try_for_each(|address| ports.reclaim(address))?;
         match file {
             Some(file) => {

@@ -1,6 +1,6 @@
 //! The nodes that one `up` runs. There are more of them when the cluster grows.
 
-use std::{fs, thread, time::Duration};
+use std::{thread, time::Duration};
 
 use super::say;
 use crate::{
@@ -62,7 +62,7 @@ impl Roster {
 pub fn watch_plan(folder: &Folder, mut take: impl FnMut(Plan) -> bool) {
     let mut seen = None;
     loop {
-        let version = fs::metadata(folder.plan_file()).and_then(|file| Ok((file.len(), file.modified()?))).ok();
+        let version = folder.plan_version();
         if version != seen
             && let Ok(plan) = folder.plan()
         {

@@ -18,12 +18,17 @@ pub struct LayoutId {
     pub digest: u64,
 }
 
+impl LayoutId {
+    /// Whether it is none of that layout's earlier versions.
+    pub fn is_fork_of(&self, layout: &Layout) -> bool {
+        self.version > 0 && layout.ancestors.get(self.version as usize) != Some(&self.digest)
+    }
+}
+
 /// The cluster's layout, changed so that an old build takes it for a later version of its own. `None` if it has already.
 pub fn layout_for_old_build(mut layout: Layout, theirs: Option<LayoutId>) -> Option<Layout> {
     layout.runtime_version = *RuntimeVersion::supported().start();
-    let is_no_ancestor =
-        |it: &LayoutId| it.version > 0 && layout.ancestors.get(it.version as usize) != Some(&it.digest);
-    match theirs.filter(is_no_ancestor) {
+    match theirs.filter(|it| it.is_fork_of(&layout)) {
         Some(theirs) if theirs.digest == layout.digest() => return None,
         Some(fork) => {
             layout.version += VERSIONS_AHEAD_OF_A_FORK;

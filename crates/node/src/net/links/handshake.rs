@@ -24,8 +24,8 @@ use crate::{
 };
 
 const MAGIC: &[u8; 4] = b"TIDE";
-const CHALLENGE_BYTES: usize = 16;
-const GREETING_BYTES: usize = MAGIC.len()
+pub(super) const CHALLENGE_BYTES: usize = 16;
+pub(super) const GREETING_BYTES: usize = MAGIC.len()
     + size_of::<(u16, NodeId)>()
     + blake3::OUT_LEN
     + size_of::<u32>()
@@ -307,9 +307,10 @@ impl Handshake {
             let Some(theirs) = received.split_off(..GREETING_BYTES) else { return Ok(None) };
             let peer = self.check_greeting(identity, theirs)?;
             let is_dialler = self.dialled.is_some();
-            let own = proof(identity, &self.binding, is_dialler, &self.greeting, theirs);
+            let own = proof(&identity.key.secret, &self.binding, is_dialler, &self.greeting, theirs);
             send(self.objection.map_or(own, |objection| objection.in_place_of(own)).as_bytes());
-            self.awaited = Some((peer, proof(identity, &self.binding, !is_dialler, theirs, &self.greeting)));
+            self.awaited =
+                Some((peer, proof(&identity.key.secret, &self.binding, !is_dialler, theirs, &self.greeting)));
         }
         let Some(((peer, owed), (given, following))) = self.awaited.zip(received.split_at_checked(blake3::OUT_LEN))
         else {
@@ -419,16 +420,19 @@ fn field<const N: usize>(fields: &mut &[u8]) -> [u8; N] {
     *first
 }
 
+/// Whether a node that was dialled has given this outside TLS, with or without an objection.
+pub(super) fn is_plain_proof(given: &[u8], secret: &[u8; 32], its_greeting: &[u8], own_greeting: &[u8]) -> bool {
+    let owed = proof(secret, &Binding::default(), false, its_greeting, own_greeting);
+    owed == *given || Objection::ALL.into_iter().any(|objection| objection.in_place_of(owed) == *given)
+}
+
 /// It covers the prover's role, so that nobody can hand a node its own proof back.
 fn proof(
-    identity: &Identity,
+    secret: &[u8; 32],
     binding: &Binding,
     by_dialler: bool,
     provers_greeting: &[u8],
     other_greeting: &[u8],
 ) -> blake3::Hash {
-    blake3::keyed_hash(
-        &identity.key.secret,
-        &[&[u8::from(by_dialler)][..], binding, provers_greeting, other_greeting].concat(),
-    )
+    blake3::keyed_hash(secret, &[&[u8::from(by_dialler)][..], binding, provers_greeting, other_greeting].concat())
 }

@@ -12,6 +12,7 @@ mod link;
 mod opening;
 mod outbox;
 mod peer;
+pub mod probe;
 mod reception;
 pub mod screening;
 pub mod session;
@@ -161,6 +162,15 @@ impl<T: Serialize + DeserializeOwned + Send + 'static> Links<T> {
     pub fn learn_names(&mut self, places: &[Place]) {
         let known = self.identity.names.len();
         self.identity.names.extend(places.iter().skip(known).map(Name::of));
+        self.reception.expect(&self.identity);
+    }
+
+    /// From now on the node is dialled at this place, and a caller in its name needs that host's certificate.
+    pub fn move_peer(&mut self, node: NodeId, place: &Place) {
+        let (at, mut addresses) = (usize::from(node.0), self.identity.addresses.to_vec());
+        (addresses[at], self.identity.names[at]) = (place.listen, Name::of(place));
+        self.identity.addresses = addresses.into();
+        self.identity.confirmed.remove(&node);
         self.reception.expect(&self.identity);
     }
 

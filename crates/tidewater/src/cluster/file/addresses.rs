@@ -53,6 +53,12 @@ impl ClusterFile {
         }
     }
 
+    /// Whether the file names the place's machine, at another host. It looks no name up.
+    pub fn gives_another_host(&self, place: &Place) -> bool {
+        let machine = self.machines_after(self.sections()).into_iter().find(|it| *it.name.get_ref() == place.machine);
+        machine.is_some_and(|it| self.parse_host(it).is_ok_and(|host| host != place.host()))
+    }
+
     /// Replaces whatever the name was found to resolve to.
     pub fn set_address(&self, name: &str, address: IpAddr) {
         self.lookups.known().insert(name.into(), address);

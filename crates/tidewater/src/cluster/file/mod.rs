@@ -8,6 +8,7 @@ mod appended;
 mod certificates;
 mod draft;
 mod growth;
+pub mod origin;
 #[cfg(test)]
 mod tests;
 mod zones;
@@ -127,6 +128,10 @@ impl ClusterFile {
     pub fn was_created_within(&self, span: std::time::Duration) -> bool {
         let now = tidewater_node::wall_time() / tidewater_protocol::SECOND;
         self.contents.created_at.is_some_and(|created| now.abs_diff(created) < span.as_secs())
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
     }
 
     pub fn id(&self) -> &str {

@@ -212,3 +212,30 @@ fn zones_and_the_leader_zone_change_only_by_growth() {
     let given = format!("{FILE}[[growth]]\nzones = {{ left = \"west\", c = \"north\", d = \"east\" }}");
     assert_eq!([FILE, &given].map(|running| pending(&given, running)), [Ok(0..1), Ok(1..1)]);
 }
+
+#[test]
+fn a_changed_count_of_nodes_or_a_removed_machine_is_refused_but_an_outdated_file_is_not() {
+    let text = format!("{FILE}[nodes]\norders = 8\n");
+    let section = "[[growth]]\nmachines = [{ name = \"e\", host = \"10.0.0.5\" }]\nshards.orders = 12";
+    let without_d = text.replace("  { name = \"d\", host = \"10.0.0.4\" },\n", "");
+    for newest in [text.clone(), format!("{text}{section}")] {
+        let (origin, shape) = (file(&newest).origin(), plan(&newest).unwrap().shape());
+        let check = |text: &str| file(text).check_origin(&origin, &shape, &[].into()).map_err(|it| it.to_string());
+        assert_eq!((check(&text), check(&newest)), (Ok(()), Ok(())));
+        for count in ["= 7", "= 40"] {
+            assert!(check(&text.replace("= 8", count)).unwrap_err().contains("line 14: `orders` began with 8"));
+        }
+        assert!(check(&without_d).unwrap_err().contains("line 5: the machine `d` is missing"));
+        file(&without_d).check_origin(&origin, &shape, &shape.nodes_on("d").into_iter().collect()).unwrap();
+    }
+}
+
+#[test]
+fn a_machine_that_first_saw_an_edited_file_takes_both_that_and_the_true_one() {
+    let text = format!("{FILE}[nodes]\norders = 8\n");
+    let shape = plan(&text).unwrap().shape();
+    for edited in ["= 7", "= 40"].map(|count| file(&text.replace("= 8", count))) {
+        edited.check_origin(&edited.origin(), &shape, &[].into()).unwrap();
+        file(&text).check_origin(&edited.origin(), &shape, &[].into()).unwrap();
+    }
+}

@@ -61,6 +61,10 @@ async fn init(
              restore into a new folder, and run `up` on that. For an empty cluster, take the restore's mark off the id"
         );
         return Err(Problem::new(StatusCode::CONFLICT, why));
+    } else if client.node().founded_cluster().is_none()
+        && let Some(why) = crate::cluster::shared_hosts::objection_to_init(&client.node().shape())
+    {
+        return Err(Problem::new(StatusCode::CONFLICT, why));
     }
     look_for_a_hang_up().await;
     let Response::Cluster(shards) = client.ask(Request::Init).await? else { return Err(mismatch()) };

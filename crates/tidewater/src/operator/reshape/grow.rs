@@ -8,7 +8,7 @@ use tidewater_protocol::{Growth, Layout, NodeId, Redundancy, ServicePlan};
 use super::Session;
 use crate::{
     Counts, Error,
-    cluster::{ClusterFile, Ports, Proposal, Topology},
+    cluster::{ClusterFile, Ports, Proposal, Topology, shared_hosts},
     http::{operator::reshaping::SHAPE, reports::CountersReport},
 };
 
@@ -114,6 +114,11 @@ impl Session {
             if let Some(place) = proposal.places.iter().find(|place| place.listen.ip().is_unspecified()) {
                 let host = place.host();
                 return Err(Error::Refused(format!("`{}` does not resolve; check its spelling", host.to_str())));
+            }
+            let grown = file.with_addresses(proposal.apply_to(&self.shape)?)?;
+            let is_new = |node: NodeId| self.shape.nodes_on(&grown.places[usize::from(node.0)].machine).is_empty();
+            if let Some(conflict) = shared_hosts::new_conflict(&grown, is_new, &[], shared_hosts::resolved) {
+                return Err(Error::Refused(format!("the section was not applied: {conflict}; name each host once")));
             }
             if self.drained()?.iter().any(|node| !proposal.growth.without.contains(node)) {
                 return Err(Error::CannotGrow("a machine is drained; undrain it, or name it in `without = [...]`"));

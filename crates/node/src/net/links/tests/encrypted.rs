@@ -6,10 +6,10 @@ use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use super::*;
 use crate::Tls;
 
-struct Authority(CertifiedIssuer<'static, KeyPair>);
+pub(super) struct Authority(CertifiedIssuer<'static, KeyPair>);
 
 impl Authority {
-    fn new() -> Authority {
+    pub(super) fn new() -> Authority {
         let mut params = CertificateParams::default();
         params.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
         Authority(CertifiedIssuer::self_signed(params, KeyPair::generate().unwrap()).unwrap())
@@ -28,7 +28,7 @@ impl Authority {
         ClusterKey { tls: Some(tls.unwrap()), ..key("ours", 1) }
     }
 
-    fn member(&self) -> ClusterKey {
+    pub(super) fn member(&self) -> ClusterKey {
         self.certify("127.0.0.1", self)
     }
 }

@@ -4,6 +4,7 @@ mod copies;
 mod encrypted;
 mod hosts;
 mod membership;
+mod probes;
 mod strangers;
 
 use std::{

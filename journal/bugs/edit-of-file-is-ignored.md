@@ -24,4 +24,4 @@ So does a file that was edited under the last release, which a comparison with t
 ## Cost
 
 One optional field in `plan.json`. A machine that starts in an empty folder has nothing to compare with, and takes an edited file.
-Until `finish-upgrade`, no machine has saved who is decommissioned, so such a removal is refused too.
+A machine that has not saved a decommission [asks the coordinator](old-disk-refuses-a-removal.md).

@@ -13,7 +13,7 @@ A peer holds a caller's certificate to the `host` in its own cluster file.
 ## Fix
 
 Under TLS, a running `up` copies another machine's changed `host` from its file into the plan, and its nodes take it from there. They treat it as they would after a restart, so no rule about claims has changed.
-`up` waits until something listens at the new host, so that a file which is handed out early does not cut off the old one.
+`up` waits until the new host answers with its certificate, so that a file which is handed out early [does not cut off the old one](running-machine-takes-a-wrong-host.md).
 
 | option | verdict |
 |---|---|

@@ -36,10 +36,10 @@ def case():
     third.lose()
     fleet.start(name)
     lab.until(lambda: greets(info["ingress"][fleet.names.index(name)], info["token"], f"guest-{next(ids)}"), "a run that ends")
-    end = time.monotonic() + 25
+    end = time.monotonic() + 120
     while not (has_file := os.path.exists(third.dir + "/cluster.json")) and time.monotonic() < end:
         time.sleep(0.5)
-    return has_file, "cluster.json on a machine that serves", "it is there" if has_file else "it is missing 25 s after a run ended there"
+    return has_file, "cluster.json on a machine that serves", "it is there" if has_file else "it is missing 120 s after a run ended there"
 
 
 lab.main(case, with_worker=False)

@@ -4,8 +4,12 @@ use std::{sync::mpsc, thread};
 
 use serde::{Deserialize, Serialize};
 
-use super::{Plan, Topology};
-use crate::{http::operator::reshaping::FOUNDED, remote::Remote};
+use super::{Folder, Plan, Topology};
+use crate::{
+    NodeId,
+    http::operator::reshaping::{DRAINED, FOUNDED},
+    remote::Remote,
+};
 
 /// What a machine must be told in order to take part in a cluster that exists.
 #[derive(Serialize, Deserialize)]
@@ -21,6 +25,11 @@ impl Founded {
     pub fn extends(&self, plan: &Plan) -> bool {
         self.cluster == plan.cluster && self.shape.layout.extends(&plan.layout)
     }
+}
+
+/// The nodes that the coordinator calls drained, which includes the decommissioned. None, if it does not answer.
+pub fn drained_nodes(plan: &Plan, folder: &Folder) -> Vec<NodeId> {
+    Remote::new(plan, folder).and_then(|remote| remote.get(DRAINED)).unwrap_or_default()
 }
 
 /// The first answer that `is_wanted`. Every ingress is asked at once, since any may be down, paused or behind.

@@ -32,8 +32,9 @@ pub fn new_conflict(
     conflict(pairs.filter(|(host, _)| hosts.contains(host)))
 }
 
+/// A node's places have the addresses that their names had at its start, which may have been one placeholder.
 pub fn objection_to_init(shape: &Topology) -> Option<String> {
-    let conflict = new_conflict(shape, |_| true, &[], resolved)?;
+    let conflict = new_conflict(shape, |_| true, &[], written)?;
     Some(format!("nothing was changed: {conflict}; mend the cluster file, and start `up` again on every machine"))
 }
 

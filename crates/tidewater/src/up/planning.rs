@@ -7,7 +7,7 @@ use crate::{
     Error,
     cluster::{
         ClusterFile, Folder, Plan, Ports, Proposal, Secret, Stage, Topology, is_ingress, membership, new_services,
-        random_hex, resize,
+        peers, random_hex, resize,
     },
 };
 
@@ -75,7 +75,12 @@ impl<'a> Requested<'a> {
             (Some((file, machine)), Some(saved_machine)) => {
                 file.check_against(&saved.shape())?;
                 if let Some(origin) = &saved.origin {
-                    file.check_origin(origin, &saved.shape(), &membership::retired_nodes(folder, saved))?;
+                    let (shape, mut retired) = (saved.shape(), membership::retired_nodes(folder, saved));
+                    // This machine may have been down during a decommission, or have an old disk.
+                    if file.check_origin(origin, &shape, &retired).is_err() {
+                        retired.extend(peers::drained_nodes(saved, folder));
+                    }
+                    file.check_origin(origin, &shape, &retired)?;
                 }
                 vec![[saved_machine, *machine].map(|machine| format!("--machine {machine}"))]
             }
@@ -102,7 +107,8 @@ impl<'a> Requested<'a> {
             (plan.companions, plan.tls) = (saved.companions.clone(), saved.tls);
         }
         let begun = saved.as_ref().filter(|saved| saved.stage != Stage::Draft);
-        plan.origin = begun.and_then(|saved| saved.origin.clone()).or(file.map(ClusterFile::origin));
+        let origin = begun.and_then(|saved| saved.origin.clone());
+        plan.origin = file.map(|file| origin.map_or_else(|| file.origin(), |origin| file.origin_after(origin)));
         encryption::settle(&mut plan, file, self.args, folder)?;
         begun.iter().try_for_each(|saved| joining::check_new_host(&saved.places, &plan, folder, &secret))?;
         plan.local_addresses().try_for_each(|address| ports.reclaim(address))?;

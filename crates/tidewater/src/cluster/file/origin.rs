@@ -25,6 +25,13 @@ impl ClusterFile {
         }
     }
 
+    /// The origin without the machines that this file has dropped, so that an accepted removal is never judged again.
+    pub fn origin_after(&self, mut origin: Origin) -> Origin {
+        let listed = self.machines_after(self.sections());
+        origin.machines.retain(|name| listed.iter().any(|it| it.name.get_ref() == name));
+        origin
+    }
+
     /// Fails at an edit of those lines. A machine whose nodes are all `retired` may be taken out.
     pub fn check_origin(&self, origin: &Origin, shape: &Topology, retired: &BTreeSet<NodeId>) -> Result<(), Error> {
         let (layout, listed) = (&shape.layout, self.machines_after(self.sections()));

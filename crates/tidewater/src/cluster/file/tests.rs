@@ -227,6 +227,7 @@ fn a_changed_count_of_nodes_or_a_removed_machine_is_refused_but_an_outdated_file
         }
         assert!(check(&without_d).unwrap_err().contains("line 5: the machine `d` is missing"));
         file(&without_d).check_origin(&origin, &shape, &shape.nodes_on("d").into_iter().collect()).unwrap();
+        file(&without_d).check_origin(&file(&without_d).origin_after(origin), &shape, &[].into()).unwrap();
     }
 }
 

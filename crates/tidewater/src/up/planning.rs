@@ -7,7 +7,7 @@ use crate::{
     Error,
     cluster::{
         ClusterFile, Folder, Plan, Ports, Proposal, Secret, Stage, Topology, is_ingress, membership, new_services,
-        random_hex, resize,
+        peers, random_hex, resize,
     },
 };
 
@@ -74,6 +74,14 @@ impl<'a> Requested<'a> {
             }
             (Some((file, machine)), Some(saved_machine)) => {
                 file.check_against(&saved.shape())?;
+                if let Some(origin) = &saved.origin {
+                    let (shape, mut retired) = (saved.shape(), membership::retired_nodes(folder, saved));
+                    // This machine may have been down during a decommission, or have an old disk.
+                    if file.check_origin(origin, &shape, &retired).is_err() {
+                        retired.extend(peers::drained_nodes(saved, folder));
+                    }
+                    file.check_origin(origin, &shape, &retired)?;
+                }
                 vec![[saved_machine, *machine].map(|machine| format!("--machine {machine}"))]
             }
         };
@@ -98,7 +106,11 @@ impl<'a> Requested<'a> {
             plan.restored_micros = saved.restored_micros;
             (plan.companions, plan.tls) = (saved.companions.clone(), saved.tls);
         }
+        let begun = saved.as_ref().filter(|saved| saved.stage != Stage::Draft);
+        let origin = begun.and_then(|saved| saved.origin.clone());
+        plan.origin = file.map(|file| origin.map_or_else(|| file.origin(), |origin| file.origin_after(origin)));
         encryption::settle(&mut plan, file, self.args, folder)?;
+        begun.iter().try_for_each(|saved| joining::check_new_host(&saved.places, &plan, folder, &secret))?;
         plan.local_addresses().try_for_each(|address| ports.reclaim(address))?;
         match file {
             Some(file) => {

@@ -1,6 +1,6 @@
 # The undos of a child that timed out reversed the second try
 
-**Partly mended.** Lost data.
+**Mended.** Lost data.
 
 Found by reading the code for other forms of [the loser that undid its twin](loser-undoes-its-twin.md).
 
@@ -24,19 +24,22 @@ An awaited child that cannot tell is named if it overlapped any undo.
 
 At first a step with no undo was told only as a try of its handler, and a spawn told nothing. [Both hid a reversal](winner-reversed-through-grandchild.md).
 
+A spawned child that was never joined was then still judged by its input, so one that computed a loser's key was reversed in silence. It tells nothing, and may still be running.
+So it now counts as having every key, and is named if any loser was undone after its start. So is a child that has left such a spawn, even if that child ended before the loser began.
+This had been rejected for its needless names. But the other choice is a guess that hides a loss, and it needed a rule of its own for the keys that a loser had computed.
+
 ## What is left
 
-Work with a computed key is named and not spared, since the key is known only once the child has ended. A spawned child that is never joined tells nothing, and is judged by its input, so one that computes a loser's key is still reversed in silence.
-Naming every such child would name each spawn of any run that later undoes a loser, and put failures above that run in doubt.
+Work with a computed key is named and not spared, since the key is known only once the child has ended. A spawn from before `continue_as` is to its successor as any other run is, and is not compared with that run's losers.
 
 Making all work wait for every cancelled child was rejected, since a timeout around a stuck child would then stop its parent.
 
 ## Test
 
-`features/twins.rs`, `features/winning_children.rs`, and the cases `python/child_with_computed_key_is_undone`, `python/winning_child_computes_key` and `python/unrelated_child_is_named`.
-`a_spawned_child_that_computes_a_losers_key_is_named_though_it_is_never_joined` is expected to fail.
+`features/twins.rs`, `features/winning_children.rs`, `features/spawned_children.rs`, and the cases `python/child_with_computed_key_is_undone`, `python/winning_child_computes_key` and `python/unrelated_child_is_named`.
 
 ## Cost
 
 A second try waits as long as the cancelled child takes. Children's inputs stay in memory until their parent ends. A run that meets this gets the runtime's patch, which is one line in its journal.
 Each key of a child takes up to 10 bytes in its ending and in its parent's journal, for 64 keys at most. They do not count against the parent's limits.
+A run that spawns and later undoes a loser has the spawn in its leftovers, whatever its keys were, and a failure of that run's parent is then in doubt. A join, or `accounted_for`, avoids that.

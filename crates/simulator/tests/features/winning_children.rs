@@ -54,7 +54,6 @@ fn a_spawned_child_that_computes_a_losers_key_is_named_if_it_is_joined_long_afte
 }
 
 #[test]
-#[should_panic(expected = "the child is not named")] // Known issue: journal/bugs/child-and-its-twin.md
 fn a_spawned_child_that_computes_a_losers_key_is_named_though_it_is_never_joined() {
     let cluster = begin(|flow, ()| async move {
         flow.spawn(&BOOK_ALOUD, "quick", &"Ritz".into()).await?;

@@ -228,6 +228,15 @@ impl Ledger {
         })
     }
 
+    /// Each child that was spawned, with the wait that has seen its end, if any has.
+    pub fn spawns(&self) -> impl Iterator<Item = (SentStep<'_>, Option<SentStep<'_>>)> {
+        let child_of = |step: &SentStep| (step.handler, step.owner, step.entry.input.clone());
+        let joins = self.steps_of(|entry| entry.purpose == Some(Purpose::AwaitEnd) && entry.over_at != NOT_YET);
+        let joins: BTreeMap<_, _> = joins.map(|join| (child_of(&join), join)).collect();
+        let spawns = self.steps_of(|entry| entry.purpose == Some(Purpose::Start)).filter(SentStep::has_succeeded);
+        spawns.map(move |spawn| (spawn, joins.get(&child_of(&spawn)).copied()))
+    }
+
     /// Looks for a twin of the `step` with this number in this `chain`: one for the same owner, with the same handler or
     /// the same `undo`, whose result the code had not received when the chain was sent. `may_stand` takes a chain's
     /// position and a step's number.

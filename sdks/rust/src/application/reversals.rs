@@ -8,11 +8,11 @@ use std::{
 };
 
 use super::{
-    Purpose, StandingMarks,
+    StandingMarks,
     child_twins::{ANY_KEY, ChildInput, Mark, Undone},
     flow::Exchange,
     ledger::{Entry, Moment, SentStep},
-    standing_marks::KEYS_OF_SPAWN,
+    standing_marks::LEAVES_SPAWN,
 };
 
 /// From when each loser was sent until it was undone, by its marks.
@@ -48,7 +48,7 @@ impl Exchange {
             return vec![];
         }
         let own_keys: BTreeSet<Mark> = self.ledger.steps().map(|step| step.owner.1).chain([ANY_KEY]).collect();
-        for SentStep { entry, owner: (_, id), .. } in losers {
+        for SentStep { entry, .. } in losers {
             let child = entry.child().expect("only a child is cancelled");
             let (told, span) = (child.marks(), entry.position..entry.over_at);
             against_steps.add(told.intersection(&own_keys), &span);
@@ -58,9 +58,6 @@ impl Exchange {
                 against_children.add(keys, &span);
                 undone.add(keys, &span);
                 any_undone.add([&ANY_KEY], &span);
-                // A child that tells nothing may come by a key that this one was not told.
-                let has_made_keys = keys.difference(&told).any(|&key| key != id);
-                undone.add(has_made_keys.then_some(&KEYS_OF_SPAWN), &span);
             }
         }
         let by_input = |step: &SentStep, child: &ChildInput| match child.may_have_any_key() {
@@ -71,16 +68,21 @@ impl Exchange {
         let told =
             |step: SentStep| Some(((step.handler, step.owner), self.ledger.standing_in_children.get(&step.position)?));
         let told: BTreeMap<_, _> = self.ledger.steps().filter_map(told).collect();
+        let has_failed = |(_, join): &(SentStep, Option<SentStep>)| join.is_some_and(|join| !join.has_succeeded());
+        let failed: BTreeSet<u32> = self.ledger.spawns().filter(has_failed).map(|(spawn, _)| spawn.position).collect();
+        let last_undone_at = any_undone.0.values().flatten().map(|span| span.end).max().unwrap_or(0);
         let is_reversed = |step: &SentStep| {
             let Some(child) = step.entry.child() else {
                 return against_steps.meet(step.entry, [self.mark_of(step), ANY_KEY]);
             };
             let by_steps = match told.get(&(step.handler, step.owner)) {
                 Some(StandingMarks(marks)) if marks.is_empty() => return false,
+                // Its spawn may have any key, and may outlast it.
+                Some(StandingMarks(marks)) if marks.contains(&LEAVES_SPAWN) => step.position < last_undone_at,
                 Some(StandingMarks(marks)) if !marks.contains(&ANY_KEY) => {
                     undone.meet(step.entry, marks.iter().copied().chain([ANY_KEY]))
                 }
-                None if step.entry.purpose == Some(Purpose::Start) => undone.meet(step.entry, [KEYS_OF_SPAWN]),
+                None if failed.contains(&step.position) => false,
                 _ => any_undone.meet(step.entry, [ANY_KEY]),
             };
             by_steps || (step.entry.has_passed_losers && has_undone_chains) || by_input(step, &child)

@@ -17,8 +17,8 @@ use crate::codec;
 /// No JSON has this byte.
 const HEADING: u8 = 0xff;
 
-/// Stands for the keys that a spawned child has computed.
-pub(super) const KEYS_OF_SPAWN: Mark = 1;
+/// Says that the run, or a child that it has awaited, has spawned a child and has not seen its end.
+pub(super) const LEAVES_SPAWN: Mark = 1;
 
 /// The keys of the steps that stand and of the named undos, in a run and in the children that it has awaited. A step with no undo
 /// counts too, since a run above it may have named one. Runtime version 22 cannot read them.
@@ -43,13 +43,17 @@ impl StandingMarks {
 impl Exchange {
     /// For a run that has succeeded. One that cannot list its steps may have any key, as may one that has continued.
     pub(super) fn standing_marks(&self) -> StandingMarks {
+        let mut of_children = self.ledger.standing_in_children.values();
+        if self.ledger.spawns().any(|(_, join)| join.is_none()) || of_children.any(|it| it.0.contains(&LEAVES_SPAWN)) {
+            return StandingMarks([LEAVES_SPAWN].into());
+        }
         let named = self.debts.named_keys.iter().copied().take(MOST_REPORTED + 1);
         let mut marks = BTreeSet::from_iter(named.chain(self.is_successor.then_some(ANY_KEY)));
         for step in self.ledger.steps().filter(|step| self.stands(step)) {
             match (step.entry.purpose, self.ledger.standing_in_children.get(&step.position)) {
                 (_, Some(StandingMarks(of_child))) => marks.extend(of_child),
                 (Some(Purpose::AwaitEnd), None) => _ = marks.insert(ANY_KEY),
-                (Some(_), None) => _ = marks.insert(KEYS_OF_SPAWN),
+                (Some(_), None) => {}
                 (None, None) => _ = marks.insert(step.owner.1),
             }
             if marks.len() > MOST_REPORTED {

@@ -1,6 +1,6 @@
 # A removed workflow's schedule goes on starting runs
 
-**Open.** Broken promise.
+**Mended.** Broken promise.
 
 ## How it showed
 
@@ -12,8 +12,13 @@ The name stays in the catalog, and the schedule's timer does not ask whether the
 
 ## Fix
 
-None has been tried.
+The home refuses a timer's start of a workflow that only earlier manifests have. So the timer shows as paused, and says why, as it does when a linked build lacks the workflow. It goes on once the workflow is back.
+Other runs may still start such a child, since an older worker may be finishing them.
 
 ## Test
 
 `tools/cases/run reports/removed_workflow_is_scheduled`.
+
+## Cost
+
+The one time at which the timer has paused counts as started, and runs when the workflow is back.

@@ -9,10 +9,10 @@ use smallvec::smallvec;
 
 use super::{
     Workflows, clients::is_same_input, deadlock::report_any_cycle, eviction::log, holders::ask_about_last_joiner,
-    subscriptions::Publisher,
+    report_refusal, subscriptions::Publisher,
 };
 use crate::{
-    Action, Failure, Outcome, RunId, ShardId, StepId,
+    Action, Failure, HandlerId, Outcome, RunId, ShardId, StepId,
     application::{ChildStep, KEY_BYTES, Occurrence, Purpose},
     backup::Terms,
     codec,
@@ -43,6 +43,10 @@ impl Asker {
     pub fn new(chain: &Handoff, awaited_at: Option<u32>, key: Bytes) -> Asker {
         let position = awaited_at.unwrap_or(chain.step().position);
         Asker { step: StepId { position, ..chain.step() }, original: StepId { position, ..chain.original_step() }, key }
+    }
+
+    fn is_schedule(&self) -> bool {
+        !self.key.is_empty() && Start::workflow_in(&self.key) == TIMER.id
     }
 
     fn as_holder(&self) -> Holder {
@@ -93,7 +97,7 @@ impl ChildRequest {
             return None;
         }
         let id = Start::id_in(key);
-        if !asker.key.is_empty() && Start::workflow_in(&asker.key) == TIMER.id {
+        if asker.is_schedule() {
             return Some(Failure::new(format!("the id `{id}` belongs to a workflow that the schedule did not start")));
         }
         match is_same_input((executor.shard(), next_hop(chain).handler), [&self.input, input], context) {
@@ -271,6 +275,11 @@ impl Workflows {
         executor: &mut Executor,
         context: &mut Context,
     ) {
+        // A run under way may still need a removed workflow of an older worker's, but a schedule brings new work.
+        if request.asker.is_schedule() && is_removed(next_hop(&chain).handler, context) {
+            let why = "has been removed by a deploy, so its schedule waits until it is back".into();
+            return report_refusal(self.shard, &chain, why, context);
+        }
         let tier = match self.admit_child(&chain.trail, request.purpose, context) {
             Ok(Some(tier)) => tier,
             Ok(None) => return,
@@ -390,6 +399,14 @@ impl Workflows {
         chain.trail.announced = false;
         executor.hand_on(chain, outcome, context);
     }
+}
+
+/// Whether only earlier manifests have this workflow. The catalog keeps their names.
+fn is_removed(workflow: HandlerId, context: &Context) -> bool {
+    let names = context.catalog.remote(workflow).and_then(|remote| remote.name.split_once('/'));
+    names.is_some_and(|(service, name)| {
+        context.layout.manifests.get(service).is_some_and(|stored| stored.retired().workflows.contains_key(name))
+    })
 }
 
 fn has_join_record(step: StepId, sought: &Bytes, head: &Head) -> bool {

@@ -28,4 +28,4 @@ The queue counts all tries in place as one use. They keep to the rate by themsel
 
 ## Cost
 
-While other runs wait for the limit, each try takes journal lines, so a run that competes for long enough fills its journal.
+While other runs wait for the limit, each try takes journal lines, which [do not count against its limit](new-limit-fails-long-run.md).

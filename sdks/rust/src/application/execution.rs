@@ -88,6 +88,7 @@ impl Execution {
         let has_permits = self.flow.exchange().permits.is_in_use();
         let is_taken = has_permits && self.flow.take_result_for_permits(position, &result);
         let mut exchange = self.flow.exchange();
+        is_taken.then(|| exchange.usage.overhead.add_line());
         let next_in_turn = exchange.usage.chain_returned(position, &result);
         let result = if exchange.usage.drops_values() { result.without_value() } else { result };
         exchange.children.remove(&position);
@@ -124,6 +125,7 @@ impl Execution {
             // A wait for a child must pass this on.
             woken.extend(std::mem::take(&mut exchange.wakers).into_values());
         } else if let Occurrence::Permitted { position } = occurrence {
+            exchange.usage.overhead.add_line();
             woken.extend(exchange.wakers.remove(position));
             woken.extend(exchange.watchers.remove(position).into_iter().flatten());
         }
@@ -191,10 +193,13 @@ impl Execution {
         self.flow.exchange().permits.ticket_of(chain, code).is_some()
     }
 
-    /// Has the next refusal of each step that holds a permit count as final, so that the permit is given back.
+    /// Has the next refusal of each step that holds a permit count as final, so that the permit is given back. A run whose
+    /// journal has no room for more tries keeps its permits.
     pub fn stop_limited_retries_in_place(&self) {
-        let super::flow::Exchange { endless_retries, permits, .. } = &mut *self.flow.exchange();
-        endless_retries.retain(|&position, _| !permits.are_held_for(position));
+        let super::flow::Exchange { endless_retries, permits, usage, .. } = &mut *self.flow.exchange();
+        if usage.has_room_for_try() {
+            endless_retries.retain(|&position, _| !permits.are_held_for(position));
+        }
     }
 
     /// Says whether the first activation must wait, because a deploy has limited the workflow since the run started.
@@ -291,6 +296,7 @@ impl Execution {
                 exchange.cancelled_at = Some(*position);
             }
         }));
+        exchange.usage.overhead.is_excused |= exchange.patches.excuses_overhead();
     }
 
     /// For a journal whose cancellation no code has seen. Mended code meets the lines before it first, and must begin
@@ -335,6 +341,7 @@ impl Execution {
     pub fn advance(&mut self, catalog: &Catalog) -> Result<Option<Outcome>, Failure> {
         let Some(future) = &mut self.future else { return Ok(None) };
         self.flow.exchange().permits.follow(catalog);
+        self.flow.excuse_overhead_if_long();
         let mut context = Context::from_waker(Waker::noop());
         let polled = self.panic.take().map_or_else(|| Pin::new(future).poll(&mut context), |it| Poll::Ready(Err(it)));
         let Poll::Ready(ending) = polled else { return Ok(None) };

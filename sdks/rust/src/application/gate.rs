@@ -36,6 +36,9 @@ impl Flow {
             let asked = self.round();
             let permits = self.take_permits(&leg).await?;
             has_waited |= !permits.is_empty();
+            if !permits.is_empty() {
+                self.exchange().usage.overhead.add_turn(leg.route.hops.len());
+            }
             if has_waited {
                 self.begin_wait().await;
                 self.admit_chain(leg.route.hops.len(), 0, 0).await?;

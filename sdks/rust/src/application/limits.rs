@@ -22,6 +22,7 @@ use super::{
     child::Children,
     flow::{Exchange, KeptWaker},
     losers::UndoPause,
+    overhead::Overhead,
     turns::Turns,
 };
 use crate::{
@@ -71,13 +72,29 @@ pub(super) struct Usage {
     /// The position and length of each chain that is not back yet.
     under_way: SmallVec<[(u32, u32); 2]>,
     pub(super) turns: Turns,
+    /// The part of these counts that permits have caused.
+    pub(super) overhead: Overhead,
     breach: Option<Failure>,
     is_code_gone: bool,
 }
 
 impl Usage {
     pub fn has_room_for_line(&self, bytes: usize) -> bool {
-        self.lines < JOURNAL_LINES && self.journal_bytes + bytes <= JOURNAL_BYTES
+        self.lines < JOURNAL_LINES + self.overhead.excused().lines && self.journal_bytes + bytes <= JOURNAL_BYTES
+    }
+
+    /// Whether a retry without end can afford to give up its permit, which puts its next try in the journal.
+    pub(super) fn has_room_for_try(&self) -> bool {
+        let leaves_an_eighth = |used: usize, most: usize| used < most - most / 8;
+        let has_lines = self.overhead.is_excused || leaves_an_eighth(self.lines.max(self.requests), JOURNAL_LINES);
+        has_lines
+            && self.overhead.has_room_for_try()
+            && leaves_an_eighth(self.journal_bytes, JOURNAL_BYTES)
+            && leaves_an_eighth(self.sent_bytes, SENT_BYTES)
+    }
+
+    fn own_requests(&self) -> usize {
+        self.requests.saturating_sub(self.overhead.excused().requests)
     }
 
     /// Whether signals must wait for the code to read those that it has. They would otherwise take the room that it needs to
@@ -130,10 +147,11 @@ impl Usage {
     /// Says whether the code may go on.
     pub(super) fn add_waits(&mut self, count: usize) -> bool {
         self.waits += count;
-        if self.waits > WAITS {
+        let fits = self.waits <= WAITS + self.overhead.excused().waits;
+        if !fits {
             self.exceed(format!("a run may have {WAITS} waits and steps"));
         }
-        self.waits <= WAITS
+        fits
     }
 
     pub(super) fn add_line(&mut self, bytes: usize) {
@@ -167,7 +185,7 @@ impl Usage {
     /// Says whether the undo can be kept. Undos have as much room again, since their steps have already happened.
     pub(super) fn add_undo(&mut self, bytes: usize) -> bool {
         self.add_requests("the input of an undo, which cannot be run,", 1, bytes);
-        bytes <= VALUE_BYTES && self.requests <= 2 * JOURNAL_LINES && self.sent_bytes <= 2 * SENT_BYTES
+        bytes <= VALUE_BYTES && self.own_requests() <= 2 * JOURNAL_LINES && self.sent_bytes <= 2 * SENT_BYTES
     }
 
     fn add_requests(&mut self, what: &str, count: usize, bytes_each: usize) {
@@ -181,7 +199,7 @@ impl Usage {
 
     fn add_sent(&mut self, bytes: usize) {
         self.sent_bytes += bytes;
-        if self.requests > JOURNAL_LINES || self.sent_bytes > SENT_BYTES {
+        if self.own_requests() > JOURNAL_LINES || self.sent_bytes > SENT_BYTES {
             let mebibytes = SENT_BYTES >> 20;
             self.exceed(format!(
                 "a run may have {JOURNAL_LINES} chains, children and undos, with {mebibytes} MiB of input"

@@ -23,6 +23,7 @@ mod leftovers;
 mod limits;
 mod linked;
 mod losers;
+mod overhead;
 mod parallel;
 mod patch;
 mod permits;

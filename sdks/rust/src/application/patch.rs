@@ -17,6 +17,8 @@ const RULES_OF_NEW_WORKER: &str = "tidewater: runtime version 23, with its worke
 const PATCHES_OF_NEW_WORKERS: [&str; 3] = [RULES_OF_V23, "tidewater.revocation", "tidewater.branches"];
 /// Begins a patch that goes on with a position. From there on, no loser is undone while its twin stands.
 const TWINS_ARE_SPARED_FROM: &str = "tidewater: twins are spared from step ";
+/// What permits add to the run does not count against its size limits. No run gets it once it has passed one.
+const OVERHEAD_IS_EXCUSED: &str = "tidewater: permits take no room";
 /// Is listed in a `start` beside the journal's patches, if the node cannot follow its worker in that way.
 pub(super) const NODE_KEEPS_OLD_RULES: &str = "tidewater: the node follows runtime version 22";
 
@@ -42,6 +44,11 @@ impl Patches {
         }));
         let position = |(name, _): &(String, bool)| name.strip_prefix(TWINS_ARE_SPARED_FROM)?.parse().ok();
         self.spares_twins_from = self.journaled.iter().find_map(position);
+    }
+
+    /// At the beginning of a replay.
+    pub fn excuses_overhead(&self) -> bool {
+        self.journaled.iter().any(|(name, _)| name == OVERHEAD_IS_EXCUSED)
     }
 
     pub fn is_replaying(&self) -> bool {
@@ -133,6 +140,16 @@ impl Flow {
             });
         }
         patches.spares_twins_from.is_some_and(|first| first <= *next_position)
+    }
+
+    /// Any run takes this rule up after `finish-upgrade`, whichever others it follows. A short run is spared the patch.
+    pub(super) fn excuse_overhead_if_long(&self) {
+        let Exchange { patches, permits, usage, .. } = &mut *self.exchange();
+        let is_due = permits.is_in_use() && usage.is_long() && !usage.overhead.is_excused && !usage.is_breached();
+        if is_due && !patches.is_replaying && self.runtime_version() >= RuntimeVersion::V23 {
+            usage.overhead.is_excused = true;
+            patches.add_fresh(Occurrence::Patched { name: OVERHEAD_IS_EXCUSED.into(), is_retired: true });
+        }
     }
 
     /// Whether the run's node follows runtime version 22, whatever its worker does. Asking settles no patch.

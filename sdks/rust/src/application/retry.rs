@@ -275,6 +275,7 @@ impl Flow {
                 self.exchange().endless_retries.insert(position, endless);
                 InPlace(self, position)
             });
+            let may_yield_permit = scope.retry.is_endless() && self.exchange().permits.are_held_for(position);
             let resumed = Resumed::new(self, &earlier_tries);
             let ChainResult { succeeded, outcome, .. } = self.result(position).await;
             drop(resumed);
@@ -285,6 +286,9 @@ impl Flow {
             let first_input = self.exchange().debts.settle(position, succeeded);
             leg.input_of_undos = first_input.unwrap_or(leg.input_of_undos);
             let Err(failure) = &outcome else { break (last, outcome) };
+            if may_yield_permit && (failure.is_retryable() || failure.input_to_resume().is_some()) {
+                self.exchange().usage.overhead.add_try(leg.route.hops.len(), leg.undos.len());
+            }
             let must_go_on = || was_resumed || (scope.standing.get() > 1 && self.patched(RETRIES_GO_ON));
             match failure.input_to_resume() {
                 Some(input) => leg.skip(succeeded as usize, input.clone()),

@@ -24,4 +24,4 @@ After those, or once seven eighths of its bytes are used, a run keeps its permit
 
 ## Cost
 
-A journal may have about 76,000 lines, in the same 16 MiB, and its replay takes longer. A run that has given its permit up 2,000 times keeps it, even from a run that would end its refusals.
+A journal may have about 78,000 lines, in the same 16 MiB, and its replay takes longer. A run that has given its permit up 2,000 times keeps it, even from a run that would end its refusals.

@@ -117,15 +117,19 @@ fn a_kill_between_a_trys_intent_and_its_call_tells_of_the_refusals_before() {
 }
 
 #[test]
-#[should_panic(expected = "together they pass the rate")] // Known issue: journal/bugs/tries-in-place-share-a-permit.md
 fn tries_in_place_keep_to_a_rate_together_with_another_runs_use() {
     static PEDLAR: Workflow<(), ()> = Workflow::new("visitors", "pedlar");
     async fn pedlar(flow: Flow, (): ()) -> Result<(), Failure> {
         flow.join_all((0..ENOUGH_TIMERS).map(|_| flow.sleep(Duration::from_millis(1)))).await;
         flow.retry(Retry::forever(), || flow.call(&RING, flow.id(), &())).await
     }
+    static GUEST: Workflow<(), ()> = Workflow::new("visitors", "guest");
+    async fn guest(flow: Flow, (): ()) -> Result<(), Failure> {
+        flow.call(&RING, flow.id(), &()).await
+    }
     // Tries would be a whole period apart if that were short.
-    let limited = house().workflow(&PEDLAR, pedlar).limit_step(&RING, Limit::rate(2, Duration::from_secs(120)));
+    let limited = house().workflow(&PEDLAR, pedlar).workflow(&GUEST, guest);
+    let limited = limited.limit_step(&RING, Limit::rate(2, Duration::from_secs(120)));
     let mut cluster = stage::start(limited, Settings::default());
     let rings = |cluster: &Cluster| -> Vec<_> {
         let calls = cluster.history().iter().filter(|it| matches!(it.observation, Observation::CalledOutside(_)));
@@ -138,8 +142,9 @@ fn tries_in_place_keep_to_a_rate_together_with_another_runs_use() {
     let alone = rings(&cluster);
     assert!(alone.len() >= 3 && keep_to_the_rate(&alone), "calls at {alone:?}");
 
-    let welcome = Role(VISITOR, "welcome");
-    welcome.start(&mut cluster, &(0, 1));
+    let welcome = Role(GUEST, "welcome");
+    welcome.start(&mut cluster, &());
+    cluster.run_for(130 * SECOND);
     assert_eq!(welcome.result(&mut cluster), Ok(()));
     let together = rings(&cluster);
     assert!(keep_to_the_rate(&together), "together they pass the rate, with calls at {together:?}");

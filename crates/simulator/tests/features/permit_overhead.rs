@@ -53,11 +53,15 @@ async fn hoarder(flow: Flow, (): ()) -> Result<(), Failure> {
 }
 
 fn start() -> Cluster {
+    start_with(Limit::concurrency(1))
+}
+
+fn start_with(on_knocks: Limit) -> Cluster {
     let workflows = Application::new().workflow(&NEWSLETTER, newsletter).workflow(&VISITOR, visitor);
     let workflows = workflows.workflow(&HOARDER, hoarder);
     let workflows = workflows.workflow(&PORTER, |flow, ()| async move { flow.call(&OPEN, "door", &()).await });
     let steps = workflows.handler(&MAIL).handler(&WALK).handler(&KNOCK).handler(&OPEN).limiter(&TENANTS);
-    let limited = steps.limit_step(&MAIL, Limit::concurrency(50)).limit_step(&KNOCK, Limit::concurrency(1));
+    let limited = steps.limit_step(&MAIL, Limit::concurrency(50)).limit_step(&KNOCK, on_knocks);
     stage::start(limited, Settings::default())
 }
 
@@ -94,4 +98,19 @@ fn retries_that_compete_for_a_permit_do_not_fill_their_journals() {
     }
     Role(PORTER, "porter").start(&mut cluster, &());
     assert_eq!(visitors.map(|visitor| visitor.result(&mut cluster)), [Ok(()), Ok(())]);
+}
+
+#[test]
+fn tries_take_a_permit_each_from_a_long_period_and_after_a_thousand_are_a_period_apart() {
+    let (mut cluster, visitor) = (start_with(Limit::rate(5_000, Duration::from_secs(120))), Role(VISITOR, "ada"));
+    let knocks = |cluster: &Cluster| stage::points_of(cluster, KNOCK.id()).len();
+    visitor.start(&mut cluster, &());
+    cluster.run_for(150 * SECOND);
+    let before = knocks(&cluster);
+    cluster.run_for(120 * SECOND);
+    assert!(before > 1_000);
+    assert_eq!(knocks(&cluster), before + 1);
+    Role(PORTER, "porter").start(&mut cluster, &());
+    cluster.run_for(120 * SECOND);
+    assert_eq!(visitor.result(&mut cluster), Ok(()));
 }

@@ -202,6 +202,12 @@ impl Execution {
         }
     }
 
+    /// Has the next refusal of the chain at this position count as final, if the journal can spare the room. Says whether it can.
+    pub fn journal_try(&self, position: u32) -> bool {
+        let super::flow::Exchange { endless_retries, usage, .. } = &mut *self.flow.exchange();
+        usage.has_room_for_try() && usage.overhead.has_tries_to_spare() && endless_retries.remove(&position).is_some()
+    }
+
     /// Says whether the first activation must wait, because a deploy has limited the workflow since the run started.
     pub fn hold_for_new_limit(&self, catalog: &Catalog) -> bool {
         let (workflow, version) = (self.flow.shared.workflow, self.flow.runtime_version());

@@ -9,8 +9,8 @@ const MOST_LINES: usize = 60_000;
 /// A run that has made so many keeps its permit, and so makes its tries in place.
 const MOST_TRIES: usize = 2_000;
 
-/// A try's refusal, and the random number and the timer of its pause.
-const LINES_OF_TRY: usize = 3;
+/// A try's refusal, and its pause: a random number, and a timer, which is two lines.
+const LINES_OF_TRY: usize = 4;
 
 /// Beside its steps: its two turns, its pause, and a worker's decisions on its lines.
 const WAITS_OF_TRY: usize = 8;
@@ -57,6 +57,11 @@ impl Overhead {
             self.counts.requests += 1 + undos;
             self.counts.waits += WAITS_OF_TRY + steps;
         }
+    }
+
+    /// Half of the tries are kept for when other runs wait.
+    pub fn has_tries_to_spare(&self) -> bool {
+        self.tries < MOST_TRIES / 2
     }
 
     pub fn has_room_for_try(&self) -> bool {

@@ -35,7 +35,14 @@ impl Workflows {
         };
         let count = sent.refusals.as_ref().map_or(0, |it| it.count);
         let pause = retry.pause_after(journaled_tries.saturating_add(count)).as_micros().min(1 << 60) as Micros;
-        let pause = context.random.u64(pause / 2..=pause).max(context.catalog.least_pause_between_tries(result.last));
+        let pause =
+            context.random.u64(pause / 2..=pause).max(context.catalog.least_pause_between_attempts(result.last));
+        let period = context.catalog.least_pause_between_tries(result.last);
+        // A try that must not wait for a long period needs a permit of its own.
+        if pause < period && self.live[&id].progress.phase.execution().is_some_and(|it| it.journal_try(position)) {
+            return self.send_chains(id, |sent| sent.position == position, executor, context);
+        }
+        let (Some(sent), pause) = (self.sent_at(id, position), pause.max(period)) else { return };
         let refusals = Refusals { count: count.saturating_add(1), last_reason: failure.reason().into() };
         (sent.refusals, sent.resends, sent.due) = (Some(Box::new(refusals)), 0, context.now + pause);
         self.agenda.insert((context.now + pause, id));

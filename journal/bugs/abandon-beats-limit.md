@@ -14,6 +14,8 @@ A probe asks whether the run has ended, and not whether its call has.
 
 It was not attempted. The ticket would have to last until the effect's shard has closed the call, and a run is abandoned just when that shard or its external system does not answer.
 
+The guide to limits also promises that an abandoned run's permit is free within 30 s. For a call that stays open for longer, only one of the two promises can be kept.
+
 ## Test
 
 `tools/cases/run workflows/abandon_beats_limit`.

@@ -18,6 +18,13 @@ The loss stays silent, though the design asks for a refusal or a doubt where two
 
 Hiding the old row from the key that deletes it, and keeping its bytes, was also judged on paper. Ada's row would survive `book-626`. But if the row was that key's own, scans and the key `ada` would go on seeing a row whose deletion was confirmed. The wrong read would stay too.
 
+## Waiting was tried
+
+A step was made to wait, and say why, if it met an old row that may also belong to the key which equals its name. That stops `book-626`. But of 2,000 keys that each read their own old row under a free name, as the guide tells them to, 8 paused for good.
+So it was taken out. Nothing can end such a wait: a key's read proves nothing, since both histories have it.
+
+Waiting only where the table's other old rows all look like their names' own was judged on paper. It cannot help a table of one row, and it still stops one in 256 of the tables that have a single freely named row beside such rows.
+
 ## Test
 
 `tools/cases/run rust/old_row_is_shared` is expected to fail. The other history is `rows::flat_to_nested::a_key_of_the_same_slot_as_a_name_keeps_its_old_rows_of_that_name`.

@@ -48,24 +48,36 @@ fn count_lost(parts: &[(&TallyId, &Tally)], all: &BTreeMap<TallyId, Tally>) -> u
 
 fn add_up(parts: &[(&TallyId, &Tally)], actions_lost: u64, fates: &Fates) -> Recovery {
     let TallyId { shard, incarnation, .. } = *parts[0].0;
-    let edges = totals(parts.iter().map(|(id, tally)| ((id.previous, id.reporter.0), tally.discarded)));
+    let edges = highest(parts.iter().map(|(id, tally)| ((id.previous, id.reporter.0), tally.discarded)));
+    let homes_rewound = highest(parts.iter().map(|(id, tally)| (id.reporter.0, tally.rewound)));
     Recovery {
         shard,
         incarnation,
         cut: fates.descriptor(shard).cuts.iter().find(|(ended, _)| *ended == incarnation).map_or(0, |cut| cut.1),
         actions_lost,
-        actions_discarded: totals(parts.iter().map(|(id, tally)| (id.reporter.0, tally.discarded))),
+        actions_discarded: totals(edges.iter().map(|&((_, reporter), actions)| (reporter, actions))),
         dependencies: edges.into_iter().map(|((from, to), actions)| (from, to, actions)).collect(),
-        workflows_rewound: parts.iter().map(|(_, tally)| tally.rewound).sum(),
-        homes_rewound: totals(parts.iter().map(|(id, tally)| (id.reporter.0, tally.rewound))),
+        workflows_rewound: homes_rewound.iter().map(|(_, rewound)| rewound).sum(),
+        homes_rewound,
         ended: parts.iter().find_map(|(_, tally)| tally.ended),
         took: parts.iter().find_map(|(_, tally)| tally.took),
     }
 }
 
-/// Leaves out the keys that come to nothing.
+/// For the counts of one shard's successive leaders. Each decides again what the last had not saved, so their sum may be too high.
+fn highest<Key: Ord>(counts: impl Iterator<Item = (Key, u64)>) -> Vec<(Key, u64)> {
+    combine(counts, u64::max)
+}
+
 fn totals<Key: Ord>(counts: impl Iterator<Item = (Key, u64)>) -> Vec<(Key, u64)> {
-    let mut totals = BTreeMap::new();
-    counts.filter(|(_, count)| *count > 0).for_each(|(key, count)| *totals.entry(key).or_default() += count);
-    totals.into_iter().collect()
+    combine(counts, u64::saturating_add)
+}
+
+/// Leaves out the keys that come to nothing.
+fn combine<Key: Ord>(counts: impl Iterator<Item = (Key, u64)>, merge: fn(u64, u64) -> u64) -> Vec<(Key, u64)> {
+    let mut merged = BTreeMap::new();
+    for (key, count) in counts.filter(|(_, count)| *count > 0) {
+        merged.entry(key).and_modify(|known| *known = merge(*known, count)).or_insert(count);
+    }
+    merged.into_iter().collect()
 }

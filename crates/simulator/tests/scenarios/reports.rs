@@ -9,7 +9,7 @@ use tidewater_simulator::{
 use crate::stage::*;
 
 /// On the shard's first incarnation, once everyone has had time to report.
-fn report_on(stage: &mut Stage, shard: ShardId) -> Recovery {
+pub fn report_on(stage: &mut Stage, shard: ShardId) -> Recovery {
     stage.run_for(5 * SECOND);
     let asked = stage.insist(&Request::Shard(ShardId::COORDINATOR, ShardRequest::Recoveries));
     let Ok(Response::Recoveries(all)) = asked else { panic!("there are no reports: {asked:?}") };

@@ -90,7 +90,7 @@ impl Workflows {
             run
         });
         self.room.gather(&mut run.gathered, head.runs.get(&id).map_or(0, |saved| saved.journal_bytes()));
-        run.discarded |= head.discarded.get(&id).unwrap_or(&0);
+        run.note_discarded(*head.discarded.get(&id).unwrap_or(&0));
         (run.first_action, run.attempt) = (first_action, run.attempt.saturating_add(1));
         run.progress = Progress::default();
         self.set_alarm(id, context);

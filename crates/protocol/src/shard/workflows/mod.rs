@@ -186,6 +186,8 @@ pub struct Run {
     discarded: u64,
     /// One for each cut that has been counted among those.
     losses: Vec<Rollback>,
+    /// The bits of further attempts that have lost work to one of those cuts.
+    discarded_again: u64,
     /// Those bits that its history has.
     logged_rollbacks: u64,
     summary: Summary,
@@ -230,6 +232,7 @@ impl Run {
             attempt: 0,
             discarded: 0,
             losses: vec![],
+            discarded_again: 0,
             logged_rollbacks: 0,
             summary: Summary::default(),
             last_progress: since,

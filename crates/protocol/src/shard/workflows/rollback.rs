@@ -13,6 +13,13 @@ use crate::{
     state_machine::{Origin, Record, Write},
 };
 
+impl Run {
+    /// Takes the bits of the attempts that a shard has discarded work of. Its reports of them may have been lost.
+    pub(super) fn note_discarded(&mut self, attempts: u64) {
+        self.discarded |= attempts & !self.discarded_again;
+    }
+}
+
 impl Workflows {
     /// These shards have new leaders, and so new cuts.
     pub fn learn_cuts(&mut self, shards: &[ShardId], executor: &mut Executor, context: &mut Context) {
@@ -76,12 +83,15 @@ impl Workflows {
 
     /// One cut counts once, though copies of a chain from several attempts may each come back as its orphan.
     fn count_rollback(&mut self, id: RunId, attempt: u8, lost: Point, context: &mut Context) {
-        let is_new = |run: &Run| {
-            !run.losses.iter().filter_map(|it| it.lost).any(|counted| counted.shares_incarnation_with(&lost))
-        };
-        let Some(run) = self.live.get_mut(&id).filter(|run| is_new(run)) else { return };
+        let (Some(run), bit) = (self.live.get_mut(&id), Origin::attempt_bit(attempt)) else { return };
+        let is_same_cut = |known: &Rollback| known.lost.is_some_and(|known| known.shares_incarnation_with(&lost));
+        if let Some(place) = run.losses.iter().position(is_same_cut) {
+            // A cut that has shared its attempt with an earlier cut has not counted yet.
+            let has_counted = run.losses[..place].iter().all(|earlier| earlier.attempt != run.losses[place].attempt);
+            run.discarded_again |= if has_counted { bit } else { 0 };
+            return;
+        }
         run.losses.push(Rollback { attempt, at: context.wall_time(), lost: Some(lost) });
-        let bit = Origin::attempt_bit(attempt);
         if run.discarded & bit == 0 {
             run.discarded |= bit;
             context.tallies.of(lost, (self.shard, self.incarnation)).rewound += 1;

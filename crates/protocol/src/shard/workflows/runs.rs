@@ -105,7 +105,7 @@ impl Workflows {
         }
         let Some(sent) = self.run(trail.run).progress.accept(trail.position, &result) else { return };
         let run = self.live.get_mut(&trail.run).expect("the run is live");
-        run.discarded |= trail.discarded;
+        run.note_discarded(trail.discarded);
         if let (Some(reckoning), Some(running)) = (&mut run.progress.reckoning, run.progress.phase.running()) {
             reckoning.bring_home(trail.position, &trail.terms, running.step_digest.steps);
         }

@@ -119,6 +119,13 @@ pub enum Response {
         aim: Aim,
         since: Micros,
     },
+    /// As `Runs`, from a home whose clock is so far behind the search's fence that runs may yet end behind that. From runtime
+    /// version 23.
+    RunsOfSlowHome {
+        runs: Vec<RunReport>,
+        next: Option<Box<Position>>,
+        children: Vec<ShardId>,
+    },
 }
 
 /// Why a request got no answer. It may be sent again.

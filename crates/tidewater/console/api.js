@@ -15,8 +15,9 @@ export const token = {
 
 export const get = (path) => send(path, {});
 
-export async function send(path, request) {
-  const headers = { authorization: `Bearer ${token.get()}` };
+/** An order is sent twice, first for its aim. So no try that a proxy delivers late can act after a refusal. */
+export async function send(path, request, aim = "none") {
+  const headers = { authorization: `Bearer ${token.get()}`, "tidewater-aim": aim };
   if (request.body) headers["content-type"] = "application/json";
   const response = await fetch(`..${path}`, { ...request, headers, signal: AbortSignal.timeout(15000) }).catch(() => {
     throw new Error("the node that serves this page does not answer");
@@ -24,6 +25,7 @@ export async function send(path, request) {
   if (response.status === 401 || response.status === 403) throw new WrongToken("That is not the operator's token");
   if (!response.headers.get("content-type")?.includes("json")) throw new Error(`a proxy answered ${response.status}`);
   const body = JSON.parse(await response.text(), keepDigits);
+  if (response.status === 428 && body.aim) return send(path, request, body.aim);
   if (!response.ok) throw new Error(body.detail);
   return body;
 }

@@ -14,11 +14,15 @@ use ureq::{
 use crate::{
     Error,
     cluster::{Certificates, Folder, Plan, Secret},
-    http::reports::ClusterReport,
+    http::{clients_aim, reports::ClusterReport},
 };
 
 /// How many ingresses are heard before a command takes a failure for the whole cluster's.
 const OPINIONS: usize = 3;
+/// An order needs a new aim whenever its run is replayed just before it arrives.
+const MOST_AIMS: usize = 8;
+
+type Answer = (http::StatusCode, Vec<u8>);
 
 pub struct Remote {
     agent: Agent,
@@ -149,8 +153,24 @@ impl Remote {
         Err(Error::Unreachable(failure))
     }
 
-    fn send(&self, method: &http::Method, url: &str, body: &str) -> Result<(http::StatusCode, Vec<u8>), ureq::Error> {
-        let request = http::Request::builder().method(method).uri(url);
+    /// It fetches an order's aim itself, so that no try which it has given up can act after a refusal.
+    fn send(&self, method: &http::Method, url: &str, body: &str) -> Result<Answer, ureq::Error> {
+        let mut answer = self.exchange(method, url, body, http::HeaderValue::from_static(clients_aim::NO_AIM))?;
+        for _ in 0..MOST_AIMS {
+            let Some(aim) = clients_aim::demanded_by(answer.0, &answer.1) else { break };
+            answer = self.exchange(method, url, body, aim)?;
+        }
+        Ok(answer)
+    }
+
+    fn exchange(
+        &self,
+        method: &http::Method,
+        url: &str,
+        body: &str,
+        aim: http::HeaderValue,
+    ) -> Result<Answer, ureq::Error> {
+        let request = http::Request::builder().method(method).uri(url).header(clients_aim::HEADER, aim);
         let request = request.header(http::header::AUTHORIZATION, format!("Bearer {}", self.token));
         let mut response =
             self.agent.run(request.header(http::header::CONTENT_TYPE, "application/json").body(body)?)?;
@@ -176,6 +196,26 @@ mod tests {
     };
 
     use super::*;
+
+    #[test]
+    fn an_order_is_sent_without_an_aim_and_then_with_the_one_that_it_is_given() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let ingresses = vec![format!("http://{}", listener.local_addr().unwrap())];
+        let ingress = std::thread::spawn(move || {
+            [(428, r#"{"aim":"0a"}"#), (200, "null")].map(|(status, body)| {
+                let (mut stream, _) = listener.accept().unwrap();
+                let head = BufReader::new(&stream).lines().map(Result::unwrap).take_while(|line| !line.is_empty());
+                let aims: String = head.filter(|line| line.starts_with(clients_aim::HEADER)).collect();
+                let length = body.len();
+                write!(stream, "HTTP/1.1 {status} X\r\nconnection: close\r\ncontent-length: {length}\r\n\r\n{body}")
+                    .unwrap();
+                aims
+            })
+        });
+        let agent = Agent::config_builder().proxy(None).http_status_as_error(false).build().into();
+        Remote { agent, ingresses, preferred: 0.into(), token: "".into() }.post::<()>("/kill").unwrap();
+        assert_eq!(ingress.join().unwrap(), ["tidewater-aim: none", "tidewater-aim: 0a"]);
+    }
 
     #[test]
     fn an_answer_of_many_megabytes_is_read_whole() {

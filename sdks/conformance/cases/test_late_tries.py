@@ -10,11 +10,13 @@ from collections.abc import Iterator
 from pathlib import Path
 from urllib.parse import urlsplit
 
+import httpx
 import pytest
 
 from harness.app import App
 from harness.programs import PATIENCE_SECONDS, Client, ClientError
 from harness.scripts import SIGNAL
+from harness.waiting import eventually
 
 
 @contextlib.contextmanager
@@ -59,3 +61,31 @@ def test_a_copy_of_an_order_that_found_no_run_does_not_act_on_a_later_run(
             answer += more
     run.signal("wanted")
     assert run.output() == "wanted"
+
+
+def send_as_operator(app: App, request: str, aim: str) -> httpx.Response:
+    method, path = request.split()
+    headers = {"Authorization": f"Bearer {app.cluster.listed['token']}", "Tidewater-Aim": aim}
+
+    def send() -> httpx.Response:
+        url, body = app.cluster.listed["ingress"][0] + path, "refused" if method == "PUT" else None
+        return httpx.request(method, url, headers=headers, json=body, timeout=PATIENCE_SECONDS, trust_env=False)
+
+    return eventually(send, lambda it: it.status_code != 503)
+
+
+@pytest.mark.parametrize("order", ["POST kill", "POST kill?abandon=true", "POST cancel", "PUT signals/note/late"])
+def test_nor_does_a_copy_of_an_operators_order(app: App, key: str, order: str) -> None:
+    request = order.replace(" ", f" /v1/runs/flows/script/{key}/")
+    assert send_as_operator(app, request, "none").status_code == 404
+
+    run = app.start(SIGNAL, id=key).waiting_for()
+    assert send_as_operator(app, request, "none").status_code == 428
+    run.signal("wanted")
+    assert run.output() == "wanted"
+
+
+def test_the_command_fetches_the_aim_of_a_kill(app: App) -> None:
+    run = app.start(SIGNAL).waiting_for()
+    app.cluster.command("workflows", "kill", "flows/script", run.id, "--abandon")
+    assert run.ended().state == "failed"

@@ -38,6 +38,11 @@ pub fn may_use(aim: Aim) -> bool {
     AIMS.try_with(has_sent).unwrap_or(true)
 }
 
+/// Whether the route's order has done nothing, since its client has yet to send the aim.
+pub fn lacks_clients_aim() -> bool {
+    AIMS.try_with(|aims| aims.needed.borrow().is_some()).unwrap_or(false)
+}
+
 struct Requester {
     token: Option<u32>,
     routed: Instant,

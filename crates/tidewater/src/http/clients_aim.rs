@@ -1,10 +1,10 @@
-//! Lets a client fetch the aim of its signal or cancellation itself, as a precondition.
+//! Lets a client fetch the aim of its order itself, as a precondition.
 //!
 //! A try that a proxy delivers late looks like a new request, so an ingress would fetch it a new aim. With this header it gets
 //! none: without an aim it cannot act, and any refusal since has voided the one that it has.
 
 use axum::response::IntoResponse;
-use hyper::header::CONTENT_TYPE;
+use hyper::header::{CONTENT_TYPE, HeaderValue};
 use serde_json::json;
 use tidewater_node::with_clients_aim;
 
@@ -13,12 +13,23 @@ use super::{Request, Response, StatusCode};
 pub const HEADER: &str = "tidewater-aim";
 pub const NO_AIM: &str = "none";
 
-/// Only a generated route is known to give one order, and to do nothing else.
 pub fn sent_with(request: &Request) -> Option<String> {
-    let is_order =
-        matches!(request.uri().path().strip_prefix("/v1/workflows/")?.split('/').nth(3)?, "signals" | "cancel");
-    let aim = request.headers().get(HEADER).filter(|_| is_order)?;
+    let aim = request.headers().get(HEADER).filter(|_| gives_one_order(request.uri().path()))?;
     Some(String::from_utf8_lossy(aim.as_bytes()).into())
+}
+
+/// Only the library's own routes are known to change nothing else.
+fn gives_one_order(path: &str) -> bool {
+    let word = |prefix, place| path.strip_prefix(prefix)?.split('/').nth(place);
+    matches!(word("/v1/workflows/", 3), Some("signals" | "cancel"))
+        || matches!(word("/v1/runs/", 3), Some("signals" | "cancel" | "kill" | "resume"))
+        || matches!(word("/v1/machines/", 1), Some("drain" | "undrain"))
+}
+
+/// The aim that a 428 asks for.
+pub fn demanded_by(status: StatusCode, body: &[u8]) -> Option<HeaderValue> {
+    (status == StatusCode::PRECONDITION_REQUIRED).then_some(())?;
+    serde_json::from_slice::<serde_json::Value>(body).ok()?["aim"].as_str()?.parse().ok()
 }
 
 pub async fn demand(sent: String, route: impl Future<Output = Response>) -> Response {

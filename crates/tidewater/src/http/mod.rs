@@ -24,7 +24,7 @@
 
 mod api;
 pub mod client;
-mod clients_aim;
+pub(crate) mod clients_aim;
 mod compression;
 mod cors;
 mod deadline;

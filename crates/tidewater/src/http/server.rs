@@ -15,8 +15,8 @@ use tidewater_node::{Handle, on_behalf_of};
 use tower::{Layer, ServiceExt};
 
 use super::{
-    Ingress, Origin, Request, Response, Routes, Token, WithWorkers, compression, cors, guarded, operator, request_body,
-    token::OPERATORS_ID,
+    Ingress, Origin, Request, Response, Routes, Token, WithWorkers, clients_aim, compression, cors, guarded, operator,
+    request_body, token::OPERATORS_ID,
 };
 use crate::{
     Client,
@@ -106,7 +106,12 @@ impl<R: Routes> Server<R> {
             let accepted = compression::accepted_by(&request);
             let is_http1 = request.version() < Version::HTTP_2;
             let mut response = if operator::owns(request.uri().path()) {
-                on_behalf_of(None, self.operator.answer(request)).await
+                match clients_aim::sent_with(&request) {
+                    Some(aim) => {
+                        Box::pin(on_behalf_of(None, clients_aim::demand(aim, self.operator.answer(request)))).await
+                    }
+                    None => on_behalf_of(None, self.operator.answer(request)).await,
+                }
             } else {
                 let token = self.token.id_of(request.headers());
                 let answer = |request| guarded::answer(&self.application, &self.node, request, token);

@@ -180,16 +180,20 @@ impl ListArgs {
     fn list(&self) -> Result<(), Error> {
         let (remote, path) = (self.target.remote()?, self.path());
         let (mut found, mut from, mut silent) = (vec![], Some(String::new()), BTreeSet::new());
+        let mut is_incomplete = false;
         while let Some(query) = from.take().filter(|_| found.len() <= self.limit) {
             let page: WorkflowsReport = remote.get(&format!("{path}{query}"))?;
             found.extend(page.workflows);
             silent.extend(page.silent);
-            if page.incomplete {
-                eprintln!("Thousands of runs have ended meanwhile, and some of those may be left out.");
-            }
+            is_incomplete |= page.incomplete;
             from = page.next.map(|next| format!("&from={next}"));
         }
         self.target.print(&&found[..found.len().min(self.limit)], |found| run_tables::workflows(found));
+        if is_incomplete {
+            eprintln!(
+                "Runs that have ended meanwhile may be left out: thousands have, or a home's clock is over a minute behind."
+            );
+        }
         silent.iter().for_each(|shard| eprintln!("{shard} did not answer, and may have runs of an earlier build."));
         if found.len() > self.limit {
             eprintln!("There are more than {}; raise --limit to see them.", self.limit);

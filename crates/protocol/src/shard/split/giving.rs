@@ -178,7 +178,7 @@ impl Split {
         let depth = executor.head().share.depth;
         match context.layout.parent(child).filter(|(parent, _)| *parent == self.shard) {
             Some((_, turn)) if turn < depth => {
-                return tell_once_saved(child, SplitMessage::Released, executor, context);
+                return tell_of_release(child, executor, context);
             }
             Some((_, turn)) if turn == depth => {}
             _ => return,
@@ -324,7 +324,7 @@ impl Split {
         executor.watch_rows(None);
         change_share(ShareChange::Release { kept }, executor, context);
         (self.released_at, self.purging) = (Some(executor.point().index), None);
-        tell_once_saved(child, SplitMessage::Released, executor, context);
+        tell_of_release(child, executor, context);
         self.reopen(executor, context);
         report(child, SplitStage::Released, context);
     }
@@ -367,4 +367,13 @@ impl Split {
         self.reopen(executor, context);
         report(giving.child, SplitStage::Thawed, context);
     }
+}
+
+/// A listing that sets a fence after the release is told of the child, and sets it there too.
+fn tell_of_release(child: ShardId, executor: &mut Executor, context: &mut Context) {
+    let message = match executor.head().resident.earliest_stamp {
+        time if time > 0 && context.layout.runtime_version >= RuntimeVersion::V23 => SplitMessage::ReleasedAfterFence(time),
+        _ => SplitMessage::Released,
+    };
+    tell_once_saved(child, message, executor, context);
 }

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use self::giving::Giving;
 use super::{effects::Effects, executor::Executor, queue::Queue, workflows::Workflows};
 use crate::{
-    Event, Layout, Message, Micros, Point, ShardId, Slots, SplitStage,
+    Event, Layout, Message, Micros, Point, ShardId, Slots, SplitStage, WallTime,
     context::{Context, Environment},
     message::LeaderMessage,
     speculation::Fates,
@@ -41,6 +41,8 @@ pub enum SplitMessage {
     },
     /// The parent's release is durable.
     Released,
+    /// As `Released`, by a parent that a listing has fenced. No action may be stamped before this. From runtime version 23.
+    ReleasedAfterFence(WallTime),
 }
 
 impl SplitMessage {
@@ -56,7 +58,7 @@ impl SplitMessage {
                 Piece::Subscriber(key, _) => Start::try_id_in(key).is_some(),
                 _ => true,
             }),
-            SplitMessage::Begin(_) | SplitMessage::Released => true,
+            SplitMessage::Begin(_) | SplitMessage::Released | SplitMessage::ReleasedAfterFence(_) => true,
         }
     }
 }
@@ -117,6 +119,10 @@ impl Split {
                 self.take_batch(attempt, number, pieces, executor, context)
             }
             SplitMessage::Released => self.begin_serving(workflows, executor, context),
+            SplitMessage::ReleasedAfterFence(time) => {
+                workflows.stamp_from(time, executor, context);
+                self.begin_serving(workflows, executor, context);
+            }
         }
     }
 

@@ -53,17 +53,17 @@ impl Workflows {
         if search.wants_any(false) && !self.backlog.is_empty() {
             return executor.ask_again_soon(client, ShardRequest::List(search), context);
         }
-        if let Some(fence) =
-            search.after.as_ref().filter(|it| it.is_fence() && it.time.0 < context.wall_time() + MOST_CLOCK_LAG)
-        {
-            self.earliest_stamp = self.stamp(context).max(fence.time.0.saturating_add(1));
-            // The next leader's clock may be behind. The page waits until this is durable.
-            if context.layout.runtime_version >= RuntimeVersion::V23 {
-                executor.log(Item::EarliestStamp(self.earliest_stamp), context);
-            }
+        let (fence, horizon) =
+            (search.after.as_ref().filter(|it| it.is_fence()).map(|it| it.time.0), context.wall_time() + MOST_CLOCK_LAG);
+        if let Some(fence) = fence.filter(|&time| time < horizon) {
+            // The page waits until this is durable.
+            self.stamp_from(self.stamp(context).max(fence + 1), executor, context);
         }
+        let is_behind =
+            fence.unwrap_or(0).max(search.since) >= horizon && context.layout.runtime_version >= RuntimeVersion::V23;
         let mut tag = Tag::from(executor.fresh_point(context));
         let response = match self.page(&search, &mut tag, executor.state_machine(), context) {
+            Ok(Response::Runs { runs, next, children }) if is_behind => Response::RunsOfSlowHome { runs, next, children },
             Ok(page) => page,
             Err(Delay::WorkersAreReplaying) if !self.sleeper_checks.is_awaited_by(client, context) => return,
             Err(Delay::WorkersAreReplaying) => {
@@ -79,6 +79,14 @@ impl Workflows {
         };
         let request = Some(ShardRequest::List(search));
         executor.wait(tag, false, Then::Respond { client, response, request }, context);
+    }
+
+    /// It is logged, since the next leader's clock may be behind.
+    pub fn stamp_from(&mut self, time: WallTime, executor: &mut Executor, context: &mut Context) {
+        self.earliest_stamp = time;
+        if context.layout.runtime_version >= RuntimeVersion::V23 {
+            executor.log(Item::EarliestStamp(time), context);
+        }
     }
 
     /// The time for a run's next action. A listing would miss a run that ended behind its fence.

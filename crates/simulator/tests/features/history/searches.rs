@@ -172,7 +172,6 @@ fn a_listings_fence_outlasts_its_leader() {
 }
 
 #[test]
-#[should_panic(expected = "ended behind the fence, on 4 homes")] // Known issue: journal/bugs/listing-misses-runs.md
 fn a_listings_fence_holds_in_a_home_that_is_split_off_before_the_next_page() {
     for homes in [1, 4] {
         let (mut cluster, _) = start(Settings { evict_after: SECOND, ..Settings::default() });
@@ -195,4 +194,33 @@ fn a_listings_fence_holds_in_a_home_that_is_split_off_before_the_next_page() {
         let missed = ids.len() - found(&mut cluster, Search { since: front + 1, ..ended }).len();
         assert!(missed == 0, "{missed} ended behind the fence, on {homes} homes");
     }
+}
+
+#[test]
+fn a_home_says_so_if_its_clock_is_too_far_behind_to_keep_to_a_fence() {
+    let (mut cluster, _) = start(Settings::default());
+    begin(&mut cluster, "late", vec![Listen]);
+    let started = read(&mut cluster, "late").0.position.time.0;
+    for (ahead, is_slow) in [(5 * SECOND, false), (70 * SECOND, true)] {
+        let from_fence = Search { after: Some(Position::fence(started + ahead)), ..Search::default() };
+        for search in [from_fence, Search { since: started + ahead, ..Search::ended() }] {
+            let page = cluster.insist(&Request::Shard(HOME, ShardRequest::List(search.into())));
+            assert_eq!(matches!(page, Ok(Response::RunsOfSlowHome { .. })), is_slow, "{page:?}");
+        }
+    }
+}
+
+/// The home sees just what it does if the fence comes of a clock that is ahead, and must then not be believed.
+#[test]
+#[should_panic(expected = "ended behind the fence")] // Known issue: journal/bugs/listing-misses-runs.md
+fn a_listings_fence_holds_in_a_home_whose_clock_is_over_a_minute_behind() {
+    let (mut cluster, _) = start(Settings::default());
+    begin(&mut cluster, "late", vec![Listen]);
+    let front = read(&mut cluster, "late").0.position.time.0 + 70 * SECOND;
+    found(&mut cluster, Search { after: Some(Position::fence(front)), ..Search::default() });
+
+    cluster.insist(&PLAN.signal(cluster.layout(), "late", &WORD, "1", &"go".into())).unwrap();
+    cluster.run_for(SECOND);
+    let since = found(&mut cluster, Search { since: front + 1, ..Search::ended() });
+    assert_eq!(since, ["late"], "it ended behind the fence");
 }

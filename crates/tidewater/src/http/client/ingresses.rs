@@ -100,7 +100,7 @@ impl Ingresses {
                 let mut pause = if tries % self.all.len() == 0 { PAUSE_AFTER_A_ROUND } else { Duration::ZERO };
                 match timeout(LONGEST_ANSWER, ingress.exchange(request)).await.unwrap_or_else(|late| Err(late.into())) {
                     Ok(response) if response.status().is_success() => return Ok(response.into_body()),
-                    Ok(response) if let Some(needed) = aim_in(&response) => {
+                    Ok(response) if let Some(needed) = clients_aim::demanded_by(response.status(), response.body()) => {
                         (aim, tries) = (needed, tries - 1);
                         continue;
                     }
@@ -162,11 +162,6 @@ impl Ingress {
         kept.push(sender.clone());
         Ok(sender)
     }
-}
-
-fn aim_in(response: &Response<Bytes>) -> Option<HeaderValue> {
-    let problem: serde_json::Value = serde_json::from_slice(response.body()).ok()?;
-    problem["aim"].as_str().filter(|_| response.status() == 428)?.parse().ok()
 }
 
 fn retry_after(response: &Response<Bytes>) -> Option<Duration> {

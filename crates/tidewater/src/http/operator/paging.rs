@@ -21,6 +21,8 @@ pub(super) struct Cursor {
     after: Position,
     /// The newest position that has been looked at.
     front: Option<Position>,
+    /// Some home has not kept to the front, so the runs that end there from now on may be missed.
+    has_slow_home: bool,
 }
 
 impl Cursor {
@@ -28,11 +30,12 @@ impl Cursor {
         let bytes = hex::decode(text).unwrap_or_default();
         let mut rest = &bytes[..];
         let after = codec::take(&mut rest).map_err(|_| refusal("`from` must be the `next` of an earlier page"))?;
-        Ok(Cursor { after, front: codec::take(&mut rest).unwrap_or_default() })
+        let front = codec::take(&mut rest).unwrap_or_default();
+        Ok(Cursor { after, front, has_slow_home: codec::take(&mut rest).unwrap_or_default() })
     }
 
     fn to_text(&self) -> String {
-        hex::encode(codec::encode(&(&self.after, &self.front)))
+        hex::encode(codec::encode(&(&self.after, &self.front, self.has_slow_home)))
     }
 }
 
@@ -42,6 +45,7 @@ struct Overtakers {
     runs: Vec<RunReport>,
     front: Option<Position>,
     is_incomplete: bool,
+    has_slow_home: bool,
 }
 
 /// Ahead of every position with this one's time.
@@ -56,20 +60,22 @@ impl Client {
         search: Search,
         roots: &[ShardId],
     ) -> Result<WorkflowsReport, ClientError> {
+        let had_slow_home = from.as_ref().is_some_and(|it| it.has_slow_home);
         let (after, front) = from.map_or((None, None), |it| (Some(it.after), it.front));
         let onward = Search { after: after.clone().max(search.after.clone()), ..search.clone() };
-        let Page { mut runs, mut next, silent } = self.merged_page(onward, roots).await?;
+        let Page { mut runs, mut next, silent, has_slow_home } = self.merged_page(onward, roots).await?;
         let may_be_overtaken = search.wants_any(false) && search.wants_any(true);
         if let Some(last) = next.as_ref().filter(|_| may_be_overtaken && after.is_none()) {
             // The shards have answered at different moments, so this page only fixes the front, and is read again from there.
             let front = just_before(runs.first().map_or(last, |run| &run.position));
-            let from = Cursor { after: front.clone(), front: Some(front) };
+            let from = Cursor { after: front.clone(), front: Some(front), has_slow_home: false };
             return Box::pin(self.page_from(Some(from), search, roots)).await;
         }
         let mut late = match after.as_ref().zip(front.as_ref()) {
             Some(read) if may_be_overtaken => self.overtakers(read, &search, roots).await?,
             _ => Overtakers::default(),
         };
+        let has_slow_home = may_be_overtaken && (had_slow_home || has_slow_home || late.has_slow_home);
         let mut front = late.front.or(front);
         runs.retain(|run| late.runs.iter().all(|ended| ended.position.key != run.position.key));
 
@@ -84,9 +90,9 @@ impl Client {
         }
         Ok(WorkflowsReport {
             workflows: late.runs.into_iter().chain(runs).map(Into::into).collect(),
-            next: next.map(|after| Cursor { after, front }.to_text()),
+            next: next.map(|after| Cursor { after, front, has_slow_home }.to_text()),
             silent,
-            incomplete: late.is_incomplete,
+            incomplete: late.is_incomplete || has_slow_home,
         })
     }
 
@@ -100,13 +106,15 @@ impl Client {
         let since = search.since.max(front.time.0).max(1);
         let ends = |after, limit| Search { has_ended: Some(true), since, after, limit, ..search.clone() };
         // Every shard that is asked after the newest end is known has all its ends up to that one.
-        let Page { runs, next, .. } = self.merged_page(ends(search.after.clone(), 1), roots).await?;
+        let Page { runs, next, has_slow_home, .. } = self.merged_page(ends(search.after.clone(), 1), roots).await?;
+        let mut found = Overtakers { has_slow_home, ..Overtakers::default() };
         let Some(newest) = runs.first().map(|run| &run.position).or(next.as_ref()) else {
-            return Ok(Overtakers::default());
+            return Ok(found);
         };
-        let (mut found, mut after) = (Overtakers::default(), Some(just_before(newest)));
+        let mut after = Some(just_before(newest));
         for _ in 0..MOST_PAGES_OF_ENDS {
-            let Page { mut runs, next, .. } = self.merged_page(ends(after, Search::MOST), roots).await?;
+            let Page { mut runs, next, has_slow_home, .. } = self.merged_page(ends(after, Search::MOST), roots).await?;
+            found.has_slow_home |= has_slow_home;
             runs.retain(|run| run.position < *front);
             found.front = found.front.or_else(|| runs.first().map(|run| run.position.clone()));
             runs.retain(|run| Position::new(run.started.unwrap_or(0), run.position.key.clone()) > *last);

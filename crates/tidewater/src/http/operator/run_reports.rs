@@ -24,7 +24,7 @@ pub struct WorkflowsReport {
     /// The shards that did not answer. This build has no workflow in their services, but an earlier one may have had.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub silent: Vec<String>,
-    /// Thousands of runs have ended since the page before, and the listing may miss some of those.
+    /// The listing may miss runs that end meanwhile: thousands have since the page before, or a home's clock is far behind.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub incomplete: bool,
 }

@@ -98,8 +98,9 @@ impl RunName {
         sending
             .await
             .inspect(|_| tracing::info!(order, workflow, id, "the order is durable, or its run had ended"))
-            .inspect_err(|why| {
-                tracing::info!(order, workflow, id, why = why.to_string(), "the order was not confirmed")
+            .inspect_err(|why| match tidewater_node::lacks_clients_aim() {
+                true => tracing::info!(order, workflow, id, "the order is to come again, with its aim"),
+                false => tracing::info!(order, workflow, id, why = why.to_string(), "the order was not confirmed"),
             })
     }
 }

@@ -117,6 +117,8 @@ pub(super) struct Page {
     pub runs: Vec<RunReport>,
     pub next: Option<Position>,
     pub silent: Vec<String>,
+    /// Some home may date the ends of its runs behind the search's fence.
+    pub has_slow_home: bool,
 }
 
 impl Client {
@@ -138,7 +140,7 @@ impl Client {
 
     pub(super) async fn merged_page(&self, search: Search, roots: &[ShardId]) -> Result<Page, ClientError> {
         let (catalog, mut shards) = (self.node().catalog(), roots.to_vec());
-        let (mut runs, mut ends, mut silent) = (vec![], vec![], vec![]);
+        let (mut runs, mut ends, mut silent, mut has_slow_home) = (vec![], vec![], vec![], false);
         // A child is asked only after its parent has named it. Asked at once, both could answer without the runs that move.
         while !shards.is_empty() {
             let (search, catalog) = (&search, &catalog);
@@ -152,8 +154,12 @@ impl Client {
                 )
             };
             for (shard, page) in join_all(std::mem::take(&mut shards).into_iter().map(ask)).await {
+                has_slow_home |= matches!(page, Some(Ok(Response::RunsOfSlowHome { .. })));
                 match page.transpose()? {
-                    Some(Response::Runs { runs: found, next, children }) => {
+                    Some(
+                        Response::Runs { runs: found, next, children }
+                        | Response::RunsOfSlowHome { runs: found, next, children },
+                    ) => {
                         runs.extend(found);
                         ends.extend(next.map(|next| *next));
                         shards.extend(children);
@@ -168,7 +174,7 @@ impl Client {
         let limit = usize::from(search.limit);
         let next = ends.into_iter().chain((runs.len() > limit).then(|| runs[limit - 1].position.clone())).min();
         runs.retain(|run| next.as_ref().is_none_or(|last| run.position <= *last));
-        Ok(Page { runs, next, silent })
+        Ok(Page { runs, next, silent, has_slow_home })
     }
 }
 

@@ -326,21 +326,23 @@ impl<'host> Driver<'host> {
                     self.links.lock().knock(sender, &Frame::Hello, &mut self.host.counters)
                 }
                 Heard::From(sender, Frame::Message(message)) => {
-                    let Some(input) = self.detours.receive(sender, message, now) else { continue };
-                    if let Input::Message { from, message: Message::Space(message) } = input {
-                        self.take_space_message(from, message);
-                        continue;
-                    } else if let Input::Message { message, .. } = &input {
-                        self.note_founding_by(now, message)?;
-                        if self.is_too_early_for(message, now) {
+                    let mut first = self.detours.receive(sender, message, now);
+                    while let Some(input) = first.take().or_else(|| self.detours.next_input()) {
+                        if let Input::Message { from, message: Message::Space(message) } = input {
+                            self.take_space_message(from, message);
                             continue;
+                        } else if let Input::Message { message, .. } = &input {
+                            self.note_founding_by(now, message)?;
+                            if self.is_too_early_for(message, now) {
+                                continue;
+                            }
+                        } else if let Input::Echo { from, took } = input
+                            && from == sender
+                        {
+                            self.links.lock().note_round_trip(now, from, took);
                         }
-                    } else if let Input::Echo { from, took } = input
-                        && from == sender
-                    {
-                        self.links.lock().note_round_trip(now, from, took);
+                        self.give(now, input);
                     }
-                    self.give(now, input);
                 }
                 Heard::Ousted { why, was_dialled } => self.take_ousting(now, why, was_dialled)?,
                 Heard::Unconfirmed(peer) => self.links.lock().knock(peer, &Frame::Hello, &mut self.host.counters),
@@ -421,7 +423,9 @@ impl<'host> Driver<'host> {
         match output {
             Output::Send { to, message } => {
                 counters.tag_bytes_sent += message.tag().map_or(0, codec::size) as u64;
-                let (to, message) = self.detours.steer(to, message, handle.placement(), now);
+                let Some((to, message)) = self.detours.steer(to, message, handle.placement(), now) else {
+                    return Ok(());
+                };
                 let mut links = self.links.lock();
                 let lull = lull_for(&message, links.gap_to(now, to), self.rests.usual_turn());
                 match self.delayed.is_in_use() {

@@ -110,13 +110,17 @@ impl<AddressOf: Fn(NodeId) -> Option<HostName>> Signatures for MachineSeals<Addr
 #[cfg(test)]
 mod tests {
     use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, IsCa, KeyPair};
-    use tidewater_protocol::{Detours, Input, Message, Settings, ShardId, message::ReplicaMessage};
+    use tidewater_protocol::{
+        Detours, Input, Layout, Message, Output, RuntimeVersion, ServicePlan, Settings, ShardId,
+        message::ReplicaMessage,
+    };
 
     use super::*;
 
     const VOTER: NodeId = NodeId(1);
     const RELAY: NodeId = NodeId(2);
     const CANDIDATE: NodeId = NodeId(3);
+    const LAST_RELEASE: RuntimeVersion = RuntimeVersion(22);
 
     type Authority = CertifiedIssuer<'static, KeyPair>;
 
@@ -173,6 +177,72 @@ mod tests {
         }
         let nobody = (NodeId(9), CANDIDATE);
         assert!(!candidate.is_genuine(nobody, b"yes", &voter.seal(nobody, b"yes")));
+    }
+
+    fn layout(version: RuntimeVersion) -> Layout {
+        let shop = ServicePlan { name: "shop".into(), shards: 1, nodes: 1, beside: None };
+        let mut layout = Layout::plan(&["a", "b", "c"].map(String::from), &[shop]).unwrap();
+        layout.runtime_version = version;
+        layout
+    }
+
+    fn detours(node: NodeId, authority: &Authority, layout: &Layout) -> Detours {
+        let mut detours = Detours::new(node, &Settings::default()).sealed_with(Some(machine(node, authority)));
+        detours.poll(layout, 0);
+        detours
+    }
+
+    #[test]
+    fn a_relay_cannot_make_up_work_once_the_cluster_is_upgraded() {
+        let (ours, message) = (authority(), Message::Locate(ShardId(1)));
+        let (class, content) = (message.class(), codec::encode(&message));
+        let is_believed = |parcel: &Bytes, version| {
+            let parcel = Message::Parcel(codec::decode(parcel).expect("a parcel is laid out so"));
+            detours(CANDIDATE, &ours, &layout(version)).receive(RELAY, parcel, 0).is_some()
+        };
+        let unsealed = codec::encode(&(VOTER, CANDIDATE, 0_u8, class, &content, false));
+        assert!(is_believed(&unsealed, LAST_RELEASE), "the last release seals no work");
+        assert!(!is_believed(&unsealed, RuntimeVersion::V23));
+
+        let bundle = Bytes::from([&[127], &content[..]].concat());
+        for (sealer, is_genuine) in [(VOTER, true), (RELAY, false)] {
+            let seal = machine(sealer, &ours).seal((VOTER, CANDIDATE), &bundle);
+            let parcel = codec::encode(&(VOTER, CANDIDATE, 4_u8, class, &bundle, seal, false));
+            assert_eq!(is_believed(&parcel, RuntimeVersion::V23), is_genuine);
+        }
+    }
+
+    /// Sends three messages in each turn across a cut link. Gives those that arrive in the last, and the parcels that bring them.
+    fn round_a_cut(version: RuntimeVersion) -> (usize, usize) {
+        let (ours, layout, ends) = (authority(), layout(version), [NodeId(0), NodeId(1)]);
+        let mut nodes = [0, 1, 2].map(|node| detours(NodeId(node), &ours, &layout));
+        let mut arrived = (0, 0);
+        for now in (1..=300).map(|turn| turn * 10_000) {
+            let steered = (0..3).filter_map(|_| nodes[0].steer(ends[1], Message::Locate(ShardId(1)), &layout, now));
+            let mut sent: Vec<_> = steered.map(|(to, message)| (ends[0], to, message)).collect();
+            arrived = (0, 0);
+            for _hop in 0..4 {
+                for (from, node) in layout.node_ids().zip(&mut nodes) {
+                    while let Some(output) = node.next_output() {
+                        let Output::Send { to, message } = output else { continue };
+                        sent.push((from, to, message));
+                    }
+                }
+                sent.retain(|(from, to, _)| !(ends.contains(from) && ends.contains(to)));
+                for (from, to, message) in sent.drain(..) {
+                    let Some(node) = nodes.get_mut(usize::from(to.0)) else { continue };
+                    if let Some(Input::Message { from: NodeId(0), .. }) = node.receive(from, message, now) {
+                        arrived = (arrived.0 + 1 + std::iter::from_fn(|| node.next_input()).count(), arrived.1 + 1);
+                    }
+                }
+            }
+        }
+        arrived
+    }
+
+    #[test]
+    fn work_goes_round_a_cut_under_one_seal_for_each_turn_or_as_the_last_release_sends_it() {
+        assert_eq!([RuntimeVersion::V23, LAST_RELEASE].map(round_a_cut), [(3, 1), (3, 3)]);
     }
 
     #[test]

@@ -4,8 +4,10 @@
 //! probed only as it is used, and for a second afterwards if no echo comes, so a node with nothing to send sleeps.
 //!
 //! Nothing here bears on safety. A change of route loses or reorders a few messages, as any link may. Where the host has
-//! [`Signatures`], a relay can do no more than that to what replicas tell each other, or deliver it again.
+//! [`Signatures`], a relay can do no more than that, or deliver a message again. Before runtime version 23 that holds only
+//! for what replicas tell each other.
 
+mod bundle;
 mod route;
 
 use std::collections::VecDeque;
@@ -14,8 +16,14 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use self::route::{Probe, Route, Via};
-use crate::{Class, Event, Input, Layout, Message, Micros, NodeId, Output, Settings, codec, message::ReplicaMessage};
+use self::{
+    bundle::Bundle,
+    route::{Probe, Route, Via},
+};
+use crate::{
+    Class, Event, Input, Layout, Message, Micros, NodeId, Output, RuntimeVersion, Settings, codec,
+    message::ReplicaMessage,
+};
 
 /// What the [`Detours`] of two nodes send each other, directly or through one relay.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -36,6 +44,8 @@ enum Content {
     Echo(Probe),
     /// A message with its seal.
     Sealed(Class, Bytes, Bytes),
+    /// A [`Bundle`] with its seal. From runtime version 23.
+    Bundle(Class, Bytes, Bytes),
 }
 
 /// A host's means of proving where a message began. The two ends are its origin and its receiver.
@@ -49,7 +59,11 @@ pub trait Signatures {
 impl Parcel {
     /// Probes pass work, so that they time the link and not its queue.
     pub(crate) fn class(&self) -> Class {
-        if let Content::Message(class, _) | Content::Sealed(class, ..) = self.content { class } else { Class::Urgent }
+        if let Content::Message(class, _) | Content::Sealed(class, ..) | Content::Bundle(class, ..) = self.content {
+            class
+        } else {
+            Class::Urgent
+        }
     }
 }
 
@@ -62,6 +76,12 @@ pub struct Detours {
     watched: Vec<NodeId>,
     outputs: VecDeque<Output>,
     seals: Option<Box<dyn Signatures>>,
+    /// Some nodes may be of a release that seals no work.
+    is_upgrading: bool,
+    /// They are sealed at the end of the turn.
+    bundles: Vec<Bundle>,
+    /// The rest of the bundle that was received last.
+    inputs: VecDeque<Input>,
 }
 
 impl Detours {
@@ -73,6 +93,9 @@ impl Detours {
             watched: vec![],
             outputs: VecDeque::new(),
             seals: None,
+            is_upgrading: false,
+            bundles: vec![],
+            inputs: VecDeque::new(),
         }
     }
 
@@ -81,10 +104,10 @@ impl Detours {
         Detours { seals, ..self }
     }
 
-    /// Gives the link on which to send the message, and what to send there.
-    pub fn steer(&mut self, to: NodeId, message: Message, layout: &Layout, now: Micros) -> (NodeId, Message) {
+    /// Gives the link on which to send the message, and what to send there, unless it is to be among the outputs.
+    pub fn steer(&mut self, to: NodeId, message: Message, layout: &Layout, now: Micros) -> Option<(NodeId, Message)> {
         if !may_go_round(&message) {
-            return (to, message);
+            return Some((to, message));
         }
         let route = self.routes.entry(to).or_insert_with(|| Route::new(self.patience));
         let before = route.via();
@@ -98,12 +121,17 @@ impl Detours {
         }
         probe.into_iter().for_each(|probe| self.send_probes(to, probe, layout));
         match via {
-            None => (to, message),
-            Some(relay) => (relay, self.wrap(to, self.pack(to, &message), false)),
+            None => Some((to, message)),
+            Some(relay) if self.seals.is_some() && layout.runtime_version >= RuntimeVersion::V23 => {
+                Bundle::add(&mut self.bundles, (to, relay), &message);
+                None
+            }
+            Some(relay) => Some((relay, self.wrap(to, self.pack(to, &message), false))),
         }
     }
 
-    /// Takes what came on the link with `sender`. Gives what this node's threads must hear of it.
+    /// Takes what came on the link with `sender`. Gives what this node's threads must hear of it, or the first of that:
+    /// the host then asks for the [`next_input`](Self::next_input).
     pub fn receive(&mut self, sender: NodeId, message: Message, now: Micros) -> Option<Input> {
         let Message::Parcel(parcel) = message else { return Some(Input::Message { from: sender, message }) };
         let (from, to, via) = (parcel.from, parcel.to, Some(sender).filter(|&it| it != parcel.from));
@@ -114,13 +142,20 @@ impl Detours {
         }
         match parcel.content {
             Content::Message(_, bytes) => {
-                let is_believed =
-                    |message: &Message| may_go_round(message) && !(self.seals.is_some() && needs_seal(message));
+                let needs_none =
+                    |message: &Message| self.seals.is_none() || (self.is_upgrading && !is_always_sealed(message));
+                let is_believed = |message: &Message| may_go_round(message) && needs_none(message);
                 Some(Input::Message { from, message: codec::decode(&bytes).ok().filter(is_believed)? })
             }
             Content::Sealed(_, bytes, seal) => {
                 self.seals.as_mut()?.is_genuine((from, to), &bytes, &seal).then_some(())?;
                 Some(Input::Message { from, message: codec::decode(&bytes).ok().filter(may_go_round)? })
+            }
+            Content::Bundle(_, bytes, seal) => {
+                self.seals.as_mut()?.is_genuine((from, to), &bytes, &seal).then_some(())?;
+                let messages = Bundle::open(&bytes).filter(may_go_round);
+                self.inputs.extend(messages.map(|message| Input::Message { from, message }));
+                self.next_input()
             }
             Content::Probe(probe) => {
                 self.send(from, via, Content::Echo(probe), parcel.may_wait);
@@ -140,8 +175,13 @@ impl Detours {
         }
     }
 
+    pub fn next_input(&mut self) -> Option<Input> {
+        self.inputs.pop_front()
+    }
+
     /// Probes the quiet routes that are in doubt. Says when it is next due, unless a message is steered or received.
     pub fn poll(&mut self, layout: &Layout, now: Micros) -> Micros {
+        self.is_upgrading = layout.runtime_version < RuntimeVersion::V23;
         let (mut watched, mut due) = (std::mem::take(&mut self.watched), Micros::MAX);
         watched.retain(|&to| {
             let Some(route) = self.routes.get_mut(&to).filter(|_| layout.has_node(to)) else { return false };
@@ -157,6 +197,13 @@ impl Detours {
 
     /// What else the host must send or report. It asks after steering, receiving and polling, before it writes to its links.
     pub fn next_output(&mut self) -> Option<Output> {
+        if let Some(seals) = &self.seals {
+            for Bundle { ends: (to, relay), class, bytes } in std::mem::take(&mut self.bundles) {
+                let seal = seals.seal((self.id, to), &bytes);
+                let message = self.wrap(to, Content::Bundle(class, bytes.into(), seal), false);
+                self.outputs.push_back(Output::Send { to: relay, message });
+            }
+        }
         self.outputs.pop_front()
     }
 
@@ -202,7 +249,7 @@ impl Detours {
 
     fn pack(&self, to: NodeId, message: &Message) -> Content {
         let (class, bytes) = (message.class(), codec::encode(message));
-        match self.seals.as_ref().filter(|_| needs_seal(message)) {
+        match self.seals.as_ref().filter(|_| is_always_sealed(message)) {
             Some(seals) => Content::Sealed(class, bytes.clone(), seals.seal((self.id, to), &bytes)),
             None => Content::Message(class, bytes),
         }
@@ -238,7 +285,7 @@ fn comes_with_a_repeat(message: &Message) -> bool {
     matches!(message, Message::Locate(_))
 }
 
-/// Votes, grants and the entries for a replica that rejoins are among these. Work is too plentiful to be signed.
-fn needs_seal(message: &Message) -> bool {
+/// Votes, grants and the entries for a replica that rejoins are among these.
+fn is_always_sealed(message: &Message) -> bool {
     matches!(message, Message::ForReplica { .. })
 }

@@ -49,8 +49,9 @@ impl Cluster {
         }
         let (now, host) = (self.clock(from), &mut self.hosts[usize::from(from.0)]);
         let Some(process) = host.process.as_mut() else { return };
-        let (hop, message) = process.detours.steer(to, message, &host.layout, now);
-        self.send(from, hop, &message);
+        if let Some((hop, message)) = process.detours.steer(to, message, &host.layout, now) {
+            self.send(from, hop, &message);
+        }
         self.serve_detours(from);
     }
 

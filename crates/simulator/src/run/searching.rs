@@ -23,7 +23,8 @@ impl Cluster {
         let mut named = BTreeSet::new();
         while let Some((shard, search)) = pages.pop() {
             let answer = self.insist(&Request::Shard(shard, ShardRequest::List(search.clone().into())))?;
-            let (Response::Runs { runs, next, children } | Response::RunsOfSlowHome { runs, next, children }) = answer else {
+            let (Response::Runs { runs, next, children } | Response::RunsOfSlowHome { runs, next, children }) = answer
+            else {
                 return Err(Promise::OnlyTimeIsLost.broken(format!("a search is answered with {answer:?}")));
             };
             found.extend(runs);

@@ -53,8 +53,10 @@ impl Workflows {
         if search.wants_any(false) && !self.backlog.is_empty() {
             return executor.ask_again_soon(client, ShardRequest::List(search), context);
         }
-        let (fence, horizon) =
-            (search.after.as_ref().filter(|it| it.is_fence()).map(|it| it.time.0), context.wall_time() + MOST_CLOCK_LAG);
+        let (fence, horizon) = (
+            search.after.as_ref().filter(|it| it.is_fence()).map(|it| it.time.0),
+            context.wall_time() + MOST_CLOCK_LAG,
+        );
         if let Some(fence) = fence.filter(|&time| time < horizon) {
             // The page waits until this is durable.
             self.stamp_from(self.stamp(context).max(fence + 1), executor, context);
@@ -63,7 +65,9 @@ impl Workflows {
             fence.unwrap_or(0).max(search.since) >= horizon && context.layout.runtime_version >= RuntimeVersion::V23;
         let mut tag = Tag::from(executor.fresh_point(context));
         let response = match self.page(&search, &mut tag, executor.state_machine(), context) {
-            Ok(Response::Runs { runs, next, children }) if is_behind => Response::RunsOfSlowHome { runs, next, children },
+            Ok(Response::Runs { runs, next, children }) if is_behind => {
+                Response::RunsOfSlowHome { runs, next, children }
+            }
             Ok(page) => page,
             Err(Delay::WorkersAreReplaying) if !self.sleeper_checks.is_awaited_by(client, context) => return,
             Err(Delay::WorkersAreReplaying) => {

@@ -1,6 +1,6 @@
 # Reading a type that wraps itself overflowed the stack
 
-**Mended.** Crash.
+**Partly mended.** Crash.
 
 ## How it showed
 
@@ -18,7 +18,7 @@ It cannot see into serde's own buffers. So such a type still overflows inside a 
 
 ## Test
 
-`a_type_that_wraps_itself_refuses_a_number_at_any_depth`.
+`a_type_that_wraps_itself_refuses_a_number_at_any_depth`. `and_so_it_does_inside_an_untagged_enum` is expected to fail: there serde calls no code of ours between two levels.
 
 ## Cost
 

@@ -14,15 +14,17 @@ The check for losses looked only at integers, and a row that could not be read w
 
 A value that a build has written keeps every digit, or its reader waits. A step waits for any row that it cannot read, in all three languages. Only a fraction from a client is still read as the nearest float. So is one that is sent to a worker, which cannot tell a widened `f32` from another language's only kind of float.
 
+Linked code also waits for an input with any number that its integer type refuses, such as `u64::MAX`, -1 or 0.5 for a `u32`. It failed as a defect.
+
 ## What is left
 
-An input beyond the older build's integer type, such as `u64::MAX` for a `u32`, fails as a defect and does not wait. The guide had promised that widening needs nothing, and `docs/values.md` was narrowed to fit.
-Waiting is possible, and was tried. It was taken back because the worker protocol's conversations demand a defect there, so the protocol and the guide disagreed. Send no such input until every node and worker has the wider type.
+In a worker such an input still fails as a defect. Two histories look alike: a newer build has widened the type, or a client or another language has sent a wrong number. Waiting was tried, and taken back:
+the protocol of `6fd6bd7e` demands a defect for the second, and a client could pause runs for good. Send no such input until every worker has the wider type.
 
 ## Test
 
-`tools/cases/run rust/widened_float_is_rounded`, `tools/cases/run rust/widened_integer_fails_steps`, and `value::tests::type_changes`, in which `a_narrow_integer_waits_for_a_widened_one` is expected to fail.
+`tools/cases/run rust/widened_float_is_rounded`, `tools/cases/run rust/widened_integer_fails_steps`, and `value::tests::type_changes`, in which `a_workers_narrow_integer_waits_for_a_widened_one` is expected to fail.
 
 ## Cost
 
-A row that no deployed build can read pauses its runs.
+A row that no deployed build can read pauses its runs. So does a wrong number that a worker's workflow sends to a linked step.

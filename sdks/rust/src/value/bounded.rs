@@ -186,4 +186,24 @@ mod tests {
         }
         assert_eq!(decode(b"null"), Ok(Endless(None)));
     }
+
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    #[serde(untagged)]
+    enum Buffered {
+        Only(Endless),
+    }
+
+    /// An overflow ends its process, so the test runs itself in another.
+    #[test]
+    #[should_panic(expected = "has overflowed its stack")] // Known issue: journal/bugs/endless-type.md
+    fn and_so_it_does_inside_an_untagged_enum() {
+        const IS_CHILD: &str = "TIDEWATER_READS_AN_ENDLESS_TYPE";
+        if std::env::var_os(IS_CHILD).is_some() {
+            return assert!(decode::<Buffered>(b"1").is_err());
+        }
+        let mut child = std::process::Command::new("sh");
+        child.args(["-c", r#"ulimit -c 0 && exec "$0" and_so_it_does_inside_an_untagged_enum"#]);
+        let output = child.arg(std::env::current_exe().unwrap()).env(IS_CHILD, "1").output().unwrap();
+        assert!(output.status.code().is_some(), "{}", String::from_utf8_lossy(&output.stderr));
+    }
 }

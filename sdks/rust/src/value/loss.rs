@@ -19,11 +19,14 @@ pub(super) enum Exact {
     AllNumbers,
 }
 
-/// Whether a type has refused an unknown field, or a whole float for an integer. Only serde's text tells.
+/// Whether a type has refused an unknown field, or a number that only a wider type can have written. Only serde's text tells.
 pub(super) fn is_refusal_to_lose(error: &serde_json::Error, exact: Exact) -> bool {
     let why = error.to_string();
-    let float = why.strip_prefix("invalid type: floating point `").and_then(|it| it.split_once(".0`, expected "));
-    let is_widened = float.is_some_and(|(_, kind)| matches!(kind.as_bytes(), [b'u' | b'i', b'0'..=b'9' | b's', ..]));
+    let number =
+        ["invalid type: floating point `", "invalid value: integer `"].iter().find_map(|it| why.strip_prefix(it));
+    let expected = number.and_then(|it| it.split_once("`, expected ")).and_then(|(_, rest)| rest.split(' ').next());
+    let bits = expected.and_then(|it| it.strip_prefix(['u', 'i']));
+    let is_widened = matches!(bits, Some("8" | "16" | "32" | "64" | "128" | "size"));
     why.starts_with("unknown field `") || (is_widened && exact == Exact::AllNumbers)
 }
 

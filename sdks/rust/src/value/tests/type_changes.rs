@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::value::{Value, decode_stored, encode};
+use crate::value::{Value, decode, decode_stored, encode};
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct Old {
@@ -71,9 +71,23 @@ fn an_integer_waits_for_one_that_has_become_a_float() {
 }
 
 #[test]
-#[should_panic(expected = "18446744073709551615")] // Known issue: journal/bugs/widened-number-is-rounded.md
 fn a_narrow_integer_waits_for_a_widened_one() {
     check_in_one::<u32, _>(u64::MAX, true);
+}
+
+#[test]
+fn and_for_one_that_has_gained_a_sign_a_fraction_or_128_bits() {
+    check_in_one::<u32, _>(-1i64, true);
+    check_in_one::<u32, _>(0.5, true);
+    check::<u64, _>(u128::MAX, true);
+    assert!(!decode_stored::<u32>(b"\"5\"").unwrap_err().is_loss());
+}
+
+/// A worker cannot tell this from a mistake in another language, for which its protocol demands a defect.
+#[test]
+#[should_panic(expected = "it fails as a defect")] // Known issue: journal/bugs/widened-number-is-rounded.md
+fn a_workers_narrow_integer_waits_for_a_widened_one() {
+    assert!(decode::<u32>(&encode(&u64::MAX).unwrap()).unwrap_err().is_loss(), "it fails as a defect");
 }
 
 #[derive(PartialEq, Serialize, Deserialize)]

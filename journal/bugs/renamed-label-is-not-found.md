@@ -1,6 +1,6 @@
 # A search by a renamed label misses a worker's older runs
 
-**Open.** Broken promise.
+**Mended.** Broken promise.
 
 ## How it showed
 
@@ -8,12 +8,16 @@ Found by [an independent test of the fixes of gathers and views](../finds/gather
 
 ## Cause
 
-No command removes a label. So a run with a label that its code no longer sets gets no new ones from a replay.
+No command removed a label. So a run with a label that its code no longer set got no new ones from a replay.
 
 ## Fix
 
-Adding the new names beside the old [paused runs](renamed-labels-pause-run.md). A fix needs a journaled command that removes a label.
+Adding the new names beside the old [paused runs](renamed-labels-pause-run.md). So the node now journals, with the next decision, that the old names take up no room. The index keeps them, as it does for linked code.
 
 ## Test
 
-`tools/cases/run reports/renamed_label_is_not_found`.
+`tools/cases/run reports/renamed_label_is_not_found`, and `features/remote_runs/renamed_labels.rs`.
+
+## Cost
+
+One new command in journals, from runtime version 23. A run may have up to eight more rows in the index for each deploy that renames its labels.

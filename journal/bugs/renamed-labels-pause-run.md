@@ -20,4 +20,4 @@ A replay adds no new label while the journal has one that the code no longer set
 
 ## Cost
 
-[A search by the new name misses such a run](renamed-label-is-not-found.md), as it did before either fix.
+[A search by the new name missed such a run](renamed-label-is-not-found.md). So this rule now holds only until `finish-upgrade`.

@@ -57,14 +57,16 @@ impl Labels {
     pub fn set(&mut self, name: &str, value: &str) -> bool {
         match self.get(name) {
             Some(before) if before == value => return false,
-            Some(_) => {
-                let before = std::mem::take(self);
-                before.iter().filter(|label| label.0 != name).for_each(|label| codec::append(&label, &mut self.0));
-            }
+            Some(_) => self.remove(name),
             None if self.0.is_empty() => self.0.reserve(64),
             None => {}
         }
         codec::append(&(name, value), &mut self.0);
         true
+    }
+
+    pub(crate) fn remove(&mut self, name: &str) {
+        let before = std::mem::take(self);
+        before.iter().filter(|label| label.0 != name).for_each(|label| codec::append(&label, &mut self.0));
     }
 }

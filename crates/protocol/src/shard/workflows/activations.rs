@@ -153,7 +153,8 @@ impl Workflows {
         let names = Names { catalog: &context.catalog, layout: &context.layout };
         match running.execution.accept_decision(commands, (terms, &worker.build), names) {
             Ok(()) => {
-                running.at_worker = Some(at_worker);
+                running.at_worker =
+                    running.execution.history().is_some_and(|it| it.has_kept_reply()).then_some(at_worker);
                 self.set_alarm(id, context);
             }
             Err(why) => context.workers.misfit(origin, worker, &why),

@@ -2,9 +2,11 @@
 
 mod admission;
 mod away;
+mod changed_timers;
 mod deploys;
 #[cfg(feature = "slow")]
 mod other_stories;
+mod renamed_labels;
 mod sleepers;
 
 use tidewater_protocol::{
@@ -55,6 +57,13 @@ fn start(application: Application) -> Cluster {
 
 fn kill_workers(cluster: &mut Cluster) {
     cluster.workers().into_iter().for_each(|worker| cluster.kill_worker(worker));
+}
+
+fn replace_workers(cluster: &mut Cluster, application: Application, label: &str) {
+    kill_workers(cluster);
+    cluster.deploy(application);
+    cluster.start_worker(label);
+    cluster.run_for(SECOND);
 }
 
 fn go(cluster: &mut Cluster, number: u32) {

@@ -10,7 +10,8 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::{
-    BUILT_IN_SERVICE, Catalog, Envelope, Failure, HandlerId, Hop, Hops, Keys, Labels, Layout, Purpose, Retry, frames,
+    BUILT_IN_SERVICE, Catalog, Envelope, Failure, HandlerId, Hop, Hops, Keys, Labels, Layout, Purpose, Retry,
+    RuntimeVersion, frames,
     step_keys::{KeysBuilder, carried_part},
 };
 
@@ -57,6 +58,15 @@ pub enum Command {
     Publish {
         name: String,
         value: Bytes,
+    },
+    /// The node's own: the code no longer sets this label, so it takes up no room. From runtime version 23.
+    Unlabel(String),
+    /// The node's own: the code now sets this timer differently. A decision that has one has nothing else, and answers no
+    /// activation. From runtime version 23.
+    Retime {
+        number: u32,
+        flags: frames::Flags,
+        until_ms: u64,
     },
 }
 
@@ -111,7 +121,7 @@ impl Command {
 
     /// Whether it only shows something to people, so that code may change it with no patch.
     pub fn is_for_show(&self) -> bool {
-        matches!(self, Command::Label { .. } | Command::Publish { .. })
+        matches!(self, Command::Label { .. } | Command::Unlabel(_) | Command::Publish { .. })
     }
 
     fn hops(&self) -> &[Hop] {
@@ -139,6 +149,7 @@ impl Command {
                 (hop, id, purpose) == (hop_again, id_again, purpose_again)
                     && names.is_same_input(hop.handler, input, again)
             }
+            (Command::Ask(_, Wait::Sleep { .. }), Command::Ask(_, Wait::Sleep { .. })) if names.is_upgraded() => true,
             (Command::Ask(_, first), Command::Ask(_, again)) => first == again,
             (Command::Undo { hop, key, input }, Command::Undo { hop: hop_again, key: key_again, input: again }) => {
                 (hop, key) == (hop_again, key_again) && names.is_same_input(hop.handler, input, again)
@@ -176,6 +187,11 @@ pub struct Names<'a> {
 }
 
 impl<'a> Names<'a> {
+    /// Whether every node can read the commands of the node's own.
+    pub(super) fn is_upgraded(self) -> bool {
+        self.layout.runtime_version >= RuntimeVersion::V23
+    }
+
     /// `asked` counts the commands that have results. Values are copied, or each would keep a whole buffer of frames alive.
     pub(super) fn resolve(self, command: frames::Command, asked: &mut u32) -> Result<Command, Misfit> {
         use frames::Command as Sent;

@@ -13,6 +13,7 @@ use super::{
     decision::{Command, Decision, Misfit, Names, Seed, Wait},
     given_up::GivenUp,
     shown::Shown,
+    timers::{self, Retiming, Timers},
 };
 use crate::{
     Failure, Labels, Outcome,
@@ -50,6 +51,8 @@ pub struct History {
     /// A limit that the workflow has got before its code began: while that waits to be journaled, and once it is.
     pub(in crate::application) new_limit: Option<String>,
     pub(super) heeded_limit: Option<String>,
+    /// Few runs have any that were set again.
+    pub(super) timers: Option<Box<Timers>>,
 }
 
 /// What the node chooses each time that it sends an activation, and journals with the decision.
@@ -80,6 +83,7 @@ impl History {
             predecessors_build: None,
             new_limit: None,
             heeded_limit: None,
+            timers: None,
         }
     }
 
@@ -104,7 +108,7 @@ impl History {
     }
 
     pub fn needs_worker(&self) -> bool {
-        self.open.is_some() && self.accepted.is_none()
+        self.open.is_some() && self.accepted().is_none()
     }
 
     /// That of the last decision.
@@ -114,16 +118,38 @@ impl History {
 
     /// The decision that should be journaled next.
     pub fn accepted(&self) -> Option<&Arc<Decision>> {
-        self.accepted.as_ref().filter(|_| self.is_deciding())
+        let retiming = self.timers.as_ref().and_then(|timers| timers.accepted.as_ref());
+        retiming.or(self.accepted.as_ref().filter(|_| self.is_deciding()))
+    }
+
+    /// False after a reply whose code has gone on from a timer that is no longer due. Its worker must forget the run.
+    pub fn has_kept_reply(&self) -> bool {
+        self.accepted.is_some()
     }
 
     /// Takes a journaled decision, and says whether one was due.
     pub(in crate::application) fn deliver(&mut self, decision: &Arc<Decision>) -> bool {
+        if let Some(Command::Retime { .. }) = decision.commands.first() {
+            self.deliver_retiming(decision);
+            return true;
+        }
         let Some(activation) = self.open.take() else { return false };
         self.build = decision.build.clone().or(self.build.take());
         self.accepted = None;
         self.decided.push((activation, decision.clone()));
         true
+    }
+
+    /// A timer that has fired too early is taken out of the open activation.
+    fn deliver_retiming(&mut self, decision: &Decision) {
+        let timers = self.timers.get_or_insert_default();
+        timers.accepted = None;
+        let numbers = BTreeSet::from_iter(timers.deliver(decision));
+        self.open.take_if(|open| {
+            open.results.retain(|(number, _)| !numbers.contains(number));
+            open.results.is_empty()
+        });
+        self.awaited.extend(numbers);
     }
 
     /// The request for the open activation. It fails if a value is not one that every worker can parse.
@@ -163,8 +189,13 @@ impl History {
         let Some(fresh) = lists.pop().filter(|_| given == replayed + 1) else {
             return Err(format!("its worker decided {given} activations of {}", replayed + 1));
         };
-        let mut shown = Shown::default();
-        let given_up = (replayed > 0).then(|| self.check_replay(lists, names, &mut shown)).transpose()?;
+        let (mut shown, mut retimed) = (Shown::default(), vec![]);
+        let given_up = (replayed > 0).then(|| self.check_replay(lists, names, &mut shown, &mut retimed)).transpose()?;
+        retimed.retain(|timer| self.is_awaited(timer) || self.has_fired_early(timer, terms.time_ms));
+        if retimed.iter().any(|timer| !self.is_awaited(timer)) {
+            self.accept_retiming(timers::decision_of(retimed));
+            return Ok(());
+        }
         let mut asked = self.asked;
         let commands = fresh.into_iter().map(|command| names.resolve(command, &mut asked));
         let mut commands: Vec<_> = commands.collect::<Result<_, _>>()?;
@@ -174,12 +205,18 @@ impl History {
         }
         self.check_ending(&commands, asked)?;
         self.check_succession(&commands)?;
+        let changes =
+            shown.changes(self.decided.iter().map(|(_, decision)| &**decision), &commands, names.is_upgraded());
+        let (removals, changes): (Vec<_>, Vec<_>) =
+            changes.into_iter().partition(|it| matches!(it, Command::Unlabel(_)));
+        let first = removals.len();
+        commands.splice(..0, removals);
         check_labels(labels, &commands)?;
-        for change in shown.changes(self.decided.iter().map(|(_, decision)| &**decision), &commands) {
-            commands.insert(0, change);
+        for change in changes {
+            commands.insert(first, change);
             // The old code's labels may have left no room for this one, which is no reason to pause.
             if check_labels(labels, &commands).is_err() {
-                commands.remove(0);
+                commands.remove(first);
             }
         }
         if codec::size(&commands) > JOURNAL_BYTES {
@@ -188,21 +225,54 @@ impl History {
         let seed = self.decided.is_empty().then_some(terms.seed);
         let build = (self.build.as_ref() != Some(build)).then(|| build.clone());
         self.accepted = Some(Arc::new(Decision { time_ms: terms.time_ms, seed, build, commands }));
+        self.accept_retiming(timers::decision_of(retimed));
         Ok(())
+    }
+
+    fn is_awaited(&self, timer: &Command) -> bool {
+        matches!(timer, Command::Retime { number, .. } if self.awaited.contains(number))
+    }
+
+    fn has_fired_early(&self, timer: &Command, now_ms: u64) -> bool {
+        let Command::Retime { number, until_ms, .. } = timer else { return false };
+        let mut results = self.open.iter().flat_map(|open| &open.results);
+        *until_ms > now_ms && results.any(|(fired, outcome)| fired == number && outcome.is_ok())
+    }
+
+    fn accept_retiming(&mut self, decision: Option<Arc<Decision>>) {
+        if decision.is_some() {
+            self.timers.get_or_insert_default().accepted = decision;
+        }
+    }
+
+    /// Its run's seed, and its length.
+    fn identity(&self) -> (Option<Seed>, usize) {
+        (self.decided.first().and_then(|(_, first)| first.seed), self.decided.len())
+    }
+
+    /// The decision to journal for a trial's finding, unless the run has woken since.
+    pub fn decision_for(&self, found: &Retiming) -> Option<Arc<Decision>> {
+        (self.open.is_none() && self.identity() == found.history).then(|| found.decision.clone())
     }
 
     /// A copy whose open activation is empty, by which a worker's code is tried on a run that sleeps.
     pub fn for_trial(&self) -> Option<History> {
-        let copy = || History { decided: self.decided.clone(), ..History::new(self.input.clone()) };
+        let copy = || History {
+            decided: self.decided.clone(),
+            awaited: self.awaited.clone(),
+            timers: self.timers.clone(),
+            ..History::new(self.input.clone())
+        };
         (!self.is_unbegun()).then(copy)
     }
 
-    /// Checks the replay in a reply to such a copy's request.
-    pub fn check_trial(&self, lists: Vec<Vec<frames::Command>>, names: Names) -> Result<(), Misfit> {
-        let journaled = self.decided.iter().flat_map(|(_, decision)| &decision.commands);
-        self.check_replay(lists, names, &mut Shown::default())?
-            .reconcile(journaled, vec![], || self.failed_waits_for_signals())
-            .map(drop)
+    /// Checks the replay in a reply to such a copy's request, and finds the open timers that it sets differently.
+    pub fn check_trial(&self, lists: Vec<Vec<frames::Command>>, names: Names) -> Result<Option<Retiming>, Misfit> {
+        let (journaled, mut retimed) = (self.decided.iter().flat_map(|(_, decision)| &decision.commands), vec![]);
+        self.check_replay(lists, names, &mut Shown::default(), &mut retimed)?
+            .reconcile(journaled, vec![], || self.failed_waits_for_signals())?;
+        retimed.retain(|timer| self.is_awaited(timer));
+        Ok(timers::decision_of(retimed).map(|decision| Retiming { history: self.identity(), decision }))
     }
 
     /// A worker fails a run whose input it cannot read. But a successor's input is the workflow's state, which some build has written.
@@ -234,8 +304,11 @@ impl History {
         lists: Vec<Vec<frames::Command>>,
         names: Names,
         shown: &mut Shown,
+        retimed: &mut Vec<Command>,
     ) -> Result<GivenUp, Misfit> {
         let (mut asked, mut patches, mut given_up) = (0, BTreeSet::new(), GivenUp::default());
+        let none_reset = Timers::default();
+        let timers = self.timers.as_deref().unwrap_or(&none_reset);
         for (number, (list, (_, decision))) in (1..).zip(lists.into_iter().zip(&self.decided)) {
             let mut journaled = decision.commands.iter().filter(|it| {
                 !matches!(it, Command::Patch { .. } | Command::Drop(_) | Command::Lost(_)) && !it.is_for_show()
@@ -256,6 +329,7 @@ impl History {
                     let expected = expected.map_or("no more".into(), |it| it.describe(names.catalog));
                     return Err(misfit(number, &expected, &replayed.describe(names.catalog)));
                 }
+                retimed.extend(expected.and_then(|expected| timers.change(asked, expected, &replayed)));
             }
             if let Some(expected) = journaled.next() {
                 return Err(misfit(number, &expected.describe(names.catalog), "no more"));
@@ -321,7 +395,9 @@ impl History {
 fn check_labels(before: &Labels, commands: &[Command]) -> Result<(), Misfit> {
     let mut names: SmallVec<[&str; Labels::MOST]> = before.iter().map(|(name, _)| name).collect();
     for command in commands {
-        if let Command::Label { name, .. } = command
+        if let Command::Unlabel(name) = command {
+            names.retain(|other| other != name);
+        } else if let Command::Label { name, .. } = command
             && !names.contains(&name.as_str())
         {
             Labels::check_room(names.len(), name)?;

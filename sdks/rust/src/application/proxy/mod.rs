@@ -15,6 +15,7 @@ mod history;
 mod shown;
 #[cfg(test)]
 mod tests;
+mod timers;
 mod waits;
 
 use std::{
@@ -32,6 +33,7 @@ pub use self::decision::Decision;
 pub use self::{
     decision::Names,
     history::{History, Terms},
+    timers::Retiming,
 };
 use self::{
     decision::{Command, Wait},
@@ -161,6 +163,11 @@ impl<'a> Proxy<'a> {
 
     /// Gives the command that ends the code.
     fn poll(&mut self) -> Poll<Command> {
+        let retimed = self.history().timers.as_mut().map(|timers| std::mem::take(&mut timers.due));
+        for (number, flags, until_ms) in retimed.into_iter().flatten() {
+            self.waits.end(number);
+            self.waits.begin(number, &Wait::Sleep { until_ms }, &self.flow.with(flags));
+        }
         self.waits.poll_woken(self.flow);
         let decided = self.history().decided.get(self.applied).map(|(activation, decision)| {
             let numbers: SmallVec<[u32; 2]> = activation.results.iter().map(|(number, _)| *number).collect();
@@ -255,6 +262,7 @@ impl<'a> Proxy<'a> {
                     given_back.extend(self.signals_given.remove(number));
                 }
                 Command::Label { name, value } => self.flow.label(name, value),
+                Command::Unlabel(name) => self.flow.exchange().labels.remove(name),
                 Command::Publish { name, value } => self.flow.set_view(name, value.clone()),
                 Command::Patch { name, .. } if let Some((receipt, number)) = Receipt::in_patch(name) => {
                     self.take_receipt(receipt, number);

@@ -34,29 +34,42 @@ impl Shown {
         self.last.extend(subject_of(&replayed).map(|subject| (subject, replayed)));
     }
 
-    /// What differs from the journal's last values, and is not set again by the `fresh` commands.
-    pub fn changes<'a>(mut self, decided: impl Iterator<Item = &'a Decision>, fresh: &[Command]) -> Vec<Command> {
+    /// What differs from the journal's last values, and is not set again by the `fresh` commands. Removals come first.
+    pub fn changes<'a>(
+        mut self,
+        decided: impl Iterator<Item = &'a Decision>,
+        fresh: &[Command],
+        may_remove: bool,
+    ) -> Vec<Command> {
         if self.last.is_empty() {
             return vec![];
         }
         let (mut journaled, mut journaled_bytes) = (BTreeMap::new(), 0);
         for command in decided.flat_map(|decision| &decision.commands).filter(|it| it.is_for_show()) {
             journaled_bytes += codec::size(command);
+            if let Command::Unlabel(name) = command {
+                journaled.remove(&Subject::Label(name.clone()));
+            }
             journaled.extend(subject_of(command).map(|subject| (subject, command)));
         }
         if journaled_bytes > self.replayed_bytes + MOST_SURPLUS_BYTES {
             return vec![];
         }
         let fresh: BTreeSet<_> = fresh.iter().filter_map(subject_of).collect();
-        let is_label = |subject: &Subject| matches!(subject, Subject::Label(_));
-        // No label can be removed. Beside one that the code no longer sets, a new one may take the room of a later one.
-        let has_stale_label =
-            journaled.keys().any(|it| is_label(it) && !self.last.contains_key(it) && !fresh.contains(it));
+        let removals = journaled.keys().filter_map(|subject| match subject {
+            Subject::Label(name) if !self.last.contains_key(subject) && !fresh.contains(subject) => {
+                Some(Command::Unlabel(name.clone()))
+            }
+            _ => None,
+        });
+        let removals: Vec<_> = removals.collect();
+        // Beside a label that the code no longer sets, a new one may take the room of a later one.
+        let has_room = may_remove || removals.is_empty();
         self.last.retain(|subject, replayed| match journaled.get(subject) {
             _ if fresh.contains(subject) => false,
             Some(&last) => last != replayed,
-            None => !(has_stale_label && is_label(subject)),
+            None => has_room || matches!(subject, Subject::View(_)),
         });
-        self.last.into_values().collect()
+        removals.into_iter().filter(|_| may_remove).chain(self.last.into_values()).collect()
     }
 }

@@ -1,0 +1,137 @@
+//! A deploy changes the time of a timer that a sleeping run has set.
+
+use std::time::Duration;
+
+use tidewater_protocol::{
+    Micros, Until,
+    history::{Search, Standing},
+};
+
+use super::*;
+
+/// Takes signals until its time is over, and says how many.
+async fn trip<const SECONDS: u64>(flow: Flow, (): ()) -> Result<String, Failure> {
+    let mut taken = 0;
+    let listen = async {
+        while flow.signal(&GO).await? > 0 {
+            taken += 1;
+        }
+        Ok::<_, Failure>(())
+    };
+    drop(flow.race(listen, flow.sleep(Duration::from_secs(SECONDS))).await);
+    Ok(format!("{taken} signals"))
+}
+
+/// The run has set its timer for 100 s from the time that is given, and then the workers are replaced.
+fn change_to(application: Application) -> (Cluster, Micros) {
+    let mut cluster = start(build(trip::<100>));
+    let began = cluster.now();
+    ADA.start(&mut cluster, &());
+    cluster.run_for(10 * SECOND);
+    replace_workers(&mut cluster, application, "new");
+    (cluster, began)
+}
+
+fn search_for_paused_runs(cluster: &mut Cluster) {
+    let search = Search { standing: Some(Standing::Paused), checks_sleepers: true, ..Search::default() };
+    assert_eq!(cluster.search(&search).unwrap(), []);
+}
+
+#[track_caller]
+fn ends_at(cluster: &mut Cluster, time: Micros, signals: usize) {
+    cluster.run_for(time - 2 * SECOND - cluster.now());
+    let state = ADA.describe(cluster).state;
+    assert!(matches!(state, RunState::Running { .. }), "{state:?}");
+    cluster.run_for(4 * SECOND);
+    assert_ne!(ADA.poll(cluster), Response::Running);
+    assert_eq!(end(cluster), Ok(format!("{signals} signals")));
+}
+
+#[test]
+fn a_timer_that_is_lengthened_does_not_fire_at_its_old_time() {
+    let (mut cluster, began) = change_to(build(trip::<200>));
+    cluster.run_for(110 * SECOND);
+    go(&mut cluster, 1);
+    cluster.run_for(SECOND);
+    stage::cut_power(&mut cluster);
+    ends_at(&mut cluster, began + 200 * SECOND, 1);
+}
+
+#[test]
+fn a_timer_that_is_shortened_is_set_again_when_its_run_wakes() {
+    let (mut cluster, began) = change_to(build(trip::<50>));
+    go(&mut cluster, 1);
+    ends_at(&mut cluster, began + 50 * SECOND, 1);
+}
+
+#[test]
+fn a_search_for_paused_runs_sets_it_again_for_good_and_so_does_one_after_the_build_is_taken_back() {
+    for is_taken_back in [false, true] {
+        let (mut cluster, began) = change_to(build(trip::<50>));
+        search_for_paused_runs(&mut cluster);
+        stage::cut_power(&mut cluster);
+        cluster.run_for(10 * SECOND);
+        if is_taken_back {
+            replace_workers(&mut cluster, build(trip::<100>), "old");
+            search_for_paused_runs(&mut cluster);
+        }
+        ends_at(&mut cluster, began + if is_taken_back { 100 } else { 50 } * SECOND, 0);
+    }
+}
+
+#[test]
+fn one_search_sets_the_timers_of_many_runs() {
+    let mut cluster = start(build(trip::<1_000>));
+    let starts: Vec<_> =
+        (0..200).map(|id| TRIP.start(cluster.layout(), &id.to_string(), &(), Until::Accepted)).collect();
+    cluster.ask_all(&starts);
+    cluster.run_for(10 * SECOND);
+    replace_workers(&mut cluster, build(trip::<5>), "new");
+    search_for_paused_runs(&mut cluster);
+    cluster.run_for(5 * SECOND);
+    assert_eq!(cluster.search(&Search::ended()).unwrap().len(), starts.len());
+    cluster.come_to_rest().unwrap();
+    assert_eq!(check(&mut cluster), []);
+}
+
+#[test]
+fn a_timer_that_is_still_due_is_heard_beside_one_that_has_fired_too_early() {
+    async fn trip<const SECONDS: u64>(flow: Flow, (): ()) -> Result<String, Failure> {
+        let sleep = |seconds| flow.sleep(Duration::from_secs(seconds));
+        let second = async { sleep(40).await.and(flow.call(&HOLD, "ada", &1).await) };
+        drop(flow.join(sleep(20), flow.join(sleep(SECONDS), second)).await);
+        Ok("0 signals".into())
+    }
+    let mut cluster = start(build(trip::<30>));
+    let began = cluster.now();
+    ADA.start(&mut cluster, &());
+    cluster.run_for(10 * SECOND);
+    kill_workers(&mut cluster);
+    cluster.run_for(40 * SECOND);
+    replace_workers(&mut cluster, build(trip::<200>), "new");
+    cluster.run_for(5 * SECOND);
+    assert_ne!(holds(&mut cluster), "[]");
+    ends_at(&mut cluster, began + 200 * SECOND, 0);
+}
+
+#[test]
+fn so_is_one_whose_worker_changes_just_as_it_fires_with_another() {
+    async fn trip<const SECONDS: u64>(flow: Flow, (): ()) -> Result<String, Failure> {
+        let times = [20, 21, SECONDS, 40].map(|seconds| flow.sleep(Duration::from_secs(seconds)));
+        drop(flow.join_all(times).await);
+        Ok("0 signals".into())
+    }
+    for killed_after in (0..12).map(|it| it * SECOND / 1_000) {
+        let mut cluster = start(build(trip::<30>));
+        let began = cluster.now();
+        ADA.start(&mut cluster, &());
+        cluster.run_for(10 * SECOND);
+        kill_workers(&mut cluster);
+        cluster.run_for(40 * SECOND);
+        cluster.start_worker("old");
+        cluster.run_for(killed_after);
+        replace_workers(&mut cluster, build(trip::<200>), "new");
+        cluster.run_for(began + 205 * SECOND - cluster.now());
+        assert_eq!(end(&mut cluster), Ok("0 signals".into()));
+    }
+}

@@ -6,11 +6,15 @@
 //!
 //! An evicted run sends no copies. Its subscription keeps the names, and it is reloaded to pass new ones on.
 
+use std::collections::BTreeSet;
+
 use super::{Run, unsupported::report_refusal};
 use crate::{RunId, ShardId, context::Context, message::Handoff, state_machine::Head};
 
-/// The nearest are named, so a cycle of more runs than this is not found.
-const MOST_WAITERS: usize = 32;
+const NEAREST_WAITERS: usize = 32;
+/// Of those further off, the greatest ids are named. So the greatest of a long cycle gets all the way round, as in Chang and
+/// Roberts's election, unless so many greater ones wait for the cycle from outside.
+const FURTHER_WAITERS: usize = 8;
 
 impl Run {
     /// The runs that wait for this one's end, directly or through others, by their original ids.
@@ -18,12 +22,17 @@ impl Run {
         let parents = self.parents.iter().map(|parent| parent.original_step().run);
         let further = self.parents.iter().flat_map(|parent| &parent.trail.kin).flat_map(|kin| &kin.waiters);
         let subscribed = head.resident.subscribers_of(&self.start.key).iter().flat_map(|it| &it.waiters);
-        let mut waiters = vec![];
+        let (mut waiters, mut greatest) = (vec![], BTreeSet::new());
         for run in parents.chain(further.chain(subscribed).copied()) {
-            if waiters.len() < MOST_WAITERS && !waiters.contains(&run) {
+            if waiters.contains(&run) {
+                continue;
+            } else if waiters.len() < NEAREST_WAITERS {
                 waiters.push(run);
+            } else if greatest.insert(run) && greatest.len() > FURTHER_WAITERS {
+                greatest.pop_first();
             }
         }
+        waiters.extend(greatest);
         waiters
     }
 }

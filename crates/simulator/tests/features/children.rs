@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use tidewater_protocol::{
-    Action, Application, Cause, Event, Failure, Flow, MILLISECOND, Response, RunOrder, SECOND, Settings, ShardId,
-    Signal, Trace, Until, Workflow,
+    Action, Application, Cause, Event, Failure, Flow, MILLISECOND, NodeId, Response, RunOrder, SECOND, Settings,
+    ShardId, Signal, Trace, Unavailable, Until, Workflow, history::Search,
 };
 use tidewater_simulator::{Cluster, check};
 
@@ -124,4 +124,36 @@ fn and_its_cancellations_do_not_wait_as_long_for_another_try_as_a_slow_child_doe
     Role(FAMILY, "first").order(&mut cluster, RunOrder::Cancel);
     cluster.run_for(120 * SECOND);
     assert_ne!(Role(FAMILY, "first").poll(&mut cluster), Response::Running);
+}
+
+#[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
+#[should_panic(expected = "a stranger is kept out")] // Known issue: journal/bugs/stuck-runs-hold-the-room.md
+fn a_family_that_multiplies_without_end_keeps_no_other_run_out() {
+    let mut cluster = crowded_by(&[30; 50]);
+    cluster.run_for(120 * SECOND);
+    let ticket = cluster.submit(NodeId(0), FAMILY.start(cluster.layout(), "stranger", &vec![], Until::Accepted));
+    cluster.run_until(60 * SECOND, |cluster| cluster.response(ticket).is_some());
+    assert!(cluster.response(ticket) != Some(&Response::Unavailable(Unavailable::Full)), "a stranger is kept out");
+}
+
+#[test]
+#[should_panic(expected = "it still waits")] // Known issue: journal/bugs/dropped-result-of-a-child.md
+fn a_child_that_had_no_room_starts_soon_after_there_is_some() {
+    /// Takes how long each child sleeps, or how long it does itself.
+    async fn brood(flow: Flow, ages: Vec<u32>) -> Result<(), Failure> {
+        if let [seconds] = ages[..] {
+            return flow.sleep(Duration::from_secs(seconds.into())).await;
+        }
+        let children = Vec::from_iter(ages.iter().enumerate().map(|(id, &age)| (id.to_string(), vec![age])));
+        flow.join_all(children.iter().map(|(id, age)| flow.child(&FAMILY, id, age))).await.into_iter().collect()
+    }
+    let settings = Settings { live_runs: LIVE_RUNS, ..stage::without_eviction() };
+    let mut cluster = stage::start(Application::new().workflow(&FAMILY, brood), settings);
+    let search = |cluster: &mut Cluster| cluster.search(&Search::unfinished()).unwrap().len();
+    Role(FAMILY, "first").start(&mut cluster, &vec![100; 4 * LIVE_RUNS]);
+    cluster.run_for(50 * SECOND);
+    assert!((2..4 * LIVE_RUNS).contains(&search(&mut cluster)), "some children have no room");
+    cluster.run_for(53 * SECOND);
+    assert!(search(&mut cluster) > 1, "it still waits, though its shard is empty");
 }

@@ -121,3 +121,19 @@ fn refused_polls_of_a_large_result_do_not_read_it_from_the_store() {
     assert!((1..400).contains(&copies), "{copies}");
     assert_eq!(cluster.store_lookups(desk) - before, copies);
 }
+
+#[test]
+fn a_parent_soon_hears_of_a_result_that_was_lost_on_its_way() {
+    let (mut cluster, order) = (start(), Role(ORDER, "order"));
+    order.start(&mut cluster, &());
+    cluster.run_for(44 * SECOND);
+    cluster.lose_messages(|it| {
+        matches!(it, Message::ForLeader { message: LeaderMessage::Subscription(_) | LeaderMessage::Return(_), .. })
+    });
+    // Long enough for its next question to go unanswered too.
+    cluster.run_for(10 * SECOND);
+    assert_eq!(Role(BREW, "beer").result(&mut cluster).map(drop), Ok(()));
+    cluster.lose_messages(|_| false);
+    cluster.run_for(5 * SECOND);
+    assert!(matches!(order.poll(&mut cluster), Response::Ended { .. }), "it still waits for a child that has ended");
+}

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use tidewater_protocol::{
-    Application, Failure, Flow, Handler, Layout, NodeId, Request, Response, RunOrder, SECOND, ServicePlan, Signal,
-    Unavailable, Until, Workflow,
+    Application, Event, Failure, Flow, Handler, Layout, NodeId, Request, Response, RunOrder, SECOND, ServicePlan,
+    Signal, Trace, Unavailable, Until, Workflow, history::Search,
 };
 use tidewater_simulator::{Blueprint, Cluster, Conditions, narration};
 
@@ -90,6 +90,23 @@ fn starts_stop_at_a_part_of_the_memory_and_a_restart_makes_no_room() {
     cut_power(&mut cluster);
     cluster.run_for(5 * SECOND);
     assert_eq!(large_starts(&mut cluster, "after-"), 0);
+}
+
+/// Its sleepers stand for runs that cannot be evicted. What a run holds is in memory about five times.
+#[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
+#[should_panic(expected = "bytes of runs")] // Known issue: journal/bugs/less-memory-at-restart.md
+fn nodes_that_restart_with_less_memory_load_no_more_runs_than_fit() {
+    const LESS: usize = MEMORY / 6;
+    let mut cluster = start(100 * MEMORY);
+    large_starts(&mut cluster, "");
+    cluster.conditions.memory = LESS;
+    cut_power(&mut cluster);
+    cluster.run_for(60 * SECOND);
+    let is_eviction = |(_, event): &(_, &Event)| matches!(event, Event::Trace(Trace::Evicted(_)));
+    let evicted = cluster.history().events(0).filter(is_eviction).count();
+    let held = LARGE * (cluster.search(&Search::unfinished()).unwrap().len() - evicted);
+    assert!(5 * held <= LESS, "each node holds {held} bytes of runs");
 }
 
 #[test]

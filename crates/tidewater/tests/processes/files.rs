@@ -1,6 +1,9 @@
 //! A node's limit on open files.
 
-use std::{fs, thread};
+use std::{
+    fs, thread,
+    time::{Duration, Instant},
+};
 
 use crate::harness::*;
 
@@ -41,4 +44,29 @@ pub fn an_outside_that_leaks_files_leaves_the_disk_its_share() {
     let logs = site.logs_with(&info, "open files are nearly used up");
     assert!(!logs.contains("stepped down"), "{logs}");
     info.nodes.iter().for_each(|node| signal(node.pid, nix::sys::signal::Signal::SIGKILL));
+}
+
+pub fn a_thread_of_the_applications_own_that_takes_every_file_leaves_the_disk_its_share() {
+    // Known issue: journal/bugs/too-few-files.md
+    should_panic("a node has stepped down", || {
+        let (site, _up, info) = start_with_512_files();
+        ask(&info, "PUT", "/orders/insatiable");
+        let has_room =
+            |node: &&tidewater::NodeInfo| fs::read_dir(format!("/proc/{}/fd", node.pid)).unwrap().count() < 400;
+        eventually("the files are taken", || info.nodes.iter().find(|node| !has_room(node)));
+        let ingress = info.nodes.iter().filter(has_room).find_map(|node| node.ingress.as_ref()).unwrap();
+        // Work makes every replica save a checkpoint, for which it needs a file.
+        let (began, mut has_stepped_down) = (Instant::now(), false);
+        for number in (0..).take_while(|_| began.elapsed() < Duration::from_secs(120)) {
+            let url = format!("{ingress}/v1/workflows/orders/welcome/{number}?wait=false");
+            http_with_body("PUT", &url, &info.token, r#""calm""#);
+            has_stepped_down = info.nodes.iter().any(|node| site.log(&node.name).contains("stepped down"));
+            if has_stepped_down {
+                break;
+            }
+            thread::sleep(Duration::from_millis(100));
+        }
+        info.nodes.iter().for_each(|node| signal(node.pid, nix::sys::signal::Signal::SIGKILL));
+        assert!(!has_stepped_down, "a node has stepped down");
+    });
 }

@@ -713,3 +713,36 @@ pub fn a_node_that_must_restart_and_has_lost_its_program_ends() {
     http_with_body("PUT", &url, &info.token, r#""recurses into the allocator""#);
     eventually("the node ends", || up.output().contains("SIGABRT").then_some(()));
 }
+
+pub fn a_step_that_panics_during_a_panic_costs_no_restart() {
+    // Known issue: journal/bugs/uncatchable-panics.md
+    should_panic("a node had to restart", || {
+        let (_site, _up, info) = start();
+        begin(&info, "handler panics twice");
+        assert!(!ending(&info).contains("had to restart"), "a node had to restart");
+    });
+}
+
+pub fn an_overflow_inside_the_allocator_takes_one_node_at_most() {
+    // Known issue: journal/bugs/verdict-dies-with-node.md
+    should_panic("a second node has met the code", || {
+        let (site, folder) = (Site::new(), tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap());
+        let program = folder.path().join("shop");
+        std::fs::hard_link(std::env::current_exe().unwrap(), &program).unwrap();
+        let (program, dir) = (program.display().to_string(), site.dir().display().to_string());
+        let mut up =
+            Process::start(&[&program, "up", "--threads", "1", "--no-restart", "--dir", &dir].map(String::from));
+        let info = site.ready(&mut up);
+        // Without its program the first cannot return and tell the others, so the test needs no race.
+        std::fs::remove_file(program).unwrap();
+        let mut urls = info.ingress.iter().cycle().map(|ingress| format!("{ingress}{RUN}?wait=false"));
+        let has_spread = eventually("the run ends, or a second node meets its code", || {
+            let (status, _) =
+                http_with_body("PUT", &urls.next()?, &info.token, r#""handler recurses into the allocator""#);
+            let has_met = |node: &&tidewater::NodeInfo| site.log(&node.name).contains("has overflowed its stack");
+            let has_spread = info.nodes.iter().filter(has_met).count() > 1;
+            (status == 200 || has_spread).then_some(has_spread)
+        });
+        assert!(!has_spread, "a second node has met the code");
+    });
+}

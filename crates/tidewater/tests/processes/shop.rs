@@ -70,6 +70,16 @@ impl Outside<String, String> for Courier {
         if order.starts_with("leaky") {
             (0..8).for_each(|_| std::mem::forget(std::fs::File::open("/dev/null")));
         }
+        if order == "insatiable" {
+            std::thread::spawn(|| {
+                loop {
+                    match std::fs::File::open("/dev/null") {
+                        Ok(file) => std::mem::forget(file),
+                        Err(_) => std::thread::sleep(std::time::Duration::from_millis(1)),
+                    }
+                }
+            });
+        }
         if order == "pooled" {
             // As if they were idle connections, which later calls would use.
             let files = std::iter::repeat_with(|| std::fs::File::open("/dev/null").unwrap().into_raw_fd());

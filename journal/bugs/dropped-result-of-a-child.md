@@ -1,6 +1,6 @@
 # A parent waited up to 45 s for a child's result that its own home had dropped
 
-**Mended.** Hang.
+**Partly mended.** Hang.
 
 ## How it showed
 
@@ -14,7 +14,9 @@ A full queue drops what comes, and relies on it being sent again. But a child te
 
 The home knows whose result it drops. It has that parent ask again within about two seconds, and the pauses double from there.
 
-Two like delays remain, and [the documents](../../docs/workflows.md#children) now state them: a result that is lost on its way, and a child that had no room to start, wait for the parent's next question.
+A result that is lost on its way causes no such delay (K96), since a child's home repeats its notification: `a_parent_soon_hears_of_a_result_that_was_lost_on_its_way` passes.
+
+One like delay remains, and [the documents](../../docs/workflows.md#children) state it: a child that had no room to start waits for the parent's next question. `a_child_that_had_no_room_starts_soon_after_there_is_some` is expected to fail.
 To tell each parent of new room, a full home would have to remember any number of them. No promise is broken by this. None gives a time for children, and a checkout has none.
 
 ## Test

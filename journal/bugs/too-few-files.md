@@ -1,6 +1,6 @@
 # A limit on open files that was too low for the layout had all nodes step down, again and again
 
-**Mended.** Crash.
+**Partly mended.** Crash.
 
 ## How it showed
 
@@ -15,6 +15,11 @@ Each table holds a file open, and a shard has up to sixteen of each size before 
 A node refuses to start unless it may open 32 files for each replica that the layout gives it, two for each node and 128 more. The error gives both figures, and says what to change.
 
 That is what a young shard needs. One of many gigabytes needs a file for each 64 MB as well, and a node can be given more replicas while it runs. So `docs/starting.md` asks for much more.
+
+## What is left
+
+A node that runs out of files later still steps down (K60). `a_thread_of_the_applications_own_that_takes_every_file_leaves_the_disk_its_share` shows that on real processes, and is expected to fail.
+A process has one table of files, so such a thread takes any that the disk would set free for itself. A store that closes its idle tables would do for large shards, and has not been tried.
 
 ## Test
 

@@ -25,6 +25,8 @@ A try that a proxy delivers only after the refusal looks like a new request, as 
 They send `Tidewater-Aim: none`, get a 428 with the aim, and send the request again with that. A late copy of the first request cannot act, and any refusal voids the aim of the second.
 This needs no clock, and nothing new at the home. An id for each try would have had to outlast the home's leader, and a deadline needs the client's clock.
 
+The operator's routes for a signal, `cancel`, `kill`, `resume`, `drain` and `undrain` heed the header too, and the commands and the console send it.
+
 ## Test
 
 `sdks/conformance/cases/test_late_tries.py`, and `tools/cases/run http/k24-unheard-hang-up http/unheard-hang-up`. `a_try_that_a_proxy_delivers_after_the_next_was_refused_does_not_act` in `features/aims.rs` is expected to fail.
@@ -32,11 +34,11 @@ This needs no clock, and nothing new at the home. An id for each try would have 
 ## Cost
 
 One system call for each order. One new response and one new order, from runtime version 23. A change of stock takes one more flush. An order that is over 200 ms old when its shard loses its leader gets a 503.
-A signal or cancellation from an SDK's client takes one more round trip, and the metrics count its 428.
+An order from an SDK's client, a command or the console takes one more round trip, and the metrics count its 428.
 
 ## What is left
 
-This concerns requests without `Tidewater-Aim`, and routes that ignore it: the operator's, an application's own, and Skylark's, whose contract has no such header.
+This concerns requests without `Tidewater-Aim`, and routes that ignore it: an application's own, which may do more than give one order, and Skylark's, whose contract has no such header.
 
 - A try that a proxy delivers only after the refusal cannot be told from a new request. That test and the one before it are the two histories.
 - A try that is less than 200 ms older than the refusal passes, as does one that later data on its connection makes look young while its node is frozen.

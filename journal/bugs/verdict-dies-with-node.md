@@ -1,6 +1,6 @@
 # A stack overflow often ended its process after all, or was forgotten, and no log named the code
 
-**Mended.** Crash.
+**Partly mended.** Crash.
 
 ## How it showed
 
@@ -21,7 +21,10 @@ Three things, in [the watchdog](poisonous-run.md):
 The restart is prepared beforehand and allocates nothing, so the signal's handler can make it, after waiting a second for the watchdog. It passes a note to the
 next life, in the environment: all the verdicts if the watchdog wrote it, and its own offence if the handler did. The log's thread is started with the watchdog.
 
-If the handler restarts the node, the peers may not have been told, and the next leader may meet the code too before the first is back.
+## What is left
+
+If the handler restarts the node, the peers have not been told, and the next leader may meet the code too before the first is back (K62). Writing to a link allocates, so to tell them needs a channel of its own that is made ready beforehand.
+`an_overflow_inside_the_allocator_takes_one_node_at_most` shows it on real processes, and is expected to fail.
 
 ## Test
 

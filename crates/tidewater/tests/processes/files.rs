@@ -50,23 +50,19 @@ pub fn a_thread_of_the_applications_own_that_takes_every_file_leaves_the_disk_it
     // Known issue: journal/bugs/too-few-files.md
     should_panic("a node has stepped down", || {
         let (site, _up, info) = start_with_512_files();
-        ask(&info, "PUT", "/orders/insatiable");
         let has_room =
             |node: &&tidewater::NodeInfo| fs::read_dir(format!("/proc/{}/fd", node.pid)).unwrap().count() < 400;
-        eventually("the files are taken", || info.nodes.iter().find(|node| !has_room(node)));
-        let ingress = info.nodes.iter().filter(has_room).find_map(|node| node.ingress.as_ref()).unwrap();
         // Work makes every replica save a checkpoint, for which it needs a file.
-        let (began, mut has_stepped_down) = (Instant::now(), false);
-        for number in (0..).take_while(|_| began.elapsed() < Duration::from_secs(120)) {
-            let url = format!("{ingress}/v1/workflows/orders/welcome/{number}?wait=false");
-            http_with_body("PUT", &url, &info.token, r#""calm""#);
-            has_stepped_down = info.nodes.iter().any(|node| site.log(&node.name).contains("stepped down"));
-            if has_stepped_down {
-                break;
-            }
+        let (began, mut number) = (Instant::now(), 0);
+        let has_stepped_down = || info.nodes.iter().any(|node| site.log(&node.name).contains("stepped down"));
+        while !has_stepped_down() && began.elapsed() < Duration::from_secs(120) {
+            let order = if info.nodes.iter().all(|node| has_room(&node)) { "insatiable" } else { "later" };
+            let ingress = info.nodes.iter().filter(has_room).find_map(|node| node.ingress.as_ref());
+            ingress.into_iter().for_each(|it| drop(http("PUT", &format!("{it}/orders/{order}-{number}"), &info.token)));
+            number += 1;
             thread::sleep(Duration::from_millis(100));
         }
         info.nodes.iter().for_each(|node| signal(node.pid, nix::sys::signal::Signal::SIGKILL));
-        assert!(!has_stepped_down, "a node has stepped down");
+        assert!(!has_stepped_down(), "a node has stepped down");
     });
 }

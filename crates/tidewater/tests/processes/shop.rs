@@ -70,7 +70,7 @@ impl Outside<String, String> for Courier {
         if order.starts_with("leaky") {
             (0..8).for_each(|_| std::mem::forget(std::fs::File::open("/dev/null")));
         }
-        if order == "insatiable" {
+        if order.starts_with("insatiable") {
             std::thread::spawn(|| {
                 loop {
                     match std::fs::File::open("/dev/null") {

@@ -1,6 +1,9 @@
 //! A node's limit on open files.
 
-use std::{fs, thread};
+use std::{
+    fs, thread,
+    time::{Duration, Instant},
+};
 
 use crate::harness::*;
 
@@ -41,4 +44,25 @@ pub fn an_outside_that_leaks_files_leaves_the_disk_its_share() {
     let logs = site.logs_with(&info, "open files are nearly used up");
     assert!(!logs.contains("stepped down"), "{logs}");
     info.nodes.iter().for_each(|node| signal(node.pid, nix::sys::signal::Signal::SIGKILL));
+}
+
+pub fn a_thread_of_the_applications_own_that_takes_every_file_leaves_the_disk_its_share() {
+    // Known issue: journal/bugs/too-few-files.md
+    should_panic("a node has stepped down", || {
+        let (site, _up, info) = start_with_512_files();
+        let has_room =
+            |node: &&tidewater::NodeInfo| fs::read_dir(format!("/proc/{}/fd", node.pid)).unwrap().count() < 400;
+        // Work makes every replica save a checkpoint, for which it needs a file.
+        let (began, mut number) = (Instant::now(), 0);
+        let has_stepped_down = || info.nodes.iter().any(|node| site.log(&node.name).contains("stepped down"));
+        while !has_stepped_down() && began.elapsed() < Duration::from_secs(120) {
+            let order = if info.nodes.iter().all(|node| has_room(&node)) { "insatiable" } else { "later" };
+            let ingress = info.nodes.iter().filter(has_room).find_map(|node| node.ingress.as_ref());
+            ingress.into_iter().for_each(|it| drop(http("PUT", &format!("{it}/orders/{order}-{number}"), &info.token)));
+            number += 1;
+            thread::sleep(Duration::from_millis(100));
+        }
+        info.nodes.iter().for_each(|node| signal(node.pid, nix::sys::signal::Signal::SIGKILL));
+        assert!(!has_stepped_down(), "a node has stepped down");
+    });
 }

@@ -1,5 +1,8 @@
 #!/usr/bin/env python3
-"""K11. Build 2 fills `note` in a row. A TypeScript worker of build 1 writes the row anew from the fields that it knows. The control's row has a schema."""
+"""K11. Build 2 fills `note` in a row. A TypeScript worker of build 1 writes the row anew from the fields that it knows. The control's row has a schema.
+
+With --on-purpose, the same programs start in the same order, but build 1 is the next deploy, whose author wants the note gone.
+"""
 import sys
 
 sys.dont_write_bytecode = True
@@ -27,6 +30,9 @@ def case(it):
     lab.need(0, lambda: it.run("shop/write", "1") and it.run("shop/read", "1")["output"].get("note"), "the write")
     old = it.worker(CODE, "1")
     it.stop(new)
+    if "--on-purpose" in sys.argv and not lab.CONTROL:
+        got = it.run("shop/more", "1", seconds=90) and it.run("shop/read", "2", seconds=90)
+        return bool(got) and got.get("output") == {"count": 2}, "the step ends, and the note is removed", got
     print("under build 1:", it.run("shop/more", "1", seconds=6))
     it.worker(CODE, "2")
     it.stop(old)

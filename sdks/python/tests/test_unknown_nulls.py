@@ -73,6 +73,5 @@ async def test_a_step_goes_on_if_each_unknown_null_is_kept_or_was_removed(items,
     assert await rewritten(items, cart) == expected
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Known issue: journal/bugs/null-comes-back-as-default.md")
 async def test_an_item_that_is_copied_to_another_row_keeps_its_unknown_null():
     assert await rewritten([ONE], Cart([Item(1)]), into="other") in ([ONE], "unfit")

@@ -1,9 +1,9 @@
 /** A handler's view of its key's state. It answers from hints, and notes each use for the node to validate. */
 
+import { Origins } from "./copied-nulls.js";
 import { Abandoned, defect, messageOf, shorten, type WireFailure } from "./failure.js";
 import { checkedText, copy, type Integer, type Json, narrowed, stringify, UNDEFINED, wholeKey } from "./json.js";
 import { LossyValue, read, type Schema, stabilizedRow, write } from "./schema.js";
-import { withUnknownNulls } from "./unknown-nulls.js";
 import type { Handler } from "./task.js";
 
 const LARGEST_AMOUNT = 2n ** 63n - 1n;
@@ -146,6 +146,7 @@ export class State {
   #written: Map<string, Found> | undefined;
   /** The rows for which a default was read that differs each time, with that default. */
   #filled: Map<string, { part: Part; value: Json }> | undefined;
+  #origins: Origins | undefined;
   #changes: Map<string, Integer> | undefined;
   #answers: { resolve(value: Json): void; reject(error: Error): void }[] | undefined;
   #lastAnswer: Promise<Json> | undefined;
@@ -197,9 +198,10 @@ export class State {
       if (!found.length) return undefined;
       // The code may have written the row while the node was being asked for it.
       const isOutdated = (this.#written?.get(own.id) ?? found) !== found;
-      if (isOutdated) return this.decode("a row", own.name, row.schema, copy(found[0]), true);
-      const stored = copy(this.#filled?.get(own.id)?.value ?? found[0]);
-      const reading = this.decode("a row", own.name, row.schema, stored, true);
+      const stored = copy(isOutdated ? found[0] : (this.#filled?.get(own.id)?.value ?? found[0]));
+      const reading = this.#decode("a row", own.name, row.schema, stored, true);
+      if (row.schema) (this.#origins ??= new Origins()).note(own.id, row.schema, found[0], reading);
+      if (isOutdated) return reading;
       const filled = stabilizedRow(row.schema, stored, reading);
       if (filled !== stored) (this.#filled ??= new Map()).set(own.id, { part: own, value: copy(filled, UNDEFINED) });
       return reading;
@@ -216,7 +218,8 @@ export class State {
     let written = write(row.schema, value);
     const found = this.#written?.get(own.id) ?? this.#read?.get(own.id);
     try {
-      if (row.schema && found?.length) written = withUnknownNulls(row.schema, found[0], written);
+      if (row.schema)
+        written = (this.#origins ??= new Origins()).restore(own.id, row.schema, found?.[0], value, written);
     } catch (error) {
       this.verdict ??= ["unfit", shorten(`cannot rewrite a row of \`${own.name}\`: ${messageOf(error)}`)];
       throw error;
@@ -308,7 +311,13 @@ export class State {
   }
 
   /** @internal */
-  decode<T>(what: string, owner: string, schema: Schema<T> | undefined, value: Json, isStored = false): T {
+  decode<T>(what: string, owner: string, schema: Schema<T> | undefined, value: Json): T {
+    const reading = this.#decode(what, owner, schema, value, false);
+    if (schema) (this.#origins ??= new Origins()).note(null, schema, value, reading);
+    return reading;
+  }
+
+  #decode<T>(what: string, owner: string, schema: Schema<T> | undefined, value: Json, isStored: boolean): T {
     try {
       return read(schema, value);
     } catch (error) {

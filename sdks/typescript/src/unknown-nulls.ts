@@ -10,7 +10,7 @@ import { withDatesAsText } from "./gaps.js";
 import { copy, type Json, stringify, UNDEFINED } from "./json.js";
 import { LossyValue, read, type Schema, validate } from "./schema.js";
 
-type Fields = Record<string, Json>;
+export type Fields = Record<string, Json>;
 
 /** An object of a row. Its path leaves arrays out. */
 interface Shape {
@@ -20,16 +20,16 @@ interface Shape {
   object: Fields;
 }
 
-function isObject(value: Json): value is Fields {
+export function isObject(value: Json): value is Fields {
   return typeof value === "object" && value !== null && value !== UNDEFINED && !Array.isArray(value);
 }
 
-function hasNullField(value: Json): boolean {
+export function hasNullField(value: Json): boolean {
   if (Array.isArray(value)) return value.some(hasNullField);
   return isObject(value) && Object.values(value).some((item) => item === null || hasNullField(item));
 }
 
-function unknownNulls(stored: Fields, known: Fields): string[] {
+export function unknownNulls(stored: Fields, known: Fields): string[] {
   return Object.keys(stored).filter((key) => stored[key] === null && !Object.hasOwn(known, key));
 }
 
@@ -49,7 +49,7 @@ function mayBecome(one: Shape, other: Shape): boolean {
 }
 
 /** Is the same for equal values, in whatever order the code has written their fields. */
-function textOf(value: Json): string {
+export function textOf(value: Json): string {
   if (Array.isArray(value)) return `[${value.map(textOf).join()}]`;
   if (!isObject(value)) return stringify(value);
   const fields = Object.entries(value).map(([key, item]) => `${stringify(key)}:${textOf(item)}`);
@@ -79,6 +79,12 @@ class Rewrite {
   readonly #gone: Shape[] = [];
   readonly #new: Shape[] = [];
 
+  constructor(readonly traced = new Set<Json>()) {}
+
+  get unpaired(): Fields[] {
+    return this.#new.map((it) => it.object);
+  }
+
   get doubtful(): Shape[] {
     return this.#gone.filter((old) => old.unknownNulls.length && this.#new.some((it) => mayBecome(old, it)));
   }
@@ -96,48 +102,67 @@ class Rewrite {
       for (const place of known.keys()) if (!kept.has(place)) this.restore(stored[place], known[place], null, path);
       return origins.map((origin = -1, place) => this.restore(stored[origin], known[origin], written[place], path));
     }
-    for (const shape of shapesIn(stored, known, path)) this.#gone.push(shape);
-    for (const shape of shapesIn(written, written, path)) this.#new.push(shape);
+    for (const shape of shapesIn(stored, known, path)) if (!this.traced.has(shape.object)) this.#gone.push(shape);
+    for (const shape of shapesIn(written, written, path)) if (!this.traced.has(shape.object)) this.#new.push(shape);
     return written;
   }
 }
 
 /** A schema that has retired a filled field reads it, and one that knows the field reads or refuses its value. */
-function isLossy(schema: Schema<unknown>, value: Json): boolean {
+export function lacks(schema: Schema<unknown>, whole: Json, object: Fields, key: string): boolean {
+  object[key] = 0;
   try {
-    read(schema, copy(value));
+    read(schema, copy(whole));
     return false;
   } catch (error) {
     return error instanceof LossyValue;
+  } finally {
+    object[key] = null;
   }
 }
 
-/** Throws `LossyValue` if there is no telling which part of `written` such a null belongs to. */
-export function withUnknownNulls(schema: Schema<unknown>, row: Json, written: Json): Json {
-  if (!hasNullField(row)) return written;
-  const [stored, rewrite] = [copy(row), new Rewrite()];
-  const reading = (value: Json): unknown => validate(schema, copy(value));
-  let restored: Json;
+/** What the schema keeps of a row, or `undefined` if that is not JSON. */
+function knownOf(schema: Schema<unknown>, stored: Json): Json {
   try {
-    const known = copy(withDatesAsText(reading(stored)), UNDEFINED);
-    if (isDeepStrictEqual(known, stored)) return written;
-    restored = rewrite.restore(stored, known, written, "");
-    // In a union, a field may change which member is read.
-    if (!isDeepStrictEqual(reading(restored), reading(written))) restored = written;
+    return copy(withDatesAsText(validate(schema, copy(stored))), UNDEFINED);
   } catch {
-    // What the schema makes of the row is not JSON, or it refuses the field in this member.
-    return written;
+    return undefined;
   }
+}
+
+/** In a union, a field may change which member is read, or be refused by that member. */
+export function readsAlike(schema: Schema<unknown>, one: Json, other: Json): boolean {
+  try {
+    return isDeepStrictEqual(validate(schema, copy(one)), validate(schema, copy(other)));
+  } catch {
+    return false;
+  }
+}
+
+/** The objects of `written` that take the place of none in `stored`. */
+export function unpairedObjects(schema: Schema<unknown>, stored: Json, written: Json): Fields[] {
+  const rewrite = new Rewrite();
+  rewrite.restore(stored, stored && knownOf(schema, stored), written, "");
+  return rewrite.unpaired;
+}
+
+/**
+ * Throws `LossyValue` if there is no telling which part of `written` such a null belongs to.
+ *
+ * `traced` has the objects, on both sides, whose nulls the caller takes care of.
+ */
+export function withUnknownNulls(schema: Schema<unknown>, stored: Json, written: Json, traced?: Set<Json>): Json {
+  if (!hasNullField(stored)) return written;
+  const [known, rewrite] = [knownOf(schema, stored), new Rewrite(traced)];
+  if (known === undefined || isDeepStrictEqual(known, stored)) return written;
+  const restored = rewrite.restore(stored, known, written, "");
   const holders = new Map<string, [Fields, string]>();
   for (const { path, object, unknownNulls } of rewrite.doubtful) {
     for (const key of unknownNulls) holders.set(`${path}.${key}`.slice(1), [object, key]);
   }
   for (const [name, [object, key]] of holders) {
-    object[key] = 0;
-    if (isLossy(schema, stored)) {
-      throw new LossyValue(`the schema lacks \`${name}\`, which is null in a part that may have been moved`);
-    }
-    object[key] = null;
+    if (!lacks(schema, stored, object, key)) continue;
+    throw new LossyValue(`the schema lacks \`${name}\`, which is null in a part that may have been moved`);
   }
-  return restored;
+  return readsAlike(schema, restored, written) ? restored : written;
 }

@@ -115,7 +115,7 @@ def _unwrapped(model: Any) -> Any:
     return _unwrapped(model.root) if isinstance(model, pydantic.RootModel) else model
 
 
-def _parts(model: Any, written: list[Json] | dict[str, Json]) -> list[Any]:
+def parts_of(model: Any, written: list[Json] | dict[str, Json]) -> list[Any]:
     """What each item or field of `written` was made from, in order, as far as that is known."""
     if isinstance(model, dict | list | tuple | set | frozenset | deque) and len(model) == len(written):
         return list(model.values() if isinstance(model, dict) else model)
@@ -133,7 +133,7 @@ def _check_kept(before: Json, after: Json, model: Any) -> None:
     if type(before) is dict and type(after) is dict:
         _check_fields(before, after, model)
     elif type(before) is list and type(after) is list:
-        is_set, parts = isinstance(model, set | frozenset), _parts(model, after)
+        is_set, parts = isinstance(model, set | frozenset), parts_of(model, after)
         if len(before) != len(after) and not (is_set and after):
             raise LossyValue("the list would change its length")
         for item, index in zip(before, _likeliest(before, after) if is_set else range(len(after)), strict=True):
@@ -151,7 +151,7 @@ def _is_rounded(text: str, number: float) -> bool:
 
 
 def _check_fields(before: dict[str, Json], after: dict[str, Json], model: Any) -> None:
-    renamed, parts = {}, dict(zip(after, _parts(model, after), strict=True))
+    renamed, parts = {}, dict(zip(after, parts_of(model, after), strict=True))
     for name, field in _fields_of(model.__class__).items():
         given = next((it for it in field.read_as if it in before), None)
         if field.attribute in getattr(model, "model_fields_set", [field.attribute] if given else []):
@@ -196,7 +196,7 @@ def _tidy(written: Json, model: Any, writes_unset: bool) -> Json:
     if type(written) not in (list, dict):
         return written
     model = _unwrapped(model)
-    parts = _parts(model, written)
+    parts = parts_of(model, written)
     if type(written) is list:
         # Equal members of a set must be the same JSON, or its order would differ.
         is_set = isinstance(model, set | frozenset)

@@ -7,17 +7,15 @@ from collections.abc import Callable, Iterable
 from dataclasses import dataclass, replace
 from typing import Any, Generic, Self, TypeVar
 
+from ._copied_nulls import Origins, RowName
 from ._failure import defect, shorten, to_wire
 from ._json import BadValue, Codec, Json, LossyValue, text, whole_key
 from ._row_defaults import read_row, those_that_fit
-from ._unknown_nulls import with_unknown_nulls
 
 T = TypeVar("T")
 
 _LARGEST_AMOUNT = 2**63 - 1
 _LARGEST_ITEM = 2**32 - 1
-
-_RowName = tuple[str, str | None]
 
 
 # A frozen one takes several times as long to make.
@@ -76,7 +74,7 @@ class Hints:
         self.rows: dict[str, Json] = wire.get("rows") or {}
         self.counters: dict[str, int] = wire.get("counters") or {}
         self.pools: dict[str, list[int]] = wire.get("pools") or {}
-        self.left: dict[_RowName, Json] = {}
+        self.left: dict[RowName, Json] = {}
 
     def clear(self) -> None:
         self.rows, self.counters, self.pools, self.left = {}, {}, {}, {}
@@ -114,6 +112,7 @@ class State:
         "_id",
         "_is_open",
         "_key",
+        "_origins",
         "_read",
         "_send",
         "_service",
@@ -135,10 +134,11 @@ class State:
         self._unawaited = 0
         self._uses: list[Json] = []
         # A row is `[value]` or `[]`, as on the wire.
-        self._read: dict[_RowName, Json] = {}
-        self._written: dict[_RowName, Json] = {}
+        self._read: dict[RowName, Json] = {}
+        self._written: dict[RowName, Json] = {}
         # The rows for which a default was read that differs each time, with that default.
-        self._filled: dict[_RowName, Json] = {}
+        self._filled: dict[RowName, Json] = {}
+        self._origins = Origins()
         self._changes: dict[str, int] = {}
         self._answers: deque[asyncio.Future[Json]] | None = None
         # The reply that a row which cannot be read forces, even if the code catches the exception.
@@ -178,27 +178,29 @@ class State:
             return None
         try:
             if not row.codec.may_vary or name in self._written:
-                return row.codec.read(found[0])  # type: ignore[no-any-return]
-            reading, filled = read_row(row.codec, (self._filled.get(name) or found)[0])
+                reading, filled = row.codec.read(found[0]), None
+            else:
+                reading, filled = read_row(row.codec, (self._filled.get(name) or found)[0])
         except BadValue as error:
             # Some build has written the row, and so can read it.
             self._wait(f"cannot read a row of `{row.name}`: {error}")
             raise
         if filled:
             self._filled[name] = filled
-        return reading  # type: ignore[return-value]
+        self._origins.note(name, row.codec, found[0], reading)
+        return reading  # type: ignore[no-any-return]
 
     def set(self, row: Row[T], value: T) -> None:
         """Writes a copy of the value."""
         row = self._own(row)
-        written = row.codec.write(value, 0)
-        if found := self._written.get((row.name, row.row), self._read.get((row.name, row.row))):
-            try:
-                written = with_unknown_nulls(row.codec, found[0], written)
-            except LossyValue as error:
-                self._wait(f"cannot rewrite a row of `{row.name}`: {error}")
-                raise
-        self._written[row.name, row.row] = [written]
+        name, written = (row.name, row.row), row.codec.write(value, 0)
+        found = self._written.get(name, self._read.get(name))
+        try:
+            written = self._origins.restore(name, row.codec, found[0] if found else None, value, written)
+        except LossyValue as error:
+            self._wait(f"cannot rewrite a row of `{row.name}`: {error}")
+            raise
+        self._written[name] = [written]
         self._uses.append(("set", row.name, row.row, written))
 
     def delete(self, row: Row[Any]) -> None:
@@ -311,12 +313,14 @@ class State:
 
     def _decode(self, what: str, codec: Codec, value: Json) -> Any:
         try:
-            return codec.read(value)
+            reading = codec.read(value)
         except BadValue as error:
             why = shorten(f"cannot read {what}: {error}")
             waits = isinstance(error, LossyValue)
             self._verdict = self._verdict or (("unfit", why) if waits else ("failed", to_wire(defect(why))))
             raise
+        self._origins.note(None, codec, value, reading)
+        return reading
 
     def _ask(self, *question: Json) -> asyncio.Future[Json]:
         self._send(self._id, ("read", self._uses, question))

@@ -366,9 +366,9 @@ function write(schema, value) {
     return checked(written2);
   } catch (error) {
     const missed = Array.from(attempt(schema, written2).issues ?? [], pathOf).filter((it) => isUndefinedAt(value, it));
-    const withNulls = withParts(written2, missed, () => null);
-    if (!missed.length || attempt(schema, withNulls).issues) throw error;
-    return checked(withNulls);
+    const withNulls2 = withParts(written2, missed, () => null);
+    if (!missed.length || attempt(schema, withNulls2).issues) throw error;
+    return checked(withNulls2);
   }
 }
 function isUndefinedAt(value, path) {
@@ -648,8 +648,15 @@ function originsOf(stored, known, written2) {
   return hasMoved || new Set(nulls).size > 1 ? byValue : [...after.keys()];
 }
 var Rewrite = class {
+  constructor(traced = /* @__PURE__ */ new Set()) {
+    this.traced = traced;
+  }
+  traced;
   #gone = [];
   #new = [];
+  get unpaired() {
+    return this.#new.map((it) => it.object);
+  }
   get doubtful() {
     return this.#gone.filter((old) => old.unknownNulls.length && this.#new.some((it) => mayBecome(old, it)));
   }
@@ -666,45 +673,122 @@ var Rewrite = class {
       for (const place of known.keys()) if (!kept.has(place)) this.restore(stored[place], known[place], null, path);
       return origins.map((origin = -1, place) => this.restore(stored[origin], known[origin], written2[place], path));
     }
-    for (const shape of shapesIn(stored, known, path)) this.#gone.push(shape);
-    for (const shape of shapesIn(written2, written2, path)) this.#new.push(shape);
+    for (const shape of shapesIn(stored, known, path)) if (!this.traced.has(shape.object)) this.#gone.push(shape);
+    for (const shape of shapesIn(written2, written2, path)) if (!this.traced.has(shape.object)) this.#new.push(shape);
     return written2;
   }
 };
-function isLossy(schema, value) {
+function lacks(schema, whole, object, key) {
+  object[key] = 0;
   try {
-    read(schema, copy(value));
+    read(schema, copy(whole));
     return false;
   } catch (error) {
     return error instanceof LossyValue;
+  } finally {
+    object[key] = null;
   }
 }
-function withUnknownNulls(schema, row, written2) {
-  if (!hasNullField(row)) return written2;
-  const [stored, rewrite] = [copy(row), new Rewrite()];
-  const reading = (value) => validate(schema, copy(value));
-  let restored;
+function knownOf(schema, stored) {
   try {
-    const known = copy(withDatesAsText(reading(stored)), UNDEFINED);
-    if (isDeepStrictEqual2(known, stored)) return written2;
-    restored = rewrite.restore(stored, known, written2, "");
-    if (!isDeepStrictEqual2(reading(restored), reading(written2))) restored = written2;
+    return copy(withDatesAsText(validate(schema, copy(stored))), UNDEFINED);
   } catch {
-    return written2;
+    return void 0;
   }
+}
+function readsAlike(schema, one, other) {
+  try {
+    return isDeepStrictEqual2(validate(schema, copy(one)), validate(schema, copy(other)));
+  } catch {
+    return false;
+  }
+}
+function unpairedObjects(schema, stored, written2) {
+  const rewrite = new Rewrite();
+  rewrite.restore(stored, stored && knownOf(schema, stored), written2, "");
+  return rewrite.unpaired;
+}
+function withUnknownNulls(schema, stored, written2, traced) {
+  if (!hasNullField(stored)) return written2;
+  const [known, rewrite] = [knownOf(schema, stored), new Rewrite(traced)];
+  if (known === void 0 || isDeepStrictEqual2(known, stored)) return written2;
+  const restored = rewrite.restore(stored, known, written2, "");
   const holders = /* @__PURE__ */ new Map();
   for (const { path, object, unknownNulls: unknownNulls2 } of rewrite.doubtful) {
     for (const key of unknownNulls2) holders.set(`${path}.${key}`.slice(1), [object, key]);
   }
   for (const [name, [object, key]] of holders) {
-    object[key] = 0;
-    if (isLossy(schema, stored)) {
-      throw new LossyValue(`the schema lacks \`${name}\`, which is null in a part that may have been moved`);
-    }
-    object[key] = null;
+    if (!lacks(schema, stored, object, key)) continue;
+    throw new LossyValue(`the schema lacks \`${name}\`, which is null in a part that may have been moved`);
   }
-  return restored;
+  return readsAlike(schema, restored, written2) ? restored : written2;
 }
+
+// ../../../../sdks/typescript/src/copied-nulls.ts
+function objectsIn(value, written2, beside) {
+  const inner = (key, item, other) => objectsIn(Reflect.get(Object(value), key), item, other);
+  if (Array.isArray(written2) && Array.isArray(beside) && written2.length === beside.length) {
+    return written2.flatMap((item, place) => inner(place, item, beside[place]));
+  }
+  if (!isObject(written2) || !isObject(beside)) return [];
+  return [[value, written2, beside], ...Object.keys(written2).flatMap((key) => inner(key, written2[key], beside[key]))];
+}
+function withNulls(value, nulls) {
+  if (Array.isArray(value)) return value.map((item) => withNulls(item, nulls));
+  if (!isObject(value)) return value;
+  const own = Object.entries(value).map(([key, item]) => [key, withNulls(item, nulls)]);
+  return Object.fromEntries([...(nulls.get(value) ?? []).map((key) => [key, null]), ...own]);
+}
+var Origins = class {
+  #byIdentity = /* @__PURE__ */ new Map();
+  #byValue = /* @__PURE__ */ new Map();
+  note(row, schema, whole, reading) {
+    if (!hasNullField(whole)) return;
+    let objects;
+    try {
+      objects = objectsIn(reading, copy(withDatesAsText(reading), UNDEFINED), whole);
+    } catch {
+      return;
+    }
+    if (!objects.some(([, known, stored]) => unknownNulls(stored, known).length)) return;
+    for (const [part, known, stored] of objects) {
+      const [origin, text] = [{ row, schema, whole, stored, nulls: unknownNulls(stored, known) }, textOf(known)];
+      this.#byIdentity.set(part, origin);
+      if (!origin.nulls.length || !Object.keys(known).length) continue;
+      if (!this.#byValue.get(text)?.push(origin)) this.#byValue.set(text, [origin]);
+    }
+  }
+  /** `written` is the JSON of `value`. Throws `LossyValue` if there is no telling whether an object has such a null. */
+  restore(row, schema, stored, value, written2) {
+    if (!this.#byIdentity.size) return withUnknownNulls(schema, stored, written2);
+    const [nulls, own] = [/* @__PURE__ */ new Map(), /* @__PURE__ */ new Set()];
+    for (const [part, object] of objectsIn(value, written2, written2)) {
+      const origin = this.#byIdentity.get(part);
+      if (origin) nulls.set(object, origin.nulls);
+      if (origin && origin.whole === stored) own.add(object).add(origin.stored);
+    }
+    for (const object of unpairedObjects(schema, stored, written2)) {
+      const given = nulls.has(object) ? [] : this.#nullsOfEquals(row, object);
+      if (given.length) nulls.set(object, given);
+    }
+    const restored = withUnknownNulls(schema, stored, written2, /* @__PURE__ */ new Set([...own, ...nulls.keys()]));
+    for (const [, object, kept] of objectsIn(null, written2, restored)) {
+      if (!own.has(object)) nulls.set(object, [...nulls.get(object) ?? [], ...unknownNulls(kept, object)]);
+    }
+    const copied = withNulls(written2, nulls);
+    return readsAlike(schema, copied, written2) ? copied : restored;
+  }
+  #nullsOfEquals(row, written2) {
+    const equals = this.#byValue.get(textOf(written2))?.filter((it) => it.row !== row) ?? [];
+    for (const it of equals) {
+      const key = it.row && it.nulls.find((key2) => lacks(it.schema, it.whole, it.stored, key2));
+      if (!key) continue;
+      throw new LossyValue(`the schema of \`${it.row}\` lacks \`${key}\`, which is null in what may have been copied`);
+    }
+    const given = equals.filter((it) => it.row === null).map((it) => it.nulls);
+    return given[0]?.filter((key) => given.every((it) => it.includes(key))) ?? [];
+  }
+};
 
 // ../../../../sdks/typescript/src/state.ts
 var LARGEST_AMOUNT = 2n ** 63n - 1n;
@@ -798,6 +882,7 @@ var State = class {
   #written;
   /** The rows for which a default was read that differs each time, with that default. */
   #filled;
+  #origins;
   #changes;
   #answers;
   #lastAnswer;
@@ -842,9 +927,10 @@ var State = class {
       }
       if (!found.length) return void 0;
       const isOutdated = (this.#written?.get(own.id) ?? found) !== found;
-      if (isOutdated) return this.decode("a row", own.name, row.schema, copy(found[0]), true);
-      const stored = copy(this.#filled?.get(own.id)?.value ?? found[0]);
-      const reading = this.decode("a row", own.name, row.schema, stored, true);
+      const stored = copy(isOutdated ? found[0] : this.#filled?.get(own.id)?.value ?? found[0]);
+      const reading = this.#decode("a row", own.name, row.schema, stored, true);
+      if (row.schema) (this.#origins ??= new Origins()).note(own.id, row.schema, found[0], reading);
+      if (isOutdated) return reading;
       const filled = stabilizedRow(row.schema, stored, reading);
       if (filled !== stored) (this.#filled ??= /* @__PURE__ */ new Map()).set(own.id, { part: own, value: copy(filled, UNDEFINED) });
       return reading;
@@ -860,7 +946,8 @@ var State = class {
     let written2 = write(row.schema, value);
     const found = this.#written?.get(own.id) ?? this.#read?.get(own.id);
     try {
-      if (row.schema && found?.length) written2 = withUnknownNulls(row.schema, found[0], written2);
+      if (row.schema)
+        written2 = (this.#origins ??= new Origins()).restore(own.id, row.schema, found?.[0], value, written2);
     } catch (error) {
       this.verdict ??= ["unfit", shorten(`cannot rewrite a row of \`${own.name}\`: ${messageOf(error)}`)];
       throw error;
@@ -943,7 +1030,12 @@ var State = class {
     });
   }
   /** @internal */
-  decode(what, owner, schema, value, isStored = false) {
+  decode(what, owner, schema, value) {
+    const reading = this.#decode(what, owner, schema, value, false);
+    if (schema) (this.#origins ??= new Origins()).note(null, schema, value, reading);
+    return reading;
+  }
+  #decode(what, owner, schema, value, isStored) {
     try {
       return read(schema, value);
     } catch (error) {

@@ -1,0 +1,105 @@
+/**
+ * Keeps the null fields that the code's schema lacks, when a step stores an object of its input or of another row.
+ *
+ * The very object that was read takes its nulls along, however the code has changed it. So does an equal copy of a part
+ * of the input. A new object that equals one in another row may be its copy or not, so the step waits.
+ */
+
+import { withDatesAsText } from "./gaps.js";
+import { copy, type Json, UNDEFINED } from "./json.js";
+import { LossyValue, type Schema } from "./schema.js";
+import {
+  type Fields,
+  hasNullField,
+  isObject,
+  lacks,
+  readsAlike,
+  textOf,
+  unknownNulls,
+  unpairedObjects,
+  withUnknownNulls,
+} from "./unknown-nulls.js";
+
+/** Where an object was read. */
+interface Origin {
+  /** Null stands for the input. */
+  row: string | null;
+  schema: Schema<unknown>;
+  whole: Json;
+  stored: Fields;
+  nulls: string[];
+}
+
+/** Each object of `written`, with what it was made from, and with what stands in its place in `beside`. */
+function objectsIn(value: unknown, written: Json, beside: Json): [unknown, Fields, Fields][] {
+  const inner = (key: string | number, item: Json, other: Json) =>
+    objectsIn(Reflect.get(Object(value) as object, key), item, other);
+  if (Array.isArray(written) && Array.isArray(beside) && written.length === beside.length) {
+    return written.flatMap((item, place) => inner(place, item, beside[place]));
+  }
+  if (!isObject(written) || !isObject(beside)) return [];
+  return [[value, written, beside], ...Object.keys(written).flatMap((key) => inner(key, written[key], beside[key]))];
+}
+
+function withNulls(value: Json, nulls: Map<Json, string[]>): Json {
+  if (Array.isArray(value)) return value.map((item) => withNulls(item, nulls));
+  if (!isObject(value)) return value;
+  const own = Object.entries(value).map(([key, item]) => [key, withNulls(item, nulls)] as const);
+  return Object.fromEntries<Json>([...(nulls.get(value) ?? []).map((key) => [key, null] as const), ...own]);
+}
+
+/** The objects of those values that one step has read which have an unknown null. */
+export class Origins {
+  readonly #byIdentity = new Map<unknown, Origin>();
+  readonly #byValue = new Map<string, Origin[]>();
+
+  note(row: string | null, schema: Schema<unknown>, whole: Json, reading: unknown): void {
+    if (!hasNullField(whole)) return;
+    let objects;
+    try {
+      objects = objectsIn(reading, copy(withDatesAsText(reading), UNDEFINED), whole);
+    } catch {
+      // What the schema makes of the value is not JSON.
+      return;
+    }
+    if (!objects.some(([, known, stored]) => unknownNulls(stored, known).length)) return;
+    for (const [part, known, stored] of objects) {
+      const [origin, text] = [{ row, schema, whole, stored, nulls: unknownNulls(stored, known) }, textOf(known)];
+      this.#byIdentity.set(part, origin);
+      if (!origin.nulls.length || !Object.keys(known).length) continue;
+      if (!this.#byValue.get(text)?.push(origin)) this.#byValue.set(text, [origin]);
+    }
+  }
+
+  /** `written` is the JSON of `value`. Throws `LossyValue` if there is no telling whether an object has such a null. */
+  restore(row: string, schema: Schema<unknown>, stored: Json, value: unknown, written: Json): Json {
+    if (!this.#byIdentity.size) return withUnknownNulls(schema, stored, written);
+    const [nulls, own] = [new Map<Json, string[]>(), new Set<Json>()];
+    for (const [part, object] of objectsIn(value, written, written)) {
+      const origin = this.#byIdentity.get(part);
+      if (origin) nulls.set(object, origin.nulls);
+      if (origin && origin.whole === stored) own.add(object).add(origin.stored);
+    }
+    for (const object of unpairedObjects(schema, stored, written)) {
+      const given = nulls.has(object) ? [] : this.#nullsOfEquals(row, object);
+      if (given.length) nulls.set(object, given);
+    }
+    const restored = withUnknownNulls(schema, stored, written, new Set([...own, ...nulls.keys()]));
+    for (const [, object, kept] of objectsIn(null, written, restored)) {
+      if (!own.has(object)) nulls.set(object, [...(nulls.get(object) ?? []), ...unknownNulls(kept, object)]);
+    }
+    const copied = withNulls(written, nulls);
+    return readsAlike(schema, copied, written) ? copied : restored;
+  }
+
+  #nullsOfEquals(row: string, written: Fields): string[] {
+    const equals = this.#byValue.get(textOf(written))?.filter((it) => it.row !== row) ?? [];
+    for (const it of equals) {
+      const key = it.row && it.nulls.find((key) => lacks(it.schema, it.whole, it.stored, key));
+      if (!key) continue;
+      throw new LossyValue(`the schema of \`${it.row}\` lacks \`${key}\`, which is null in what may have been copied`);
+    }
+    const given = equals.filter((it) => it.row === null).map((it) => it.nulls);
+    return given[0]?.filter((key) => given.every((it) => it.includes(key))) ?? [];
+  }
+}

@@ -77,15 +77,17 @@ export class Branch {
    * to the branch that waits for it, with all that the queue has set off since.
    *
    * A job that no other's end has started is the side's own, even if the side has resolved another's promise with it.
+   * So is one whose promise was made before the side began, since a queue would have run that job first.
    */
   #handOverJobs(): void {
     const heirs = new Map<Context | undefined, Branch>();
-    const start = this.#contexts[0]?.origin;
+    const { origin: start, serial: began = 0 } = this.#contexts[0] ?? {};
     for (const context of this.#contexts.splice(0)) {
       const { adopter, origin, owner } = context;
       const isQueued = origin !== undefined && origin !== start && followsJob(origin) && !origin.hasBegunOwnJob;
       context.followsJob ||= isQueued;
-      if (adopter && isQueued && !adopter.hasLost && this.run.separatesBranches()) heirs.set(origin, adopter);
+      const waiter = adopter && isQueued && adopter.serial > began ? adopter.owner : undefined;
+      if (waiter && !waiter.hasLost && this.run.separatesBranches()) heirs.set(origin, waiter);
       const heir = heirs.get(origin);
       if (!heir) continue;
       heirs.set(context, heir);

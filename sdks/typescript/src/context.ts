@@ -30,8 +30,8 @@ export interface Context {
   wrapped: Context | undefined;
   /** The context of the code that made the promise. It is kept only within a race. */
   origin: Context | undefined;
-  /** Another branch, one of whose older promises has been resolved with this one, for as long as this is pending. */
-  adopter: Branch | undefined;
+  /** Another branch's older promise that has been resolved with this one, for as long as this is pending. */
+  adopter: { owner: Branch; serial: number } | undefined;
   /** Whether an older promise of its own branch has been resolved with this one, as a queue does with a job. */
   isAdopted: boolean;
   /** Whether this is the end of such a promise, or code that its end has set off other than through its adopter. */
@@ -127,7 +127,7 @@ function noteAdoption(job: Context, { owner: by, serial, origin }: Context): voi
     job.isAdopted = true;
     if (job.origin && job.origin !== origin) job.origin.hasBegunOwnJob = true;
   }
-  if (!job.isSettled && !job.owner.contains(by)) job.adopter = by;
+  if (!job.isSettled && !job.owner.contains(by)) job.adopter = { owner: by, serial };
 }
 
 export function followsJob(context: Context): boolean {

@@ -23,6 +23,8 @@ def conversations():
 def matches(pattern, value):
     if pattern == "*":
         return True
+    if pattern == "?":
+        return value is None
     if isinstance(pattern, str) and pattern.startswith("~"):
         return isinstance(value, str) and pattern[1:] in value
     if type(pattern) is not type(value):
@@ -30,6 +32,7 @@ def matches(pattern, value):
     if isinstance(pattern, list):
         return len(pattern) == len(value) and all(map(matches, pattern, value))
     if isinstance(pattern, dict):
+        pattern = {key: it for key, it in pattern.items() if it != "?" or key in value}
         return pattern.keys() == value.keys() and all(matches(pattern[key], value[key]) for key in pattern)
     return pattern == value
 

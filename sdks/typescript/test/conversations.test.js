@@ -20,12 +20,13 @@ const conversations = readdirSync(FOLDER).flatMap((file) => {
 
 function matches(pattern, value) {
   if (pattern === "*") return true;
+  if (pattern === "?") return value === null;
   if (typeof pattern === "string" && pattern.startsWith("~")) {
     return typeof value === "string" && value.includes(pattern.slice(1));
   }
   if (typeof pattern !== "object" || pattern === null) return pattern === value;
   if (typeof value !== "object" || value === null || Array.isArray(pattern) !== Array.isArray(value)) return false;
-  const keys = Object.keys(pattern);
+  const keys = Object.keys(pattern).filter((it) => pattern[it] !== "?" || Object.hasOwn(value, it));
   return (
     keys.length === Object.keys(value).length &&
     keys.every((it) => Object.hasOwn(value, it) && matches(pattern[it], value[it]))

@@ -28,13 +28,15 @@ pub struct Player {
 fn matches(pattern: &Json, found: &Json) -> bool {
     match (pattern, found) {
         (Json::String(any), _) if any == "*" => true,
+        (Json::String(optional), _) if optional == "?" => found.is_null(),
         (Json::String(part), Json::String(text)) if part.starts_with('~') => text.contains(&part[1..]),
         (Json::Array(patterns), Json::Array(items)) => {
             patterns.len() == items.len() && patterns.iter().zip(items).all(|(pattern, item)| matches(pattern, item))
         }
         (Json::Object(patterns), Json::Object(fields)) => {
-            patterns.len() == fields.len()
-                && patterns.iter().all(|(name, pattern)| fields.get(name).is_some_and(|it| matches(pattern, it)))
+            let mut patterns = patterns.iter().filter(|(name, it)| **it != "?" || fields.contains_key(*name));
+            patterns.clone().count() == fields.len()
+                && patterns.all(|(name, pattern)| fields.get(name).is_some_and(|it| matches(pattern, it)))
         }
         _ => pattern == found,
     }

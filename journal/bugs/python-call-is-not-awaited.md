@@ -16,12 +16,15 @@ A coroutine or a chain that is let go by the very statement, condition or compar
 
 A call, a chain or a child also pauses the run if it goes to a local variable that the function never uses, or only tests, compares with a constant or formats. The function's bytecode shows that no path could await it.
 
-What is left: a call that is kept in any other way, as in a list, and never awaited. The same goes for a wait, or a coroutine of the workflow's own, in a variable. Two histories look alike there. In one the code has forgotten the call, and in the other it has built a call that it then did not need, as the released guide allows.
+A call that is kept in any other way, as in a list, cannot pause the run, since two histories look alike. In one the code has forgotten the call, and in the other it has built a call that it then did not need, as the released guide allows.
+So a run that returns names, in its result's notes, each step, child and signal that it has made and never awaited. The worker sends the names as patches, which an older node ignores. A failure names none, since that would put it in doubt.
+
+What is left: a coroutine of the workflow's own that is kept and never awaited has made no call, so nothing is named. Nor are the calls of a run that ends by `continue_as`.
 
 ## Test
 
-`sdks/python/tests/test_unawaited.py` has both histories. `test_a_call_that_is_put_in_a_list_and_never_awaited_leaves_a_trace` is expected to fail.
+`sdks/python/tests/test_unawaited.py` has both histories. `tools/cases/run reports/listed_call_is_not_named` shows the notes. `test_a_coroutine_that_is_put_in_a_list…` is expected to fail.
 
 ## Cost
 
-Python notes the origin of each coroutine that a workflow makes. Each function that makes a call has its bytecode read once.
+Python notes the origin of each coroutine that a workflow makes. Each function that makes a call has its bytecode read once. A run that builds spare calls on purpose has them in its notes too.

@@ -3,7 +3,7 @@ import asyncio
 import pytest
 from test_workflows import decide, step
 
-from tidewater import Service
+from tidewater import Service, Signal
 
 pytestmark = pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")
 child = Service.elsewhere("other").workflow("child")
@@ -72,7 +72,8 @@ async def test_a_journal_that_is_past_a_forgotten_await_is_replayed():
         flow.call(step, key="k")
         await flow.sleep(1)
 
-    assert (await decide(code, [1, True, None]))[1][-1] == [["return", None]]
+    named = ["patch", "tidewater.unsent other/step", False]
+    assert (await decide(code, [1, True, None]))[1][-1] == [named, ["return", None]]
 
 
 async def test_code_may_build_calls_that_it_does_not_need():
@@ -106,9 +107,33 @@ async def test_code_may_test_a_variable_that_it_may_also_await_or_pass_on():
     assert await decide(code) == ["decision", [[["chain", 1, 0, None, [["other/step", "b", None]], None]]]]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Known issue: journal/bugs/python-call-is-not-awaited.md")
 async def test_a_call_that_is_put_in_a_list_and_never_awaited_leaves_a_trace():
     async def code(flow):
         _receipts = [flow.call(step, key="k")]
+
+    assert await decide(code) != ["decision", [[["return", None]]]]
+
+
+async def test_a_run_that_returns_names_each_kind_of_work_that_it_never_awaited():
+    async def code(flow):
+        _calls = [flow.call(step, key=key) for key in "ab"]
+        _others = [flow.spawn(child, id="c"), flow.send_signal(child, Signal("go", int), 1, id="c")]
+
+    patches = [["patch", f"tidewater.unsent {name}", False] for name in ("other/step", "other/child", "go")]
+    assert await decide(code) == ["decision", [[*patches, ["return", None]]]]
+
+
+async def test_a_chain_that_is_made_longer_or_awaited_is_not_named():
+    async def code(flow):
+        chains = [flow.chain(1).step(step, key="a")]
+        await chains[0].step(step, key="b")
+
+    assert (await decide(code, [1, True, None]))[1][-1] == [["return", None]]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Known issue: journal/bugs/python-call-is-not-awaited.md")
+async def test_a_coroutine_that_is_put_in_a_list_and_never_awaited_leaves_a_trace():
+    async def code(flow):
+        _tasks = [forgets_call(flow)]
 
     assert await decide(code) != ["decision", [[["return", None]]]]

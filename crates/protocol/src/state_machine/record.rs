@@ -384,7 +384,7 @@ impl Ending {
 
     /// What a parent is told. One that then fails must not hide what a success has left behind.
     pub fn for_parent(&self) -> Outcome {
-        let has_notes = self.leftovers.as_ref().is_some_and(|leftovers| !leftovers.notes.is_empty());
+        let has_notes = self.leftovers.as_ref().is_some_and(|leftovers| leftovers.names_standing_work());
         self.outcome.clone().and_then(|output| match &self.marks {
             _ if has_notes => Err(Failure::done_in_doubt(output)),
             Some(marks) => Ok(marks.in_front_of(&output)),

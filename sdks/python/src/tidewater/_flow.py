@@ -82,6 +82,7 @@ class Chain(Generic[First, Last]):
     _last: Step[Any, Any] | None = None
     _origin: Origin | None = None
     """Where its last step was added, until it is run or made longer."""
+    _ticket: int = 0
 
     def __del__(self) -> None:
         if self._origin and (frame := sys._getframe().f_back):
@@ -104,7 +105,9 @@ class Chain(Generic[First, Last]):
         caller, self._origin = sys._getframe(1), None
         note_made(self._flow._run, caller)
         origin = caller.f_code.co_filename, caller.f_lineno
-        return Chain(self._flow, input, self._retry, self._built_at, steps, step, origin)
+        unsent = self._flow._run.unsent
+        unsent.remove(self._ticket)
+        return Chain(self._flow, input, self._retry, self._built_at, steps, step, origin, unsent.add(step.name))
 
     async def run(self) -> Last:
         """The same as awaiting the chain, as a coroutine that `create_task` takes."""
@@ -113,7 +116,7 @@ class Chain(Generic[First, Last]):
         flow, self._origin = self._flow, None
         details = self._input, self._steps, self._retry
         try:
-            return await flow._send(self._built_at, "chain", *details, codec=self._last._output)  # type: ignore[no-any-return]
+            return await flow._send(self._built_at, self._ticket, "chain", *details, codec=self._last._output)  # type: ignore[no-any-return]
         except BadValue as error:
             await flow._pause(f"`{self._last.name}` has succeeded, but its result cannot be read: {error}")
 
@@ -225,7 +228,8 @@ class Flow:
         """Sends a signal to another workflow, once. It fails if that has ended, and retryably if it has not started."""
         note_made(self._run, sys._getframe(1))
         written = _written(signal._codec, value, signal.name)
-        return self._send(self._shared.compensations, "send-signal", workflow.name, text(id), signal.name, written)
+        details = workflow.name, text(id), signal.name, written
+        return self._send(self._shared.compensations, self._run.unsent.add(signal.name), "send-signal", *details)
 
     def publish(self, view: View[T], value: T) -> None:
         """Shows this value to the clients that read the view, once all that led to it is durable."""
@@ -243,11 +247,12 @@ class Flow:
         """Starts a workflow, or joins the one with this id and input, and waits. Cancelling the wait cancels it."""
         note_made(self._run, sys._getframe(1))
         written = _written(workflow._input, input, workflow.name)
-        return self._await_child(self._shared.compensations, workflow, text(id), written)
+        details = workflow, text(id), written
+        return self._await_child(self._shared.compensations, self._run.unsent.add(workflow.name), *details)
 
-    async def _await_child(self, built_at: int, workflow: Workflow[Any, T], id: str, input: Json) -> T:
+    async def _await_child(self, built_at: int, ticket: int, workflow: Workflow[Any, T], id: str, input: Json) -> T:
         try:
-            return await self._send(built_at, "child", workflow.name, id, input, codec=workflow._output)  # type: ignore[no-any-return]
+            return await self._send(built_at, ticket, "child", workflow.name, id, input, codec=workflow._output)  # type: ignore[no-any-return]
         except BadValue as error:
             await self._pause(f"`{workflow.name}` has succeeded, but its result cannot be read: {error}")
 
@@ -259,7 +264,8 @@ class Flow:
         """Like `child`, but waits only until the workflow has started, and never cancels it."""
         note_made(self._run, sys._getframe(1))
         written = _written(workflow._input, input, workflow.name)
-        return self._send(self._shared.compensations, "spawn", workflow.name, text(id), written)
+        details = workflow.name, text(id), written
+        return self._send(self._shared.compensations, self._run.unsent.add(workflow.name), "spawn", *details)
 
     async def continue_as(self, input: object = None) -> NoReturn:
         """Ends this code, and starts the workflow afresh under the same id, with the signals that are unread."""
@@ -317,7 +323,8 @@ class Flow:
         self._shared.draws += 1
         return hashlib.sha256(f"{self._run.seed}:{self._shared.draws - 1}".encode()).digest()
 
-    async def _send(self, built_at: int, kind: str, *details: Json, codec: Codec | None = None) -> Any:
+    async def _send(self, built_at: int, ticket: int, kind: str, *details: Json, codec: Codec | None = None) -> Any:
+        self._run.unsent.remove(ticket)
         if built_at != self._shared.compensations:
             raise Failure("not sent, since an undo that may be for it has already run")
         return await self._run.result_of(kind, self._flags, *details, codec=codec)

@@ -22,7 +22,7 @@ from ._receipts import Receipts
 from ._results import Numbers, Results, each
 from ._round_trip import read_and_fill, read_filled
 from ._service import LATEST_MS, milliseconds
-from ._unawaited import ORIGIN_FRAMES
+from ._unawaited import ORIGIN_FRAMES, Unsent
 
 # `asyncio.sleep` is a timer with this callback. Any other timer is a timeout.
 _ENDS_A_SLEEP = asyncio.futures._set_result_unless_cancelled  # type: ignore[attr-defined]
@@ -83,6 +83,7 @@ class Run(asyncio.AbstractEventLoop):
         self._number = 0
         self._firing: _Timer | None = None
         self.results = Results()
+        self.unsent = Unsent()
         self._receipts = Receipts()
         self.completions: dict[Any, list[Holder]] = {}
         """The futures that have entered each queue of `as_completed`, which from Python 3.13 can yield them unread."""
@@ -343,6 +344,8 @@ class Run(asyncio.AbstractEventLoop):
             self._tell("lost", self.results.held & self.results.glimpsed)
             self.results.take(self.results.glimpsed)
         self._tell("drop", self.results.revoke(self.results.held) | sum(1 << number for number in self._waits))
+        if command[0] == "return":
+            self.commands += [("patch", name, False) for name in self.unsent.patches()]
         self.commands.append(command)
         self.is_over = True
 

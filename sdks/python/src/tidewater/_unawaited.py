@@ -1,7 +1,7 @@
 """Pauses a run whose code makes a call that it has no way to await, since that call would never be sent.
 
 Such a call is thrown away by the expression that makes it, or is put in a variable that is at most tested. Any other is
-let go, because code may rightly build a call that it then does not need.
+only named in the run's result, because code may rightly build a call that it then does not need.
 """
 
 import asyncio
@@ -23,6 +23,32 @@ _MISUSES = "POP_TOP", "POP_JUMP", "TO_BOOL", "UNARY_NOT", "COMPARE_OP", "IS_OP",
 
 ORIGIN_FRAMES = 2
 """`flow.call` and its like make their coroutines one frame below the workflow's code."""
+
+_UNSENT = "tidewater.unsent "
+_MOST_NAMED = 16
+
+
+class Unsent:
+    """The calls, chains, children and signals that a run's code has made, and has not awaited."""
+
+    __slots__ = ("_last", "_names")
+
+    def __init__(self) -> None:
+        self._names: dict[int, str] = {}
+        self._last = 0
+
+    def add(self, name: str) -> int:
+        """Gives the ticket by which to `remove` it."""
+        self._last += 1
+        self._names[self._last] = name
+        return self._last
+
+    def remove(self, ticket: int) -> None:
+        self._names.pop(ticket, None)
+
+    def patches(self) -> list[str]:
+        """These have the node name them in the result of a run that returns."""
+        return [_UNSENT + name for name in itertools.islice(dict.fromkeys(self._names.values()), _MOST_NAMED)]
 
 
 def note_unawaited(origins: list[Origin], frame: FrameType) -> None:

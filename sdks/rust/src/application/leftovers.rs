@@ -14,6 +14,8 @@ const INHERITED_BYTES: usize = 4 << 10;
 /// Ends those lists if an earlier run has left an effect or a child standing. Only a last run that is stopped shows it.
 const EARLIER_WORK_STANDS: &str = " Done, with no undo: at least one effect or child.";
 
+const UNSENT: &str = "Never awaited, and so not sent";
+
 /// What a workflow that has ended has left behind, beside its outcome.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Leftovers {
@@ -38,6 +40,13 @@ impl Leftovers {
     #[doc(hidden)]
     pub fn boxed(self) -> Option<Box<Leftovers>> {
         (!self.unread_signals.is_empty() || !self.notes.is_empty()).then(|| Box::new(self))
+    }
+
+    /// Whether the notes have any list but that of unsent work, which has done nothing.
+    #[doc(hidden)]
+    pub fn names_standing_work(&self) -> bool {
+        let has_one_list = !self.notes.contains("`. ");
+        !(self.notes.is_empty() || (self.notes.starts_with(UNSENT) && has_one_list))
     }
 
     /// About how many bytes they take.
@@ -85,7 +94,8 @@ impl Exchange {
     /// For a run that has ended. A failure has its lists in its reason.
     pub(super) fn leftovers(&self, has_succeeded: bool, catalog: &Catalog) -> Leftovers {
         let notes = if has_succeeded {
-            self.own_lists(catalog) + &of_earlier_runs(self.inherited_lists())
+            let unsent = list(UNSENT, self.ledger.unsent.iter().cloned());
+            self.own_lists(catalog) + &of_earlier_runs(self.inherited_lists()) + &unsent
         } else {
             String::new()
         };

@@ -51,6 +51,9 @@ use crate::{Layout, MILLISECOND, Outcome, frames::Flags, visit::Errand};
 /// which its code has read.
 pub(super) const LOST_SIGNALS_ARE_LISTED: &str = "tidewater: lost signals are listed";
 
+/// Begins a patch that goes on with the name of a step, child or signal which the code has made, and never awaited.
+const UNSENT: &str = "tidewater.unsent ";
+
 impl Execution {
     /// For a workflow whose code is in workers.
     pub fn of_proxy(errand: Errand, id: &str, input: Bytes, layout: &Arc<Layout>) -> Execution {
@@ -258,6 +261,9 @@ impl<'a> Proxy<'a> {
                 Command::Publish { name, value } => self.flow.set_view(name, value.clone()),
                 Command::Patch { name, .. } if let Some((receipt, number)) = Receipt::in_patch(name) => {
                     self.take_receipt(receipt, number);
+                }
+                Command::Patch { name, .. } if let Some(name) = name.strip_prefix(UNSENT) => {
+                    self.flow.exchange().ledger.unsent.push(format!("`{name}`"));
                 }
                 Command::Patch { name, .. } => self.lists_lost_signals |= name == LOST_SIGNALS_ARE_LISTED,
                 Command::Lost(number) => self.lose(*number),

@@ -20,7 +20,7 @@ A Python or TypeScript step that reads a row without the field adds it to the ro
 
 A Rust worker cannot see a clock, so it journals any default other than zero or empty. Linked code is not affected, since the ingress writes its values anew.
 
-What is left: a query, or a step that fails, cannot write, so each gets a new default for a row until a step has stored one. Refusing them would stop the reads of rows that `6fd6bd7e` serves. Rust stores a row's default only when the code writes the row.
+What is left: a query, or a step that fails, cannot write, so each gets a new default for a row until a step has stored one. Refusing them would stop the reads of rows that `6fd6bd7e` serves. A worker could remember its first reading, but a second worker or a restart would still give another, and the bug would only be harder to notice. A cure needs the node to turn such a query into a step. Rust stores a row's default only when the code writes the row.
 In TypeScript, a row's default must have a JSON form, and a workflow's must be no instance of the application's own classes.
 
 ## Test

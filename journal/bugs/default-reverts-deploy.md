@@ -1,6 +1,6 @@
 # A default that differed between processes reverted a deploy
 
-**Partly mended.** Broken promise.
+**Mended.** Broken promise.
 
 ## How it showed
 
@@ -16,12 +16,12 @@ A manifest has only the defaults whose text and numbers are literals in the clas
 
 That test suspected the same of pydantic and Zod, and both showed it. A model's defaults now follow the rule for dataclasses.
 
-What is left: Zod. A schema does not tell which source has made it, and leaving out all defaults would pause the replays that meet a new field.
+A Zod schema does not tell which source has made it, and leaving out all defaults would pause the replays that meet a new field. So TypeScript looks for the literals in all the loaded scripts outside `node_modules`, which the inspector lists.
 
 ## Test
 
-`tools/cases/run reports/default_reverts_deploy reports/model_default_reverts_deploy`, and `sdks/python/tests/test_declarations.py`. `reports/zod_default_reverts_deploy` is expected to fail.
+`tools/cases/run reports/default_reverts_deploy reports/model_default_reverts_deploy reports/zod_default_reverts_deploy`, `sdks/python/tests/test_declarations.py` and `sdks/typescript/test/computed-defaults.test.js`.
 
 ## Cost
 
-A new field whose default is computed or imported needs a patch, as in `6fd6bd7e`.
+A new field whose default is computed or imported needs a patch, as in `6fd6bd7e`. In TypeScript, only an import from a package counts. A computed default that happens to equal a literal is taken for one.

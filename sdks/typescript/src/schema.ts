@@ -3,6 +3,7 @@
 import { isDeepStrictEqual } from "node:util";
 
 import { atAnotherTime } from "./clock.js";
+import { removeComputedDefaults } from "./computed-defaults.js";
 import { gapsIn, partAt, type Path, unshared, withDatesAsText, withParts } from "./gaps.js";
 import { BadValue, copy, hasUndefined, type Json, UNDEFINED } from "./json.js";
 
@@ -243,6 +244,7 @@ export function describe(schema: Schema<unknown> | undefined): object {
     const described = (): object => schema?.["~standard"].jsonSchema?.input(DESCRIBING) ?? {};
     const description = described();
     requireUnstable(description, atAnotherTime(described));
+    removeComputedDefaults(description);
     const isOptional = schema && attemptExactly(schema, null).issues && !attempt(schema, null).issues;
     if (!isOptional) return description;
     const { $schema, $defs, ...rest } = description as Record<string, unknown>;

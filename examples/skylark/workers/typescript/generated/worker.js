@@ -247,6 +247,64 @@ function atAnotherTime(code) {
   }
 }
 
+// ../../../../sdks/typescript/src/computed-defaults.ts
+import { readFileSync } from "node:fs";
+import { createRequire } from "node:module";
+import { pathToFileURL } from "node:url";
+
+// ../../../../sdks/typescript/src/scripts.ts
+import { Session } from "node:inspector";
+function loadedScripts() {
+  const [session, scripts] = [new Session(), new Array()];
+  session.connect();
+  session.on("Debugger.scriptParsed", ({ params }) => {
+    if (params.url.startsWith("file:")) scripts.push(params);
+  });
+  session.post("Debugger.enable");
+  session.disconnect();
+  return scripts;
+}
+
+// ../../../../sdks/typescript/src/computed-defaults.ts
+var NUMBER = /(?<![\w$])(?:0[box][\da-f_]+|(?:\d[\d_]*\.?[\d_]*|\.\d[\d_]*)(?:e[+-]?\d+)?)/gi;
+var NAMING = /* @__PURE__ */ new Set(["properties", "patternProperties", "$defs", "definitions"]);
+var QUOTING = /* @__PURE__ */ new Set(["default", "const", "enum", "examples"]);
+var sources = /* @__PURE__ */ new Map();
+var numbers = /* @__PURE__ */ new Set([0]);
+function readNewSources() {
+  const required = Object.keys(createRequire(process.execPath).cache).filter((path) => !path.endsWith(".json"));
+  for (const url of [...loadedScripts().map((it) => it.url), ...required.map((path) => pathToFileURL(path).href)]) {
+    if (url.includes("/node_modules/") || sources.has(url)) continue;
+    const source = textAt(url);
+    sources.set(url, source);
+    for (const [text] of source.matchAll(NUMBER)) numbers.add(Number(text.replaceAll("_", "")));
+  }
+}
+function textAt(url) {
+  try {
+    return readFileSync(new URL(url), "utf8");
+  } catch {
+    return "";
+  }
+}
+function isLiteral(value) {
+  if (typeof value === "number") return numbers.has(Math.abs(value));
+  if (typeof value !== "string") return Object.values(value ?? {}).every(isLiteral);
+  const escaped = JSON.stringify(value).slice(1, -1);
+  const spellings = [value, escaped].flatMap((text) => [`"${text}"`, `'${text}'`, `\`${text}\``]);
+  return !value || [...sources.values()].some((source) => spellings.some((it) => source.includes(it)));
+}
+function removeComputedDefaults(schema) {
+  if (typeof schema !== "object" || schema === null) return;
+  if ("default" in schema && !isLiteral(schema.default)) {
+    readNewSources();
+    if (!isLiteral(schema.default)) delete schema.default;
+  }
+  for (const [keyword, part] of Object.entries(schema)) {
+    if (!QUOTING.has(keyword)) removeComputedDefaults(NAMING.has(keyword) ? Object.values(part) : part);
+  }
+}
+
 // ../../../../sdks/typescript/src/gaps.ts
 function isPlain(value) {
   if (typeof value !== "object" || value === null) return false;
@@ -456,6 +514,7 @@ function describe(schema) {
     const described = () => schema?.["~standard"].jsonSchema?.input(DESCRIBING) ?? {};
     const description = described();
     requireUnstable(description, atAnotherTime(described));
+    removeComputedDefaults(description);
     const isOptional = schema && attemptExactly(schema, null).issues && !attempt(schema, null).issues;
     if (!isOptional) return description;
     const { $schema, $defs, ...rest } = description;
@@ -556,7 +615,7 @@ async function replyOf({ name, answer }, code, logger) {
 }
 
 // ../../../../sdks/typescript/src/cluster.ts
-import { existsSync, readFileSync, statSync } from "node:fs";
+import { existsSync, readFileSync as readFileSync2, statSync } from "node:fs";
 import { isIPv4 } from "node:net";
 import { join } from "node:path";
 var LOCAL_FOLDER = ".tidewater";
@@ -564,7 +623,7 @@ function loadCluster(path, { asOperator = false } = {}) {
   const file = statSync(path, { throwIfNoEntry: false })?.isDirectory() ? join(path, "cluster.json") : path;
   if (!existsSync(file))
     throw new Error(`"${path}" is neither the folder of a running cluster nor its \`cluster.json\``);
-  const text = new TextDecoder().decode(readFileSync(file));
+  const text = new TextDecoder().decode(readFileSync2(file));
   try {
     const listed = JSON.parse(text);
     return {
@@ -590,7 +649,7 @@ function find(cluster) {
   return typeof where === "object" ? where : loadCluster(where ?? LOCAL_FOLDER);
 }
 function tlsOptions({ authority }) {
-  return { minVersion: "TLSv1.3", ...authority !== void 0 && { ca: readFileSync(authority) } };
+  return { minVersion: "TLSv1.3", ...authority !== void 0 && { ca: readFileSync2(authority) } };
 }
 function needsTls({ authority, hasNoTls }, host) {
   const isLoopback = isIPv4(host) ? host.startsWith("127.") : host === "::1" || host === "localhost";
@@ -1301,7 +1360,7 @@ function service(name, options2 = {}) {
 import { spawn } from "node:child_process";
 import { once } from "node:events";
 import { existsSync as existsSync2, writeFileSync } from "node:fs";
-import { createRequire } from "node:module";
+import { createRequire as createRequire2 } from "node:module";
 import net from "node:net";
 import { join as join2, resolve } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -1336,7 +1395,7 @@ async function startedBy(up, folder) {
 }
 function server() {
   try {
-    return createRequire(import.meta.url).resolve("tidewater-server/tidewater");
+    return createRequire2(import.meta.url).resolve("tidewater-server/tidewater");
   } catch (cause) {
     const advice = "a local cluster needs the package `tidewater-server`. Install it, or set TIDEWATER_CLUSTER";
     throw new Error(advice, { cause });
@@ -1356,7 +1415,7 @@ async function runningIn(folder) {
 // ../../../../sdks/typescript/src/worker.ts
 import { randomBytes } from "node:crypto";
 import { once as once2, setMaxListeners } from "node:events";
-import { createRequire as createRequire2 } from "node:module";
+import { createRequire as createRequire3 } from "node:module";
 import net2 from "node:net";
 import { setTimeout as sleep2 } from "node:timers/promises";
 import tls from "node:tls";
@@ -1440,7 +1499,7 @@ function noteAdoption(job, { owner: by, serial: serial2, origin }) {
     job.isAdopted = true;
     if (job.origin && job.origin !== origin) job.origin.hasBegunOwnJob = true;
   }
-  if (!job.isSettled && !job.owner.contains(by)) job.adopter = by;
+  if (!job.isSettled && !job.owner.contains(by)) job.adopter = { owner: by, serial: serial2 };
 }
 function followsJob(context) {
   return context.followsJob || context.isAdopted && context.isSettled;
@@ -1551,15 +1610,17 @@ var Branch = class {
    * to the branch that waits for it, with all that the queue has set off since.
    *
    * A job that no other's end has started is the side's own, even if the side has resolved another's promise with it.
+   * So is one whose promise was made before the side began, since a queue would have run that job first.
    */
   #handOverJobs() {
     const heirs = /* @__PURE__ */ new Map();
-    const start = this.#contexts[0]?.origin;
+    const { origin: start, serial: began = 0 } = this.#contexts[0] ?? {};
     for (const context of this.#contexts.splice(0)) {
       const { adopter, origin, owner } = context;
       const isQueued = origin !== void 0 && origin !== start && followsJob(origin) && !origin.hasBegunOwnJob;
       context.followsJob ||= isQueued;
-      if (adopter && isQueued && !adopter.hasLost && this.run.separatesBranches()) heirs.set(origin, adopter);
+      const waiter = adopter && isQueued && adopter.serial > began ? adopter.owner : void 0;
+      if (waiter && !waiter.hasLost && this.run.separatesBranches()) heirs.set(origin, waiter);
       const heir = heirs.get(origin);
       if (!heir) continue;
       heirs.set(context, heir);
@@ -1583,13 +1644,13 @@ function holding(react) {
     isHolding = wasHolding;
   }
 }
-var sources = /* @__PURE__ */ new WeakMap();
+var sources2 = /* @__PURE__ */ new WeakMap();
 function taskBehind(promise) {
-  return promise instanceof Task ? promise : sources.get(promise);
+  return promise instanceof Task ? promise : sources2.get(promise);
 }
 function passingOn(from, derived) {
   const source = taskBehind(from);
-  if (source && !source.revocation) sources.set(derived, source);
+  if (source && !source.revocation) sources2.set(derived, source);
   return derived;
 }
 function unlessStopped(handler, isDue = () => false) {
@@ -1619,21 +1680,21 @@ var PlainPromise = class _PlainPromise extends Promise {
         noteAwaited(this);
         if (!isHolding) {
           countRead(this);
-          sources.get(this)?.addReader("taken", "taken");
+          sources2.get(this)?.addReader("taken", "taken");
         }
-        return sources.get(this)?.revocation || isForeign(this) ? _PlainPromise : Promise;
+        return sources2.get(this)?.revocation || isForeign(this) ? _PlainPromise : Promise;
       }
     });
   }
   then(succeeded, failed) {
-    const revocation = sources.get(this)?.revocation;
+    const revocation = sources2.get(this)?.revocation;
     if (revocation) return Promise.reject(revocation).then(succeeded, failed);
     if (isForeign(this)) [succeeded, failed] = [unlessStopped(succeeded), unlessStopped(failed)];
     const react = () => super.then(succeeded, failed);
     return typeof succeeded === "function" ? react() : passingOn(this, holding(react));
   }
   finally(settled) {
-    return sources.has(this) ? glimpse(this, () => super.finally(settled)) : super.finally(settled);
+    return sources2.has(this) ? glimpse(this, () => super.finally(settled)) : super.finally(settled);
   }
 };
 function glimpse(promise, react) {
@@ -2745,15 +2806,8 @@ var Connection = class {
 
 // ../../../../sdks/typescript/src/build-label.ts
 import { createHash as createHash2 } from "node:crypto";
-import { Session } from "node:inspector";
 function buildLabel(manifest) {
-  const [session, hashes] = [new Session(), new Array()];
-  session.connect();
-  session.on("Debugger.scriptParsed", ({ params }) => {
-    if (params.url.startsWith("file:")) hashes.push(params.hash);
-  });
-  session.post("Debugger.enable");
-  session.disconnect();
+  const hashes = loadedScripts().map((it) => it.hash);
   return createHash2("sha256").update(JSON.stringify([manifest, hashes.sort()])).digest("hex").slice(0, 12);
 }
 
@@ -2914,7 +2968,7 @@ var Worker2 = class {
     const polling = pollMs === null ? void 0 : new Polling(pollMs);
     this.#host = new Host(definitions, options2.logger ?? console, options2.cachedRuns ?? 1e4, polling);
     setMaxListeners(0, this.#stopping.signal);
-    const { version } = createRequire2(import.meta.url)("../package.json");
+    const { version } = createRequire3(import.meta.url)("../package.json");
     const build = options2.build ?? process.env.TIDEWATER_BUILD ?? buildLabel(described);
     this.#owner = {
       hello: {

@@ -14,7 +14,7 @@ The node checks only a value's shape. The worker's type is stricter, and first r
 
 None yet. Two have been considered, and each would break released programs:
 
-- **The node checks a schema's `format` and `pattern`.** A worker may accept more than those say. pydantic gives `format: date` for a field whose validator parses `31/12/2027`, and Zod's pattern leaves out the flag `i` and a `trim` that comes before it.
+- **The node checks a schema's `format` and `pattern`.** A worker may accept more than those say. pydantic gives `format: date` for a field whose validator parses `31/12/2027`, and Zod's pattern leaves out a `trim` that comes before it.
 - **The run skips a signal that it cannot read.** In a deploy, an older build cannot read a newer one's signal either, and the guides promise that the run then waits for that build.
 
 A cure needs the ingress to ask a worker of the newest build before it acknowledges. That is a new request in the workers' protocol.

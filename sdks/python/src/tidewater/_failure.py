@@ -1,7 +1,7 @@
 """How code refuses, and how refusals and exceptions are told to a node."""
 
-import functools
 import logging
+from typing import TYPE_CHECKING
 
 from ._json import Json
 
@@ -11,6 +11,7 @@ INTERRUPTIONS = KeyboardInterrupt, GeneratorExit
 """Any other exception is the code's own, even if it is no `Exception`, as an extension's panic is not."""
 
 _LONGEST_REASON = 4096
+_DEFAULTS = {"kind": "terminal", "keep_writes": False, "in_doubt": False}
 
 
 class Failure(Exception):
@@ -19,9 +20,6 @@ class Failure(Exception):
     A `retryable` one is tried again by a step that has a `Retry`. With `keep_writes`, a handler's writes are logged
     although it fails, as for a declined card.
     """
-
-    # For a subclass with a constructor of its own, such as a dataclass.
-    kind, keep_writes, in_doubt = "terminal", False, False
 
     def __init__(self, reason: str, *, retryable: bool = False, keep_writes: bool = False) -> None:
         super().__init__(reason)
@@ -32,9 +30,12 @@ class Failure(Exception):
         self.in_doubt = False
         """Whether some of the work may have been done all the same."""
 
-    @functools.cached_property
-    def reason(self) -> str:
-        return str(self) or repr(self)
+    if not TYPE_CHECKING:
+        # For a subclass with a constructor of its own. A dataclass would take class attributes for defaults.
+        def __getattr__(self, name: str) -> object:
+            if name == "reason":
+                return str(self) or repr(self)
+            return _DEFAULTS[name] if name in _DEFAULTS else super().__getattribute__(name)
 
 
 class Cancelled(Failure):

@@ -270,8 +270,8 @@ export class Run {
     for (const number of this.#heard) if (!((received >> BigInt(number)) & 1n)) this.command(["lost", number]);
     const revoked = [...this.#waits.keys()];
     for (const [number, { access, isWork }] of this.#held) {
-      // Only a successor could read a signal again.
-      const mayBeReliedOn = access === "glimpsed" && (isWork || command[0] === "continue-as");
+      // A `catch` that has not run tells the code of a step's success. Only a successor could read a signal again.
+      const mayBeReliedOn = isWork ? access !== undefined : access === "glimpsed" && command[0] === "continue-as";
       if (mayBeReliedOn && !isWork) this.command(["patch", "tidewater: lost signals are listed", false]);
       if (mayBeReliedOn) this.command(["lost", number]);
       else revoked.push(number);

@@ -13,7 +13,7 @@ export type Handler<In, Out> = ((value: In) => Out | PromiseLike<Out>) | null;
 
 /**
  * How far a result has got. An exposed one is also in a plain promise, from `catch`. A glimpse, by `finally`, tells
- * the code that the result has come, so its step is named, and never undone.
+ * the code that the result has come. The code may rely on either, so the step is named, and never undone.
  */
 export type Access = "exposed" | "glimpsed" | "taken";
 
@@ -220,7 +220,8 @@ export class Task<T> extends Promise<T> {
 
   override then<A = T, B = never>(succeeded?: Handler<T, A>, failed?: Handler<unknown, B>): Promise<A | B> {
     const accessBy = (handler: unknown): Access => (typeof handler === "function" && !isHolding ? "taken" : "exposed");
-    const reader = this.addReader(accessBy(succeeded), accessBy(failed));
+    // The promise from `then(f)` is not traced back to this task, so it takes a failure along with a success.
+    const reader = this.addReader(accessBy(succeeded), accessBy(typeof failed === "function" ? failed : succeeded));
     const fail = (reason: unknown): B | PromiseLike<B> => {
       if (typeof failed !== "function") throw reason;
       return failed(reason);

@@ -81,10 +81,12 @@ def as_model(kind, factory):
     ("kind", "factory"),
     [(uuid.UUID, uuid.uuid4), (date, date.today), (int, lambda: int(time.time())), (int, itertools.count().__next__)],
 )
-def test_a_field_whose_default_differs_each_time_is_required(declare, kind, factory):
+def test_a_field_whose_default_differs_each_time_is_required_only_by_an_effect(declare, kind, factory):
     order = declare(kind, factory)
     codec = codec_of(order)
-    assert codec.schema["required"] == list(codec.write(order(), 0)) == ["ticket"]
+    assert list(codec.write(order(), 0)) == ["ticket"]
+    assert not codec.schema.get("required")
+    assert "default" not in codec.schema["properties"]["ticket"]
     with pytest.raises(BadValue, match="differ at each reading"):
         read_stable(codec, {})
 

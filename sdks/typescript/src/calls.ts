@@ -64,7 +64,7 @@ export function attempt(connection: Connection, id: number, [verb, name, key, se
   }
   let input: unknown;
   try {
-    input = readStable(definition.input, sent);
+    input = readStable(definition.input, sent, { fillsTimes: verb === "call" });
   } catch (error) {
     const reply = verb === "resolve" || error instanceof LossyValue ? "unfit" : "not-called";
     connection.finish(id, [reply, shorten(`cannot read the input of \`${name}\`: ${messageOf(error)}`)]);

@@ -2,7 +2,7 @@
 
 import { isDeepStrictEqual } from "node:util";
 
-import { atAnotherTime } from "./clock.js";
+import { atAnotherTime, atTime } from "./clock.js";
 import { removeComputedDefaults } from "./computed-defaults.js";
 import { gapsIn, partAt, type Path, unshared, withDatesAsText, withParts } from "./gaps.js";
 import { BadValue, copy, hasUndefined, type Json, UNDEFINED } from "./json.js";
@@ -184,11 +184,21 @@ export function changingGaps(schema: Schema<unknown> | undefined, value: Json, r
   return gapsIn(value, reading).filter((path) => !isDeepStrictEqual(partAt(reading, path), partAt(second, path)));
 }
 
-/** Each attempt of an effect reads its input anew, so a default must not be random, or come from the clock. */
-export function readStable<T>(schema: Schema<T> | undefined, value: Json): T {
+/**
+ * Each attempt of an effect reads its input anew, so a default that could be the name of its call must not change.
+ * With `fillsTimes`, a default may be a time.
+ */
+export function readStable<T>(schema: Schema<T> | undefined, value: Json, { fillsTimes = false } = {}): T {
   const first = read(schema, value);
   if (!schema || isDeepStrictEqual(first, secondReading(schema, value, first))) return first;
-  throw new BadValue("a field is missing whose default would differ at each reading, so its sender must fill it in");
+  if (fillsTimes && differsOnlyInTimes(schema, value, first)) return first;
+  throw new LossyValue("a field is missing whose default would differ at each reading, so its sender must fill it in");
+}
+
+function differsOnlyInTimes(schema: Schema<unknown>, value: Json, reading: unknown): boolean {
+  const isName = (part: unknown): boolean => typeof part === "string" && !/^\d{4}-\d\d-\d\d/.test(part);
+  if (changingGaps(schema, value, reading).some((path) => isName(partAt(reading, path)))) return false;
+  return atTime(Date.now(), () => isDeepStrictEqual(validate(schema, value), validate(schema, value)));
 }
 
 function compare(
@@ -223,19 +233,17 @@ function compare(
 
 interface Description {
   properties?: Record<string, { default?: unknown } | null>;
-  required?: string[];
 }
 
-/** Has the ingress demand each field whose default differs between two descriptions of one schema. */
-function requireUnstable(one: unknown, other: unknown): void {
+/** Removes each default that differs between two descriptions of one schema. */
+function removeUnstableDefaults(one: unknown, other: unknown): void {
   if (typeof one !== "object" || one === null || typeof other !== "object" || other === null) return;
   const description = one as Description;
   for (const [name, field] of Object.entries(description.properties ?? {})) {
     if (!field || isDeepStrictEqual(field.default, (other as Description).properties?.[name]?.default)) continue;
     delete field.default;
-    (description.required ??= []).push(name);
   }
-  for (const [key, part] of Object.entries(one)) requireUnstable(part, Reflect.get(other, key));
+  for (const [key, part] of Object.entries(one)) removeUnstableDefaults(part, Reflect.get(other, key));
 }
 
 /** A schema that cannot describe itself allows anything at the ingress, and is still checked in the worker. */
@@ -243,7 +251,7 @@ export function describe(schema: Schema<unknown> | undefined): object {
   try {
     const described = (): object => schema?.["~standard"].jsonSchema?.input(DESCRIBING) ?? {};
     const description = described();
-    requireUnstable(description, atAnotherTime(described));
+    removeUnstableDefaults(description, atAnotherTime(described));
     removeComputedDefaults(description);
     const isOptional = schema && attemptExactly(schema, null).issues && !attempt(schema, null).issues;
     if (!isOptional) return description;

@@ -35,11 +35,11 @@ test("a strict schema may retire a field", () => {
   assert.deepEqual(read(retiring(z.strictObject({}), "fax"), { fax: "555" }), {});
 });
 
-test("a field whose default differs each time must be filled", () => {
+test("a field whose default differs each time must be filled only for an effect", () => {
   for (const make of [Math.random, () => Date.now(), () => new Date().getFullYear()]) {
     const Order = z.object({ ticket: z.number().default(make) });
     assert.throws(() => readStable(Order, {}), /differ at each reading/);
-    assert.deepEqual(describe(Order).required, ["ticket"]);
+    assert.deepEqual([describe(Order).required, describe(Order).properties.ticket], [undefined, { type: "number" }]);
     assert.deepEqual(readStable(Order, { ticket: 1 }), { ticket: 1 });
   }
   assert.deepEqual(readStable(z.object({ tags: z.array(z.string()).default(() => []) }), {}), { tags: [] });

@@ -29,7 +29,7 @@ def attempt(connection: Connection, id: int, message: Json) -> None:
     if not definition or definition.settings.get("kind") != kind:
         return connection.finish(id, ("unfit", f"this worker has no {kind} effect `{name}`"))
     try:
-        input = read_stable(definition.declared._input, input)
+        input = read_stable(definition.declared._input, input, fills_times=verb == "call")
     except BadValue as error:
         reply = "unfit" if verb == "resolve" or isinstance(error, LossyValue) else "not-called"
         return connection.finish(id, (reply, shorten(f"cannot read the input of `{name}`: {error}")))

@@ -1,30 +1,30 @@
 """Tells which default factories give another value each time.
 
-A value is read anew by each replay, and by each attempt of an effect. So the ingress demands a field with such a
-factory, and so does an effect. A workflow journals the value that it has filled in.
+A value is read anew by each replay, and by each attempt of an effect. A workflow journals what it has filled in. An
+effect cannot, so it waits if the default could be the name of its call.
 """
 
 import contextlib
+import datetime
+import re
 import sys
 import threading
 from collections.abc import Callable
 from contextvars import ContextVar
 
-from ._json import BadValue
+Factory = Callable[[], object]
 
-DEMANDS_UNSTABLE = ContextVar("demands unstable fields", default=False)
-UNFILLED: ContextVar[list[str] | None] = ContextVar("unfilled unstable fields", default=None)
+UNFILLED: ContextVar[list[tuple[str, Factory]] | None] = ContextVar("unfilled unstable fields", default=None)
 
 # Two calls in a row may get the same from these.
-_CLOCKS_AND_DICE = frozenset(
+_CLOCKS = frozenset(
     {"time", "time_ns", "monotonic", "monotonic_ns", "now", "utcnow", "today", "gmtime", "localtime", "strftime"}
-    | {"random", "getrandbits", "urandom", "getpid", "gethostname"}
 )
+_DICE = frozenset({"random", "getrandbits", "urandom", "getpid", "gethostname"})
 
 
-def is_unstable(factory: Callable[[], object]) -> bool:
-    if factory in (list, dict, set, frozenset, tuple):
-        return False
+def _probe(factory: Factory) -> tuple[list[object], set[str]]:
+    """Gives two values unless the factory raises, and the names of the built-in functions that it has called."""
     called: set[str] = set()
     made: list[object] = []
 
@@ -38,13 +38,38 @@ def is_unstable(factory: Callable[[], object]) -> bool:
     probe = threading.Thread(target=call_twice)
     probe.start()
     probe.join()
+    return made, called
+
+
+def is_unstable(factory: Factory) -> bool:
+    if factory in (list, dict, set, frozenset, tuple):
+        return False
+    made, called = _probe(factory)
     differs = bool(made) and type(made[0]).__eq__ is not object.__eq__ and made[0] != made[1]
-    return differs or not called.isdisjoint(_CLOCKS_AND_DICE)
+    return differs or not called.isdisjoint(_CLOCKS | _DICE)
 
 
-def note_unfilled(name: str) -> None:
+def gives_a_time(factory: Factory) -> bool:
+    made, called = _probe(factory)
+    if not made or not called.isdisjoint(_DICE):
+        return False
+    if isinstance(made[0], str):
+        return bool(re.match(r"\d{4}-\d\d-\d\d", made[0]))
+    is_number_from_a_clock = isinstance(made[0], int | float) and not called.isdisjoint(_CLOCKS)
+    return is_number_from_a_clock or isinstance(made[0], datetime.date | datetime.time)
+
+
+def has_rules(zone: datetime.tzinfo | None) -> bool:
+    return zone is not None and zone.utcoffset(None) is None
+
+
+def cannot_be_journaled(factory: Factory) -> bool:
+    """JSON keeps only the offset of a time zone, so the ingress demands such a field."""
+    made = _probe(factory)[0] if is_unstable(factory) else []
+    return any(isinstance(it, datetime.datetime | datetime.time) and has_rules(it.tzinfo) for it in made)
+
+
+def note_unfilled(name: str, factory: Factory) -> None:
     """Is called for each missing field that has such a factory."""
-    if DEMANDS_UNSTABLE.get():
-        raise BadValue("the field is missing, and its default would differ at each reading").at(name)
     if (unfilled := UNFILLED.get()) is not None:
-        unfilled.append(name)
+        unfilled.append((name, factory))

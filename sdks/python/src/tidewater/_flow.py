@@ -83,6 +83,8 @@ class Chain(Generic[First, Last]):
     _origin: Origin | None = None
     """Where its last step was added, until it is run or made longer."""
     _ticket: int = 0
+    _typed: Step[Any, Any] | None = None
+    """The step by whose type the input is written, while every undo has that type too."""
 
     def __del__(self) -> None:
         if self._origin and (frame := sys._getframe().f_back):
@@ -96,18 +98,22 @@ class Chain(Generic[First, Last]):
             raise TypeError(f"the key of `{step.name}` must be a str, and is {key!r}")
         if undo and undo.service != step.service:
             raise ValueError(f"`{undo.name}` must be in the service of `{step.name}`, which it undoes")
-        input = self._input
+        input, typed = self._input, self._typed
         if self._last is None:
             # A step with no type for its input leaves the chain's to its undo, or else to the value.
-            codec = step._input if step._input.schema or not undo else undo._input
-            input = _written(codec if codec.schema else _own_codec(input), input, step.name)
+            typed = step if step._input.schema or not undo else undo
+            input = _written(typed._input if typed._input.schema else _own_codec(input), input, step.name)
+        if typed and undo and typed._input.schema and undo._input_type != typed._input_type:
+            # An undo with another type may need the nulls of a model's unset fields.
+            value = typed._input.read(input) if self._last else self._input
+            input, typed = _written(typed._input_for_other_types, value, typed.name), None
         steps = (*self._steps, (step.name, text(key), undo and undo.name))
         caller, self._origin = sys._getframe(1), None
         note_made(self._flow._run, caller)
         origin = caller.f_code.co_filename, caller.f_lineno
         unsent = self._flow._run.unsent
         unsent.remove(self._ticket)
-        return Chain(self._flow, input, self._retry, self._built_at, steps, step, origin, unsent.add(step.name))
+        return Chain(self._flow, input, self._retry, self._built_at, steps, step, origin, unsent.add(step.name), typed)
 
     async def run(self) -> Last:
         """The same as awaiting the chain, as a coroutine that `create_task` takes."""

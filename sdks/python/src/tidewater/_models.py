@@ -11,7 +11,7 @@ from typing import Any
 import pydantic
 from pydantic.json_schema import GenerateJsonSchema
 
-from ._defaults import is_unstable, note_unfilled
+from ._defaults import Factory, cannot_be_journaled, is_unstable, note_unfilled
 from ._field_defaults import is_spelled_out
 from ._json import (
     OVERLOOKS_FORBID,
@@ -33,7 +33,7 @@ _EXACT_IN_A_FLOAT = 2**53
 class _Schemas(GenerateJsonSchema):
     def field_is_required(self, field: Any, total: bool) -> bool:
         factory = field["schema"].get("default_factory")
-        return super().field_is_required(field, total) or bool(factory and is_unstable(factory))
+        return super().field_is_required(field, total) or bool(factory and cannot_be_journaled(factory))
 
     def model_schema(self, schema: Any) -> dict[str, Json]:
         return _without_computed_defaults(super().model_schema(schema), schema["cls"])
@@ -44,14 +44,14 @@ class _Schemas(GenerateJsonSchema):
 
 def _without_computed_defaults(described: dict[str, Json], kind: Any) -> dict[str, Json]:
     """Every process of one build must have the same manifest. An enum's member is known only before it is written."""
-    fixed = {name for it in _fields_of(kind).values() if is_spelled_out(it.default, kind) for name in it.read_as}
+    fixed = {name for it in fields_of(kind).values() if is_spelled_out(it.default, kind) for name in it.read_as}
     for name, field in described.get("properties", {}).items():
         if isinstance(field, dict) and name not in fixed and not is_spelled_out(field.get("default"), kind):
             del field["default"]
     return described
 
 
-def model_codec(kind: Any, *, keeps_fields: bool, writes_unset: bool) -> Codec:
+def model_codec(kind: Any, *, keeps_fields: bool) -> Codec:
     schema = {"$id": f"urn:tidewater:{kind.__name__}"} | kind.model_json_schema(schema_generator=_Schemas)
 
     def dump(value: Any) -> Json:
@@ -73,7 +73,7 @@ def model_codec(kind: Any, *, keeps_fields: bool, writes_unset: bool) -> Codec:
             written = plain(dump(value), depth)
         except Exception as error:
             raise BadValue(str(error)) from error
-        return _tidy(written, value, writes_unset)
+        return _with_sorted_sets(written, value)
 
     return Codec(read, write, schema)
 
@@ -94,25 +94,26 @@ class _Field:
     attribute: str
     read_as: tuple[str, ...]
     default: object
-    has_unstable_default: bool
+    unstable_factory: Factory | None
 
 
 @functools.cache
-def _fields_of(kind: Any) -> dict[str, _Field]:
+def fields_of(kind: Any) -> dict[str, _Field]:
     """The fields of a model or a dataclass, by the names that they are written under."""
     fields = {}
     declared = getattr(kind, "__pydantic_fields__", None) or getattr(kind, "model_fields", None)
     for attribute, field in (declared or getattr(kind, "__dataclass_fields__", {})).items():
         alias = getattr(field, "validation_alias", None)
         read_as = tuple(name for name in getattr(alias, "choices", [alias]) if isinstance(name, str))
-        has_unstable_default = callable(field.default_factory) and is_unstable(field.default_factory)
+        factory = field.default_factory
+        unstable_factory = factory if callable(factory) and is_unstable(factory) else None
         written_as = getattr(field, "serialization_alias", None) or attribute
-        fields[written_as] = _Field(attribute, (*read_as, attribute), field.default, has_unstable_default)
+        fields[written_as] = _Field(attribute, (*read_as, attribute), field.default, unstable_factory)
     return fields
 
 
-def _unwrapped(model: Any) -> Any:
-    return _unwrapped(model.root) if isinstance(model, pydantic.RootModel) else model
+def unwrapped(model: Any) -> Any:
+    return unwrapped(model.root) if isinstance(model, pydantic.RootModel) else model
 
 
 def parts_of(model: Any, written: list[Json] | dict[str, Json]) -> list[Any]:
@@ -121,7 +122,7 @@ def parts_of(model: Any, written: list[Json] | dict[str, Json]) -> list[Any]:
         return list(model.values() if isinstance(model, dict) else model)
     if type(written) is list:
         return [None] * len(written)
-    fields = _fields_of(model.__class__)
+    fields = fields_of(model.__class__)
     return [getattr(model, fields[name].attribute if name in fields else name, None) for name in written]
 
 
@@ -129,7 +130,7 @@ def _check_kept(before: Json, after: Json, model: Any) -> None:
     """Raises if `after`, which `model` wrote, lacks something of `before`, which it read."""
     if before == after:
         return
-    model = _unwrapped(model)
+    model = unwrapped(model)
     if type(before) is dict and type(after) is dict:
         _check_fields(before, after, model)
     elif type(before) is list and type(after) is list:
@@ -152,12 +153,12 @@ def _is_rounded(text: str, number: float) -> bool:
 
 def _check_fields(before: dict[str, Json], after: dict[str, Json], model: Any) -> None:
     renamed, parts = {}, dict(zip(after, parts_of(model, after), strict=True))
-    for name, field in _fields_of(model.__class__).items():
+    for name, field in fields_of(model.__class__).items():
         given = next((it for it in field.read_as if it in before), None)
         if field.attribute in getattr(model, "model_fields_set", [field.attribute] if given else []):
             renamed[given] = name
-        elif field.has_unstable_default:
-            note_unfilled(name)
+        elif field.unstable_factory:
+            note_unfilled(name, field.unstable_factory)
     for name, item in before.items():
         if (kept := name if name in after else renamed.get(name, name)) in after:
             try:
@@ -191,20 +192,13 @@ def _traits(value: Json, path: tuple[str, ...] = ()) -> frozenset[object]:
     return frozenset([frozenset(parts)]).union(*parts)
 
 
-def _tidy(written: Json, model: Any, writes_unset: bool) -> Json:
-    """Sorts the sets, innermost first, and leaves out the nulls of unset fields, so that those come back unset."""
+def _with_sorted_sets(written: Json, model: Any) -> Json:
+    """Sorts the innermost first."""
     if type(written) not in (list, dict):
         return written
-    model = _unwrapped(model)
+    model = unwrapped(model)
     parts = parts_of(model, written)
-    if type(written) is list:
-        # Equal members of a set must be the same JSON, or its order would differ.
-        is_set = isinstance(model, set | frozenset)
-        items = [_tidy(item, part, writes_unset or is_set) for item, part in zip(written, parts, strict=True)]
-        return sort_set(items) if is_set else items
-    tidied = {name: _tidy(item, part, writes_unset) for (name, item), part in zip(written.items(), parts, strict=True)}
-    if isinstance(model, pydantic.BaseModel) and not writes_unset:
-        for name, field in _fields_of(model.__class__).items():
-            if field.attribute not in model.model_fields_set and tidied.get(name) is None:
-                tidied.pop(name, None)
-    return tidied
+    if type(written) is dict:
+        return dict(zip(written, map(_with_sorted_sets, written.values(), parts), strict=True))
+    items = list(map(_with_sorted_sets, written, parts))
+    return sort_set(items) if isinstance(model, set | frozenset) else items

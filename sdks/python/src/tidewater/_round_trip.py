@@ -6,10 +6,11 @@ import dataclasses
 import datetime
 import types
 import typing
+from functools import partial
 from typing import Any
 
-from ._defaults import DEMANDS_UNSTABLE, UNFILLED
-from ._json import BadValue, Codec, Json
+from ._defaults import UNFILLED, Factory, gives_a_time, has_rules
+from ._json import BadValue, Codec, Json, LossyValue
 
 
 def _is_checked() -> bool:
@@ -18,26 +19,32 @@ def _is_checked() -> bool:
     return patch is None or patch("tidewater.values", is_required=False)
 
 
-def read_stable(codec: Codec, value: Json) -> object:
-    """Refuses a value that its type would fill in differently at the next reading."""
-    token = DEMANDS_UNSTABLE.set(True)
+def _read_noting_unfilled(codec: Codec, value: Json) -> tuple[object, list[tuple[str, Factory]]]:
+    unfilled: list[tuple[str, Factory]] = []
+    token = UNFILLED.set(unfilled)
     try:
-        first, second = codec.read(value), codec.read(value)
+        return codec.read(value), unfilled
     finally:
-        DEMANDS_UNSTABLE.reset(token)
-    if first != second and codec.write(first, 0) != codec.write(second, 0):
-        _demand_same(first, second, "is another value at each reading, so its sender must fill it in")
+        UNFILLED.reset(token)
+
+
+def read_stable(codec: Codec, value: Json, *, fills_times: bool = False) -> object:
+    """Refuses a value that its type would fill in differently at the next reading, but perhaps for the time."""
+    first, unfilled = _read_noting_unfilled(codec, value)
+    for name, factory in unfilled:
+        if not (fills_times and gives_a_time(factory)):
+            raise LossyValue(f"`{name}` is missing, and its default would differ at each reading")
+    if not unfilled and first != (second := codec.read(value)) and codec.write(first, 0) != codec.write(second, 0):
+        try:
+            _compare(first, second, "is another value at each reading, so its sender must fill it in")
+        except BadValue as error:
+            raise LossyValue(str(error)) from error
     return first
 
 
 def read_and_fill(codec: Codec, value: Json) -> tuple[object, list[Json]]:
     """Gives a reading, and if the next could differ, a list with the JSON from which this one can be had again."""
-    unfilled: list[str] = []
-    token = UNFILLED.set(unfilled)
-    try:
-        first = codec.read(value)
-    finally:
-        UNFILLED.reset(token)
+    first, unfilled = _read_noting_unfilled(codec, value)
     # A type may be good only for reading, or have an equality that raises.
     with contextlib.suppress(Exception):
         if unfilled or (first != (second := codec.read(value)) and codec.write(first, 0) != codec.write(second, 0)):
@@ -68,9 +75,21 @@ def _unset_like(original: Any, reading: Any) -> None:
         _unset_like(originals.get(name), part)
 
 
-def with_round_trips(codec: Codec, *, may_vary: bool) -> Codec:
+def with_round_trips(codec: Codec, *, may_vary: bool, omits_unset: bool) -> Codec:
+    if omits_unset:
+        # pydantic is optional.
+        from ._unset_nulls import without_unset_nulls
+
+    def reads_back(value: object, written: Json) -> bool:
+        with contextlib.suppress(BadValue):
+            _compare(value, codec.read(written), "")
+            return True
+        return False
+
     def write(value: object, depth: int) -> Json:
         written = codec.write(value, depth)
+        if omits_unset and (shorter := without_unset_nulls(written, value, partial(reads_back, value))) is not written:
+            return shorter
         try:
             back = codec.read(written)
         except BadValue as error:
@@ -108,7 +127,7 @@ def _compare(one: Any, other: Any, problem: str, *, is_class_open: bool = True) 
                     raise error.at(name) from None
             if isinstance(one, dict):
                 _compare(set(one), set(other), problem, is_class_open=is_class_open)
-    elif isinstance(one, datetime.datetime | datetime.time) and _has_rules(one.tzinfo) and one.tzinfo != other.tzinfo:
+    elif isinstance(one, datetime.datetime | datetime.time) and has_rules(one.tzinfo) and one.tzinfo != other.tzinfo:
         raise BadValue(f"the time zone {one.tzinfo} would come back as a fixed offset. Keep UTC, and the zone's name")
     else:
         is_same = one == other
@@ -121,10 +140,6 @@ def _leaves_class_open(hint: object) -> bool:
     members = [it for it in typing.get_args(hint) if it is not types.NoneType]
     is_union = typing.get_origin(hint) in (typing.Union, types.UnionType) and len(members) > 1
     return hint is Any or hint is object or is_union or any(map(_leaves_class_open, members))
-
-
-def _has_rules(zone: datetime.tzinfo | None) -> bool:
-    return zone is not None and zone.utcoffset(None) is None
 
 
 def _parts_of(value: Any) -> dict[Any, Any] | None:

@@ -71,7 +71,15 @@ class _Typed:
 
     @functools.cached_property
     def _input(self) -> Codec:
-        return taking_whole_floats(codec_of(self._types()[0], writes_unset=self._is_elsewhere))
+        return taking_whole_floats(codec_of(self._input_type, writes_unset=self._is_elsewhere))
+
+    @functools.cached_property
+    def _input_type(self) -> object:
+        return self._types()[0]
+
+    @functools.cached_property
+    def _input_for_other_types(self) -> Codec:
+        return codec_of(self._input_type, writes_unset=True)
 
     @functools.cached_property
     def _output(self) -> Codec:

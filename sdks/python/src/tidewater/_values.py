@@ -13,7 +13,7 @@ from collections import abc
 from collections.abc import Callable
 from typing import Any
 
-from ._defaults import is_unstable, note_unfilled
+from ._defaults import Factory, cannot_be_journaled, is_unstable, note_unfilled
 from ._field_defaults import can_be_changed, described_default
 from ._json import (
     OVERLOOKS_FORBID,
@@ -238,8 +238,8 @@ def _required_keys(kind: Any) -> set[str]:
 
 
 class _Builder:
-    def __init__(self, *, keeps_fields: bool, writes_unset: bool) -> None:
-        self.keeps_fields, self.writes_unset = keeps_fields, writes_unset
+    def __init__(self, *, keeps_fields: bool) -> None:
+        self.keeps_fields = keeps_fields
         self.has_models = self.may_vary = False
         self.begun: dict[type, Codec] = {}
 
@@ -280,7 +280,7 @@ class _Builder:
                 from ._models import model_codec
 
                 self.has_models = self.may_vary = True
-                return model_codec(hint, keeps_fields=self.keeps_fields, writes_unset=self.writes_unset)
+                return model_codec(hint, keeps_fields=self.keeps_fields)
             if dataclasses.is_dataclass(hint) or typing.is_typeddict(hint):
                 return self.begun.get(hint) or self.record(hint)
         raise TypeError(f"{hint!r} has no JSON form. Use a dataclass, a pydantic model or a type that JSON has")
@@ -288,7 +288,7 @@ class _Builder:
     def record(self, kind: Any) -> Codec:
         """A dataclass or a TypedDict."""
         is_dict, hints = typing.is_typeddict(kind), typing.get_type_hints(kind)
-        unstable: set[str] = set()
+        unstable: dict[str, Factory] = {}
         # Every instance would share these defaults, and with them any list inside.
         shared: dict[str, object] = {}
         if is_dict:
@@ -301,9 +301,8 @@ class _Builder:
             required = {it.name for it in declared if it.default is it.default_factory is dataclasses.MISSING}
             shared = {it.name: it.default for it in declared if can_be_changed(it.default)}
             if self.keeps_fields:
-                unstable = {
-                    it.name for it in declared if callable(it.default_factory) and is_unstable(it.default_factory)
-                }
+                factories = {it.name: it.default_factory for it in declared if callable(it.default_factory)}
+                unstable = {name: it for name, it in factories.items() if is_unstable(it)}
             self.may_vary |= bool(unstable) or hasattr(kind, "__post_init__")
         fields: dict[str, Codec] = {}
         retired, keeps_fields = retired_in(kind), self.keeps_fields
@@ -320,7 +319,7 @@ class _Builder:
                 if name in parts:
                     continue
                 if name in unstable:
-                    note_unfilled(name)
+                    note_unfilled(name, unstable[name])
                 if name in shared:
                     parts[name] = copy.deepcopy(shared[name])
                 if name in required:
@@ -362,11 +361,11 @@ class _Builder:
         codec.schema = {
             "type": "object",
             "properties": {name: {} for name in sorted(retired)} | {name: it.schema for name, it in fields.items()},
-            "required": sorted(required - nullable | unstable),
+            "required": sorted(required - nullable | {it for it in unstable if cannot_be_journaled(unstable[it])}),
             "additionalProperties": {"type": "null"},
         }
         for it in () if is_dict else dataclasses.fields(kind):
-            default = None if it.name in required | unstable else described_default(kind, it, fields[it.name])
+            default = None if it.name in {*required, *unstable} else described_default(kind, it, fields[it.name])
             if default is not None:
                 codec.schema["properties"][it.name] = fields[it.name].schema | {"default": default}
         return codec
@@ -377,9 +376,11 @@ def codec_of(hint: Any, *, keeps_fields: bool = True, writes_unset: bool = False
 
     With `writes_unset`, a model's unset fields are written even if they are null, as another type may need them.
     """
-    builder = _Builder(keeps_fields=keeps_fields, writes_unset=writes_unset)
+    builder = _Builder(keeps_fields=keeps_fields)
     codec = builder.build(hint)
     if builder.has_models:
         codec = with_second_reading(codec, OVERLOOKS_FORBID)
     is_json = hint in (Any, object, None, *SCALARS)
-    return codec if is_json or not keeps_fields else with_round_trips(codec, may_vary=builder.may_vary)
+    if is_json or not keeps_fields:
+        return codec
+    return with_round_trips(codec, may_vary=builder.may_vary, omits_unset=builder.has_models and not writes_unset)

@@ -13,7 +13,7 @@ Whether a taken result reached the workflow's end is still inferred, but that on
 | | holds | takes | glimpses |
 |---|---|---|---|
 | asyncio | `gather`, `shield`, `wait_for`, a task of one call | `await`, `result()`, `wait`, a `TaskGroup` that succeeds | `done()`, `cancelled()`, a callback |
-| JavaScript | the four combinators, `flow.race`, `catch` | a callback for success, and so `await` | `finally` |
+| JavaScript | the four combinators, `flow.race`, and `catch` for a signal | a callback for success, and so `await` | `finally`, and `catch` for a step |
 
 ## Choices
 

@@ -12,9 +12,9 @@ A worker reads the sender's JSON anew for each attempt and each replay.
 
 ## Fix
 
-In Python and TypeScript the ingress demands such a field, and so does an effect. Demanding it at every reading was tried first, and stopped the rows, signals and schedules that were already stored. Two calls in a row cannot show a clock, so Python watches which built-in functions a factory calls, and TypeScript reads again with `Date` set back.
+In Python and TypeScript an effect waits if such a field is missing, unless it is only a time. Demanding it at every reading was tried first, and stopped the rows, signals and schedules that were already stored. Demanding it at the ingress [broke clients](time-default-is-refused.md). Two calls in a row cannot show a clock, so Python watches which built-in functions a factory calls, and TypeScript reads again with `Date` set back.
 
-A workflow can still meet a value that lacks the field: a stored one, or one that was sent with no type. It journals the filled value, in a patch that every node already keeps, and replays read that. In TypeScript, a default that no JSON could fill, such as that of `z.date()` or one that is transformed, is journaled as V8 serializes it.
+A workflow that meets a value without the field journals the filled value, in a patch that every node already keeps, and replays read that. In TypeScript, a default that no JSON could fill, such as that of `z.date()` or one that is transformed, is journaled as V8 serializes it.
 
 A Python or TypeScript step that reads a row without the field adds it to the row, so later steps read the same. It changes nothing that is stored, and adds nothing past half of its limit on writes, since a reading must not fail a step.
 

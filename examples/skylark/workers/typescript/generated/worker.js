@@ -234,8 +234,11 @@ import { isDeepStrictEqual } from "node:util";
 // ../../../../sdks/typescript/src/clock.ts
 var LEAP_MS = 34567891234;
 function atAnotherTime(code) {
+  return atTime(Date.now() - LEAP_MS, code);
+}
+function atTime(time, code) {
   const native = Date;
-  const now = () => native.now() - LEAP_MS;
+  const now = () => time;
   globalThis.Date = new Proxy(native, {
     construct: (target, parameters) => Reflect.construct(target, parameters.length ? parameters : [now()]),
     get: (target, property) => property === "now" ? now : Reflect.get(target, property)
@@ -472,10 +475,16 @@ function changingGaps(schema, value, reading) {
   if (second === reading) return [];
   return gapsIn(value, reading).filter((path) => !isDeepStrictEqual(partAt(reading, path), partAt(second, path)));
 }
-function readStable(schema, value) {
+function readStable(schema, value, { fillsTimes = false } = {}) {
   const first = read(schema, value);
   if (!schema || isDeepStrictEqual(first, secondReading(schema, value, first))) return first;
-  throw new BadValue("a field is missing whose default would differ at each reading, so its sender must fill it in");
+  if (fillsTimes && differsOnlyInTimes(schema, value, first)) return first;
+  throw new LossyValue("a field is missing whose default would differ at each reading, so its sender must fill it in");
+}
+function differsOnlyInTimes(schema, value, reading) {
+  const isName = (part) => typeof part === "string" && !/^\d{4}-\d\d-\d\d/.test(part);
+  if (changingGaps(schema, value, reading).some((path) => isName(partAt(reading, path)))) return false;
+  return atTime(Date.now(), () => isDeepStrictEqual(validate(schema, value), validate(schema, value)));
 }
 function compare(before, after, path, retired, isWriting) {
   if (before === after || before === null || before === void 0) return;
@@ -499,21 +508,20 @@ function compare(before, after, path, retired, isWriting) {
     }
   }
 }
-function requireUnstable(one, other) {
+function removeUnstableDefaults(one, other) {
   if (typeof one !== "object" || one === null || typeof other !== "object" || other === null) return;
   const description = one;
   for (const [name, field] of Object.entries(description.properties ?? {})) {
     if (!field || isDeepStrictEqual(field.default, other.properties?.[name]?.default)) continue;
     delete field.default;
-    (description.required ??= []).push(name);
   }
-  for (const [key, part] of Object.entries(one)) requireUnstable(part, Reflect.get(other, key));
+  for (const [key, part] of Object.entries(one)) removeUnstableDefaults(part, Reflect.get(other, key));
 }
 function describe(schema) {
   try {
     const described = () => schema?.["~standard"].jsonSchema?.input(DESCRIBING) ?? {};
     const description = described();
-    requireUnstable(description, atAnotherTime(described));
+    removeUnstableDefaults(description, atAnotherTime(described));
     removeComputedDefaults(description);
     const isOptional = schema && attemptExactly(schema, null).issues && !attempt(schema, null).issues;
     if (!isOptional) return description;
@@ -560,7 +568,7 @@ function attempt2(connection, id, [verb, name, key, sent, limit, detail]) {
   }
   let input;
   try {
-    input = readStable(definition.input, sent);
+    input = readStable(definition.input, sent, { fillsTimes: verb === "call" });
   } catch (error) {
     const reply = verb === "resolve" || error instanceof LossyValue ? "unfit" : "not-called";
     connection.finish(id, [reply, shorten(`cannot read the input of \`${name}\`: ${messageOf(error)}`)]);
@@ -1788,7 +1796,7 @@ var Task = class _Task extends Promise {
   }
   then(succeeded, failed) {
     const accessBy = (handler) => typeof handler === "function" && !isHolding ? "taken" : "exposed";
-    const reader = this.addReader(accessBy(succeeded), accessBy(failed));
+    const reader = this.addReader(accessBy(succeeded), accessBy(typeof failed === "function" ? failed : succeeded));
     const fail = (reason) => {
       if (typeof failed !== "function") throw reason;
       return failed(reason);
@@ -2147,7 +2155,7 @@ var Run = class {
     for (const number of this.#heard) if (!(received >> BigInt(number) & 1n)) this.command(["lost", number]);
     const revoked = [...this.#waits.keys()];
     for (const [number, { access, isWork }] of this.#held) {
-      const mayBeReliedOn = access === "glimpsed" && (isWork || command[0] === "continue-as");
+      const mayBeReliedOn = isWork ? access !== void 0 : access === "glimpsed" && command[0] === "continue-as";
       if (mayBeReliedOn && !isWork) this.command(["patch", "tidewater: lost signals are listed", false]);
       if (mayBeReliedOn) this.command(["lost", number]);
       else revoked.push(number);

@@ -62,6 +62,25 @@ async def test_an_input_that_is_stored_keeps_its_unknown_null(kind):
     assert await written(lambda _, __, it: it, {"b": item(1)}, input, kind, kind) == input
 
 
+async def test_a_null_that_the_input_has_retired_or_reads_under_an_alias_is_not_stored():
+    class Aliased(pydantic.BaseModel):
+        note: str | None = pydantic.Field(validation_alias=pydantic.AliasChoices("note", "remark"))
+
+    assert await written(lambda _, __, it: [it], {}, item(1, fax=None)) == [item(1)]
+    assert await written(lambda _, __, it: it, {}, {"remark": None}, Aliased, Aliased) == {"note": None}
+
+
+async def test_an_input_that_cannot_be_written_is_read_though_it_has_a_null():
+    @dataclass
+    class Incomparable:
+        note: str | None
+
+        def __post_init__(self):
+            del self.note
+
+    assert await written(lambda *_: [], {}, {"note": None}, Incomparable) == []
+
+
 async def test_an_equal_copy_of_an_input_keeps_its_unknown_null():
     assert await written(lambda _, __, it: [replace(it)], {}, item(2, tax=None)) == [item(2, tax=None)]
 

@@ -24,10 +24,11 @@ import {
 interface Origin {
   /** Null stands for the input. */
   row: string | null;
-  schema: Schema<unknown>;
   whole: Json;
   stored: Fields;
   nulls: string[];
+  /** Is false of a null that the schema has retired, or that it knows and leaves out. */
+  isLacked: (key: string) => boolean;
 }
 
 /** Each object of `written`, with what it was made from, and with what stands in its place in `beside`. */
@@ -63,8 +64,15 @@ export class Origins {
       return;
     }
     if (!objects.some(([, known, stored]) => unknownNulls(stored, known).length)) return;
+    // Each verdict costs a reading of the whole value, so objects with the same fields share it.
+    const verdicts = new Map<string, boolean>();
     for (const [part, known, stored] of objects) {
-      const [origin, text] = [{ row, schema, whole, stored, nulls: unknownNulls(stored, known) }, textOf(known)];
+      const isLacked = (key: string): boolean => {
+        const kind = JSON.stringify([key, Object.keys(known)]);
+        if (!verdicts.has(kind)) verdicts.set(kind, lacks(schema, whole, stored, key));
+        return verdicts.get(kind) === true;
+      };
+      const [origin, text] = [{ row, whole, stored, nulls: unknownNulls(stored, known), isLacked }, textOf(known)];
       this.#byIdentity.set(part, origin);
       if (!origin.nulls.length || !Object.keys(known).length) continue;
       if (!this.#byValue.get(text)?.push(origin)) this.#byValue.set(text, [origin]);
@@ -77,8 +85,9 @@ export class Origins {
     const [nulls, own] = [new Map<Json, string[]>(), new Set<Json>()];
     for (const [part, object] of objectsIn(value, written, written)) {
       const origin = this.#byIdentity.get(part);
-      if (origin) nulls.set(object, origin.nulls);
-      if (origin && origin.whole === stored) own.add(object).add(origin.stored);
+      if (!origin) continue;
+      if (origin.whole === stored) own.add(object).add(origin.stored);
+      nulls.set(object, own.has(object) ? origin.nulls : origin.nulls.filter(origin.isLacked));
     }
     for (const object of unpairedObjects(schema, stored, written)) {
       const given = nulls.has(object) ? [] : this.#nullsOfEquals(row, object);
@@ -95,11 +104,11 @@ export class Origins {
   #nullsOfEquals(row: string, written: Fields): string[] {
     const equals = this.#byValue.get(textOf(written))?.filter((it) => it.row !== row) ?? [];
     for (const it of equals) {
-      const key = it.row && it.nulls.find((key) => lacks(it.schema, it.whole, it.stored, key));
+      const key = it.row && it.nulls.find(it.isLacked);
       if (!key) continue;
       throw new LossyValue(`the schema of \`${it.row}\` lacks \`${key}\`, which is null in what may have been copied`);
     }
-    const given = equals.filter((it) => it.row === null).map((it) => it.nulls);
+    const given = equals.filter((it) => it.row === null).map((it) => it.nulls.filter(it.isLacked));
     return given[0]?.filter((key) => given.every((it) => it.includes(key))) ?? [];
   }
 }

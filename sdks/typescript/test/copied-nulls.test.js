@@ -64,6 +64,10 @@ test("what is no copy gets no null", LIMIT, async (t) => {
   assert.deepEqual(await written(t, () => item(1), { a: untaxed(1), b: item(2) }, null, Item), item(1));
 });
 
+test("a retired null is not copied", LIMIT, async (t) => {
+  assert.deepEqual(await written(t, ({ a }) => a, { a: [{ ...item(1), fax: null }] }), [item(1)]);
+});
+
 test("a row whose schema has the field gets what the code wrote", LIMIT, async (t) => {
   for (const tax of [z.int().optional(), z.int().nullable().default(5)]) {
     assert.deepEqual(await written(t, ({ given }) => given, {}, untaxed(1), Item.extend({ tax })), item(1));

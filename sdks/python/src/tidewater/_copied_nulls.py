@@ -8,7 +8,7 @@ import dataclasses
 from collections.abc import Iterator
 from typing import Any, NamedTuple
 
-from ._json import BadValue, Codec, Json, LossyValue
+from ._json import Codec, Json, LossyValue
 from ._unknown_nulls import has_null_field, is_lossy, reads_back_as, unpaired_objects, with_unknown_nulls
 
 RowName = tuple[str, str | None]
@@ -26,8 +26,17 @@ class _Origin(NamedTuple):
     stored: dict[str, Json]
     known: dict[str, Json]
     nulls: list[str]
+    verdicts: dict[tuple[str, ...], bool]
+    """Is shared by the objects of one value, since each verdict costs a reading of all of it."""
 
-    def lacks(self, name: str) -> bool:
+    def lacked_nulls(self) -> list[str]:
+        """Leaves out the nulls that the type has retired, or reads under another name."""
+        for name in self.nulls:
+            if (name, *self.known) not in self.verdicts:
+                self.verdicts[name, *self.known] = self._lacks(name)
+        return [name for name in self.nulls if self.verdicts[name, *self.known]]
+
+    def _lacks(self, name: str) -> bool:
         self.stored[name] = 0
         try:
             return is_lossy(self.codec, self.whole)
@@ -87,13 +96,15 @@ class Origins:
             return
         try:
             kept = codec.write(reading, 0)
-        except BadValue:
+        except Exception:
+            # A type may be good only for reading.
             return
         if kept == whole:
             return
+        verdicts: dict[tuple[str, ...], bool] = {}
         for part, known, stored in _objects_in(reading, kept, whole):
             nulls = [name for name, item in stored.items() if item is None and name not in known]
-            origin = _Origin(part, row, codec, whole, stored, known, nulls)
+            origin = _Origin(part, row, codec, whole, stored, known, nulls, verdicts)
             if part is not None:
                 self._by_id[id(part)] = origin
             if known and nulls:
@@ -106,7 +117,7 @@ class Origins:
         objects = _objects_in(value, written, written)
         origins = {id(it): self._by_id[id(part)] for part, it, _ in objects if id(part) in self._by_id}
         own = {place: it for place, it in origins.items() if it.whole is stored}
-        nulls = {place: it.nulls for place, it in origins.items()}
+        nulls = {place: it.nulls if place in own else it.lacked_nulls() for place, it in origins.items()}
         for it in unpaired_objects(codec, stored, written):
             if id(it) not in origins and (given := self._nulls_of_equals(row, it)):
                 nulls[id(it)] = given
@@ -120,9 +131,9 @@ class Origins:
     def _nulls_of_equals(self, row: RowName, written: Json) -> list[str]:
         equals = [it for it in self._by_value.get(_key_of(written), ()) if it.row != row]
         for it in equals:
-            if it.row and (name := next(filter(it.lacks, it.nulls), None)):
+            if it.row and (name := next(iter(it.lacked_nulls()), None)):
                 raise LossyValue(
                     f"the type of `{it.row[0]}` lacks `{name}`, which is null in what may have been copied"
                 )
-        given = [it.nulls for it in equals if it.row is None]
+        given = [it.lacked_nulls() for it in equals if it.row is None]
         return [name for name in given[0] if all(name in it for it in given)] if given else []

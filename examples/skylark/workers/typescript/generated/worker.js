@@ -810,8 +810,14 @@ var Origins = class {
       return;
     }
     if (!objects.some(([, known, stored]) => unknownNulls(stored, known).length)) return;
+    const verdicts = /* @__PURE__ */ new Map();
     for (const [part, known, stored] of objects) {
-      const [origin, text] = [{ row, schema, whole, stored, nulls: unknownNulls(stored, known) }, textOf(known)];
+      const isLacked = (key) => {
+        const kind = JSON.stringify([key, Object.keys(known)]);
+        if (!verdicts.has(kind)) verdicts.set(kind, lacks(schema, whole, stored, key));
+        return verdicts.get(kind) === true;
+      };
+      const [origin, text] = [{ row, whole, stored, nulls: unknownNulls(stored, known), isLacked }, textOf(known)];
       this.#byIdentity.set(part, origin);
       if (!origin.nulls.length || !Object.keys(known).length) continue;
       if (!this.#byValue.get(text)?.push(origin)) this.#byValue.set(text, [origin]);
@@ -823,8 +829,9 @@ var Origins = class {
     const [nulls, own] = [/* @__PURE__ */ new Map(), /* @__PURE__ */ new Set()];
     for (const [part, object] of objectsIn(value, written2, written2)) {
       const origin = this.#byIdentity.get(part);
-      if (origin) nulls.set(object, origin.nulls);
-      if (origin && origin.whole === stored) own.add(object).add(origin.stored);
+      if (!origin) continue;
+      if (origin.whole === stored) own.add(object).add(origin.stored);
+      nulls.set(object, own.has(object) ? origin.nulls : origin.nulls.filter(origin.isLacked));
     }
     for (const object of unpairedObjects(schema, stored, written2)) {
       const given = nulls.has(object) ? [] : this.#nullsOfEquals(row, object);
@@ -840,11 +847,11 @@ var Origins = class {
   #nullsOfEquals(row, written2) {
     const equals = this.#byValue.get(textOf(written2))?.filter((it) => it.row !== row) ?? [];
     for (const it of equals) {
-      const key = it.row && it.nulls.find((key2) => lacks(it.schema, it.whole, it.stored, key2));
+      const key = it.row && it.nulls.find(it.isLacked);
       if (!key) continue;
       throw new LossyValue(`the schema of \`${it.row}\` lacks \`${key}\`, which is null in what may have been copied`);
     }
-    const given = equals.filter((it) => it.row === null).map((it) => it.nulls);
+    const given = equals.filter((it) => it.row === null).map((it) => it.nulls.filter(it.isLacked));
     return given[0]?.filter((key) => given.every((it) => it.includes(key))) ?? [];
   }
 };

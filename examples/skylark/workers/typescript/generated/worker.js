@@ -234,8 +234,11 @@ import { isDeepStrictEqual } from "node:util";
 // ../../../../sdks/typescript/src/clock.ts
 var LEAP_MS = 34567891234;
 function atAnotherTime(code) {
+  return atTime(Date.now() - LEAP_MS, code);
+}
+function atTime(time, code) {
   const native = Date;
-  const now = () => native.now() - LEAP_MS;
+  const now = () => time;
   globalThis.Date = new Proxy(native, {
     construct: (target, parameters) => Reflect.construct(target, parameters.length ? parameters : [now()]),
     get: (target, property) => property === "now" ? now : Reflect.get(target, property)
@@ -244,6 +247,64 @@ function atAnotherTime(code) {
     return code();
   } finally {
     globalThis.Date = native;
+  }
+}
+
+// ../../../../sdks/typescript/src/computed-defaults.ts
+import { readFileSync } from "node:fs";
+import { createRequire } from "node:module";
+import { pathToFileURL } from "node:url";
+
+// ../../../../sdks/typescript/src/scripts.ts
+import { Session } from "node:inspector";
+function loadedScripts() {
+  const [session, scripts] = [new Session(), new Array()];
+  session.connect();
+  session.on("Debugger.scriptParsed", ({ params }) => {
+    if (params.url.startsWith("file:")) scripts.push(params);
+  });
+  session.post("Debugger.enable");
+  session.disconnect();
+  return scripts;
+}
+
+// ../../../../sdks/typescript/src/computed-defaults.ts
+var NUMBER = /(?<![\w$])(?:0[box][\da-f_]+|(?:\d[\d_]*\.?[\d_]*|\.\d[\d_]*)(?:e[+-]?\d+)?)/gi;
+var NAMING = /* @__PURE__ */ new Set(["properties", "patternProperties", "$defs", "definitions"]);
+var QUOTING = /* @__PURE__ */ new Set(["default", "const", "enum", "examples"]);
+var sources = /* @__PURE__ */ new Map();
+var numbers = /* @__PURE__ */ new Set([0]);
+function readNewSources() {
+  const required = Object.keys(createRequire(process.execPath).cache).filter((path) => !path.endsWith(".json"));
+  for (const url of [...loadedScripts().map((it) => it.url), ...required.map((path) => pathToFileURL(path).href)]) {
+    if (url.includes("/node_modules/") || sources.has(url)) continue;
+    const source = textAt(url);
+    sources.set(url, source);
+    for (const [text] of source.matchAll(NUMBER)) numbers.add(Number(text.replaceAll("_", "")));
+  }
+}
+function textAt(url) {
+  try {
+    return readFileSync(new URL(url), "utf8");
+  } catch {
+    return "";
+  }
+}
+function isLiteral(value) {
+  if (typeof value === "number") return numbers.has(Math.abs(value));
+  if (typeof value !== "string") return Object.values(value ?? {}).every(isLiteral);
+  const escaped = JSON.stringify(value).slice(1, -1);
+  const spellings = [value, escaped].flatMap((text) => [`"${text}"`, `'${text}'`, `\`${text}\``]);
+  return !value || [...sources.values()].some((source) => spellings.some((it) => source.includes(it)));
+}
+function removeComputedDefaults(schema) {
+  if (typeof schema !== "object" || schema === null) return;
+  if ("default" in schema && !isLiteral(schema.default)) {
+    readNewSources();
+    if (!isLiteral(schema.default)) delete schema.default;
+  }
+  for (const [keyword, part] of Object.entries(schema)) {
+    if (!QUOTING.has(keyword)) removeComputedDefaults(NAMING.has(keyword) ? Object.values(part) : part);
   }
 }
 
@@ -366,9 +427,9 @@ function write(schema, value) {
     return checked(written2);
   } catch (error) {
     const missed = Array.from(attempt(schema, written2).issues ?? [], pathOf).filter((it) => isUndefinedAt(value, it));
-    const withNulls = withParts(written2, missed, () => null);
-    if (!missed.length || attempt(schema, withNulls).issues) throw error;
-    return checked(withNulls);
+    const withNulls2 = withParts(written2, missed, () => null);
+    if (!missed.length || attempt(schema, withNulls2).issues) throw error;
+    return checked(withNulls2);
   }
 }
 function isUndefinedAt(value, path) {
@@ -414,10 +475,16 @@ function changingGaps(schema, value, reading) {
   if (second === reading) return [];
   return gapsIn(value, reading).filter((path) => !isDeepStrictEqual(partAt(reading, path), partAt(second, path)));
 }
-function readStable(schema, value) {
+function readStable(schema, value, { fillsTimes = false } = {}) {
   const first = read(schema, value);
   if (!schema || isDeepStrictEqual(first, secondReading(schema, value, first))) return first;
-  throw new BadValue("a field is missing whose default would differ at each reading, so its sender must fill it in");
+  if (fillsTimes && differsOnlyInTimes(schema, value, first)) return first;
+  throw new LossyValue("a field is missing whose default would differ at each reading, so its sender must fill it in");
+}
+function differsOnlyInTimes(schema, value, reading) {
+  const isName = (part) => typeof part === "string" && !/^\d{4}-\d\d-\d\d/.test(part);
+  if (changingGaps(schema, value, reading).some((path) => isName(partAt(reading, path)))) return false;
+  return atTime(Date.now(), () => isDeepStrictEqual(validate(schema, value), validate(schema, value)));
 }
 function compare(before, after, path, retired, isWriting) {
   if (before === after || before === null || before === void 0) return;
@@ -441,21 +508,21 @@ function compare(before, after, path, retired, isWriting) {
     }
   }
 }
-function requireUnstable(one, other) {
+function removeUnstableDefaults(one, other) {
   if (typeof one !== "object" || one === null || typeof other !== "object" || other === null) return;
   const description = one;
   for (const [name, field] of Object.entries(description.properties ?? {})) {
     if (!field || isDeepStrictEqual(field.default, other.properties?.[name]?.default)) continue;
     delete field.default;
-    (description.required ??= []).push(name);
   }
-  for (const [key, part] of Object.entries(one)) requireUnstable(part, Reflect.get(other, key));
+  for (const [key, part] of Object.entries(one)) removeUnstableDefaults(part, Reflect.get(other, key));
 }
 function describe(schema) {
   try {
     const described = () => schema?.["~standard"].jsonSchema?.input(DESCRIBING) ?? {};
     const description = described();
-    requireUnstable(description, atAnotherTime(described));
+    removeUnstableDefaults(description, atAnotherTime(described));
+    removeComputedDefaults(description);
     const isOptional = schema && attemptExactly(schema, null).issues && !attempt(schema, null).issues;
     if (!isOptional) return description;
     const { $schema, $defs, ...rest } = description;
@@ -501,7 +568,7 @@ function attempt2(connection, id, [verb, name, key, sent, limit, detail]) {
   }
   let input;
   try {
-    input = readStable(definition.input, sent);
+    input = readStable(definition.input, sent, { fillsTimes: verb === "call" });
   } catch (error) {
     const reply = verb === "resolve" || error instanceof LossyValue ? "unfit" : "not-called";
     connection.finish(id, [reply, shorten(`cannot read the input of \`${name}\`: ${messageOf(error)}`)]);
@@ -556,7 +623,7 @@ async function replyOf({ name, answer }, code, logger) {
 }
 
 // ../../../../sdks/typescript/src/cluster.ts
-import { existsSync, readFileSync, statSync } from "node:fs";
+import { existsSync, readFileSync as readFileSync2, statSync } from "node:fs";
 import { isIPv4 } from "node:net";
 import { join } from "node:path";
 var LOCAL_FOLDER = ".tidewater";
@@ -564,7 +631,7 @@ function loadCluster(path, { asOperator = false } = {}) {
   const file = statSync(path, { throwIfNoEntry: false })?.isDirectory() ? join(path, "cluster.json") : path;
   if (!existsSync(file))
     throw new Error(`"${path}" is neither the folder of a running cluster nor its \`cluster.json\``);
-  const text = new TextDecoder().decode(readFileSync(file));
+  const text = new TextDecoder().decode(readFileSync2(file));
   try {
     const listed = JSON.parse(text);
     return {
@@ -590,7 +657,7 @@ function find(cluster) {
   return typeof where === "object" ? where : loadCluster(where ?? LOCAL_FOLDER);
 }
 function tlsOptions({ authority }) {
-  return { minVersion: "TLSv1.3", ...authority !== void 0 && { ca: readFileSync(authority) } };
+  return { minVersion: "TLSv1.3", ...authority !== void 0 && { ca: readFileSync2(authority) } };
 }
 function needsTls({ authority, hasNoTls }, host) {
   const isLoopback = isIPv4(host) ? host.startsWith("127.") : host === "::1" || host === "localhost";
@@ -648,8 +715,15 @@ function originsOf(stored, known, written2) {
   return hasMoved || new Set(nulls).size > 1 ? byValue : [...after.keys()];
 }
 var Rewrite = class {
+  constructor(traced = /* @__PURE__ */ new Set()) {
+    this.traced = traced;
+  }
+  traced;
   #gone = [];
   #new = [];
+  get unpaired() {
+    return this.#new.map((it) => it.object);
+  }
   get doubtful() {
     return this.#gone.filter((old) => old.unknownNulls.length && this.#new.some((it) => mayBecome(old, it)));
   }
@@ -666,45 +740,129 @@ var Rewrite = class {
       for (const place of known.keys()) if (!kept.has(place)) this.restore(stored[place], known[place], null, path);
       return origins.map((origin = -1, place) => this.restore(stored[origin], known[origin], written2[place], path));
     }
-    for (const shape of shapesIn(stored, known, path)) this.#gone.push(shape);
-    for (const shape of shapesIn(written2, written2, path)) this.#new.push(shape);
+    for (const shape of shapesIn(stored, known, path)) if (!this.traced.has(shape.object)) this.#gone.push(shape);
+    for (const shape of shapesIn(written2, written2, path)) if (!this.traced.has(shape.object)) this.#new.push(shape);
     return written2;
   }
 };
-function isLossy(schema, value) {
+function lacks(schema, whole, object, key) {
+  object[key] = 0;
   try {
-    read(schema, copy(value));
+    read(schema, copy(whole));
     return false;
   } catch (error) {
     return error instanceof LossyValue;
+  } finally {
+    object[key] = null;
   }
 }
-function withUnknownNulls(schema, row, written2) {
-  if (!hasNullField(row)) return written2;
-  const [stored, rewrite] = [copy(row), new Rewrite()];
-  const reading = (value) => validate(schema, copy(value));
-  let restored;
+function knownOf(schema, stored) {
   try {
-    const known = copy(withDatesAsText(reading(stored)), UNDEFINED);
-    if (isDeepStrictEqual2(known, stored)) return written2;
-    restored = rewrite.restore(stored, known, written2, "");
-    if (!isDeepStrictEqual2(reading(restored), reading(written2))) restored = written2;
+    return copy(withDatesAsText(validate(schema, copy(stored))), UNDEFINED);
   } catch {
-    return written2;
+    return void 0;
   }
+}
+function readsAlike(schema, one, other) {
+  try {
+    return isDeepStrictEqual2(validate(schema, copy(one)), validate(schema, copy(other)));
+  } catch {
+    return false;
+  }
+}
+function unpairedObjects(schema, stored, written2) {
+  const rewrite = new Rewrite();
+  rewrite.restore(stored, stored && knownOf(schema, stored), written2, "");
+  return rewrite.unpaired;
+}
+function withUnknownNulls(schema, stored, written2, traced) {
+  if (!hasNullField(stored)) return written2;
+  const [known, rewrite] = [knownOf(schema, stored), new Rewrite(traced)];
+  if (known === void 0 || isDeepStrictEqual2(known, stored)) return written2;
+  const restored = rewrite.restore(stored, known, written2, "");
   const holders = /* @__PURE__ */ new Map();
   for (const { path, object, unknownNulls: unknownNulls2 } of rewrite.doubtful) {
     for (const key of unknownNulls2) holders.set(`${path}.${key}`.slice(1), [object, key]);
   }
   for (const [name, [object, key]] of holders) {
-    object[key] = 0;
-    if (isLossy(schema, stored)) {
-      throw new LossyValue(`the schema lacks \`${name}\`, which is null in a part that may have been moved`);
-    }
-    object[key] = null;
+    if (!lacks(schema, stored, object, key)) continue;
+    throw new LossyValue(`the schema lacks \`${name}\`, which is null in a part that may have been moved`);
   }
-  return restored;
+  return readsAlike(schema, restored, written2) ? restored : written2;
 }
+
+// ../../../../sdks/typescript/src/copied-nulls.ts
+function objectsIn(value, written2, beside) {
+  const inner = (key, item, other) => objectsIn(Reflect.get(Object(value), key), item, other);
+  if (Array.isArray(written2) && Array.isArray(beside) && written2.length === beside.length) {
+    return written2.flatMap((item, place) => inner(place, item, beside[place]));
+  }
+  if (!isObject(written2) || !isObject(beside)) return [];
+  return [[value, written2, beside], ...Object.keys(written2).flatMap((key) => inner(key, written2[key], beside[key]))];
+}
+function withNulls(value, nulls) {
+  if (Array.isArray(value)) return value.map((item) => withNulls(item, nulls));
+  if (!isObject(value)) return value;
+  const own = Object.entries(value).map(([key, item]) => [key, withNulls(item, nulls)]);
+  return Object.fromEntries([...(nulls.get(value) ?? []).map((key) => [key, null]), ...own]);
+}
+var Origins = class {
+  #byIdentity = /* @__PURE__ */ new Map();
+  #byValue = /* @__PURE__ */ new Map();
+  note(row, schema, whole, reading) {
+    if (!hasNullField(whole)) return;
+    let objects;
+    try {
+      objects = objectsIn(reading, copy(withDatesAsText(reading), UNDEFINED), whole);
+    } catch {
+      return;
+    }
+    if (!objects.some(([, known, stored]) => unknownNulls(stored, known).length)) return;
+    const verdicts = /* @__PURE__ */ new Map();
+    for (const [part, known, stored] of objects) {
+      const isLacked = (key) => {
+        const kind = JSON.stringify([key, Object.keys(known)]);
+        if (!verdicts.has(kind)) verdicts.set(kind, lacks(schema, whole, stored, key));
+        return verdicts.get(kind) === true;
+      };
+      const [origin, text] = [{ row, whole, stored, nulls: unknownNulls(stored, known), isLacked }, textOf(known)];
+      this.#byIdentity.set(part, origin);
+      if (!origin.nulls.length || !Object.keys(known).length) continue;
+      if (!this.#byValue.get(text)?.push(origin)) this.#byValue.set(text, [origin]);
+    }
+  }
+  /** `written` is the JSON of `value`. Throws `LossyValue` if there is no telling whether an object has such a null. */
+  restore(row, schema, stored, value, written2) {
+    if (!this.#byIdentity.size) return withUnknownNulls(schema, stored, written2);
+    const [nulls, own] = [/* @__PURE__ */ new Map(), /* @__PURE__ */ new Set()];
+    for (const [part, object] of objectsIn(value, written2, written2)) {
+      const origin = this.#byIdentity.get(part);
+      if (!origin) continue;
+      if (origin.whole === stored) own.add(object).add(origin.stored);
+      nulls.set(object, own.has(object) ? origin.nulls : origin.nulls.filter(origin.isLacked));
+    }
+    for (const object of unpairedObjects(schema, stored, written2)) {
+      const given = nulls.has(object) ? [] : this.#nullsOfEquals(row, object);
+      if (given.length) nulls.set(object, given);
+    }
+    const restored = withUnknownNulls(schema, stored, written2, /* @__PURE__ */ new Set([...own, ...nulls.keys()]));
+    for (const [, object, kept] of objectsIn(null, written2, restored)) {
+      if (!own.has(object)) nulls.set(object, [...nulls.get(object) ?? [], ...unknownNulls(kept, object)]);
+    }
+    const copied = withNulls(written2, nulls);
+    return readsAlike(schema, copied, written2) ? copied : restored;
+  }
+  #nullsOfEquals(row, written2) {
+    const equals = this.#byValue.get(textOf(written2))?.filter((it) => it.row !== row) ?? [];
+    for (const it of equals) {
+      const key = it.row && it.nulls.find(it.isLacked);
+      if (!key) continue;
+      throw new LossyValue(`the schema of \`${it.row}\` lacks \`${key}\`, which is null in what may have been copied`);
+    }
+    const given = equals.filter((it) => it.row === null).map((it) => it.nulls.filter(it.isLacked));
+    return given[0]?.filter((key) => given.every((it) => it.includes(key))) ?? [];
+  }
+};
 
 // ../../../../sdks/typescript/src/state.ts
 var LARGEST_AMOUNT = 2n ** 63n - 1n;
@@ -798,6 +956,7 @@ var State = class {
   #written;
   /** The rows for which a default was read that differs each time, with that default. */
   #filled;
+  #origins;
   #changes;
   #answers;
   #lastAnswer;
@@ -842,9 +1001,10 @@ var State = class {
       }
       if (!found.length) return void 0;
       const isOutdated = (this.#written?.get(own.id) ?? found) !== found;
-      if (isOutdated) return this.decode("a row", own.name, row.schema, copy(found[0]), true);
-      const stored = copy(this.#filled?.get(own.id)?.value ?? found[0]);
-      const reading = this.decode("a row", own.name, row.schema, stored, true);
+      const stored = copy(isOutdated ? found[0] : this.#filled?.get(own.id)?.value ?? found[0]);
+      const reading = this.#decode("a row", own.name, row.schema, stored, true);
+      if (row.schema) (this.#origins ??= new Origins()).note(own.id, row.schema, found[0], reading);
+      if (isOutdated) return reading;
       const filled = stabilizedRow(row.schema, stored, reading);
       if (filled !== stored) (this.#filled ??= /* @__PURE__ */ new Map()).set(own.id, { part: own, value: copy(filled, UNDEFINED) });
       return reading;
@@ -860,7 +1020,8 @@ var State = class {
     let written2 = write(row.schema, value);
     const found = this.#written?.get(own.id) ?? this.#read?.get(own.id);
     try {
-      if (row.schema && found?.length) written2 = withUnknownNulls(row.schema, found[0], written2);
+      if (row.schema)
+        written2 = (this.#origins ??= new Origins()).restore(own.id, row.schema, found?.[0], value, written2);
     } catch (error) {
       this.verdict ??= ["unfit", shorten(`cannot rewrite a row of \`${own.name}\`: ${messageOf(error)}`)];
       throw error;
@@ -943,7 +1104,12 @@ var State = class {
     });
   }
   /** @internal */
-  decode(what, owner, schema, value, isStored = false) {
+  decode(what, owner, schema, value) {
+    const reading = this.#decode(what, owner, schema, value, false);
+    if (schema) (this.#origins ??= new Origins()).note(null, schema, value, reading);
+    return reading;
+  }
+  #decode(what, owner, schema, value, isStored) {
     try {
       return read(schema, value);
     } catch (error) {
@@ -1209,7 +1375,7 @@ function service(name, options2 = {}) {
 import { spawn } from "node:child_process";
 import { once } from "node:events";
 import { existsSync as existsSync2, writeFileSync } from "node:fs";
-import { createRequire } from "node:module";
+import { createRequire as createRequire2 } from "node:module";
 import net from "node:net";
 import { join as join2, resolve } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -1244,7 +1410,7 @@ async function startedBy(up, folder) {
 }
 function server() {
   try {
-    return createRequire(import.meta.url).resolve("tidewater-server/tidewater");
+    return createRequire2(import.meta.url).resolve("tidewater-server/tidewater");
   } catch (cause) {
     const advice = "a local cluster needs the package `tidewater-server`. Install it, or set TIDEWATER_CLUSTER";
     throw new Error(advice, { cause });
@@ -1264,7 +1430,7 @@ async function runningIn(folder) {
 // ../../../../sdks/typescript/src/worker.ts
 import { randomBytes } from "node:crypto";
 import { once as once2, setMaxListeners } from "node:events";
-import { createRequire as createRequire2 } from "node:module";
+import { createRequire as createRequire3 } from "node:module";
 import net2 from "node:net";
 import { setTimeout as sleep2 } from "node:timers/promises";
 import tls from "node:tls";
@@ -1348,7 +1514,7 @@ function noteAdoption(job, { owner: by, serial: serial2, origin }) {
     job.isAdopted = true;
     if (job.origin && job.origin !== origin) job.origin.hasBegunOwnJob = true;
   }
-  if (!job.isSettled && !job.owner.contains(by)) job.adopter = by;
+  if (!job.isSettled && !job.owner.contains(by)) job.adopter = { owner: by, serial: serial2 };
 }
 function followsJob(context) {
   return context.followsJob || context.isAdopted && context.isSettled;
@@ -1459,15 +1625,17 @@ var Branch = class {
    * to the branch that waits for it, with all that the queue has set off since.
    *
    * A job that no other's end has started is the side's own, even if the side has resolved another's promise with it.
+   * So is one whose promise was made before the side began, since a queue would have run that job first.
    */
   #handOverJobs() {
     const heirs = /* @__PURE__ */ new Map();
-    const start = this.#contexts[0]?.origin;
+    const { origin: start, serial: began = 0 } = this.#contexts[0] ?? {};
     for (const context of this.#contexts.splice(0)) {
       const { adopter, origin, owner } = context;
       const isQueued = origin !== void 0 && origin !== start && followsJob(origin) && !origin.hasBegunOwnJob;
       context.followsJob ||= isQueued;
-      if (adopter && isQueued && !adopter.hasLost && this.run.separatesBranches()) heirs.set(origin, adopter);
+      const waiter = adopter && isQueued && adopter.serial > began ? adopter.owner : void 0;
+      if (waiter && !waiter.hasLost && this.run.separatesBranches()) heirs.set(origin, waiter);
       const heir = heirs.get(origin);
       if (!heir) continue;
       heirs.set(context, heir);
@@ -1491,13 +1659,13 @@ function holding(react) {
     isHolding = wasHolding;
   }
 }
-var sources = /* @__PURE__ */ new WeakMap();
+var sources2 = /* @__PURE__ */ new WeakMap();
 function taskBehind(promise) {
-  return promise instanceof Task ? promise : sources.get(promise);
+  return promise instanceof Task ? promise : sources2.get(promise);
 }
 function passingOn(from, derived) {
   const source = taskBehind(from);
-  if (source && !source.revocation) sources.set(derived, source);
+  if (source && !source.revocation) sources2.set(derived, source);
   return derived;
 }
 function unlessStopped(handler, isDue = () => false) {
@@ -1527,21 +1695,21 @@ var PlainPromise = class _PlainPromise extends Promise {
         noteAwaited(this);
         if (!isHolding) {
           countRead(this);
-          sources.get(this)?.addReader("taken", "taken");
+          sources2.get(this)?.addReader("taken", "taken");
         }
-        return sources.get(this)?.revocation || isForeign(this) ? _PlainPromise : Promise;
+        return sources2.get(this)?.revocation || isForeign(this) ? _PlainPromise : Promise;
       }
     });
   }
   then(succeeded, failed) {
-    const revocation = sources.get(this)?.revocation;
+    const revocation = sources2.get(this)?.revocation;
     if (revocation) return Promise.reject(revocation).then(succeeded, failed);
     if (isForeign(this)) [succeeded, failed] = [unlessStopped(succeeded), unlessStopped(failed)];
     const react = () => super.then(succeeded, failed);
     return typeof succeeded === "function" ? react() : passingOn(this, holding(react));
   }
   finally(settled) {
-    return sources.has(this) ? glimpse(this, () => super.finally(settled)) : super.finally(settled);
+    return sources2.has(this) ? glimpse(this, () => super.finally(settled)) : super.finally(settled);
   }
 };
 function glimpse(promise, react) {
@@ -1635,7 +1803,7 @@ var Task = class _Task extends Promise {
   }
   then(succeeded, failed) {
     const accessBy = (handler) => typeof handler === "function" && !isHolding ? "taken" : "exposed";
-    const reader = this.addReader(accessBy(succeeded), accessBy(failed));
+    const reader = this.addReader(accessBy(succeeded), accessBy(typeof failed === "function" ? failed : succeeded));
     const fail = (reason) => {
       if (typeof failed !== "function") throw reason;
       return failed(reason);
@@ -1994,7 +2162,7 @@ var Run = class {
     for (const number of this.#heard) if (!(received >> BigInt(number) & 1n)) this.command(["lost", number]);
     const revoked = [...this.#waits.keys()];
     for (const [number, { access, isWork }] of this.#held) {
-      const mayBeReliedOn = access === "glimpsed" && (isWork || command[0] === "continue-as");
+      const mayBeReliedOn = isWork ? access !== void 0 : access === "glimpsed" && command[0] === "continue-as";
       if (mayBeReliedOn && !isWork) this.command(["patch", "tidewater: lost signals are listed", false]);
       if (mayBeReliedOn) this.command(["lost", number]);
       else revoked.push(number);
@@ -2653,15 +2821,8 @@ var Connection = class {
 
 // ../../../../sdks/typescript/src/build-label.ts
 import { createHash as createHash2 } from "node:crypto";
-import { Session } from "node:inspector";
 function buildLabel(manifest) {
-  const [session, hashes] = [new Session(), new Array()];
-  session.connect();
-  session.on("Debugger.scriptParsed", ({ params }) => {
-    if (params.url.startsWith("file:")) hashes.push(params.hash);
-  });
-  session.post("Debugger.enable");
-  session.disconnect();
+  const hashes = loadedScripts().map((it) => it.hash);
   return createHash2("sha256").update(JSON.stringify([manifest, hashes.sort()])).digest("hex").slice(0, 12);
 }
 
@@ -2822,7 +2983,7 @@ var Worker2 = class {
     const polling = pollMs === null ? void 0 : new Polling(pollMs);
     this.#host = new Host(definitions, options2.logger ?? console, options2.cachedRuns ?? 1e4, polling);
     setMaxListeners(0, this.#stopping.signal);
-    const { version } = createRequire2(import.meta.url)("../package.json");
+    const { version } = createRequire3(import.meta.url)("../package.json");
     const build = options2.build ?? process.env.TIDEWATER_BUILD ?? buildLabel(described);
     this.#owner = {
       hello: {

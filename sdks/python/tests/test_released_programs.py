@@ -67,6 +67,11 @@ class Refund(pydantic.BaseModel):
     reason: str | None = None
 
 
+class Reversal(pydantic.BaseModel):
+    order: str
+    tip: int | None
+
+
 class Seat(pydantic.BaseModel, frozen=True):
     number: int
     meal: str | None = None
@@ -84,8 +89,10 @@ def test_a_set_of_models_is_sorted_with_its_unset_nulls():
 
 
 @pytest.mark.parametrize("is_first", [True, False])
-@pytest.mark.parametrize(("hint", "nulls"), [(Capture, {}), (Refund, {"tip": None}), (Any, {"tip": None})])
-async def test_an_undo_gets_unset_nulls_unless_it_has_the_type_of_the_input(is_first, hint, nulls):
+@pytest.mark.parametrize(
+    ("hint", "nulls"), [(Capture, {}), (Refund, {}), (Reversal, {"tip": None}), (Any, {"tip": None})]
+)
+async def test_an_undo_gets_unset_nulls_if_its_type_needs_them(is_first, hint, nulls):
     service = Service("s")
 
     @service.handler

@@ -1,5 +1,8 @@
 /** Finds and changes the gaps of a value: the parts that its JSON lacks, and that its schema has filled in. */
 
+import { isDeepStrictEqual } from "node:util";
+import { deserialize, serialize } from "node:v8";
+
 import type { Json } from "./json.js";
 
 export type Path = PropertyKey[];
@@ -39,6 +42,15 @@ export function withParts(value: unknown, paths: Path[], partFor: (path: Path) =
     Reflect.set(made, key, withParts(Reflect.get(made, key), inner, partFor, depth + 1));
   }
   return Object.isFrozen(value) ? Object.freeze(made) : made;
+}
+
+/** Whether a journal could give this part again. */
+export function canBeKept(part: unknown): boolean {
+  try {
+    return isDeepStrictEqual(deserialize(serialize(part)), part);
+  } catch {
+    return false;
+  }
 }
 
 export function withDatesAsText(value: unknown): unknown {

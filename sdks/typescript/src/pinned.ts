@@ -1,18 +1,9 @@
 /** Keeps the parts of a reading that no JSON could give again, such as a `Date` from the clock, for a replay. */
 
-import { isDeepStrictEqual } from "node:util";
 import { deserialize, serialize } from "node:v8";
 
-import { partAt, type Path, withParts } from "./gaps.js";
+import { canBeKept, partAt, type Path, withParts } from "./gaps.js";
 import { LossyValue } from "./schema.js";
-
-function canBeKept(part: unknown): boolean {
-  try {
-    return isDeepStrictEqual(deserialize(serialize(part)), part);
-  } catch {
-    return false;
-  }
-}
 
 /** Gives nothing if none of these parts can be kept, as a function or an instance of a class cannot. */
 export function pin(reading: unknown, paths: Path[]): string | undefined {

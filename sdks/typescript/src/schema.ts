@@ -4,7 +4,7 @@ import { isDeepStrictEqual } from "node:util";
 
 import { atAnotherTime, atTime } from "./clock.js";
 import { removeComputedDefaults } from "./computed-defaults.js";
-import { gapsIn, partAt, type Path, unshared, withDatesAsText, withParts } from "./gaps.js";
+import { canBeKept, gapsIn, partAt, type Path, unshared, withDatesAsText, withParts } from "./gaps.js";
 import { BadValue, copy, hasUndefined, type Json, UNDEFINED } from "./json.js";
 
 interface Issue {
@@ -24,6 +24,8 @@ type Validated<T> = { readonly value: T; readonly issues?: undefined } | { reado
 
 // Otherwise Zod describes nothing of a schema that has one `bigint` in it.
 const DESCRIBING = { target: "draft-2020-12", libraryOptions: { unrepresentable: "any" } } as const;
+
+const TIME = /^\d{4}-\d\d-\d\d([T ][\d:.,]+ ?([A-Z]{1,5}|[+-]\d\d(:?\d\d)?)?)?$/;
 
 /** The part of Standard Schema that is used here. Zod, Valibot and ArkType all fit. It must validate synchronously. */
 export interface Schema<T> {
@@ -196,7 +198,7 @@ export function readStable<T>(schema: Schema<T> | undefined, value: Json, { fill
 }
 
 function differsOnlyInTimes(schema: Schema<unknown>, value: Json, reading: unknown): boolean {
-  const isName = (part: unknown): boolean => typeof part === "string" && !/^\d{4}-\d\d-\d\d/.test(part);
+  const isName = (part: unknown): boolean => typeof part === "string" && !TIME.test(part);
   if (changingGaps(schema, value, reading).some((path) => isName(partAt(reading, path)))) return false;
   return atTime(Date.now(), () => isDeepStrictEqual(validate(schema, value), validate(schema, value)));
 }
@@ -232,16 +234,34 @@ function compare(
 }
 
 interface Description {
-  properties?: Record<string, { default?: unknown } | null>;
+  properties?: Record<string, { default?: unknown; cannotBeKept?: true } | null>;
+  required?: string[];
 }
 
-/** Removes each default that differs between two descriptions of one schema. */
+/** Zod calls this for each part of a schema that it describes. */
+function markUnkeptDefault({ zodSchema, jsonSchema }: { zodSchema: Schema<unknown>; jsonSchema: object }): void {
+  try {
+    const filled = "default" in jsonSchema && attemptExactly(zodSchema, undefined);
+    if (filled && !filled.issues && !canBeKept(filled.value)) Object.assign(jsonSchema, { cannotBeKept: true });
+  } catch {
+    // Every reading of this default fails too.
+  }
+}
+
+const MARKING = { ...DESCRIBING, libraryOptions: { ...DESCRIBING.libraryOptions, override: markUnkeptDefault } };
+
+/**
+ * Removes each default that differs between two descriptions of one schema. If the second marks it as one that no
+ * journal can keep, the ingress demands the field.
+ */
 function removeUnstableDefaults(one: unknown, other: unknown): void {
   if (typeof one !== "object" || one === null || typeof other !== "object" || other === null) return;
   const description = one as Description;
   for (const [name, field] of Object.entries(description.properties ?? {})) {
-    if (!field || isDeepStrictEqual(field.default, (other as Description).properties?.[name]?.default)) continue;
+    const twin = (other as Description).properties?.[name];
+    if (!field || isDeepStrictEqual(field.default, twin?.default)) continue;
     delete field.default;
+    if (twin?.cannotBeKept) (description.required ??= []).push(name);
   }
   for (const [key, part] of Object.entries(one)) removeUnstableDefaults(part, Reflect.get(other, key));
 }
@@ -249,9 +269,12 @@ function removeUnstableDefaults(one: unknown, other: unknown): void {
 /** A schema that cannot describe itself allows anything at the ingress, and is still checked in the worker. */
 export function describe(schema: Schema<unknown> | undefined): object {
   try {
-    const described = (): object => schema?.["~standard"].jsonSchema?.input(DESCRIBING) ?? {};
+    const described = (options = DESCRIBING): object => schema?.["~standard"].jsonSchema?.input(options) ?? {};
     const description = described();
-    removeUnstableDefaults(description, atAnotherTime(described));
+    removeUnstableDefaults(
+      description,
+      atAnotherTime(() => described(MARKING)),
+    );
     removeComputedDefaults(description);
     const isOptional = schema && attemptExactly(schema, null).issues && !attempt(schema, null).issues;
     if (!isOptional) return description;

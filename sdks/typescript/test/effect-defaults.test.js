@@ -12,7 +12,7 @@ for (const [name, field, reply] of [
   ["a date", z.date().default(() => new Date()), "answer"],
   ["a time as text", z.string().default(() => new Date().toISOString()), "answer"],
   ["a name from the clock", z.string().default(() => `order-${Date.now()}`), "unfit"],
-  ["a random number", z.number().default(() => Date.now() + Math.random()), "unfit"],
+  ["a random number", z.number().default(() => (Date.now() % 1000) + Math.random()), "unfit"],
   ["a random name", z.string().default(() => randomUUID()), "unfit"],
 ]) {
   test(`a call whose missing default is ${name} gets the reply ${reply}, and a resolve waits`, LIMIT, async (t) => {

@@ -11,10 +11,25 @@ import sys
 import threading
 from collections.abc import Callable
 from contextvars import ContextVar
+from typing import NamedTuple
+
+from ._json import Codec, Json
 
 Factory = Callable[[], object]
 
-UNFILLED: ContextVar[list[tuple[str, Factory]] | None] = ContextVar("unfilled unstable fields", default=None)
+
+class Unfilled(NamedTuple):
+    """A field that has such a factory, and that a JSON object lacks."""
+
+    holder: dict[str, Json]
+    name: str
+    factory: Factory
+    write: Callable[[object, int], Json]
+
+
+_UNFILLED: ContextVar[list[Unfilled] | None] = ContextVar("unfilled unstable fields", default=None)
+
+_TIME = re.compile(r"\d{4}-\d\d-\d\d([T ][\d:.,]+ ?([A-Z]{1,5}|[+-]\d\d(:?\d\d)?)?)?")
 
 # Two calls in a row may get the same from these.
 _CLOCKS = frozenset(
@@ -54,7 +69,7 @@ def gives_a_time(factory: Factory) -> bool:
     if not made or not called.isdisjoint(_DICE):
         return False
     if isinstance(made[0], str):
-        return bool(re.match(r"\d{4}-\d\d-\d\d", made[0]))
+        return bool(_TIME.fullmatch(made[0]))
     is_number_from_a_clock = isinstance(made[0], int | float) and not called.isdisjoint(_CLOCKS)
     return is_number_from_a_clock or isinstance(made[0], datetime.date | datetime.time)
 
@@ -63,13 +78,15 @@ def has_rules(zone: datetime.tzinfo | None) -> bool:
     return zone is not None and zone.utcoffset(None) is None
 
 
-def cannot_be_journaled(factory: Factory) -> bool:
-    """JSON keeps only the offset of a time zone, so the ingress demands such a field."""
-    made = _probe(factory)[0] if is_unstable(factory) else []
-    return any(isinstance(it, datetime.datetime | datetime.time) and has_rules(it.tzinfo) for it in made)
+def note_unfilled(*fields: Unfilled) -> None:
+    if (unfilled := _UNFILLED.get()) is not None:
+        unfilled.extend(fields)
 
 
-def note_unfilled(name: str, factory: Factory) -> None:
-    """Is called for each missing field that has such a factory."""
-    if (unfilled := UNFILLED.get()) is not None:
-        unfilled.append((name, factory))
+def read_noting_unfilled(codec: Codec, value: Json) -> tuple[object, list[Unfilled]]:
+    unfilled: list[Unfilled] = []
+    token = _UNFILLED.set(unfilled)
+    try:
+        return codec.read(value), unfilled
+    finally:
+        _UNFILLED.reset(token)

@@ -84,7 +84,7 @@ class Chain(Generic[First, Last]):
     """Where its last step was added, until it is run or made longer."""
     _ticket: int = 0
     _typed: Step[Any, Any] | None = None
-    """The step by whose type the input is written, while every undo has that type too."""
+    """The step by whose type the input is written, until some step or undo has needed its unset nulls."""
 
     def __del__(self) -> None:
         if self._origin and (frame := sys._getframe().f_back):
@@ -103,10 +103,12 @@ class Chain(Generic[First, Last]):
             # A step with no type for its input leaves the chain's to its undo, or else to the value.
             typed = step if step._input.schema or not undo else undo
             input = _written(typed._input if typed._input.schema else _own_codec(input), input, step.name)
-        if typed and undo and typed._input.schema and undo._input_type != typed._input_type:
-            # An undo with another type may need the nulls of a model's unset fields.
+        # Only the first step and the undos read the chain's input.
+        other = step if typed is undo and self._last is None else undo
+        if typed and other and typed._input.schema and other._reads_as_other_type(typed):
             value = typed._input.read(input) if self._last else self._input
-            input, typed = _written(typed._input_for_other_types, value, typed.name), None
+            if other._misses_nulls(input, whole := _written(typed._input_for_other_types, value, typed.name)):
+                input, typed = whole, None
         steps = (*self._steps, (step.name, text(key), undo and undo.name))
         caller, self._origin = sys._getframe(1), None
         note_made(self._flow._run, caller)

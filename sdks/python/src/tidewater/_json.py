@@ -99,6 +99,15 @@ def _integer(value: object, _depth: int = 0) -> int:
     return value
 
 
+def agree_in(shape: Json, one: Json, other: Json) -> bool:
+    """Whether two values are equal, apart from the fields that `shape` lacks."""
+    if type(shape) is type(one) is type(other) is dict:
+        return one.keys() == other.keys() and all(agree_in(shape[it], one[it], other[it]) for it in shape if it in one)
+    if type(shape) is type(one) is type(other) is list and len(shape) == len(one) == len(other):
+        return all(map(agree_in, shape, one, other))
+    return bool(one == other)
+
+
 def taking_whole_floats(codec: Codec) -> Codec:
     """For what clients send: JSON Schema, and so the ingress, takes `5.0` for an integer."""
     return with_second_reading(codec, _TAKES_WHOLE_FLOATS)

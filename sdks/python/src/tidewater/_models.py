@@ -9,9 +9,10 @@ from decimal import Decimal
 from typing import Any
 
 import pydantic
+import pydantic_core
 from pydantic.json_schema import GenerateJsonSchema
 
-from ._defaults import Factory, cannot_be_journaled, is_unstable, note_unfilled
+from ._defaults import Factory, Unfilled, is_unstable, note_unfilled
 from ._field_defaults import is_spelled_out
 from ._json import (
     OVERLOOKS_FORBID,
@@ -26,6 +27,7 @@ from ._json import (
     retired_in,
     sort_set,
 )
+from ._round_trip import cannot_be_journaled
 
 _EXACT_IN_A_FLOAT = 2**53
 
@@ -33,13 +35,19 @@ _EXACT_IN_A_FLOAT = 2**53
 class _Schemas(GenerateJsonSchema):
     def field_is_required(self, field: Any, total: bool) -> bool:
         factory = field["schema"].get("default_factory")
-        return super().field_is_required(field, total) or bool(factory and cannot_be_journaled(factory))
+        if not factory or not is_unstable(factory):
+            return super().field_is_required(field, total)
+        return bool(field.get("serialization_exclude")) or cannot_be_journaled(factory)
 
     def model_schema(self, schema: Any) -> dict[str, Json]:
         return _without_computed_defaults(super().model_schema(schema), schema["cls"])
 
     def dataclass_schema(self, schema: Any) -> dict[str, Json]:
         return _without_computed_defaults(super().dataclass_schema(schema), schema["cls"])
+
+
+def _write_default(value: object, depth: int) -> Json:
+    return plain(pydantic_core.to_jsonable_python(value, fallback=str), depth)
 
 
 def _without_computed_defaults(described: dict[str, Json], kind: Any) -> dict[str, Json]:
@@ -158,7 +166,7 @@ def _check_fields(before: dict[str, Json], after: dict[str, Json], model: Any) -
         if field.attribute in getattr(model, "model_fields_set", [field.attribute] if given else []):
             renamed[given] = name
         elif field.unstable_factory:
-            note_unfilled(name, field.unstable_factory)
+            note_unfilled(Unfilled(before, field.read_as[0], field.unstable_factory, _write_default))
     for name, item in before.items():
         if (kept := name if name in after else renamed.get(name, name)) in after:
             try:

@@ -6,10 +6,12 @@ import dataclasses
 import datetime
 import types
 import typing
+from collections import defaultdict
+from collections.abc import Callable
 from functools import partial
 from typing import Any
 
-from ._defaults import UNFILLED, Factory, gives_a_time, has_rules
+from ._defaults import Factory, Unfilled, gives_a_time, has_rules, read_noting_unfilled
 from ._json import BadValue, Codec, Json, LossyValue
 
 
@@ -19,19 +21,10 @@ def _is_checked() -> bool:
     return patch is None or patch("tidewater.values", is_required=False)
 
 
-def _read_noting_unfilled(codec: Codec, value: Json) -> tuple[object, list[tuple[str, Factory]]]:
-    unfilled: list[tuple[str, Factory]] = []
-    token = UNFILLED.set(unfilled)
-    try:
-        return codec.read(value), unfilled
-    finally:
-        UNFILLED.reset(token)
-
-
 def read_stable(codec: Codec, value: Json, *, fills_times: bool = False) -> object:
     """Refuses a value that its type would fill in differently at the next reading, but perhaps for the time."""
-    first, unfilled = _read_noting_unfilled(codec, value)
-    for name, factory in unfilled:
+    first, unfilled = read_noting_unfilled(codec, value)
+    for _, name, factory, _ in unfilled:
         if not (fills_times and gives_a_time(factory)):
             raise LossyValue(f"`{name}` is missing, and its default would differ at each reading")
     if not unfilled and first != (second := codec.read(value)) and codec.write(first, 0) != codec.write(second, 0):
@@ -44,14 +37,49 @@ def read_stable(codec: Codec, value: Json, *, fills_times: bool = False) -> obje
 
 def read_and_fill(codec: Codec, value: Json) -> tuple[object, list[Json]]:
     """Gives a reading, and if the next could differ, a list with the JSON from which this one can be had again."""
-    first, unfilled = _read_noting_unfilled(codec, value)
+    first, unfilled = read_noting_unfilled(codec, value)
     # A type may be good only for reading, or have an equality that raises.
     with contextlib.suppress(Exception):
         if unfilled or (first != (second := codec.read(value)) and codec.write(first, 0) != codec.write(second, 0)):
             filled = codec.write(first, 0)
             _compare(first, codec.read(filled), "would be replayed as another value")
             return first, [filled]
+    # Where another field does not come back as it was read, as a secret does not, only the defaults are added.
+    with contextlib.suppress(Exception):
+        if added := [it for it in unfilled if not cannot_be_journaled(it.factory, it.write)]:
+            filled = _with_defaults(value, added)
+            return read_filled(codec, value, filled), [filled]
     return first, []
+
+
+def _with_defaults(value: Json, unfilled: list[Unfilled]) -> Json:
+    defaults: defaultdict[int, dict[str, Json]] = defaultdict(dict)
+    for holder, name, factory, write in unfilled:
+        defaults[id(holder)][name] = write(factory(), 0)
+
+    def filled(part: Json) -> Json:
+        if type(part) is dict:
+            return {name: filled(item) for name, item in part.items()} | defaults.get(id(part), {})
+        return list(map(filled, part)) if type(part) is list else part
+
+    return filled(value)
+
+
+def cannot_be_journaled(factory: Factory, write: Callable[[object, int], Json] | None = None) -> bool:
+    """Whether JSON would lose what an unstable factory makes. The ingress demands such a field."""
+    try:
+        made = factory()
+        if write:
+            write(made, 0)
+    except Exception:
+        return True
+    return _has_zone_or_secret(made)
+
+
+def _has_zone_or_secret(value: object) -> bool:
+    if isinstance(value, datetime.datetime | datetime.time):
+        return has_rules(value.tzinfo)
+    return hasattr(value, "get_secret_value") or any(map(_has_zone_or_secret, (_parts_of(value) or {}).values()))
 
 
 def read_filled(codec: Codec, value: Json, filled: Json) -> object:

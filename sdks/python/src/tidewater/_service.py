@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import functools
 import math
 import re
@@ -10,7 +11,7 @@ from dataclasses import dataclass, field
 from datetime import timedelta
 from typing import TYPE_CHECKING, Any, Generic, Protocol, TypeAlias, TypeVar, overload
 
-from ._json import Codec, Json, taking_whole_floats, whole_key
+from ._json import BadValue, Codec, Json, agree_in, taking_whole_floats, whole_key
 from ._parameters import arity_of, hints_of, takes_second
 from ._state import Counter, Pool, Row, State, Table
 from ._values import codec_of
@@ -64,7 +65,7 @@ class _Typed:
     ) -> None:
         self.service, self._is_elsewhere = service, is_elsewhere
         self.name = f"{service}/{checked_name(name)}"
-        self._types = types
+        self._types, self._takes_input = types, True
 
     def __repr__(self) -> str:
         return f"<{type(self).__name__} {self.name}>"
@@ -80,6 +81,23 @@ class _Typed:
     @functools.cached_property
     def _input_for_other_types(self) -> Codec:
         return codec_of(self._input_type, writes_unset=True)
+
+    def _reads_as_other_type(self, writer: _Typed) -> bool:
+        is_abroad = self._is_elsewhere and not writer._is_elsewhere
+        return self._takes_input and (is_abroad or self._input_type != writer._input_type)
+
+    def _misses_nulls(self, shorter: Json, whole: Json) -> bool:
+        """Whether this would read `shorter` otherwise than `whole`, which also has the nulls of unset fields."""
+        if shorter == whole:
+            return False
+        with contextlib.suppress(BadValue):
+            one, other = (self._unchecked_input.write(self._input.read(it), 0) for it in (shorter, whole))
+            return self._is_elsewhere or not agree_in(whole, one, other)
+        return True
+
+    @functools.cached_property
+    def _unchecked_input(self) -> Codec:
+        return codec_of(self._input_type, keeps_fields=False)
 
     @functools.cached_property
     def _output(self) -> Codec:
@@ -551,6 +569,7 @@ class Service:
             return parameters[1] if arity == 2 else None if kind is Workflow else Any, result
 
         declared = kind(self.name, name or function.__name__, types)
+        declared._takes_input = arity == 2
         return self._define(Definition(declared, section, settings, Code(function, arity)), limit)
 
     def _define(self, definition: Definition, limit: Limit | None) -> Definition:

@@ -13,7 +13,7 @@ from collections import abc
 from collections.abc import Callable
 from typing import Any
 
-from ._defaults import Factory, cannot_be_journaled, is_unstable, note_unfilled
+from ._defaults import Factory, Unfilled, is_unstable, note_unfilled, read_noting_unfilled
 from ._field_defaults import can_be_changed, described_default
 from ._json import (
     OVERLOOKS_FORBID,
@@ -32,7 +32,7 @@ from ._json import (
     text,
     with_second_reading,
 )
-from ._round_trip import with_round_trips
+from ._round_trip import cannot_be_journaled, with_round_trips
 from ._unrolled import scalars_first, unroll
 
 # A schema lists every combination of so many flags, so that the ingress can refuse any other number.
@@ -194,7 +194,7 @@ def _dropped(before: Json, after: Json) -> abc.Iterator[Json]:
 
 
 def _union(choices: list[Codec], *, keeps_fields: bool) -> Codec:
-    def fitting(convert: Callable[[Codec], object]) -> abc.Iterator[tuple[Codec, object]]:
+    def fitting(convert: Callable[[Codec], Any]) -> abc.Iterator[tuple[Codec, Any]]:
         errors = []
         for choice in choices:
             try:
@@ -207,16 +207,20 @@ def _union(choices: list[Codec], *, keeps_fields: bool) -> Codec:
             raise lossy[0] if lossy else BadValue("; or ".join(map(str, errors)))
 
     def read(value: Json) -> object:
-        def losses(reading: tuple[Codec, object]) -> tuple[int, int]:
-            fields = list(_dropped(value, reading[0].write(reading[1], 0)))
+        def losses(fit: tuple[Codec, Any]) -> tuple[int, int]:
+            choice, (reading, _) = fit
+            fields = list(_dropped(value, choice.write(reading, 0)))
             return len(fields) - fields.count(None), len(fields)
 
-        readings = fitting(lambda choice: choice.read(value))
-        if keeps_fields and not OVERLOOKS_FORBID.get():
-            return next(readings)[1]
+        fits = fitting(lambda choice: read_noting_unfilled(choice, value))
+        best = next(fits)
         # Where unknown fields are overlooked, a member with fewer fields would take another's values.
-        first, *others = readings
-        return min(first, *others, key=losses)[1] if others else first[1]
+        if (not keeps_fields or OVERLOOKS_FORBID.get()) and (others := list(fits)):
+            best = min(best, *others, key=losses)
+        # What the other members lack does not count.
+        _, (reading, unfilled) = best
+        note_unfilled(*unfilled)
+        return reading
 
     def write(value: object, depth: int) -> Json:
         return next(fitting(lambda choice: choice.write(value, depth)))[1]
@@ -319,7 +323,7 @@ class _Builder:
                 if name in parts:
                     continue
                 if name in unstable:
-                    note_unfilled(name, unstable[name])
+                    note_unfilled(Unfilled(value, name, unstable[name], fields[name].write))
                 if name in shared:
                     parts[name] = copy.deepcopy(shared[name])
                 if name in required:
@@ -358,10 +362,11 @@ class _Builder:
         reading_order = scalars_first(fields)
         unroll(codec, dict if is_dict else kind, fields)
         nullable = {name for name, field in fields.items() if {"type": "null"} in field.schema.get("anyOf", ())}
+        demanded = {name for name, factory in unstable.items() if cannot_be_journaled(factory, fields[name].write)}
         codec.schema = {
             "type": "object",
             "properties": {name: {} for name in sorted(retired)} | {name: it.schema for name, it in fields.items()},
-            "required": sorted(required - nullable | {it for it in unstable if cannot_be_journaled(unstable[it])}),
+            "required": sorted(required - nullable | demanded),
             "additionalProperties": {"type": "null"},
         }
         for it in () if is_dict else dataclasses.fields(kind):

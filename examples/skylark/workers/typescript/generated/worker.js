@@ -229,7 +229,7 @@ function afterTurns(turns, callback) {
 }
 
 // ../../../../sdks/typescript/src/schema.ts
-import { isDeepStrictEqual } from "node:util";
+import { isDeepStrictEqual as isDeepStrictEqual2 } from "node:util";
 
 // ../../../../sdks/typescript/src/clock.ts
 var LEAP_MS = 34567891234;
@@ -309,6 +309,8 @@ function removeComputedDefaults(schema) {
 }
 
 // ../../../../sdks/typescript/src/gaps.ts
+import { isDeepStrictEqual } from "node:util";
+import { deserialize, serialize } from "node:v8";
 function isPlain(value) {
   if (typeof value !== "object" || value === null) return false;
   return Array.isArray(value) || Object.getPrototypeOf(value) === Object.prototype;
@@ -339,6 +341,13 @@ function withParts(value, paths, partFor, depth = 0) {
   }
   return Object.isFrozen(value) ? Object.freeze(made) : made;
 }
+function canBeKept(part) {
+  try {
+    return isDeepStrictEqual(deserialize(serialize(part)), part);
+  } catch {
+    return false;
+  }
+}
 function withDatesAsText(value) {
   if (value instanceof Date) return value.toJSON();
   const fields = isPlain(value) ? Object.keys(value).map((key) => [key]) : [];
@@ -362,6 +371,7 @@ function unshared(value, reading, readAgain) {
 
 // ../../../../sdks/typescript/src/schema.ts
 var DESCRIBING = { target: "draft-2020-12", libraryOptions: { unrepresentable: "any" } };
+var TIME = /^\d{4}-\d\d-\d\d([T ][\d:.,]+ ?([A-Z]{1,5}|[+-]\d\d(:?\d\d)?)?)?$/;
 var LossyValue = class extends BadValue {
 };
 var retiredFields = /* @__PURE__ */ new WeakMap();
@@ -445,8 +455,8 @@ function readingAtAnotherTime(schema, value) {
 }
 function stabilized(schema, value, reading) {
   const second = schema ? secondReading(schema, value, reading) : reading;
-  if (isDeepStrictEqual(reading, second)) return value;
-  const isKeptBy = (other, path) => isDeepStrictEqual(partAt(reading, path), partAt(other, path));
+  if (isDeepStrictEqual2(reading, second)) return value;
+  const isKeptBy = (other, path) => isDeepStrictEqual2(partAt(reading, path), partAt(other, path));
   const fill = (paths) => {
     try {
       const filled = copy(withParts(value, paths, (path) => withDatesAsText(partAt(reading, path))));
@@ -467,24 +477,24 @@ function stabilizedRow(schema, row, reading) {
   const filled = stabilized(schema, row, reading);
   if (!schema || filled === row) return row;
   const other = readingAtAnotherTime(schema, filled);
-  const isKept = gapsIn(row, filled).every((path) => isDeepStrictEqual(partAt(reading, path), partAt(other, path)));
+  const isKept = gapsIn(row, filled).every((path) => isDeepStrictEqual2(partAt(reading, path), partAt(other, path)));
   return isKept ? filled : row;
 }
 function changingGaps(schema, value, reading) {
   const second = schema ? secondReading(schema, value, reading) : reading;
   if (second === reading) return [];
-  return gapsIn(value, reading).filter((path) => !isDeepStrictEqual(partAt(reading, path), partAt(second, path)));
+  return gapsIn(value, reading).filter((path) => !isDeepStrictEqual2(partAt(reading, path), partAt(second, path)));
 }
 function readStable(schema, value, { fillsTimes = false } = {}) {
   const first = read(schema, value);
-  if (!schema || isDeepStrictEqual(first, secondReading(schema, value, first))) return first;
+  if (!schema || isDeepStrictEqual2(first, secondReading(schema, value, first))) return first;
   if (fillsTimes && differsOnlyInTimes(schema, value, first)) return first;
   throw new LossyValue("a field is missing whose default would differ at each reading, so its sender must fill it in");
 }
 function differsOnlyInTimes(schema, value, reading) {
-  const isName = (part) => typeof part === "string" && !/^\d{4}-\d\d-\d\d/.test(part);
+  const isName = (part) => typeof part === "string" && !TIME.test(part);
   if (changingGaps(schema, value, reading).some((path) => isName(partAt(reading, path)))) return false;
-  return atTime(Date.now(), () => isDeepStrictEqual(validate(schema, value), validate(schema, value)));
+  return atTime(Date.now(), () => isDeepStrictEqual2(validate(schema, value), validate(schema, value)));
 }
 function compare(before, after, path, retired, isWriting) {
   if (before === after || before === null || before === void 0) return;
@@ -508,20 +518,33 @@ function compare(before, after, path, retired, isWriting) {
     }
   }
 }
+function markUnkeptDefault({ zodSchema, jsonSchema }) {
+  try {
+    const filled = "default" in jsonSchema && attemptExactly(zodSchema, void 0);
+    if (filled && !filled.issues && !canBeKept(filled.value)) Object.assign(jsonSchema, { cannotBeKept: true });
+  } catch {
+  }
+}
+var MARKING = { ...DESCRIBING, libraryOptions: { ...DESCRIBING.libraryOptions, override: markUnkeptDefault } };
 function removeUnstableDefaults(one, other) {
   if (typeof one !== "object" || one === null || typeof other !== "object" || other === null) return;
   const description = one;
   for (const [name, field] of Object.entries(description.properties ?? {})) {
-    if (!field || isDeepStrictEqual(field.default, other.properties?.[name]?.default)) continue;
+    const twin = other.properties?.[name];
+    if (!field || isDeepStrictEqual2(field.default, twin?.default)) continue;
     delete field.default;
+    if (twin?.cannotBeKept) (description.required ??= []).push(name);
   }
   for (const [key, part] of Object.entries(one)) removeUnstableDefaults(part, Reflect.get(other, key));
 }
 function describe(schema) {
   try {
-    const described = () => schema?.["~standard"].jsonSchema?.input(DESCRIBING) ?? {};
+    const described = (options2 = DESCRIBING) => schema?.["~standard"].jsonSchema?.input(options2) ?? {};
     const description = described();
-    removeUnstableDefaults(description, atAnotherTime(described));
+    removeUnstableDefaults(
+      description,
+      atAnotherTime(() => described(MARKING))
+    );
     removeComputedDefaults(description);
     const isOptional = schema && attemptExactly(schema, null).issues && !attempt(schema, null).issues;
     if (!isOptional) return description;
@@ -670,7 +693,7 @@ function hostAndPort(address) {
 }
 
 // ../../../../sdks/typescript/src/unknown-nulls.ts
-import { isDeepStrictEqual as isDeepStrictEqual2 } from "node:util";
+import { isDeepStrictEqual as isDeepStrictEqual3 } from "node:util";
 function isObject(value) {
   return typeof value === "object" && value !== null && value !== UNDEFINED && !Array.isArray(value);
 }
@@ -765,7 +788,7 @@ function knownOf(schema, stored) {
 }
 function readsAlike(schema, one, other) {
   try {
-    return isDeepStrictEqual2(validate(schema, copy(one)), validate(schema, copy(other)));
+    return isDeepStrictEqual3(validate(schema, copy(one)), validate(schema, copy(other)));
   } catch {
     return false;
   }
@@ -778,7 +801,7 @@ function unpairedObjects(schema, stored, written2) {
 function withUnknownNulls(schema, stored, written2, traced) {
   if (!hasNullField(stored)) return written2;
   const [known, rewrite] = [knownOf(schema, stored), new Rewrite(traced)];
-  if (known === void 0 || isDeepStrictEqual2(known, stored)) return written2;
+  if (known === void 0 || isDeepStrictEqual3(known, stored)) return written2;
   const restored = rewrite.restore(stored, known, written2, "");
   const holders = /* @__PURE__ */ new Map();
   for (const { path, object, unknownNulls: unknownNulls2 } of rewrite.doubtful) {
@@ -1889,23 +1912,15 @@ function wrapCombinators() {
 import { AsyncResource as AsyncResource2 } from "node:async_hooks";
 
 // ../../../../sdks/typescript/src/pinned.ts
-import { isDeepStrictEqual as isDeepStrictEqual3 } from "node:util";
-import { deserialize, serialize } from "node:v8";
-function canBeKept(part) {
-  try {
-    return isDeepStrictEqual3(deserialize(serialize(part)), part);
-  } catch {
-    return false;
-  }
-}
+import { deserialize as deserialize2, serialize as serialize2 } from "node:v8";
 function pin(reading, paths) {
   const parts = new Map(paths.map((path) => [path, partAt(reading, path)]).filter(([, it]) => canBeKept(it)));
-  return parts.size ? serialize(parts).toString("base64") : void 0;
+  return parts.size ? serialize2(parts).toString("base64") : void 0;
 }
 function withPinned(reading, pinned) {
   if (pinned === void 0) return reading;
   try {
-    const parts = deserialize(Buffer.from(pinned, "base64"));
+    const parts = deserialize2(Buffer.from(pinned, "base64"));
     return withParts(reading, [...parts.keys()], (path) => parts.get(path));
   } catch {
     throw new LossyValue("a later version of Node has journaled its defaults");

@@ -12,7 +12,7 @@ Found by [an independent test of the release's programs](../finds/released-progr
 
 ## Fix
 
-The ingress no longer demands the field, since a workflow journals what it fills in. The exception is a Python time in a zone with rules, which JSON cannot keep.
+The ingress no longer demands the field, since a workflow journals what it fills in. The exception is [a default that no journal can keep](omitted-default-is-not-journaled.md).
 
 An effect's `call` is made if the missing defaults are only times. Any other changing default may be the name by which the external system tells a repeat, so the step waits for a deploy, and does not fail. `resolve` waits for a missing time too, since it might look the call up by that.
 
@@ -24,4 +24,4 @@ Filling the default once, before the first attempt, would need a new message and
 
 ## Cost
 
-Each attempt of an idempotent call gets its own time, as in `6fd6bd7e`, and as if its code had read the clock. So such a time must not name the call. A program whose effect relies on a random default must change.
+Each attempt of an idempotent call gets its own time, as in `6fd6bd7e`, and as if its code had read the clock. So such a time must not name the call, and `record` reads yet another. A program whose effect relies on a random default must change.

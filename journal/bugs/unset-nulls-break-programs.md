@@ -12,7 +12,7 @@ Found by [an independent test of the release's programs](../finds/released-progr
 
 ## Fix
 
-Every value is written and sorted with all its nulls, as in `6fd6bd7e`. One later pass over the whole value, `_unset_nulls.py`, leaves nulls out where the shorter JSON reads back the same. It decides class by class, so a union's member does not cost the other models their unset fields. A chain has all its nulls if any undo has another type than the input.
+Every value is written and sorted with all its nulls, as in `6fd6bd7e`. One later pass over the whole value, `_unset_nulls.py`, leaves nulls out where the shorter JSON reads back the same. It decides class by class, so a union's member does not cost the other models their unset fields. A chain has all its nulls if an undo [would read it otherwise without them](undo-sets-unset-fields.md).
 
 Always writing the nulls would be simpler. But a handler that applies a patch with `exclude_unset` would again wipe the fields that its sender had not set.
 

@@ -9,8 +9,8 @@ use std::{
 };
 
 use tidewater_protocol::{
-    Application, Capture, ClientToken, Layout, NodeId, Redundancy, ReplicaCounts, Restoration, SECOND, ServicePlan,
-    ShardId, StoreChange, Survey, UNMATCHED_LABEL, codec, frames,
+    Application, Capture, ClientToken, Layout, NodeId, Redundancy, ReplicaCounts, Restoration, RuntimeVersion, SECOND,
+    ServicePlan, ShardId, StoreChange, Survey, UNMATCHED_LABEL, codec, frames,
 };
 use tidewater_storage::{Disk, DiskConfig};
 
@@ -129,6 +129,10 @@ impl RestoreArgs {
     /// added since. Those get a manifest that declares nothing, and a worker replaces it.
     fn adjusted(&self, saved: &Topology, linked: &[ServicePlan]) -> Result<Topology, Error> {
         let mut shape = saved.clone();
+        // No node of an older build is in the new cluster, so it has no upgrade to finish.
+        if shape.layout.runtime_version < RuntimeVersion::OWN {
+            shape.layout = shape.layout.upgraded_to(RuntimeVersion::OWN);
+        }
         shape.layout.client_tokens.retain(|&id, _| self.keep_tokens || id == ClientToken::SHARED);
         let is_new = |name: &&str| saved.layout.service(name).is_none() && linked.iter().all(|it| it.name != *name);
         // A service cannot be removed. Where there have been no workers, a name so like a known one is a typing error.

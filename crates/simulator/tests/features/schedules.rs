@@ -173,6 +173,30 @@ fn a_schedule_goes_on_once_clocks_that_were_a_year_ahead_are_set_right() {
     assert_eq!(seconds_run(&mut cluster)["a"], [10, 40, 50, 60]);
 }
 
+/// The clocks leap five minutes ahead, and are set right once the schedule's timer has been evicted.
+fn seconds_run_around_a_short_leap(restarts: bool) -> Vec<u64> {
+    let mut cluster = start();
+    change(&mut cluster, "report/a", every(10, 0, Overlap::Skip, Missed::Skip));
+    for (second, leap) in [(15, 300), (23, -300)] {
+        run_to(&mut cluster, second);
+        cluster.nodes().into_iter().filter(|_| restarts && leap < 0).for_each(|node| cluster.crash(node));
+        cluster.nodes().into_iter().for_each(|node| cluster.shift_wall_clock(node, leap * SECOND as i64));
+    }
+    cluster.nodes().into_iter().filter(|_| restarts).for_each(|node| cluster.restart(node));
+    run_to(&mut cluster, 55);
+    seconds_run(&mut cluster)["a"].iter().copied().filter(|&second| second < 60).collect()
+}
+
+#[test]
+fn a_schedule_goes_on_once_clocks_that_were_five_minutes_ahead_are_set_right() {
+    assert_eq!(seconds_run_around_a_short_leap(false), [10, 30, 40, 50]);
+}
+
+#[test]
+fn a_schedule_goes_on_under_a_new_leader_after_one_that_was_five_minutes_ahead() {
+    assert_eq!(seconds_run_around_a_short_leap(true), [10, 30, 40, 50]);
+}
+
 #[test]
 fn a_schedule_that_was_put_by_a_clock_a_year_ahead_runs_once_that_is_set_right() {
     let (mut cluster, year) = (start(), 365 * 86_400 * SECOND as i64);

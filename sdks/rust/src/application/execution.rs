@@ -259,6 +259,11 @@ impl Execution {
         self.flow.exchange().inbox.next_due().map(|(time, number, awaitable)| (time, number, awaitable.clone()))
     }
 
+    /// What the wall clock read when the code was last given the time, or woken by a timer.
+    pub fn last_time(&self) -> WallTime {
+        self.flow.exchange().inbox.last_time
+    }
+
     /// Whether so many signals are unread, or they take too much of the journal, and the code is not waiting for one of this name.
     pub fn is_inbox_full(&self, most_unread: usize, name: &str) -> bool {
         let super::flow::Exchange { inbox, usage, .. } = &*self.flow.exchange();

@@ -115,6 +115,8 @@ impl Occurrence {
 #[derive(Default)]
 pub(super) struct Inbox {
     next_number: u32,
+    /// What the wall clock read when the code was last given the time, or woken by a timer.
+    pub last_time: WallTime,
     awaitables: BTreeMap<u32, Waiting>,
     /// Signals that the code has not taken yet, oldest first.
     unread: VecDeque<UnreadSignal>,
@@ -178,6 +180,9 @@ impl Inbox {
                 let Some(waiting) = self.awaitables.get_mut(number).filter(fits) else { return false };
                 waiting.granted = Some(*value);
                 woken.extend(waiting.waker.take());
+                if matches!(awaitable, Awaitable::Time | Awaitable::Alarm(_)) {
+                    self.last_time = *value;
+                }
             }
             Occurrence::Signal { name, id, value } => {
                 self.add(UnreadSignal { name: name.clone(), id: id.clone(), value: value.clone(), arrival: 0 });

@@ -9,6 +9,7 @@ use crate::{
     HandlerId, RunId, RuntimeVersion, SECOND, ShardId, Slots, WallTime,
     application::{Awaitable, Execution, Occurrence, longest_sleep},
     context::{Context, Environment},
+    schedules::TIMER,
     shard::executor::Executor,
     state_machine::{Origin, Write},
 };
@@ -23,12 +24,23 @@ pub(super) fn is_stale(workflow: HandlerId, alarm: WallTime, env: &Environment) 
         && longest_sleep(workflow).is_some_and(|sleep| alarm > env.wall_time().saturating_add(sleep + SECOND))
 }
 
+/// Whether a schedule's timer has read a later time than the wall clock now does. Its row may have times to open again.
+fn has_clock_gone_back(workflow: HandlerId, execution: &Execution, env: &Environment) -> bool {
+    env.layout.runtime_version >= RuntimeVersion::V23
+        && workflow == TIMER.id
+        && execution.last_time() > env.wall_time().saturating_add(SECOND)
+}
+
 impl Workflows {
     /// Files the run under whichever of its awaitables is due first.
     pub(super) fn set_alarm(&mut self, id: RunId, env: &Environment) {
         let run = self.run(id);
-        let next = run.progress.phase.execution().and_then(Execution::next_due).map(|(time, ..)| time);
-        let next = next.map(|time| if is_stale(run.start.workflow(), time, env) { env.wall_time() } else { time });
+        let workflow = run.start.workflow();
+        let next = run.progress.phase.execution().and_then(|execution| {
+            let (time, ..) = execution.next_due()?;
+            let is_due = is_stale(workflow, time, env) || has_clock_gone_back(workflow, execution, env);
+            Some(if is_due { time.min(env.wall_time()) } else { time })
+        });
         let before = std::mem::replace(&mut run.alarm, next);
         if before != next {
             before.into_iter().for_each(|time| _ = self.alarms.remove(&(time, id)));
@@ -44,6 +56,7 @@ impl Workflows {
             Vec::from_iter(self.alarms.iter().map(|&(_, id)| id))
                 .into_iter()
                 .for_each(|id| self.set_alarm(id, context));
+            self.stored_alarms.check_schedules();
         }
         let may_ring = self.alarms_rung < ALARMS_IN_A_TICK;
         let timer = self.alarms.range((1, RunId::first(ShardId(0)))..).next();

@@ -9,8 +9,9 @@ use bytes::Bytes;
 
 use super::{Workflows, alarms::is_stale, eviction::is_open};
 use crate::{
-    HandlerId, RunId, Slots, WallTime,
+    HandlerId, RunId, RuntimeVersion, Slots, WallTime,
     context::{Context, Environment},
+    schedules::TIMER,
     shard::executor::Executor,
     state_machine::{EvictedRun, Start, StateMachine},
 };
@@ -23,6 +24,9 @@ pub struct StoredAlarms {
     queues: BTreeMap<HandlerId, Queue>,
     /// The workflows from this one up may have rows, and no queue here yet. A build need not know them all.
     unseen: Option<HandlerId>,
+    /// The schedules' timers from this row up may have been set by a clock that was ahead of this leader's. A row does not
+    /// tell, so each is reloaded once.
+    unchecked: Option<Bytes>,
 }
 
 struct Queue {
@@ -52,7 +56,13 @@ fn is_stale_row(row: &[u8], env: &Environment) -> bool {
 impl StoredAlarms {
     /// For a new leader, and whenever a split has changed the shard's slots.
     pub fn unread() -> StoredAlarms {
-        StoredAlarms { queues: BTreeMap::new(), unseen: Some(HandlerId(0)) }
+        let mut alarms = StoredAlarms { unseen: Some(HandlerId(0)), ..StoredAlarms::default() };
+        alarms.check_schedules();
+        alarms
+    }
+
+    pub fn check_schedules(&mut self) {
+        self.unchecked = Some(EvictedRun::alarms_of(TIMER.id).into());
     }
 
     fn queue(&mut self, workflow: HandlerId) -> &mut Queue {
@@ -123,7 +133,33 @@ impl Workflows {
         if has_read {
             self.slice.spend(page_bytes(context) / ROW_BYTES, context);
         }
-        has_read
+        has_read || self.reload_unchecked(open, executor, context)
+    }
+
+    /// Reloads the next timer of a schedule that is unchecked. Says whether there was work.
+    fn reload_unchecked(&mut self, open: Slots, executor: &mut Executor, context: &mut Context) -> bool {
+        let alarms = &mut self.stored_alarms;
+        let is_needed =
+            || context.layout.runtime_version >= RuntimeVersion::V23 && alarms.queues.contains_key(&TIMER.id);
+        alarms.unchecked.take_if(|_| !is_needed());
+        let Some(first) = alarms.unchecked.clone() else { return false };
+        if !self.has_room_for_timer(self.evictions.reloaded_of(TIMER.id), context) {
+            return false;
+        }
+        let (state_machine, prefix) = (executor.state_machine(), EvictedRun::alarms_of(TIMER.id));
+        let slots = state_machine.slots(&context.layout);
+        let (rows, next) = state_machine.rows.page(slots, &prefix, &first, 1, &mut context.store);
+        self.stored_alarms.unchecked = next;
+        self.slice.spend(1, context);
+        for (_, key) in rows {
+            // The end of a split has every row checked again.
+            if is_open(&key, open, executor, context)
+                && let Some(id) = self.reload(&key, executor, context)
+            {
+                _ = self.catch_up(id, executor, context);
+            }
+        }
+        true
     }
 
     /// A workflow's timers stop once its `reloaded` runs have half of the room for starts, so that they keep no client out.

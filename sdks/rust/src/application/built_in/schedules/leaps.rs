@@ -16,16 +16,21 @@ const MOST_SPANS: usize = 8;
 /// The times after the first, up to the second.
 pub(super) type Span = (WallTime, WallTime);
 
+/// A cursor and its leaps, which together tell the times that a schedule has dealt with.
+pub(super) type Past = (WallTime, Leaps);
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Leaps {
-    /// The latest spans of missed times.
+    /// The spans of missed times up to the cursor: the latest, and the longest of the others.
     missed: Vec<Span>,
     /// The spans that had been dealt with when the cursor went back, in order.
     used: Vec<Span>,
     /// The least by which a leader's wall clock has been ahead of the shard's age, since the cursor last came up to one.
     least_lead: Option<i64>,
-    /// The end of the span that the cursor has gone back into.
+    /// The end of the last span that was opened again when the cursor went back.
     reopened_through: Option<WallTime>,
+    /// The times that the last restore passed over. A lost cluster may have run them, so another leader's slow clock must not.
+    restored: Option<Span>,
 }
 
 impl Leaps {
@@ -35,7 +40,25 @@ impl Leaps {
 
     pub fn note_missed(&mut self, span: Span) {
         self.missed.push(span);
-        self.missed.drain(..self.missed.len().saturating_sub(MOST_SPANS));
+        if self.missed.len() > MOST_SPANS {
+            // The span of a leap must outlast the many short ones that a full queue adds.
+            let length = |&index: &usize| self.missed[index].1.saturating_sub(self.missed[index].0);
+            self.missed.remove((0..MOST_SPANS).min_by_key(length).expect("there are several spans"));
+        }
+    }
+
+    pub fn note_restore(&mut self, span: Span) {
+        self.restored = Some(span);
+    }
+
+    /// For a leader whose own clock has gone back to before the restored cluster began, and so was ahead then.
+    pub fn doubt_restore(&mut self) {
+        self.restored.take().into_iter().for_each(|span| self.note_missed(span));
+    }
+
+    /// False of a row that runtime version 22 made, until it next misses a time.
+    pub fn has_spans(&self) -> bool {
+        !self.missed.is_empty() || !self.used.is_empty()
     }
 
     pub fn note_clock(&mut self, now: WallTime, age: Micros) {
@@ -61,7 +84,7 @@ impl Leaps {
         }
     }
 
-    /// Once the clock is beyond the span that the cursor went back into, gives the time up to which that is closed again.
+    /// Once the clock is beyond the spans that were opened again, gives the time up to which they are closed again.
     /// The clock that went back may have been the wrong one, and the times between are then not to be made up for.
     pub fn close_again(&mut self, now: WallTime) -> Option<WallTime> {
         let (end, horizon) = (self.reopened_through.filter(|&end| end <= now)?, now.saturating_sub(GRACE));
@@ -69,19 +92,30 @@ impl Leaps {
         Some(end.min(horizon))
     }
 
-    /// Says whether the `cursor` may go back to `now`, and if so takes note.
+    /// Says whether the `cursor` may go back to `now`, which it may if any time since then was missed. Those times are open
+    /// again, and all others up to the cursor are used.
     pub fn go_back(&mut self, cursor: WallTime, now: WallTime) -> bool {
-        let Some(&(_, end)) = self.missed.iter().find(|&&(after, end)| (after..end).contains(&now)) else {
-            return false;
-        };
-        self.missed.retain(|&(_, end)| end <= now);
-        self.reopened_through = Some(end);
-        self.used.push((end, cursor));
+        let mut reopened = Vec::from_iter(self.missed.iter().copied().filter(|&(after, end)| after.max(now) < end));
+        reopened.sort_unstable();
+        let Some(through) = reopened.iter().map(|&(_, end)| end).max() else { return false };
+        self.reopened_through = self.reopened_through.max(Some(through));
+        let mut from = now;
+        for (after, end) in reopened.into_iter().chain([(cursor, cursor)]) {
+            self.used.extend((from < after).then_some((from, after)));
+            from = from.max(end);
+        }
+        self.missed.retain(|&(after, _)| after < now);
+        self.missed.iter_mut().for_each(|(_, end)| *end = now.min(*end));
         self.used.sort_unstable();
-        let between = |&second: &usize| self.used[second].0.saturating_sub(self.used[second - 1].1);
-        if let Some(second) = (1..self.used.len()).min_by_key(between).filter(|_| self.used.len() > MOST_SPANS) {
-            let (_, end) = self.used.remove(second);
-            self.used[second - 1].1 = end.max(self.used[second - 1].1);
+        self.used.dedup_by(|next, span| {
+            let touches = next.0 <= span.1;
+            span.1 = if touches { span.1.max(next.1) } else { span.1 };
+            touches
+        });
+        while self.used.len() > MOST_SPANS {
+            let between = |&second: &usize| self.used[second].0 - self.used[second - 1].1;
+            let second = (1..self.used.len()).min_by_key(between).expect("there are several spans");
+            self.used[second - 1].1 = self.used.remove(second).1;
         }
         true
     }

@@ -9,6 +9,8 @@
 mod calendar;
 #[cfg(test)]
 mod clock_tests;
+#[cfg(test)]
+mod leap_tests;
 mod leaps;
 mod rules;
 #[cfg(test)]
@@ -21,7 +23,10 @@ use serde::{Deserialize, Serialize};
 
 pub(super) use self::timer::LONGEST_SLEEP;
 pub use self::timer::TIMER;
-use self::{calendar::Calendar, leaps::Leaps};
+use self::{
+    calendar::Calendar,
+    leaps::{Leaps, Past},
+};
 use super::{BUILT_IN_SERVICE, message::RunMessage};
 use crate::{Application, Failure, Flow, Handler, HandlerId, Micros, State, Step, Table, Value, WallTime, Workflow};
 
@@ -152,8 +157,8 @@ pub static SCHEDULES: Table<StoredSchedule> = Table::new(".tidewater schedules")
 /// How often each schedule has been changed. It outlives a deletion, or a late copy of a request could bring the schedule back.
 static VERSIONS: Table<u64> = Table::new(".tidewater schedule versions");
 
-/// The latest time that any deleted schedule with this key had dealt with.
-static LAST_CURSORS: Table<WallTime> = Table::new(".tidewater schedule cursors");
+/// The times that the deleted schedules with this key had dealt with.
+static PASTS: Table<Past> = Table::new(".tidewater schedule pasts");
 
 /// A version counts in its upper half the changes that have found no schedule.
 const IDLE_CHANGE: u64 = 1 << 32;
@@ -246,8 +251,10 @@ fn write(
         (Some(stored), ..) => stored,
         (None, ScheduleChange::Put(schedule), Some(step)) => {
             let mut stored = StoredSchedule::new(schedule.clone(), format!("{key}#{}", step.to_text()), now);
-            let unless_saved = if version.is_some_and(has_ever_existed) { now } else { 0 };
-            stored.note_beginning(state.get(&LAST_CURSORS, key).unwrap_or(unless_saved));
+            match state.get(&PASTS, key) {
+                Some(past) => stored.inherit(past, clock),
+                None => stored.note_beginning(if version.is_some_and(has_ever_existed) { now } else { 0 }),
+            }
             stored
         }
         (None, ..) => return Ok(None),
@@ -255,8 +262,7 @@ fn write(
     if change == ScheduleChange::Delete {
         state.delete(&SCHEDULES, key);
         if clock.keeps_leaps {
-            let cursor = state.get(&LAST_CURSORS, key).unwrap_or(0).max(stored.cursor);
-            state.put(&LAST_CURSORS, key, &cursor);
+            state.put(&PASTS, key, &stored.past(now));
         }
     } else {
         stored.change(parts_of_schedule_key(key)[2], change, clock)?;

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     Missed, Overlap, Schedule, ScheduleChange, ScheduleClock, StoredSchedule,
     calendar::{Calendar, to_text},
-    leaps::Span,
+    leaps::{Past, Span},
     scheduled_run_id,
 };
 use crate::{Failure, MILLISECOND, Micros, SECOND, WallTime};
@@ -87,6 +87,9 @@ impl StoredSchedule {
             self.leaps.note_missed((self.cursor, through));
             self.cursor = through;
         }
+        if clock.restored_at.is_some_and(|it| clock.now + GRACE < it) {
+            self.leaps.doubt_restore();
+        }
         if clock.now + GRACE < self.cursor && self.leaps.go_back(self.cursor, clock.now) {
             self.cursor = clock.now;
             self.last.iter_mut().for_each(|(_, since)| *since = clock.now);
@@ -96,6 +99,7 @@ impl StoredSchedule {
             clock.restored_at.filter(|&it| self.cursor < it && it <= clock.now && self.schedule.missed != Missed::All)
             && let Some(calendar) = self.calendar()
         {
+            self.leaps.note_restore((self.cursor, restored_at));
             self.miss_times(&calendar, restored_at);
         }
         let before = self.cursor;
@@ -112,6 +116,22 @@ impl StoredSchedule {
     /// A new row has met no other clock, so it follows one that goes back to any time after `free_after`.
     pub(super) fn note_beginning(&mut self, free_after: WallTime) {
         self.leaps.note_missed((free_after, self.cursor));
+    }
+
+    /// What outlives the row's deletion. Runtime version 22 kept no spans, and a deletion is the only way to free the times
+    /// that a clock far ahead has used up under it.
+    pub(super) fn past(&self, now: WallTime) -> Past {
+        (if self.leaps.has_spans() { self.cursor } else { self.cursor.min(now) }, self.leaps.clone())
+    }
+
+    /// A new row goes on from where a deleted one with its key had stopped, and passes over the times since.
+    pub(super) fn inherit(&mut self, past: Past, clock: ScheduleClock) {
+        (self.cursor, self.leaps) = past;
+        self.at(ScheduleClock { restored_at: None, ..clock }, |stored| {
+            let free_after = stored.cursor;
+            stored.cursor = free_after.max(clock.now);
+            stored.note_beginning(free_after);
+        });
     }
 
     pub(super) fn change(&mut self, id: &str, change: ScheduleChange, clock: ScheduleClock) -> Result<(), Failure> {

@@ -25,6 +25,7 @@
 mod api;
 pub mod client;
 mod clients_aim;
+mod cluster_clock;
 mod compression;
 mod cors;
 mod deadline;

@@ -103,6 +103,9 @@ impl<R: Routes> Server<R> {
             if self.token.is_ahead(request.headers()) {
                 Box::pin(self.token.learn_or_void(request.headers_mut())).await;
             }
+            if self.token.seems_expired(request.headers()) {
+                Box::pin(self.token.compare_clocks()).await;
+            }
             let accepted = compression::accepted_by(&request);
             let is_http1 = request.version() < Version::HTTP_2;
             let mut response = if operator::owns(request.uri().path()) {

@@ -8,11 +8,11 @@ use std::{
 use axum::http::{HeaderMap, StatusCode, header};
 use subtle::ConstantTimeEq;
 use tidewater_node::{Handle, wall_time};
-use tidewater_protocol::{ClientToken, Layout};
+use tidewater_protocol::{ClientToken, Layout, RuntimeVersion};
 use tokio::{sync::Mutex, time::timeout};
 
-use super::Problem;
-use crate::cluster::random_hex;
+use super::{Problem, cluster_clock::ClusterClock};
+use crate::{Client, cluster::random_hex};
 
 /// A connection that has shown no valid token is not kept for long.
 const COORDINATOR_TIMEOUT: Duration = Duration::from_secs(1);
@@ -48,12 +48,15 @@ pub struct Token {
     node: Arc<OnceLock<Handle>>,
     /// When the coordinator was last asked for newer tokens, and answered.
     caught_up: Arc<Mutex<Option<Instant>>>,
+    /// Judges the end of an overlap that has passed by this node's clock.
+    clock: Arc<ClusterClock>,
 }
 
 impl Token {
     /// Accepts these two tokens.
     pub fn new(operator: &str, client: &str) -> Token {
-        Token { operator: operator.into(), client: client.into(), node: Arc::default(), caught_up: Arc::default() }
+        let (node, caught_up, clock) = Default::default();
+        Token { operator: operator.into(), client: client.into(), node, caught_up, clock }
     }
 
     pub(crate) fn follow(&self, node: &Handle) {
@@ -92,6 +95,34 @@ impl Token {
         }
     }
 
+    /// Whether the request's token has expired by this node's clock, and has not been revoked for all clocks.
+    pub(crate) fn seems_expired(&self, headers: &HeaderMap) -> bool {
+        let Some((token, node)) = bearer_in(headers).zip(self.node.get()) else { return false };
+        let seems_so =
+            |it: &ClientToken| it.expires.is_some_and(|end| end != ClientToken::REVOKED && end <= wall_time());
+        let layout = &node.shape().layout;
+        layout.runtime_version >= RuntimeVersion::V23
+            && layout.client_tokens.get(&id_in(token).unwrap_or(ClientToken::SHARED)).is_some_and(seems_so)
+            && self.stored(token, Some(layout)).is_ok()
+    }
+
+    /// Asks the other machines for the time, since this one's clock may be ahead.
+    pub(crate) async fn compare_clocks(&self) {
+        if let Some(node) = self.node.get() {
+            self.clock.refresh(&Client::new(node.clone())).await;
+        }
+    }
+
+    /// This node's clock alone ends no overlap, unless the others are too old a build to tell theirs.
+    fn has_expired(&self, token: &ClientToken, layout: &Layout) -> Result<bool, Problem> {
+        let Some(end) = token.expires.filter(|&end| end <= wall_time()) else { return Ok(false) };
+        if end == ClientToken::REVOKED || layout.runtime_version < RuntimeVersion::V23 {
+            return Ok(true);
+        }
+        let why = "this token has expired by this node's clock, which too few other machines confirm; try again";
+        self.clock.has_reached(end).ok_or_else(|| Problem::new(StatusCode::SERVICE_UNAVAILABLE, why))
+    }
+
     /// Demands the operator's token. A client's gets 403.
     pub fn check(&self, headers: &HeaderMap) -> Result<(), Problem> {
         self.caller(headers)?.demand_operator()
@@ -123,9 +154,12 @@ impl Token {
             return Err(Problem::new(StatusCode::SERVICE_UNAVAILABLE, why));
         }
         let shape = self.node.get().map(Handle::shape);
-        match self.stored(token, shape.as_ref().map(|shape| &shape.layout))? {
-            Some(stored) if stored.expires.is_some() && !stored.is_valid_at(wall_time()) => Err(invalid()),
-            Some(ClientToken { workflows, .. }) if !workflows.is_empty() && !workflows.iter().any(|it| will_do(it)) => {
+        let layout = shape.as_ref().map(|shape| &shape.layout);
+        match self.stored(token, layout)?.zip(layout) {
+            Some((stored, layout)) if self.has_expired(stored, layout)? => Err(invalid()),
+            Some((ClientToken { workflows, .. }, _))
+                if !workflows.is_empty() && !workflows.iter().any(|it| will_do(it)) =>
+            {
                 let names = Vec::from_iter(workflows.iter().map(String::as_str)).join(", ");
                 Err(Problem::new(StatusCode::FORBIDDEN, format!("this token is limited to {names}")))
             }

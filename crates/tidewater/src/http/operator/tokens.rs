@@ -19,7 +19,11 @@ use super::{Operator, json_body::JsonBody};
 use crate::{
     Client, ClientError,
     cluster::Topology,
-    http::{Ingress, Problem, look_for_a_hang_up, token},
+    http::{
+        Ingress, Problem,
+        cluster_clock::{cluster_time, middle_clocks},
+        look_for_a_hang_up, token,
+    },
 };
 
 pub const TOKENS: &str = "/v1/cluster/tokens";
@@ -80,7 +84,9 @@ pub fn routes() -> Router<Ingress> {
 
 async fn list(Operator(client): Operator) -> Result<Json<Vec<TokenReport>>, Problem> {
     client.node().catch_up().await.map_err(ClientError::from)?;
-    Ok(Json(valid_tokens(&client.node().shape().layout)))
+    let layout = &client.node().shape().layout;
+    let has_overlap = layout.client_tokens.iter().any(|(&id, it)| it.expires.is_some() && !layout.has_revoked(id));
+    Ok(Json(valid_tokens(layout, if has_overlap { cluster_time(&client).await? } else { wall_time() })))
 }
 
 async fn create(Operator(client): Operator, JsonBody(order): JsonBody<TokenOrder>) -> Result<Json<NewToken>, Problem> {
@@ -113,8 +119,7 @@ async fn revoke(Operator(client): Operator, JsonBody(order): JsonBody<Revocation
     if order.after_s == 0 {
         expire(&client, &ids, ClientToken::REVOKED).await?;
     } else {
-        let now =
-            cluster_time(&client).await?.map_or_else(wall_time, |[earlier, later]| wall_time().clamp(earlier, later));
+        let now = cluster_time(&client).await?;
         expire(&client, &ids, now + u64::from(order.after_s) * SECOND).await?;
         // The clocks may be put back meanwhile, so this node counts the overlap too.
         let (client, ids) = (client.clone(), ids.clone());
@@ -128,17 +133,6 @@ async fn revoke(Operator(client): Operator, JsonBody(order): JsonBody<Revocation
     Ok(Json(Revoked { ids, silent: silent_nodes(&client).await? }))
 }
 
-/// The middle two of the machines' wall clocks, which may be the same one. `None` if no other machine tells its time.
-async fn cluster_time(client: &Client) -> Result<Option<[WallTime; 2]>, ClientError> {
-    let nodes = client.layout().nodes.iter().zip(client.counters().await?);
-    let machines =
-        BTreeMap::from_iter(nodes.filter_map(|(node, counters)| Some((node.machine, counters?.clock_ahead?))));
-    let mut ahead = Vec::from_iter(machines.into_values());
-    ahead.sort_unstable();
-    let (now, count) = (wall_time(), ahead.len());
-    Ok((count > 1).then(|| [(count - 1) / 2, count / 2].map(|middle| now.saturating_add_signed(ahead[middle]))))
-}
-
 /// Revokes each token whose overlap has ended, so that a node whose clock is slow, or is put back, refuses it too. Every
 /// ingress does so, since the one that counts an overlap may restart.
 pub async fn revoke_expired(client: Client) {
@@ -150,7 +144,7 @@ pub async fn revoke_expired(client: Client) {
     loop {
         sleep(RETRY_AFTER).await;
         if !expired_at(wall_time()).is_empty()
-            && let Ok(Some([earlier, _])) = cluster_time(&client).await
+            && let Ok(Some([earlier, _])) = middle_clocks(&client).await
         {
             _ = expire(&client, &expired_at(earlier), ClientToken::REVOKED).await;
         }
@@ -190,8 +184,8 @@ fn stored_tokens(layout: &Layout) -> BTreeMap<u32, ClientToken> {
     tokens
 }
 
-fn valid_tokens(layout: &Layout) -> Vec<TokenReport> {
-    let (tokens, now) = (stored_tokens(layout), wall_time());
+fn valid_tokens(layout: &Layout, now: WallTime) -> Vec<TokenReport> {
+    let tokens = stored_tokens(layout);
     let report = |(id, token): (u32, ClientToken)| TokenReport {
         id,
         client: token.client,
@@ -211,7 +205,7 @@ impl TokenOrder {
             Err(format!("name 1 to {MOST_WORKFLOWS} workflows, or leave the list out for all"))
         } else if let Some(name) = self.workflows.iter().flatten().find(|name| !is_known(name)) {
             Err(format!("there is no workflow or query `{name}`; write SERVICE/NAME, as `services` lists them"))
-        } else if valid_tokens(&client.node().shape().layout).len() >= MOST_TOKENS {
+        } else if valid_tokens(&client.node().shape().layout, wall_time()).len() >= MOST_TOKENS {
             Err(format!("a cluster has {MOST_TOKENS} tokens at most; revoke one first"))
         } else {
             Ok(())

@@ -12,7 +12,7 @@ import lab
 
 def version_of(cluster: lab.Cluster, backup: str) -> int:
     cluster.backup(backup)
-    return json.loads(Path(lab.path(backup + "/manifest.json")).read_text())["shape"]["layout"].get("runtime_version", 22)
+    return json.loads(Path(lab.path(backup + "/manifest.json")).read_text())["backup"]["shape"]["layout"].get("runtime_version", 22)
 
 
 def case() -> tuple[bool, str, object]:

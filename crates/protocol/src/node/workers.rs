@@ -3,7 +3,7 @@
 use super::ShardThread;
 use crate::{
     ConnectionId, ShardId, WorkerEvent,
-    workers::{Notice, RequestCounts},
+    workers::{Delivery, Notice, RequestCounts},
 };
 
 impl ShardThread {
@@ -25,17 +25,26 @@ impl ShardThread {
             WorkerEvent::Received(frames) => {
                 let mut rest = &frames[..];
                 while let Some(delivery) = self.context.workers.receive(connection, &mut rest) {
-                    // The leader must learn the fates of a line's steps in their order.
-                    if self.context.workers.has_notices() {
-                        self.pass_on_worker_notices();
+                    self.pass_on_worker_message(delivery);
+                }
+                while let Some(frame) = self.context.workers.release_held(connection) {
+                    if let Some(delivery) = self.context.workers.receive_held(connection, &frame) {
+                        self.pass_on_worker_message(delivery);
                     }
-                    let (ticket, origin) = (delivery.ticket, delivery.origin);
-                    let Some(replica) = self.replicas.get_mut(origin.shard) else { continue };
-                    delivery.replies().for_each(|it| replica.worker_replied(ticket, origin, it, &mut self.context));
-                    self.drop_damaged_replicas();
                 }
             }
         }
+    }
+
+    fn pass_on_worker_message(&mut self, delivery: Delivery) {
+        // The leader must learn the fates of a line's steps in their order.
+        if self.context.workers.has_notices() {
+            self.pass_on_worker_notices();
+        }
+        let (ticket, origin) = (delivery.ticket, delivery.origin);
+        let Some(replica) = self.replicas.get_mut(origin.shard) else { return };
+        delivery.replies().for_each(|it| replica.worker_replied(ticket, origin, it, &mut self.context));
+        self.drop_damaged_replicas();
     }
 
     /// Says whether there were any.

@@ -6,6 +6,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{
     Body, Kind, Origin, Ticket, WorkerInfo,
+    held_reads::HeldReads,
     shares::{Busy, Share},
 };
 use crate::{
@@ -33,6 +34,7 @@ pub struct Connection {
     last_id: u32,
     unsent: Vec<(u32, Body)>,
     pub unsent_bytes: usize,
+    pub held_reads: HeldReads,
     pub is_draining: bool,
     /// Shared with each answer that this worker may yet have to record. A drain lasts until there is none.
     pub unrecorded: Arc<()>,
@@ -84,6 +86,7 @@ impl Connection {
             last_id: 0,
             unsent: vec![],
             unsent_bytes: 0,
+            held_reads: HeldReads::default(),
             is_draining: false,
             unrecorded: Arc::default(),
             has_said_bye: false,
@@ -177,7 +180,7 @@ impl Connection {
             (true, false) => PING_WHILE_OPEN,
             (true, true) => PING_WHILE_IDLE,
         };
-        if now >= self.last_ping + interval {
+        if now >= self.last_ping + interval || !self.held_reads.is_empty() {
             self.ping(now);
         }
         if self.unsent.is_empty() {
@@ -191,6 +194,7 @@ impl Connection {
     pub fn ping(&mut self, now: Micros) {
         if !self.has_said_bye && !std::mem::replace(&mut self.is_ping_open, true) {
             self.last_ping = now;
+            self.held_reads.note_ping();
             self.say(0, &ToWorker::Ping { number: now });
         }
     }
@@ -199,6 +203,7 @@ impl Connection {
     pub fn take_pong(&mut self, number: u64, now: Micros) -> bool {
         let was_open = std::mem::take(&mut self.is_ping_open) && number == self.last_ping;
         if was_open {
+            self.held_reads.note_pong();
             self.delay = (self.delay(number) + now - number) / 2;
             (self.alive_at, self.last_pong) = (number, now);
         }

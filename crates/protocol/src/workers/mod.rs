@@ -7,12 +7,14 @@
 //! - `choice` picks the worker, and `queues` hold what no window has room for. `recording` keeps an answer with its worker.
 //! - `failover` moves requests from workers that die, stall or overrun, and `setbacks` finds the code that causes that.
 //!   `known_harm` tells the next leader.
-//! - A `connection` has one worker's window, pings and unsent frames, of which effects get `shares`. `host` is what the host gives and takes.
+//! - A `connection` has one worker's window, pings and unsent frames, of which effects get `shares`. `held_reads` wait until it has taken earlier answers.
+//!   `host` is what the host gives and takes.
 
 mod choice;
 mod connection;
 mod counts;
 mod failover;
+mod held_reads;
 mod host;
 mod known_harm;
 mod queues;
@@ -34,6 +36,7 @@ use rustc_hash::FxHashMap;
 
 pub use self::counts::RequestCounts;
 pub use self::host::{ConnectionId, WorkerAction, WorkerEvent, WorkerInfo};
+pub use self::receiving::Delivery;
 pub use self::recording::{Recorder, Runner};
 pub use self::request::{Body, Kind, Origin, Reply, Ticket};
 pub use self::sending::MOST_LINE_BYTES;

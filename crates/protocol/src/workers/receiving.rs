@@ -2,7 +2,10 @@
 
 use std::sync::Arc;
 
-use super::{ConnectionId, Kind, Origin, Reply, Ticket, WorkerInfo, Workers, connection::Company, request::Address};
+use super::{
+    ConnectionId, Kind, Origin, Reply, Ticket, WorkerInfo, Workers, connection::Company, held_reads::HeldFrame,
+    request::Address,
+};
 use crate::frames::{Command, Frame, LARGEST_FRAME, ToNode, ToWorker};
 
 /// A worker that asks for more than this in one turn cannot be reading it.
@@ -51,8 +54,38 @@ impl Workers {
         let message = frame.decode().map_err(|error| error.to_string())?;
         match frame.id {
             0 => self.receive_about_connection(connection, message).map(|()| None),
+            _ if self.hold(connection, &frame, &message) => Ok(None),
             id => self.receive_about_request(Address { connection, id }, message),
         }
+    }
+
+    /// Keeps a step's frame for later if its worker has yet to take earlier answers, and says so.
+    fn hold(&mut self, connection: ConnectionId, &Frame { id, body }: &Frame, message: &ToNode) -> bool {
+        let connection = self.connections.get_mut(&connection).expect("it was heard");
+        let Some(attempt) = connection.open.get(&id).filter(|it| it.kind == Kind::Step) else { return false };
+        let (is_read, is_in_line) = (matches!(message, ToNode::Read { .. }), attempt.company == Company::Line);
+        let must_hold = connection.held_reads.must_hold(id, is_read, is_in_line);
+        if must_hold {
+            connection.held_reads.hold(HeldFrame { id, body: body.into(), is_read, is_in_line, since: self.now });
+        }
+        must_hold
+    }
+
+    /// The next frame that was held back and need wait no longer. Ask after [`receive`](Self::receive) has taken all its bytes.
+    pub fn release_held(&mut self, connection: ConnectionId) -> Option<HeldFrame> {
+        let connection = self.connections.get_mut(&connection)?;
+        let frame = connection.held_reads.release()?;
+        // The wait is no fault of the step's code, so it does not count toward the time limit.
+        if let Some(attempt) = connection.open.get_mut(&frame.id) {
+            attempt.began = self.now.min(attempt.began + (self.now - frame.since));
+        }
+        Some(frame)
+    }
+
+    pub fn receive_held<'a>(&mut self, connection: ConnectionId, frame: &'a HeldFrame) -> Option<Delivery<'a>> {
+        let message = Frame { id: frame.id, body: &frame.body }.decode().expect("it was decoded as it came");
+        let received = self.receive_about_request(Address { connection, id: frame.id }, message);
+        received.map_err(|why| self.close(connection, why)).ok()?
     }
 
     fn call_at(&self, address: Address) -> Option<Origin> {

@@ -100,6 +100,7 @@ impl Workers {
             && let Some(reader) = request.reader.filter(|reader| request.attempts.contains(reader))
             && let Some(connection) = self.connections.get_mut(&reader.connection)
         {
+            connection.held_reads.note_answer(body.0.len());
             connection.write(reader.id, body);
         }
     }

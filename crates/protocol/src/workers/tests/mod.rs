@@ -1,6 +1,7 @@
 //! A registry with stand-ins for its leaders and its workers.
 
 mod failover;
+mod held_reads;
 mod known_harm;
 mod random;
 mod replays;
@@ -126,6 +127,11 @@ impl Rig {
 
     fn receive(&mut self, number: u64, mut bytes: &[u8]) {
         while let Some(delivery) = self.workers.receive(connection(number), &mut bytes) {
+            let ticket = delivery.ticket;
+            self.replies.extend(delivery.replies().map(|reply| (ticket, describe(reply))));
+        }
+        while let Some(frame) = self.workers.release_held(connection(number)) {
+            let Some(delivery) = self.workers.receive_held(connection(number), &frame) else { continue };
             let ticket = delivery.ticket;
             self.replies.extend(delivery.replies().map(|reply| (ticket, describe(reply))));
         }

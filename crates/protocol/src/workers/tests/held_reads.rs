@@ -1,0 +1,44 @@
+//! Reads wait while their worker has not taken the earlier answers.
+
+use super::*;
+
+/// A worker whose pongs take a second, and which has just been sent a window's worth of answers.
+fn congested() -> Rig {
+    let mut rig = Rig::with_workers(1);
+    rig.delay_pongs(1, SECOND);
+    let first = rig.step(0);
+    let (_, id) = rig.expect_frame(json!(["step", 0]));
+    rig.say(1, id, read());
+    rig.expect_replies(&[(first, "read")]);
+    rig.workers.answer_read(first, body(&"x".repeat(2 << 20), 0));
+    rig.say(1, id, done());
+    rig.expect_replies(&[(first, "done")]);
+    rig.take_frames();
+    rig
+}
+
+#[test]
+fn a_held_read_lets_other_steps_and_calls_end() {
+    let mut rig = congested();
+    let tickets = [rig.step(1), rig.step(2), rig.send(AT_MOST_ONCE, 3).unwrap()];
+    let ids = Vec::from_iter(rig.take_frames().into_iter().map(|(_, id, _)| id));
+    rig.say(1, ids[0], read());
+    rig.say(1, ids[1], done());
+    rig.say(1, ids[2], json!(["answer", null]));
+    rig.expect_replies(&[(tickets[1], "done"), (tickets[2], "answer")]);
+    rig.wait(3 * SECOND);
+    rig.expect_replies(&[(tickets[0], "read")]);
+}
+
+#[test]
+fn the_steps_of_a_line_end_in_order_behind_a_held_read() {
+    let mut rig = congested();
+    let tickets = rig.line(1..3);
+    let ids = Vec::from_iter(tickets.iter().map(|&ticket| rig.workers.place_of(ticket).unwrap().1));
+    rig.say(1, ids[0], read());
+    rig.say(1, ids[0], done());
+    rig.say(1, ids[1], done());
+    rig.expect_replies(&[]);
+    rig.wait(3 * SECOND);
+    rig.expect_replies(&[(tickets[0], "read"), (tickets[0], "done"), (tickets[1], "done")]);
+}

@@ -23,4 +23,4 @@ So every file of `flush-log/` is now looked at first, and a copy of the list of 
 
 ## Cost
 
-A passing `EIO` in the WALs of two nodes at their start halts their shards until the folders are put back, as it does for tables.
+An `EIO` that repeats in the WALs of two nodes, on storage that otherwise works, halts their shards until the folders are put back, as it does for tables. [A passing one](passing-read-error.md) does not.

@@ -14,9 +14,10 @@ use super::{
     witness::{Life, Witness, WitnessFolder},
 };
 use crate::{
-    error::is_corruption,
+    error::Fault,
     folder::DataFolder,
     log::{Log, LogFiles, Mark},
+    reading::read_saved,
     slow_syncs,
     system::{
         FileSystem, bypass_page_cache, copy_durably, create_subfolder, file_system_of, forget_cached_pages,
@@ -46,7 +47,7 @@ impl SegmentFolder {
         // A file with a damaged inode cannot be renamed or replaced either.
         for entry in fs::read_dir(&path)? {
             let file = entry?.path();
-            fs::symlink_metadata(&file).map_err(|error| mark_if_unreadable(&file, error))?;
+            read_or_mark_unreadable(&file, || fs::symlink_metadata(&file))?;
         }
         let mut files = SegmentFolder { folder, file_system: file_system_of(&path), path, witnesses: None };
         if let Some(witness) = witness {
@@ -136,11 +137,11 @@ impl SegmentFolder {
     }
 }
 
-fn mark_if_unreadable(file: &Path, error: io::Error) -> io::Error {
-    match is_corruption(&error) {
-        true => io::Error::new(UNREADABLE, format!("{}: a file cannot be read: {error}", file.display())),
-        false => error,
-    }
+fn read_or_mark_unreadable<T>(file: &Path, mut read: impl FnMut() -> io::Result<T>) -> io::Result<T> {
+    read_saved(file, || read().map_err(Fault::Disk)).map_err(|fault| match fault {
+        Fault::Damage(why) => io::Error::new(UNREADABLE, format!("{}: {why}", file.display())),
+        Fault::Disk(error) => error,
+    })
 }
 
 impl LogFiles for SegmentFolder {
@@ -149,10 +150,13 @@ impl LogFiles for SegmentFolder {
     }
 
     fn read(&self, segment: u64) -> io::Result<Bytes> {
-        let (path, mut content) = (self.path_of(segment), Vec::new());
-        // After a failed sync, Linux keeps the pages that it could not write and calls them clean.
-        let read = File::open(&path).inspect(forget_cached_pages).and_then(|mut file| file.read_to_end(&mut content));
-        read.map(|_| content.into()).map_err(|error| mark_if_unreadable(&path, error))
+        let path = self.path_of(segment);
+        read_or_mark_unreadable(&path, || {
+            let mut content = Vec::new();
+            // After a failed sync, Linux keeps the pages that it could not write and calls them clean.
+            File::open(&path).inspect(forget_cached_pages)?.read_to_end(&mut content)?;
+            Ok(content.into())
+        })
     }
 
     fn truncate(&self, segment: u64, length: u64) -> io::Result<()> {

@@ -4,5 +4,7 @@ mod cut_short;
 mod flushes;
 mod folder;
 mod host;
+#[cfg(target_os = "linux")]
+mod read_errors;
 mod store;
 mod witness;

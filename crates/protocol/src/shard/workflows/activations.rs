@@ -1,7 +1,8 @@
 //! Takes the activations of remote runs to workers, and their decisions to the journal.
 //!
 //! An open activation follows from the journal, as a timer does, so a rollback or a new leader sends it again by replaying.
-//! A decision that is accepted waits among the alarms, and so is logged only when the shard has room.
+//! A decision that is accepted waits among the alarms, and so is logged only when the shard has room. A large one that comes
+//! while the home is short of memory is dropped: its run waits in line, and a worker is then asked again.
 
 use std::{cell::RefCell, collections::BTreeSet, rc::Rc, sync::Arc};
 
@@ -9,9 +10,10 @@ use super::{Run, Workflows, phase::Phase};
 use crate::{
     Catalog, Failure, MILLISECOND, Occurrence, RunId, StepId,
     application::proxy::{Names, Terms},
+    codec,
     context::Context,
-    frames::{Command, ToNode},
-    shard::executor::Executor,
+    frames::{self, Command, ToNode},
+    shard::executor::{Executor, SMALL_RESULT_BYTES},
     workers::{Body, Kind, Origin, Reply, Ticket, WorkerInfo},
 };
 
@@ -43,6 +45,11 @@ impl Drop for AtWorker {
     fn drop(&mut self) {
         self.ended.borrow_mut().push(self.ticket);
     }
+}
+
+/// Whether the newest of a reply's decisions is worth asking for again, in place of keeping it.
+fn is_large(decisions: &[Vec<Command>]) -> bool {
+    decisions.last().is_some_and(|it| frames::write_body(it).is_ok_and(|body| body.len() > SMALL_RESULT_BYTES))
 }
 
 impl Workflows {
@@ -108,7 +115,11 @@ impl Workflows {
         let Some(at_worker) = running.at_worker.take_if(|it| it.ticket == ticket) else { return };
         match reply {
             Reply::Message { message: ToNode::Decision { commands }, worker } => {
+                if let Some(shortage) = self.shortage_for(id, 0, context).filter(|_| is_large(&commands)) {
+                    return self.join_line(id, shortage, context);
+                }
                 self.take_decision(id, at_worker, commands, (&origin, &worker), context);
+                self.count_accepted_decision(id);
             }
             Reply::Message { message: ToNode::Failed { failure, .. }, .. } => {
                 let why = format!("its worker could not send its decision: {}", Failure::from(failure));
@@ -158,6 +169,13 @@ impl Workflows {
             }
             Err(why) => context.workers.misfit(origin, worker, &why),
         }
+    }
+
+    /// Decisions may come faster than the log takes them, so each fills the room from the moment that it is kept.
+    fn count_accepted_decision(&mut self, id: RunId) {
+        let Run { progress, gathered, .. } = &mut **self.live.get_mut(&id).expect("the run is live");
+        let size = progress.phase.execution().and_then(|it| Some(codec::size(it.history()?.accepted()?)));
+        self.room.gather(gathered, progress.bytes() + size.unwrap_or(0));
     }
 
     /// For a run whose alarm is that of an accepted decision.

@@ -57,15 +57,16 @@ impl Workflows {
         } else {
             return false;
         };
-        if let Some(shortage) = self.shortage_for(id, 0, context) {
-            self.run(id).alarm.take().into_iter().for_each(|time| _ = self.alarms.remove(&(time, id)));
-            self.join_line(id, shortage, context);
-            return true;
-        }
         let due = self.run(id).progress.phase.execution().and_then(Execution::next_due);
         let (_, number, awaitable) = due.expect("a run with an alarm has an awaitable");
         if awaitable == Awaitable::Decision {
+            // Its memory was counted when it was accepted, and it may end the run.
             self.journal_decision(id, executor, context);
+            return true;
+        }
+        if let Some(shortage) = self.shortage_for(id, 0, context) {
+            self.run(id).alarm.take().into_iter().for_each(|time| _ = self.alarms.remove(&(time, id)));
+            self.join_line(id, shortage, context);
             return true;
         }
         let value = if awaitable == Awaitable::Random { context.random.u64(..) } else { context.wall_time() };

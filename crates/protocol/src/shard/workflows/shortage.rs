@@ -142,6 +142,7 @@ impl Workflows {
     pub(super) fn try_again(&mut self, id: RunId, executor: &mut Executor, context: &mut Context) {
         self.shortages.leave_lines(id);
         self.set_alarm(id, context);
+        self.activate(id, context);
         self.send_chains(id, |sent| sent.is_put_off, executor, context);
         self.take_place(id, context);
     }

@@ -41,6 +41,22 @@ And the limits are still reckoned one by one, so clients that also fill [their q
 
 The test is `checks/stories/run a_hundred_shards_on_a_small_node`, which shows it by chance.
 
+### Three shards are enough with workers
+
+In [an independent test](../finds/large-values.md) (find 4), 3,000 runs in TypeScript each got 900 KB from a step and ended. The `tidewater` server, with 2 GiB, aborted within 15 s. Linked runs end
+at once, and so never reach the limits. A worker's run keeps its result until its next decision. The server also uses mimalloc, which the fix above leaves out.
+
+Three changes were tried on that load, each on top of the one before. Nodes aborted after each, and only the first was kept.
+
+| change | failed allocation | peak of the surviving nodes |
+|---|--:|--:|
+| [a small decision never waits for memory](decisions-fill-memory.md) | 189 MB | not measured |
+| blocks of 32 MiB or more come from the C library, which maps each by itself | 227 MB | 1.6 to 1.7 GB |
+| mimalloc reserves 128 MiB at a time in place of 1 GiB, which `prlimit --data` counts (two runs) | 188 and 58 MB | 1.5 to 1.7 GB |
+
+So the allocator is probably not the main cause. By reading, a node that holds all three shards has three leaders' remembered results and two rooms of runs, each four or five times: about 1.4 GB before its logs.
+That was not profiled. The next thing to try is one budget for both, or checkpoints that do not copy the results. This load has no test of its own.
+
 ## Test
 
 `checks/stories/run all_move_the_largest`, `a_large_encoding_keeps_no_unused_room`, and `full_queues` in `crates/simulator/tests/features`.

@@ -36,3 +36,4 @@ Rust's guide demands that a new `Option` default to `None`.
 ## Cost
 
 A walk over each input and row that a step reads or rewrites, and a second conversion if it has a null. The nulls of a removed field stay in their rows. After a build that gave items an optional field is rolled back, a step that removes one item and adds a new one waits until the field is retired. So does one that stores an equal copy of an item in another row.
+An input's null is kept [even if no build has that field](stray-null-stops-step.md).

@@ -17,7 +17,7 @@ A coroutine or a chain that is let go by the very statement, condition or compar
 A call, a chain or a child also pauses the run if it goes to a local variable that the function never uses, or only tests, compares with a constant or formats. The function's bytecode shows that no path could await it.
 
 A call that is kept in any other way, as in a list, cannot pause the run, since two histories look alike. In one the code has forgotten the call, and in the other it has built a call that it then did not need, as the released guide allows.
-So a run that returns names, in its result's notes, each step, child and signal that it has made and never awaited. The worker sends the names as patches, which an older node ignores. A failure names none, since that would put it in doubt.
+So a run that returns names, in its result's notes, each step, child and signal that it has made and never awaited. The worker sends the names as patches, which a node ignores [until the upgrade is finished](unsent-call-doubts-old-parent.md). A failure names none, since that would put it in doubt.
 
 What is left: a coroutine of the workflow's own that is kept and never awaited has made no call, so nothing is named. Nor are the calls of a run that ends by `continue_as`.
 

@@ -3,6 +3,7 @@
 import { AsyncResource } from "node:async_hooks";
 
 import type { Connection } from "./connection.js";
+import { withoutUnknownNulls } from "./copied-nulls.js";
 import { Abandoned, defect, Failure, type Logger, messageOf, report, shorten, toWire } from "./failure.js";
 import { type Json, wholeKey } from "./json.js";
 import { atRest } from "./rest.js";
@@ -108,7 +109,8 @@ async function countWhile<T>(wait: PromiseLike<T>, counts: Map<string, number>, 
   }
 }
 
-async function replyOf({ name, answer }: Definition, code: () => unknown, logger: Logger): Promise<unknown[]> {
+async function replyOf(definition: Definition, code: () => unknown, logger: Logger): Promise<unknown[]> {
+  const { name, answer, code: record } = definition;
   let value: unknown;
   try {
     value = await new AsyncResource("call").runInAsyncScope(code);
@@ -116,7 +118,9 @@ async function replyOf({ name, answer }: Definition, code: () => unknown, logger
     return error instanceof Failure ? ["failed", [], toWire(error)] : ["unclear", report(logger, name, error)];
   }
   try {
-    return ["answer", write(answer, value)];
+    const written = write(answer, value);
+    // With no `record`, the answer may go to a schema that needs those nulls.
+    return ["answer", record ? withoutUnknownNulls(answer, written) : written];
   } catch (error) {
     return ["failed", [], defect(`cannot write the answer of \`${name}\`: ${messageOf(error)}`)];
   }

@@ -18,10 +18,16 @@ const QUOTING = new Set(["default", "const", "enum", "examples"]);
 /** The application's scripts, by their URLs. */
 const sources = new Map<string, string>();
 const numbers = new Set([0]);
+/** How many modules had been required when the scripts were last listed, if that was in this microtask. */
+let listedAt: number | undefined;
 
 function readNewSources(): void {
   // The inspector forgets a CommonJS module that has no functions, at some garbage collection.
   const required = Object.keys(createRequire(process.execPath).cache).filter((path) => !path.endsWith(".json"));
+  // A listing takes tens of milliseconds in a large program, and only `require` loads a module within a microtask.
+  if (listedAt === required.length) return;
+  listedAt = required.length;
+  queueMicrotask(() => (listedAt = undefined));
   for (const url of [...loadedScripts().map((it) => it.url), ...required.map((path) => pathToFileURL(path).href)]) {
     if (url.includes("/node_modules/") || sources.has(url)) continue;
     const source = textAt(url);

@@ -12,6 +12,7 @@ import {
   type Fields,
   hasNullField,
   isObject,
+  knownOf,
   lacks,
   readsAlike,
   textOf,
@@ -47,6 +48,16 @@ function withNulls(value: Json, nulls: Map<Json, string[]>): Json {
   if (!isObject(value)) return value;
   const own = Object.entries(value).map(([key, item]) => [key, withNulls(item, nulls)] as const);
   return Object.fromEntries<Json>([...(nulls.get(value) ?? []).map((key) => [key, null] as const), ...own]);
+}
+
+/** For a value from outside the cluster, whose unknown nulls are no other build's, and in a row would make steps wait. */
+export function withoutUnknownNulls(schema: Schema<unknown> | undefined, written: Json): Json {
+  if (!schema || !hasNullField(written)) return written;
+  const shorter = copy(written, UNDEFINED);
+  for (const [, known, object] of objectsIn(null, knownOf(schema, written), shorter)) {
+    for (const key of unknownNulls(object, known)) Reflect.deleteProperty(object, key);
+  }
+  return readsAlike(schema, shorter, written) ? shorter : written;
 }
 
 /** The objects of those values that one step has read which have an unknown null. */

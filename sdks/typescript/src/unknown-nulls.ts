@@ -122,7 +122,7 @@ export function lacks(schema: Schema<unknown>, whole: Json, object: Fields, key:
 }
 
 /** What the schema keeps of a row, or `undefined` if that is not JSON. */
-function knownOf(schema: Schema<unknown>, stored: Json): Json {
+export function knownOf(schema: Schema<unknown>, stored: Json): Json {
   try {
     return copy(withDatesAsText(validate(schema, copy(stored))), UNDEFINED);
   } catch {

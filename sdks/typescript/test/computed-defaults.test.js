@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { randomInt, randomUUID } from "node:crypto";
+import { Session } from "node:inspector";
 import { test } from "node:test";
 
 import { z } from "zod";
@@ -44,4 +45,14 @@ test("a manifest is the same whatever defaults a process has computed", () => {
   const [order] = inOneProcess();
   assert.deepEqual(inOneProcess(), inOneProcess());
   assert.deepEqual([order.properties.default, order.required], [{ type: "string" }, ["items"]]);
+});
+
+test("the scripts are listed once for all the defaults of a manifest, and again for a later one", async (t) => {
+  await null;
+  const { mock } = t.mock.method(Session.prototype, "connect");
+  for (let count = 0; count < 3; count++) describedDefault(randomUUID());
+  assert.equal(mock.callCount(), 1);
+  await null;
+  describedDefault(randomUUID());
+  assert.equal(mock.callCount(), 2);
 });

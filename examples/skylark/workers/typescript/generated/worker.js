@@ -6,64 +6,56 @@ import { parseArgs } from "node:util";
 // ../../../../sdks/typescript/src/calls.ts
 import { AsyncResource } from "node:async_hooks";
 
-// ../../../../sdks/typescript/src/failure.ts
-import { inspect } from "node:util";
-var Failure = class extends Error {
-  name = "Failure";
-  kind;
-  keepWrites;
-  /** Whether some of the work may have been done all the same. */
-  inDoubt = false;
-  constructor(reason, options2 = {}) {
-    super(reason, options2);
-    this.kind = options2.retryable ? "retryable" : "terminal";
-    this.keepWrites = options2.keepWrites ?? false;
+// ../../../../sdks/typescript/src/gaps.ts
+function isPlain(value) {
+  if (typeof value !== "object" || value === null) return false;
+  return Array.isArray(value) || Object.getPrototypeOf(value) === Object.prototype;
+}
+function shallowCopy(value) {
+  return Array.isArray(value) ? [...value] : { ...value };
+}
+function gapsIn(before, after) {
+  if (before === after || after === void 0 || after === null) return [];
+  if (before === void 0 || before === null) return [[]];
+  if (typeof before !== "object" || typeof after !== "object") return [];
+  return Object.entries(after).flatMap(
+    ([key, item]) => gapsIn(before[key], item).map((path) => [key, ...path])
+  );
+}
+function partAt(value, path) {
+  return path.reduce((part, key) => Reflect.get(Object(part), key), value);
+}
+function withParts(value, paths, partFor, depth = 0) {
+  const own = paths.find((path) => path.length === depth);
+  if (own) return partFor(own);
+  if (!paths.length || !isPlain(value)) return value;
+  const groups = new Map(paths.map((path) => [path[depth] ?? "", []]));
+  for (const path of paths) groups.get(path[depth] ?? "")?.push(path);
+  const made = shallowCopy(value);
+  for (const [key, inner] of groups) {
+    Reflect.set(made, key, withParts(Reflect.get(made, key), inner, partFor, depth + 1));
   }
-  get reason() {
-    return this.message;
-  }
-};
-var Cancelled = class extends Failure {
-  name = "Cancelled";
-};
-var TimedOut = class extends Failure {
-  name = "TimedOut";
-};
-var Abandoned = class extends Error {
-  name = "Abandoned";
-};
-function shorten(reason) {
-  return reason.slice(0, 4096).toWellFormed();
+  return Object.isFrozen(value) ? Object.freeze(made) : made;
 }
-function defect(reason) {
-  return { kind: "defect", reason: shorten(reason) };
+function withDatesAsText(value) {
+  if (value instanceof Date) return value.toJSON();
+  const fields = isPlain(value) ? Object.keys(value).map((key) => [key]) : [];
+  return withParts(value, fields, (path) => withDatesAsText(partAt(value, path)));
 }
-function fromWire({ kind, reason, in_doubt: inDoubt = false }) {
-  return Object.assign(new (kind === "cancelled" ? Cancelled : Failure)(reason), { kind, inDoubt });
+function deepCopy(value, copies = /* @__PURE__ */ new Map()) {
+  if (!isPlain(value)) return value;
+  if (copies.has(value)) return copies.get(value);
+  const made = shallowCopy(value);
+  copies.set(value, made);
+  for (const [key, item] of Object.entries(made)) Reflect.set(made, key, deepCopy(item, copies));
+  return Object.isFrozen(value) ? Object.freeze(made) : made;
 }
-function toWire(failure) {
-  const wire = { kind: failure.kind, reason: shorten(failure.reason) };
-  if (failure.inDoubt) wire.in_doubt = true;
-  if (failure.keepWrites) wire.keep_writes = true;
-  return wire;
-}
-function failureIn(error) {
-  if (error instanceof AggregateError) {
-    const failures = error.errors.map(failureIn);
-    return failures.includes(void 0) ? void 0 : failures[0];
-  }
-  return error instanceof Failure ? error : void 0;
-}
-function messageOf(error) {
-  return error instanceof Error ? error.message : inspect(error);
-}
-function report(logger, name, error) {
-  try {
-    logger.error(`\`${name}\` threw ${inspect(error)}`);
-    return shorten(`\`${name}\` threw ${error instanceof Error ? `${error.name}: ` : ""}${messageOf(error)}`);
-  } catch {
-    return `\`${name}\` threw something that cannot be shown`;
-  }
+function unshared(value, reading, readAgain) {
+  const objects = gapsIn(value, reading).filter((path) => isPlain(partAt(reading, path)));
+  if (!objects.length) return reading;
+  const again = readAgain();
+  const defaults = objects.filter((path) => partAt(reading, path) !== partAt(again, path));
+  return withParts(reading, defaults, (path) => deepCopy(partAt(reading, path)));
 }
 
 // ../../../../sdks/typescript/src/json.ts
@@ -211,23 +203,6 @@ function copyObject(object, nothing, depth) {
   return made;
 }
 
-// ../../../../sdks/typescript/src/rest.ts
-var waiting = [];
-function atRest(callback) {
-  if (waiting.push(callback) > 1) return;
-  queueMicrotask(() => {
-    const callbacks = waiting;
-    waiting = [];
-    process.nextTick(() => {
-      for (const callback2 of callbacks) callback2();
-    });
-  });
-}
-var queueNatively = queueMicrotask;
-function afterTurns(turns, callback) {
-  queueNatively(turns === 0 ? callback : afterTurns.bind(void 0, turns - 1, callback));
-}
-
 // ../../../../sdks/typescript/src/schema.ts
 import { isDeepStrictEqual } from "node:util";
 
@@ -274,8 +249,12 @@ var NAMING = /* @__PURE__ */ new Set(["properties", "patternProperties", "$defs"
 var QUOTING = /* @__PURE__ */ new Set(["default", "const", "enum", "examples"]);
 var sources = /* @__PURE__ */ new Map();
 var numbers = /* @__PURE__ */ new Set([0]);
+var listedAt;
 function readNewSources() {
   const required = Object.keys(createRequire(process.execPath).cache).filter((path) => !path.endsWith(".json"));
+  if (listedAt === required.length) return;
+  listedAt = required.length;
+  queueMicrotask(() => listedAt = void 0);
   for (const url of [...loadedScripts().map((it) => it.url), ...required.map((path) => pathToFileURL(path).href)]) {
     if (url.includes("/node_modules/") || sources.has(url)) continue;
     const source = textAt(url);
@@ -306,58 +285,6 @@ function removeComputedDefaults(schema) {
   for (const [keyword, part] of Object.entries(schema)) {
     if (!QUOTING.has(keyword)) removeComputedDefaults(NAMING.has(keyword) ? Object.values(part) : part);
   }
-}
-
-// ../../../../sdks/typescript/src/gaps.ts
-function isPlain(value) {
-  if (typeof value !== "object" || value === null) return false;
-  return Array.isArray(value) || Object.getPrototypeOf(value) === Object.prototype;
-}
-function shallowCopy(value) {
-  return Array.isArray(value) ? [...value] : { ...value };
-}
-function gapsIn(before, after) {
-  if (before === after || after === void 0 || after === null) return [];
-  if (before === void 0 || before === null) return [[]];
-  if (typeof before !== "object" || typeof after !== "object") return [];
-  return Object.entries(after).flatMap(
-    ([key, item]) => gapsIn(before[key], item).map((path) => [key, ...path])
-  );
-}
-function partAt(value, path) {
-  return path.reduce((part, key) => Reflect.get(Object(part), key), value);
-}
-function withParts(value, paths, partFor, depth = 0) {
-  const own = paths.find((path) => path.length === depth);
-  if (own) return partFor(own);
-  if (!paths.length || !isPlain(value)) return value;
-  const groups = new Map(paths.map((path) => [path[depth] ?? "", []]));
-  for (const path of paths) groups.get(path[depth] ?? "")?.push(path);
-  const made = shallowCopy(value);
-  for (const [key, inner] of groups) {
-    Reflect.set(made, key, withParts(Reflect.get(made, key), inner, partFor, depth + 1));
-  }
-  return Object.isFrozen(value) ? Object.freeze(made) : made;
-}
-function withDatesAsText(value) {
-  if (value instanceof Date) return value.toJSON();
-  const fields = isPlain(value) ? Object.keys(value).map((key) => [key]) : [];
-  return withParts(value, fields, (path) => withDatesAsText(partAt(value, path)));
-}
-function deepCopy(value, copies = /* @__PURE__ */ new Map()) {
-  if (!isPlain(value)) return value;
-  if (copies.has(value)) return copies.get(value);
-  const made = shallowCopy(value);
-  copies.set(value, made);
-  for (const [key, item] of Object.entries(made)) Reflect.set(made, key, deepCopy(item, copies));
-  return Object.isFrozen(value) ? Object.freeze(made) : made;
-}
-function unshared(value, reading, readAgain) {
-  const objects = gapsIn(value, reading).filter((path) => isPlain(partAt(reading, path)));
-  if (!objects.length) return reading;
-  const again = readAgain();
-  const defaults = objects.filter((path) => partAt(reading, path) !== partAt(again, path));
-  return withParts(reading, defaults, (path) => deepCopy(partAt(reading, path)));
 }
 
 // ../../../../sdks/typescript/src/schema.ts
@@ -532,143 +459,6 @@ function describe(schema) {
   }
 }
 
-// ../../../../sdks/typescript/src/calls.ts
-var LONGEST_TIMER_MS = 2 ** 31 - 1;
-var MOST_QUEUED = 16;
-var MOST_QUEUED_AT_A_STANDSTILL = 4;
-var Details = class {
-  constructor(key, detail, aborter, queued) {
-    this.queued = queued;
-    this.idempotencyKey = typeof detail === "string" ? detail : void 0;
-    this.afterRestore = typeof detail === "boolean" ? detail : void 0;
-    this.#key = key;
-    this.#aborter = aborter;
-  }
-  queued;
-  idempotencyKey;
-  afterRestore;
-  #key;
-  #aborter;
-  get key() {
-    if (this.#key !== null) return wholeKey(this.#key);
-    throw new Error("the step's key is not known, since its run was killed while it was paused");
-  }
-  /** Making a signal costs more than the rest of a call, so one is made only for code that uses it. */
-  get signal() {
-    return this.#aborter.signal;
-  }
-};
-function attempt2(connection, id, [verb, name, key, sent, limit, detail]) {
-  const { definitions, logger, calls, queuedCalls } = connection.host;
-  const definition = definitions.get(name);
-  const kind = verb === "call" && detail !== null ? "idempotent" : "at-most-once";
-  if (definition?.settings.kind !== kind) {
-    connection.finish(id, ["unfit", `this worker has no ${kind} effect \`${name}\``]);
-    return;
-  }
-  let input;
-  try {
-    input = readStable(definition.input, sent, { fillsTimes: verb === "call" });
-  } catch (error) {
-    const reply = verb === "resolve" || error instanceof LossyValue ? "unfit" : "not-called";
-    connection.finish(id, [reply, shorten(`cannot read the input of \`${name}\`: ${messageOf(error)}`)]);
-    return;
-  }
-  const mostQueued = Math.min(Math.max(calls.size, MOST_QUEUED_AT_A_STANDSTILL), MOST_QUEUED);
-  if (verb === "call" && kind === "at-most-once" && (queuedCalls.get(name) ?? 0) >= mostQueued) {
-    connection.finish(id, ["busy"]);
-    return;
-  }
-  const aborter = new AbortController();
-  const call = new Details(key, detail, aborter, (wait) => countWhile(wait, queuedCalls, name));
-  const end = (reply) => {
-    clearTimeout(timer);
-    if (calls.delete(giveUp)) connection.finish(id, reply);
-  };
-  const giveUp = (why) => {
-    end(["unclear", why]);
-    aborter.abort(new Abandoned(why));
-  };
-  const late = `\`${name}\` passed its time limit of ${limit} ms`;
-  const timer = setTimeout(giveUp, Math.min(limit, LONGEST_TIMER_MS), late);
-  calls.add(giveUp);
-  void replyOf(definition, () => definition[verb]?.(input, call), logger).then(end);
-}
-async function countWhile(wait, counts, name) {
-  const add3 = (change) => void counts.set(name, (counts.get(name) ?? 0) + change);
-  let isOver = false;
-  let added = 0;
-  atRest(() => {
-    if (!isOver) add3(added = 1);
-  });
-  try {
-    return await wait;
-  } finally {
-    isOver = true;
-    add3(-added);
-  }
-}
-async function replyOf({ name, answer }, code, logger) {
-  let value;
-  try {
-    value = await new AsyncResource("call").runInAsyncScope(code);
-  } catch (error) {
-    return error instanceof Failure ? ["failed", [], toWire(error)] : ["unclear", report(logger, name, error)];
-  }
-  try {
-    return ["answer", write(answer, value)];
-  } catch (error) {
-    return ["failed", [], defect(`cannot write the answer of \`${name}\`: ${messageOf(error)}`)];
-  }
-}
-
-// ../../../../sdks/typescript/src/cluster.ts
-import { existsSync, readFileSync as readFileSync2, statSync } from "node:fs";
-import { isIPv4 } from "node:net";
-import { join } from "node:path";
-var LOCAL_FOLDER = ".tidewater";
-function loadCluster(path, { asOperator = false } = {}) {
-  const file = statSync(path, { throwIfNoEntry: false })?.isDirectory() ? join(path, "cluster.json") : path;
-  if (!existsSync(file))
-    throw new Error(`"${path}" is neither the folder of a running cluster nor its \`cluster.json\``);
-  const text = new TextDecoder().decode(readFileSync2(file));
-  try {
-    const listed = JSON.parse(text);
-    return {
-      ingress: listed.ingress,
-      token: asOperator ? listed.token : listed.client_token ?? listed.token,
-      workerAddresses: listed.worker_addresses,
-      workerToken: listed.worker_token,
-      authority: listed.authority ?? void 0,
-      hasNoTls: listed.ingress.length > 0 && listed.ingress.every((url) => url.startsWith("http://"))
-    };
-  } catch (cause) {
-    throw new Error(`${file} is not a cluster's \`cluster.json\`: ${messageOf(cause)}`, { cause });
-  }
-}
-function named(cluster = process.env.TIDEWATER_CLUSTER ?? "") {
-  return cluster === "" ? void 0 : cluster;
-}
-function find(cluster) {
-  const where = named(cluster);
-  if (where === void 0 && !existsSync(join(LOCAL_FOLDER, "cluster.json"))) {
-    throw new Error(`no cluster runs in ./${LOCAL_FOLDER}. Start it, pass a folder, or set TIDEWATER_CLUSTER`);
-  }
-  return typeof where === "object" ? where : loadCluster(where ?? LOCAL_FOLDER);
-}
-function tlsOptions({ authority }) {
-  return { minVersion: "TLSv1.3", ...authority !== void 0 && { ca: readFileSync2(authority) } };
-}
-function needsTls({ authority, hasNoTls }, host) {
-  const isLoopback = isIPv4(host) ? host.startsWith("127.") : host === "::1" || host === "localhost";
-  return authority !== void 0 || !(isLoopback || hasNoTls);
-}
-function hostAndPort(address) {
-  const [, host, port] = /^\[?([^/\]]+)\]?:(\d+)$/.exec(address) ?? [];
-  if (!host || !(Number(port) > 0 && Number(port) < 65536)) throw new TypeError(`"${address}" is not \`host:port\``);
-  return { host, port: Number(port) };
-}
-
 // ../../../../sdks/typescript/src/unknown-nulls.ts
 import { isDeepStrictEqual as isDeepStrictEqual2 } from "node:util";
 function isObject(value) {
@@ -806,6 +596,14 @@ function withNulls(value, nulls) {
   const own = Object.entries(value).map(([key, item]) => [key, withNulls(item, nulls)]);
   return Object.fromEntries([...(nulls.get(value) ?? []).map((key) => [key, null]), ...own]);
 }
+function withoutUnknownNulls(schema, written2) {
+  if (!schema || !hasNullField(written2)) return written2;
+  const shorter = copy(written2, UNDEFINED);
+  for (const [, known, object] of objectsIn(null, knownOf(schema, written2), shorter)) {
+    for (const key of unknownNulls(object, known)) Reflect.deleteProperty(object, key);
+  }
+  return readsAlike(schema, shorter, written2) ? shorter : written2;
+}
 var Origins = class {
   #byIdentity = /* @__PURE__ */ new Map();
   #byValue = /* @__PURE__ */ new Map();
@@ -863,6 +661,222 @@ var Origins = class {
     return given[0]?.filter((key) => given.every((it) => it.includes(key))) ?? [];
   }
 };
+
+// ../../../../sdks/typescript/src/failure.ts
+import { inspect } from "node:util";
+var Failure = class extends Error {
+  name = "Failure";
+  kind;
+  keepWrites;
+  /** Whether some of the work may have been done all the same. */
+  inDoubt = false;
+  constructor(reason, options2 = {}) {
+    super(reason, options2);
+    this.kind = options2.retryable ? "retryable" : "terminal";
+    this.keepWrites = options2.keepWrites ?? false;
+  }
+  get reason() {
+    return this.message;
+  }
+};
+var Cancelled = class extends Failure {
+  name = "Cancelled";
+};
+var TimedOut = class extends Failure {
+  name = "TimedOut";
+};
+var Abandoned = class extends Error {
+  name = "Abandoned";
+};
+function shorten(reason) {
+  return reason.slice(0, 4096).toWellFormed();
+}
+function defect(reason) {
+  return { kind: "defect", reason: shorten(reason) };
+}
+function fromWire({ kind, reason, in_doubt: inDoubt = false }) {
+  return Object.assign(new (kind === "cancelled" ? Cancelled : Failure)(reason), { kind, inDoubt });
+}
+function toWire(failure) {
+  const wire = { kind: failure.kind, reason: shorten(failure.reason) };
+  if (failure.inDoubt) wire.in_doubt = true;
+  if (failure.keepWrites) wire.keep_writes = true;
+  return wire;
+}
+function failureIn(error) {
+  if (error instanceof AggregateError) {
+    const failures = error.errors.map(failureIn);
+    return failures.includes(void 0) ? void 0 : failures[0];
+  }
+  return error instanceof Failure ? error : void 0;
+}
+function messageOf(error) {
+  return error instanceof Error ? error.message : inspect(error);
+}
+function report(logger, name, error) {
+  try {
+    logger.error(`\`${name}\` threw ${inspect(error)}`);
+    return shorten(`\`${name}\` threw ${error instanceof Error ? `${error.name}: ` : ""}${messageOf(error)}`);
+  } catch {
+    return `\`${name}\` threw something that cannot be shown`;
+  }
+}
+
+// ../../../../sdks/typescript/src/rest.ts
+var waiting = [];
+function atRest(callback) {
+  if (waiting.push(callback) > 1) return;
+  queueMicrotask(() => {
+    const callbacks = waiting;
+    waiting = [];
+    process.nextTick(() => {
+      for (const callback2 of callbacks) callback2();
+    });
+  });
+}
+var queueNatively = queueMicrotask;
+function afterTurns(turns, callback) {
+  queueNatively(turns === 0 ? callback : afterTurns.bind(void 0, turns - 1, callback));
+}
+
+// ../../../../sdks/typescript/src/calls.ts
+var LONGEST_TIMER_MS = 2 ** 31 - 1;
+var MOST_QUEUED = 16;
+var MOST_QUEUED_AT_A_STANDSTILL = 4;
+var Details = class {
+  constructor(key, detail, aborter, queued) {
+    this.queued = queued;
+    this.idempotencyKey = typeof detail === "string" ? detail : void 0;
+    this.afterRestore = typeof detail === "boolean" ? detail : void 0;
+    this.#key = key;
+    this.#aborter = aborter;
+  }
+  queued;
+  idempotencyKey;
+  afterRestore;
+  #key;
+  #aborter;
+  get key() {
+    if (this.#key !== null) return wholeKey(this.#key);
+    throw new Error("the step's key is not known, since its run was killed while it was paused");
+  }
+  /** Making a signal costs more than the rest of a call, so one is made only for code that uses it. */
+  get signal() {
+    return this.#aborter.signal;
+  }
+};
+function attempt2(connection, id, [verb, name, key, sent, limit, detail]) {
+  const { definitions, logger, calls, queuedCalls } = connection.host;
+  const definition = definitions.get(name);
+  const kind = verb === "call" && detail !== null ? "idempotent" : "at-most-once";
+  if (definition?.settings.kind !== kind) {
+    connection.finish(id, ["unfit", `this worker has no ${kind} effect \`${name}\``]);
+    return;
+  }
+  let input;
+  try {
+    input = readStable(definition.input, sent, { fillsTimes: verb === "call" });
+  } catch (error) {
+    const reply = verb === "resolve" || error instanceof LossyValue ? "unfit" : "not-called";
+    connection.finish(id, [reply, shorten(`cannot read the input of \`${name}\`: ${messageOf(error)}`)]);
+    return;
+  }
+  const mostQueued = Math.min(Math.max(calls.size, MOST_QUEUED_AT_A_STANDSTILL), MOST_QUEUED);
+  if (verb === "call" && kind === "at-most-once" && (queuedCalls.get(name) ?? 0) >= mostQueued) {
+    connection.finish(id, ["busy"]);
+    return;
+  }
+  const aborter = new AbortController();
+  const call = new Details(key, detail, aborter, (wait) => countWhile(wait, queuedCalls, name));
+  const end = (reply) => {
+    clearTimeout(timer);
+    if (calls.delete(giveUp)) connection.finish(id, reply);
+  };
+  const giveUp = (why) => {
+    end(["unclear", why]);
+    aborter.abort(new Abandoned(why));
+  };
+  const late = `\`${name}\` passed its time limit of ${limit} ms`;
+  const timer = setTimeout(giveUp, Math.min(limit, LONGEST_TIMER_MS), late);
+  calls.add(giveUp);
+  void replyOf(definition, () => definition[verb]?.(input, call), logger).then(end);
+}
+async function countWhile(wait, counts, name) {
+  const add3 = (change) => void counts.set(name, (counts.get(name) ?? 0) + change);
+  let isOver = false;
+  let added = 0;
+  atRest(() => {
+    if (!isOver) add3(added = 1);
+  });
+  try {
+    return await wait;
+  } finally {
+    isOver = true;
+    add3(-added);
+  }
+}
+async function replyOf(definition, code, logger) {
+  const { name, answer, code: record } = definition;
+  let value;
+  try {
+    value = await new AsyncResource("call").runInAsyncScope(code);
+  } catch (error) {
+    return error instanceof Failure ? ["failed", [], toWire(error)] : ["unclear", report(logger, name, error)];
+  }
+  try {
+    const written2 = write(answer, value);
+    return ["answer", record ? withoutUnknownNulls(answer, written2) : written2];
+  } catch (error) {
+    return ["failed", [], defect(`cannot write the answer of \`${name}\`: ${messageOf(error)}`)];
+  }
+}
+
+// ../../../../sdks/typescript/src/cluster.ts
+import { existsSync, readFileSync as readFileSync2, statSync } from "node:fs";
+import { isIPv4 } from "node:net";
+import { join } from "node:path";
+var LOCAL_FOLDER = ".tidewater";
+function loadCluster(path, { asOperator = false } = {}) {
+  const file = statSync(path, { throwIfNoEntry: false })?.isDirectory() ? join(path, "cluster.json") : path;
+  if (!existsSync(file))
+    throw new Error(`"${path}" is neither the folder of a running cluster nor its \`cluster.json\``);
+  const text = new TextDecoder().decode(readFileSync2(file));
+  try {
+    const listed = JSON.parse(text);
+    return {
+      ingress: listed.ingress,
+      token: asOperator ? listed.token : listed.client_token ?? listed.token,
+      workerAddresses: listed.worker_addresses,
+      workerToken: listed.worker_token,
+      authority: listed.authority ?? void 0,
+      hasNoTls: listed.ingress.length > 0 && listed.ingress.every((url) => url.startsWith("http://"))
+    };
+  } catch (cause) {
+    throw new Error(`${file} is not a cluster's \`cluster.json\`: ${messageOf(cause)}`, { cause });
+  }
+}
+function named(cluster = process.env.TIDEWATER_CLUSTER ?? "") {
+  return cluster === "" ? void 0 : cluster;
+}
+function find(cluster) {
+  const where = named(cluster);
+  if (where === void 0 && !existsSync(join(LOCAL_FOLDER, "cluster.json"))) {
+    throw new Error(`no cluster runs in ./${LOCAL_FOLDER}. Start it, pass a folder, or set TIDEWATER_CLUSTER`);
+  }
+  return typeof where === "object" ? where : loadCluster(where ?? LOCAL_FOLDER);
+}
+function tlsOptions({ authority }) {
+  return { minVersion: "TLSv1.3", ...authority !== void 0 && { ca: readFileSync2(authority) } };
+}
+function needsTls({ authority, hasNoTls }, host) {
+  const isLoopback = isIPv4(host) ? host.startsWith("127.") : host === "::1" || host === "localhost";
+  return authority !== void 0 || !(isLoopback || hasNoTls);
+}
+function hostAndPort(address) {
+  const [, host, port] = /^\[?([^/\]]+)\]?:(\d+)$/.exec(address) ?? [];
+  if (!host || !(Number(port) > 0 && Number(port) < 65536)) throw new TypeError(`"${address}" is not \`host:port\``);
+  return { host, port: Number(port) };
+}
 
 // ../../../../sdks/typescript/src/state.ts
 var LARGEST_AMOUNT = 2n ** 63n - 1n;

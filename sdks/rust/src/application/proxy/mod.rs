@@ -45,7 +45,7 @@ use super::{
     receipts::Receipt,
     route::InputType,
 };
-use crate::{Layout, MILLISECOND, Outcome, frames::Flags, visit::Errand};
+use crate::{Layout, MILLISECOND, Outcome, RuntimeVersion, frames::Flags, visit::Errand};
 
 /// The patch by which a worker says that it means `lost` of a signal. A Rust worker of runtime version 22 sends that for signals
 /// which its code has read.
@@ -263,7 +263,10 @@ impl<'a> Proxy<'a> {
                     self.take_receipt(receipt, number);
                 }
                 Command::Patch { name, .. } if let Some(name) = name.strip_prefix(UNSENT) => {
-                    self.flow.exchange().ledger.unsent.push(format!("`{name}`"));
+                    // Runtime version 22 would put the parent in doubt for any note.
+                    if self.flow.runtime_version() >= RuntimeVersion::V23 {
+                        self.flow.exchange().ledger.unsent.push(format!("`{name}`"));
+                    }
                 }
                 Command::Patch { name, .. } => self.lists_lost_signals |= name == LOST_SIGNALS_ARE_LISTED,
                 Command::Lost(number) => self.lose(*number),

@@ -262,11 +262,12 @@ impl<'a> Proxy<'a> {
                 Command::Patch { name, .. } if let Some((receipt, number)) = Receipt::in_patch(name) => {
                     self.take_receipt(receipt, number);
                 }
-                Command::Patch { name, .. } if let Some(name) = name.strip_prefix(UNSENT) => {
-                    // Runtime version 22 would put the parent in doubt for any note.
-                    if self.flow.runtime_version() >= RuntimeVersion::V23 {
-                        self.flow.exchange().ledger.unsent.push(format!("`{name}`"));
-                    }
+                // Runtime version 22 would put the parent in doubt for any note.
+                Command::Patch { name, .. }
+                    if let Some(name) = name.strip_prefix(UNSENT)
+                        && self.flow.runtime_version() >= RuntimeVersion::V23 =>
+                {
+                    self.flow.exchange().ledger.unsent.push(format!("`{name}`"));
                 }
                 Command::Patch { name, .. } => self.lists_lost_signals |= name == LOST_SIGNALS_ARE_LISTED,
                 Command::Lost(number) => self.lose(*number),

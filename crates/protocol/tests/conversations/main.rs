@@ -1,6 +1,7 @@
 //! The Rust worker's core, against the conversations that every SDK plays, and on what is particular to it.
 
 mod player;
+mod replays;
 mod shop;
 mod workflows;
 

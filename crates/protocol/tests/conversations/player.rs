@@ -20,6 +20,8 @@ pub struct Player {
     core: WorkerCore,
     connection: u64,
     is_open: bool,
+    /// Between the lines `! hold` and `! release`, replays get no turns.
+    holds_replays: bool,
     /// The worker's frames that no line has expected yet.
     heard: VecDeque<(u32, Json)>,
     jobs: (Sender<Progress>, Receiver<Progress>),
@@ -45,8 +47,15 @@ impl Player {
         let (token, sdk, worker, machine, endpoint) = Default::default();
         let window = Window { requests: 256, bytes: 1 << 20 };
         let hello = Hello { versions: vec![VERSION], token, sdk, worker, machine, endpoint, window, polls: false };
-        let core = WorkerCore::new(application, hello, application.manifest("test", &["shop"]));
-        let mut player = Player { core, connection: 0, is_open: false, heard: VecDeque::new(), jobs: channel() };
+        let core = WorkerCore::new(application, hello, application.manifest("test", &["shop"])).with_sliced_replays();
+        let mut player = Player {
+            core,
+            connection: 0,
+            is_open: false,
+            holds_replays: false,
+            heard: VecDeque::new(),
+            jobs: channel(),
+        };
         player.reconnect();
         script.replace("\n ", " ").lines().for_each(|line| player.play_line(line));
         if player.is_open {
@@ -64,6 +73,10 @@ impl Player {
                 let byte = |start| u8::from_str_radix(&hex[start..start + 2], 16).unwrap();
                 self.core.receive(self.connection, &(0..hex.len()).step_by(2).map(byte).collect::<Vec<_>>());
             }
+            ["!", "hold"] => self.holds_replays = true,
+            ["!", "release"] => self.holds_replays = false,
+            ["!", "slice"] => assert!(self.core.replay(|| false), "no replay is under way"),
+            ["!", "silent"] => assert_eq!(self.heard, [], "the worker has said more"),
             ["!", "stop"] => self.core.drain(),
             ["!", "closed"] => assert!(!self.is_open, "the connection is still open"),
             ["!", "reconnected"] => self.reconnect(),
@@ -119,6 +132,7 @@ impl Player {
                     thread::spawn(move || job.run(|progress| _ = jobs.send(progress)));
                 }
                 Some(WorkerEvent::Endpoints(_)) => {}
+                None if !self.holds_replays && self.core.replay(|| false) => {}
                 None => return,
             }
         }

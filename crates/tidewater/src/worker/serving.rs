@@ -7,7 +7,7 @@ use std::{
     pin::Pin,
     sync::Arc,
     task::{Context, Poll, ready},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use tidewater_protocol::worker_core::{Closing, Progress, WorkerCore, WorkerEvent};
@@ -28,6 +28,8 @@ use crate::Error;
 const GRACE: Duration = Duration::from_secs(30);
 /// Counting ticks, and not time, spares the connections of a worker that was itself paused.
 const MOST_SILENT_SECONDS: u32 = 10;
+/// For so long, and to the end of an activation, replays keep the thread from its sockets.
+const REPLAY_SLICE: Duration = Duration::from_millis(5);
 const READ_BYTES: usize = 256 << 10;
 
 enum News {
@@ -88,7 +90,7 @@ impl Worker {
         let ((sender, news), mut seconds) = (mpsc::unbounded_channel(), interval(Duration::from_secs(1)));
         seconds.set_missed_tick_behavior(MissedTickBehavior::Delay);
         Worker {
-            core,
+            core: core.with_sliced_replays(),
             dialler,
             dialling: Some(JoinSet::new()),
             known_endpoints: HashSet::new(),
@@ -103,7 +105,7 @@ impl Worker {
         }
     }
 
-    /// Does all that can be done now. The nodes' windows bound how much that is.
+    /// Does all that can be done now, but only a slice of the replays. The nodes' windows bound how much that is.
     fn turn(&mut self, context: &mut Context) {
         while let Poll::Ready(Some(news)) = self.news.poll_recv(context) {
             match news {
@@ -144,8 +146,12 @@ impl Worker {
                 self.carry_out(event);
             }
             if !may_have_output {
-                return;
+                break;
             }
+        }
+        let slice_ends = Instant::now() + REPLAY_SLICE;
+        if self.core.replay(|| Instant::now() < slice_ends) {
+            context.waker().wake_by_ref();
         }
     }
 

@@ -71,7 +71,7 @@ pub use flow::Command;
 pub use flow::Flow;
 pub use handler::Handler;
 pub(crate) use handler::Pace;
-pub use in_worker::WorkerRuns;
+pub use in_worker::{Deciding, WorkerRuns};
 pub use inbox::{Awaitable, Occurrence};
 pub use leftovers::list;
 pub use leftovers::{Leftovers, SignalId};

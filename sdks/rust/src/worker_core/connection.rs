@@ -1,12 +1,13 @@
 //! One connection to a node: its buffers, and the requests that are open on it.
 
-use std::sync::mpsc::Sender;
+use std::{collections::hash_map::Entry, sync::mpsc::Sender};
 
 use rustc_hash::FxHashMap;
 
 use super::{Closing, Shared, attempt::Attempt, malformed, state_view::Known, steps::Line};
 use crate::{
     Failure, WorkerRuns,
+    application::Deciding,
     frames::{LineStep, ToNode, ToWorker, write_frame},
 };
 
@@ -27,6 +28,7 @@ pub struct Connection {
 pub enum Open {
     Call,
     WaitsToBeAlone,
+    Replaying(Box<Deciding>),
     InLine {
         serial: u64,
     },
@@ -59,11 +61,31 @@ impl Connection {
             }
             ToWorker::Call { .. } | ToWorker::Resolve { .. } => self.begin_call(id, request, shared),
             ToWorker::Start { .. } | ToWorker::Activate { .. } | ToWorker::Forget => {
-                self.runs.answer(&shared.application, id, request, &mut self.output);
+                let mut rest = self.runs.answer(&shared.application, id, request, &mut self.output);
+                while let Some(deciding) = rest {
+                    if let Some(replays) = &mut shared.replays {
+                        self.open.insert(id, Open::Replaying(Box::new(deciding)));
+                        replays.push_back((self.number, id));
+                        break;
+                    }
+                    rest = self.runs.go_on(id, deciding, &mut self.output);
+                }
             }
             _ => return Err(malformed(format!("the message with the id {id} is not a request"))),
         }
         Ok(())
+    }
+
+    /// Goes through one activation of a replay, and says whether it has more.
+    pub(super) fn replay(&mut self, id: u32) -> bool {
+        let Entry::Occupied(open) = self.open.entry(id) else { return false };
+        if !matches!(open.get(), Open::Replaying(_)) {
+            return false;
+        }
+        let Open::Replaying(deciding) = open.remove() else { unreachable!("it was just seen") };
+        let Some(rest) = self.runs.go_on(id, *deciding, &mut self.output) else { return false };
+        self.open.insert(id, Open::Replaying(Box::new(rest)));
+        true
     }
 }
 

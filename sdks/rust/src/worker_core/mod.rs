@@ -36,6 +36,8 @@ struct Shared {
     events: VecDeque<WorkerEvent>,
     /// Calls outlast their connections.
     calls_under_way: usize,
+    /// The connection and id of each replay under way, in the order of their turns. `None` if replays are done at once.
+    replays: Option<VecDeque<(u64, u32)>>,
     /// Only for the simulator.
     runs: Option<Vec<HandlerRun>>,
 }
@@ -114,8 +116,13 @@ fn malformed(why: impl ToString) -> Closing {
 impl WorkerCore {
     /// The manifest must be the application's.
     pub fn new(application: &Application, hello: Hello, manifest: Manifest) -> WorkerCore {
-        let shared =
-            Shared { application: application.clone(), events: VecDeque::new(), calls_under_way: 0, runs: None };
+        let shared = Shared {
+            application: application.clone(),
+            events: VecDeque::new(),
+            calls_under_way: 0,
+            replays: None,
+            runs: None,
+        };
         WorkerCore {
             shared,
             hello,
@@ -125,6 +132,29 @@ impl WorkerCore {
             is_draining: false,
             has_had_request: false,
         }
+    }
+
+    /// Leaves each replay to [`WorkerCore::replay`], so that a long one keeps no ping or other request waiting. A host
+    /// whose clock stands still while code runs has no need of this.
+    pub fn with_sliced_replays(mut self) -> WorkerCore {
+        self.shared.replays = Some(VecDeque::new());
+        self
+    }
+
+    /// Gives the replays one activation each in turn, until none is left or `has_time` says no. Says whether there was
+    /// any, in which case the host looks for output, and calls this again.
+    pub fn replay(&mut self, mut has_time: impl FnMut() -> bool) -> bool {
+        let Some(replays) = self.shared.replays.as_mut().filter(|it| !it.is_empty()) else { return false };
+        while let Some((number, id)) = replays.pop_front() {
+            if self.connections.get_mut(&number).is_some_and(|connection| connection.replay(id)) {
+                replays.push_back((number, id));
+            }
+            if !has_time() {
+                break;
+            }
+        }
+        self.tend_alone();
+        true
     }
 
     /// Begins the handshake with an endpoint, or with a seed.

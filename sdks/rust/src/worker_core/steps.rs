@@ -126,7 +126,7 @@ impl Connection {
 
     /// A job cannot be stopped, but its next read ends it, and its reply is dropped.
     pub(super) fn cancel(&mut self, id: u32, shared: &mut Shared) {
-        if matches!(self.open.get(&id), None | Some(Open::Call)) {
+        if matches!(self.open.get(&id), None | Some(Open::Call | Open::Replaying(_))) {
             return;
         }
         self.send(id, &ToNode::Cancelled);

@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde_json::value::{RawValue, to_raw_value};
 use sha2::{Digest, Sha256};
 
-pub use self::runs::WorkerRuns;
+pub use self::runs::{Deciding, WorkerRuns};
 pub(super) use self::waits::full_name;
 use super::{branch::Branch, flow::KeptWaker, receipts::Receipts, signal::TakenSignal};
 #[cfg(doc)]

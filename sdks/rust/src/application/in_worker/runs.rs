@@ -1,6 +1,7 @@
 //! The runs that a worker holds for one connection, and its answers to that node's requests about them.
 
 use std::{
+    collections::VecDeque,
     pin::Pin,
     task::{Context, Poll, Waker},
 };
@@ -31,30 +32,80 @@ struct Run {
     code: Option<Guarded<WorkflowFuture>>,
 }
 
+/// A request whose code has activations left to go through. All but the last are replayed.
+#[doc(hidden)]
+pub struct Deciding {
+    run: Run,
+    left: VecDeque<OwnedActivation>,
+    decision: Decision,
+}
+
+/// An [`Activation`] that outlives its frame.
+struct OwnedActivation {
+    time_ms: u64,
+    is_cancelled: bool,
+    results: Vec<(u32, Outcome)>,
+}
+
+impl From<Activation<'_>> for OwnedActivation {
+    fn from(Activation(time_ms, is_cancelled, results): Activation) -> OwnedActivation {
+        let own = |CommandResult { number, outcome }| (number, outcome.map(copy).map_err(Failure::from));
+        OwnedActivation { time_ms, is_cancelled, results: results.into_iter().map(own).collect() }
+    }
+}
+
 impl WorkerRuns {
-    /// Takes a `start`, an `activate` or a `forget`, and appends the frame of its reply, if it has one.
-    pub fn answer(&mut self, application: &Application, id: u32, request: ToWorker, out: &mut Vec<u8>) {
-        let decided = match (request, self.0.remove(&id)) {
+    /// Takes a `start`, an `activate` or a `forget`, and goes on as [`WorkerRuns::go_on`] does.
+    pub fn answer(
+        &mut self,
+        application: &Application,
+        id: u32,
+        request: ToWorker,
+        out: &mut Vec<u8>,
+    ) -> Option<Deciding> {
+        let (run, left) = match (request, self.0.remove(&id)) {
             (ToWorker::Start { name, workflow_id, seed, input, patches, activations }, _) => {
                 let journaled_patches = patches.into_iter().map(|name| name.0.into()).collect();
                 let commands = Commands { seed: seed.0.into(), journaled_patches, ..Commands::default() };
-                Run::begin(application, (&name, &workflow_id), input, commands).and_then(|run| run.decide(activations))
+                let run = Run::begin(application, (&name, &workflow_id), input, commands);
+                (run.map_err(|why| refuse(out, id, &why)).ok()?, activations.into_iter().map(Into::into).collect())
             }
-            (ToWorker::Activate { activation }, Some(run)) => run.decide([activation]),
-            (ToWorker::Activate { .. }, None) => return reply(out, id, &ToNode::Miss),
-            _ => return,
+            (ToWorker::Activate { activation }, Some(run)) => (run, [activation.into()].into()),
+            (ToWorker::Activate { .. }, None) => {
+                reply(out, id, &ToNode::Miss);
+                return None;
+            }
+            _ => return None,
         };
-        match decided {
-            Ok((run, decision)) => match write_frame(out, id, &("decision", decision)) {
-                Ok(()) => self.0.extend(run.code.is_some().then_some((id, run))),
-                Err(why) => {
-                    let failure = Failure::over_limit(why.to_string());
-                    reply(out, id, &ToNode::Failed { uses: vec![], failure: failure.to_frame() });
-                }
-            },
-            Err(why) => reply(out, id, &ToNode::Unfit { why: why.reason().into() }),
-        }
+        self.go_on(id, Deciding { run, left, decision: vec![] }, out)
     }
+
+    /// Goes through one activation. Gives the request back if it has more, and otherwise appends the frame of its reply.
+    pub fn go_on(&mut self, id: u32, deciding: Deciding, out: &mut Vec<u8>) -> Option<Deciding> {
+        let Deciding { mut run, mut left, mut decision } = deciding;
+        if let Some(activation) = left.pop_front() {
+            decision.push(run.activate(activation, !left.is_empty()).map_err(|why| refuse(out, id, &why)).ok()?);
+        }
+        if !left.is_empty() {
+            return Some(Deciding { run, left, decision });
+        }
+        if run.code.is_some() && run.flow.commands().open.values().all(|open| open.outcome.is_some()) {
+            refuse(out, id, &Failure::defect("its code waits for something that is not from its flow"));
+            return None;
+        }
+        match write_frame(out, id, &("decision", decision)) {
+            Ok(()) => self.0.extend(run.code.is_some().then_some((id, run))),
+            Err(why) => {
+                let failure = Failure::over_limit(why.to_string());
+                reply(out, id, &ToNode::Failed { uses: vec![], failure: failure.to_frame() });
+            }
+        }
+        None
+    }
+}
+
+fn refuse(out: &mut Vec<u8>, id: u32, why: &Failure) {
+    reply(out, id, &ToNode::Unfit { why: why.reason().into() });
 }
 
 fn reply(out: &mut Vec<u8>, id: u32, message: &ToNode) {
@@ -81,31 +132,21 @@ impl Run {
         begun.ok_or_else(|| Failure::defect(format!("this worker has no workflow `{name}`")))
     }
 
-    /// All the activations but the last are replayed. An error is a panic.
-    fn decide<'a>(
-        mut self,
-        activations: impl IntoIterator<Item = Activation<'a>, IntoIter: ExactSizeIterator>,
-    ) -> Result<(Run, Decision), Failure> {
-        let (mut activations, mut decision) = (activations.into_iter(), vec![]);
-        while let Some(Activation(time_ms, is_cancelled, results)) = activations.next() {
-            self.flow.reach(time_ms.saturating_mul(MILLISECOND));
-            self.flow.exchange().inbox.is_cancelled = is_cancelled;
-            self.flow.commands().is_replaying = activations.len() > 0;
-            if results.is_empty() {
-                self.advance()?;
-            }
-            results.into_iter().try_for_each(|result| self.deliver(result))?;
-            decision.push(std::mem::take(&mut self.flow.commands().fresh));
+    /// Gives the activation's commands. An error is a panic.
+    fn activate(&mut self, activation: OwnedActivation, is_replaying: bool) -> Result<Vec<Box<RawValue>>, Failure> {
+        let OwnedActivation { time_ms, is_cancelled, results } = activation;
+        self.flow.reach(time_ms.saturating_mul(MILLISECOND));
+        self.flow.exchange().inbox.is_cancelled = is_cancelled;
+        self.flow.commands().is_replaying = is_replaying;
+        if results.is_empty() {
+            self.advance()?;
         }
-        if self.code.is_some() && self.flow.commands().open.values().all(|open| open.outcome.is_some()) {
-            return Err(Failure::defect("its code waits for something that is not from its flow"));
-        }
-        Ok((self, decision))
+        results.into_iter().try_for_each(|(number, outcome)| self.deliver(number, outcome))?;
+        Ok(std::mem::take(&mut self.flow.commands().fresh))
     }
 
     /// Lets the code come to rest on one result.
-    fn deliver(&mut self, CommandResult { number, outcome }: CommandResult) -> Result<(), Failure> {
-        let outcome = outcome.map(copy).map_err(Failure::from);
+    fn deliver(&mut self, number: u32, outcome: Outcome) -> Result<(), Failure> {
         self.flow.exchange().usage.count_line(outcome.as_ref().map_or_else(Failure::size, Bytes::len));
         self.flow.commands().receipts.note_result(number);
         let waker = self.flow.commands().open.get_mut(&number).and_then(|open| {

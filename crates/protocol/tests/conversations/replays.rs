@@ -1,0 +1,62 @@
+//! A replay is done an activation at a time, and other work goes in between.
+
+use crate::{player::Player, shop::shop, workflows};
+
+/// `SHORT` is a `start` with two activations, and `LONG` one with four.
+fn play(script: &str) {
+    let start = |more: usize| {
+        let activations =
+            format!("[1000, false, []], [2507, false, [[1, true, null]]]{}", ", [2507, false, []]".repeat(more));
+        format!(r#"["start", "shop/nap", "w", "0123456789abcdef0123456789abcdef", null, [], [{activations}]]"#)
+    };
+    let script = script.replace("SHORT", &start(0)).replace("LONG", &start(2));
+    Player::play(&workflows::add_to(shop(false).application), &script);
+}
+
+#[test]
+fn a_ping_a_step_and_a_short_replay_are_answered_during_a_long_replay() {
+    play(
+        r#"
+! hold
+> 1 LONG
+> 0 ["ping", 5]
+< 0 ["pong", 5]
+> 2 ["step", "shop/echo", "k", "1.1.1/0", {}, 7]
+< 2 ["done", [], 7]
+> 3 SHORT
+! slice
+! slice
+< 3 ["decision", ["*", "*"]]
+! slice
+! silent
+! slice
+< 1 ["decision", ["*", "*", [], []]]"#,
+    );
+}
+
+#[test]
+fn a_request_that_must_run_alone_waits_for_a_replay() {
+    play(
+        r#"
+! hold
+> 1 LONG
+> 2 ["alone", SHORT]
+! silent
+! release
+< 1 ["decision", "*"]
+< 2 ["begun"]
+< 2 ["decision", "*"]"#,
+    );
+}
+
+#[test]
+fn a_replay_ends_with_its_connection() {
+    play(
+        r#"
+! hold
+> 1 LONG
+! reconnected
+! release
+! silent"#,
+    );
+}

@@ -15,6 +15,7 @@ On a host that was one and a half times slower, the case crossed that limit.
 ## Fix
 
 A replay has the limit once for each activation, as the code had when it first ran. Code that blocks its worker is still found in 10 s, by its silence.
+That needs a worker to answer pings during a replay, which [not all did](replays-end-workers.md).
 
 ## Test
 

@@ -10,12 +10,12 @@ import { pin, withPinned } from "./pinned.js";
 import { Receipts, type Steps } from "./receipts.js";
 import { afterTurns, atRest } from "./rest.js";
 import { changingGaps, read, type Schema, stabilized } from "./schema.js";
+import { awaitTurn, endTurn, hasTime } from "./slices.js";
 import { type Access, Task } from "./task.js";
 
 export type Activation = [time: number, isCancelled: boolean, results: [number, boolean, Json][]];
 
 const WORK = new Set(["chain", "child", "spawn", "send-signal"]);
-const REPLAY_SLICE_MS = 20;
 /** The SDK's own patch. Keeping branches apart changes the order in which their code runs. */
 const SEPARATE_BRANCHES = "tidewater.branches";
 /** Begins a patch that goes on with a command's number, or 0 for the input, and the JSON that the code has read for it. */
@@ -103,16 +103,14 @@ export class Run {
   activate(activations: Activation[], done: (decisions: unknown[]) => void): void {
     const decisions: unknown[] = [];
     let next = 0;
-    let pauseAt = performance.now() + REPLAY_SLICE_MS;
+    const isReplay = activations.length > 1;
     const advance = (): void => {
       for (let activation; (activation = activations[decisions.length]); next = 0) {
-        if (next === 0 && decisions.length > 0 && performance.now() > pauseAt) {
+        if (next === 0 && decisions.length > 0 && !hasTime()) {
           // A long replay lets pings and other work in between.
           this.#isActive = false;
-          setImmediate(() => {
-            pauseAt = performance.now() + REPLAY_SLICE_MS;
-            advance();
-          });
+          awaitTurn(advance);
+          endTurn();
           return;
         }
         [this.time, this.isCancelled] = activation;
@@ -135,8 +133,11 @@ export class Run {
       }
       this.#isActive = false;
       done(decisions);
+      if (isReplay) endTurn();
     };
-    advance();
+    // The code must begin in this async context, and not in that of whatever gives it its turn.
+    if (isReplay) awaitTurn(AsyncResource.bind(advance));
+    else advance();
   }
 
   #start(): boolean {

@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import asyncio
 import functools
-import time
 from typing import TYPE_CHECKING
 
 from . import _calls, _flow
@@ -19,7 +18,6 @@ if TYPE_CHECKING:
 
 VERSION = 1
 _SILENT_SECONDS = 10
-_REPLAY_SLICE_SECONDS = 0.02
 
 
 class Connection(Frames):
@@ -154,10 +152,9 @@ class Connection(Frames):
 
     def _activate(self, id: int, run: Run, activations: Json, commands: list[Json]) -> None:
         """Goes on after the activations that have their `commands`. A long replay lets other work in between."""
-        pause_at = time.monotonic() + _REPLAY_SLICE_SECONDS
         while (number := len(commands)) < len(activations):
-            if time.monotonic() > pause_at:
-                self.loop.call_soon(self._activate, id, run, activations, commands)
+            if len(activations) > 1 and not self.worker._slices.has_time():
+                self.worker._slices.wait(functools.partial(self._activate, id, run, activations, commands))
                 return
             commands.append(run.activate(activations[number], is_replaying=number < len(activations) - 1))
         if run.is_over or self.closed.is_set():

@@ -28,6 +28,7 @@ from ._local import local_cluster
 from ._polling import Polling
 from ._run import Run
 from ._service import Service
+from ._slices import Slices
 from ._version import VERSION
 from ._watchdog import exiting_if_blocked
 
@@ -116,6 +117,7 @@ class Worker:
         self._calls: set[asyncio.Task[None]] = set()
         self._queued_calls: defaultdict[str, list[None]] = defaultdict(list)
         self._alone: _Alone | None = None
+        self._slices = Slices()
         self._stopping = asyncio.Event()
         self._refusal: str | None = None
         self._context = contextvars.copy_context()

@@ -1585,8 +1585,8 @@ var Task = class _Task extends Promise {
   }
   /** @internal A branch that has not lost, and that owns this task or awaits it. */
   get wantedBy() {
-    const waiting2 = this.#readers.filter((reader) => reader.onSuccess === "taken").map((reader) => reader.context);
-    return [contextOf(this), ...waiting2].find((context) => context?.owner.hasLost === false)?.owner;
+    const waiting3 = this.#readers.filter((reader) => reader.onSuccess === "taken").map((reader) => reader.context);
+    return [contextOf(this), ...waiting3].find((context) => context?.owner.hasLost === false)?.owner;
   }
   /** @internal What the code gets in place of a result that has been revoked, wholly or in part. */
   get revocation() {
@@ -1779,9 +1779,39 @@ var Receipts = class {
   }
 };
 
+// ../../../../sdks/typescript/src/slices.ts
+var SLICE_MS = 20;
+var waiting2 = [];
+var endsAt;
+var isTaken = false;
+function awaitTurn(goOn) {
+  waiting2.push(goOn);
+  passOn();
+}
+function hasTime() {
+  return endsAt !== void 0 && performance.now() < endsAt;
+}
+function endTurn() {
+  isTaken = false;
+  passOn();
+}
+function passOn() {
+  if (isTaken || waiting2.length === 0) return;
+  if (endsAt === void 0) {
+    endsAt = performance.now() + SLICE_MS;
+    setImmediate(() => {
+      endsAt = void 0;
+      endTurn();
+    });
+  } else if (!hasTime()) {
+    return;
+  }
+  isTaken = true;
+  waiting2.shift()?.();
+}
+
 // ../../../../sdks/typescript/src/run.ts
 var WORK = /* @__PURE__ */ new Set(["chain", "child", "spawn", "send-signal"]);
-var REPLAY_SLICE_MS = 20;
 var SEPARATE_BRANCHES = "tidewater.branches";
 var READING = "tidewater.read ";
 var PINNED = "tidewater.pinned ";
@@ -1845,15 +1875,13 @@ var Run = class {
   activate(activations, done) {
     const decisions = [];
     let next = 0;
-    let pauseAt = performance.now() + REPLAY_SLICE_MS;
+    const isReplay = activations.length > 1;
     const advance = () => {
       for (let activation; activation = activations[decisions.length]; next = 0) {
-        if (next === 0 && decisions.length > 0 && performance.now() > pauseAt) {
+        if (next === 0 && decisions.length > 0 && !hasTime()) {
           this.#isActive = false;
-          setImmediate(() => {
-            pauseAt = performance.now() + REPLAY_SLICE_MS;
-            advance();
-          });
+          awaitTurn(advance);
+          endTurn();
           return;
         }
         [this.time, this.isCancelled] = activation;
@@ -1875,8 +1903,10 @@ var Run = class {
       }
       this.#isActive = false;
       done(decisions);
+      if (isReplay) endTurn();
     };
-    advance();
+    if (isReplay) awaitTurn(AsyncResource2.bind(advance));
+    else advance();
   }
   #start() {
     const begin2 = this.#begin;

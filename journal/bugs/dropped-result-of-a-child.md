@@ -16,13 +16,17 @@ The home knows whose result it drops. It has that parent ask again within about 
 
 A result that is lost on its way causes no such delay (K96), since a child's home repeats its notification: `a_parent_soon_hears_of_a_result_that_was_lost_on_its_way` passes.
 
-One like delay remains, and [the documents](../../docs/workflows.md#children) state it: a child that had no room to start waits for the parent's next question. `a_child_that_had_no_room_starts_soon_after_there_is_some` is expected to fail.
-To tell each parent of new room, a full home would have to remember any number of them. No promise is broken by this. None gives a time for children, and a checkout has none.
+A child that had no room to start also waited for its parent's next question. Now its shard remembers the step, and notifies as many parents at each tick as there is room for, by tier and then in order of arrival (`waiting_children.rs`).
+The message is the one that tells of a child's end, so the last release understands it. Like a subscriber, the step must depend on no unsaved work, or the answer that it is over could end a later step's subscription.
+
+## What is left
+
+The list is only a hint. A parent still waits for its own question if over 4,096 children wait at one shard, or if the notification is lost. [The documents](../../docs/workflows.md#children) say so.
 
 ## Test
 
-`a_parent_soon_asks_again_for_a_result_that_its_home_had_to_drop`, in `crates/simulator/tests/features/full_queues.rs`.
+`a_parent_soon_asks_again_for_a_result_that_its_home_had_to_drop`, in `crates/simulator/tests/features/full_queues.rs`, and `a_child_that_had_no_room_starts_soon_after_there_is_some`, in `children.rs` beside it.
 
 ## Cost
 
-One more message for each dropped result.
+One more message for each dropped result, and for each child that was put off. A full shard's leader keeps two ids for each of those, about 9 MB at most. Its waiting children now take new room at once, so a client's start finds none until they have had theirs.

@@ -19,7 +19,11 @@ That is what a young shard needs. One of many gigabytes needs a file for each 64
 ## What is left
 
 A node that runs out of files later still steps down (K60). `a_thread_of_the_applications_own_that_takes_every_file_leaves_the_disk_its_share` shows that on real processes, and is expected to fail.
-A process has one table of files, so such a thread takes any that the disk would set free for itself. A store that closes its idle tables would do for large shards, and has not been tried.
+A process has one table of files, so such a thread takes any that the disk would set free for itself. 
+A trial program gave the thread of the outside calls a table of its own, by `unshare(CLONE_FILES)`. Its child then took 506 of 512 files, and the main thread could still open one.
+But a `File` that the main thread handed over had another's number there, and the write went to the wrong file without an error. Safe Rust may share a file or a pool between a route and a call, so that is worse than the bug.
+
+A store that closes its idle tables would do for large shards, and has not been tried. A merge unlinks the tables that it replaces at once, so it would first have to wait for their readers.
 
 ## Test
 

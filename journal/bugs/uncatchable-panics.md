@@ -12,7 +12,12 @@ Rust aborts the process, and no code can catch that. The verdict is not saved, s
 
 ## Fix
 
-None has been tried. The aborting thread holds its shards' state half changed, so it cannot go on. Only code in another process, as in a worker, is safe from this.
+The aborting thread holds its shards' state half changed, so it cannot go on. So a trial program ran the code on a spare thread, which the panic hook parked for good at its second panic. That failed:
+
+- The process outlived a `Drop` that panicked. But a mutex that the code held stayed locked, and not poisoned, so its next user would hang, and be quarantined though it was sound.
+- A `Display` that panicked inside `panic!` still aborted the process, without a call of the hook.
+
+Every step would also have to change threads twice. Only code in another process, as in a worker, is safe from this.
 
 ## Test
 

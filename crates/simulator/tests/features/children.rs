@@ -138,7 +138,6 @@ fn a_family_that_multiplies_without_end_keeps_no_other_run_out() {
 }
 
 #[test]
-#[should_panic(expected = "it still waits")] // Known issue: journal/bugs/dropped-result-of-a-child.md
 fn a_child_that_had_no_room_starts_soon_after_there_is_some() {
     /// Takes how long each child sleeps, or how long it does itself.
     async fn brood(flow: Flow, ages: Vec<u32>) -> Result<(), Failure> {

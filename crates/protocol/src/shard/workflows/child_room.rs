@@ -19,14 +19,19 @@ pub struct ChildRoom {
     next_warning: Micros,
 }
 
+pub fn has_room_in(tier: u8, live: usize, env: &Environment) -> bool {
+    let of_clients = env.settings.live_runs;
+    match tier {
+        0 => live < of_clients,
+        tier => live + of_clients.div_ceil(tier.into()) < 3 * of_clients,
+    }
+}
+
 impl ChildRoom {
     /// Gives the child's tier. A child that is put off is not lost: its parent sends it again.
     pub fn admit(&mut self, parent_tier: u8, purpose: Purpose, live: usize, env: &Environment) -> Option<u8> {
         let of_clients = env.settings.live_runs;
-        let has_room = |tier: &u8| match *tier {
-            0 => live < of_clients,
-            tier => live + of_clients.div_ceil(tier.into()) < 3 * of_clients,
-        };
+        let has_room = |&tier: &u8| has_room_in(tier, live, env);
         let highest = parent_tier.saturating_add(1);
         let tier = match purpose {
             // Nobody waits for its end, so it owes its parent's tier nothing.

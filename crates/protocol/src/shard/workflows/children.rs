@@ -273,9 +273,12 @@ impl Workflows {
     ) {
         let tier = match self.admit_child(&chain.trail, request.purpose, context) {
             Ok(Some(tier)) => tier,
-            Ok(None) => return,
+            // A cancellation is sent again often.
+            Ok(None) if request.purpose == Purpose::Cancel => return,
+            Ok(None) => return self.waiting_children.add(&chain, &request.asker.key, &request.key),
             Err(failure) => return executor.refuse_step(chain, failure, context),
         };
+        self.waiting_children.remove(request.asker.original);
         let mut terms = listed.unwrap_or_default();
         let doubt = Doubt::of_new_run(&terms, chain.trail.doubt);
         terms.inherit(&chain.trail.terms);

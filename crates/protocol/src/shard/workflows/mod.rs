@@ -58,6 +58,7 @@ mod succession;
 mod tracing;
 mod trials;
 mod unsupported;
+mod waiting_children;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -140,6 +141,7 @@ pub struct Workflows {
     trials: Trials,
     sleeper_checks: sleeper_checks::SleeperChecks,
     child_room: ChildRoom,
+    waiting_children: waiting_children::WaitingChildren,
     retention: Retention,
     admission: Admission,
     resending: Resending,
@@ -270,6 +272,7 @@ impl Workflows {
             trials: Trials::default(),
             sleeper_checks: Default::default(),
             child_room: ChildRoom::default(),
+            waiting_children: Default::default(),
             retention: Retention::take_over(next_serial, executor, context),
             admission: Admission::new(executor.shard(), context),
             resending: Resending::default(),
@@ -305,6 +308,7 @@ impl Workflows {
         self.alarms_rung = 0;
         self.stored_alarms.forget_the_latest(context);
         self.evictions.forget_clients_that_gave_up(context);
+        self.offer_room_to_children(context);
         self.child_room.warn_if_due(self.shard, context);
         self.warn_of_stuck_runs(context);
     }

@@ -81,7 +81,12 @@ impl Room {
     }
 
     fn places_for(&self, bytes: usize, env: &Environment) -> usize {
-        (bytes + self.runs * BYTES_OF_A_RUN).saturating_mul(env.settings.live_runs) / self.size(env)
+        self.places_of(self.runs, bytes, env)
+    }
+
+    /// What so many runs take, if they hold so many bytes together.
+    pub fn places_of(&self, runs: usize, bytes: usize, env: &Environment) -> usize {
+        (bytes + runs * BYTES_OF_A_RUN).saturating_mul(env.settings.live_runs) / self.size(env)
     }
 
     fn size(&self, env: &Environment) -> usize {

@@ -33,7 +33,8 @@ const MOST_RECENT: usize = 8_000;
 pub enum Subscription {
     /// To the parent's home, which names the step as its chain did.
     Saved(StepId),
-    /// To the home that the parent started on, and from there to wherever its slot has gone.
+    /// To the home that the parent started on, and from there to wherever its slot has gone. It is also sent when
+    /// there is [room for the child](super::waiting_children).
     ChildEnded { parent: Bytes, step: StepId, child: Bytes, home: ShardId },
     /// Back to the child's home.
     Over { child: Bytes, step: StepId },

@@ -12,7 +12,12 @@ A run that is stuck, or whose child has no room, cannot be evicted. [Only a few 
 
 ## Fix
 
-None has been tried. A home cannot tell which run will end, so letting more through brings back the crash that the limit prevents. A fix must evict runs whose steps are under way.
+Two changes to the choice of exempt runs were tried in the simulator, and neither let the sound run end:
+
+- Exempting the run that has gathered least, in place of the most. Before its step has run, a sound run looks like one that will get stuck.
+- Exempting one more at every tick. The stuck runs then held 9 MB, and two tests of the limit on memory failed.
+
+Nothing has been tried for the family that multiplies. A home cannot tell which run will end, so letting more through brings back the crash that the limit prevents. A fix must evict runs whose steps are under way.
 
 ## Test
 

@@ -26,6 +26,12 @@ next life, in the environment: all the verdicts if the watchdog wrote it, and it
 If the handler restarts the node, the peers have not been told, and the next leader may meet the code too before the first is back (K62). Writing to a link allocates, so to tell them needs a channel of its own that is made ready beforehand.
 `an_overflow_inside_the_allocator_takes_one_node_at_most` shows it on real processes, and is expected to fail.
 
+[A trial](../overflow-tells-peers.patch) had the signal's handler encode a new frame on its stack, and write it straight to each idle link. The test then passed eight times of eight. It is not merged:
+
+- It does nothing with TLS, whose library allocates for each record.
+- It needs the links' lock, which a thread that waits for the allocator may hold. So the test would pass only by chance.
+- The new frame must wait for `RuntimeVersion::V23`, and each peer convicts by itself, so one overflow may count as several strikes.
+
 ## Test
 
 In `processes/poison.rs`, the stunt `recurses into the allocator`, and `a_verdict_outlasts_the_restart_that_it_costs_though_no_peer_has_heard_it`.

@@ -25,7 +25,7 @@ An awaited child that cannot tell is named if it overlapped any undo.
 At first a step with no undo was told only as a try of its handler, and a spawn told nothing. [Both hid a reversal](winner-reversed-through-grandchild.md).
 
 A spawned child that was never joined was then still judged by its input, so one that computed a loser's key was reversed in silence. It tells nothing, and may still be running.
-So it now counts as having every key, and is named if any loser was undone after its start. So is a child that has left such a spawn, even if that child ended before the loser began.
+So it now counts as having every key, and is named if any loser was undone after its start. So is a child that has left such a spawn, even if that child ended before the loser began. A spawn through `accounted_for` does not count, [in a child either](../finds/overhead-fixes.md).
 This had been rejected for its needless names. But the other choice is a guess that hides a loss, and it needed a rule of its own for the keys that a loser had computed.
 
 ## What is left
@@ -36,7 +36,7 @@ Making all work wait for every cancelled child was rejected, since a timeout aro
 
 ## Test
 
-`features/twins.rs`, `features/winning_children.rs`, `features/spawned_children.rs`, and the cases `python/child_with_computed_key_is_undone`, `python/winning_child_computes_key` and `python/unrelated_child_is_named`.
+`features/twins.rs`, `features/winning_children.rs`, `features/spawned_children.rs`, and the cases `python/child_with_computed_key_is_undone`, `python/winning_child_computes_key`, `python/accounted_spawn_is_named` and `python/unrelated_child_is_named`.
 
 ## Cost
 

@@ -21,4 +21,4 @@ Other runs may still start such a child, since an older worker may be finishing 
 
 ## Cost
 
-The one time at which the timer has paused counts as started, and runs when the workflow is back.
+The one time at which the timer has paused counts as started, and runs when the workflow is back, even if the schedule has been paused or deleted since. Until then a deleted schedule's timer stays in `status`.

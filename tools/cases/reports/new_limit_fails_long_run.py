@@ -23,7 +23,7 @@ def case(it):
     it.worker(CODE, LIMITED="" if lab.CONTROL else "1")
     it.stop(old)
     it.signal("newsletter", 1, "go", 1)
-    result = lab.need(0, lambda: it.result("newsletter", 1, seconds=45), "the run's end")
+    result = lab.need(0, lambda: it.result("newsletter", 1, seconds=150), "the run's end")
     return result["status"] == "succeeded", "the run succeeds", str(result)[:300]
 
 

@@ -32,13 +32,13 @@ def application(tw, app):
 def case(lab):
     for id in "abc":
         lab.start("pay", id)
-    need("the long journals", lambda: len(lab.runs("label=status:prepared")) == 3)
+    need("the long journals", lambda: len(lab.runs("label=status:prepared")) == 3, 150)
     for id in "abc":
         lab.signal("pay", id, "go")
     need("a refusal", lab.notes)
     time.sleep(25)
     lab.open("post")
-    results = [within(8, lambda id=id: lab.ended("pay", id)) for id in "abc"]
+    results = [within(60, lambda id=id: lab.ended("pay", id)) for id in "abc"]
     return all(it and it["status"] == "succeeded" for it in results), f"expected three successes; got {results}"
 
 

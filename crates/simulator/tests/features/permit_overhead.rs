@@ -16,6 +16,8 @@ static VISITOR: Workflow<(), ()> = Workflow::new("home", "visitor");
 static PORTER: Workflow<(), ()> = Workflow::new("home", "porter");
 /// Takes one permit after another, without end.
 static HOARDER: Workflow<(), ()> = Workflow::new("home", "hoarder");
+/// Offers a large parcel, without end.
+static COURIER: Workflow<(), ()> = Workflow::new("home", "courier");
 static TENANTS: Limiter = Limiter::new("post", "tenants", Limit::concurrency(1));
 
 static DOORS: Table<()> = Table::new("doors");
@@ -23,6 +25,7 @@ static MAIL: Handler<(), ()> = Handler::new("post", "mail", |_, ()| Ok(()));
 static WALK: Handler<(), ()> = Handler::new("post", "walk", |_, ()| Ok(()));
 static KNOCK: Handler<(), ()> =
     Handler::new("post", "knock", |state, ()| state.get(&DOORS, state.key()).ok_or(Failure::retryable("it is shut")));
+static DELIVER: Handler<String, ()> = Handler::new("post", "deliver", |_, _| Err(Failure::retryable("nobody is in")));
 static OPEN: Handler<(), ()> = Handler::new("post", "open", |state, ()| {
     state.put(&DOORS, state.key(), &());
     Ok(())
@@ -44,6 +47,11 @@ async fn visitor(flow: Flow, (): ()) -> Result<(), Failure> {
     let pause = Duration::from_millis(100);
     let retry = Retry { first_pause: pause, longest_pause: pause, ..Retry::forever() };
     flow.retry(retry, || flow.call(&KNOCK, "door", &())).await
+}
+
+async fn courier(flow: Flow, (): ()) -> Result<(), Failure> {
+    let parcel = "x".repeat(900_000);
+    flow.retry(Retry::forever(), || flow.call(&DELIVER, "door", &parcel)).await
 }
 
 async fn hoarder(flow: Flow, (): ()) -> Result<(), Failure> {
@@ -101,7 +109,7 @@ fn retries_that_compete_for_a_permit_do_not_fill_their_journals() {
 }
 
 #[test]
-fn tries_take_a_permit_each_from_a_long_period_and_after_a_thousand_are_a_period_apart() {
+fn tries_take_a_permit_each_from_a_long_period_and_after_a_thousand_are_a_minute_apart() {
     let (mut cluster, visitor) = (start_with(Limit::rate(5_000, Duration::from_secs(120))), Role(VISITOR, "ada"));
     let knocks = |cluster: &Cluster| stage::points_of(cluster, KNOCK.id()).len();
     visitor.start(&mut cluster, &());
@@ -109,8 +117,19 @@ fn tries_take_a_permit_each_from_a_long_period_and_after_a_thousand_are_a_period
     let before = knocks(&cluster);
     cluster.run_for(120 * SECOND);
     assert!(before > 1_000);
-    assert_eq!(knocks(&cluster), before + 1);
+    assert_eq!(knocks(&cluster), before + 2);
     Role(PORTER, "porter").start(&mut cluster, &());
     cluster.run_for(120 * SECOND);
     assert_eq!(visitor.result(&mut cluster), Ok(()));
+}
+
+#[test]
+#[should_panic(expected = "the tries pass the rate")] // Known issue: journal/bugs/tries-in-place-share-a-permit.md
+fn tries_in_place_keep_to_a_rate_once_the_journal_can_spare_no_more() {
+    let application = Application::new().workflow(&COURIER, courier).handler(&DELIVER);
+    let limited = application.limit_step(&DELIVER, Limit::rate(4, Duration::from_secs(240)));
+    let mut cluster = stage::start(limited, Settings::default());
+    Role(COURIER, "ada").start(&mut cluster, &());
+    cluster.run_for(230 * SECOND);
+    assert!(stage::points_of(&cluster, DELIVER.id()).len() <= 4, "the tries pass the rate");
 }

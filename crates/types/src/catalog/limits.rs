@@ -60,9 +60,10 @@ impl Catalog {
         period_ms.saturating_mul(MILLISECOND).min(LONGEST_PAUSE_FOR_A_RATE)
     }
 
-    /// Tries in place share one permit too, which counts as one use in each period.
+    /// Tries in place share one permit too. They are further apart than attempts where they alone would pass the rate.
     pub fn least_pause_between_tries(&self, step: HandlerId) -> Micros {
-        self.rate_of(step).map_or(0, |(_, period)| period)
+        let Some((count, period)) = self.rate_of(step) else { return 0 };
+        period.div_ceil(count.into()).max(self.least_pause_between_attempts(step))
     }
 
     /// Whether runs may have their homes in this service: the application's, or the dispatchers of its limits.

@@ -120,6 +120,11 @@ impl Usage {
         self.is_long_with(0)
     }
 
+    /// Whether permits could soon take it past a limit. A wide fan-out has all its chains before it has any line.
+    pub(super) fn is_long_or_wide(&self) -> bool {
+        self.is_long() || self.requests >= JOURNAL_LINES / 10
+    }
+
     pub(super) fn is_long_with(&self, more_bytes: usize) -> bool {
         self.lines >= JOURNAL_LINES / 10 || self.bytes().saturating_add(more_bytes) >= JOURNAL_BYTES / 10
     }

@@ -9,6 +9,9 @@ const MOST_LINES: usize = 60_000;
 /// A run that has made so many keeps its permit, and so makes its tries in place.
 const MOST_TRIES: usize = 2_000;
 
+/// Of the inputs and refusals of the tries that no other run has waited for. Bytes are not excused.
+const MOST_SPARE_BYTES: usize = 1 << 20;
+
 /// A try's refusal, and its pause: a random number, and a timer, which is two lines.
 const LINES_OF_TRY: usize = 4;
 
@@ -27,6 +30,7 @@ pub(super) struct Overhead {
     counts: Counts,
     lines_of_permits: usize,
     tries: usize,
+    bytes_of_tries: usize,
     /// Set once the journal has the patch that says so. Runtime version 22 counts everything.
     pub is_excused: bool,
 }
@@ -50,18 +54,19 @@ impl Overhead {
     }
 
     /// For a refused try of a retry without end, which held a permit.
-    pub fn add_try(&mut self, steps: usize, undos: usize) {
+    pub fn add_try(&mut self, steps: usize, undos: usize, bytes: usize) {
         if self.has_room_for_try() {
             self.tries += 1;
+            self.bytes_of_tries += bytes;
             self.counts.lines += LINES_OF_TRY;
             self.counts.requests += 1 + undos;
             self.counts.waits += WAITS_OF_TRY + steps;
         }
     }
 
-    /// Half of the tries are kept for when other runs wait.
+    /// Whether one more try takes next to none of the run's own room. Half of the tries are kept for when other runs wait.
     pub fn has_tries_to_spare(&self) -> bool {
-        self.tries < MOST_TRIES / 2
+        self.is_excused && self.tries < MOST_TRIES / 2 && self.bytes_of_tries < MOST_SPARE_BYTES
     }
 
     pub fn has_room_for_try(&self) -> bool {

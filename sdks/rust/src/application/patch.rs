@@ -145,7 +145,8 @@ impl Flow {
     /// Any run takes this rule up after `finish-upgrade`, whichever others it follows. A short run is spared the patch.
     pub(super) fn excuse_overhead_if_long(&self) {
         let Exchange { patches, permits, usage, .. } = &mut *self.exchange();
-        let is_due = permits.is_in_use() && usage.is_long() && !usage.overhead.is_excused && !usage.is_breached();
+        let is_due =
+            permits.is_in_use() && usage.is_long_or_wide() && !usage.overhead.is_excused && !usage.is_breached();
         if is_due && !patches.is_replaying && self.runtime_version() >= RuntimeVersion::V23 {
             usage.overhead.is_excused = true;
             patches.add_fresh(Occurrence::Patched { name: OVERHEAD_IS_EXCUSED.into(), is_retired: true });

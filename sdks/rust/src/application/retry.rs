@@ -277,7 +277,7 @@ impl Flow {
             });
             let may_yield_permit = scope.retry.is_endless() && self.exchange().permits.are_held_for(position);
             let resumed = Resumed::new(self, &earlier_tries);
-            let ChainResult { succeeded, outcome, .. } = self.result(position).await;
+            let ChainResult { succeeded, outcome, bytes_handed_on, .. } = self.result(position).await;
             drop(resumed);
             earlier_tries.extend((succeeded > 0).then_some(position));
             let (last, was_resumed) = (position + leg.route.hops.len() as u32 - 1, has_done_any);
@@ -287,7 +287,8 @@ impl Flow {
             leg.input_of_undos = first_input.unwrap_or(leg.input_of_undos);
             let Err(failure) = &outcome else { break (last, outcome) };
             if may_yield_permit && (failure.is_retryable() || failure.input_to_resume().is_some()) {
-                self.exchange().usage.overhead.add_try(leg.route.hops.len(), leg.undos.len());
+                let bytes = (1 + leg.undos.len()) * leg.input.len() + bytes_handed_on as usize + failure.size();
+                self.exchange().usage.overhead.add_try(leg.route.hops.len(), leg.undos.len(), bytes);
             }
             let must_go_on = || was_resumed || (scope.standing.get() > 1 && self.patched(RETRIES_GO_ON));
             match failure.input_to_resume() {

@@ -17,7 +17,7 @@ use crate::codec;
 /// No JSON has this byte.
 const HEADING: u8 = 0xff;
 
-/// Says that the run, or a child that it has awaited, has spawned a child and has not seen its end.
+/// Says that the run, or a child that it has awaited, has spawned a child, and has neither seen its end nor accounted for it.
 pub(super) const LEAVES_SPAWN: Mark = 1;
 
 /// The keys of the steps that stand and of the named undos, in a run and in the children that it has awaited. A step with no undo
@@ -44,7 +44,8 @@ impl Exchange {
     /// For a run that has succeeded. One that cannot list its steps may have any key, as may one that has continued.
     pub(super) fn standing_marks(&self) -> StandingMarks {
         let mut of_children = self.ledger.standing_in_children.values();
-        if self.ledger.spawns().any(|(_, join)| join.is_none()) || of_children.any(|it| it.0.contains(&LEAVES_SPAWN)) {
+        let leaves_own = self.ledger.spawns().any(|(spawn, join)| join.is_none() && !spawn.entry.is_accounted_for);
+        if leaves_own || of_children.any(|it| it.0.contains(&LEAVES_SPAWN)) {
             return StandingMarks([LEAVES_SPAWN].into());
         }
         let named = self.debts.named_keys.iter().copied().take(MOST_REPORTED + 1);

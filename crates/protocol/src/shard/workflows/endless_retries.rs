@@ -37,12 +37,14 @@ impl Workflows {
         let pause = retry.pause_after(journaled_tries.saturating_add(count)).as_micros().min(1 << 60) as Micros;
         let pause =
             context.random.u64(pause / 2..=pause).max(context.catalog.least_pause_between_attempts(result.last));
-        let period = context.catalog.least_pause_between_tries(result.last);
-        // A try that must not wait for a long period needs a permit of its own.
+        let period = context.catalog.rate_of(result.last).map_or(0, |(_, period)| period);
+        // A permit counts as one use in each period, so a try that comes sooner needs its own. If the journal cannot spare that, the
+        // try still comes sooner: a period may be a day.
         if pause < period && self.live[&id].progress.phase.execution().is_some_and(|it| it.journal_try(position)) {
             return self.send_chains(id, |sent| sent.position == position, executor, context);
         }
-        let (Some(sent), pause) = (self.sent_at(id, position), pause.max(period)) else { return };
+        let Some(sent) = self.sent_at(id, position) else { return };
+        let pause = pause.max(context.catalog.least_pause_between_tries(result.last));
         let refusals = Refusals { count: count.saturating_add(1), last_reason: failure.reason().into() };
         (sent.refusals, sent.resends, sent.due) = (Some(Box::new(refusals)), 0, context.now + pause);
         self.agenda.insert((context.now + pause, id));

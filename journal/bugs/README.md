@@ -12,29 +12,22 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Lost data | [A TypeScript handler with no schema drops a newer build's field](schemaless-handler-drops-field.md) |
 | Wrong answer | [A limit is passed by uses that its queue cannot see](limits-miss-unseen-uses.md) |
 | Wrong answer | [A list without inputs or identities cannot tell two calls apart](lists-that-say-too-little.md) |
+| Crash | [A node that restarts with less memory loads more runs than fit](less-memory-at-restart.md) |
+| Crash | [A panic during a panic costs a node's restart](uncatchable-panics.md) |
 | Hang | [A child waits for a stuck loser that may be its twin](child-waits-for-stuck-loser.md) |
 | Hang | [While one replica is suspended, no other replica of its shard can be moved](drain-waits-for-a-suspended-replica.md) |
 | Hang | [An emptied node with the old cluster file refuses its partner's new host](emptied-partner-refuses-new-host.md) |
+| Hang | [After two deaths of workers, a long replay keeps all other work from the next](lone-replay-holds-up-worker.md) |
 | Hang | [A split or a backup starts over when a shard changes its leader](long-copies-start-over.md) |
 | Hang | [One malformed signal pauses a worker's run](malformed-signal-pauses-run.md) |
-| Hang | [Under TLS, a machine's new host is refused until the others restart](new-host-is-refused-under-tls.md) |
-| Hang | [While one shard is stopped, a restarted machine writes no `cluster.json`](no-cluster-json-beside-stopped-shard.md) |
 | Hang | [One dead gateway of several holds up the checkouts that go to the others](one-gateway-of-several.md) |
 | Hang | [Runs that wait for one another's permits are not shown as deadlocked](permit-deadlock.md) |
+| Hang | [Runs that cannot end keep the room from those that can](stuck-runs-hold-the-room.md) |
 | Hang | [A new shard that has never served halts if two of its founders' logs are damaged first](unfounded-shard-halts.md) |
 | Broken promise | [An abandoned run's open call no longer counts against its limit](abandon-beats-limit.md) |
-| Broken promise | [`certificates` cannot sign with an authority whose name has a field twice](authority-with-repeated-field.md) |
-| Broken promise | [Changing a timeout pauses a worker's runs](changed-timeout-pauses-run.md) |
-| Broken promise | [`up` does not refuse a changed count in `[nodes]`, or a machine's removal from `machines`](edit-of-file-is-ignored.md) |
-| Broken promise | [A cluster file that is edited by hand can put two replicas of a shard on one host](edited-host-is-two-domains.md) |
 | Broken promise | [An incident's length is wrong by the difference between two coordinators' clocks](incident-spans-two-clocks.md) |
-| Broken promise | [`init --config` cannot begin a cluster that has `--no-tls` off loopback, or `--tls` on it](init-guesses-the-scheme.md) |
 | Broken promise | [A child that loses a race during its last step is not undone](losing-child-stands.md) |
-| Broken promise | [Adding a limit fails a run that fitted its journal](new-limit-fails-long-run.md) |
 | Broken promise | [A cut that rejects packets closes the calls of a live leader](rejected-leader-closes-calls.md) |
-| Broken promise | [A removed workflow's schedule goes on starting runs](removed-workflow-is-scheduled.md) |
-| Broken promise | [A search by a renamed label misses a worker's older runs](renamed-label-is-not-found.md) |
-| Broken promise | [A decommissioned machine raises alarms until `finish-upgrade`](retired-machine-alarms-in-upgrade.md) |
 | Broken promise | [With one replica down and a second restarted, a shard waits for an operator](second-restart-waits.md) |
 | Broken promise | [When the outside turns slow by seconds, a small cluster refuses with room for a quarter of a minute](slow-outside-refused.md) |
 | Broken promise | [A node that is told to stop can take longer than 4 s](stop-outlasts-its-limit.md) |
@@ -44,7 +37,6 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 
 | kind | bug |
 |---|---|
-| Lost data | [The undos of a child that timed out reversed the second try](child-and-its-twin.md) |
 | Lost data | [A copy of a running machine, or one resumed from a snapshot, voted with forgotten state](copied-machine-votes.md) |
 | Lost data | [Two WALs that had lost their last flushes, or were old copies, passed for sound](log-tail-lost.md) |
 | Lost data | [An older worker erased a null, which came back as the field's default](null-comes-back-as-default.md) |
@@ -57,6 +49,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Wrong answer | [A JavaScript race undid what other code held, and resumed its loser](javascript-race-revokes-shared-result.md) |
 | Wrong answer | [A killed run's permit was shown as held, and cost a whole period](killed-run-keeps-permit.md) |
 | Wrong answer | [A listing missed a run that ended between two pages, and showed a replaced child twice](listing-misses-runs.md) |
+| Wrong answer | [One loss counted twice](loss-counts-twice.md) |
 | Wrong answer | [A Python call with no `await` was never sent, and its run succeeded](python-call-is-not-awaited.md) |
 | Wrong answer | [After a restore, a child with a random id charges again](random-child-id.md) |
 | Wrong answer | [Trying one gathered child again cancelled the other](retry-cancels-sibling-child.md) |
@@ -68,11 +61,18 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Security | [A peer that has the cluster's secret can speak in another node's name](named-sender.md) |
 | Security | [One token could use up an ingress's memory, and get other clients refused or closed](one-token-takes-the-ingress.md) |
 | Security | [A client that varied a poisonous input took the cluster from the others](varied-poison.md) |
+| Crash | [Reading a type that wraps itself overflowed the stack](endless-type.md) |
 | Crash | [A small node with very many shards that all move the largest values can still run out of memory](limits-add-up.md) |
 | Crash | [An endless handler, a stack overflow or a double panic stopped every service](poisonous-run.md) |
 | Crash | [Runs that were let in while they were small could grow past a node's memory](runs-that-grow.md) |
+| Crash | [A limit on open files that was too low for the layout had all nodes step down, again and again](too-few-files.md) |
+| Crash | [A stack overflow often ended its process after all, or was forgotten, and no log named the code](verdict-dies-with-node.md) |
+| Hang | [A parent waited up to 45 s for a child's result that its own home had dropped](dropped-result-of-a-child.md) |
+| Hang | [A cycle of over 32 waiting runs did not show as paused](long-cycle.md) |
+| Hang | [Under TLS, a machine's new host is refused until the others restart](new-host-is-refused-under-tls.md) |
 | Hang | [Three restarted members waited for the newcomer of a move](old-three-wait-for-a-fourth.md) |
 | Hang | [After a slow spell of the outside, a home let in one workflow at a time](shut-window.md) |
+| Hang | [A null field that no build has makes a later step wait](stray-null-stops-step.md) |
 | Hang | [A step that was tried again in place kept its permit, and passed its rate](tries-in-place-share-a-permit.md) |
 | Broken promise | [A cold start is refused with room to spare, if the outside takes seconds to answer](cold-start-refused.md) |
 | Broken promise | [Crashes can fail more than one checkout in a hundred as `payment_unresolved`](crashes-leave-many-unresolved.md) |
@@ -92,6 +92,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Lost data | [Acknowledged signals ended a workflow that continues after each](backlog-ends-endless-run.md) |
 | Lost data | [Damage to one backup spoiled those built on it](backups-share-damage.md) |
 | Lost data | [A run that was in memory at `finish-upgrade` kept the old rules](busy-run-misses-finish-upgrade.md) |
+| Lost data | [The undos of a child that timed out reversed the second try](child-and-its-twin.md) |
 | Lost data | [A copy that was begun before an override was installed after it, over newer commits](copy-outlasts-override.md) |
 | Lost data | [A flipped bit in the middle of a log was cut off in silence, and two such logs lost confirmed work](damaged-log-cut-silently.md) |
 | Lost data | [A folder from an earlier life took its shard over, with the votes of two nodes that held nothing](earlier-life-among-spares.md) |
@@ -143,7 +144,9 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Lost data | [`TaskGroup.cancel()` undid a finished step](stopped-group-is-undone.md) |
 | Lost data | [A replica that started without its tables cut off the entries that followed them](stranded-log-lost.md) |
 | Lost data | [`continue_as` handed a workflow to a build that failed it for good](successor-fails-on-other-build.md) |
+| Lost data | [A step behind `then` or `catch` was undone in a run that succeeded](then-undoes-handled-chain.md) |
 | Lost data | [A shard restarted without confirmed work, although its two bad disks could be seen](two-bad-disks.md) |
+| Lost data | [An undo made its step wipe the fields that the sender had not set](undo-sets-unset-fields.md) |
 | Lost data | [An `identity` file that failed its checksum, or was missing, emptied the whole data folder](unreadable-identity.md) |
 | Lost data | [An untagged list dropped a field that a namesake vouched for](untagged-list-drops-field.md) |
 | Lost data | [A replica that was found damaged, retired or overridden deleted what could be the only copy](verdicts-delete-data.md) |
@@ -158,6 +161,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Wrong answer | [A charge before `continue_as` was hidden by a clean cancellation](continuing-hides-charge.md) |
 | Wrong answer | [A machine that had been cut off put an old manifest back in force](cut-machine-reverts-deploy.md) |
 | Wrong answer | [Nodes that started while `nodes/` was away founded an empty cluster](data-away-at-start.md) |
+| Wrong answer | [A default name that began with the date charged twice](dated-name-charges-twice.md) |
 | Wrong answer | [All keys shared the inside of a schema's default](default-is-shared.md) |
 | Wrong answer | [A Zod default was transformed twice](default-is-transformed-twice.md) |
 | Wrong answer | [A defect after a charge was a clean failure](defect-hides-charge.md) |
@@ -170,6 +174,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Wrong answer | [A step failed for good, and an outside call reported it, because of a row that was then rolled back](failure-outlives-its-cause.md) |
 | Wrong answer | [A run in no cycle was shown as deadlocked](false-deadlock.md) |
 | Wrong answer | [A leader whose clock ran fast forgot ids early, and they ran again](fast-clock-frees-ids.md) |
+| Wrong answer | [An ingress whose clock was ahead ended a token's overlap at once](fast-ingress-cuts-overlap.md) |
 | Wrong answer | [Five replicas forgot a diverged one if they restarted while it was down](five-forget-a-diverged-replica.md) |
 | Wrong answer | [Writes were lost if a build with `Table::new` led after one with `Table::nested`](flat-after-nested.md) |
 | Wrong answer | [Equal values with many flattened sets had different digests](flattened-set-changes-digest.md) |
@@ -212,6 +217,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Wrong answer | [The note of growth was never written under our systemd unit, and clusters that shared a folder could lose theirs](note-of-growth-missing.md) |
 | Wrong answer | [An old price overtook a confirmed one](old-price-overtakes.md) |
 | Wrong answer | [An old TypeScript worker took another path through a run that a new one had moved on](old-worker-changes-replay.md) |
+| Wrong answer | [An omitted random id changed when its run was replayed](omitted-default-is-not-journaled.md) |
 | Wrong answer | [A cluster whose folder had kept only its plain files began again empty](only-the-plan-left.md) |
 | Wrong answer | [A body in another order joined, if its type made something else of that order](order-taken-for-default.md) |
 | Wrong answer | [A deposed home's late cancellation of a child made another step run twice](orphaned-cancellation.md) |
@@ -220,6 +226,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Wrong answer | [A run that had joined a child, and was paused for long, ran the child again](paused-joiner-reruns-child.md) |
 | Wrong answer | [A new host behind NAT took the old host's claim from a peer's list](peers-list-makes-twin-hosts.md) |
 | Wrong answer | [A poll gave up because one of its steps had once been refused](poll-gives-up.md) |
+| Wrong answer | [A schedule that was deleted and put again ran a time twice](put-again-repeats-time.md) |
 | Wrong answer | [A handled `TaskGroup` put a clean failure in doubt](python-handled-group-leaves-doubt.md) |
 | Wrong answer | [Python values came back changed](python-value-comes-back-changed.md) |
 | Wrong answer | [A step failed for good for a crash that an unsaved row had caused](quarantine-outlives-its-cause.md) |
@@ -230,6 +237,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Wrong answer | [A replay set a pydantic model's unset fields](replay-sets-unset-fields.md) |
 | Wrong answer | [A signal that was sent again after `Unavailable` counted twice](resent-signal-counts-twice.md) |
 | Wrong answer | [After a restore, a checkout was confirmed on another order's charge](restore-other-charge.md) |
+| Wrong answer | [A restored cluster that began under a fast clock stopped its schedules](restore-under-fast-clock.md) |
 | Wrong answer | [A restore used other bytes than it had checked](restore-uses-unchecked-read.md) |
 | Wrong answer | [`workflows resume` said "It is running" of a run that stayed paused](resume-reports-running.md) |
 | Wrong answer | [An undo overtook a queued step, if the code had set `compensate` aside for a while](resumed-undo-overtakes.md) |
@@ -240,8 +248,10 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Wrong answer | [Scheduled times ran again after a restore](schedule-runs-again-after-restore.md) |
 | Wrong answer | [A search left out a sleeping run that an unsaved signal had ended](search-drops-a-sleeper.md) |
 | Wrong answer | [Three founders that were installed afresh began a second, empty cluster](second-founding.md) |
+| Wrong answer | [After two leaps ahead, a schedule's times between them were used up](second-leap-uses-times-up.md) |
 | Wrong answer | [Tries from two restores of one backup were repeated in the wrong order](second-restore-reorders-tries.md) |
 | Wrong answer | [A shard went on answering after a replica had shown that it lacked confirmed work](serves-after-divergence.md) |
+| Wrong answer | [After a leap of under ten minutes, a schedule's times between never came](short-leap-silences-schedule.md) |
 | Wrong answer | [A signal was acknowledged and dropped, if one of another name had had its id](signal-id-across-names.md) |
 | Wrong answer | [Signals reached the code out of the journal's order](signals-out-of-order.md) |
 | Wrong answer | [Some values came back changed, and were not refused](skipped-field-comes-back.md) |
@@ -271,6 +281,8 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Wrong answer | [A refund overtook its charge, and the customer stayed charged](undo-overtakes-step.md) |
 | Wrong answer | [A charge whose result the workflow could not read passed for a refusal](unreadable-result.md) |
 | Wrong answer | [A signal that was acknowledged was dropped, if a later build could not read it](unreadable-signal.md) |
+| Wrong answer | [A child's unsent call put its parent in doubt on a node of the release](unsent-call-doubts-old-parent.md) |
+| Wrong answer | [Leaving out a model's unset nulls broke three kinds of program](unset-nulls-break-programs.md) |
 | Wrong answer | [A rolling upgrade dropped a new field, and debited 100 for 70](upgrade-drops-field.md) |
 | Wrong answer | [After a deploy, a worker's run kept the old build's views and labels](view-keeps-old-build.md) |
 | Wrong answer | [After a restore, a paid invoice was reported as declined](whole-log-replays-refusal.md) |
@@ -293,8 +305,8 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Security | [A token outlived its overlap by as much as one node's clock was ahead](token-outlives-its-overlap.md) |
 | Crash | [A client could make a node run out of memory with long requests on which it hung up](abandoned-requests-pile-up.md) |
 | Crash | [A client could make nodes run out of memory by asking many times for one large result](crowd-asks-for-a-large-result.md) |
+| Crash | [Workers' decisions that waited for memory took every node down](decisions-fill-memory.md) |
 | Crash | [A dropped run that caught everything spun its Python worker](dropped-run-spins-worker.md) |
-| Crash | [Reading a type that wraps itself overflowed the stack](endless-type.md) |
 | Crash | [One step's stray exit or rejection ended its worker](exit-in-a-task-stops-worker.md) |
 | Crash | [A fault that the application had dealt with restarted the node and failed the step](handled-fault.md) |
 | Crash | [An ingress that fell behind its clients took in requests past its memory budget](ingress-outruns-its-budget.md) |
@@ -308,14 +320,14 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Crash | [A `resolve` that was a `partial` kept a Python worker from starting](partial-resolve-stops-worker.md) |
 | Crash | [Nodes panicked at every boot after an item was put back as the manual said](put-back-panics.md) |
 | Crash | [On Python 3.15, a dropped run that caught everything spun its worker](python-315-spins-worker.md) |
+| Crash | [Queries that read a large row closed workers' connections, and ran nodes out of memory](reads-close-connections.md) |
+| Crash | [One long replay ended a Rust worker, and many short ones ended the others](replays-end-workers.md) |
 | Crash | [A client could make a node run out of memory with requests that it never finished](request-memory.md) |
 | Crash | [Large signals with a start, and large answers to queries, ran a node out of memory](requests-and-answers-fill-memory.md) |
 | Crash | [A route that printed while the log hung was blamed, and its node restarted](route-blamed-for-log.md) |
 | Crash | [One search for paused runs killed workers without end](search-kills-workers.md) |
 | Crash | [Signals ignored the shard's bound, so nodes ran out of memory again after every restart](signal-memory.md) |
 | Crash | [A node whose store fell behind grew without bound](store-falls-behind.md) |
-| Crash | [A limit on open files that was too low for the layout had all nodes step down, again and again](too-few-files.md) |
-| Crash | [A stack overflow often ended its process after all, or was forgotten, and no log named the code](verdict-dies-with-node.md) |
 | Crash | [One value or one run ended a whole worker](worker-ends-over-one-value.md) |
 | Hang | [A restart after an abort could wait for ever for the affinity monitor's lock](abort-waits-for-affinity-lock.md) |
 | Hang | [An awaited checkout never ended under Skylark's mixed workers](awaited-checkout-never-ends-in-mixed.md) |
@@ -341,7 +353,6 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Hang | [A machine that died while a replica moved to it blocked the operator's commands for ever](dead-learner.md) |
 | Hang | [One dead outside got workflows refused that did not need it](dead-outside-refuses-others.md) |
 | Hang | [A replica that was heard and could not hear kept two slow ones from electing a leader](deaf-rival-hurries-elections.md) |
-| Hang | [A parent waited up to 45 s for a child's result that its own home had dropped](dropped-result-of-a-child.md) |
 | Hang | [One external system's outage stopped a worker's other code](effect-fills-window.md) |
 | Hang | [In the middle of a move, a leader that could not commit even its first entry kept the lead](elected-with-two-of-four.md) |
 | Hang | [A new field whose default was an enum's member paused replays](enum-default-pauses-replay.md) |
@@ -362,6 +373,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Hang | [`grow`, run on the new machine, stood still and grew nothing](grow-on-new-machine.md) |
 | Hang | [`grow` gave new shards to a dead machine](grow-onto-a-dead-machine.md) |
 | Hang | [`grow` did not move a suspended replica](grow-waits-for-a-suspended-machine.md) |
+| Hang | [A timeout after a handled `TaskGroup` paused its run](handled-group-breaks-timeout.md) |
 | Hang | [A replica never regained its vote while the lead kept changing hands](handovers-starve-rejoin.md) |
 | Hang | [Code that hung while it held the lock of the log was never blamed](hang-with-the-log-locked.md) |
 | Hang | [Disks that had been emptied and had caught up halted a shard that was added later](healed-damage-halts-new-shard.md) |
@@ -394,7 +406,9 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Hang | [A new field with a default paused the runs that had sent its type](new-default-fits-no-build.md) |
 | Hang | [A run that moved from Python 3.11 to a later version could pause](newer-python-pauses-runs.md) |
 | Hang | [With one machine dead, a rebooted machine never wrote `cluster.json`](no-cluster-json-beside-dead-machine.md) |
+| Hang | [While one shard is stopped, a restarted machine writes no `cluster.json`](no-cluster-json-beside-stopped-shard.md) |
 | Hang | [A cluster did not restart if its files gave an address that it no longer remembered](old-file-doubts-sound-host.md) |
+| Hang | [An effect waited for a default of another member of its union](other-members-default-stops-effect.md) |
 | Hang | [An override in a restored cluster that had not started yet kept its coordinator from ever being founded](override-before-first-coordinator.md) |
 | Hang | [`override` was refused when a large zone was lost](override-refused-for-a-lost-zone.md) |
 | Hang | [A cut link between a shard's two voters stopped it, with all three machines up](pair-with-a-cut-link.md) |
@@ -410,6 +424,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Hang | [Recovery elections that could not end kept two sound replicas from electing a leader](recovery-elections-starve-ordinary.md) |
 | Hang | [A caller with a slow disk could never win its recovery election](refusal-leaks-recovery-term.md) |
 | Hang | [Renaming labels paused a worker's run](renamed-labels-pause-run.md) |
+| Hang | [A worker's replay of over 30 s never ends](replay-outlasts-time-limit.md) |
 | Hang | [Resets of a worker's connections barred an innocent call](resets-bar-innocent-call.md) |
 | Hang | [A rolling restart went on past a replica that had yet to find its rot](restart-past-unread-rot.md) |
 | Hang | [A node that restarted while the coordinator was down did not find shards that had moved](restart-without-coordinator.md) |
@@ -425,6 +440,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Hang | [One flipped bit in a machine's list of hosts shut a sound machine out, and stopped the cluster](rotten-hosts-file.md) |
 | Hang | [A task that a route has spawned could block its node's ingress for good, and nothing noticed](routes-task-keeps-ingress.md) |
 | Hang | [One shard's saved state was taken for another's](rows-of-another-shard.md) |
+| Hang | [Under TLS, a mistyped or early cluster file cuts off a healthy machine](running-machine-takes-a-wrong-host.md) |
 | Hang | [Sound handlers in a Rust worker were paused for passing their time limit](rust-worker-starves-handlers.md) |
 | Hang | [A `HashSet` in a flattened enum's variant paused a replay in a Rust worker](set-in-flattened-variant.md) |
 | Hang | [Cancelling a family that had filled its shard could take a quarter of an hour](slow-cancel-of-crowded-family.md) |
@@ -473,6 +489,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Broken promise | [Two refusals came with a remedy that could not work](advice-that-fails.md) |
 | Broken promise | [A setting that was appended to the cluster file was ignored](appended-setting-is-ignored.md) |
 | Broken promise | [An idempotent effect's first attempt began long after its deadline](attempt-after-deadline.md) |
+| Broken promise | [`certificates` cannot sign with an authority whose name has a field twice](authority-with-repeated-field.md) |
 | Broken promise | [No backup could be made once one row passed 10 MiB](backup-of-large-row.md) |
 | Broken promise | [The checks of a bad link missed their time limits on a crowded host](bad-link-on-a-crowded-host.md) |
 | Broken promise | [One unreadable sector in a table restarted the whole node for ever](bad-sector.md) |
@@ -481,6 +498,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Broken promise | [A frozen worker began a call after its run had been undone](call-from-a-closed-connection.md) |
 | Broken promise | [A call with one attempt was made again, past its deadline, after its record was rolled back](call-repeats-past-deadline.md) |
 | Broken promise | [`certificates` spoiled the certificates of an operator's own authority](certificates-spoils-own-authority.md) |
+| Broken promise | [Changing a timeout pauses a worker's runs](changed-timeout-pauses-run.md) |
 | Broken promise | [The simulator failed an upgrade that added a field to a step's input](checkers-refuse-new-field.md) |
 | Broken promise | [A repeated restart stopped two machines, and `undrain` did nothing after a growth](commands-miss-earlier-commands.md) |
 | Broken promise | [The console told an operator twelve things that were false](console-misleads.md) |
@@ -492,16 +510,21 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Broken promise | [A request of 200 bytes was acknowledged and never ended](deep-undo.md) |
 | Broken promise | [A search for paused runs did not replay workers' sleeping runs](deploy-check-misses-workers.md) |
 | Broken promise | [Times that fell due together cancelled one another](due-together-cancelled.md) |
+| Broken promise | [`up` does not refuse a changed count in `[nodes]`, or a machine's removal from `machines`](edit-of-file-is-ignored.md) |
+| Broken promise | [A cluster file that is edited by hand can put two replicas of a shard on one host](edited-host-is-two-domains.md) |
 | Broken promise | [A child with an empty id could not be shown](empty-child-id.md) |
 | Broken promise | [A signal with a start took an empty id](empty-id-starts-run.md) |
 | Broken promise | [Python could not write `IntEnum` keys or combined flags](enum-cannot-be-written.md) |
 | Broken promise | [A leader that was voted out amid a backlog closed 1.7% of a run's payments](failover-into-backlog.md) |
+| Broken promise | [A dataclass of `Failure` stopped its worker from starting](failure-dataclass-inherits-defaults.md) |
 | Broken promise | [A connection was closed for bodies that had long been answered](finished-bodies-held.md) |
 | Broken promise | [A new cluster of six machines served while one of them had never been started](founded-without-a-machine.md) |
 | Broken promise | [A change of leader delayed the suspension of a silent replica](handover-delays-suspension.md) |
 | Broken promise | [A result stayed held after another task had read it](held-receipt-stays.md) |
 | Broken promise | [A history lacked a cancellation that came during `continue_as`](history-lacks-cancellation.md) |
 | Broken promise | [`init-cluster` refused a host name that ends in a dot](host-with-final-dot.md) |
+| Broken promise | [`init --config` cannot begin a cluster that has `--no-tls` off loopback, or `--tls` on it](init-guesses-the-scheme.md) |
+| Broken promise | [`init` refuses machines whose names were published after the first had started](init-refuses-placeholder-names.md) |
 | Broken promise | [A kill was answered too soon if a shard was split just then, and a call followed](kill-answered-after-split.md) |
 | Broken promise | [`workflows kill` said that a run had failed while its charge was open](kill-says-failed-too-soon.md) |
 | Broken promise | [A machine that was named in `without` was given replicas](left-out-machine-is-filled.md) |
@@ -510,7 +533,9 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Broken promise | [A listed run could not retry for ever](listed-run-fills-journal.md) |
 | Broken promise | [Merges waited for room that they did not need, and took room that was not theirs](merges-misjudge-room.md) |
 | Broken promise | [A missing result no longer fitted a nullable field](missing-result-fails-run.md) |
+| Broken promise | [Adding a limit fails a run that fitted its journal](new-limit-fails-long-run.md) |
 | Broken promise | [Services cannot run as programs of their own, and `skylark up` has no `--workers`](no-workers-flag.md) |
+| Broken promise | [A machine with an old disk refuses a file that lacks a decommissioned machine](old-disk-refuses-a-removal.md) |
 | Broken promise | [A host that was typed twice was two failure domains](one-host-is-two-domains.md) |
 | Broken promise | [An operator could not send a declared signal to a worker's run that waited for another](operators-signal-needs-a-wait.md) |
 | Broken promise | [In a lasting overload some homes kept everyone waiting, or flooded the rest](overload-by-luck.md) |
@@ -526,13 +551,17 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Broken promise | [References in a nested model's schema led nowhere](references-under-an-id.md) |
 | Broken promise | [A renewal that was refused was installed all the same](refused-authority-is-used.md) |
 | Broken promise | [A restore that was refused could leave folders, or all its data, behind](refused-restore-leaves-files.md) |
+| Broken promise | [A removed workflow's schedule goes on starting runs](removed-workflow-is-scheduled.md) |
+| Broken promise | [A search by a renamed label misses a worker's older runs](renamed-label-is-not-found.md) |
 | Broken promise | [A certificate that was renewed while the disk was full was never taken up](renewal-lost-on-full-disk.md) |
 | Broken promise | [A start with another input got 503 and not 409, if it had waited for a quarter of a second](resent-conflict-refused.md) |
 | Broken promise | [A rolling restart closed connections that had a request open or on its way](restart-cuts-requests.md) |
 | Broken promise | [A restart ran the old build again if the program's path went through a link](restart-keeps-old-build.md) |
 | Broken promise | [A rolling restart passed over a running node, and reported success](restart-skips-node.md) |
 | Broken promise | [After a restore, ids that the operator had listed called outside again](restore-calls-again.md) |
+| Broken promise | [A restore of an old backup kept the old runtime version](restore-keeps-old-rules.md) |
 | Broken promise | [A decommissioned machine raised alarms for ever](retired-machine-alarms-for-ever.md) |
+| Broken promise | [A decommissioned machine raises alarms until `finish-upgrade`](retired-machine-alarms-in-upgrade.md) |
 | Broken promise | [A schedule ran the times of a pause, and left other times uncounted](schedule-has-several-clocks.md) |
 | Broken promise | [A restored schedule ran a time that fell between `up` and `init`](schedule-runs-before-init.md) |
 | Broken promise | [A replica whose shard's folder was lost started over without end](shard-folder-lost.md) |
@@ -545,6 +574,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Broken promise | [A stopped cluster on one host could not resume while a newer one had its ports](stopped-cluster-loses-ports.md) |
 | Broken promise | [A disk that hung stopped its node by way of the text log](text-log-stops-node.md) |
 | Broken promise | [A shard with three empty or damaged disks waited without saying why](three-bad-disks-say-nothing.md) |
+| Broken promise | [A missing field with a default from the clock was refused](time-default-is-refused.md) |
 | Broken promise | [Each change of the tokens took memory until the node restarted](token-changes-keep-memory.md) |
 | Broken promise | [Traces went out under the wrong name, or with no credentials](trace-variables.md) |
 | Broken promise | [A replica said that it had caught up one flush before its disk stopped counting as bad](trusted-said-too-soon.md) |

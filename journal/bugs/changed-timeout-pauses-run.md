@@ -26,4 +26,4 @@ Asking the worker again after every change would have been one rule fewer. But c
 
 ## Cost
 
-One new command in journals, so the run still pauses until `finish-upgrade`. Code that takes a timer's time from the system's clock no longer pauses at a replay: its timer moves.
+One new command in journals, so the run still pauses until `finish-upgrade`. Code that takes a timer's time from the system's clock no longer pauses at its first replay: its timer moves, and it [pauses when that has fired twice](timer-by-the-clock-never-fires.md).

@@ -1,6 +1,9 @@
 //! A deploy changes the time of a timer that a sleeping run has set.
 
-use std::time::Duration;
+use std::{
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
+    time::Duration,
+};
 
 use tidewater_protocol::{
     Micros, Until,
@@ -134,4 +137,32 @@ fn so_is_one_whose_worker_changes_just_as_it_fires_with_another() {
         cluster.run_for(began + 205 * SECOND - cluster.now());
         assert_eq!(end(&mut cluster), Ok("0 signals".into()));
     }
+}
+
+#[test]
+fn a_run_whose_timer_is_later_in_each_replay_pauses_and_goes_on_under_mended_code() {
+    /// It stands for the system's clock.
+    static SECONDS: AtomicU64 = AtomicU64::new(20);
+    async fn by_the_clock(flow: Flow, (): ()) -> Result<String, Failure> {
+        let span = Duration::from_secs(SECONDS.fetch_add(20, Relaxed));
+        drop(flow.race(flow.signal(&GO), flow.sleep(span)).await);
+        Ok("0 signals".into())
+    }
+    let mut cluster = start(build(by_the_clock));
+    ADA.start(&mut cluster, &());
+    cluster.run_for(30 * SECOND);
+    stage::cut_power(&mut cluster);
+    cluster.run_for(100 * SECOND);
+    let state = ADA.describe(&mut cluster).state;
+    assert!(matches!(&state, RunState::Paused { why } if why.contains("flow.now()")), "{state:?}");
+    replace_workers(&mut cluster, build(trip::<20>), "new");
+    assert_eq!(ADA.result(&mut cluster), Ok("0 signals".into()));
+}
+
+#[test]
+fn each_of_several_builds_may_lengthen_a_timer_that_has_fired() {
+    let (mut cluster, began) = change_to(build(trip::<200>));
+    cluster.run_for(110 * SECOND);
+    replace_workers(&mut cluster, build(trip::<300>), "newer");
+    ends_at(&mut cluster, began + 300 * SECOND, 0);
 }

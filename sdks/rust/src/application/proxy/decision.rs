@@ -23,7 +23,7 @@ pub struct Decision {
     pub(super) time_ms: u64,
     /// Only a run's first decision has it.
     pub(super) seed: Option<Seed>,
-    /// `None` if it is that of the decision before.
+    /// `None` if it is that of the decision before. In the node's own decision, the build that has postponed a fired timer.
     pub(super) build: Option<Arc<str>>,
     pub(super) commands: Vec<Command>,
 }

@@ -193,7 +193,11 @@ impl History {
         let given_up = (replayed > 0).then(|| self.check_replay(lists, names, &mut shown, &mut retimed)).transpose()?;
         retimed.retain(|timer| self.is_awaited(timer) || self.has_fired_early(timer, terms.time_ms));
         if retimed.iter().any(|timer| !self.is_awaited(timer)) {
-            self.accept_retiming(timers::decision_of(retimed));
+            if let Some(timers) = &self.timers {
+                let mut fired = retimed.iter().filter(|timer| !self.is_awaited(timer));
+                fired.try_for_each(|timer| timers.check_postponement(timer, build))?;
+            }
+            self.accept_retiming(timers::decision_of(retimed, Some(build.clone())));
             return Ok(());
         }
         let mut asked = self.asked;
@@ -225,7 +229,7 @@ impl History {
         let seed = self.decided.is_empty().then_some(terms.seed);
         let build = (self.build.as_ref() != Some(build)).then(|| build.clone());
         self.accepted = Some(Arc::new(Decision { time_ms: terms.time_ms, seed, build, commands }));
-        self.accept_retiming(timers::decision_of(retimed));
+        self.accept_retiming(timers::decision_of(retimed, None));
         Ok(())
     }
 
@@ -272,7 +276,7 @@ impl History {
         self.check_replay(lists, names, &mut Shown::default(), &mut retimed)?
             .reconcile(journaled, vec![], || self.failed_waits_for_signals())?;
         retimed.retain(|timer| self.is_awaited(timer));
-        Ok(timers::decision_of(retimed).map(|decision| Retiming { history: self.identity(), decision }))
+        Ok(timers::decision_of(retimed, None).map(|decision| Retiming { history: self.identity(), decision }))
     }
 
     /// A worker fails a run whose input it cannot read. But a successor's input is the workflow's state, which some build has written.

@@ -28,7 +28,7 @@ Until `finish-upgrade`, work is sent and believed as `6fd6bd7e` does. No rule of
 ## Cost
 
 What a former member passes on is dropped, and its sender sends it again. So is what a node relays after `finish-upgrade`, until it has heard of that.
-Across a bad link, each turn takes a signature and some 500 bytes for each peer and class of message. That has not been timed under load. Sound links pay nothing.
+Across a bad link, each turn takes a signature and some 500 bytes for each peer and class of message. On three machines that added about a millisecond to Skylark's median at 500 checkouts a second, and nothing that [could be told from noise](../finds/order-fixes.md#what-the-signatures-cost) at 3,000. Sound links pay nothing.
 
 ## What is left
 

@@ -14,12 +14,12 @@ The check for losses looked only at integers, and a row that could not be read w
 
 A value that a build has written keeps every digit, or its reader waits. A step waits for any row that it cannot read, in all three languages. Only a fraction from a client is still read as the nearest float. So is one that is sent to a worker, which cannot tell a widened `f32` from another language's only kind of float.
 
-Linked code also waits for an input with any number that its integer type refuses, such as `u64::MAX`, -1 or 0.5 for a `u32`. It failed as a defect.
+Linked code also waits for an input with any number that its integer type refuses, such as `u64::MAX`, -1 or 0.5 for a `u32`. It failed as a defect. It waits only in a cluster with no service in workers, since [a worker may pass on a client's wrong number](wrong-number-pauses-linked-step.md).
 
 ## What is left
 
-In a worker such an input still fails as a defect. Two histories look alike: a newer build has widened the type, or a client or another language has sent a wrong number. Waiting was tried, and taken back:
-the protocol of `6fd6bd7e` demands a defect for the second, and a client could pause runs for good. Send no such input until every worker has the wider type.
+In a worker, and in linked code beside workers, such an input still fails as a defect. Two histories look alike: a newer build has widened the type, or a client or another language has sent a wrong number. Waiting was tried, and taken back:
+the protocol of `6fd6bd7e` demands a defect for the second, and a client could pause runs for good. Send no such input until every node and worker has the wider type.
 
 ## Test
 
@@ -27,4 +27,4 @@ the protocol of `6fd6bd7e` demands a defect for the second, and a client could p
 
 ## Cost
 
-A row that no deployed build can read pauses its runs. So does a wrong number that a worker's workflow sends to a linked step.
+A row that no deployed build can read pauses its runs.

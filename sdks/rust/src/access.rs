@@ -45,6 +45,10 @@ pub trait Access {
     fn is_in_worker(&self) -> bool {
         false
     }
+    /// Whether any service of the cluster has its code in workers.
+    fn has_workers(&self) -> bool {
+        true
+    }
     fn get(&mut self, key: &Bytes) -> Option<Bytes>;
     fn set(&mut self, key: Bytes, value: Option<Bytes>);
     fn take(&mut self, key: Bytes, amount: i64, limit: i64) -> bool;

@@ -66,7 +66,9 @@ impl CodeHost for LinkedCode {
     }
 
     fn check_input(&self, effect: Site, input: &[u8], env: &Environment) -> Result<(), InputFault> {
-        watched(effect, &[input], env, || self.read_input(effect.1, input, false)).map_err(InputFault::Withheld)?
+        let has_workers = !env.layout.manifests.is_empty();
+        watched(effect, &[input], env, || self.read_input(effect.1, input, (false, has_workers)))
+            .map_err(InputFault::Withheld)?
     }
 
     fn digest_for_key(&self, (shard, effect): Site, input: &[u8]) -> u64 {

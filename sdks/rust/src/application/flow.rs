@@ -202,6 +202,10 @@ impl Flow {
         self.shared.layout.is_none()
     }
 
+    pub(super) fn has_workers(&self) -> bool {
+        self.shared.layout.as_ref().is_none_or(|layout| !layout.manifests.is_empty())
+    }
+
     pub(super) fn runtime_version(&self) -> RuntimeVersion {
         self.shared.runtime_version.get()
     }

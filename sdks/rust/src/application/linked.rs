@@ -114,9 +114,15 @@ impl LinkedCode {
     }
 
     /// Whether the effect's outside could be given this input.
-    pub fn read_input(&self, effect: HandlerId, input: &[u8], is_in_worker: bool) -> Result<(), InputFault> {
+    pub fn read_input(
+        &self,
+        effect: HandlerId,
+        input: &[u8],
+        (is_in_worker, has_workers): (bool, bool),
+    ) -> Result<(), InputFault> {
         self.enter_effect(effect, |code| (code.read_input)(input, is_in_worker)).map_err(InputFault::Defect)?.map_err(
             |error| {
+                let error = error.for_input(has_workers);
                 if error.is_loss() {
                     InputFault::Loss(Refusal::of_loss("its input", &error))
                 } else {

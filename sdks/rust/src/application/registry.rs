@@ -245,12 +245,14 @@ impl Application {
 }
 
 fn decode_step_input<Input: Value>(input: &[u8], state: &mut State) -> Result<Input, Failure> {
-    judge_input(decode_sent(input, state.access.is_in_worker()), |loss| state.refuse(loss))
+    let decoded = decode_sent(input, state.access.is_in_worker());
+    judge_input(decoded.map_err(|error| error.for_input(state.access.has_workers())), |loss| state.refuse(loss))
 }
 
 /// An input that this build would drop part of pauses the run.
 fn decode_workflow_input<Input: Value>(input: &[u8], flow: &Flow) -> Result<Input, Failure> {
-    judge_input(flow.decode_sent(input), |loss| door::pass_on(Failure::defect(format!("it {}", loss.why))))
+    let decoded = flow.decode_sent(input).map_err(|error| error.for_input(flow.has_workers()));
+    judge_input(decoded, |loss| door::pass_on(Failure::defect(format!("it {}", loss.why))))
 }
 
 fn judge_input<Input>(

@@ -88,6 +88,10 @@ struct Recorder<'a> {
 }
 
 impl Access for Recorder<'_> {
+    fn has_workers(&self) -> bool {
+        self.access.has_workers()
+    }
+
     fn get(&mut self, key: &Bytes) -> Option<Bytes> {
         let value = self.access.get(key);
         self.uses.push((key.clone(), Use::Get(value.clone())));

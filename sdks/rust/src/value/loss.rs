@@ -30,6 +30,12 @@ pub(super) fn is_refusal_to_lose(error: &serde_json::Error, exact: Exact) -> boo
     why.starts_with("unknown field `") || (is_widened && exact == Exact::AllNumbers)
 }
 
+/// Whether such a refusal is of a number that is out of range or has a fraction.
+pub(super) fn is_beyond_integer(error: &serde_json::Error) -> bool {
+    let why = error.to_string();
+    !why.starts_with("unknown field `") && !why.contains(".0`, expected ")
+}
+
 /// Says what was lost when `text` was read as `value`.
 pub(super) fn find<T: Value>(value: &T, text: &[u8], exact: Exact) -> Option<String> {
     let compare = |kept: &[u8]| if kept == text { None } else { compare(text, kept, Reading::of::<T>(), exact) };

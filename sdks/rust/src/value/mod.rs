@@ -44,6 +44,8 @@ impl<T: serde::Serialize + serde::de::DeserializeOwned + PartialEq + 'static> Va
 pub struct Error {
     text: Box<str>,
     is_loss: bool,
+    /// The loss is of a number that an integer type cannot hold.
+    is_beyond_integer: bool,
 }
 
 impl Error {
@@ -51,6 +53,12 @@ impl Error {
     /// keeps all of it.
     pub fn is_loss(&self) -> bool {
         self.is_loss
+    }
+
+    /// A worker may pass on a client's number unchecked, and no build will ever hold a wrong one. So in a cluster that
+    /// `has_workers`, an input beyond its integer type is a defect.
+    pub(crate) fn for_input(self, has_workers: bool) -> Error {
+        Error { is_loss: self.is_loss && !(has_workers && self.is_beyond_integer), ..self }
     }
 }
 
@@ -83,7 +91,7 @@ fn encode_within<T: Value>(value: &T, deepest: usize) -> Result<Bytes, Error> {
         Err(why) => why.to_string(),
     };
     let text = format!("a value of type {} cannot be encoded: {why}", type_name::<T>()).into();
-    Err(Error { text, is_loss: false })
+    Err(Error { text, is_loss: false, is_beyond_integer: false })
 }
 
 /// The value's JSON, with all of its hash sets sorted.
@@ -127,8 +135,12 @@ fn decode_keeping<T: Value>(bytes: &[u8], exact: Exact) -> Result<T, Error> {
     let refusal = |why: String, is_loss| Error {
         text: format!("not a value of type {}: {why}", type_name::<T>()).into(),
         is_loss,
+        is_beyond_integer: false,
     };
-    let unreadable = |why: serde_json::Error| refusal(why.to_string(), loss::is_refusal_to_lose(&why, exact));
+    let unreadable = |why: serde_json::Error| {
+        let is_loss = loss::is_refusal_to_lose(&why, exact);
+        Error { is_beyond_integer: is_loss && loss::is_beyond_integer(&why), ..refusal(why.to_string(), is_loss) }
+    };
     let value = Guarded::new(read::<T>(bytes).map_err(unreadable)?);
     match value.with(|value| loss::find(value, bytes, exact)).unwrap_or_else(door::pass_on) {
         None => Ok(value.consume(|value| value).unwrap_or_else(door::pass_on)),

@@ -80,7 +80,7 @@ impl Connection {
         };
         let queue = code.call_queue(effect);
         let is_at_risk = wanted == StepKind::AtMostOnce && queue.is_at_a_standstill(shared.calls_under_way);
-        match code.read_input(effect, input, true) {
+        match code.read_input(effect, input, (true, true)) {
             Err(InputFault::Loss(loss)) => {
                 return self.send(id, &ToNode::Unfit { why: format!("`{name}` {}", loss.why).as_str().into() });
             }

@@ -161,6 +161,10 @@ fn last_set<'a>(writes: &'a [Write], sought: &[u8]) -> Option<&'a Option<Bytes>>
 }
 
 impl Access for Transaction<'_> {
+    fn has_workers(&self) -> bool {
+        !self.env.layout.manifests.is_empty()
+    }
+
     fn get(&mut self, key: &Bytes) -> Option<Bytes> {
         self.read(key).or_else(|| self.flat_row_of(key, Kind::Table).and_then(|flat| self.read(&flat)))
     }

@@ -83,6 +83,16 @@ fn and_for_one_that_has_gained_a_sign_a_fraction_or_128_bits() {
     assert!(!decode_stored::<u32>(b"\"5\"").unwrap_err().is_loss());
 }
 
+#[test]
+fn an_input_beyond_its_integer_type_is_a_defect_if_a_worker_may_have_sent_it() {
+    let waits =
+        |text: &str, has_workers| decode_stored::<u32>(text.as_bytes()).unwrap_err().for_input(has_workers).is_loss();
+    for text in ["-1", "0.5", "4294967296"] {
+        assert!(waits(text, false) && !waits(text, true), "{text}");
+    }
+    assert!(waits("5.0", true));
+}
+
 /// A worker cannot tell this from a mistake in another language, for which its protocol demands a defect.
 #[test]
 #[should_panic(expected = "it fails as a defect")] // Known issue: journal/bugs/widened-number-is-rounded.md

@@ -1473,5 +1473,15 @@ Each was judged, by reading, by a model that had not made the change.
 | `revocation.test.js` | An expected failure sent a result to a dropped signal, and could never have passed. | Sound. |
 | Two queues in `queues.test.js` | They are expected to fail, since their fix let a loser charge and was undone. | Sound. Their pattern matches two kinds of pause. |
 | The cases of [the commands](finds/commands.md) and of [strain](finds/strain.md) | Some wait longer, or repeat a step of their set-up. One gave way to a unit test. | As strict, but for `token_change_waits_for_disk`, whose bug a very slow host could hide. The unit test is narrower. |
-| Four gathers in `test_results.py`, and one in `test_receipts.py` | They also expect the patch `tidewater.gather`. | The four are sound. Nobody else has judged the fifth. |
-| The console's "a crash hides neither stuck runs…" | It failed if the header never changed. It now judges the header's first text too. | Nobody else has judged it. |
+| Four gathers in `test_results.py`, and one in `test_receipts.py` | They also expect the patch `tidewater.gather`. | Sound. |
+| The console's "a crash hides neither stuck runs…" | It failed if the header never changed. It now judges the header's first text too. | Sound. The old test failed by chance. |
+| `python/long_replay_kills_worker` | It waits up to 300 s, and not 100 and 50, and stops when the run or the worker ends. Its failure in CI was [the product's](bugs/replay-outlasts-time-limit.md), which was mended first. | Sound. It still catches a dying worker. |
+| `a_connection_that_never_catches_up…` | It waits 600 s, and not 60, for a look that takes 49.5 s. It had not failed. | Sound. It would miss a tenfold slowdown. |
+| Process tests that read a log | They wait for their lines. | As strict. |
+| `appended_line_cuts_retention` | It waits 15 s. | It cannot fail by chance. A stalled host could hide the bug. |
+| The cases' labs | They share the stories' harness. Some waits of the set-up are longer, and any uncaught exception exits 2. CI runs 16 at once, and not 24. | Sound. Of 33 cases on `6fd6bd7e`, 25 show their bugs, and the other eight pass under the old labs too. |
+| `tries_in_place_keep_to_a_rate…` | Its second run waits 130 s, since it must queue for 90 s to keep the rate. | Sound. The old limit of 15 s failed a correct product. |
+| `values.txt`, "a null field and a retired one may be dropped" | A stored input's unknown null may stay. | Looser on one field. The old line demanded the bug, and unit tests pin the null. |
+| `test_unawaited.py` | The last decision has one more patch. | Still exact. |
+| `python/default_renames_a_call`, and the tests of a changing default's place in a manifest | The step waits where it failed, and the field is not required. | Sound. The old ones asserted [a bug](bugs/time-default-is-refused.md). |
+| The first drafts of `double_counts.rs`, `long_cycles.rs`, and of tests in `shortage.rs`, `full_queues.rs` and `files.rs` | Their set-ups did not reach their faults. | Sound. The test of a shortage has no control. |

@@ -466,6 +466,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Hang | [A successor's own defect paused it](successors-defect-pauses.md) |
 | Hang | [After two unrelated deaths of workers, all open requests ran one by one](suspects-take-turns.md) |
 | Hang | [A replica that was cut off from its leader stayed suspended](suspended-behind-a-cut-link.md) |
+| Hang | [A worker's timer that was set by the system's clock never fired, and its run showed as sleeping](timer-by-the-clock-never-fires.md) |
 | Hang | [Two replicas that never restarted waited for a third that came back only for a moment](trust-given-up.md) |
 | Hang | [During a move, one machine can hold two of a shard's four voters](two-voters-in-one-domain.md) |
 | Hang | [`compensate` did not return while over 128 other branches sent steps without a pause](undo-waits-behind-a-crowd.md) |
@@ -483,6 +484,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Hang | [With a slow link between its followers, a shard stopped once its leader had restarted](winner-gives-up-on-a-slow-link.md) |
 | Hang | [The winner of every recovery election declined to lead](winner-outside-the-members.md) |
 | Hang | [In a Rust worker, a retry without end repeated its first try for ever](worker-repeats-first-try.md) |
+| Hang | [A client's wrong number paused a worker's run for good at a linked step](wrong-number-pauses-linked-step.md) |
 | Hang | [One stall could cut a home's bound to zero, and an idle cluster then refused everyone](zero-bound.md) |
 | Hang | [The loss of a zone during a move within it stopped the shard](zone-lost-during-a-move.md) |
 | Broken promise | [An abandon took back steps that the history showed as succeeded](abandon-takes-back-steps.md) |

@@ -1,6 +1,6 @@
-# A restored cluster that began under a fast clock stopped its schedules
+# A restored cluster that begins under a fast clock stops its schedules
 
-**Mended.** Wrong answer.
+**Open.** Wrong answer.
 
 Found by [an independent test of clocks and restores](../finds/clocks.md).
 
@@ -10,18 +10,19 @@ The clock was a day ahead when a restored cluster began, and was then set right.
 
 ## Cause
 
-The times up to the cluster's beginning were passed over with no record, so the cursor could not go back.
+The times up to the cluster's beginning are passed over with no record, so the cursor cannot go back. The lost cluster may have run any of them.
 
-## Fix
+## What was tried
 
-The row keeps that span apart from other missed times, since the lost cluster may have run them. It opens them only for a leader whose own clock has gone back to before the beginning that it recorded.
-Treating the span like any other was rejected: a second leader with a slow clock would then run times that the lost cluster had run.
+The row kept that span, and opened it for a leader whose own clock had gone back to before the beginning that it recorded. That was undone.
+A right clock that is put back looks the same, and [then ran the lost cluster's times again](../finds/clocks-second.md). A second run is worse than a delay.
+
+Not tried: the clock's reading during `restore` could tell the two apart where only `up` had the wrong clock.
+
+## What to do
+
+Check the clocks before `up`. Otherwise restore again, or put the schedule under another id.
 
 ## Test
 
-`a_schedule_that_was_restored_by_a_fast_clock_goes_on_once_that_is_set_right` and `another_leaders_slow_clock_runs_no_time_from_before_a_restore`.
-
-## Cost
-
-A right clock that is put back to before the restored cluster began looks the same, and is believed. Only the restore's list then guards the times that the lost cluster ran.
-If only one machine was ahead, and the row has since got another leader, that leader's right clock looks like a slow one. The schedule then waits until the first machine leads it again.
+`a_schedule_that_was_restored_by_a_fast_clock_goes_on_once_that_is_set_right` is expected to fail. `a_clock_that_is_put_back_runs_no_time_from_before_a_restore` has the same history, and needs the other answer.

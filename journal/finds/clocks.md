@@ -11,7 +11,7 @@ Finds 1, 2, 3 and 5 break this promise of `docs/schedules.md`: "To a clock that 
 - **Promise:** the one above.
 - **Trigger:** the new machines' clock is a day ahead when the restored cluster begins, and is then set right. No schedule from the backup runs for a day, unless its `missed` is `all`. If the clock leaps just after the cluster has begun (control), the schedule goes on at once.
 - **Cause:** `StoredSchedule::at` in `S/rules.rs` moves the cursor to `restored_at` by `miss_times`, with no `note_missed`. So `Leaps::go_back` finds no span. The fix of `restore_clock_stops_schedules` covers only a clock that is wrong while `restore` runs.
-- **Fix:** [its page](../bugs/restore-under-fast-clock.md).
+- **Open:** [its page](../bugs/restore-under-fast-clock.md).
 
 ## 2. After two leaps ahead, all the times between them are used up
 

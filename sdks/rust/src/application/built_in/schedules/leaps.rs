@@ -27,10 +27,8 @@ pub(super) struct Leaps {
     used: Vec<Span>,
     /// The least by which a leader's wall clock has been ahead of the shard's age, since the cursor last came up to one.
     least_lead: Option<i64>,
-    /// The end of the last span that was opened again when the cursor went back.
-    reopened_through: Option<WallTime>,
-    /// The times that the last restore passed over. A lost cluster may have run them, so another leader's slow clock must not.
-    restored: Option<Span>,
+    /// The ends of the spans that were opened again when the cursor went back, in order.
+    reopened_ends: Vec<WallTime>,
 }
 
 impl Leaps {
@@ -45,20 +43,6 @@ impl Leaps {
             let length = |&index: &usize| self.missed[index].1.saturating_sub(self.missed[index].0);
             self.missed.remove((0..MOST_SPANS).min_by_key(length).expect("there are several spans"));
         }
-    }
-
-    pub fn note_restore(&mut self, span: Span) {
-        self.restored = Some(span);
-    }
-
-    /// For a leader whose own clock has gone back to before the restored cluster began, and so was ahead then.
-    pub fn doubt_restore(&mut self) {
-        self.restored.take().into_iter().for_each(|span| self.note_missed(span));
-    }
-
-    /// False of a row that runtime version 22 made, until it next misses a time.
-    pub fn has_spans(&self) -> bool {
-        !self.missed.is_empty() || !self.used.is_empty()
     }
 
     pub fn note_clock(&mut self, now: WallTime, age: Micros) {
@@ -84,11 +68,11 @@ impl Leaps {
         }
     }
 
-    /// Once the clock is beyond the spans that were opened again, gives the time up to which they are closed again.
+    /// Once the clock is beyond a span that was opened again, gives the time up to which that is closed again.
     /// The clock that went back may have been the wrong one, and the times between are then not to be made up for.
     pub fn close_again(&mut self, now: WallTime) -> Option<WallTime> {
-        let (end, horizon) = (self.reopened_through.filter(|&end| end <= now)?, now.saturating_sub(GRACE));
-        self.reopened_through.take_if(|_| end <= horizon);
+        let (end, horizon) = (*self.reopened_ends.iter().rfind(|&&end| end <= now)?, now.saturating_sub(GRACE));
+        self.reopened_ends.retain(|&end| end > horizon);
         Some(end.min(horizon))
     }
 
@@ -97,8 +81,18 @@ impl Leaps {
     pub fn go_back(&mut self, cursor: WallTime, now: WallTime) -> bool {
         let mut reopened = Vec::from_iter(self.missed.iter().copied().filter(|&(after, end)| after.max(now) < end));
         reopened.sort_unstable();
-        let Some(through) = reopened.iter().map(|&(_, end)| end).max() else { return false };
-        self.reopened_through = self.reopened_through.max(Some(through));
+        if reopened.is_empty() {
+            return false;
+        }
+        // A clock that is set right may land between two spans, and must close the earlier one.
+        self.reopened_ends.extend(reopened.iter().map(|&(_, end)| end));
+        self.reopened_ends.sort_unstable();
+        self.reopened_ends.dedup();
+        while self.reopened_ends.len() > MOST_SPANS {
+            let between = |&second: &usize| self.reopened_ends[second] - self.reopened_ends[second - 1];
+            let second = (1..self.reopened_ends.len()).min_by_key(between).expect("there are several ends");
+            self.reopened_ends.remove(second - 1);
+        }
         let mut from = now;
         for (after, end) in reopened.into_iter().chain([(cursor, cursor)]) {
             self.used.extend((from < after).then_some((from, after)));

@@ -262,7 +262,7 @@ fn write(
     if change == ScheduleChange::Delete {
         state.delete(&SCHEDULES, key);
         if clock.keeps_leaps {
-            state.put(&PASTS, key, &stored.past(now));
+            state.put(&PASTS, key, &stored.past());
         }
     } else {
         stored.change(parts_of_schedule_key(key)[2], change, clock)?;

@@ -87,19 +87,16 @@ impl StoredSchedule {
             self.leaps.note_missed((self.cursor, through));
             self.cursor = through;
         }
-        if clock.restored_at.is_some_and(|it| clock.now + GRACE < it) {
-            self.leaps.doubt_restore();
-        }
         if clock.now + GRACE < self.cursor && self.leaps.go_back(self.cursor, clock.now) {
             self.cursor = clock.now;
             self.last.iter_mut().for_each(|(_, since)| *since = clock.now);
         }
-        // The lost cluster may have run any time up to then, so only a schedule that asks for all runs them again.
+        // The lost cluster may have run any time up to then, so only a schedule that asks for all runs them again. No span
+        // is noted, or a clock that is put back would run them.
         if let Some(restored_at) =
             clock.restored_at.filter(|&it| self.cursor < it && it <= clock.now && self.schedule.missed != Missed::All)
             && let Some(calendar) = self.calendar()
         {
-            self.leaps.note_restore((self.cursor, restored_at));
             self.miss_times(&calendar, restored_at);
         }
         let before = self.cursor;
@@ -118,10 +115,9 @@ impl StoredSchedule {
         self.leaps.note_missed((free_after, self.cursor));
     }
 
-    /// What outlives the row's deletion. Runtime version 22 kept no spans, and a deletion is the only way to free the times
-    /// that a clock far ahead has used up under it.
-    pub(super) fn past(&self, now: WallTime) -> Past {
-        (if self.leaps.has_spans() { self.cursor } else { self.cursor.min(now) }, self.leaps.clone())
+    /// What outlives the row's deletion.
+    pub(super) fn past(&self) -> Past {
+        (self.cursor, self.leaps.clone())
     }
 
     /// A new row goes on from where a deleted one with its key had stopped, and passes over the times since.

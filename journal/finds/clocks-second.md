@@ -27,9 +27,15 @@ The scripts wait for fixed times, so unit tests in `leap_tests.rs` stand in for 
 - **Cause:** `StoredSchedule::past` in `S/rules.rs` took the cursor of a row with no spans back to the present.
 - **Fix:** [that exception is gone](../bugs/put-again-repeats-time.md).
 
+## What held
+
+After the repairs, nine storms had 306 kills, deletions and changes of one clock or all, by up to 200 s. In some 17,000 runs of nine schedules, no run's id was met twice.
+
 ## Leads
 
-All are by reading, and older than these fixes.
+The first two are by reading, and older than these fixes.
 
 - A schedule that the backup has as paused or deleted, or does not have, may have run in the lost cluster. If it is resumed or put again after the restore, a clock that goes back may run those times.
 - A schedule that was deleted before `finish-upgrade` leaves no cursor. If a slow clock puts it again, only the runs' ids guard its times, for one retention.
+- In three of five storms that ended with a leap of 1,000 s, some schedules were still behind after 10 s or 70 s. A further leap of 700 s woke all within 5 s, in four storms of four.
+  The likely cause is that a timer's home leapt a moment before its row's leader, so that it slept for up to ten minutes. That was not traced, nor tried on the earlier build.

@@ -17,11 +17,12 @@ def greet(url, token):
     headers = {"Authorization": "Bearer " + token, "Content-Type": "application/json"}
     request = urllib.request.Request(url + "/v1/workflows/greeter/greet/1", json.dumps("Ada").encode(), headers, method="PUT")
     try:
-        return lab.OPENER.open(request, timeout=12).status
+        status = lab.OPENER.open(request, timeout=12).status
     except urllib.error.HTTPError as refusal:
-        return refusal.code not in (202, 503) and refusal.code
+        status = refusal.code
     except OSError:
         return None
+    return None if status in (202, 503) else status
 
 
 def case():

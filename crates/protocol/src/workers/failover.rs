@@ -55,7 +55,8 @@ impl Workers {
         }
         let is_worker_stalled = state.is_stalled(now);
         let troubled = state.open.iter().filter_map(|(&id, attempt)| {
-            let has_overrun = now - attempt.began > attempt.time_limit;
+            // The wait of a held frame is taken off only when the frame is released.
+            let has_overrun = now - attempt.began > attempt.time_limit && !state.held_reads.has_frame_of(id);
             (has_overrun || is_worker_stalled).then_some((id, attempt.ticket?, attempt.company, has_overrun))
         });
         let mut troubled: Vec<_> = troubled.collect();

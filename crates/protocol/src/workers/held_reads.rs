@@ -52,11 +52,15 @@ impl HeldReads {
         self.frames.is_empty()
     }
 
+    pub fn has_frame_of(&self, id: u32) -> bool {
+        self.counts.contains_key(&id)
+    }
+
     /// A step's frames keep their order, and so do the steps of a line.
     pub fn must_hold(&self, id: u32, is_read: bool, is_in_line: bool) -> bool {
         match is_read {
             true => !self.is_empty() || self.is_window_full(),
-            false => self.counts.contains_key(&id) || (is_in_line && self.line_ends > 0),
+            false => self.has_frame_of(id) || (is_in_line && self.line_ends > 0),
         }
     }
 

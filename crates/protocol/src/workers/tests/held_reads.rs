@@ -42,3 +42,22 @@ fn the_steps_of_a_line_end_in_order_behind_a_held_read() {
     rig.wait(3 * SECOND);
     rig.expect_replies(&[(tickets[0], "read"), (tickets[0], "done"), (tickets[1], "done")]);
 }
+
+#[test]
+fn a_step_does_not_pass_its_time_limit_while_its_read_is_held() {
+    let mut rig = congested();
+    let ticket = rig.step(1);
+    let (_, id) = rig.expect_frame(json!(["step", 1]));
+    rig.workers.connections.get_mut(&connection(1)).unwrap().open.get_mut(&id).unwrap().time_limit = 500 * MILLISECOND;
+    rig.say(1, id, read());
+    while rig.replies.is_empty() && rig.now < 10 * SECOND {
+        rig.wait(MILLISECOND);
+    }
+    rig.expect_replies(&[(ticket, "read")]);
+    rig.wait(400 * MILLISECOND);
+    assert!(rig.take_frames().is_empty(), "the step was cancelled");
+
+    // The limit holds again once the read has been passed on.
+    rig.wait(200 * MILLISECOND);
+    assert_eq!(rig.take_frames()[0], (1, id, json!(["cancel"])));
+}

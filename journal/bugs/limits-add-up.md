@@ -55,7 +55,9 @@ Three changes were tried on that load, each on top of the one before. Nodes abor
 | mimalloc reserves 128 MiB at a time in place of 1 GiB, which `prlimit --data` counts (two runs) | 188 and 58 MB | 1.5 to 1.7 GB |
 
 So the allocator is probably not the main cause. By reading, a node that holds all three shards has three leaders' remembered results and two rooms of runs, each four or five times: about 1.4 GB before its logs.
-That was not profiled. The next thing to try is one budget for both, or checkpoints that do not copy the results. This load has no test of its own.
+That was not profiled. The next thing to try is one budget for both, or checkpoints that do not copy the results.
+
+The case `workers/results-fill-memory` shows it by chance, with 1,500 runs on nodes of 1 GiB.
 
 ## Test
 

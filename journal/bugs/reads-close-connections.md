@@ -17,7 +17,7 @@ The bounds on those buffers took the worker for one that does not read.
 Answers have a window of their own, of 2 MiB a connection (`workers/held_reads.rs`). A pong acknowledges what came before its ping, so no frame is new and no SDK changes.
 While the window is full, the node keeps the `read` frames and makes no answers. Keeping the answers instead would take as much memory as before.
 
-A step's final reply waits behind its own reads, and a line's steps end in order. Calls' answers and decisions never wait. The wait does not count toward a step's time limit.
+A step's final reply waits behind its own reads, and a line's steps end in order. Calls' answers and decisions never wait. The wait [does not count](held-read-passes-time-limit.md) toward a step's time limit.
 
 ## What is left
 

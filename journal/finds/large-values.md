@@ -1,7 +1,7 @@
 # Workers in TypeScript, under storms and short of memory
 
 An independent test of commit f2e257bf, by a record of clients' requests. Paths under "Cause" begin at `crates/`, and the causes are from reading unless a run is named. No case was run on `6fd6bd7e`.
-**Nothing lost confirmed data, charged twice or gave a wrong answer.** The scripts were too heavy to keep as cases, so simulations and unit tests stand for them. "Nodes of 1 GiB" means `prlimit --data`, as in the other cases about memory.
+**Nothing lost confirmed data, charged twice or gave a wrong answer.** Find 4 is the case `workers/results-fill-memory`, at half the size. Simulations and unit tests stand for the other scripts. "Nodes of 1 GiB" means `prlimit --data`, as in the other cases about memory.
 
 ## 1. Workers' decisions that wait for memory take every node down, again after each restart
 

@@ -28,3 +28,21 @@ The fixed build refused 294,021, 316,640 and 300,541, and left none unanswered.
 - The default layout takes about 1% more CPU. No cost in its latency shows through the noise.
 - With workers the median is 0.7 to 9 ms higher in every pair, and one run had a p99 of 264 ms with almost nothing stolen. The cause has not been looked for.
 - With 400 shards both builds were far slower than the guide's figures, which another host gave.
+
+## `d028243f`
+
+| row | build | p50 | p99 | CPU a checkout | memory, GB | stolen |
+|---|---|---|---|---|---|---|
+| the default layout, 30,000 a second | release | 13.0; 11.8; 11.4 | 119; 15.7; 14.1 | 0.678; 0.674; 0.675 | 2.2; 1.7; 1.7 | 7.2; 1.7; 0.1 |
+| | fixed | 12.5; 11.6; 11.5 | 19.2; 15.1; 14.5 | 0.677; 0.680; 0.676 | 1.8; 1.8; 1.7 | 3.8; 0.1; 0.1 |
+| 400 shards on 12 nodes, 30,000 a second | release | 81.3; 49.4; 38.9 | 179; 137; 190 | 0.715; 0.676; 0.668 | 5.4; 5.3; 5.3 | 2.2; 0.2; 0.1 |
+| | fixed | 109; 50.4; 37.1 | 511; 530; 93.0 | 0.678; 0.681; 0.668 | 5.3; 5.7; 5.3 | 3.4; 0.4; 0.0 |
+| Python and TypeScript workers, 5,000 a second | release | 12.2; 11.6; 11.2 | 21.7; 16.8; 15.6 | 2.00; 2.00; 1.96 | 1.2; 1.1; 1.1 | 0.8; 0.2; 0.0 |
+| | fixed | 134; 13.2; 12.6 | 469; 39.2; 24.3 | 1.94; 2.02; 1.99 | 1.3; 1.1; 1.2 | 0.2; 0.0; 0.0 |
+
+The fixed build refused 221 checkouts in its first run with 400 shards, and nothing else was refused in those rows. With 150,000 a second offered for 3 s, the release refused 255,678, 299,866 and 303,000,
+and left 100,959 unanswered in its first run. The fixed build refused 288,485, 326,505 and 299,992, and left none unanswered.
+
+- The default layout shows no cost through the noise.
+- **With workers the fixed build is slower in every pair:** by 1.5 ms at the median in two, and by 122 ms in the first, with almost nothing stolen. Its p99 is 9 to 448 ms higher. The cause has not been looked for.
+- With 400 shards its p99 was higher in two pairs of three.

@@ -12,6 +12,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Lost data | [A TypeScript handler with no schema drops a newer build's field](schemaless-handler-drops-field.md) |
 | Wrong answer | [A limit is passed by uses that its queue cannot see](limits-miss-unseen-uses.md) |
 | Wrong answer | [A list without inputs or identities cannot tell two calls apart](lists-that-say-too-little.md) |
+| Wrong answer | [A restored cluster that begins under a fast clock stops its schedules](restore-under-fast-clock.md) |
 | Crash | [A node that restarts with less memory loads more runs than fit](less-memory-at-restart.md) |
 | Crash | [A panic during a panic costs a node's restart](uncatchable-panics.md) |
 | Hang | [A child waits for a stuck loser that may be its twin](child-waits-for-stuck-loser.md) |
@@ -237,7 +238,6 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Wrong answer | [A replay set a pydantic model's unset fields](replay-sets-unset-fields.md) |
 | Wrong answer | [A signal that was sent again after `Unavailable` counted twice](resent-signal-counts-twice.md) |
 | Wrong answer | [After a restore, a checkout was confirmed on another order's charge](restore-other-charge.md) |
-| Wrong answer | [A restored cluster that began under a fast clock stopped its schedules](restore-under-fast-clock.md) |
 | Wrong answer | [A restore used other bytes than it had checked](restore-uses-unchecked-read.md) |
 | Wrong answer | [`workflows resume` said "It is running" of a run that stayed paused](resume-reports-running.md) |
 | Wrong answer | [An undo overtook a queued step, if the code had set `compensate` aside for a while](resumed-undo-overtakes.md) |
@@ -377,6 +377,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Hang | [A replica never regained its vote while the lead kept changing hands](handovers-starve-rejoin.md) |
 | Hang | [Code that hung while it held the lock of the log was never blamed](hang-with-the-log-locked.md) |
 | Hang | [Disks that had been emptied and had caught up halted a shard that was added later](healed-damage-halts-new-shard.md) |
+| Hang | [A step whose read was held back was paused for passing its time limit](held-read-passes-time-limit.md) |
 | Hang | [A leader whose disk hung did not always give way](hung-disk-leader.md) |
 | Hang | [A move to a node whose disk hung never ended](hung-learner.md) |
 | Hang | [A replica whose disk hung was never suspended, and defeated an override](hung-voter-is-never-suspended.md) |

@@ -34,7 +34,7 @@ pub enum Subscription {
     /// To the parent's home, which names the step as its chain did.
     Saved(StepId),
     /// To the home that the parent started on, and from there to wherever its slot has gone. It is also sent when
-    /// there is [room for the child](super::waiting_children).
+    /// there is room for the child.
     ChildEnded { parent: Bytes, step: StepId, child: Bytes, home: ShardId },
     /// Back to the child's home.
     Over { child: Bytes, step: StepId },

@@ -1485,3 +1485,11 @@ Each was judged, by reading, by a model that had not made the change.
 | `test_unawaited.py` | The last decision has one more patch. | Still exact. |
 | `python/default_renames_a_call`, and the tests of a changing default's place in a manifest | The step waits where it failed, and the field is not required. | Sound. The old ones asserted [a bug](bugs/time-default-is-refused.md). |
 | The first drafts of `double_counts.rs`, `long_cycles.rs`, and of tests in `shortage.rs`, `full_queues.rs` and `files.rs` | Their set-ups did not reach their faults. | Sound. The test of a shortage has no control. |
+| `operator/no_cluster_json_beside_stopped_shard`, `workflows/competing_retries_fill_journal`, `reports/new_limit_fails_long_run` | They wait longer for the right result, now that they must pass. None had failed. | Sound. The first no longer checks "after 15 s", and the second would miss a minute's stall. |
+| `test_released_programs.py`, on an undo's unset nulls | An undo whose type lacks the field gets none. | Sound. The old row demanded the null that wiped fields. |
+| `effect-defaults.test.js` | Its random number has more bits, since two were equal once in 4,096. | Sound. |
+| `permit_overhead.rs` | Late tries are a minute apart, and not a period. | As strict. The old test asserted a stall. |
+| `leap_tests.rs`, and two simulations of schedules | They stand in for four scripts that assumed speed. One is expected to fail since its fix was undone, and one gave way to its opposite. | Sound. The one that went had required an exception that ran times twice. |
+| `operator/fast_ingress_cuts_overlap` | It asks again after a 202. | As strict. |
+| `a_run_whose_timer_is_later_in_each_replay…` | Its power cut came earlier, and it left out the final check, which forbids any pause. | **Less strict.** As the reader asked, it now runs the check and allows only the pause. |
+| `reports/removed_workflow_is_scheduled` | Its set-up waits for the deploy, and does not demand it at once. | The reader named that demand as a risk. It had not failed. |

@@ -32,7 +32,7 @@ def case(it):
         it.insist("POST", PATH + "/pause")
     it.worker(CODE, BILLS="")
     it.stop(old)
-    lab.need(0, lambda: it.insist("PUT", "/v1/workflows/shop/bill/1?wait=false")[0] == 404, "a refusal of new runs")
+    lab.need(60, lambda: it.insist("PUT", f"/v1/workflows/shop/bill/{time.time_ns()}?wait=false")[0] == 404, "a refusal of new runs")
     before = started()
     time.sleep(8)
     more = started() - before

@@ -157,6 +157,9 @@ fn a_run_whose_timer_is_later_in_each_replay_pauses_and_goes_on_under_mended_cod
     assert!(matches!(&state, RunState::Paused { why } if why.contains("flow.now()")), "{state:?}");
     replace_workers(&mut cluster, build(trip::<20>), "new");
     assert_eq!(ADA.result(&mut cluster), Ok("0 signals".into()));
+    cluster.come_to_rest().unwrap();
+    let violations = check(&mut cluster);
+    assert!(violations.iter().all(|it| it.what.starts_with("a workflow cannot go on")), "{violations:?}");
 }
 
 #[test]

@@ -22,6 +22,8 @@ pub struct Player {
     is_open: bool,
     /// Between the lines `! hold` and `! release`, replays get no turns.
     holds_replays: bool,
+    /// Between the lines `! clog` and `! unclog`, nothing is written.
+    is_clogged: bool,
     /// The worker's frames that no line has expected yet.
     heard: VecDeque<(u32, Json)>,
     jobs: (Sender<Progress>, Receiver<Progress>),
@@ -55,6 +57,7 @@ impl Player {
             connection: 0,
             is_open: false,
             holds_replays: false,
+            is_clogged: false,
             heard: VecDeque::new(),
             jobs: channel(),
         };
@@ -77,6 +80,8 @@ impl Player {
             }
             ["!", "hold"] => self.holds_replays = true,
             ["!", "release"] => self.holds_replays = false,
+            ["!", "clog"] => self.is_clogged = true,
+            ["!", "unclog"] => self.is_clogged = false,
             ["!", "slice"] => assert!(self.core.replay(|| false), "no replay is under way"),
             ["!", "silent"] => assert_eq!(self.heard, [], "the worker has said more"),
             ["!", "stop"] => self.core.drain(),
@@ -119,6 +124,9 @@ impl Player {
     fn serve(&mut self) {
         loop {
             self.core.take_output(|_, bytes| {
+                if self.is_clogged {
+                    return;
+                }
                 let mut rest = &std::mem::take(bytes)[..];
                 while let Some((frame, after)) = Frame::split(rest, LARGEST_FRAME).unwrap() {
                     self.heard.push_back((frame.id, frame.decode().unwrap()));

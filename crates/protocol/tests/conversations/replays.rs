@@ -60,3 +60,21 @@ fn a_replay_ends_with_its_connection() {
 ! silent"#,
     );
 }
+
+#[test]
+fn no_other_code_runs_until_the_reply_to_a_lone_replay_is_written() {
+    play(
+        r#"
+! hold
+> 1 ["alone", SHORT]
+< 1 ["begun"]
+! clog
+! release
+> 2 ["step", "shop/echo", "k", "1.1.1/0", {}, 7]
+! unclog
+< 1 ["decision", "*"]
+< 2 ["busy"]
+> 2 ["step", "shop/echo", "k", "1.1.1/0", {}, 7]
+< 2 ["done", [], 7]"#,
+    );
+}

@@ -253,6 +253,8 @@ class Worker:
         if alone is None:
             return
         if alone.id not in alone.connection.open:
+            # The node blames this request for any death before its reply, so that must leave before other code runs.
+            alone.connection.flush()
             self._alone = None
         elif not alone.has_begun and not self._calls and sum(len(it.open) for it in self._connections) == 1:
             alone.has_begun = True

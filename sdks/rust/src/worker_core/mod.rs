@@ -166,6 +166,7 @@ impl WorkerCore {
 
     /// Takes any piece of a connection's stream.
     pub fn receive(&mut self, number: u64, bytes: &[u8]) {
+        self.tend_alone();
         let Some(connection) = self.connections.get_mut(&number) else { return };
         let mut input = std::mem::take(&mut connection.input);
         input.extend_from_slice(bytes);
@@ -295,12 +296,15 @@ impl WorkerCore {
         Ok(())
     }
 
-    /// Begins the request that is to run alone once all others have ended, and notices its own end.
+    /// Begins the request that is to run alone once all others have ended, and ends its turn once its reply is written.
     fn tend_alone(&mut self) {
         let Some(Alone { connection: number, id, body, has_said_begun }) = &mut self.alone else { return };
         let (number, id) = (*number, *id);
         let open: usize = self.connections.values().map(|connection| connection.open.len()).sum();
-        let Some(connection) = self.connections.get_mut(&number).filter(|it| it.open.contains_key(&id)) else {
+        // The node blames this request for any death before its reply, so that must be written before other code runs.
+        let is_under_way =
+            |it: &&mut Connection| it.open.contains_key(&id) || (body.is_none() && !it.output.is_empty());
+        let Some(connection) = self.connections.get_mut(&number).filter(is_under_way) else {
             self.alone = None;
             return;
         };

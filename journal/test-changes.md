@@ -1493,3 +1493,4 @@ Each was judged, by reading, by a model that had not made the change.
 | `operator/fast_ingress_cuts_overlap` | It asks again after a 202. | As strict. |
 | `a_run_whose_timer_is_later_in_each_replay…` | Its power cut came earlier, and it left out the final check, which forbids any pause. | **Less strict.** As the reader asked, it now runs the check and allows only the pause. |
 | `reports/removed_workflow_is_scheduled` | Its set-up waits for the deploy, and does not demand it at once. | The reader named that demand as a risk. It had not failed. |
+| The player of conversations | It replays in slices, as the Rust worker does. | As strict. |

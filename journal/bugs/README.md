@@ -534,6 +534,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Broken promise | [A new limit missed the runs that were waiting for a worker](limit-misses-unbegun-runs.md) |
 | Broken promise | [After a restore, a listed id could expire early and call again](listed-id-expires.md) |
 | Broken promise | [A listed run could not retry for ever](listed-run-fills-journal.md) |
+| Broken promise | [A sound run that was replayed alone was paused for another run's crash](lone-replay-blamed-for-next.md) |
 | Broken promise | [Merges waited for room that they did not need, and took room that was not theirs](merges-misjudge-room.md) |
 | Broken promise | [A missing result no longer fitted a nullable field](missing-result-fails-run.md) |
 | Broken promise | [Adding a limit fails a run that fitted its journal](new-limit-fails-long-run.md) |

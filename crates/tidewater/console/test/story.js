@@ -103,11 +103,13 @@ async function aCrashIsDrawnAsAGraph() {
 }
 
 async function aCheckoutPassesTheBarrierTwice() {
-  const { timelines } = await cluster.get("/v1/timelines");
-  await sleep(1000);
   const timelineOf = ({ workflow, id }) => cluster.get(`/v1/runs/${workflow}/${id}/timeline`);
-  const isCharged = (await Promise.all(timelines.map(timelineOf))).map((it) => it.actions?.length === 12);
-  const { workflow, id } = timelines[isCharged.indexOf(true)];
+  // The list is short, and its checkouts may all be declined, unfinished, or partly forgotten by a change of leader.
+  const { workflow, id } = await eventually("a charged checkout has a whole timeline", async () => {
+    const { timelines } = await cluster.get("/v1/timelines");
+    await sleep(1000);
+    return timelines[(await Promise.all(timelines.map(timelineOf))).findIndex((it) => it.actions?.length === 12)];
+  });
   await openTimeline(`${workflow}/<b>no one`);
   await shows("#timeline", /has no timeline/);
   await openTimeline(`${workflow}/${id}`);

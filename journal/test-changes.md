@@ -1494,3 +1494,4 @@ Each was judged, by reading, by a model that had not made the change.
 | `a_run_whose_timer_is_later_in_each_replay…` | Its power cut came earlier, and it left out the final check, which forbids any pause. | **Less strict.** As the reader asked, it now runs the check and allows only the pause. |
 | `reports/removed_workflow_is_scheduled` | Its set-up waits for the deploy, and does not demand it at once. | The reader named that demand as a risk. It had not failed. |
 | The player of conversations | It replays in slices, as the Rust worker does. | As strict. |
+| The console's `aCheckoutPassesTheBarrierTwice` | It failed once, when one short list of timelines, taken just after a crash, had no charged checkout with all 12 actions. It now lists again until there is one. The list was not kept, and six more tries did not repeat it, so the cause is not proved. | Sound: the guide allows unfinished and incomplete timelines. It would now pass over a stall after the crash, or timelines that are broken only at times. |

@@ -143,6 +143,8 @@ pub fn a_rolling_restart_brings_in_new_certificates_and_stops_at_a_machine_that_
 
     shop(["certificates", "--config", file]).ends_with(0, "Certificates for 3 machines");
     fs::copy(issued("m2.key"), issued("m1.key")).unwrap();
+    // The node may have taken up the sound pair meanwhile, and only another certificate makes it read the key again.
+    fs::write(issued("m1.pem"), fs::read_to_string(issued("m1.pem")).unwrap() + "\n").unwrap();
     sites[0].run("restart --rolling --patience-s 10").ends_with(3, "restarting m1: 0 of 1; node-1 is down");
     machines.wait_for_log(1, "cannot use the certificates");
     let log = |number: usize| fs::read_to_string(sites[number].dir().join(format!("logs/node-{number}.log"))).unwrap();

@@ -1495,4 +1495,4 @@ Each was judged, by reading, by a model that had not made the change.
 | `reports/removed_workflow_is_scheduled` | Its set-up waits for the deploy, and does not demand it at once. | The reader named that demand as a risk. It had not failed. |
 | The player of conversations | It replays in slices, as the Rust worker does. | As strict. |
 | The console's `aCheckoutPassesTheBarrierTwice` | It failed once, when one short list of timelines, taken just after a crash, had no charged checkout with all 12 actions. It now lists again until there is one. The list was not kept, and six more tries did not repeat it, so the cause is not proved. | Sound: the guide allows unfinished and incomplete timelines. It would now pass over a stall after the crash, or timelines that are broken only at times. |
-| `a_rolling_restart_brings_in_new_certificates…` | It failed if the node took up the sound pair before the test had spoiled the key. It now changes the certificate's file too. With a pause of 5 s at that point, the old test failed 2 of 2 in the same words, and the new one passed 3 of 3. | Nobody else has judged it. |
+| `a_rolling_restart_brings_in_new_certificates…` | It failed if the node took up the sound pair before the test had spoiled the key. It now changes the certificate's file too. With a pause of 5 s at that point, the old test failed 2 of 2 in the same words, and the new one passed 3 of 3. | As strict, and the old test was wrong. The race did show a lead, K185: a key that is spoiled alone is not reported. |

@@ -21,3 +21,4 @@ The watchdog needed the interpreter's lock, and `asyncio.run` waits for its thre
 ## Cost
 
 That timer cannot tell a block from a pause. So it waits 15 s longer, and a worker that was paused for over 30 s ends when it resumes.
+A [later test](../finds/released-programs-2.md) noted that `6fd6bd7e` survived such a pause, so the changelog has a step. A timer of CPU time would spare it, but would miss code that sleeps with the lock, and its signal cannot end process 1.

@@ -9,6 +9,7 @@ import inspect
 import threading
 from typing import TYPE_CHECKING
 
+from ._eager import create_lazy_task
 from ._failure import INTERRUPTIONS, Failure, defect, report, shorten, to_wire
 from ._json import BadValue, Codec, Json, LossyValue
 from ._round_trip import read_stable
@@ -59,7 +60,7 @@ def attempt(connection: Connection, id: int, message: Json) -> None:
             end(("unclear", f"`{name}` was cancelled"))
 
     timer = connection.loop.call_later(time_limit_ms / 1000, give_up)
-    task = connection.loop.create_task(run(), context=connection.worker._new_context())
+    task = create_lazy_task(connection.loop, run, connection.worker._new_context())
     connection.worker._calls.add(task)
     return None
 

@@ -190,6 +190,9 @@ class Task(Holder, asyncio.Task[Any]):
         self._releasable: Any = Releasable(coro)
         super().__init__(self._releasable, **options)
 
+    def get_coro(self) -> Any:
+        return self._releasable._inner
+
     def cancel(self, msg: Any = None) -> bool:
         caller = sys._getframe(1)
         if not asyncio.Future.done(self):

@@ -32,6 +32,8 @@ _CLOSING_ROUNDS = 16
 
 SHIELDED, ACCOUNTED_FOR = 1, 2
 
+_WITHOUT_RESULTS = "sleep", "compensate"
+
 # The SDK's own patch. In a journal without it, the code may have read a result after giving it up.
 _REVOCATION = "tidewater.revocation"
 # Likewise: in such a journal, the clean-up of a generator could send nothing.
@@ -198,6 +200,8 @@ class Run(asyncio.AbstractEventLoop):
         task, claims = self._current(), _claims_of(kind, details)
         if task:
             task.leave_groups()
+        elif kind not in _WITHOUT_RESULTS and asyncio._get_running_loop() is self:
+            raise RuntimeError("a task that waits for the flow must be made by `asyncio.create_task`")
         for claim in claims:
             for holder in self._given_up.pop(claim, ()):
                 self._revoke_unless_seen(holder)
@@ -205,14 +209,14 @@ class Run(asyncio.AbstractEventLoop):
             for receipt in self._receipts.before(details[2], self.results, task.known_results()):
                 self.command("patch", receipt, False)
         number = self._open(result, kind, *details)
-        assert task
-        task.asked |= 1 << number
         if kind == "child":
             self._children.open[number] = kind, number, *details
-        if task.is_bare:
-            self._claims[number] = claims
-        if task.is_discarded:
-            self._revoke(task.asked)
+        if task:
+            task.asked |= 1 << number
+            if task.is_bare:
+                self._claims[number] = claims
+            if task.is_discarded:
+                self._revoke(task.asked)
         try:
             value = await result
         except asyncio.CancelledError:
@@ -224,7 +228,7 @@ class Run(asyncio.AbstractEventLoop):
             if is_childs_own and (explained := self._children.explain_cancellation(details[1], details[2], failure)):
                 raise explained from None
             # A chain may have done something before the step that failed.
-            if kind == "chain" and len(details[2]) > 1:
+            if task and kind == "chain" and len(details[2]) > 1:
                 self._hand_over(number, task, is_work=True)
             raise
         finally:
@@ -233,7 +237,7 @@ class Run(asyncio.AbstractEventLoop):
             self._children.open.pop(number, None)
             if kind == "chain":
                 self._receipts.note_result(number, details[2])
-        if kind not in ("sleep", "compensate"):
+        if task and kind not in _WITHOUT_RESULTS:
             self._hand_over(number, task, is_work=kind != "signal")
         return self.read(number, codec, value) if codec else value
 
@@ -253,7 +257,9 @@ class Run(asyncio.AbstractEventLoop):
         self._tell("drop", 1 << number)
 
     def _current(self) -> Holder | None:
-        return asyncio.current_task(self)  # type: ignore[return-value]
+        """`None` also in a task that the code has made by `asyncio.Task`, which cannot track results."""
+        task = asyncio.current_task(self)
+        return task if isinstance(task, Holder) else None
 
     def _hand_over(self, number: int, task: Holder, *, is_work: bool) -> None:
         self.results.held |= 1 << number
@@ -377,6 +383,8 @@ class Run(asyncio.AbstractEventLoop):
         self._adopt(task, [])
         task.is_bare, task.closes_generator = False, True
         Task.__init__(task, generator.aclose(), loop=self)
+        # The code has not made this task, so `all_tasks` must not give it to a `gather`.
+        asyncio.tasks._unregister_task(task)
         self._tasks.append(task)
 
     def _unwind(self) -> None:

@@ -7,6 +7,7 @@ from collections import deque
 from contextvars import ContextVar
 from typing import TYPE_CHECKING, Any
 
+from ._eager import create_lazy_task
 from ._failure import INTERRUPTIONS, defect, failure_in, report, shorten, to_wire
 from ._json import BadValue, Json
 from ._state import Hints, State
@@ -39,7 +40,7 @@ class Line:
             first_step._run()
 
     def _begin_next(self) -> asyncio.Task[None]:
-        self._task = self._connection.loop.create_task(self._run(), context=self._connection.worker._new_context())
+        self._task = create_lazy_task(self._connection.loop, self._run, self._connection.worker._new_context())
         return self._task
 
     def hear(self, id: int, value: Json) -> None:

@@ -14,7 +14,7 @@ Any refusal marked every retry around it, whatever the attempt then failed with.
 
 ## Fix
 
-A retry keeps the refusals that its own attempt's code was given, and stops only if the attempt's failure quotes one of them.
+A retry stops only if its own attempt's code was given a refusal. At first the attempt's failure also had to quote it, [which repeated charges](reworded-refusal-charges-again.md).
 
 ## Test
 
@@ -22,4 +22,4 @@ A retry keeps the refusals that its own attempt's code was given, and stops only
 
 ## Cost
 
-A retryable failure in wholly new words counts as the code's own, as the guide says, even if a child's refusal led to it. A run that meets this gets the runtime's patch, which is one line in its journal.
+A run that meets this gets the runtime's patch, which is one line in its journal.

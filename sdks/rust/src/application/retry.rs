@@ -1,14 +1,6 @@
 //! Trying a step again after a refusal that may pass, without repeating the steps that succeeded.
 
-use std::{
-    cell::{Cell, RefCell},
-    future::poll_fn,
-    iter::successors,
-    pin::pin,
-    rc::Rc,
-    task::Poll,
-    time::Duration,
-};
+use std::{cell::Cell, future::poll_fn, iter::successors, pin::pin, rc::Rc, task::Poll, time::Duration};
 
 use super::{
     Failure, Flow, Relation,
@@ -117,8 +109,8 @@ pub(super) struct RetryScope {
     pub attempt: Cell<u32>,
     /// How many of its chains and children are under way, or have done something.
     pub standing: Cell<u32>,
-    /// The retryable failures that those, or undos, have given the code of this attempt.
-    refusals: RefCell<Vec<Failure>>,
+    /// Whether one of those, or an undo, has given the code of this attempt a retryable failure.
+    holds_refusal: Cell<bool>,
     /// Whether there was any such failure, even in an inner retry. Runtime version 22 goes by this alone.
     was_refused: Cell<bool>,
     /// When the retry was built, or when its own attempts last named an undo or compensated.
@@ -154,14 +146,14 @@ impl RetryScope {
     /// For one that a step, a child or an undo gives the code.
     pub fn note_failure(&self, failure: &Failure) {
         if failure.is_retryable() {
-            self.refusals.borrow_mut().push(failure.clone());
+            self.holds_refusal.set(true);
             self.with_outer().for_each(|scope| scope.was_refused.set(true));
         }
     }
 
     /// The last attempt's refusals may be in what the retry gives the code around it.
     fn end<T>(&self, result: T) -> T {
-        self.outer.iter().for_each(|outer| outer.refusals.borrow_mut().extend(self.refusals.take()));
+        self.outer.iter().for_each(|outer| outer.holds_refusal.update(|it| it || self.holds_refusal.get()));
         result
     }
 }
@@ -172,7 +164,7 @@ impl Flow {
     ///
     /// A step's refusal never repeats the steps that succeeded. If the attempt has any, the refused step is tried again
     /// where it stands, with the same input, and its last refusal is not retryable. But a retryable failure that the code
-    /// makes by itself begins a whole new attempt, as a poll needs.
+    /// makes by itself begins a whole new attempt, as a poll needs, unless a refusal has reached the code of this one.
     pub fn retry<T, Attempt: IntoFuture<Output = Result<T, Failure>>>(
         &self,
         retry: Retry,
@@ -181,9 +173,16 @@ impl Flow {
         let round = Cell::new(self.round());
         let future = async move {
             self.begin_wait().await;
-            let (outer, (standing, refusals, was_refused)) = (self.exchange().retry.clone(), Default::default());
-            let scope =
-                Rc::new(RetryScope { outer, retry, attempt: Cell::new(1), standing, refusals, was_refused, round });
+            let (outer, (standing, holds_refusal, was_refused)) = (self.exchange().retry.clone(), Default::default());
+            let scope = Rc::new(RetryScope {
+                outer,
+                retry,
+                attempt: Cell::new(1),
+                standing,
+                holds_refusal,
+                was_refused,
+                round,
+            });
             loop {
                 let failure = {
                     let mut work = pin!(self.within_retry(&scope, || attempt().into_future()));
@@ -195,26 +194,25 @@ impl Flow {
                         result => return scope.end(result),
                     }
                 };
-                if self.would_repeat_steps(&scope, &failure) {
+                if self.would_repeat_steps(&scope) {
                     return scope.end(Err(failure.for_good()));
                 } else if !self.pause_before_retry(retry, scope.attempt.get()).await? {
                     return scope.end(Err(failure));
                 }
-                scope.refusals.take();
+                scope.holds_refusal.set(false);
                 scope.attempt.update(|number| number + 1);
             }
         };
         Own { future }
     }
 
-    /// Whether an attempt has failed by passing on a refusal, after steps that another attempt would repeat.
-    fn would_repeat_steps(&self, scope: &RetryScope, failure: &Failure) -> bool {
+    /// Whether a failed attempt may be passing on a refusal, in any words, after steps that another attempt would repeat.
+    fn would_repeat_steps(&self, scope: &RetryScope) -> bool {
         let (was_refused, standing) = (scope.was_refused.take(), scope.standing.take());
-        let is_passed_on = || scope.refusals.borrow().iter().any(|refusal| failure.quotes(refusal.reason()));
         was_refused
             && standing > 0
             && (self.is_in_worker() || self.patched(RETRIES_GO_ON))
-            && (is_passed_on() || !self.follows_v23())
+            && (scope.holds_refusal.get() || !self.follows_v23())
     }
 
     /// Keeps a join around the retry from holding the results that the attempt's own code receives.

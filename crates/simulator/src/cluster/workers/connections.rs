@@ -153,7 +153,10 @@ impl Cluster {
                         }
                         return;
                     }
-                    for (number, frames) in written {
+                    for (number, mut frames) in written {
+                        if let Some(reorder) = self.workers.reorder {
+                            frames = reordered(&frames, reorder);
+                        }
                         self.note_replies(number, &frames);
                         self.send_to_node(number, WorkerEvent::Received(frames.into()));
                     }
@@ -192,4 +195,14 @@ impl Cluster {
             self.coverage.add("step sent to a worker", frame.body.starts_with(br#"["step""#).into());
         }
     }
+}
+
+fn reordered(mut bytes: &[u8], reorder: fn(&mut [&[u8]])) -> Vec<u8> {
+    let mut frames = vec![];
+    while let Some((_, rest)) = Frame::split(bytes, LARGEST_FRAME).expect("the core wrote it") {
+        frames.push(&bytes[..bytes.len() - rest.len()]);
+        bytes = rest;
+    }
+    reorder(&mut frames);
+    frames.concat()
 }

@@ -64,6 +64,7 @@ pub(super) struct Workers {
     held_calls: Vec<(NodeId, WorkerId, ForWorker)>,
     /// Of processes and of connections.
     last_number: u64,
+    reorder: Option<fn(&mut [&[u8]])>,
 }
 
 struct Process {
@@ -97,6 +98,7 @@ impl Workers {
             connections: BTreeMap::new(),
             held_calls: vec![],
             last_number: 0,
+            reorder: None,
         }
     }
 }
@@ -177,6 +179,11 @@ impl Cluster {
     pub fn hold_replies(&mut self, id: WorkerId) {
         self.note(|_| format!("{id:?}'s frames are held"));
         self.workers.processes.entry(id).and_modify(|process| process.is_held = true);
+    }
+
+    /// Has every worker change the order of the frames that it writes together, against the protocol.
+    pub fn reorder_replies(&mut self, reorder: fn(&mut [&[u8]])) {
+        self.workers.reorder = Some(reorder);
     }
 
     /// Ends a pause, and lets held replies leave.

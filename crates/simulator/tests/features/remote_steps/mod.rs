@@ -7,6 +7,7 @@ mod known_harm;
 mod limited_attempts;
 mod lines;
 mod own_answers;
+mod reordered_replies;
 mod unhealthy;
 mod unsaved_causes;
 

@@ -2,7 +2,7 @@
 //!
 //! A line bears only on speed and fairness, since its steps are validated like any others. That needs one thing of it: the
 //! node must know every write that a step has left to the next. So if any step of a line ends without its uses, the rest are
-//! called back.
+//! called back. They are also called back if the worker answers them out of order.
 
 use std::{collections::VecDeque, sync::Arc};
 
@@ -132,17 +132,36 @@ impl RemoteSteps {
     /// earned more patience for its next turn.
     pub(super) fn tend_lines(&mut self, context: &mut Context) {
         let mut overdue = vec![];
-        for (key, line) in &mut self.lines {
+        for (key, line) in &self.lines {
             let longest = line.away.iter().map(|number| self.tasks[number].longest).max();
-            if longest.is_some_and(|longest| context.now - line.last_heard > LEAST_PATIENCE + 2 * longest)
-                && let Some(Stage::Away(attempt)) = self.tasks.get_mut(&line.away[0]).map(|task| &mut task.stage)
-            {
-                (attempt.told, attempt.began) = (Some(std::mem::take(&mut line.told)), Some(line.last_heard));
-                overdue.push((key.clone(), line.away[0]));
+            if longest.is_some_and(|longest| context.now - line.last_heard > LEAST_PATIENCE + 2 * longest) {
+                overdue.push(key.clone());
             }
         }
-        overdue.into_iter().for_each(|(key, first)| self.call_line_back(&key, first, context));
+        overdue.iter().for_each(|key| self.detach_first_step(key, context));
         self.wake_lines();
+    }
+
+    /// Says whether a message about this task has overtaken an earlier step of its line. Such a message counts for nothing,
+    /// since the node cannot know which values its `get`s were given.
+    pub(super) fn call_back_if_out_of_order(&mut self, number: u64, context: &mut Context) -> bool {
+        let task = &self.tasks[&number];
+        let is_in_line = matches!(&task.stage, Stage::Away(attempt) if attempt.told.is_none());
+        let is_out_of_order = is_in_line && self.lines[&task.key].away[0] != number;
+        if is_out_of_order {
+            self.detach_first_step(&task.key.clone(), context);
+        }
+        is_out_of_order
+    }
+
+    /// Lets the first of the steps that are away go on by itself, and calls the rest back.
+    fn detach_first_step(&mut self, key: &Arc<str>, context: &mut Context) {
+        let line = self.lines.get_mut(key).expect("a line lasts while it has steps away");
+        let first = line.away[0];
+        if let Some(Stage::Away(attempt)) = self.tasks.get_mut(&first).map(|task| &mut task.stage) {
+            (attempt.told, attempt.began) = (Some(std::mem::take(&mut line.told)), Some(line.last_heard));
+            self.call_line_back(key, first, context);
+        }
     }
 
     fn wake_lines(&mut self) {

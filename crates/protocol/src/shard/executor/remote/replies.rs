@@ -65,6 +65,9 @@ impl Executor {
 
     /// A failure ends the attempt where it is. It is the step's outcome, if all that the handler may have read stands.
     fn take_message(&mut self, number: u64, message: ToNode, context: &mut Context) -> Result<(), Failure> {
+        if self.remote.call_back_if_out_of_order(number, context) {
+            return Ok(());
+        }
         let (uses, outcome) = match message {
             ToNode::Read { uses, question } => {
                 self.remote.add_uses(number, uses)?;

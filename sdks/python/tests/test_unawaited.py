@@ -131,7 +131,6 @@ async def test_a_chain_that_is_made_longer_or_awaited_is_not_named():
     assert (await decide(code, [1, True, None]))[1][-1] == [["return", None]]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Known issue: journal/bugs/python-call-is-not-awaited.md")
 async def test_a_coroutine_that_is_put_in_a_list_and_never_awaited_leaves_a_trace():
     async def code(flow):
         _tasks = [forgets_call(flow)]

@@ -18,6 +18,7 @@ from ._failure import Failure, failure_in, from_wire, log, report, shorten
 from ._futures import GIVEN_UP, Gathering, Holder, Relay, Task, awaited_by, is_bare
 from ._generators import finalize
 from ._json import Codec, Json, dumps
+from ._kept_coroutines import kept_coroutines, running_frames
 from ._later_joins import is_joined_later
 from ._receipts import Receipts
 from ._results import Numbers, Results, each
@@ -358,7 +359,11 @@ class Run(asyncio.AbstractEventLoop):
             self._tell("lost", self.results.held & self.results.glimpsed)
             self.results.take(self.results.glimpsed)
         self._tell("drop", self.results.revoke(self.results.held) | sum(1 << number for number in self._waits))
-        if command[0] == "return":
+        if command[0] != "fail":
+            others = [task for task in self._tasks if task is not self._current()]
+            running = running_frames(sys._getframe(1)) if command[0] == "continue-as" else ()
+            for coroutine in kept_coroutines([*running, *others]):
+                self.unsent.add_coroutine(coroutine)
             self.commands += [("patch", name, False) for name in self.unsent.patches()]
         self.commands.append(command)
         self.is_over = True

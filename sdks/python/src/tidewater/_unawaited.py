@@ -14,6 +14,7 @@ from types import CodeType, FrameType
 from typing import Any, TypeAlias
 
 from ._generators import is_collecting
+from ._kept_coroutines import is_own
 
 Origin: TypeAlias = tuple[str, int]
 """The file and the line that made a call."""
@@ -29,12 +30,13 @@ _MOST_NAMED = 16
 
 
 class Unsent:
-    """The calls, chains, children and signals that a run's code has made, and has not awaited."""
+    """The calls, chains, children, signals and coroutines that a run's code has made, and has not awaited."""
 
-    __slots__ = ("_last", "_names")
+    __slots__ = ("_coroutines", "_last", "_names")
 
     def __init__(self) -> None:
         self._names: dict[int, str] = {}
+        self._coroutines: dict[str, None] = {}
         self._last = 0
 
     def add(self, name: str) -> int:
@@ -46,9 +48,13 @@ class Unsent:
     def remove(self, ticket: int) -> None:
         self._names.pop(ticket, None)
 
+    def add_coroutine(self, coroutine: Any) -> None:
+        self._coroutines[f"{coroutine.cr_code.co_name}()"] = None
+
     def patches(self) -> list[str]:
-        """These have the node name them in the result of a run that returns."""
-        return [_UNSENT + name for name in itertools.islice(dict.fromkeys(self._names.values()), _MOST_NAMED)]
+        """These have the node name them in the result of a workflow that succeeds."""
+        names = dict.fromkeys(self._names.values()) | self._coroutines
+        return [_UNSENT + name for name in itertools.islice(names, _MOST_NAMED)]
 
 
 def note_unawaited(origins: list[Origin], frame: FrameType) -> None:
@@ -113,6 +119,10 @@ def watch_coroutines() -> None:
     def note_and_warn(coroutine: Any) -> None:
         if coroutine.cr_origin and (frame := sys._getframe().f_back):
             note_unawaited([it[:2] for it in coroutine.cr_origin], frame)
+        unsent = getattr(asyncio._get_running_loop(), "unsent", None)
+        # The collector may free another run's coroutine.
+        if isinstance(unsent, Unsent) and not is_collecting() and is_own(coroutine):
+            unsent.add_coroutine(coroutine)
         warn(coroutine)
 
     warnings._warn_unawaited_coroutine = note_and_warn  # type: ignore[attr-defined]

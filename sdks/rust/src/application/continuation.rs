@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Failure, Flow, Value, Workflow, check_size, failure::encode, flow::Exchange, inbox::UnreadSignal,
-    leftovers::of_earlier_runs,
+    leftovers::{of_earlier_runs, split_unsent},
 };
 use crate::{Labels, Outcome, WallTime};
 
@@ -27,7 +27,7 @@ pub struct Handover {
 impl Handover {
     /// What the earlier runs have left behind, as the end of a failure's reason.
     pub fn leftovers(&self) -> String {
-        of_earlier_runs(&self.leftovers)
+        of_earlier_runs(split_unsent(&self.leftovers).1)
     }
 }
 
@@ -91,6 +91,7 @@ impl Exchange {
         (self.inbox.latest, self.inbox.is_cancelled) = (handover.latest_time, handover.is_cancelled);
         self.history.iter_mut().for_each(|history| history.inherit(handover.is_cancelled));
         (self.labels, self.has_new_labels) = (handover.labels.clone(), true);
-        self.ledger.inherited = handover.leftovers.clone();
+        let (unsent, lists) = split_unsent(&handover.leftovers);
+        (self.ledger.unsent, self.ledger.inherited) = (unsent, lists.into());
     }
 }

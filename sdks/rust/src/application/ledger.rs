@@ -30,7 +30,7 @@ pub(super) struct Ledger {
     pub inherited: String,
     /// Set if the code has succeeded, and the run fails all the same because its output cannot be kept.
     pub is_output_refused: bool,
-    /// The names of the work that a worker's code had made and not awaited when it returned.
+    /// The names of the work that a worker's code had made and not awaited when it returned or continued.
     pub unsent: Vec<String>,
     /// The steps and children that ended in doubt, by position.
     pub doubts: Vec<(u32, HandlerId, Failure)>,

@@ -16,6 +16,13 @@ const EARLIER_WORK_STANDS: &str = " Done, with no undo: at least one effect or c
 
 const UNSENT: &str = "Never awaited, and so not sent";
 
+/// Begins the lists for a successor if there is unsent work, and follows the names of that, which are a JSON array.
+const AROUND_UNSENT: char = '\0';
+
+/// Of the names of unsent work that a run hands to its successor.
+const MOST_INHERITED_UNSENT: usize = 16;
+const UNSENT_NAME_BYTES: usize = 200;
+
 /// What a workflow that has ended has left behind, beside its outcome.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Leftovers {
@@ -94,7 +101,7 @@ impl Exchange {
     /// For a run that has ended. A failure has its lists in its reason.
     pub(super) fn leftovers(&self, has_succeeded: bool, catalog: &Catalog) -> Leftovers {
         let notes = if has_succeeded {
-            let unsent = list(UNSENT, self.ledger.unsent.iter().cloned());
+            let unsent = list(UNSENT, self.ledger.unsent.iter().map(|name| format!("`{name}`")));
             self.own_lists(catalog) + &of_earlier_runs(self.inherited_lists()) + &unsent
         } else {
             String::new()
@@ -107,10 +114,24 @@ impl Exchange {
         let signals = list("Signals that only a dropped join had", signals);
         let lists = shorten(self.own_lists(catalog) + &signals + self.inherited_lists(), INHERITED_BYTES);
         // Runtime version 22 would show the sentence with every ending.
-        if version >= RuntimeVersion::V23 && self.leaves_work_standing(catalog) {
-            lists + EARLIER_WORK_STANDS
-        } else {
-            lists
+        let stands = version >= RuntimeVersion::V23 && self.leaves_work_standing(catalog);
+        self.unsent_for_successor() + &lists + if stands { EARLIER_WORK_STANDS } else { "" }
+    }
+
+    /// These names are kept apart from the lists, since any of those puts a failure in doubt.
+    fn unsent_for_successor(&self) -> String {
+        if self.ledger.unsent.is_empty() {
+            return String::new();
+        }
+        let names = &self.ledger.unsent[..self.ledger.unsent.len().min(MOST_INHERITED_UNSENT)];
+        format!("{AROUND_UNSENT}{}{AROUND_UNSENT}", serde_json::json!(names))
+    }
+
+    /// For work that a worker's code has made, and never awaited.
+    pub(super) fn note_unsent(&mut self, name: &str) {
+        let name = shorten(name.into(), UNSENT_NAME_BYTES);
+        if !self.ledger.unsent.iter().take(MOST_INHERITED_UNSENT).any(|it| *it == name) {
+            self.ledger.unsent.push(name);
         }
     }
 
@@ -167,6 +188,12 @@ impl Exchange {
             list(heading, steps.map(|(_, step)| name(step.position, step.handler, catalog)))
         })
     }
+}
+
+/// Splits what a run has handed to its successor into the names of unsent work, and the lists.
+pub(super) fn split_unsent(handed: &str) -> (Vec<String>, &str) {
+    let parts = handed.strip_prefix(AROUND_UNSENT).and_then(|rest| rest.split_once(AROUND_UNSENT));
+    parts.map_or((vec![], handed), |(names, lists)| (serde_json::from_str(names).unwrap_or_default(), lists))
 }
 
 /// Takes the lists that a run's predecessors have left.

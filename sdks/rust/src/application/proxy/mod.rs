@@ -275,7 +275,7 @@ impl<'a> Proxy<'a> {
                     if let Some(name) = name.strip_prefix(UNSENT)
                         && self.flow.runtime_version() >= RuntimeVersion::V23 =>
                 {
-                    self.flow.exchange().ledger.unsent.push(format!("`{name}`"));
+                    self.flow.exchange().note_unsent(name);
                 }
                 Command::Patch { name, .. } => self.lists_lost_signals |= name == LOST_SIGNALS_ARE_LISTED,
                 Command::Lost(number) => self.lose(*number),

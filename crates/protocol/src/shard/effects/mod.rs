@@ -6,8 +6,9 @@
 //! Every other path leads to `resolve`, and so does a call that a
 //! restore has [`listed`]. A kill closes a call by [`recalling`] it. A worker makes the calls that are [`remote`].
 //! Operators hear of [`attempts`] that fail, and the next leader of their [`progress`]. A clear answer goes on to its [`recording`],
-//! which may be [`refused`].
+//! which may be [`refused`]. The call of an [`abandoned`] run still counts against its limit.
 
+mod abandoned;
 mod attempts;
 mod inquiries;
 mod listed;
@@ -226,6 +227,9 @@ impl Effects {
             return;
         } else if let Some(failure) = lateness(&chain, context) {
             return executor.refuse_step(chain, failure, context);
+        } else if self.is_behind_abandoned_call(handler, executor, context) {
+            let why = "is at its limit until the open call of an abandoned run ends".into();
+            return executor.report_refusal(&chain, why, Tag::default(), context);
         } else if self.rooms.is_full((executor.shard(), handler), context) {
             self.report_obstacle(&chain, executor, context);
             return self.rooms.queue(chain, context);

@@ -106,6 +106,10 @@ impl Rooms {
         self.0.get(&effect.1).is_some_and(|room| room.is_full(context)) || !has_caller(effect, context)
     }
 
+    pub fn open_calls(&self, effect: HandlerId) -> usize {
+        self.0.get(&effect).map_or(0, |room| room.open_calls)
+    }
+
     /// Whether what room is left should be kept for steps that wait for no other shard.
     pub fn is_crowded(&self, effect: HandlerId, env: &Environment) -> bool {
         self.0.get(&effect).is_some_and(|room| {

@@ -14,7 +14,7 @@ use super::{
     report_refusal,
 };
 use crate::{
-    Envelope, Failure, HandlerId, Occurrence, Outcome, RunId, RunMessage, RunOrder,
+    Envelope, Failure, HandlerId, Micros, Occurrence, Outcome, RunId, RunMessage, RunOrder, SECOND,
     application::{KEY_BYTES, WAKE},
     context::Context,
     message::Handoff,
@@ -26,6 +26,8 @@ type Message<'a> = RunMessage<&'a RawValue>;
 
 const NULL: Bytes = Bytes::from_static(b"null");
 const IS_THERE: Outcome = Ok(Bytes::from_static(b"true"));
+/// A shard that is stopped keeps an abandoned run's permits from others for no longer.
+const LONGEST_TELLING: Micros = 10 * SECOND;
 
 /// How a run that has not ended takes a message.
 enum Reception {
@@ -46,6 +48,9 @@ impl Workflows {
         let key = Start::key(HandlerId(workflow), &id);
         if let Some(&delegate) = executor.head().share.delegated.get(&key) {
             return delegate_child(chain, delegate, context);
+        }
+        if matches!(message, RunMessage::Probe(Some(_))) && self.is_just_abandoned(&key, executor, context) {
+            return;
         }
         let run = match self.find_receiver(&key, &message, executor, context) {
             Some(Ok(run)) => run,
@@ -76,6 +81,19 @@ impl Workflows {
                 report_refusal(self.shard, &chain, format!("waits for `{id}`, which is paused"), context)
             }
         }
+    }
+
+    /// Such a run keeps its permits while the shards are told, so that those know its calls when the next holder's come.
+    fn is_just_abandoned(&self, key: &Bytes, executor: &Executor, context: &mut Context) -> bool {
+        let untold = &executor.head().killed;
+        if untold.is_empty() {
+            return false;
+        } else if let Some(run) = self.by_key.get(key) {
+            return untold.contains(run);
+        }
+        let Stored::Ended(run) = executor.state_machine().stored(key, &mut context.store) else { return false };
+        run.ending.outcome.as_ref().is_err_and(Failure::is_killed)
+            && self.age(context) < Micros::from(run.ending.ended_at) * SECOND + LONGEST_TELLING
     }
 
     /// Gives the run in memory, or else the step's outcome. `None` if the step must come again.

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use tidewater_protocol::{
-    Application, Effect, Flow, Idempotent, Layout, Limit, MILLISECOND, Micros, Response, RunOrder, SECOND,
-    ServicePlan, Settings, Unclear, Workflow,
+    Application, Effect, Flow, Idempotent, Layout, Limit, MILLISECOND, Micros, Response, RunOrder, SECOND, ServicePlan,
+    Settings, Unclear, Workflow,
 };
 use tidewater_simulator::{Blueprint, Cluster, Observation};
 
@@ -29,7 +29,7 @@ impl Idempotent<(), ()> for Database {
     }
 }
 
-/// The first run's call takes a minute or so, and the next run waits for its permit.
+/// The first run's call is held open, and the next run waits for its permit.
 fn queue_up(shards: usize) -> Cluster {
     let job = |flow: Flow, key: String| async move { flow.call(&MIGRATE, &key, &()).await };
     let application = Application::new().workflow(&JOB, job).idempotent_effect(&MIGRATE, Database);
@@ -38,13 +38,12 @@ fn queue_up(shards: usize) -> Cluster {
     let layout = Layout::plan(&["a", "b", "c"].map(String::from), &[("database", shards), ("home", 1)].map(plan));
     let mut cluster = Cluster::start(Blueprint { layout: layout.unwrap().into(), ..blueprint });
     cluster.run_for(3 * SECOND);
-    let usual = std::mem::replace(&mut cluster.conditions.outside_time, 120 * SECOND);
+    cluster.nodes().into_iter().for_each(|node| cluster.hold_outside_calls(node));
     let keys = Vec::from_iter((0..100).map(|number| number.to_string()));
     let root = |key: &&String| cluster.layout().address_of("database", key).unwrap().0;
     let (first, next) = (keys.iter().min_by_key(root).unwrap(), keys.iter().max_by_key(root).unwrap());
     FIRST.start(&mut cluster, first);
     cluster.run_for(SECOND);
-    cluster.conditions.outside_time = usual;
     NEXT.start(&mut cluster, next);
     cluster.run_for(SECOND);
     cluster
@@ -59,7 +58,7 @@ fn abandon_and_wait(mut cluster: Cluster, after: Micros) {
     assert!(matches!(FIRST.order(&mut cluster, RunOrder::Abandon), Response::Ended { .. }));
     cluster.run_for(35 * SECOND);
     assert_eq!(calls(&cluster), 1, "the next call has begun beside the abandoned one");
-    cluster.run_for(300 * SECOND);
+    cluster.nodes().into_iter().for_each(|node| cluster.release_outside_calls(node));
     assert_eq!(NEXT.result(&mut cluster), Ok(()));
 }
 

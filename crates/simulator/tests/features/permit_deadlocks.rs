@@ -21,7 +21,6 @@ fn deadlock() -> Cluster {
 }
 
 #[test]
-#[should_panic(expected = "the deadlock is not shown")] // Known issue: journal/bugs/permit-deadlock.md
 fn a_run_that_holds_the_only_permit_for_its_child_shows_as_paused() {
     let state = Role(EXPORT, "whole").describe(&mut deadlock()).state;
     assert!(matches!(state, RunState::Paused { .. }), "the deadlock is not shown: {state:?}");

@@ -6,7 +6,10 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Failure, Flow, Value, Workflow, check_size, failure::encode, flow::Exchange, inbox::UnreadSignal,
+    Failure, Flow, Value, Workflow, check_size,
+    failure::encode,
+    flow::Exchange,
+    inbox::UnreadSignal,
     leftovers::{of_earlier_runs, split_unsent},
 };
 use crate::{Labels, Outcome, WallTime};

@@ -51,7 +51,7 @@ mod workflow;
 
 pub(crate) use branch::Relation;
 pub use built_in::{
-    limits::{Conditions, DISPATCHER, FORFEIT, QUEUE_STEP},
+    limits::{Conditions, DISPATCHER, FORFEIT, PERMIT_DEADLOCK, QUEUE_STEP},
     longest_sleep,
     message::WAKE,
 };

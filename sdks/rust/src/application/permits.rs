@@ -304,7 +304,8 @@ impl Flow {
         tickets.into_iter().flatten().for_each(|ticket| self.give_back(ticket));
         if result.last == QUEUE_STEP {
             match result.outcome.clone().and_then(|answer| super::failure::decode(&answer)) {
-                Ok(Answer { is_granted, alert, .. }) => {
+                Ok(Answer { is_granted, is_deadlocked, alert, .. }) => {
+                    is_deadlocked.then(|| self.watch_deadlock(position));
                     alert.into_iter().for_each(|alert| self.alert_dispatcher(alert));
                     is_granted.then(|| self.decide_ticket(position, Ok(())));
                 }
@@ -312,6 +313,12 @@ impl Flow {
             }
         }
         self.exchange().permits.books().unawaited.extract_if(.., |other| *other == position).count() > 0
+    }
+
+    /// Does nothing if the run has given the ticket up.
+    fn watch_deadlock(&self, position: u32) {
+        let key = self.exchange().permits.books().tickets.get(&position).map(|ticket| ticket.key.clone());
+        key.into_iter().for_each(|key| _ = self.tell_queue(&key, &Operation::Watch(position)));
     }
 
     fn alert_dispatcher(&self, alert: Alert) {

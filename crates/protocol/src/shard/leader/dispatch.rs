@@ -98,7 +98,8 @@ impl Leader {
             (None, Some(StepKind::Handler)) => {
                 let given = (handler == QUEUE_STEP).then(|| {
                     let limit = context.catalog.limit_of_queue(chain.keys.first());
-                    codec::encode(&Conditions { limit, now: workflows.age(context) })
+                    let waiters = chain.trail.kin.as_ref().map(|kin| kin.waiters.clone()).unwrap_or_default();
+                    codec::encode(&Conditions { limit, now: workflows.age(context), waiters })
                 });
                 let given = given.or_else(|| {
                     ScheduleClock::STEPS.contains(&handler).then(|| {

@@ -8,8 +8,13 @@ use bytes::Bytes;
 use smallvec::smallvec;
 
 use super::{
-    Workflows, clients::is_same_input, deadlock::report_any_cycle, eviction::log, holders::ask_about_last_joiner,
-    report_refusal, subscriptions::Publisher,
+    Workflows,
+    clients::is_same_input,
+    deadlock::{report_any_cycle, report_any_permit_deadlock},
+    eviction::log,
+    holders::ask_about_last_joiner,
+    report_refusal,
+    subscriptions::Publisher,
 };
 use crate::{
     Action, Failure, HandlerId, Outcome, RunId, ShardId, StepId,
@@ -356,7 +361,8 @@ impl Workflows {
             return self.answer_parent(id, chain, Ok(Bytes::new()), executor, context);
         }
         let child = &self.live[&id];
-        let is_deadlocked = report_any_cycle(&chain, (child.original, child.start.id()), self.shard, context);
+        let is_deadlocked = report_any_cycle(&chain, (child.original, child.start.id()), self.shard, context)
+            || report_any_permit_deadlock(&chain, child, self.shard, context);
         let publisher = Publisher::new(key, executor.head().resident.subscribers_of(key), asker.original);
         if !is_deadlocked
             && !child.progress.phase.has_ended()

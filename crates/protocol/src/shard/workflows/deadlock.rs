@@ -5,11 +5,20 @@
 //! so nothing is logged: the run shows as paused until a later copy finds no cycle.
 //!
 //! An evicted run sends no copies. Its subscription keeps the names, and it is reloaded to pass new ones on.
+//!
+//! A request for a workflow's permit names them too, and that limit's queue finds the cycles that pass through it.
 
 use std::collections::BTreeSet;
 
-use super::{Run, unsupported::report_refusal};
-use crate::{RunId, ShardId, context::Context, message::Handoff, state_machine::Head};
+use super::{Run, progress::Sent, unsupported::report_refusal};
+use crate::{
+    HandlerId, RunId, RuntimeVersion, ShardId,
+    application::{ChildStep, PERMIT_DEADLOCK, Purpose, QUEUE_STEP},
+    codec,
+    context::{Context, Environment},
+    message::Handoff,
+    state_machine::Head,
+};
 
 const NEAREST_WAITERS: usize = 32;
 /// Of those further off, the greatest ids are named. So the greatest of a long cycle gets all the way round, as in Chang and
@@ -23,7 +32,7 @@ impl Run {
         let further = self.parents.iter().flat_map(|parent| &parent.trail.kin).flat_map(|kin| &kin.waiters);
         let subscribed = head.resident.subscribers_of(&self.start.key).iter().flat_map(|it| &it.waiters);
         let (mut waiters, mut greatest) = (vec![], BTreeSet::new());
-        for run in parents.chain(further.chain(subscribed).copied()) {
+        for run in parents.chain(further.chain(subscribed).chain(&self.first_waiters).copied()) {
             if waiters.contains(&run) {
                 continue;
             } else if waiters.len() < NEAREST_WAITERS {
@@ -35,6 +44,33 @@ impl Run {
         waiters.extend(greatest);
         waiters
     }
+}
+
+/// For the run that this `step` starts. Only a request for a permit needs them so early, since it is answered at once.
+pub(super) fn first_waiters(step: &Handoff, env: &Environment) -> Vec<RunId> {
+    let awaits_end = || codec::decode::<ChildStep>(&step.input).is_ok_and(|it| it.purpose == Purpose::AwaitEnd);
+    match &step.trail.kin {
+        Some(kin) if env.catalog.limits().is_some() && awaits_end() => [&[kin.original], &kin.waiters[..]].concat(),
+        _ => vec![],
+    }
+}
+
+/// A limiter's holder may give its permit back while it awaits a child, so only a workflow's own limit is sure to be a deadlock.
+pub(super) fn asks_for_own_permit(sent: &Sent, workflow: HandlerId, env: &Environment) -> bool {
+    let own_limit = || Some(env.catalog.limits()?.get(&workflow)?.0.as_str());
+    sent.command.hops[0].handler == QUEUE_STEP
+        && sent.position == 0
+        && own_limit() == Some(sent.command.keys.first())
+        && env.layout.runtime_version >= RuntimeVersion::V23
+}
+
+/// For a `step` that waits for the end of `child`. Says whether that is paused in a deadlock of permits.
+pub(super) fn report_any_permit_deadlock(step: &Handoff, child: &Run, home: ShardId, context: &mut Context) -> bool {
+    let is_deadlocked = child.progress.obstacle().is_some_and(|why| why.ends_with(PERMIT_DEADLOCK));
+    if is_deadlocked {
+        report_refusal(home, step, format!("with id `{:.200}` {PERMIT_DEADLOCK}", child.start.id()), context);
+    }
+    is_deadlocked
 }
 
 /// For a `step` that waits for the end of `child`, whose id is `id` and whose home is `home`. Says whether it

@@ -173,6 +173,8 @@ pub struct Run {
     clients: Clients,
     /// The steps of other workflows that wait for its end.
     parents: Vec<Handoff>,
+    /// The runs that wait for it during its first action, before it has any `parents`.
+    first_waiters: Vec<RunId>,
     /// The action that started it, unless that was settled before this leader came.
     first_action: Option<u64>,
     /// For the trace.
@@ -226,6 +228,7 @@ impl Run {
             gathered_when_full: None,
             clients: SmallVec::new(),
             parents: vec![],
+            first_waiters: vec![],
             first_action: None,
             started_by: None,
             alarm: None,

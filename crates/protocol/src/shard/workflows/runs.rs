@@ -2,6 +2,7 @@
 
 use super::{
     Run, Workflows,
+    deadlock::first_waiters,
     phase::Phase,
     progress::{BYTES_OF_A_UNIT, Progress},
     tracing::trace_advance,
@@ -36,10 +37,12 @@ impl Workflows {
         if let Some(parent) = parent {
             (run.progress.tag, run.progress.unannounced) = (parent.trail.tag.clone(), true);
             run.started_by = Some(parent.step());
+            run.first_waiters = first_waiters(parent, context);
         }
         let previous = parent.map_or(self.shard, |parent| parent.trail.previous);
         let origin = Origin { run: id, attempt: 0, previous, listener: self.shard };
         self.advance(origin, Some(Write::Start(Box::new(start))), executor, context);
+        self.run(id).first_waiters = vec![];
         self.take_place(id, context);
         id
     }

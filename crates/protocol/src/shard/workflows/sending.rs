@@ -4,6 +4,7 @@ use std::{collections::BTreeSet, ops::Bound};
 
 use super::{
     Run, Workflows,
+    deadlock::asks_for_own_permit,
     progress::{BYTES_OF_A_UNIT, LOOKS_OF_A_UNIT, Sent},
 };
 use crate::{
@@ -109,6 +110,8 @@ impl Workflows {
                     retries_in_place: false,
                     calls: vec![],
                 }))
+            } else if !waiters.is_empty() && asks_for_own_permit(sent, start.workflow(), context) {
+                Some(Box::new(Kin { waiters: waiters.clone(), ..*Kin::of_run(original) }))
             } else if progress.phase.execution().is_some_and(|it| it.retry_in_place(position).is_some())
                 // What a restore says of a call holds for its step's id, so the next try needs another.
                 && !sent.command.hops.iter().any(|hop| {

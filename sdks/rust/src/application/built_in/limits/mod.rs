@@ -17,7 +17,7 @@ pub use self::queue::{LIMIT_QUEUES, LimitQueue};
 pub use self::{
     dispatcher::DISPATCHER,
     forfeit::FORFEIT,
-    queue::{Conditions, QUEUE_STEP},
+    queue::{Conditions, PERMIT_DEADLOCK, QUEUE_STEP},
 };
 use crate::{Application, Step, Value, Workflow, frames};
 

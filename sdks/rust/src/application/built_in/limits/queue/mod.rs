@@ -6,10 +6,13 @@
 //! A rate is a sliding window. A use counts from its grant until a period after its release, since the call may happen at any
 //! moment between the two. So calls that an outage has held up cannot go out together with later ones.
 
+mod deadlock;
+
 use serde::{Deserialize, Serialize};
 
+pub use self::deadlock::PERMIT_DEADLOCK;
 use crate::{
-    HandlerId, MILLISECOND, Micros, SECOND, ShardId, Slot, State, StepId, Table, access::Refusal,
+    HandlerId, MILLISECOND, Micros, RunId, SECOND, ShardId, Slot, State, StepId, Table, access::Refusal,
     application::BUILT_IN_SERVICE, frames::Limit,
 };
 
@@ -41,6 +44,8 @@ pub struct Conditions {
     pub limit: Option<Limit>,
     /// The shard's age, which no wrong or jumping clock can hurry.
     pub now: Micros,
+    /// The runs that wait for the end of the step's run, if that asks for its own workflow's permit.
+    pub waiters: Vec<RunId>,
 }
 
 /// A position is that of the same run's `Acquire`.
@@ -62,6 +67,8 @@ pub(in crate::application) enum Operation {
         gone: Vec<(StepId, bool)>,
         hands_over: bool,
     },
+    /// Is refused for as long as that request is in a [`deadlock`].
+    Watch(u32),
 }
 
 /// Where a run can be reached.
@@ -78,6 +85,8 @@ pub(in crate::application) struct Address {
 pub(in crate::application) struct Answer {
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub is_granted: bool,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_deadlocked: bool,
     /// What the step's run must do for the dispatcher.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub alert: Option<Alert>,
@@ -132,9 +141,12 @@ struct Ticket {
     granted_at: Option<Micros>,
     previous: Option<StepId>,
     next: Option<StepId>,
+    /// For a holder, the request of a run whose end it waits for.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    awaits: Option<StepId>,
 }
 
-pub(super) fn run(state: &mut State, operation: Operation, Conditions { limit, now }: Conditions) -> Answer {
+pub(super) fn run(state: &mut State, operation: Operation, Conditions { limit, now, waiters }: Conditions) -> Answer {
     let (key, step) = (state.key(), state.step().expect("a query is given no conditions"));
     // A step or a workflow whose limit was removed is simply free. But code that names a limiter relies on it.
     if let (None, Operation::Acquire { .. }, Some((end, _))) = (limit, &operation, key.match_indices('/').nth(1)) {
@@ -153,7 +165,11 @@ pub(super) fn run(state: &mut State, operation: Operation, Conditions { limit, n
     }
     let mut answer = Answer::default();
     match operation {
-        Operation::Acquire { by, uses } => answer.is_granted = open.acquire(step, by, uses),
+        Operation::Acquire { by, uses } => {
+            answer.is_granted = open.acquire(step, by, uses);
+            answer.is_deadlocked = !answer.is_granted && open.mark_holders(step, &waiters);
+        }
+        Operation::Watch(position) => open.refuse_while_deadlocked(StepId { position, ..step }),
         Operation::Begin(position) => open.begin(StepId { position, ..step }),
         Operation::Release(position) => open.release(StepId { position, ..step }),
         Operation::Forfeit(ticket) => _ = open.remove(ticket, true),
@@ -181,7 +197,7 @@ impl OpenQueue<'_, '_> {
         self.edit(previous, |last| last.next = Some(id));
         self.queue.first.get_or_insert(id);
         self.queue.waiters += 1;
-        let mut ticket = Ticket { by, uses, granted_at: None, previous, next: None };
+        let mut ticket = Ticket { by, uses, granted_at: None, previous, next: None, awaits: None };
         let is_granted = *self.queue.first_waiter.get_or_insert(id) == id && self.try_to_grant(&mut ticket);
         self.state.put(&TICKETS, &id.to_text(), &ticket);
         is_granted

@@ -16,7 +16,14 @@ A losing child is only cancelled, and cancelled code that needs nothing more suc
 
 None. The guide says so where it gives the recipe, which is no fix. Running the undos of a child whose code has succeeded was considered and rejected: code names no undo for a step after which it cannot fail, so a checkout would lose its seats and keep its charge. A child that ends just before the cancellation arrives could not be undone either.
 
-Two narrower designs were judged on paper, and not built:
+The first of two narrower designs was built, and tried in the simulator on a race of two children that each hold a room:
+
+| the rooms | without it | with it |
+|---|---|---|
+| differ | both are held, and the loser is named | only the winner's is held |
+| are the same | it is held, and the loser is named | **it is free,** in a run that succeeds and names the winner as perhaps reversed |
+
+That trades a named leftover for lost data, so it was taken out. It also breaks the released rule that cancelled code which needs nothing more finishes as if nothing had happened. The second design was judged on paper.
 
 | design | why not |
 |---|---|

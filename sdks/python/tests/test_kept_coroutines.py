@@ -109,3 +109,12 @@ async def test_a_failure_names_no_coroutine():
         raise Failure("no")
 
     assert await live(code) == [FAIL]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Known issue: journal/bugs/python-call-is-not-awaited.md")
+async def test_a_coroutine_that_only_a_cycle_holds_is_named():
+    async def code(flow):
+        work = [charge(flow)]
+        work.append(work)
+
+    assert named(await live(code)) == ["charge()"]

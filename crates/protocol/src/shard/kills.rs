@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use super::{executor::Executor, watermarks::log_if_higher, workflows::Workflows};
+use super::{effects::Effects, executor::Executor, watermarks::log_if_higher, workflows::Workflows};
 use crate::{
     Incarnation, Message, Micros, RunId, SECOND, ShardId,
     context::Context,
@@ -68,9 +68,19 @@ fn untold(workflows: &Workflows, executor: &Executor) -> Vec<RunId> {
 }
 
 /// In any shard. From this moment it runs no step of those runs, and makes none of their calls.
-pub fn hear((round, watermark): (Round, LowWatermark), executor: &mut Executor, context: &mut Context) {
+///
+/// It does not answer while one of them has a limited call under way, so that their home keeps the permit for a while.
+pub fn hear(
+    (round, watermark): (Round, LowWatermark),
+    effects: &Effects,
+    executor: &mut Executor,
+    context: &mut Context,
+) {
     let (home, message) = (watermark.below.home, LeaderMessage::KillsHeard { round, by: executor.shard() });
     log_if_higher(watermark, executor, context);
+    if effects.has_abandoned_call_of(home, executor, context) {
+        return;
+    }
     executor.send_once_saved(
         context.leader_of(home),
         Message::ForLeader { shard: home, sender: None, message },

@@ -68,6 +68,16 @@ fn an_abandoned_runs_open_call_counts_against_its_limit_wherever_the_probe_falls
 }
 
 #[test]
+fn an_abandoned_run_keeps_its_permit_from_another_shard_for_a_call_that_ends_soon() {
+    let mut cluster = queue_up(2);
+    FIRST.order(&mut cluster, RunOrder::Abandon);
+    cluster.run_for(20 * SECOND);
+    assert_eq!(calls(&cluster), 1, "the next call has begun beside the abandoned one");
+    cluster.nodes().into_iter().for_each(|node| cluster.release_outside_calls(node));
+    assert_eq!(NEXT.result(&mut cluster), Ok(()));
+}
+
+#[test]
 #[should_panic(expected = "the next call has begun beside")] // Known issue: journal/bugs/abandon-beats-limit.md
 fn an_abandoned_runs_open_call_holds_back_a_call_on_another_shard() {
     abandon_and_wait(queue_up(2), 0);

@@ -91,7 +91,7 @@ impl Leader {
             // An ending must not be captured without the refusals that it reports. Recalls are sent again too.
             LeaderMessage::Recall(_) | LeaderMessage::Recalled(_) if backup.is_holding() => {}
             LeaderMessage::LowWatermark(watermark) => watermarks.note(watermark),
-            LeaderMessage::Kills(news) => kills::hear(*news, executor, context),
+            LeaderMessage::Kills(news) => kills::hear(*news, effects, executor, context),
             LeaderMessage::KillsHeard { round, by } => kills.note_heard((round, by), executor, context),
             LeaderMessage::Recall(recall) => {
                 watermarks.note_step_of(recall.chain.trail.run);

@@ -26,8 +26,8 @@ type Message<'a> = RunMessage<&'a RawValue>;
 
 const NULL: Bytes = Bytes::from_static(b"null");
 const IS_THERE: Outcome = Ok(Bytes::from_static(b"true"));
-/// A shard that is stopped keeps an abandoned run's permits from others for no longer.
-const LONGEST_TELLING: Micros = 10 * SECOND;
+/// A stopped shard or an open call keeps an abandoned run's permits from others for no longer. They are promised within 30 s.
+const LONGEST_TELLING: Micros = 25 * SECOND;
 
 /// How a run that has not ended takes a message.
 enum Reception {
@@ -83,7 +83,7 @@ impl Workflows {
         }
     }
 
-    /// Such a run keeps its permits while the shards are told, so that those know its calls when the next holder's come.
+    /// Such a run keeps its permits until every shard has heard of it, and has no limited call of it under way.
     fn is_just_abandoned(&self, key: &Bytes, executor: &Executor, context: &mut Context) -> bool {
         let untold = &executor.head().killed;
         if untold.is_empty() {

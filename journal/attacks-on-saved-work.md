@@ -121,7 +121,7 @@ A sixth person took the last changes to voting and to first starts. With one sli
 
 | in vain | how much |
 |---|---|
-| A voter restarts while its removal has not committed, also in the coordinator. Crashes follow, half of them just as a vote is won back, with cuts, delays and one old or empty disk. | 2,400 seeds kept every promise. In the first 1,400, lasting bad links stopped the shard in 35, and in 105 without [that fix](bugs/four-voters-in-a-line.md). Since the fix for slow links, 11 are left, each with at least three bad links of the six. Those were not traced. |
+| A voter restarts while its removal has not committed, also in the coordinator. Crashes follow, half of them just as a vote is won back, with cuts, delays and one old or empty disk. | 2,400 seeds kept every promise. In the first 1,400, lasting bad links stopped the shard in 35, and in 105 without [that fix](bugs/four-voters-in-a-line.md). Since the fix for slow links, 11 are left, each with at least three bad links of the six. Those were not traced then, and [a cause was found later](bugs/winner-gives-up-in-a-move.md). |
 | A shard that has just been split off has two damaged logs and a third replica with no entry, and the coordinator has one old or empty disk | 43 seeds, and each halted |
 | `scenarios/young_shards.rs` | 3,000 seeds again. [The five that halt](test-changes.md#the-sweep-of-young-shards) are right to. |
 | Real clusters, some with services on nodes of their own: `up` killed five times in a first start; machines started in any order, up to 70 s apart, while a client sends work; nodes emptied or put back in turn at once after readiness, also on 80 machines, and after a restore | about 50 clusters |

@@ -14,7 +14,7 @@ use crate::{
 };
 
 /// The coordinator is told of no move, so the fourth voter stays. Gives the three that do not lead.
-fn stop_a_move_at_four_voters(stage: &mut Stage, shard: ShardId) -> [NodeId; 3] {
+pub fn stop_a_move_at_four_voters(stage: &mut Stage, shard: ShardId) -> [NodeId; 3] {
     let is_spared = |node: &NodeId| *node != stage.ingress;
     let leaving = stage.followers(shard).into_iter().find(is_spared).unwrap();
     stage

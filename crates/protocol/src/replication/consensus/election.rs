@@ -11,6 +11,8 @@ const HASTY_TURNS: u64 = 8;
 const MOST_DOUBLINGS: u32 = 5;
 /// Time for three syncs of a disk that almost counts as hung.
 const MOST_DOUBLINGS_FOR_A_SLOW_DISK: u32 = 8;
+/// How many times longer a winner that has committed nothing waits for its followers. Its rivals wait as long.
+const MOST_STRETCH_FOR_A_WINNER: u64 = 4;
 
 #[derive(Default)]
 pub struct Timers {
@@ -68,7 +70,9 @@ impl Consensus {
         self.raw.raft.set_randomized_election_timeout(ticks);
 
         // A leader that is cut off takes no new work anyway, so there is no hurry for it to give up.
-        let lately = context.now.saturating_sub(4 * context.settings.election_span());
+        // Backing off lets a vote cross a slow link. In a move, a winner may need that same link for its first commit.
+        let patience = if self.members().extra_voter().is_some() { stretch.min(MOST_STRETCH_FOR_A_WINNER) } else { 1 };
+        let lately = context.now.saturating_sub(4 * patience * context.settings.election_span());
         for (&follower, _) in self.answered.iter().filter(|(_, answered)| **answered > lately) {
             self.raw.raft.mut_prs().get_mut(raft_id(follower)).into_iter().for_each(|it| it.recent_active = true);
         }

@@ -65,7 +65,11 @@ impl Sampling {
         }
         let extract =
             |headers: &TraceHeaders| TraceContextPropagator::new().extract_with_context(&Context::new(), headers);
-        let parent = caller.map_or_else(Context::new, extract);
+        // The library would pad a short id, and so join a trace that nobody began.
+        let has_whole_ids = |headers: &&TraceHeaders| {
+            headers.parent.as_bytes().split(|&byte| byte == b'-').skip(1).take(2).map(<[u8]>::len).eq([32, 16])
+        };
+        let parent = caller.filter(has_whole_ids).map_or_else(Context::new, extract);
         let has_parent = parent.has_active_span();
         let id =
             if has_parent { parent.span().span_context().trace_id() } else { self.config.id_generator.new_trace_id() };
@@ -102,6 +106,7 @@ mod tests {
         assert_eq!(by_default(&format!("01-{trace}-{span}-02-more")), 0);
         for malformed in [
             format!("00-{trace}-{span}-01-more"),
+            format!("00-{}-{span}-01", &trace[2..]),
             format!("ff-{trace}-{span}-01"),
             format!("00-{trace}-{span}"),
             format!("00-{}-{span}-01", "0".repeat(32)),

@@ -72,15 +72,17 @@ impl Busy {
         self.workload.audit(&mut self.cluster, &endings).unwrap();
         assert_eq!(check(&mut self.cluster), []);
         assert_eq!(self.cluster.coverage.count("action lost"), 0);
-        let killed = |(_, event): (_, &Event)| {
-            let Event::Trace(Trace::Acted { action, .. }) = event else { return None };
-            if let Action::Advance { run, cause: Cause::Kill, .. } = **action { Some(run) } else { None }
-        };
-        let killed: Vec<_> = self.cluster.history().events(0).filter_map(killed).collect();
-        let (mut callers, mut arrived) = (BTreeMap::new(), BTreeSet::new());
+        let (mut callers, mut arrived, mut killed) = (BTreeMap::new(), BTreeSet::new(), BTreeSet::new());
         for sighting in self.cluster.history().iter() {
             let is_harm = match &sighting.observation {
                 Observation::Reported(Event::Trace(Trace::Discarded { .. })) => true,
+                // A kill closes calls on purpose, which excuses only what comes after it.
+                Observation::Reported(Event::Trace(Trace::Acted { action, .. })) => {
+                    if let Action::Advance { run, cause: Cause::Kill, .. } = **action {
+                        killed.insert(run);
+                    }
+                    false
+                }
                 Observation::Answered { response, .. } => matches!(response, Response::Unavailable(_)),
                 Observation::CalledOutside(call) if call.kind == OutsideKind::Call => {
                     callers.insert(call.step, sighting.node);

@@ -47,7 +47,9 @@ impl<W: Workload> Run<W> {
         // replicas it does without one that is dead. That it does without a hung disk is left to the scenarios.
         let minority = self.cluster.layout().replicas_of(shard) / 2;
         let half_suspended = roster.suspended.filter(|_| !roster.is_recorded);
-        let named = voters.iter().copied().chain(half_suspended.or(self.cluster.half_promoted(shard)));
+        // Three do without a fourth whose promotion is not in the register. The coordinator's shard has no register.
+        let half_promoted = self.cluster.half_promoted(shard).filter(|_| shard == ShardId::COORDINATOR || minority > 1);
+        let named = voters.iter().copied().chain(half_suspended.or(half_promoted));
         let (able, unable): (Vec<NodeId>, Vec<NodeId>) = named.partition(|&voter| lasting.can_save(voter));
         let is_held_up = unable.len() >= minority || unable.iter().any(|&voter| !lasting.is_dead(voter));
         if !can_elect(&able) || (is_held_up && unable.iter().any(|it| voters.contains(it))) {

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use tidewater_protocol::{
     Application, Effect, Failure, Flow, Handler, Layout, Outside, Request, Response, Restoration, RunOrder, SECOND,
-    Settings, Table, Unclear, Until, Workflow,
+    ServicePlan, Settings, Table, Unclear, Until, Workflow,
     schedules::{CHANGE_SCHEDULE, Missed, Overlap, READ_SCHEDULE, Schedule, ScheduleChange, StoredSchedule},
 };
 use tidewater_simulator::{
@@ -205,6 +205,26 @@ fn a_schedule_that_was_put_by_a_clock_a_year_ahead_runs_once_that_is_set_right()
     cluster.nodes().into_iter().for_each(|node| cluster.shift_wall_clock(node, -year));
     run_to(&mut cluster, 25);
     assert!(seconds_run(&mut cluster).contains_key("a"), "it waits for next year");
+}
+
+/// A timer's home may leap before its row's leader does, and hear that the next time is still far off.
+#[test]
+fn no_time_is_missed_after_clocks_have_leapt_one_after_another() {
+    let services = ["reports", "logs"].map(|name| ServicePlan { name: name.into(), shards: 3, nodes: 3, beside: None });
+    let layout = Layout::plan(&["a", "b", "c"].map(String::from), &services).unwrap().into();
+    let mut cluster = Cluster::start(Blueprint { layout, ..stage::blueprint(office(), Settings::default()) });
+    run_to(&mut cluster, 3);
+    let ids = Vec::from_iter((0..10).map(|number| format!("s{number}")));
+    for id in &ids {
+        let schedule = Schedule { missed: Missed::Skip, ..Schedule::new("20 * * * *", "0".into()) };
+        change(&mut cluster, &format!("report/{id}"), ScheduleChange::Put(schedule));
+    }
+    for node in cluster.nodes() {
+        cluster.shift_wall_clock(node, 19 * 60 * SECOND as i64);
+        cluster.run_for(SECOND);
+    }
+    run_to(&mut cluster, 70);
+    assert_eq!(seconds_run(&mut cluster), BTreeMap::from_iter(ids.into_iter().map(|id| (id, vec![20 * 60]))));
 }
 
 #[test]

@@ -4,7 +4,11 @@ use std::future::pending;
 
 use bytes::Bytes;
 
-use super::{SCHEDULES, ScheduleClock, key_in, parts_of_schedule_key, rules::Plan, step_with_clock};
+use super::{
+    SCHEDULES, ScheduleClock, key_in, parts_of_schedule_key,
+    rules::{GRACE, Plan},
+    step_with_clock,
+};
 use crate::{
     Awaitable, Failure, Flow, Handler, HandlerId, Micros, Purpose, SECOND, State, WallTime, Workflow,
     application::{
@@ -30,6 +34,9 @@ pub(super) const SKIP: Handler<(String, Vec<String>), ()> = Handler::new(BUILT_I
 const MOST_EVENTS: usize = 300;
 
 pub(in crate::application) const LONGEST_SLEEP: Micros = 600 * SECOND;
+/// While the clocks of the timer and the row differ by more than this, the row's may be set at any moment. The timer cannot
+/// see that happen, so it asks often enough to miss no time.
+const WATCHFUL_SLEEP: Micros = GRACE / 2;
 
 pub(super) fn advance(
     state: &mut State,
@@ -43,7 +50,8 @@ pub(super) fn advance(
     // The timer sleeps by its home's clock. A small lag is taken for the step's journey, and not for a slow clock.
     let is_same_clock = (asked_at..asked_at + SECOND / 4).contains(&clock.now);
     let home_now = if is_same_clock { clock.now } else { asked_at };
-    plan.wake_at = plan.wake_at.map(|time| home_now + time.saturating_sub(clock.now).min(LONGEST_SLEEP));
+    let longest = if asked_at.abs_diff(clock.now) > WATCHFUL_SLEEP { WATCHFUL_SLEEP } else { LONGEST_SLEEP };
+    plan.wake_at = plan.wake_at.map(|time| home_now + time.saturating_sub(clock.now).min(longest));
     if stored != before {
         state.put(&SCHEDULES, key, &stored);
     }

@@ -17,11 +17,12 @@ The times up to the cluster's beginning are passed over with no record, so the c
 The row kept that span, and opened it for a leader whose own clock had gone back to before the beginning that it recorded. That was undone.
 A right clock that is put back looks the same, and [then ran the lost cluster's times again](../finds/clocks-second.md). A second run is worse than a delay.
 
-Not tried: the clock's reading during `restore` could tell the two apart where only `up` had the wrong clock.
+The clock's reading during `restore` was considered as a bound, and not built. It helps only if the clock went wrong between `restore` and `up`.
+And it can be the wrong reading itself: after a slow clock at `restore`, a clock that is put back would run the lost cluster's times again.
 
 ## What to do
 
-Check the clocks before `up`. Otherwise restore again, or put the schedule under another id.
+Check the clocks before `up`. Otherwise set the clock right, and then restore again or put the schedule under another id.
 
 ## Test
 

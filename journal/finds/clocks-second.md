@@ -33,7 +33,7 @@ After the repairs, nine storms had 306 kills, deletions and changes of one clock
 
 ## Leads
 
-The first two are by reading, and older than these fixes.
+The first two are by reading, and older than these fixes. [Both have since been shown](../bugs/slow-clock-after-restore.md), and so has [the third](../bugs/timer-sleeps-through-a-leap.md).
 
 - A schedule that the backup has as paused or deleted, or does not have, may have run in the lost cluster. If it is resumed or put again after the restore, a clock that goes back may run those times.
 - A schedule that was deleted before `finish-upgrade` leaves no cursor. If a slow clock puts it again, only the runs' ids guard its times, for one retention.

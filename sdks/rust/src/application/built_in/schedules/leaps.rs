@@ -45,6 +45,12 @@ impl Leaps {
         }
     }
 
+    /// No clock that goes back will then open the times up to this one.
+    pub fn forget_missed_through(&mut self, time: WallTime) {
+        self.missed.retain(|&(_, end)| end > time);
+        self.missed.iter_mut().for_each(|(after, _)| *after = time.max(*after));
+    }
+
     pub fn note_clock(&mut self, now: WallTime, age: Micros) {
         let lead = now.wrapping_sub(age) as i64;
         // Jitter must not have the row written at every step.

@@ -12,6 +12,8 @@ mod clock_tests;
 #[cfg(test)]
 mod leap_tests;
 mod leaps;
+#[cfg(test)]
+mod restore_tests;
 mod rules;
 #[cfg(test)]
 mod tests;

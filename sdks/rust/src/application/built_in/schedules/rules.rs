@@ -93,8 +93,7 @@ impl StoredSchedule {
         }
         // The lost cluster may have run any time up to then, so only a schedule that asks for all runs them again. No span
         // is noted, or a clock that is put back would run them.
-        if let Some(restored_at) =
-            clock.restored_at.filter(|&it| self.cursor < it && it <= clock.now && self.schedule.missed != Missed::All)
+        if let Some(restored_at) = self.restore_to_heed(clock).filter(|&it| self.cursor < it)
             && let Some(calendar) = self.calendar()
         {
             self.miss_times(&calendar, restored_at);
@@ -104,10 +103,19 @@ impl StoredSchedule {
         if before < self.cursor && clock.now <= self.cursor + GRACE {
             self.leaps.follow_clock(clock.now, clock.age);
         }
+        // The lost cluster may also have resumed or put a schedule that the backup has as paused, or does not have.
+        if let Some(restored_at) = self.restore_to_heed(clock) {
+            self.leaps.forget_missed_through(restored_at);
+        }
         if !clock.keeps_leaps {
             self.leaps = Default::default();
         }
         changed
+    }
+
+    /// A restore's time that is still to come may be from a fast clock, and must not stop every schedule.
+    fn restore_to_heed(&self, clock: ScheduleClock) -> Option<WallTime> {
+        clock.restored_at.filter(|&it| it <= clock.now && self.schedule.missed != Missed::All)
     }
 
     /// A new row has met no other clock, so it follows one that goes back to any time after `free_after`.

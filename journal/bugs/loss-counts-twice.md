@@ -21,15 +21,18 @@ A leader counts a discarded action before that verdict is saved. If it dies, the
 
 The home notes the further attempts that a counted cut has hit, and ignores those in results. A report takes the highest count among a shard's leaders, in place of their sum.
 
+That left a home which had failed over, or had missed a report, to count every attempt in a result. So a shard now stores at most one new attempt of a run for each verdict that discards work.
+
 ## What is left
 
-Nothing is stored of those further attempts. So `rollbacks` can still be too high if the home fails over before the run's end, or if a shard's report is lost and its result is not. A fix would have each shard store the cuts beside the attempts, and send them with its results. That has not been tried.
+Two shards may lose different attempts to one cut, or one shard may do so in two verdicts. `rollbacks` is then too high if the home fails over before the run's end, or if a shard's report is lost and its result is not.
+A whole fix would have each shard store the cuts beside the attempts, and send them with its results. That needs new forms of every chain, of a shard's checkpoint and of a split's pieces, and has not been built.
 The counts can be too low, as the guides say: lost work leaves no count.
 
 ## Test
 
-`scenarios/double_counts.rs`. Its test `…is_one_rollback_though_the_home_is_away` is expected to fail.
+`scenarios/double_counts.rs`. Its test `a_cut_that_takes_two_attempts_on_two_shards…` is expected to fail.
 
 ## Cost
 
-Eight bytes for each run in memory. If two leaders of a shard discard different orphans of one cut, the report has only the larger number.
+Eight bytes for each run in memory. If two leaders of a shard discard different orphans of one cut, the report has only the larger number. Two cuts that one verdict deals with count once, if the home hears neither report.

@@ -236,7 +236,7 @@ impl StateMachine {
                     self.settle(&action.try_view()?, |_| {}, context)?;
                 }
             }
-            Item::Discarded(numbers) => numbers.into_iter().try_for_each(|number| self.discard(number))?,
+            Item::Discarded(numbers) => self.discard(numbers)?,
             Item::LowWatermark(watermark) => self.raise_watermark(watermark),
             Item::Aged { aging, expired } => {
                 self.head.resident.index.unindexed_through.iter_mut().for_each(|age| *age = aging.age.min(*age));
@@ -369,11 +369,19 @@ impl StateMachine {
         self.head.runs.get_mut(&run).expect("a start settles first")
     }
 
-    fn discard(&mut self, number: u64) -> Result<(), Nonsense> {
-        if let Some(origin) = self.decide(number)?.try_view()?.origin
-            && !self.head.is_over(origin.run)
-        {
-            *self.head.discarded.entry(origin.run).or_default() |= Origin::attempt_bit(origin.attempt);
+    /// One verdict is one rollback of a run, however many of its attempts lose work by it.
+    fn discard(&mut self, numbers: Vec<u64>) -> Result<(), Nonsense> {
+        let mut counted = BTreeSet::new();
+        for number in numbers {
+            if let Some(origin) = self.decide(number)?.try_view()?.origin
+                && !self.head.is_over(origin.run)
+            {
+                let (attempts, bit) =
+                    (self.head.discarded.entry(origin.run).or_default(), Origin::attempt_bit(origin.attempt));
+                if *attempts & bit == 0 && counted.insert(origin.run) {
+                    *attempts |= bit;
+                }
+            }
         }
         Ok(())
     }

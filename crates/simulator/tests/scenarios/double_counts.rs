@@ -57,15 +57,39 @@ fn a_cut_that_takes_work_from_two_attempts_is_one_rollback() {
     stage.heal_and_check_every_promise();
 }
 
-#[test]
-#[should_panic(expected = "the cut counts twice")] // Known issue: journal/bugs/loss-counts-twice.md
-fn a_cut_that_takes_work_from_two_attempts_is_one_rollback_though_the_home_is_away() {
-    let (mut stage, _) = with_orphans_of_two_attempts();
+fn cut_alpha_while_the_home_is_away(stage: &mut Stage) {
     stage.members(HOME).into_iter().for_each(|node| stage.crash(node));
     stage.cut_power(ALPHA);
     stage.run_for(2 * SECOND);
     stage.mend_everything();
     stage.run_for(5 * SECOND);
+}
+
+#[test]
+fn a_cut_that_takes_work_from_two_attempts_is_one_rollback_though_the_home_is_away() {
+    let (mut stage, _) = with_orphans_of_two_attempts();
+    cut_alpha_while_the_home_is_away(&mut stage);
     let run = start_two_chains(&mut stage);
+    assert!(stage.await_end(run).1 <= 1, "the cut counts twice");
+}
+
+#[test]
+#[should_panic(expected = "the cut counts twice")] // Known issue: journal/bugs/loss-counts-twice.md
+fn a_cut_that_takes_two_attempts_on_two_shards_is_one_rollback_though_the_home_is_away() {
+    let mut stage = Stage::new();
+    let chains = vec![vec![step(ALPHA, []), step(BETA, [])], vec![step(GAMMA, []), step(ALPHA, []), step(GAMMA, [])]];
+    let start = WORKFLOW.start(stage.layout(), "both", &vec![generated::Stage::Join(chains)], Until::Ended);
+    let leader = stage.leader_of(GAMMA);
+    stage.kill(leader);
+    stage.run_for(10 * MILLISECOND);
+    stage.stall_disks(ALPHA);
+    stage.ask(start.clone());
+    stage.await_new_leader(GAMMA);
+    // Were the home to save both results, its next leader would discard both attempts itself, and know them for one cut's.
+    stage.stall_disks(HOME);
+    stage.run_for(100 * MILLISECOND);
+
+    cut_alpha_while_the_home_is_away(&mut stage);
+    let run = stage.ask(start);
     assert!(stage.await_end(run).1 <= 1, "the cut counts twice");
 }

@@ -41,7 +41,7 @@ impl Renewal {
             if !has_changed && !has_failed {
                 continue;
             }
-            let renewed = self.load().and_then(|it| it.checked().map_err(|why| Error::Refused(why.to_string())));
+            let renewed = self.renewed();
             has_failed = renewed.is_err();
             match renewed.map(|renewed| in_use.replace_with(&renewed)) {
                 Ok(()) => tracing::info!("new connections use the renewed certificates"),
@@ -49,6 +49,12 @@ impl Renewal {
                 Err(error) => tracing::warn!("the certificates have changed, and the old ones stay in use: {error}"),
             }
         }
+    }
+
+    fn renewed(&self) -> Result<Tls, Error> {
+        // Only a new certificate is copied, so the node's own copy says nothing of a key that has changed alone.
+        self.issued.iter().try_for_each(|issued| issued.load(&self.machine, &self.host).map(drop))?;
+        self.load()?.checked().map_err(|why| Error::Refused(why.to_string()))
     }
 
     fn texts(&self) -> [Option<String>; 3] {
@@ -64,5 +70,31 @@ impl Renewal {
             issued.copy_to(&own, machine, host)?;
         }
         own.load(machine, host)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{fs, net::Ipv4Addr};
+
+    use super::*;
+
+    #[test]
+    fn a_key_that_is_spoiled_alone_is_no_renewal_and_the_sound_copy_stays() {
+        let [dir, beside] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let issued = Certificates(beside.path().into());
+        ["m0", "m1"].into_iter().for_each(|machine| issued.issue(machine, vec!["127.0.0.1".into()]).unwrap());
+        let (folder, host) = (Folder::at(dir.path()).unwrap(), Ipv4Addr::LOCALHOST.into());
+        let renewal = Renewal { folder, issued: Some(issued), machine: "m0".into(), host };
+        assert!(renewal.renewed().is_ok());
+
+        let key = beside.path().join("machine-m0.key");
+        let sound = fs::read(&key).unwrap();
+        fs::copy(beside.path().join("machine-m1.key"), &key).unwrap();
+        assert!(renewal.renewed().is_err(), "another machine's key passes for a renewal");
+        assert!(renewal.load().is_ok());
+
+        fs::write(&key, sound).unwrap();
+        assert!(renewal.renewed().is_ok());
     }
 }

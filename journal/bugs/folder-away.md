@@ -25,4 +25,4 @@ And a node that booted again inside its process created whatever folder it did n
 
 ## Cost
 
-A node whose folder is emptied while it runs stays down until its process is started anew. That is K98, and it stays: the same folder results if its files were moved to another disk and will be copied back. `a_folder_that_was_emptied_for_good…` has both histories, and is expected to fail. Two `stat` calls for each change to the store and each segment.
+A node whose folder is emptied while it runs stays down until its process is started anew. That is K98, and it stays: the same folder results if its files were moved to another disk and will be copied back. `a_folder_that_was_emptied_for_good…` has both histories, and is expected to fail. A handle on the identity file would not tell them apart, since a move to another disk unlinks it too. Two `stat` calls for each change to the store and each segment.

@@ -1,6 +1,6 @@
 # A cluster file that is edited by hand can put two replicas of a shard on one host
 
-**Mended.** Broken promise.
+**Partly mended.** Broken promise.
 
 Shown by [an independent test of the fixes to the operator's tools](../finds/command-fixes.md).
 
@@ -17,13 +17,17 @@ Only `init-cluster` refused what `shared_hosts::conflict` finds. `up` warned.
 Each step that puts a machine on a host refuses it: `init`, `grow`, and `up` on a machine whose `host` has changed.
 `up` cannot refuse every shared host, since a cluster that has one must still start, and an emptied machine must be able to rejoin it.
 
+An emptied machine took its former host from a peer's layout, which follows that peer's file. So it only warned if the peer already had the edited file (K184). The peer now also says where each node last ran.
+
 ## What is left
 
-`up` only warns if the coordinator cannot say whether the other machine is drained, or if the peer that gives it the layout already has the edited file.
+`up` only warns if the coordinator cannot say whether the other machine is drained. To refuse there was rejected: the move may be a sound one to a drained machine's host, and the coordinator may be waiting for the very machine that asks.
+Nor does a peer on the last release say where a node ran.
 
 ## Test
 
-`tools/cases/run operator/edited_host_is_two_domains operator/grown_host_is_two_domains`, and `a_shared_host_counts_only_against_its_own_nodes…`.
+`tools/cases/run operator/edited_host_is_two_domains operator/grown_host_is_two_domains operator/emptied_machine_takes_a_shared_host`, and `a_shared_host_counts_only_against_its_own_nodes…`.
+`operator/shared_host_without_coordinator` is expected to fail.
 
 ## Cost
 

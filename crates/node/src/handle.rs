@@ -2,6 +2,7 @@
 
 use std::{
     collections::BTreeSet,
+    net::SocketAddr,
     sync::{
         Arc, OnceLock,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -60,6 +61,7 @@ pub(crate) struct Shared {
     pub route_posts: Mutex<Vec<RoutePost>>,
     pub founded_cluster: OnceLock<String>,
     pub decommissioned: Mutex<BTreeSet<NodeId>>,
+    pub claimed_addresses: Mutex<Vec<(NodeId, SocketAddr)>>,
     pub workers: Directory,
     node: NodeId,
     pub is_leaving: AtomicBool,
@@ -90,6 +92,7 @@ impl Handle {
             quarantine,
             route_posts,
             decommissioned: Mutex::default(),
+            claimed_addresses: Mutex::default(),
             founded_cluster: OnceLock::new(),
             workers: Directory::default(),
             node,
@@ -260,6 +263,11 @@ impl Handle {
     /// The nodes that this node knows to be decommissioned.
     pub fn decommissioned(&self) -> BTreeSet<NodeId> {
         self.0.decommissioned.lock().clone()
+    }
+
+    /// Where each node last ran, as far as this one has heard. The cluster file may say otherwise.
+    pub fn claimed_addresses(&self) -> Vec<(NodeId, SocketAddr)> {
+        self.0.claimed_addresses.lock().clone()
     }
 
     /// Makes a shape that the coordinator has agreed to this node's, and through it every node's.

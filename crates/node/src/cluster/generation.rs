@@ -139,6 +139,11 @@ impl Generations {
         self.latest.contains_key(&node.0)
     }
 
+    /// Where each node last ran.
+    pub(crate) fn addresses(&self) -> Vec<(NodeId, SocketAddr)> {
+        self.latest.iter().map(|(&node, claim)| (NodeId(node), claim.listen)).collect()
+    }
+
     pub(crate) fn believes_claim_of(&self, node: NodeId) -> bool {
         self.has_claim_of(node) && !self.doubted.contains(&node.0)
     }

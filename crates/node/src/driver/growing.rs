@@ -159,6 +159,7 @@ impl Driver<'_> {
     pub(super) fn tell_links_the_tenancies(&mut self, now: Micros) {
         let tenancies = &mut self.host.config.membership.tenancies;
         tenancies.is_version_23 = self.host.handle.shape().layout.runtime_version >= RuntimeVersion::V23;
+        *self.host.handle.0.claimed_addresses.lock() = tenancies.addresses();
         if !tenancies.is_empty() {
             let preface = match tenancies.is_version_23 {
                 true => Frame::Hosts(Box::new(tenancies.news())),

@@ -44,7 +44,7 @@ fn shape_in(data: &Path, cluster: &str) -> Option<Topology> {
 /// Nothing is lost by passing over a file that cannot be read: as a rule, the plan says the same.
 fn cluster_in(data: &Path) -> Option<Founded> {
     let (cluster, shape) = serde_json::from_slice(&fs::read(data.join(SHAPE)).ok()?).ok()?;
-    Some(Founded { cluster, shape, retention_hours: None })
+    Some(Founded { cluster, shape, retention_hours: None, claimed_addresses: vec![] })
 }
 
 fn fetch_shape(folder: &Folder, digest: u64) -> Option<Topology> {

@@ -1,6 +1,6 @@
 //! Fetching a cluster's layout from its other machines, for a machine that has none or has missed a growth.
 
-use std::{sync::mpsc, thread};
+use std::{net::SocketAddr, sync::mpsc, thread};
 
 use serde::{Deserialize, Serialize};
 
@@ -19,6 +19,9 @@ pub struct Founded {
     /// That of the machine which answered. A shard whose replicas are all on new machines has no other source for it.
     #[serde(default)]
     pub retention_hours: Option<u64>,
+    /// Where each node last ran. The shape's places follow the answering machine's file, which may have been edited since.
+    #[serde(default)]
+    pub claimed_addresses: Vec<(NodeId, SocketAddr)>,
 }
 
 impl Founded {

@@ -3,7 +3,7 @@
 //! That is a machine that has come back with nothing, or one that `grow` is about to add. While none of the others knows
 //! of a cluster either, the machine runs a draft, which waits for `init`.
 
-use std::{thread, time::Duration};
+use std::{net::SocketAddr, thread, time::Duration};
 
 use super::say;
 use crate::{
@@ -55,15 +55,23 @@ fn look(plan: &Plan, file: &ClusterFile, folder: &Folder, secret: &Secret) -> Re
         (joined.tuning.retention_hours, joined.tuning.is_retention_inherited) = (found.retention_hours, true);
     }
     joined.reshape(file.with_addresses(found.shape.clone())?);
-    check_new_host(&found.shape.places, &joined, folder, secret).map(|()| Some(joined))
+    check_new_host(&found.shape.places, &found.claimed_addresses, &joined, folder, secret).map(|()| Some(joined))
 }
 
-/// Fails if the plan moves this machine from its `former` host to that of another failure domain. The machine there may
-/// have been drained, which only the coordinator can say. Without its answer, this machine may be needed, and starts.
-pub fn check_new_host(former: &[Place], plan: &Plan, folder: &Folder, secret: &Secret) -> Result<(), Error> {
+/// Fails if the plan moves this machine from its `former` host, or from the address that it had `claimed`, to the host of
+/// another failure domain. The machine there may have been drained, which only the coordinator can say. Without its
+/// answer, this machine may be needed, and starts.
+pub fn check_new_host(
+    former: &[Place],
+    claimed: &[(NodeId, SocketAddr)],
+    plan: &Plan,
+    folder: &Folder,
+    secret: &Secret,
+) -> Result<(), Error> {
     let has_moved = |NodeId(id)| {
         let places = former.get(usize::from(id)).zip(plan.places.get(usize::from(id)));
-        places.is_some_and(|(then, now)| plan.is_local(now) && then.host() != now.host())
+        let ran_elsewhere = |now: &Place| claimed.iter().any(|(node, at)| node.0 == id && at.ip() != now.listen.ip());
+        places.is_some_and(|(then, now)| plan.is_local(now) && (then.host() != now.host() || ran_elsewhere(now)))
     };
     let conflict =
         |drained: &[NodeId]| shared_hosts::new_conflict(&plan.shape(), has_moved, drained, shared_hosts::written);

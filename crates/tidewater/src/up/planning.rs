@@ -110,7 +110,7 @@ impl<'a> Requested<'a> {
         let origin = begun.and_then(|saved| saved.origin.clone());
         plan.origin = file.map(|file| origin.map_or_else(|| file.origin(), |origin| file.origin_after(origin)));
         encryption::settle(&mut plan, file, self.args, folder)?;
-        begun.iter().try_for_each(|saved| joining::check_new_host(&saved.places, &plan, folder, &secret))?;
+        begun.iter().try_for_each(|saved| joining::check_new_host(&saved.places, &[], &plan, folder, &secret))?;
         plan.local_addresses().try_for_each(|address| ports.reclaim(address))?;
         match file {
             Some(file) => {

@@ -79,6 +79,7 @@ async fn founded(Operator(client): Operator, Extension(plan): Extension<LocalPla
         cluster: cluster.into(),
         shape: Topology::clone(&client.node().shape()),
         retention_hours: plan.retention_hours,
+        claimed_addresses: client.node().claimed_addresses(),
     }))
 }
 

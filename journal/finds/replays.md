@@ -6,7 +6,7 @@ An independent test of [the time limit for each activation](../bugs/replay-outla
 |---|---|---|---|
 | [One replay of over 15 s ends every Rust worker](../bugs/replays-end-workers.md) | crash | 3 of 3 | mended |
 | [Hundreds of short replays at once block or end a Python or TypeScript worker](../bugs/replays-end-workers.md) | crash | 4 of 4 | mended |
-| [After two deaths of workers, a long replay keeps all other work from the next](../bugs/lone-replay-holds-up-worker.md) | hang | 6 of 6 | open |
+| [After two deaths of workers, a long replay keeps all other work from the next](../bugs/lone-replay-holds-up-worker.md) | hang | 6 of 6 | mended |
 
 All three break the promise of `docs/size-limits.md` that a long replay holds up only its own run.
 

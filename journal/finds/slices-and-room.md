@@ -20,7 +20,7 @@ An independent test of three fixes, on real processes: [sliced replays](../bugs/
 
 All are from reading.
 
-- Python and TypeScript go on with a replay whose connection has closed. It takes its share of the slice, and can run beside a lone request, which would be blamed if it ended the worker.
+- Python and TypeScript go on with a replay whose connection has closed. It takes its share of the slice, and can run beside a lone request, which would be blamed if it ended the worker. That was so, and [is mended](../bugs/replay-outlives-connection.md).
 - Replays get one slice in a turn, however long the turn's other work takes. On an overloaded worker, they could pass their time limits.
 - Replays take turns, so they end together. A drain whose 30 s are too few for all may finish none.
 - A host that is mistyped as that of a drained machine is taken while that machine still runs.

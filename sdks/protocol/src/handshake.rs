@@ -143,3 +143,10 @@ pub fn is_name(name: &str) -> bool {
 pub fn local_socket_name(address: &str) -> Option<String> {
     address.starts_with("127.").then(|| format!("\0tidewater/{address:.<97}"))
 }
+
+impl Hello {
+    /// The highest that the worker shares with this crate.
+    pub fn common_version(&self) -> Option<u32> {
+        crate::VERSIONS.into_iter().rfind(|version| self.versions.contains(version))
+    }
+}

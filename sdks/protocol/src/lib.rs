@@ -35,8 +35,12 @@ pub use steps::{Amount, Found, Hints, LineStep, Question, Use};
 pub use value::{Text, Value};
 pub use workflows::{Activation, Command, CommandResult, Flags, Hop, Retry};
 
-/// The version of the protocol that this crate speaks.
+/// The version of the protocol that every node and worker speaks.
 pub const VERSION: u32 = 1;
+/// It adds `pause`, `paused` and `resume`.
+pub const VERSION_WITH_PAUSES: u32 = 2;
+/// All that this crate speaks, oldest first.
+pub const VERSIONS: [u32; 2] = [VERSION, VERSION_WITH_PAUSES];
 
 /// What a worker offers in its TLS handshake, so that a node can tell it from another node.
 pub const ALPN: &[u8] = b"tidewater-worker";

@@ -38,6 +38,8 @@ tagged! {
         "activate" => Activate { activation: Activation<'a> },
         "forget" => Forget,
         "alone" => Alone { request: Box<ToWorker<'a>> },
+        "pause" => Pause,
+        "resume" => Resume,
     }
 }
 
@@ -61,6 +63,7 @@ tagged! {
         "begun" => Begun,
         "unfit" => Unfit { why: Text<'a> },
         "busy" => Busy,
+        "paused" => Paused,
     }
 }
 

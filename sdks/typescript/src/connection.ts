@@ -9,10 +9,11 @@ import { FrameReader, FrameTooLarge, FrameWriter } from "./frames.js";
 import type { Host } from "./host.js";
 import type { Json } from "./json.js";
 import type { Activation, Run } from "./run.js";
+import { hasReplays } from "./slices.js";
 import type { WireHints } from "./state.js";
 import { Line, type WireStep } from "./steps.js";
 
-const VERSION = 1;
+const VERSIONS = [1, 2];
 const SILENT_SECONDS = 10;
 
 /** What a connection asks of its worker, and tells it. */
@@ -79,7 +80,7 @@ export class Connection {
         resolve();
       });
     });
-    this.send(0, ["hello", { versions: [VERSION], endpoint, ...owner.hello }]);
+    this.send(0, ["hello", { versions: VERSIONS, endpoint, ...owner.hello }]);
   }
 
   send(id: number, message: unknown): void {
@@ -105,11 +106,13 @@ export class Connection {
     this.#socket.destroy();
   }
 
-  beginAlone(id: number, request: Json[]): void {
+  /** Takes a request, or the rest of a replay. */
+  beginAlone(id: number, request: Json[] | (() => void)): void {
     this.send(id, ["begun"]);
     this.#writer.flush();
     try {
-      this.#begin(id, request);
+      if (Array.isArray(request)) this.#begin(id, request);
+      else request();
     } catch (error) {
       this.open.delete(id);
       this.#refuse(error);
@@ -126,7 +129,7 @@ export class Connection {
     host.connections.delete(this);
     for (const [id, line] of this.open) {
       line?.stop(id);
-      if (line || this.#waitsAlone(id)) this.open.delete(id);
+      if (line || this.#waitsAlone(id) || this.#alone(id)?.goOn) this.open.delete(id);
     }
     for (const id of this.runs.keys()) host.take(this, id);
     host.progress();
@@ -149,9 +152,13 @@ export class Connection {
       if (line || this.#waitsAlone(id)) this.finish(id, ["cancelled"]);
     } else if (kind === "forget") {
       this.host.take(this, id);
+    } else if (kind === "pause") {
+      this.#pause(id);
+    } else if (kind === "resume") {
+      this.#resume(id);
     } else if (kind === "alone") {
       expect(Array.isArray(first), kind);
-      if (!this.#admit(id)) return;
+      if (!this.#admit(id, true)) return;
       this.host.alone = { connection: this, id, request: first, hasBegun: false };
       this.host.progress();
     } else if (this.#admit(id)) {
@@ -167,7 +174,7 @@ export class Connection {
       const steps = (third as WireStep[]).filter(([id]) => this.#admit(id));
       this.#runLine(first as string, second, steps);
     } else if (kind === "welcome") {
-      expect(!this.isWelcome && isObject(first) && first.version === VERSION, kind);
+      expect(!this.isWelcome && isObject(first) && VERSIONS.includes(first.version as number), kind);
       this.isWelcome = true;
       this.send(0, ["manifest", this.#owner.manifest]);
     } else if (kind === "endpoints") {
@@ -183,17 +190,44 @@ export class Connection {
     }
   }
 
-  #waitsAlone(id: number): boolean {
+  #alone(id: number): Host["alone"] {
     const { alone } = this.host;
-    return alone?.connection === this && alone.id === id && !alone.hasBegun;
+    return alone?.connection === this && alone.id === id ? alone : undefined;
   }
 
-  #admit(id: number): boolean {
+  #waitsAlone(id: number): boolean {
+    return this.#alone(id)?.hasBegun === false;
+  }
+
+  #pause(id: number): void {
+    const alone = this.#alone(id);
+    if (!alone?.hasBegun) return;
+    alone.isPaused = true;
+    // Until the node has this, it would blame the replay for other code's crash.
+    this.send(id, ["paused"]);
+    this.#writer.flush();
+  }
+
+  #resume(id: number): void {
+    const alone = this.#alone(id);
+    if (!alone?.isPaused) return;
+    // To wait for another replay would hold up all other work for as long as that takes.
+    if (hasReplays() || !alone.goOn) {
+      this.send(id, ["paused"]);
+    } else {
+      alone.isPaused = alone.hasBegun = false;
+      this.host.progress();
+    }
+  }
+
+  #admit(id: number, isAlone = false): boolean {
     if (this.open.has(id)) throw new Error(`request ${id} is already open`);
     this.host.polling?.noteRequest();
-    if (this.host.alone) this.send(id, ["busy"]);
+    const { alone } = this.host;
+    const isBusy = alone !== undefined && (isAlone || !alone.isPaused);
+    if (isBusy) this.send(id, ["busy"]);
     else this.open.set(id, undefined);
-    return !this.host.alone;
+    return !isBusy;
   }
 
   #begin(id: number, message: Json[]): void {
@@ -231,9 +265,22 @@ export class Connection {
   }
 
   #activate(id: number, run: Run, activations: Activation[]): void {
-    run.activate(activations, (decisions) => {
+    const done = (decisions: unknown[]): void => {
       if (!run.isOver && !this.#socket.destroyed) this.host.keep(this, id, run);
       this.finish(id, run.unfit === undefined ? ["decision", decisions] : ["unfit", run.unfit]);
-    });
+    };
+    run.activate(activations, done, (goOn) => this.#stopsReplay(id, goOn));
+  }
+
+  #stopsReplay(id: number, goOn: () => void): boolean {
+    if (this.#socket.destroyed) {
+      this.open.delete(id);
+      this.host.progress();
+      return true;
+    }
+    const alone = this.#alone(id);
+    if (!alone?.isPaused) return false;
+    alone.goOn = goOn;
+    return true;
   }
 }

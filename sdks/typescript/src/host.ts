@@ -12,6 +12,9 @@ interface Alone {
   id: number;
   request: Json[];
   hasBegun: boolean;
+  isPaused?: boolean;
+  /** The rest of a replay that is out of its turn. */
+  goOn?: (() => void) | undefined;
 }
 
 export class Host {
@@ -59,7 +62,9 @@ export class Host {
     } else if (!alone.hasBegun && this.calls.size === 0) {
       if ([...this.connections].reduce((sum, it) => sum + it.open.size, 0) > 1) return;
       alone.hasBegun = true;
-      alone.connection.beginAlone(alone.id, alone.request);
+      const { goOn } = alone;
+      alone.goOn = undefined;
+      alone.connection.beginAlone(alone.id, goOn ?? alone.request);
     }
   }
 }

@@ -99,17 +99,31 @@ export class Run {
     return reading;
   }
 
-  /** Calls back with a list of commands for each activation. All but the last are replayed. */
-  activate(activations: Activation[], done: (decisions: unknown[]) => void): void {
+  /**
+   * Calls back with a list of commands for each activation. All but the last are replayed. `stops` is asked before each of a
+   * replay's turns, and is given what would go on with it.
+   */
+  activate(
+    activations: Activation[],
+    done: (decisions: unknown[]) => void,
+    stops: (goOn: () => void) => boolean,
+  ): void {
     const decisions: unknown[] = [];
     let next = 0;
     const isReplay = activations.length > 1;
+    const inTurn = (goOn: () => void): void => {
+      awaitTurn(() => {
+        // Thousands may stop together, and would fill the stack if each passed the turn on at once.
+        if (stops(inTurn.bind(undefined, goOn))) atRest(endTurn);
+        else goOn();
+      });
+    };
     const advance = (): void => {
       for (let activation; (activation = activations[decisions.length]); next = 0) {
         if (next === 0 && decisions.length > 0 && !hasTime()) {
           // A long replay lets pings and other work in between.
           this.#isActive = false;
-          awaitTurn(advance);
+          inTurn(advance);
           endTurn();
           return;
         }
@@ -136,7 +150,7 @@ export class Run {
       if (isReplay) endTurn();
     };
     // The code must begin in this async context, and not in that of whatever gives it its turn.
-    if (isReplay) awaitTurn(AsyncResource.bind(advance));
+    if (isReplay) inTurn(AsyncResource.bind(advance));
     else advance();
   }
 

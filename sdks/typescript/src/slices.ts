@@ -19,6 +19,10 @@ export function hasTime(): boolean {
   return endsAt !== undefined && performance.now() < endsAt;
 }
 
+export function hasReplays(): boolean {
+  return isTaken || waiting.length > 0;
+}
+
 export function endTurn(): void {
   isTaken = false;
   passOn();

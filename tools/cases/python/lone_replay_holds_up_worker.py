@@ -1,4 +1,4 @@
-"""Two workers are killed during one run's long replay. The third replays it alone, and takes no other work until it is done.
+"""Two workers are killed during one run's long replay. The third replays it alone, and must give other work a turn.
 
 The control kills one.
 """
@@ -21,7 +21,7 @@ def compute() -> None:
     """The replay lasts for longer than the case waits."""
     if lab.flag("slow"):
         Path("replaying").touch()
-        time.sleep(0.05)
+        time.sleep(0.3)
 
 
 @shop.workflow(expose=True, signals=[go], views=[stage])
@@ -51,7 +51,7 @@ def case(it: lab.Lab) -> tuple[bool, str, str]:
         it.start_worker("--slow")
         lab.until(sign.exists, "the next replay", 120)
     it.client.start(quick, id="1")
-    state = it.settle(quick, "1", 20).state
+    state = it.settle(quick, "1", 120).state
     return state == "succeeded", "another run to succeed meanwhile", state
 
 

@@ -1,6 +1,9 @@
 //! One worker's connection: its open requests and window, its pings, and the frames of this turn.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -8,6 +11,7 @@ use super::{
     Body, Kind, Origin, Ticket, WorkerInfo,
     held_reads::HeldReads,
     shares::{Busy, Share},
+    turns::Turns,
 };
 use crate::{
     HandlerId, MILLISECOND, Micros, SECOND,
@@ -35,6 +39,8 @@ pub struct Connection {
     unsent: Vec<(u32, Body)>,
     pub unsent_bytes: usize,
     pub held_reads: HeldReads,
+    /// Of the open replays that were sent alone, if the worker can pause them.
+    pub turns: BTreeMap<u32, Turns>,
     pub is_draining: bool,
     /// Shared with each answer that this worker may yet have to record. A drain lasts until there is none.
     pub unrecorded: Arc<()>,
@@ -71,6 +77,7 @@ pub enum Company {
     Others,
     /// It may be waiting for the steps before it.
     Line,
+    /// Also between a replay's turns.
     AloneOnceBegun,
     Alone,
 }
@@ -87,6 +94,7 @@ impl Connection {
             unsent: vec![],
             unsent_bytes: 0,
             held_reads: HeldReads::default(),
+            turns: BTreeMap::new(),
             is_draining: false,
             unrecorded: Arc::default(),
             has_said_bye: false,
@@ -140,9 +148,15 @@ impl Connection {
     pub fn end(&mut self, id: u32) {
         let Some(attempt) = self.open.remove(&id) else { return };
         self.open_bytes -= attempt.bytes;
+        self.turns.remove(&id);
         if let Kind::Call { .. } = attempt.kind {
             self.shares.entry(attempt.code).or_default().open_calls -= 1;
         }
+    }
+
+    pub fn pause_or_resume_replays(&mut self, now: Micros) {
+        let due = self.turns.iter_mut().filter_map(|(&id, turns)| Some((id, turns.due(self.is_draining, now)?)));
+        due.collect::<Vec<_>>().into_iter().for_each(|(id, message)| self.say(id, &message));
     }
 
     /// The attempt stays in the window until the worker replies. Only a step can be stopped early.

@@ -49,6 +49,7 @@ impl Workers {
     }
 
     fn check_connection(&mut self, connection: ConnectionId) {
+        self.connections.get_mut(&connection).expect("it is open").pause_or_resume_replays(self.now);
         let (now, state) = (self.now, &self.connections[&connection]);
         if state.is_silent(now) {
             return self.close(connection, "it has been silent for 10 s".into());
@@ -154,7 +155,7 @@ impl Workers {
         let history = self.setbacks.entry(ticket, &origin, next_verdict);
         let strikes = history.strikes();
         match (company, mishap) {
-            (Company::AloneOnceBegun, _) => {}
+            (Company::AloneOnceBegun, _) => history.note_loss_between_turns(),
             (Company::Alone, Mishap::Closed { .. }) => history.blame(KILLS, worker, alike, self.now),
             // A worker that answers its pings has had time for this request.
             (Company::Alone, _) | (Company::Others, Mishap::Overran { is_worker_stalled: false }) => {

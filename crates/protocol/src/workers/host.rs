@@ -7,7 +7,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::{
     HandlerId, MILLISECOND, Micros, SECOND, ThreadId,
-    frames::{Hello, LARGEST_FRAME, Manifest, Window},
+    frames::{Hello, LARGEST_FRAME, Manifest, VERSION_WITH_PAUSES, Window},
 };
 
 const DEFAULT_TIME_LIMIT: Micros = 30 * SECOND;
@@ -49,6 +49,7 @@ pub struct WorkerInfo {
     /// Whether the worker runs on this node's machine.
     pub is_local: bool,
     pub polls: bool,
+    pub(super) can_pause: bool,
     pub(super) window: Window,
     /// All the worker's code. An effect's limit is for the step that records its answer.
     pub(super) time_limits: FxHashMap<HandlerId, Micros>,
@@ -76,6 +77,7 @@ impl WorkerInfo {
             services: manifest.services.keys().cloned().collect(),
             is_local,
             polls: hello.polls,
+            can_pause: hello.common_version() >= Some(VERSION_WITH_PAUSES),
             window: Window {
                 requests: requests.clamp(1, LARGEST_WINDOW.requests),
                 bytes: bytes.min(LARGEST_WINDOW.bytes),

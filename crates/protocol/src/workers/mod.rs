@@ -6,7 +6,7 @@
 //! - `sending` is what a leader can ask, and `receiving` turns a worker's frames into replies.
 //! - `choice` picks the worker, and `queues` hold what no window has room for. `recording` keeps an answer with its worker.
 //! - `failover` moves requests from workers that die, stall or overrun, and `setbacks` finds the code that causes that.
-//!   `known_harm` tells the next leader.
+//!   `known_harm` tells the next leader. A replay that is suspected takes `turns` with other work.
 //! - A `connection` has one worker's window, pings and unsent frames, of which effects get `shares`. `held_reads` wait until it has taken earlier answers.
 //!   `host` is what the host gives and takes.
 
@@ -26,6 +26,7 @@ mod setbacks;
 mod shares;
 #[cfg(test)]
 mod tests;
+mod turns;
 
 use std::{
     collections::{BTreeMap, VecDeque},

@@ -125,6 +125,15 @@ impl Workers {
         let (ticket, kind) = (attempt.ticket, attempt.kind);
         if matches!(message, ToNode::Begun) && attempt.company == Company::AloneOnceBegun {
             (attempt.company, attempt.began) = (Company::Alone, self.now);
+            connection.turns.entry(from.id).and_modify(|turns| turns.note_begun(self.now));
+            return Ok(None);
+        }
+        if matches!(message, ToNode::Paused)
+            && connection.turns.get_mut(&from.id).is_some_and(|turns| turns.note_paused(self.now))
+        {
+            if std::mem::replace(&mut attempt.company, Company::AloneOnceBegun) == Company::Alone {
+                attempt.began = self.now;
+            }
             return Ok(None);
         }
         if !fits(&message, kind) || (ticket.is_some() && matches!(message, ToNode::Cancelled)) {
@@ -193,7 +202,8 @@ fn fits(message: &ToNode, kind: Kind) -> bool {
         ToNode::Read { .. } | ToNode::Done { .. } | ToNode::Again { .. } | ToNode::Cancelled => kind == Kind::Step,
         ToNode::Answer { .. } | ToNode::Unclear { .. } | ToNode::NotCalled { .. } => matches!(kind, Kind::Call { .. }),
         ToNode::Decision { .. } | ToNode::Miss => kind == Kind::Run,
-        ToNode::Hello { .. } | ToNode::Manifest { .. } | ToNode::Pong { .. } | ToNode::Drain | ToNode::Begun => false,
+        ToNode::Hello { .. } | ToNode::Manifest { .. } | ToNode::Pong { .. } | ToNode::Drain => false,
+        ToNode::Begun | ToNode::Paused => false,
     }
 }
 

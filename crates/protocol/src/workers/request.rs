@@ -59,6 +59,10 @@ impl Body {
         xxhash_rust::xxh3::xxh3_64(&self.0)
     }
 
+    pub(super) fn is_replay(&self) -> bool {
+        self.1 > 0
+    }
+
     pub fn new(message: &ToWorker) -> Result<Body, frames::Error> {
         let replayed = match message {
             ToWorker::Start { activations, .. } => activations.len().saturating_sub(1),

@@ -6,7 +6,7 @@ use super::{
     Body, ConnectionId, Kind, Notice, Origin, Recorder, Reply, Ticket, WorkerInfo, Workers,
     connection::{Attempt, Company},
     request::{Address, Request},
-    setbacks::History,
+    turns::Turns,
 };
 use crate::{
     HandlerId, Micros, SECOND, ShardId, StepId,
@@ -210,13 +210,17 @@ impl Workers {
             let may_be_refused = history.is_some() && request.attempts.is_empty() && request.recorder.is_none();
             return may_be_refused && self.give_up_or_ping(ticket, &origin);
         };
-        let mut company = Company::Others;
-        if history.is_some_and(History::must_run_alone) && !matches!(origin.kind, Kind::Call { may_repeat: false, .. })
+        let state = self.connections.get_mut(&connection).expect("it was chosen");
+        let (id, mut company) = (state.new_id(), Company::Others);
+        if let Some(history) = history.filter(|it| it.must_run_alone())
+            && !matches!(origin.kind, Kind::Call { may_repeat: false, .. })
         {
             (body, company) = (Body(frames::alone(&body.0).into(), body.1), Company::AloneOnceBegun);
+            if body.is_replay() && state.worker.can_pause {
+                state.turns.insert(id, Turns::new(history.length_of_a_turn(), self.now));
+            }
         }
-        let state = self.connections.get_mut(&connection).expect("it was chosen");
-        let (id, bytes) = (state.new_id(), body.0.len());
+        let bytes = body.0.len();
         state.write(id, body);
         self.begin_attempt(ticket, Address { connection, id }, bytes, company);
         true

@@ -14,6 +14,10 @@ const STRIKES_BEFORE_PAUSE: u8 = 4;
 /// How long a suspect waits for its turn alone before it rejoins the others. It doubles each time, so code that does kill its
 /// worker gets its turn in the end.
 const FIRST_WAIT_FOR_A_TURN: Micros = 5 * SECOND;
+/// How long a replay runs alone before other work gets a turn. It doubles whenever the replay is lost outside its own turn, so
+/// that other code which keeps killing workers does not keep it from its end.
+pub const FIRST_TURN: Micros = 5 * SECOND;
+const MOST_DOUBLINGS: u8 = 20;
 /// Mended code may keep its build's label, so harmful code gets another try now and then.
 pub const HELD_BACK_FOR: Micros = 600 * SECOND;
 /// What a run says of a harmful step or call.
@@ -47,6 +51,7 @@ pub struct History {
     /// When a worker first turned it away from running alone, and how often it has given up waiting for that.
     turned_away: Option<Micros>,
     missed_turns: u8,
+    losses_between_turns: u8,
     harm: Option<Box<Harm>>,
     forget_at: Micros,
 }
@@ -189,6 +194,14 @@ impl History {
         if self.must_run_alone() && self.faults == 0 && now - *self.turned_away.get_or_insert(now) >= patience {
             (self.suspicions, self.missed_turns) = (SUSPICIONS_BEFORE_ALONE - 1, self.missed_turns + 1);
         }
+    }
+
+    pub fn length_of_a_turn(&self) -> Micros {
+        FIRST_TURN << self.losses_between_turns
+    }
+
+    pub fn note_loss_between_turns(&mut self) {
+        self.losses_between_turns = MOST_DOUBLINGS.min(self.losses_between_turns + 1);
     }
 
     pub fn strikes(&self) -> (u8, u8) {

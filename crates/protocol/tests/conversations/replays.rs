@@ -78,3 +78,58 @@ fn no_other_code_runs_until_the_reply_to_a_lone_replay_is_written() {
 < 2 ["done", [], 7]"#,
     );
 }
+
+#[test]
+fn other_work_goes_on_only_between_the_turns_of_a_lone_replay() {
+    play(
+        r#"
+! hold
+> 1 ["alone", LONG]
+< 1 ["begun"]
+! slice
+! clog
+> 1 ["pause"]
+> 2 ["step", "shop/echo", "k", "1.1.1/0", {}, 7]
+! unclog
+< 1 ["paused"]
+< 2 ["busy"]
+! release
+> 2 ["step", "shop/echo", "k", "1.1.1/0", {}, 7]
+< 2 ["done", [], 7]
+> 3 ["alone", SHORT]
+< 3 ["busy"]
+! silent
+! hold
+> 4 SHORT
+> 1 ["resume"]
+< 1 ["paused"]
+! release
+< 4 ["decision", "*"]
+! silent
+! hold
+> 1 ["resume"]
+< 1 ["begun"]
+> 2 ["step", "shop/echo", "k", "1.1.1/0", {}, 7]
+< 2 ["busy"]
+! release
+< 1 ["decision", ["*", "*", [], []]]
+> 1 ["pause"]"#,
+    );
+}
+
+#[test]
+fn a_paused_replay_ends_with_its_connection() {
+    play(
+        r#"
+! hold
+> 1 ["alone", LONG]
+< 1 ["begun"]
+> 1 ["pause"]
+< 1 ["paused"]
+! reconnected
+! release
+> 1 ["alone", SHORT]
+< 1 ["begun"]
+< 1 ["decision", "*"]"#,
+    );
+}

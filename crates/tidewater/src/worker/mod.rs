@@ -16,7 +16,7 @@ use signal_hook::{
     low_level::emulate_default_handler,
 };
 use tidewater_protocol::{
-    frames::{Hello, Manifest, VERSION, Window},
+    frames::{Hello, Manifest, VERSIONS, Window},
     worker_core::WorkerCore,
 };
 use tokio::sync::oneshot;
@@ -74,7 +74,7 @@ pub(crate) fn run_described(
     let mut manifest = application.manifest(&args.build.clone().map_or_else(digest_of_program, Ok)?, &services);
     describe(&mut manifest);
     let hello = Hello {
-        versions: vec![VERSION],
+        versions: VERSIONS.into(),
         token: access.worker_token.clone(),
         sdk: concat!("rust/", env!("CARGO_PKG_VERSION")).into(),
         worker: format!(

@@ -16,7 +16,7 @@ from ._steps import Line
 if TYPE_CHECKING:
     from ._worker import Worker
 
-VERSION = 1
+VERSIONS = [1, 2]
 _SILENT_SECONDS = 10
 
 
@@ -34,7 +34,7 @@ class Connection(Frames):
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         super().connection_made(transport)
         self.worker._connections.add(self)
-        self.send(0, ("hello", {"versions": [VERSION], "endpoint": self._endpoint, **self.worker._hello}))
+        self.send(0, ("hello", {"versions": VERSIONS, "endpoint": self._endpoint, **self.worker._hello}))
         self._count_silence()
 
     def connection_lost(self, exc: Exception | None) -> None:
@@ -45,8 +45,8 @@ class Connection(Frames):
             if line:
                 line.stop(id)
                 del self.open[id]
-        self.worker._lose(self)
         self.closed.set()
+        self.worker._lose(self)
 
     def _count_silence(self) -> None:
         # Counting ticks, and not time, spares the connections of a worker that was itself paused.
@@ -72,7 +72,11 @@ class Connection(Frames):
             self._cancel(id)
         elif kind == "forget":
             self.worker._forget(self, id)
-        elif self._admit(id):
+        elif kind == "pause":
+            self.worker._pause_alone(self, id)
+        elif kind == "resume":
+            self.worker._resume_alone(self, id)
+        elif self._admit(id, is_alone=kind == "alone"):
             if kind == "alone":
                 _, request = message
                 self.worker._queue_alone(self, id, request)
@@ -90,7 +94,7 @@ class Connection(Frames):
                 line = Line(self, key, hints, admitted)
                 self.open.update(dict.fromkeys([step[0] for step in admitted], line))
                 line.begin()
-            case ["welcome", {"version": 1}] if not self.is_welcome:
+            case ["welcome", {"version": 1 | 2}] if not self.is_welcome:
                 self.is_welcome = True
                 self.send(0, ("manifest", self.worker._manifest))
                 if self.worker._is_stopping:
@@ -105,10 +109,10 @@ class Connection(Frames):
             case _:
                 raise ValueError(f"{message[0]!r} is not a message here")
 
-    def _admit(self, id: int) -> bool:
+    def _admit(self, id: int, *, is_alone: bool = False) -> bool:
         if id in self.open:
             raise ValueError(f"request {id} is already open")
-        if self.worker._alone:
+        if (alone := self.worker._alone) and (is_alone or not alone.is_paused):
             self.send(id, ("busy",))
             return False
         self.open[id] = None
@@ -152,9 +156,15 @@ class Connection(Frames):
 
     def _activate(self, id: int, run: Run, activations: Json, commands: list[Json]) -> None:
         """Goes on after the activations that have their `commands`. A long replay lets other work in between."""
-        while (number := len(commands)) < len(activations):
-            if len(activations) > 1 and not self.worker._slices.has_time():
-                self.worker._slices.wait(functools.partial(self._activate, id, run, activations, commands))
+        is_replay = len(activations) > 1
+        while (number := len(commands)) < len(activations) and not (is_replay and self.closed.is_set()):
+            paused = self.worker._paused(self, id) if is_replay else None
+            if paused or (is_replay and not self.worker._slices.has_time()):
+                go_on = functools.partial(self._activate, id, run, activations, commands)
+                if paused:
+                    paused.go_on = go_on
+                else:
+                    self.worker._slices.wait(go_on)
                 return
             commands.append(run.activate(activations[number], is_replaying=number < len(activations) - 1))
         if run.is_over or self.closed.is_set():

@@ -20,6 +20,9 @@ class Slices:
             asyncio.get_running_loop().call_soon(self._begin_next)
         return time.monotonic() < self._ends_at
 
+    def has_replays(self) -> bool:
+        return bool(self._waiting)
+
     def wait(self, go_on: Callable[[], None]) -> None:
         """For a replay that has just found no time left."""
         self._waiting.append(go_on)

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import contextvars
 import decimal
+import functools
 import hashlib
 import inspect
 import itertools
@@ -15,6 +16,7 @@ import signal
 import sys
 import threading
 from collections import OrderedDict, defaultdict
+from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -46,6 +48,9 @@ class _Alone:
     id: int
     request: Json
     has_begun: bool = False
+    is_paused: bool = False
+    go_on: Callable[[], None] | None = None
+    """The rest of a replay that is out of its turn."""
 
 
 def _build_of(services: Json) -> str:
@@ -226,8 +231,11 @@ class Worker:
         self._connections.discard(connection)
         for owner, id in [key for key in self._runs if key[0] is connection]:
             self._forget(owner, id)
-        if self._alone and self._alone.connection is connection and not self._alone.has_begun:
-            self._alone = None
+        if (alone := self._alone) and alone.connection is connection:
+            if alone.go_on:
+                alone.go_on()
+            elif not alone.has_begun:
+                self._alone = None
         self._move_alone()
 
     def _keep(self, connection: Connection, id: int, run: Run) -> None:
@@ -247,6 +255,27 @@ class Worker:
         alone = self._alone
         return alone is not None and (alone.connection, alone.id, alone.has_begun) == (connection, id, False)
 
+    def _pause_alone(self, connection: Connection, id: int) -> None:
+        if (alone := self._alone) and (alone.connection, alone.id, alone.has_begun) == (connection, id, True):
+            alone.is_paused = True
+            # Until the node has this, it would blame the replay for other code's crash.
+            connection.send(id, ("paused",))
+            connection.flush()
+
+    def _paused(self, connection: Connection, id: int) -> _Alone | None:
+        alone = self._alone
+        return alone if alone and (alone.connection, alone.id, alone.is_paused) == (connection, id, True) else None
+
+    def _resume_alone(self, connection: Connection, id: int) -> None:
+        if not (alone := self._paused(connection, id)):
+            return
+        # To wait for another replay would hold up all other work for as long as that takes.
+        if self._slices.has_replays() or not alone.go_on:
+            connection.send(id, ("paused",))
+        else:
+            alone.is_paused = alone.has_begun = False
+            self._move_alone()
+
     def _move_alone(self) -> None:
         """Begins the request that must run alone once no other is open, and ends its turn once it is over."""
         alone = self._alone
@@ -261,7 +290,8 @@ class Worker:
             alone.connection.send(alone.id, ("begun",))
             alone.connection.flush()
             # This may be called from a handler's task, inside which a workflow's loop cannot run.
-            alone.connection.loop.call_soon(self._begin_alone, alone)
+            go_on, alone.go_on = alone.go_on, None
+            alone.connection.loop.call_soon(go_on or functools.partial(self._begin_alone, alone))
 
     def _begin_alone(self, alone: _Alone) -> None:
         try:

@@ -16,7 +16,7 @@ pub use self::{calls::CallJob, steps::StepJob};
 use crate::{
     Application, HandlerId, StepId, Transcript,
     catalog::StepKind,
-    frames::{Endpoint, Frame, Hello, LARGEST_FRAME, Manifest, ToNode, ToWorker, VERSION},
+    frames::{Endpoint, Frame, Hello, LARGEST_FRAME, Manifest, ToNode, ToWorker, VERSIONS},
 };
 
 /// The connections of one of a worker's threads. The host numbers them, and never uses a number twice.
@@ -58,6 +58,16 @@ struct Alone {
     /// The frame's body, until its code is run.
     body: Option<Vec<u8>>,
     has_said_begun: bool,
+    /// Set while a replay is out of its turn.
+    pause: Option<Pause>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Pause {
+    /// Until `paused` is written, the node would blame the replay for other code's crash.
+    Unwritten,
+    Written,
+    Ending,
 }
 
 /// What the host must do, other than write.
@@ -106,6 +116,24 @@ impl Shared {
     fn find(&self, name: &str) -> Option<(HandlerId, StepKind)> {
         let catalog = self.application.catalog();
         catalog.id_of(name).and_then(|id| Some((id, catalog.kind_of(id)?)))
+    }
+}
+
+impl Alone {
+    /// Takes a `pause` or a `resume`. Either may have crossed the replay's reply.
+    fn obey(&mut self, order: &ToWorker, connection: &mut Connection, replays: &mut VecDeque<(u64, u32)>) {
+        match (order, self.pause) {
+            _ if !matches!(connection.open.get(&self.id), Some(Open::Replaying(_))) => {}
+            (ToWorker::Pause, None) => {
+                replays.retain(|replay| *replay != (self.connection, self.id));
+                self.pause = Some(Pause::Unwritten);
+                connection.send(self.id, &ToNode::Paused);
+            }
+            // To wait for another replay would hold up all other work for as long as that takes.
+            (ToWorker::Resume, Some(_)) if !replays.is_empty() => connection.send(self.id, &ToNode::Paused),
+            (ToWorker::Resume, Some(_)) => (self.pause, self.has_said_begun) = (Some(Pause::Ending), false),
+            _ => {}
+        }
     }
 }
 
@@ -262,13 +290,14 @@ impl WorkerCore {
     fn take_frame(&mut self, number: u64, frame: Frame) -> Result<(), Closing> {
         let WorkerCore { shared, manifest, connections, alone, is_draining, .. } = self;
         let Some(connection) = connections.get_mut(&number) else { return Ok(()) };
+        let is_busy = alone.as_ref().is_some_and(|alone| alone.pause != Some(Pause::Written));
         match (frame.id, frame.decode().map_err(malformed)?) {
             (0, ToWorker::Ping { number }) => connection.send(0, &ToNode::Pong { number }),
             (0, ToWorker::Bye) => return Err(Closing::Bye),
             (0, ToWorker::Refused { why, is_final }) => {
                 return Err(Closing::Refused { why: why.to_string(), is_final });
             }
-            (0, ToWorker::Welcome { welcome }) if !connection.is_welcome && welcome.version == VERSION => {
+            (0, ToWorker::Welcome { welcome }) if !connection.is_welcome && VERSIONS.contains(&welcome.version) => {
                 connection.is_welcome = true;
                 connection.send(0, &ToNode::Manifest { manifest: manifest.clone() });
                 if *is_draining {
@@ -277,7 +306,7 @@ impl WorkerCore {
             }
             _ if !connection.is_welcome => return Err(malformed("a message came before the welcome")),
             (0, ToWorker::Endpoints { endpoints }) => shared.events.push_back(WorkerEvent::Endpoints(endpoints)),
-            (0, ToWorker::Line { steps, .. }) if alone.is_some() => {
+            (0, ToWorker::Line { steps, .. }) if is_busy => {
                 steps.iter().for_each(|step| connection.send(step.id, &ToNode::Busy));
             }
             (0, ToWorker::Line { key, hints, steps }) => connection.begin_steps(&key, hints, steps, shared)?,
@@ -285,11 +314,19 @@ impl WorkerCore {
             (id, ToWorker::Value { answer }) => connection.take_value(id, answer.get().as_bytes(), shared)?,
             (id, ToWorker::Cancel) => connection.cancel(id, shared),
             (id, request @ ToWorker::Forget) => connection.begin(id, request, shared)?,
+            (id, order @ (ToWorker::Pause | ToWorker::Resume)) => {
+                let alone = alone.as_mut().filter(|alone| (alone.connection, alone.id) == (number, id));
+                if let (Some(alone), Some(replays)) = (alone, &mut shared.replays) {
+                    alone.obey(&order, connection, replays);
+                }
+            }
             (id, _) if connection.open.contains_key(&id) => return Err(malformed(format!("request {id} is open"))),
-            (id, _) if alone.is_some() => connection.send(id, &ToNode::Busy),
+            (id, _) if is_busy => connection.send(id, &ToNode::Busy),
+            (id, ToWorker::Alone { .. }) if alone.is_some() => connection.send(id, &ToNode::Busy),
             (id, ToWorker::Alone { .. }) => {
                 connection.open.insert(id, Open::WaitsToBeAlone);
-                *alone = Some(Alone { connection: number, id, body: Some(frame.body.into()), has_said_begun: false });
+                let body = Some(frame.body.into());
+                *alone = Some(Alone { connection: number, id, body, has_said_begun: false, pause: None });
             }
             (id, request) => connection.begin(id, request, shared)?,
         }
@@ -298,7 +335,7 @@ impl WorkerCore {
 
     /// Begins the request that is to run alone once all others have ended, and ends its turn once its reply is written.
     fn tend_alone(&mut self) {
-        let Some(Alone { connection: number, id, body, has_said_begun }) = &mut self.alone else { return };
+        let Some(Alone { connection: number, id, body, has_said_begun, pause }) = &mut self.alone else { return };
         let (number, id) = (*number, *id);
         let open: usize = self.connections.values().map(|connection| connection.open.len()).sum();
         // The node blames this request for any death before its reply, so that must be written before other code runs.
@@ -312,6 +349,14 @@ impl WorkerCore {
             connection.send(id, &ToNode::Begun);
         }
         // Code that kills the process is blamed only if `begun` has left by then.
+        match *pause {
+            Some(Pause::Unwritten) if connection.output.is_empty() => *pause = Some(Pause::Written),
+            Some(Pause::Ending) if *has_said_begun && connection.output.is_empty() => {
+                *pause = None;
+                self.shared.replays.iter_mut().for_each(|replays| replays.push_back((number, id)));
+            }
+            _ => {}
+        }
         let Some(body) = body.take_if(|_| *has_said_begun && connection.output.is_empty()) else { return };
         let Ok(ToWorker::Alone { request }) = (Frame { id, body: &body }).decode() else {
             unreachable!("the frame was decoded before")

@@ -5,7 +5,7 @@ use std::{io, net::IpAddr, sync::Arc, time::Duration};
 use bytes::Bytes;
 use tidewater_protocol::{
     NodeId, ThreadId, WorkerInfo,
-    frames::{Frame, HEAD, Hello, LARGEST_HELLO, LARGEST_MANIFEST, ToNode, ToWorker, VERSION, Welcome},
+    frames::{Frame, HEAD, Hello, LARGEST_HELLO, LARGEST_MANIFEST, ToNode, ToWorker, VERSIONS, Welcome},
 };
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -109,8 +109,8 @@ impl WorkerPort {
         if self.tls.is_some() && conversation.pipe.session.is_none() {
             return Err(Refusal::finally("this cluster uses TLS; give the worker the cluster's `authority`"));
         }
-        if !hello.versions.contains(&VERSION) {
-            return Err(Refusal::finally(format!("this node speaks only version {VERSION}; use an SDK that does")));
+        if hello.common_version().is_none() {
+            return Err(Refusal::finally(format!("this node speaks only versions {VERSIONS:?}; use an SDK that does")));
         }
         let wrong = || Refusal::finally("the token is not a worker token of this cluster; `worker-token` makes one");
         let grant = self.key.check(&hello.token).ok_or_else(wrong)?;
@@ -140,7 +140,8 @@ impl WorkerPort {
         grant: Grant,
     ) -> Result<(Arc<WorkerInfo>, Option<ThreadId>, impl Send + use<>), Refusal> {
         let file = self.files.room_for_client().await;
-        conversation.say(&ToWorker::Welcome { welcome: Welcome { version: VERSION } }).await?;
+        let version = hello.common_version().expect("the hello was checked");
+        conversation.say(&ToWorker::Welcome { welcome: Welcome { version } }).await?;
         let frame = conversation.next_frame(LARGEST_MANIFEST).await?;
         let ToNode::Manifest { manifest } = decode(&frame)? else {
             return Err("the second message must be `manifest`".into());

@@ -7,6 +7,7 @@ mod random;
 mod replays;
 mod sending;
 mod suspects;
+mod turns;
 
 use std::collections::BTreeMap;
 
@@ -76,7 +77,8 @@ impl Rig {
 
     fn connect_process(&mut self, process: u64, build: &str, window: u32, is_local: bool) -> u64 {
         self.last_number += 1;
-        let hello = json!({"versions": [1], "token": "", "sdk": "", "worker": format!("w{process}"),
+        let versions: &[u32] = if build == "pausing" { &[1, 2] } else { &[1] };
+        let hello = json!({"versions": versions, "token": "", "sdk": "", "worker": format!("w{process}"),
             "window": {"requests": window, "bytes": 1 << 20}, "polls": build == "polling"});
         let handler = json!({"input": {}, "output": {}, "query": false, "reads_outside": false});
         let manifest = json!({"build": build, "services": {"shop": {"handlers": {"code": handler}, "effects": {}, "workflows": {}}}});

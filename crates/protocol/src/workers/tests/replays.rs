@@ -3,7 +3,7 @@
 use super::*;
 use crate::frames::{Activation, ToWorker, Value};
 
-fn start(rig: &mut Rig, activations: u64) -> Ticket {
+pub fn start(rig: &mut Rig, activations: u64) -> Ticket {
     let start = ToWorker::Start {
         name: "shop/code".into(),
         workflow_id: "1".into(),

@@ -1988,6 +1988,9 @@ function awaitTurn(goOn) {
 function hasTime() {
   return endsAt !== void 0 && performance.now() < endsAt;
 }
+function hasReplays() {
+  return isTaken || waiting2.length > 0;
+}
 function endTurn() {
   isTaken = false;
   passOn();
@@ -2068,16 +2071,25 @@ var Run = class {
     if (rest) this.command(["patch", `${PINNED}${number} ${rest}`, false]);
     return reading;
   }
-  /** Calls back with a list of commands for each activation. All but the last are replayed. */
-  activate(activations, done) {
+  /**
+   * Calls back with a list of commands for each activation. All but the last are replayed. `stops` is asked before each of a
+   * replay's turns, and is given what would go on with it.
+   */
+  activate(activations, done, stops) {
     const decisions = [];
     let next = 0;
     const isReplay = activations.length > 1;
+    const inTurn = (goOn) => {
+      awaitTurn(() => {
+        if (stops(inTurn.bind(void 0, goOn))) atRest(endTurn);
+        else goOn();
+      });
+    };
     const advance = () => {
       for (let activation; activation = activations[decisions.length]; next = 0) {
         if (next === 0 && decisions.length > 0 && !hasTime()) {
           this.#isActive = false;
-          awaitTurn(advance);
+          inTurn(advance);
           endTurn();
           return;
         }
@@ -2102,7 +2114,7 @@ var Run = class {
       done(decisions);
       if (isReplay) endTurn();
     };
-    if (isReplay) awaitTurn(AsyncResource2.bind(advance));
+    if (isReplay) inTurn(AsyncResource2.bind(advance));
     else advance();
   }
   #start() {
@@ -2681,7 +2693,7 @@ function replyTo(error, { name, settings }, logger) {
 }
 
 // ../../../../sdks/typescript/src/connection.ts
-var VERSION = 1;
+var VERSIONS = [1, 2];
 var SILENT_SECONDS = 10;
 function expect(isWellFormed, what) {
   if (!isWellFormed) throw new TypeError(`${JSON.stringify(what)} is not a message of this form, here`);
@@ -2732,7 +2744,7 @@ var Connection = class {
         resolve2();
       });
     });
-    this.send(0, ["hello", { versions: [VERSION], endpoint, ...owner.hello }]);
+    this.send(0, ["hello", { versions: VERSIONS, endpoint, ...owner.hello }]);
   }
   send(id, message) {
     this.#writer.send(id, message);
@@ -2754,11 +2766,13 @@ var Connection = class {
     this.#writer.flush();
     this.#socket.destroy();
   }
+  /** Takes a request, or the rest of a replay. */
   beginAlone(id, request) {
     this.send(id, ["begun"]);
     this.#writer.flush();
     try {
-      this.#begin(id, request);
+      if (Array.isArray(request)) this.#begin(id, request);
+      else request();
     } catch (error) {
       this.open.delete(id);
       this.#refuse(error);
@@ -2773,7 +2787,7 @@ var Connection = class {
     host.connections.delete(this);
     for (const [id, line] of this.open) {
       line?.stop(id);
-      if (line || this.#waitsAlone(id)) this.open.delete(id);
+      if (line || this.#waitsAlone(id) || this.#alone(id)?.goOn) this.open.delete(id);
     }
     for (const id of this.runs.keys()) host.take(this, id);
     host.progress();
@@ -2795,9 +2809,13 @@ var Connection = class {
       if (line || this.#waitsAlone(id)) this.finish(id, ["cancelled"]);
     } else if (kind === "forget") {
       this.host.take(this, id);
+    } else if (kind === "pause") {
+      this.#pause(id);
+    } else if (kind === "resume") {
+      this.#resume(id);
     } else if (kind === "alone") {
       expect(Array.isArray(first), kind);
-      if (!this.#admit(id)) return;
+      if (!this.#admit(id, true)) return;
       this.host.alone = { connection: this, id, request: first, hasBegun: false };
       this.host.progress();
     } else if (this.#admit(id)) {
@@ -2812,7 +2830,7 @@ var Connection = class {
       const steps = third.filter(([id]) => this.#admit(id));
       this.#runLine(first, second, steps);
     } else if (kind === "welcome") {
-      expect(!this.isWelcome && isObject2(first) && first.version === VERSION, kind);
+      expect(!this.isWelcome && isObject2(first) && VERSIONS.includes(first.version), kind);
       this.isWelcome = true;
       this.send(0, ["manifest", this.#owner.manifest]);
     } else if (kind === "endpoints") {
@@ -2827,16 +2845,38 @@ var Connection = class {
       this.close();
     }
   }
-  #waitsAlone(id) {
+  #alone(id) {
     const { alone } = this.host;
-    return alone?.connection === this && alone.id === id && !alone.hasBegun;
+    return alone?.connection === this && alone.id === id ? alone : void 0;
   }
-  #admit(id) {
+  #waitsAlone(id) {
+    return this.#alone(id)?.hasBegun === false;
+  }
+  #pause(id) {
+    const alone = this.#alone(id);
+    if (!alone?.hasBegun) return;
+    alone.isPaused = true;
+    this.send(id, ["paused"]);
+    this.#writer.flush();
+  }
+  #resume(id) {
+    const alone = this.#alone(id);
+    if (!alone?.isPaused) return;
+    if (hasReplays() || !alone.goOn) {
+      this.send(id, ["paused"]);
+    } else {
+      alone.isPaused = alone.hasBegun = false;
+      this.host.progress();
+    }
+  }
+  #admit(id, isAlone = false) {
     if (this.open.has(id)) throw new Error(`request ${id} is already open`);
     this.host.polling?.noteRequest();
-    if (this.host.alone) this.send(id, ["busy"]);
+    const { alone } = this.host;
+    const isBusy = alone !== void 0 && (isAlone || !alone.isPaused);
+    if (isBusy) this.send(id, ["busy"]);
     else this.open.set(id, void 0);
-    return !this.host.alone;
+    return !isBusy;
   }
   #begin(id, message) {
     const [kind, name] = message;
@@ -2871,10 +2911,22 @@ var Connection = class {
     void line.run();
   }
   #activate(id, run, activations) {
-    run.activate(activations, (decisions) => {
+    const done = (decisions) => {
       if (!run.isOver && !this.#socket.destroyed) this.host.keep(this, id, run);
       this.finish(id, run.unfit === void 0 ? ["decision", decisions] : ["unfit", run.unfit]);
-    });
+    };
+    run.activate(activations, done, (goOn) => this.#stopsReplay(id, goOn));
+  }
+  #stopsReplay(id, goOn) {
+    if (this.#socket.destroyed) {
+      this.open.delete(id);
+      this.host.progress();
+      return true;
+    }
+    const alone = this.#alone(id);
+    if (!alone?.isPaused) return false;
+    alone.goOn = goOn;
+    return true;
   }
 };
 
@@ -2931,7 +2983,9 @@ var Host = class {
     } else if (!alone.hasBegun && this.calls.size === 0) {
       if ([...this.connections].reduce((sum, it) => sum + it.open.size, 0) > 1) return;
       alone.hasBegun = true;
-      alone.connection.beginAlone(alone.id, alone.request);
+      const { goOn } = alone;
+      alone.goOn = void 0;
+      alone.connection.beginAlone(alone.id, goOn ?? alone.request);
     }
   }
 };

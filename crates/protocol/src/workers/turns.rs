@@ -1,0 +1,51 @@
+//! A long replay that must run alone takes turns with its worker's other work. It is blamed only for a death in its own turn.
+
+use super::setbacks::FIRST_TURN;
+use crate::{Micros, frames::ToWorker};
+
+pub struct Turns {
+    least_length: Micros,
+    /// Since when the worker has refused other work for this replay's sake.
+    since: Micros,
+    phase: Phase,
+}
+
+enum Phase {
+    AwaitsBegun,
+    Replaying { until: Micros },
+    AwaitsPaused,
+    Paused { until: Micros },
+}
+
+impl Turns {
+    pub fn new(least_length: Micros, now: Micros) -> Turns {
+        Turns { least_length, since: now, phase: Phase::AwaitsBegun }
+    }
+
+    /// The worker may have waited long for its calls to end. A turn is no shorter, or little time would go to the replay.
+    pub fn note_begun(&mut self, now: Micros) {
+        self.phase = Phase::Replaying { until: now + self.least_length.max(now - self.since) };
+    }
+
+    /// Says whether a `paused` was in order. Other work then gets as long as it was refused.
+    pub fn note_paused(&mut self, now: Micros) -> bool {
+        let is_in_order = matches!(self.phase, Phase::AwaitsPaused | Phase::AwaitsBegun);
+        self.phase = Phase::Paused { until: now + (now - self.since).max(FIRST_TURN) };
+        is_in_order
+    }
+
+    /// A worker that drains gets no other work, and has little time.
+    pub fn due(&mut self, is_draining: bool, now: Micros) -> Option<ToWorker<'static>> {
+        match self.phase {
+            Phase::Replaying { until } if now >= until && !is_draining => {
+                self.phase = Phase::AwaitsPaused;
+                Some(ToWorker::Pause)
+            }
+            Phase::Paused { until } if now >= until || is_draining => {
+                (self.phase, self.since) = (Phase::AwaitsBegun, now);
+                Some(ToWorker::Resume)
+            }
+            _ => None,
+        }
+    }
+}

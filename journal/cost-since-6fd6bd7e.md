@@ -46,3 +46,31 @@ and left 100,959 unanswered in its first run. The fixed build refused 288,485, 3
 - The default layout shows no cost through the noise.
 - **With workers the fixed build is slower in every pair:** by 1.5 ms at the median in two, and by 122 ms in the first, with almost nothing stolen. Its p99 is 9 to 448 ms higher. The cause has not been looked for.
 - With 400 shards its p99 was higher in two pairs of three.
+
+## Why workers are slower
+
+Most of it is the price of fixes in the Python SDK, above all in the worker that runs the workflow. The column for CPU hides it, since workers that poll take their whole cores either way.
+
+Here each service had one worker, which did not poll, at 1,000 checkouts a second. The nodes were the release's in both runs. The host was overloaded, so only the ratios count.
+
+| microseconds of CPU a checkout | release | `daa18448` |
+|---|--:|--:|
+| the workflow, in Python | 536 | 1,170 |
+| seat-hold, pricing and fraud, in Python | 213, 155, 110 | 368, 265, 205 |
+| the six services in TypeScript, together | 598 | 738 |
+| the three nodes, whose code was the same | 2,301 | 2,566 |
+
+Alone in a loop, the workflow's two activations take 216 µs for 80, and make 777 function calls for 178. By `cProfile`:
+
+| part | share | why it is there |
+|---|--:|---|
+| reading back and comparing the chain's input and the result | 40% | a value that would come back changed is refused, and not stored |
+| building the chain's nine steps, without that | 12%, part of it old | a call that is never awaited is noticed, and an undo with another type gets its nulls |
+| the rest | | tasks note which results they have had, so that losers can be named |
+
+No new wait was found. At 5,000 a second each of the workflow's three workers now needs 0.36 of a core for that code alone, in place of 0.13, and its sockets come on top.
+So queues are longer, and a slow spell of the host can saturate them. That probably explains the run with 134 ms, but it was not repeated. Plan for twice the Python workers.
+
+One part was a defect: [each Python step searched the event loop's whole queue](bugs/step-searches-the-queue.md), and so grew dearer in a backlog. It is mended. The row has not been measured since.
+
+A type that holds only exact scalars, lists and plain dataclasses cannot come back changed, and could skip the round trip. That was not tried.

@@ -4,17 +4,16 @@ from __future__ import annotations
 
 import asyncio
 from collections import deque
-from contextvars import ContextVar
 from typing import TYPE_CHECKING, Any
 
 from ._failure import INTERRUPTIONS, defect, failure_in, report, shorten, to_wire
 from ._json import BadValue, Json
+from ._ready import STEP, ReadySteps
 from ._state import Hints, State
 
 if TYPE_CHECKING:
     from ._connection import Connection
 
-_STEP: ContextVar[State] = ContextVar("step")
 _MOST_EXTRA_TURNS = 16
 
 
@@ -68,7 +67,7 @@ class Line:
                 continue
             declared, code = definition.declared, definition.code
             state = self._state = State(connection.send, id, declared.service, self._key, step, self._hints)
-            _STEP.set(state)
+            STEP.set(state)
             try:
                 if code.arity == 1:
                     output = await code.function(state)
@@ -87,7 +86,7 @@ class Line:
                 reply = state._verdict or _reply_to(error, name, definition.settings.get("reads_outside", False))
             has_writes = reply[0] == "done" or (reply[0] == "failed" and "keep_writes" in reply[1])
             if has_writes:
-                await _let_own_tasks_rest(state)
+                await _let_own_tasks_rest(state, connection.worker._ready_steps)
             if not state._is_open:
                 return
             if state._unawaited and reply[0] != "again":
@@ -104,12 +103,11 @@ class Line:
             return
 
 
-async def _let_own_tasks_rest(state: State) -> None:
+async def _let_own_tasks_rest(state: State, ready_steps: ReadySteps) -> None:
     """A task that the handler has not awaited may be about to use the state, and half its work must not be logged."""
-    ready: Any = getattr(asyncio.get_running_loop(), "_ready", ())
     while state._is_open:
         for _ in range(_MOST_EXTRA_TURNS):
-            if not any(handle._context.get(_STEP) is state for handle in tuple(ready)):
+            if not ready_steps.has(state):
                 break
             await asyncio.sleep(0)
         if not (reads := state._open_reads()):

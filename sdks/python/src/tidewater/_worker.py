@@ -28,6 +28,7 @@ from ._failure import log
 from ._json import Json, dumps
 from ._local import local_cluster
 from ._polling import Polling
+from ._ready import ReadySteps
 from ._run import Run
 from ._service import Service
 from ._slices import Slices
@@ -123,6 +124,7 @@ class Worker:
         self._queued_calls: defaultdict[str, list[None]] = defaultdict(list)
         self._alone: _Alone | None = None
         self._slices = Slices()
+        self._ready_steps = ReadySteps()
         self._stopping = asyncio.Event()
         self._refusal: str | None = None
         self._context = contextvars.copy_context()

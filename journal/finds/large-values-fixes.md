@@ -25,4 +25,4 @@ Find 4 still shows. The case `workers/results-fill-memory` aborted a node in 4 o
 
 - Every read waits behind all that are held on its connection. Under the load of find 1 above, a step that reads many small rows in turn pays that wait for each.
 - By reading, a line's later steps get no credit for the wait of an earlier step's read. They are then suspected and sent again, but not blamed.
-- By reading, steps that write much before they read can pass the 16 MiB of held reads, and bring the old bounds back.
+- By reading, steps that write much before they read can pass the 16 MiB of held reads, and bring the old bounds back. That was so, and [is mended](../bugs/reads-close-connections.md#what-is-left).

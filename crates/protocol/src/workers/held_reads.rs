@@ -12,7 +12,8 @@ use crate::Micros;
 
 /// One more answer may pass this.
 const MOST_UNACKNOWLEDGED_BYTES: usize = 2 << 20;
-/// A read carries its step's writes. Past this, answering is the only way to be rid of them.
+/// Of frames that came while another of their step was held. The window of requests bounds the others, and to answer those would
+/// free nothing: they carry their steps' writes, which are kept until the steps end.
 const MOST_HELD_BYTES: usize = 16 << 20;
 
 #[derive(Default)]
@@ -20,7 +21,8 @@ pub struct HeldReads {
     unacknowledged_bytes: usize,
     /// The part of those that the open ping follows.
     pinged_bytes: usize,
-    frames: VecDeque<HeldFrame>,
+    /// Each with what it adds to `held_bytes`.
+    frames: VecDeque<(HeldFrame, usize)>,
     held_bytes: usize,
     /// How many frames are held, by request.
     counts: FxHashMap<u32, usize>,
@@ -65,17 +67,18 @@ impl HeldReads {
     }
 
     pub fn hold(&mut self, frame: HeldFrame) {
-        self.held_bytes += frame.size();
+        let bytes = if self.has_frame_of(frame.id) { frame.size() } else { 0 };
+        self.held_bytes += bytes;
         self.line_ends += usize::from(frame.ends_step_of_line());
         *self.counts.entry(frame.id).or_default() += 1;
-        self.frames.push_back(frame);
+        self.frames.push_back((frame, bytes));
     }
 
     /// The oldest frame, if it need wait no longer.
     pub fn release(&mut self) -> Option<HeldFrame> {
         let may_answer = !self.is_window_full() || self.held_bytes > MOST_HELD_BYTES;
-        let frame = self.frames.pop_front_if(|frame| may_answer || !frame.is_read)?;
-        self.held_bytes -= frame.size();
+        let (frame, bytes) = self.frames.pop_front_if(|(frame, _)| may_answer || !frame.is_read)?;
+        self.held_bytes -= bytes;
         self.line_ends -= usize::from(frame.ends_step_of_line());
         if let Some(count @ 2..) = self.counts.remove(&frame.id) {
             self.counts.insert(frame.id, count - 1);

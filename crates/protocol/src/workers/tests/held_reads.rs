@@ -61,3 +61,26 @@ fn a_step_does_not_pass_its_time_limit_while_its_read_is_held() {
     rig.wait(200 * MILLISECOND);
     assert_eq!(rig.take_frames()[0], (1, id, json!(["cancel"])));
 }
+
+fn read_after_a_large_write() -> Json {
+    json!(["read", [["set", "table", null, "x".repeat(900_000)]], ["get", "other", null]])
+}
+
+#[test]
+fn reads_wait_however_much_their_steps_have_written() {
+    let mut rig = congested();
+    (1..=30).for_each(|serial| _ = rig.step(serial));
+    rig.take_frames().into_iter().for_each(|(_, id, _)| rig.say(1, id, read_after_a_large_write()));
+    rig.expect_replies(&[]);
+    rig.wait(3 * SECOND);
+    assert_eq!(rig.replies.len(), 30);
+}
+
+#[test]
+fn one_step_cannot_have_reads_held_without_end() {
+    let mut rig = congested();
+    rig.step(1);
+    let (_, id) = rig.expect_frame(json!(["step", 1]));
+    (0..30).for_each(|_| rig.say(1, id, read_after_a_large_write()));
+    assert!(rig.replies.len() >= 10);
+}

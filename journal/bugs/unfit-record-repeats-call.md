@@ -16,6 +16,9 @@ If an effect limits its attempts, the leader keeps a refused answer, and offers 
 
 What is left: that pause, where `6fd6bd7e` succeeded. Two histories look alike: in one the new build reads the answer as the old one meant it, and in the other it takes a decline for a payment. So the answer cannot be passed on, and the limit forbids asking again. Failing the run in doubt would be final, while a pause ends with more `attempts`, or with a new leader, under which the count starts again.
 
+Two ways round that were weighed later, on paper, and dropped. The old worker could run the new build's `record` only if it had that code. And the node could pass the answer on if both builds give it the same schema,
+but euros and cents have the same schema, and so do a status that means "paid" and one that has come to mean "accepted". That would trade a pause for a wrong answer.
+
 ## Test
 
 `tools/cases/run workers/unfit-record-repeats-call`, and `features/remote_steps/limited_attempts.rs`. There, `a_last_attempts_answer_is_recorded_by_a_new_build_that_reads_it_alike` is expected to fail.

@@ -21,6 +21,9 @@ Linked code also waits for an input with any number that its integer type refuse
 In a worker, and in linked code beside workers, such an input still fails as a defect. Two histories look alike: a newer build has widened the type, or a client or another language has sent a wrong number. Waiting was tried, and taken back:
 the protocol of `6fd6bd7e` demands a defect for the second, and a client could pause runs for good. Send no such input until every node and worker has the wider type.
 
+A narrower rule was weighed later, on paper: the node offers a step that failed as a defect to another build, if one is connected. A defect's frame does not say that the input was the cause, so the node would have to go by
+the reason's words, or run every faulty step twice. It would not help a workflow's own input or a call, nor while only the sender has the wider type. It was not built.
+
 ## Test
 
 `tools/cases/run rust/widened_float_is_rounded`, `tools/cases/run rust/widened_integer_fails_steps`, and `value::tests::type_changes`, in which `a_workers_narrow_integer_waits_for_a_widened_one` is expected to fail.

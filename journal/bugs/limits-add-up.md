@@ -25,7 +25,7 @@ The holes kept growing. Queues held next to nothing there, but each could take 6
 ## Fix
 
 - A large encoding gives back the room that it has not used.
-- Once a process has had a quarter of its memory, the C library maps each block of 256 KiB or more by itself, and so gives it back when it is freed (`crates/node/src/thrift.rs`).
+- Once a process has had a quarter of its memory, the C library maps each block of 256 KiB or more by itself, and so gives it back when it is freed (`crates/node/src/memory/malloc_trim.rs`).
   A program that brings its own allocator, as Skylark does, is not affected.
 - A leader's queue takes large messages only up to an eighth of the memory, divided by the node's replicas: 4 MiB at least, and 64 as before at most. Small ones go by their number alone.
 
@@ -54,16 +54,32 @@ Three changes were tried on that load, each on top of the one before. Nodes abor
 | blocks of 32 MiB or more come from the C library, which maps each by itself | 227 MB | 1.6 to 1.7 GB |
 | mimalloc reserves 128 MiB at a time in place of 1 GiB, which `prlimit --data` counts (two runs) | 188 and 58 MB | 1.5 to 1.7 GB |
 
-So the allocator is probably not the main cause. By reading, a node that holds all three shards has three leaders' remembered results and two rooms of runs, each four or five times: about 1.4 GB before its logs.
-That was not profiled. The next thing to try is one budget for both, or checkpoints that do not copy the results.
+A later attempt found two copies that no limit reckoned with, and then profiled the case `workers/results-fill-memory`, which has 1,500 runs on nodes of 1 GiB.
 
-The case `workers/results-fill-memory` shows it by chance, with 1,500 runs on nodes of 1 GiB.
+- The store copied each head into its manifest's encoding, which then doubled to take the list of tables. It now writes the head from where it is. The file is the same.
+- A head's own encoding grew by doubling, and mimalloc never took the unused half back. One of large values is now measured first, and gets its exact room.
+- On a node of 2 GiB or less, mimalloc maps each block of over a 2,048th of the memory by itself, and reserves less at a time (`crates/node/src/memory/malloc_trim.rs`).
+
+| with the first two, and | runs in which a node aborted | peak resident, MB | peak that `prlimit --data` counts, MB |
+|---|--:|--:|--:|
+| nothing else | 1 of 1 | 790 to 830 | at the limit |
+| blocks of over 4 MiB mapped, once a quarter of the memory is used | 1 of 2 | 710 to 880 | 880 to the limit |
+| blocks of over 512 KiB mapped and small reservations, from that point | 3 of 3 | 720 to 920 | 950 to the limit |
+| the same from the start, which was kept | 0 of 5 | 620 to 790 | 770 to 890 |
+
+A switch in mid-run fails because the heap that mimalloc has by then is of no use to mapped blocks. Three of the last five runs set the options by environment variables. The first load, of 3,000 runs on nodes of 2 GiB,
+passed its one run, with 1.2 to 1.5 GB resident.
+
+**The margin is still thin.** At the peak 580 to 700 MB are in use: 300 in encoded heads, two for each shard, 160 in the heads themselves, 100 in logs, and up to 70 in results that workers have just sent.
+Only the workers' windows bound the last, so more workers could use the margin up. A node of over 2 GiB gets only the first two changes, and was not tried. So the case stays among those that may fail by chance.
+Halving the share of remembered results would free about 190 MB, but would make runs wait that do not wait today.
 
 ## Test
 
-`checks/stories/run all_move_the_largest`, `a_large_encoding_keeps_no_unused_room`, and `full_queues` in `crates/simulator/tests/features`.
+`checks/stories/run all_move_the_largest`, `a_large_encoding_keeps_no_unused_room`, `crates/storage/tests/large_head.rs`, and `full_queues` in `crates/simulator/tests/features`.
 
 ## Cost
 
 On a node that has used a quarter of its memory, each large block costs page faults: about a quarter fewer of these runs ended in the first minute. With less than 512 MiB for each replica, a shard that
 is behind drops large steps and refuses large requests sooner. They are sent again.
+With mimalloc, a node of 2 GiB or less pays those page faults from its start, for blocks of over 0.5 to 1 MiB. That was not timed. A head of over 2 MiB with large values is walked twice.

@@ -6,7 +6,7 @@ use std::{
     path::Path,
 };
 
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::Xxh3Default;
 
 use crate::{error::Fault, reading::read_saved, system::sync_folder};
 
@@ -14,14 +14,25 @@ pub const SEAL_BYTES: usize = 17;
 
 /// In text, so that a file of text stays readable.
 pub fn seal(content: &[u8]) -> String {
-    format!("{:016x}\n", xxh3_64(content))
+    seal_parts(&[content])
+}
+
+fn seal_parts(parts: &[&[u8]]) -> String {
+    let mut checksum = Xxh3Default::new();
+    parts.iter().for_each(|part| checksum.update(part));
+    format!("{:016x}\n", checksum.digest())
 }
 
 pub fn replace(folder: &Path, name: &str, content: &[u8]) -> io::Result<()> {
+    replace_by_parts(folder, name, &[content])
+}
+
+/// For content that is too large to be copied into one piece.
+pub fn replace_by_parts(folder: &Path, name: &str, parts: &[&[u8]]) -> io::Result<()> {
     let draft = folder.join(format!("{name}.draft"));
     let mut file = File::create(&draft)?;
-    file.write_all(content)?;
-    file.write_all(seal(content).as_bytes())?;
+    parts.iter().try_for_each(|part| file.write_all(part))?;
+    file.write_all(seal_parts(parts).as_bytes())?;
     crate::slow_syncs::before_sync();
     file.sync_all()?;
     fs::rename(draft, folder.join(name))?;

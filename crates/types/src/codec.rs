@@ -6,11 +6,15 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 /// Bytes that are not a value of the expected type.
 pub type DecodeError = postcard::Error;
 
+const LARGE_VALUE_BYTES: usize = 4 << 10;
+const LARGE_ENCODING_BYTES: usize = 2 << 20;
+
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Bytes {
     // One allocation of the exact size is the cheapest kind of `Bytes`.
     with_small(value, Bytes::copy_from_slice).unwrap_or_else(|| {
         let mut bytes = Vec::with_capacity(1 << 10);
-        append(value, &mut bytes);
+        postcard::serialize_with_flavor(value, Measuring(Appending(&mut bytes), value))
+            .expect("values have a known length");
         // A head is kept for seconds, and up to half of its room would be unused.
         if bytes.capacity() > 64 << 10 {
             bytes.shrink_to_fit();
@@ -49,6 +53,32 @@ impl postcard::ser_flavors::Flavor for Appending<'_> {
             _ => self.0.extend_from_slice(bytes),
         }
         Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
+    }
+}
+
+/// Gives an encoding of large values its exact room, once it is large itself. By doubling it would need up to three times that
+/// for a moment, and mimalloc never takes back the unused half. One of small values would take long to measure.
+struct Measuring<'a, T: ?Sized>(Appending<'a>, &'a T);
+
+impl<T: Serialize + ?Sized> postcard::ser_flavors::Flavor for Measuring<'_, T> {
+    type Output = ();
+
+    #[inline(always)]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.0.try_push(byte)
+    }
+
+    #[inline(always)]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        let Measuring(Appending(all), value) = self;
+        if bytes.len() > LARGE_VALUE_BYTES && all.len() + bytes.len() > all.capacity().max(LARGE_ENCODING_BYTES) {
+            all.reserve_exact(size(*value).saturating_sub(all.len()));
+        }
+        self.0.try_extend(bytes)
     }
 
     fn finalize(self) -> postcard::Result<()> {

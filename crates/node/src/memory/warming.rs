@@ -7,6 +7,7 @@ use std::{ffi::c_long, ops::Range, sync::Once, thread, time::Duration};
 
 use tidewater_protocol::{MILLISECOND, Micros, SECOND};
 
+use super::malloc_trim::mimalloc_maps_large_blocks;
 use crate::runtime::cores::Cores;
 
 const LOOK_EVERY: Micros = 50 * MILLISECOND;
@@ -97,7 +98,7 @@ fn start_warming() {
 
 fn stay_ahead(mut warm: Range<usize>) {
     loop {
-        let next = next_free_chunk();
+        let next = if mimalloc_maps_large_blocks() { warm.clone() } else { next_free_chunk() };
         if !(warm.start..warm.start + REGION_BYTES).contains(&next.start) {
             warm = next.start..next.start;
         }

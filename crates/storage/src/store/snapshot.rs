@@ -4,7 +4,7 @@ use std::{fs, io, iter, sync::Arc};
 
 use bytes::Bytes;
 use itertools::Itertools;
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 use tidewater_protocol::{ShardId, StoredEntry};
 
 use super::{
@@ -23,7 +23,7 @@ pub struct Snapshot {
     pub runs: Vec<Arc<Run>>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Deserialize)]
 struct Manifest {
     /// Operators move these folders by hand.
     shard: ShardId,
@@ -56,9 +56,14 @@ impl Snapshot {
 
     /// The one step that changes what a restart finds, so rows and head change together.
     pub fn save(&self, shard: ShardId, folder: &std::path::Path) -> Result<(), Fault> {
-        let manifest =
-            Manifest { shard, head: self.head.clone(), runs: self.runs.iter().map(|run| run.names()).collect() };
-        Ok(sealed_file::replace(folder, MANIFEST, &postcard::to_stdvec(&manifest)?)?)
+        // These parts make a `Manifest`. Encoding one would take three times the head's size, which can be a tenth of the memory.
+        let before = postcard::to_stdvec(&(shard, self.head.as_ref().map(Bytes::len)))?;
+        let after = postcard::to_stdvec(&self.runs.iter().map(|run| run.names()).collect_vec())?;
+        Ok(sealed_file::replace_by_parts(
+            folder,
+            MANIFEST,
+            &[&before, self.head.as_deref().unwrap_or_default(), &after],
+        )?)
     }
 
     pub fn get(&self, key: &[u8]) -> Result<Option<Bytes>, Fault> {

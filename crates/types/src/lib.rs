@@ -12,7 +12,7 @@ pub mod names;
 pub mod row_key;
 pub mod step_keys;
 
-pub use catalog::{Catalog, ManifestDigest, ManifestError, Remote, StoredManifests};
+pub use catalog::{Catalog, ManifestDigest, ManifestError, Remote, StoredManifests, StrayNulls};
 pub use hop::{Hop, Hops};
 pub use layout::*;
 pub use names::*;

@@ -131,6 +131,9 @@ pub struct WorkflowManifest {
     pub views: BTreeMap<String, Schema>,
 }
 
+/// The handler by which an ingress asks whether a signal can be read, if the service has it.
+pub const SIGNAL_CHECK: &str = "tidewater.check-signal";
+
 /// Whether a service, or anything in one, may have this name.
 pub fn is_name(name: &str) -> bool {
     let is_allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"._-".contains(&byte);

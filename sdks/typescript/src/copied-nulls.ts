@@ -65,7 +65,8 @@ export class Origins {
   readonly #byIdentity = new Map<unknown, Origin>();
   readonly #byValue = new Map<string, Origin[]>();
 
-  note(row: string | null, schema: Schema<unknown>, whole: Json, reading: unknown): void {
+  /** `strays` names the nulls that no build has. */
+  note(row: string | null, schema: Schema<unknown>, whole: Json, reading: unknown, strays: string[] = []): void {
     if (!hasNullField(whole)) return;
     let objects;
     try {
@@ -83,7 +84,8 @@ export class Origins {
         if (!verdicts.has(kind)) verdicts.set(kind, lacks(schema, whole, stored, key));
         return verdicts.get(kind) === true;
       };
-      const [origin, text] = [{ row, whole, stored, nulls: unknownNulls(stored, known), isLacked }, textOf(known)];
+      const nulls = unknownNulls(stored, known).filter((key) => !strays.includes(key));
+      const [origin, text] = [{ row, whole, stored, nulls, isLacked }, textOf(known)];
       this.#byIdentity.set(part, origin);
       if (!origin.nulls.length || !Object.keys(known).length) continue;
       if (!this.#byValue.get(text)?.push(origin)) this.#byValue.set(text, [origin]);

@@ -7,12 +7,12 @@ import type { Json } from "./json.js";
 
 export type Path = PropertyKey[];
 
-function isPlain(value: unknown): value is object {
+export function isPlain(value: unknown): value is object {
   if (typeof value !== "object" || value === null) return false;
   return Array.isArray(value) || Object.getPrototypeOf(value) === Object.prototype;
 }
 
-function shallowCopy(value: object): object {
+export function shallowCopy(value: object): object {
   return Array.isArray(value) ? [...(value as unknown[])] : { ...value };
 }
 
@@ -30,16 +30,22 @@ export function partAt(value: unknown, path: Path): unknown {
   return path.reduce<unknown>((part, key) => Reflect.get(Object(part) as object, key), value);
 }
 
-/** Copies the objects that lead to these paths, and puts other parts there. An instance of a class is left as it is. */
-export function withParts(value: unknown, paths: Path[], partFor: (path: Path) => unknown, depth = 0): unknown {
+/** Copies the objects that lead to these paths, and puts other parts there. What `copyOf` cannot copy is left as it is. */
+export function withParts(
+  value: unknown,
+  paths: Path[],
+  partFor: (path: Path) => unknown,
+  copyOf = (it: unknown) => (isPlain(it) ? shallowCopy(it) : undefined),
+  depth = 0,
+): unknown {
   const own = paths.find((path) => path.length === depth);
   if (own) return partFor(own);
-  if (!paths.length || !isPlain(value)) return value;
+  const made = paths.length ? copyOf(value) : undefined;
+  if (!made) return value;
   const groups = new Map<PropertyKey, Path[]>(paths.map((path) => [path[depth] ?? "", []]));
   for (const path of paths) groups.get(path[depth] ?? "")?.push(path);
-  const made = shallowCopy(value);
   for (const [key, inner] of groups) {
-    Reflect.set(made, key, withParts(Reflect.get(made, key), inner, partFor, depth + 1));
+    Reflect.set(made, key, withParts(Reflect.get(made, key), inner, partFor, copyOf, depth + 1));
   }
   return Object.isFrozen(value) ? Object.freeze(made) : made;
 }

@@ -2,12 +2,12 @@
 
 import { deserialize, serialize } from "node:v8";
 
-import { canBeKept, partAt, type Path, withParts } from "./gaps.js";
+import { partAt, type Path, withParts } from "./gaps.js";
+import { copyIfOpen } from "./instances.js";
 import { LossyValue } from "./schema.js";
 
-/** Gives nothing if none of these parts can be kept, as a function or an instance of a class cannot. */
 export function pin(reading: unknown, paths: Path[]): string | undefined {
-  const parts = new Map(paths.map((path) => [path, partAt(reading, path)] as const).filter(([, it]) => canBeKept(it)));
+  const parts = new Map(paths.map((path) => [path, partAt(reading, path)] as const));
   return parts.size ? serialize(parts).toString("base64") : undefined;
 }
 
@@ -15,7 +15,7 @@ export function withPinned<T>(reading: T, pinned: string | undefined): T {
   if (pinned === undefined) return reading;
   try {
     const parts = deserialize(Buffer.from(pinned, "base64")) as Map<Path, unknown>;
-    return withParts(reading, [...parts.keys()], (path) => parts.get(path)) as T;
+    return withParts(reading, [...parts.keys()], (path) => parts.get(path), copyIfOpen) as T;
   } catch {
     throw new LossyValue("a later version of Node has journaled its defaults");
   }

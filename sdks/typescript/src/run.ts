@@ -9,7 +9,7 @@ import { copy, hasUndefined, type Json, parse, replaced, stringify, UNDEFINED } 
 import { pin, withPinned } from "./pinned.js";
 import { Receipts, type Steps } from "./receipts.js";
 import { afterTurns, atRest } from "./rest.js";
-import { changingGaps, read, type Schema, stabilized } from "./schema.js";
+import { keptChanges, read, type Schema, stabilized } from "./schema.js";
 import { awaitTurn, endTurn, hasTime } from "./slices.js";
 import { type Access, Task } from "./task.js";
 
@@ -94,7 +94,7 @@ export class Run {
       this.command(["patch", `${READING}${number} ${stringify(copy(kept, UNDEFINED))}`, false]);
       reading = read(schema, kept);
     }
-    const rest = pin(reading, changingGaps(schema, kept, reading));
+    const rest = pin(reading, keptChanges(schema, kept, reading));
     if (rest) this.command(["patch", `${PINNED}${number} ${rest}`, false]);
     return reading;
   }

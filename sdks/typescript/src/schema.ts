@@ -5,6 +5,7 @@ import { isDeepStrictEqual } from "node:util";
 import { atAnotherTime, atTime } from "./clock.js";
 import { removeComputedDefaults } from "./computed-defaults.js";
 import { canBeKept, gapsIn, partAt, type Path, unshared, withDatesAsText, withParts } from "./gaps.js";
+import { keptDifferences } from "./instances.js";
 import { BadValue, copy, hasUndefined, type Json, UNDEFINED } from "./json.js";
 
 interface Issue {
@@ -180,10 +181,19 @@ export function stabilizedRow(schema: Schema<unknown> | undefined, row: Json, re
 }
 
 /** The parts of this reading that the schema has filled in, and would fill in otherwise the next time. */
-export function changingGaps(schema: Schema<unknown> | undefined, value: Json, reading: unknown): Path[] {
+function changingGaps(schema: Schema<unknown> | undefined, value: Json, reading: unknown): Path[] {
   const second = schema ? secondReading(schema, value, reading) : reading;
   if (second === reading) return [];
   return gapsIn(value, reading).filter((path) => !isDeepStrictEqual(partAt(reading, path), partAt(second, path)));
+}
+
+/** Those of them that a journal can keep. Of an instance of a class, those are its fields that change. */
+export function keptChanges(schema: Schema<unknown> | undefined, value: Json, reading: unknown): Path[] {
+  const second = schema ? secondReading(schema, value, reading) : reading;
+  if (second === reading) return [];
+  return gapsIn(value, reading).flatMap((gap) =>
+    (keptDifferences(partAt(reading, gap), partAt(second, gap)) ?? []).map((path) => [...gap, ...path]),
+  );
 }
 
 /**

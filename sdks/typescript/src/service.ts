@@ -3,6 +3,7 @@
 import type { Flow } from "./flow.js";
 import { checkedText } from "./json.js";
 import { describe, type Schema } from "./schema.js";
+import { SIGNAL_CHECK, SignalCheck } from "./signal-check.js";
 import { Counter, Pool, Row, type State, type Table } from "./state.js";
 
 type Awaitable<T> = T | PromiseLike<T>;
@@ -210,6 +211,7 @@ export class Service {
   readonly #shards: number | null;
   readonly #state = new Set<string>();
   readonly #limits = new Map<string, object>();
+  readonly #signalCheck = new SignalCheck();
 
   constructor(name: string, shards: number | undefined) {
     this.#names = new Elsewhere(name);
@@ -283,6 +285,10 @@ export class Service {
       { ...workflow, section: "workflows", settings, code: checkedCode(name, third ?? second) },
       options.limit,
     );
+    for (const it of options.signals ?? []) this.#signalCheck.add(name, it.name, it.schema, signals[it.name] ?? {});
+    if (this.#signalCheck.isNeeded && !this.definitions.has(`${this.name}/${SIGNAL_CHECK}`)) {
+      this.handler(SIGNAL_CHECK, (_, asked: Parameters<SignalCheck["answer"]>[0]) => this.#signalCheck.answer(asked));
+    }
     return workflow;
   }
 

@@ -83,6 +83,8 @@ export interface WireHints {
 export interface Hints {
   sent: WireHints;
   left: Map<string, Found> | undefined;
+  /** The null fields of the steps' inputs that no build has. */
+  strayNulls: string[] | undefined;
 }
 
 function hinted<T>(part: Part, hints: Record<string, T> | undefined): T | undefined {
@@ -313,7 +315,7 @@ export class State {
   /** @internal */
   decode<T>(what: string, owner: string, schema: Schema<T> | undefined, value: Json): T {
     const reading = this.#decode(what, owner, schema, value, false);
-    if (schema) (this.#origins ??= new Origins()).note(null, schema, value, reading);
+    if (schema) (this.#origins ??= new Origins()).note(null, schema, value, reading, this.#hints.strayNulls);
     return reading;
   }
 

@@ -23,7 +23,11 @@ export class Line {
   constructor(connection: Connection, key: string, hints: WireHints, steps: WireStep[]) {
     this.#connection = connection;
     this.#key = key;
-    this.#hints = { sent: hints, left: undefined };
+    this.#hints = {
+      sent: hints,
+      left: undefined,
+      strayNulls: hints.rows?.[".stray-nulls"]?.[0] as string[] | undefined,
+    };
     this.#steps = steps;
   }
 

@@ -43,7 +43,11 @@ impl CodeHost for LinkedCode {
             return Err(Withheld { why: "has just cost a node a restart".into(), consequence: Consequence::Waits });
         }
         watched(site, &given_to(call), env, || {
-            let outcome = self.run(id, &mut State { access: rows, step, key, slot }, (input, answer));
+            let outcome = self.run(
+                id,
+                &mut State { access: rows, step, key, slot, defaults: Default::default() },
+                (input, answer),
+            );
             outcome.ok_or_else(|| Failure::defect(format!("this build has no {}", env.catalog.name_of(id))))??
         })
     }

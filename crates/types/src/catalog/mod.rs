@@ -6,7 +6,9 @@
 
 mod limits;
 mod manifests;
+mod schemas;
 mod stored;
+mod stray_nulls;
 
 use std::time::Duration;
 
@@ -17,6 +19,7 @@ pub use manifests::to_milliseconds;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 pub use stored::{ManifestDigest, StoredManifests};
+pub use stray_nulls::StrayNulls;
 
 use crate::{HandlerId, Micros, SECOND};
 

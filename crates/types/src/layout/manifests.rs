@@ -3,7 +3,7 @@
 //! A change is the layout's next version. So it is agreed, spread, saved and backed up as any growth is, and no node
 //! knows a step without knowing its service's shards.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{cmp::Ordering, collections::BTreeSet, sync::Arc};
 
 use super::{Growth, Layout, ServicePlan};
 use crate::{Catalog, ManifestDigest, ManifestError, NodeId, StoredManifests, frames::Manifest};
@@ -24,6 +24,8 @@ impl Layout {
 
     /// The next version, in which this manifest is in force. `built_in` is the catalog of the nodes' own build.
     ///
+    /// A new manifest that differs from an earlier build's only in defaults is taken for that build's, and only made known.
+    ///
     /// A shard begins only once all its first members are up. So where others can stand in for the `absent` nodes, those
     /// are not among them. The coordinator moves the replicas when they return.
     pub fn with_manifest(
@@ -35,8 +37,15 @@ impl Layout {
         built_in.with_layout(self).with_manifest(manifest)?;
         let mut next = self.with_services_of(manifest)?;
         (self.shards.len()..next.shards.len()).for_each(|shard| next.replace_absent_founders(shard, absent));
+        let age_of = |(name, service)| self.manifests.get::<String>(name)?.compare_outline(service);
+        let has_only_new_defaults = !self.knows(manifest) && manifest.services.iter().all(|it| age_of(it).is_some());
         for (name, service) in &manifest.services {
-            let stored = StoredManifests::new(service, self.manifests.get(name).map(Arc::as_ref));
+            let stored = match self.manifests.get(name) {
+                Some(earlier) if has_only_new_defaults && age_of((name, service)) == Some(Ordering::Less) => {
+                    earlier.knowing(service)
+                }
+                earlier => StoredManifests::new(service, earlier.map(Arc::as_ref)),
+            };
             next.manifests.insert(name.clone(), Arc::new(stored));
         }
         let bytes = next.manifests.values().map(|stored| stored.size()).sum();

@@ -5,7 +5,7 @@ the input. A new object that equals one in another row may be its copy or not, s
 """
 
 import dataclasses
-from collections.abc import Iterator
+from collections.abc import Container, Iterator
 from typing import Any, NamedTuple
 
 from ._json import Codec, Json, LossyValue
@@ -91,7 +91,10 @@ class Origins:
         self._by_id: dict[int, _Origin] = {}
         self._by_value: dict[object, list[_Origin]] = {}
 
-    def note(self, row: RowName | None, codec: Codec, whole: Json, reading: object) -> None:
+    def note(
+        self, row: RowName | None, codec: Codec, whole: Json, reading: object, strays: Container[str] = ()
+    ) -> None:
+        """`strays` names the nulls that no build has."""
         if not codec.schema or not has_null_field(whole):
             return
         try:
@@ -103,7 +106,7 @@ class Origins:
             return
         verdicts: dict[tuple[str, ...], bool] = {}
         for part, known, stored in _objects_in(reading, kept, whole):
-            nulls = [name for name, item in stored.items() if item is None and name not in known]
+            nulls = [name for name, item in stored.items() if item is None and name not in known and name not in strays]
             origin = _Origin(part, row, codec, whole, stored, known, nulls, verdicts)
             if part is not None:
                 self._by_id[id(part)] = origin

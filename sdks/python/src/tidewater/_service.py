@@ -13,6 +13,7 @@ from typing import TYPE_CHECKING, Any, Generic, Protocol, TypeAlias, TypeVar, ov
 
 from ._json import BadValue, Codec, Json, agree_in, taking_whole_floats, whole_key
 from ._parameters import arity_of, hints_of, takes_second
+from ._signal_check import SIGNAL_CHECK, checker, needs_check
 from ._state import Counter, Pool, Row, State, Table
 from ._values import codec_of
 
@@ -300,6 +301,7 @@ class Service:
         self._state: set[str] = set()
         self._definitions: dict[str, Definition] = {}
         self._limits: dict[str, Limit] = {}
+        self._checked_signals: dict[tuple[str, str], Codec] = {}
 
     @staticmethod
     def elsewhere(name: str) -> Elsewhere:
@@ -410,6 +412,7 @@ class Service:
             definition.signals.extend(signals)
             for signal in definition.signals:
                 signal._note_read_here()
+                self._check_at_ingress(name or function.__name__, signal)
             definition.views.extend(views)
             return definition.declared
 
@@ -571,6 +574,13 @@ class Service:
         declared = kind(self.name, name or function.__name__, types)
         declared._takes_input = arity == 2
         return self._define(Definition(declared, section, settings, Code(function, arity)), limit)
+
+    def _check_at_ingress(self, workflow: str, signal: Signal[Any]) -> None:
+        if not needs_check(signal._type):
+            return
+        if not self._checked_signals:
+            self.handler(name=SIGNAL_CHECK)(checker(self._checked_signals))
+        self._checked_signals[workflow, signal.name] = signal._codec
 
     def _define(self, definition: Definition, limit: Limit | None) -> Definition:
         self._reserve(definition.declared.name, limit)

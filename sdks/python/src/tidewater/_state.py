@@ -68,13 +68,14 @@ _Part = TypeVar("_Part", Row[Any], Counter, Pool)
 class Hints:
     """What is known of one key's state: from the node, and from earlier steps of the same line."""
 
-    __slots__ = ("counters", "left", "pools", "rows")
+    __slots__ = ("counters", "left", "pools", "rows", "stray_nulls")
 
     def __init__(self, wire: Json) -> None:
         self.rows: dict[str, Json] = wire.get("rows") or {}
         self.counters: dict[str, int] = wire.get("counters") or {}
         self.pools: dict[str, list[int]] = wire.get("pools") or {}
         self.left: dict[RowName, Json] = {}
+        self.stray_nulls: list[str] = self.rows.get(".stray-nulls", [[]])[0]
 
     def clear(self) -> None:
         self.rows, self.counters, self.pools, self.left = {}, {}, {}, {}
@@ -319,7 +320,7 @@ class State:
             waits = isinstance(error, LossyValue)
             self._verdict = self._verdict or (("unfit", why) if waits else ("failed", to_wire(defect(why))))
             raise
-        self._origins.note(None, codec, value, reading)
+        self._origins.note(None, codec, value, reading, self._hints.stray_nulls)
         return reading
 
     def _ask(self, *question: Json) -> asyncio.Future[Json]:

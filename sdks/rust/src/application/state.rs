@@ -7,7 +7,7 @@ use std::{fmt::Display, marker::PhantomData};
 
 use bytes::Bytes;
 
-use super::{Failure, Value};
+use super::{Failure, Value, row_defaults::RowDefaults};
 use crate::{
     RowName, Scan, Slot, StepId,
     access::{Access, Refusal},
@@ -98,6 +98,8 @@ pub struct State<'a> {
     pub key: &'a str,
     #[doc(hidden)]
     pub slot: Slot,
+    #[doc(hidden)]
+    pub defaults: RowDefaults,
 }
 
 impl<'a> State<'a> {
@@ -115,9 +117,14 @@ impl<'a> State<'a> {
     /// Reads a row. If it is not settled yet, this action comes to depend on whoever wrote it.
     pub fn get<V: Value>(&mut self, table: &Table<V>, name: &str) -> Option<V> {
         let row = self.row(table.declared, name);
-        let bytes = self.access.get(&row)?;
-        match value::decode_stored(&bytes) {
-            Ok(value) => Some(value),
+        let bytes = self.defaults.filled(&row).or_else(|| self.access.get(&row))?;
+        match value::decode_row(&bytes) {
+            Ok((value, filled)) => {
+                if let Some(filled) = filled {
+                    self.defaults.note_filled(row, filled);
+                }
+                Some(value)
+            }
             // Some build has written the row, and so can read it.
             Err(error) => self.refuse(Refusal::of_loss(format!("a row of `{}`", table.name()), &error)),
         }
@@ -127,12 +134,14 @@ impl<'a> State<'a> {
     pub fn put<V: Value>(&mut self, table: &Table<V>, name: &str, value: &V) {
         let bytes = value::encode(value).unwrap_or_else(|error| panic!("cannot write to `{}`: {error}", table.name()));
         let row = self.row(table.declared, name);
+        self.defaults.note_write(&row, bytes.len());
         self.access.set(row, Some(bytes));
     }
 
     /// Removes a row, if there is one.
     pub fn delete<V: Value>(&mut self, table: &Table<V>, name: &str) {
         let row = self.row(table.declared, name);
+        self.defaults.note_write(&row, 0);
         self.access.set(row, None);
     }
 

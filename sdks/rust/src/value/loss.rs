@@ -36,17 +36,17 @@ pub(super) fn is_beyond_integer(error: &serde_json::Error) -> bool {
     !why.starts_with("unknown field `") && !why.contains(".0`, expected ")
 }
 
-/// Says what was lost when `text` was read as `value`.
-pub(super) fn find<T: Value>(value: &T, text: &[u8], exact: Exact) -> Option<String> {
-    let compare = |kept: &[u8]| if kept == text { None } else { compare(text, kept, Reading::of::<T>(), exact) };
+/// Fails with what was lost when `text` was read as `value`. Otherwise says whether the type writes just what it has read.
+pub(super) fn check<T: Value>(value: &T, text: &[u8], exact: Exact) -> Result<bool, String> {
+    let compare = |kept: &[u8]| match kept == text || unordered_hash(text) == unordered_hash(kept) {
+        true => Ok(true),
+        false => compare(text, kept, Reading::of::<T>(), exact).map_or(Ok(false), Err),
+    };
     with_json(value, DEEPEST, compare).unwrap_or_else(|_| compare(b"null"))
 }
 
 #[cold]
 fn compare(given_text: &[u8], kept: &[u8], reading: Reading, exact: Exact) -> Option<String> {
-    if unordered_hash(given_text) == unordered_hash(kept) {
-        return None;
-    }
     let Some((given, kept)) = Json::parse(given_text).zip(Json::parse(kept)) else {
         return Some("it is nested too deeply".into());
     };

@@ -10,6 +10,7 @@ mod canonical;
 mod compare;
 mod dropped;
 mod excerpts;
+mod gaps;
 mod json;
 mod loss;
 mod serializer;
@@ -109,12 +110,29 @@ fn write<T: Value>(value: &T, deepest: usize) -> serde_json::Result<Bytes> {
 
 /// The value that some JSON holds, if the type keeps all of it. A fraction is read as the nearest float.
 pub fn decode<T: Value>(bytes: &[u8]) -> Result<T, Error> {
-    decode_keeping(bytes, Exact::Integers)
+    decode_keeping(bytes, Exact::Integers).map(|(value, _)| value)
 }
 
 /// [`decode`] for a value that a build has written, and whose every digit that build may rely on.
 pub fn decode_stored<T: Value>(bytes: &[u8]) -> Result<T, Error> {
-    decode_keeping(bytes, Exact::AllNumbers)
+    decode_keeping(bytes, Exact::AllNumbers).map(|(value, _)| value)
+}
+
+/// [`decode_stored`]. If the next reading would fill in other defaults, it also gives JSON that reads as this one did.
+pub(crate) fn decode_row<T: Value>(bytes: &[u8]) -> Result<(T, Option<Bytes>), Error> {
+    let (value, is_verbatim) = decode_keeping::<T>(bytes, Exact::AllNumbers)?;
+    if is_verbatim {
+        return Ok((value, None));
+    }
+    let fill = |value: &T| {
+        let written = (!reads_as(bytes, value).ok()?).then(|| encode(value).ok())??;
+        let filled = gaps::fill(str::from_utf8(bytes).ok()?, str::from_utf8(&written).ok()?);
+        let is_kept = reads_as(filled.as_bytes(), value).ok()? && decode_stored::<T>(filled.as_bytes()).is_ok();
+        is_kept.then(|| filled.into())
+    };
+    let value = Guarded::new(value);
+    let filled = value.with(fill).unwrap_or_else(door::pass_on);
+    Ok((value.consume(|value| value).unwrap_or_else(door::pass_on), filled))
 }
 
 /// [`decode`], which also gives the value's own JSON if the type has filled in a default other than zero or empty.
@@ -131,7 +149,8 @@ pub(crate) fn decode_filling<T: Value>(bytes: &[u8]) -> Result<(T, Option<Bytes>
     Ok((value.consume(|value| value).unwrap_or_else(door::pass_on), filled))
 }
 
-fn decode_keeping<T: Value>(bytes: &[u8], exact: Exact) -> Result<T, Error> {
+/// Also says whether the type writes just what it has read.
+fn decode_keeping<T: Value>(bytes: &[u8], exact: Exact) -> Result<(T, bool), Error> {
     let refusal = |why: String, is_loss| Error {
         text: format!("not a value of type {}: {why}", type_name::<T>()).into(),
         is_loss,
@@ -142,9 +161,9 @@ fn decode_keeping<T: Value>(bytes: &[u8], exact: Exact) -> Result<T, Error> {
         Error { is_beyond_integer: is_loss && loss::is_beyond_integer(&why), ..refusal(why.to_string(), is_loss) }
     };
     let value = Guarded::new(read::<T>(bytes).map_err(unreadable)?);
-    match value.with(|value| loss::find(value, bytes, exact)).unwrap_or_else(door::pass_on) {
-        None => Ok(value.consume(|value| value).unwrap_or_else(door::pass_on)),
-        Some(loss) => Err(refusal(loss, true)),
+    match value.with(|value| loss::check(value, bytes, exact)).unwrap_or_else(door::pass_on) {
+        Ok(is_verbatim) => Ok((value.consume(|value| value).unwrap_or_else(door::pass_on), is_verbatim)),
+        Err(loss) => Err(refusal(loss, true)),
     }
 }
 

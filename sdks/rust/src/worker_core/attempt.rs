@@ -50,8 +50,9 @@ impl Attempt {
         self.passes += 1;
         let mut pass = Pass::begin(&mut self.view, id, ask);
         // A slot only says where the node stores a nested row, and never leaves the worker.
-        let run =
-            |access: &mut dyn Access| code.run(handler, &mut State { access, step, key, slot: 0 }, (input, answer));
+        let run = |access: &mut dyn Access| {
+            code.run(handler, &mut State { access, step, key, slot: 0, defaults: Default::default() }, (input, answer))
+        };
         let (mut ran, mut transcript) = (None, None);
         if self.step.is_traced {
             let recorded = Transcript::record((input, answer), &mut pass, |access| {

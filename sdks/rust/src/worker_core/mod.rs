@@ -6,7 +6,7 @@
 mod attempt;
 mod calls;
 mod connection;
-mod state_view;
+pub(crate) mod state_view;
 mod steps;
 
 use std::collections::{BTreeMap, VecDeque};

@@ -4,8 +4,9 @@ use bytes::Bytes;
 
 use super::{Executor, Job, Then, remote::Subject, versions::written_key};
 use crate::{
-    HandlerId, Response, Scan, ShardRequest, Slot, Trace, Unavailable,
+    Failure, HandlerId, Response, Scan, ShardRequest, Slot, Trace, Unavailable,
     context::Context,
+    frames::SIGNAL_CHECK,
     message::ClientId,
     row_key::{self, Kind},
     speculation::Tag,
@@ -22,6 +23,11 @@ impl Executor {
         request: ShardRequest,
         context: &mut Context,
     ) {
+        let is_signal_check = context.catalog.remote(handler).is_some_and(|code| code.name.ends_with(SIGNAL_CHECK));
+        if is_signal_check && !context.workers.has_worker(handler) {
+            // A signal does not wait for a worker.
+            return context.respond(client, Response::Answer(Err(Failure::retryable("no worker is connected"))));
+        }
         let job =
             Job { handler, key, slot, subject: Subject::Query(client), has_waited: false, runner: Runner::Anyone };
         let (outcome, read) = self.execute(job, (input, &Bytes::new()), context);

@@ -6,6 +6,7 @@ mod of_workers;
 mod openapi;
 pub(super) mod schedules;
 mod schema;
+mod signal_check;
 
 use std::sync::{Arc, Mutex};
 

@@ -304,6 +304,7 @@ async fn signal(
     let (judged, manifests) = (Judged::now(&exposed.client), exposed.manifests());
     let schema = manifests.signal(&service, &name, &signal).ok_or_else(super::no_route)?;
     let (run, sent) = (Run::new(&exposed, &service, &name, id)?, Sent::check(body, schema)?);
+    let sent = sent.checked_by_worker(run.client, (&service, &name, &run.id, &signal), schema).await;
     let delivery = run.client.deliver_json_signal(run.order(sent.as_signal(&signal, checked(signal_id)?))).await;
     Ok(axum::Json(Receipt { delivery: sent.explain_by_manifest(delivery, judged).await? }).into_response())
 }
@@ -319,7 +320,8 @@ async fn signal_with_start(
         .workflow(&service, &name)
         .and(manifests.signal(&service, &name, &signal))
         .ok_or_else(super::no_route)?;
-    let (run, mut sent) = (Run::new(&exposed, &service, &name, id)?, Sent::check(value, schema)?);
+    let (run, sent) = (Run::new(&exposed, &service, &name, id)?, Sent::check(value, schema)?);
+    let mut sent = sent.checked_by_worker(run.client, (&service, &name, &run.id, &signal), schema).await;
     let order = sent.as_signal_with_start(exposed.read_input(&service, &name, input), &signal, checked(signal_id)?);
     let delivery = run.client.deliver_json_signal(run.order(order)).await;
     Ok(axum::Json(Receipt { delivery: sent.explain_by_manifest(delivery, judged).await? }).into_response())

@@ -171,7 +171,7 @@ async fn give_order(
 }
 
 /// A signal that its run cannot read would pause that for good. So a linked run is asked first, since only its code has
-/// the type. For a worker's run there is the schema in its manifest.
+/// the type. For a worker's run there is the schema in its manifest, and then a worker is asked.
 async fn signal(
     Operator(client): Operator,
     path: Segments<(String, String, String, String, String)>,
@@ -188,7 +188,8 @@ async fn signal(
             let declared = manifests.find_map(|manifest| manifest.workflows.get(&run.name)?.signals.get(&signal));
             let why = || format!("the workers of `{}/{}` declare no signal `{signal}`", run.service, run.name);
             let declared = declared.ok_or_else(|| Problem::new(StatusCode::UNPROCESSABLE_ENTITY, why()));
-            let sent = Sent::check(body, judged.confirm(declared).await?)?;
+            let (schema, to) = (judged.confirm(declared).await?, (&*run.service, &*run.name, &*run.id, &*signal));
+            let sent = Sent::check(body, schema)?.checked_by_worker(&client, to, schema).await;
             let order = run.order(&client, sent.as_signal(&signal, signal_id)).await?;
             sent.explain_by_manifest(run.logged(&word, client.deliver_json_signal(order)).await, judged).await?
         }

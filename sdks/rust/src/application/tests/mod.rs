@@ -1,3 +1,6 @@
 mod catalog;
 mod manifests;
+mod outlines;
+mod row_defaults;
+mod stray_nulls;
 mod upgrade;

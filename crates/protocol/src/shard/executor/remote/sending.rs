@@ -6,7 +6,7 @@ use bytes::Bytes;
 
 use super::{Attempt, Executor, RemoteSteps, Returned, Stage, Task};
 use crate::{
-    Failure, ShardId,
+    Failure, ShardId, StrayNulls,
     context::Context,
     frames::{self, LineStep, Text, ToWorker, Value},
     shard::executor::transaction::Transaction,
@@ -51,8 +51,16 @@ impl Executor {
             return hinted.cold_key;
         }
         let name = context.catalog.remote(task.handler).map_or("", |code| &code.name);
+        let strays = StrayNulls::in_inputs(once(&task.input[..]), &context.layout);
         let body = task.to_frame(name).and_then(|LineStep { name, step, input, answer, .. }| {
-            Body::new(&ToWorker::Step { name, key: (*task.key).into(), step, hints: hinted.to_frame(), input, answer })
+            Body::new(&ToWorker::Step {
+                name,
+                key: (*task.key).into(),
+                step,
+                hints: strays.added_to(hinted.to_frame()),
+                input,
+                answer,
+            })
         });
         (task.offer, task.may_be_misled) = (hinted.offer, false);
         let sent = body.map(|body| match task.runner.recorder() {
@@ -106,7 +114,9 @@ impl Executor {
         let steps: Vec<_> = steps.collect();
         let mut state = Transaction::new(&mut self.state_machine, &self.versions, context);
         let hinted = habits.look_up(steps.iter().map(|(origin, _)| origin.handler), (key, true), offers, &mut state);
-        for ticket in context.workers.line((**key).into(), hinted.to_frame(), steps, runner.recorder()) {
+        let strays = StrayNulls::in_inputs(steps.iter().map(|(_, it)| it.input.as_str().as_bytes()), &context.layout);
+        for ticket in context.workers.line((**key).into(), strays.added_to(hinted.to_frame()), steps, runner.recorder())
+        {
             let number = line.waiting.pop_front().expect("each ticket is for one of these");
             let task = tasks.get_mut(&number).expect("it is in the line");
             (task.stage, task.may_be_misled) = (Stage::Away(Attempt::new(ticket, None, None)), true);

@@ -7,7 +7,7 @@ An independent test of the SDKs' fixes from `f2e257bf` to `ec3d2390`. Finds 1 to
 - **Trigger:** one build. An effect's answer, or a client's value that a workflow with no schema passes on, has a null field that the schema lacks. A step adds it to a list, and a later one replaces an item.
 - **Got** a paused run: "the schema lacks `error`, which is null in a part that may have been moved".
 - **Cause:** `copied-nulls.ts`, `Origins.restore`, stores the null. `_copied_nulls.py` does the same with an input.
-- **Cases:** `reports/stray_null_stops_step`, `reports/clients_stray_null_stops_step`. [Mended for answers](../bugs/stray-null-stops-step.md).
+- **Cases:** `reports/stray_null_stops_step`, `reports/clients_stray_null_stops_step`. [Mended](../bugs/stray-null-stops-step.md).
 
 ## 2. A child's unsent call puts its parent in doubt on a node of the release (wrong)
 - **Promise:** `docs/growing.md`: before `finish-upgrade`, new nodes use only what old ones can read. `docs/workflows.md`: an unsent call puts no parent in doubt.
@@ -27,7 +27,7 @@ An independent test of the SDKs' fixes from `f2e257bf` to `ec3d2390`. Finds 1 to
 - **Trigger:** the default is `process.env.REGION || "eu"`, or the same in Python. An old worker starts where the setting is missing.
 - **Got** 404 for the new build's workflow.
 - **Cause:** `isLiteral` and `is_spelled_out` judge the value, and not the expression.
-- **Cases:** `reports/fallback_default_reverts_deploy`, `reports/python_fallback_reverts_deploy`. [Open](../bugs/default-reverts-deploy.md#what-is-left).
+- **Cases:** `reports/fallback_default_reverts_deploy`, `reports/python_fallback_reverts_deploy`. [Mended](../bugs/default-reverts-deploy.md).
 
 ## What held
 
@@ -36,7 +36,7 @@ An independent test of the SDKs' fixes from `f2e257bf` to `ec3d2390`. Finds 1 to
 ## Leads
 
 - Those 92 pauses were not examined.
-- If one copied null changes how a row reads, `Origins.restore` drops all the nulls that it has traced, and does not wait.
+- If one copied null changes how a row reads, `Origins.restore` drops all the nulls that it has traced, and does not wait. That showed in both languages, and is [mended](../bugs/null-comes-back-as-default.md).
 - A stored stray null may make its row unreadable to a later build that adds a field of that name which is not nullable.
 - A bundler that escapes `"€"` hides that literal, so a replay that meets such a new default would pause.
 - The count in "Never awaited, and so not sent (1)" is of names, and not of calls.

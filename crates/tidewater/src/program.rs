@@ -91,7 +91,9 @@ impl Program {
         match command {
             Command::Up(args) => Up::prepare(&args, &application, &services)?.run(),
             Command::Node(args) => run_node(&args, application, move |it| api.routes(it.clone()).merge(routes(it))),
-            Command::Worker(args) => run_described(&args, &application, |manifest| api.describe(manifest)),
+            Command::Worker(args) => {
+                run_described(&args, &api.with_signal_checks(application), |manifest| api.describe(manifest))
+            }
             Command::Operator(command) => command.run(&crate::up::with_every_service(&application, &services)),
         }
     }

@@ -21,6 +21,9 @@ import {
   withUnknownNulls,
 } from "./unknown-nulls.js";
 
+/** Each costs a reading of the whole row. */
+const MOST_TRIED_NULLS = 64;
+
 /** Where an object was read. */
 interface Origin {
   /** Null stands for the input. */
@@ -111,7 +114,21 @@ export class Origins {
       if (!own.has(object)) nulls.set(object, [...(nulls.get(object) ?? []), ...unknownNulls(kept, object)]);
     }
     const copied = withNulls(written, nulls);
-    return readsAlike(schema, copied, written) ? copied : restored;
+    if (readsAlike(schema, copied, written)) return copied;
+    // The row's schema may know one of these fields, and must not cost the others their nulls.
+    const [names, kept] = [[...new Set([...nulls.values()].flat())], new Set<string>()];
+    const keeping = (): Json =>
+      withNulls(written, new Map(Array.from(nulls, ([object, keys]) => [object, keys.filter((it) => kept.has(it))])));
+    const misread = names.filter((key, place) => {
+      if (place >= MOST_TRIED_NULLS) return true;
+      kept.add(key);
+      return !readsAlike(schema, keeping(), written) && kept.delete(key);
+    });
+    // The row's own nulls have been judged already.
+    for (const [, object, other] of objectsIn(null, written, restored)) {
+      if (unknownNulls(other, object).some((key) => misread.includes(key))) return restored;
+    }
+    return keeping();
   }
 
   #nullsOfEquals(row: string, written: Fields): string[] {

@@ -13,6 +13,9 @@ from ._unknown_nulls import has_null_field, is_lossy, reads_back_as, unpaired_ob
 
 RowName = tuple[str, str | None]
 
+# Each costs a reading of the whole row.
+_MOST_TRIED_NULLS = 64
+
 
 class _Origin(NamedTuple):
     """Where an object was read."""
@@ -82,6 +85,20 @@ def _with_nulls(value: Json, nulls: dict[int, list[str]]) -> Json:
     return [_with_nulls(it, nulls) for it in value] if type(value) is list else value
 
 
+def _with_harmless_nulls(codec: Codec, written: Json, restored: Json, nulls: dict[int, list[str]]) -> Json:
+    """The row's type may know one of these fields, and must not cost the others their nulls."""
+    harmless: set[str] = set()
+    best = written
+    for name in sorted({name for names in nulls.values() for name in names})[:_MOST_TRIED_NULLS]:
+        allowed = harmless | {name}
+        tried = _with_nulls(written, {place: [it for it in names if it in allowed] for place, names in nulls.items()})
+        if reads_back_as(codec, tried, written):
+            harmless, best = allowed, tried
+    # The row's own nulls have been judged already.
+    keeps_own = all(kept.keys() - it.keys() <= harmless for _, it, kept in _objects_in(None, written, restored))
+    return best if keeps_own else restored
+
+
 class Origins:
     """The objects of those values that one step has read which have an unknown null."""
 
@@ -129,7 +146,9 @@ class Origins:
             if id(it) not in own:
                 nulls[id(it)] = [*nulls.get(id(it), ()), *(name for name in kept if name not in it)]
         copied = _with_nulls(written, nulls)
-        return copied if copied == restored or reads_back_as(codec, copied, written) else restored
+        if copied == restored or reads_back_as(codec, copied, written):
+            return copied
+        return _with_harmless_nulls(codec, written, restored, nulls)
 
     def _nulls_of_equals(self, row: RowName, written: Json) -> list[str]:
         equals = [it for it in self._by_value.get(_key_of(written), ()) if it.row != row]

@@ -4,7 +4,7 @@
 use std::{future::ready, sync::Arc};
 
 use bytes::Bytes;
-use tidewater_worker_protocol::Manifest;
+use tidewater_worker_protocol::{Manifest, SIGNAL_CHECK};
 
 use super::{
     BUILT_IN_SERVICE, CallQueue, Effect, Failure, Flow, Handler, Idempotent, LinkedCode, Outside, Permit, State,
@@ -180,6 +180,18 @@ impl Application {
         });
         let declaration = Declaration::new(BUILT_IN_SERVICE, name, StepKind::Handler);
         self.register::<Input>(BUILT_IN_SERVICE, declaration, Code::Handler(run, Default::default()))
+    }
+
+    /// Adds the handler that says why a signal cannot be read, if it cannot.
+    #[doc(hidden)]
+    pub fn signal_check(
+        self,
+        service: &'static str,
+        fault_in: impl Fn(&[u8]) -> Option<String> + Send + Sync + 'static,
+    ) -> Self {
+        let run: RunStep = Box::new(move |_, asked, _| encode(&fault_in(asked)));
+        let declaration = Declaration::new(service, SIGNAL_CHECK, StepKind::Handler);
+        self.register::<serde_json::Value>(service, declaration, Code::Handler(run, Default::default()))
     }
 
     pub(super) fn declare_limit(mut self, service: &'static str, name: &str, limit: crate::frames::Limit) -> Self {

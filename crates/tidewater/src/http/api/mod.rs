@@ -7,6 +7,7 @@ mod openapi;
 pub(super) mod schedules;
 mod schema;
 mod signal_check;
+mod signal_readers;
 
 use std::sync::{Arc, Mutex};
 
@@ -34,9 +35,10 @@ pub(crate) use self::{answers::show_view, body::WithStart, of_workers::WithWorke
 use self::{
     of_workers::Exposed,
     openapi::{Document, schema_of},
+    signal_readers::SignalReader,
 };
 use super::{Ingress, Problem, parameters::NoParameters};
-use crate::{Client, Handler, Signal, Value, View, Workflow};
+use crate::{Application, Client, Handler, Signal, Value, View, Workflow};
 
 pub(super) const LARGEST_BODY_BYTES: usize = 64 << 10;
 
@@ -54,6 +56,7 @@ pub struct Api {
     document: Document,
     descriptions: Vec<Description>,
     workflows: Vec<HandlerId>,
+    signal_readers: Vec<SignalReader>,
     /// The routes of signal-with-start, each of which is added if its workflow turns out to be exposed too.
     starting_routes: Vec<(HandlerId, AddRoute)>,
 }
@@ -93,6 +96,7 @@ impl Api {
         let path = format!("{}/signals/{}/{{signal_id}}", path_of(&workflow), signal.name());
         let send = move |client, ids, body| answers::signal(workflow, signal, client, ids, body);
         self.document.add_signal::<V>(&path);
+        self.signal_readers.extend(SignalReader::new(&workflow, signal));
         self.descriptions.push(Box::new(move |manifest| {
             find_in(manifest, &workflow)?.signals.insert(signal.name().into(), schema_of::<V>());
             Some(())
@@ -146,6 +150,11 @@ impl Api {
     #[doc(hidden)]
     pub fn describe(&self, manifest: &mut Manifest) {
         self.descriptions.iter().for_each(|describe| _ = describe(manifest));
+    }
+
+    /// For a worker, which an ingress asks whether it can read a signal.
+    pub(crate) fn with_signal_checks(&self, application: Application) -> Application {
+        signal_readers::add_checks(&self.signal_readers, application)
     }
 
     /// The routes for all that has been exposed, on one node.

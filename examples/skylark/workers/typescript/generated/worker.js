@@ -27,15 +27,15 @@ function gapsIn(before, after) {
 function partAt(value, path) {
   return path.reduce((part, key) => Reflect.get(Object(part), key), value);
 }
-function withParts(value, paths, partFor, depth = 0) {
+function withParts(value, paths, partFor, copyOf = (it) => isPlain(it) ? shallowCopy(it) : void 0, depth = 0) {
   const own = paths.find((path) => path.length === depth);
   if (own) return partFor(own);
-  if (!paths.length || !isPlain(value)) return value;
+  const made = paths.length ? copyOf(value) : void 0;
+  if (!made) return value;
   const groups = new Map(paths.map((path) => [path[depth] ?? "", []]));
   for (const path of paths) groups.get(path[depth] ?? "")?.push(path);
-  const made = shallowCopy(value);
   for (const [key, inner] of groups) {
-    Reflect.set(made, key, withParts(Reflect.get(made, key), inner, partFor, depth + 1));
+    Reflect.set(made, key, withParts(Reflect.get(made, key), inner, partFor, copyOf, depth + 1));
   }
   return Object.isFrozen(value) ? Object.freeze(made) : made;
 }
@@ -213,7 +213,7 @@ function copyObject(object, nothing, depth) {
 }
 
 // ../../../../sdks/typescript/src/schema.ts
-import { isDeepStrictEqual as isDeepStrictEqual2 } from "node:util";
+import { isDeepStrictEqual as isDeepStrictEqual3 } from "node:util";
 
 // ../../../../sdks/typescript/src/clock.ts
 var LEAP_MS = 34567891234;
@@ -294,6 +294,43 @@ function removeComputedDefaults(schema) {
   for (const [keyword, part] of Object.entries(schema)) {
     if (!QUOTING.has(keyword)) removeComputedDefaults(NAMING.has(keyword) ? Object.values(part) : part);
   }
+}
+
+// ../../../../sdks/typescript/src/instances.ts
+import { isDeepStrictEqual as isDeepStrictEqual2 } from "node:util";
+var HIDDEN_STATE = /#[\w$]|(?<!Object\.assign)\(\s*this\s*,|\[native code\]/;
+function isOpen(value) {
+  if (isPlain(value)) return true;
+  if (typeof value !== "object" || value === null) return false;
+  for (let it = Reflect.getPrototypeOf(value); it && it !== Object.prototype; it = Reflect.getPrototypeOf(it)) {
+    if (HIDDEN_STATE.test(String(Reflect.get(it, "constructor")))) return false;
+  }
+  return Object.values(Object.getOwnPropertyDescriptors(value)).every(
+    (field) => "value" in field && typeof field.value !== "function"
+  );
+}
+function copyIfOpen(value) {
+  if (isPlain(value)) return shallowCopy(value);
+  if (!isOpen(value)) return void 0;
+  const fields = Object.getOwnPropertyDescriptors(value);
+  for (const field of Object.values(fields)) field.writable = true;
+  return Object.create(Reflect.getPrototypeOf(value), fields);
+}
+function keptDifferences(one, other, seen = /* @__PURE__ */ new Set()) {
+  if (isDeepStrictEqual2(one, other)) return [];
+  if (canBeKept(one)) return [[]];
+  if (!isOpen(one) || !isOpen(other) || seen.has(one)) return void 0;
+  const outline = (it) => [Reflect.getPrototypeOf(it), ...Object.keys(it)];
+  const [own, others] = [outline(one), outline(other)];
+  if (own.length !== others.length || own.some((it, place) => it !== others[place])) return void 0;
+  seen.add(one);
+  const paths = [];
+  for (const [key, field] of Object.entries(one)) {
+    const inner = keptDifferences(field, Reflect.get(other, key), seen);
+    if (!inner) return void 0;
+    for (const path of inner) paths.push([key, ...path]);
+  }
+  return paths;
 }
 
 // ../../../../sdks/typescript/src/schema.ts
@@ -382,8 +419,8 @@ function readingAtAnotherTime(schema, value) {
 }
 function stabilized(schema, value, reading) {
   const second = schema ? secondReading(schema, value, reading) : reading;
-  if (isDeepStrictEqual2(reading, second)) return value;
-  const isKeptBy = (other, path) => isDeepStrictEqual2(partAt(reading, path), partAt(other, path));
+  if (isDeepStrictEqual3(reading, second)) return value;
+  const isKeptBy = (other, path) => isDeepStrictEqual3(partAt(reading, path), partAt(other, path));
   const fill = (paths) => {
     try {
       const filled = copy(withParts(value, paths, (path) => withDatesAsText(partAt(reading, path))));
@@ -404,24 +441,31 @@ function stabilizedRow(schema, row, reading) {
   const filled = stabilized(schema, row, reading);
   if (!schema || filled === row) return row;
   const other = readingAtAnotherTime(schema, filled);
-  const isKept = gapsIn(row, filled).every((path) => isDeepStrictEqual2(partAt(reading, path), partAt(other, path)));
+  const isKept = gapsIn(row, filled).every((path) => isDeepStrictEqual3(partAt(reading, path), partAt(other, path)));
   return isKept ? filled : row;
 }
 function changingGaps(schema, value, reading) {
   const second = schema ? secondReading(schema, value, reading) : reading;
   if (second === reading) return [];
-  return gapsIn(value, reading).filter((path) => !isDeepStrictEqual2(partAt(reading, path), partAt(second, path)));
+  return gapsIn(value, reading).filter((path) => !isDeepStrictEqual3(partAt(reading, path), partAt(second, path)));
+}
+function keptChanges(schema, value, reading) {
+  const second = schema ? secondReading(schema, value, reading) : reading;
+  if (second === reading) return [];
+  return gapsIn(value, reading).flatMap(
+    (gap) => (keptDifferences(partAt(reading, gap), partAt(second, gap)) ?? []).map((path) => [...gap, ...path])
+  );
 }
 function readStable(schema, value, { fillsTimes = false } = {}) {
   const first = read(schema, value);
-  if (!schema || isDeepStrictEqual2(first, secondReading(schema, value, first))) return first;
+  if (!schema || isDeepStrictEqual3(first, secondReading(schema, value, first))) return first;
   if (fillsTimes && differsOnlyInTimes(schema, value, first)) return first;
   throw new LossyValue("a field is missing whose default would differ at each reading, so its sender must fill it in");
 }
 function differsOnlyInTimes(schema, value, reading) {
   const isName = (part) => typeof part === "string" && !TIME.test(part);
   if (changingGaps(schema, value, reading).some((path) => isName(partAt(reading, path)))) return false;
-  return atTime(Date.now(), () => isDeepStrictEqual2(validate(schema, value), validate(schema, value)));
+  return atTime(Date.now(), () => isDeepStrictEqual3(validate(schema, value), validate(schema, value)));
 }
 function compare(before, after, path, retired, isWriting) {
   if (before === after || before === null || before === void 0) return;
@@ -458,7 +502,7 @@ function removeUnstableDefaults(one, other) {
   const description = one;
   for (const [name, field] of Object.entries(description.properties ?? {})) {
     const twin = other.properties?.[name];
-    if (!field || isDeepStrictEqual2(field.default, twin?.default)) continue;
+    if (!field || isDeepStrictEqual3(field.default, twin?.default)) continue;
     delete field.default;
     if (twin?.cannotBeKept) (description.required ??= []).push(name);
   }
@@ -483,7 +527,7 @@ function describe(schema) {
 }
 
 // ../../../../sdks/typescript/src/unknown-nulls.ts
-import { isDeepStrictEqual as isDeepStrictEqual3 } from "node:util";
+import { isDeepStrictEqual as isDeepStrictEqual4 } from "node:util";
 function isObject(value) {
   return typeof value === "object" && value !== null && value !== UNDEFINED && !Array.isArray(value);
 }
@@ -578,7 +622,7 @@ function knownOf(schema, stored) {
 }
 function readsAlike(schema, one, other) {
   try {
-    return isDeepStrictEqual3(validate(schema, copy(one)), validate(schema, copy(other)));
+    return isDeepStrictEqual4(validate(schema, copy(one)), validate(schema, copy(other)));
   } catch {
     return false;
   }
@@ -591,7 +635,7 @@ function unpairedObjects(schema, stored, written2) {
 function withUnknownNulls(schema, stored, written2, traced) {
   if (!hasNullField(stored)) return written2;
   const [known, rewrite] = [knownOf(schema, stored), new Rewrite(traced)];
-  if (known === void 0 || isDeepStrictEqual3(known, stored)) return written2;
+  if (known === void 0 || isDeepStrictEqual4(known, stored)) return written2;
   const restored = rewrite.restore(stored, known, written2, "");
   const holders = /* @__PURE__ */ new Map();
   for (const { path, object, unknownNulls: unknownNulls2 } of rewrite.doubtful) {
@@ -605,6 +649,7 @@ function withUnknownNulls(schema, stored, written2, traced) {
 }
 
 // ../../../../sdks/typescript/src/copied-nulls.ts
+var MOST_TRIED_NULLS = 64;
 function objectsIn(value, written2, beside) {
   const inner = (key, item, other) => objectsIn(Reflect.get(Object(value), key), item, other);
   if (Array.isArray(written2) && Array.isArray(beside) && written2.length === beside.length) {
@@ -630,7 +675,8 @@ function withoutUnknownNulls(schema, written2) {
 var Origins = class {
   #byIdentity = /* @__PURE__ */ new Map();
   #byValue = /* @__PURE__ */ new Map();
-  note(row, schema, whole, reading) {
+  /** `strays` names the nulls that no build has. */
+  note(row, schema, whole, reading, strays = []) {
     if (!hasNullField(whole)) return;
     let objects;
     try {
@@ -646,7 +692,8 @@ var Origins = class {
         if (!verdicts.has(kind)) verdicts.set(kind, lacks(schema, whole, stored, key));
         return verdicts.get(kind) === true;
       };
-      const [origin, text] = [{ row, whole, stored, nulls: unknownNulls(stored, known), isLacked }, textOf(known)];
+      const nulls = unknownNulls(stored, known).filter((key) => !strays.includes(key));
+      const [origin, text] = [{ row, whole, stored, nulls, isLacked }, textOf(known)];
       this.#byIdentity.set(part, origin);
       if (!origin.nulls.length || !Object.keys(known).length) continue;
       if (!this.#byValue.get(text)?.push(origin)) this.#byValue.set(text, [origin]);
@@ -667,11 +714,22 @@ var Origins = class {
       if (given.length) nulls.set(object, given);
     }
     const restored = withUnknownNulls(schema, stored, written2, /* @__PURE__ */ new Set([...own, ...nulls.keys()]));
-    for (const [, object, kept] of objectsIn(null, written2, restored)) {
-      if (!own.has(object)) nulls.set(object, [...nulls.get(object) ?? [], ...unknownNulls(kept, object)]);
+    for (const [, object, kept2] of objectsIn(null, written2, restored)) {
+      if (!own.has(object)) nulls.set(object, [...nulls.get(object) ?? [], ...unknownNulls(kept2, object)]);
     }
     const copied = withNulls(written2, nulls);
-    return readsAlike(schema, copied, written2) ? copied : restored;
+    if (readsAlike(schema, copied, written2)) return copied;
+    const [names, kept] = [[...new Set([...nulls.values()].flat())], /* @__PURE__ */ new Set()];
+    const keeping = () => withNulls(written2, new Map(Array.from(nulls, ([object, keys]) => [object, keys.filter((it) => kept.has(it))])));
+    const misread = names.filter((key, place) => {
+      if (place >= MOST_TRIED_NULLS) return true;
+      kept.add(key);
+      return !readsAlike(schema, keeping(), written2) && kept.delete(key);
+    });
+    for (const [, object, other] of objectsIn(null, written2, restored)) {
+      if (unknownNulls(other, object).some((key) => misread.includes(key))) return restored;
+    }
+    return keeping();
   }
   #nullsOfEquals(row, written2) {
     const equals = this.#byValue.get(textOf(written2))?.filter((it) => it.row !== row) ?? [];
@@ -900,6 +958,31 @@ function hostAndPort(address) {
   if (!host || !(Number(port) > 0 && Number(port) < 65536)) throw new TypeError(`"${address}" is not \`host:port\``);
   return { host, port: Number(port) };
 }
+
+// ../../../../sdks/typescript/src/signal-check.ts
+var SIGNAL_CHECK = "tidewater.check-signal";
+var JUDGED_BY_SCHEMA = ["null", "boolean", "integer", "number"];
+var SignalCheck = class {
+  #signals = /* @__PURE__ */ new Map();
+  get isNeeded() {
+    return this.#signals.size > 0;
+  }
+  add(workflow, signal2, schema, description) {
+    if (!schema || JUDGED_BY_SCHEMA.includes(Reflect.get(description, "type"))) return;
+    this.#signals.set(`${workflow}/${signal2}`, [schema, description]);
+  }
+  /** Says why the value cannot be read, unless it can or may be meant for another build. */
+  answer([workflow, signal2, inForce, value]) {
+    const [schema, description] = this.#signals.get(`${workflow}/${signal2}`) ?? [];
+    if (!schema || textOf(copy(description)) !== textOf(inForce)) return null;
+    try {
+      read(schema, value);
+      return null;
+    } catch (error) {
+      return error instanceof BadValue && !(error instanceof LossyValue) ? shorten(error.message) : null;
+    }
+  }
+};
 
 // ../../../../sdks/typescript/src/state.ts
 var LARGEST_AMOUNT = 2n ** 63n - 1n;
@@ -1143,7 +1226,7 @@ var State = class {
   /** @internal */
   decode(what, owner, schema, value) {
     const reading = this.#decode(what, owner, schema, value, false);
-    if (schema) (this.#origins ??= new Origins()).note(null, schema, value, reading);
+    if (schema) (this.#origins ??= new Origins()).note(null, schema, value, reading, this.#hints.strayNulls);
     return reading;
   }
   #decode(what, owner, schema, value, isStored) {
@@ -1286,6 +1369,7 @@ var Service = class {
   #shards;
   #state = /* @__PURE__ */ new Set();
   #limits = /* @__PURE__ */ new Map();
+  #signalCheck = new SignalCheck();
   constructor(name, shards) {
     this.#names = new Elsewhere(name);
     this.#shards = positive("shards", shards);
@@ -1337,6 +1421,10 @@ var Service = class {
       { ...workflow, section: "workflows", settings, code: checkedCode(name, third ?? second) },
       options2.limit
     );
+    for (const it of options2.signals ?? []) this.#signalCheck.add(name, it.name, it.schema, signals[it.name] ?? {});
+    if (this.#signalCheck.isNeeded && !this.definitions.has(`${this.name}/${SIGNAL_CHECK}`)) {
+      this.handler(SIGNAL_CHECK, (_, asked) => this.#signalCheck.answer(asked));
+    }
     return workflow;
   }
   /** An effect whose outside can say whether a call has arrived, and refuse it from then on if not. */
@@ -1928,14 +2016,14 @@ import { AsyncResource as AsyncResource2 } from "node:async_hooks";
 // ../../../../sdks/typescript/src/pinned.ts
 import { deserialize as deserialize2, serialize as serialize2 } from "node:v8";
 function pin(reading, paths) {
-  const parts = new Map(paths.map((path) => [path, partAt(reading, path)]).filter(([, it]) => canBeKept(it)));
+  const parts = new Map(paths.map((path) => [path, partAt(reading, path)]));
   return parts.size ? serialize2(parts).toString("base64") : void 0;
 }
 function withPinned(reading, pinned) {
   if (pinned === void 0) return reading;
   try {
     const parts = deserialize2(Buffer.from(pinned, "base64"));
-    return withParts(reading, [...parts.keys()], (path) => parts.get(path));
+    return withParts(reading, [...parts.keys()], (path) => parts.get(path), copyIfOpen);
   } catch {
     throw new LossyValue("a later version of Node has journaled its defaults");
   }
@@ -2064,7 +2152,7 @@ var Run = class {
       this.command(["patch", `${READING}${number} ${stringify(copy(kept, UNDEFINED))}`, false]);
       reading = read(schema, kept);
     }
-    const rest = pin(reading, changingGaps(schema, kept, reading));
+    const rest = pin(reading, keptChanges(schema, kept, reading));
     if (rest) this.command(["patch", `${PINNED}${number} ${rest}`, false]);
     return reading;
   }
@@ -2609,7 +2697,11 @@ var Line = class {
   constructor(connection, key, hints, steps) {
     this.#connection = connection;
     this.#key = key;
-    this.#hints = { sent: hints, left: void 0 };
+    this.#hints = {
+      sent: hints,
+      left: void 0,
+      strayNulls: hints.rows?.[".stray-nulls"]?.[0]
+    };
     this.#steps = steps;
   }
   hear(id, value) {

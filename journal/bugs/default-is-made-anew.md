@@ -42,4 +42,4 @@ In TypeScript, a row's default must have a JSON form. A workflow's still differs
 
 ## Cost
 
-A second reading of an effect's input, and of the rows and the workflow's values whose types run code of their own. In Rust, of the rows that lack a field. A step that only reads such a row now writes it, after which a build without the field waits. A value that was filled in is journaled twice.
+A second reading of an effect's input, and of the rows and the workflow's values whose types run code of their own. In Rust, of the rows that lack a field. A step that only reads such a row now writes it, after which a build without the field waits.

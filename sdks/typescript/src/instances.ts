@@ -49,3 +49,15 @@ export function keptDifferences(one: unknown, other: unknown, seen = new Set<unk
   }
   return paths;
 }
+
+/** Whether two readings are equal but for their functions, since no two closures are. */
+export function isAlike(one: unknown, other: unknown, seen = new Set<unknown>()): boolean {
+  if (isDeepStrictEqual(one, other) || (typeof one === "function" && typeof other === "function")) return true;
+  const hasOnlyFields = (it: unknown): it is object =>
+    Array.isArray(it) || Object.prototype.toString.call(it) === "[object Object]";
+  if (!hasOnlyFields(one) || !hasOnlyFields(other) || !isDeepStrictEqual(Object.keys(one), Object.keys(other)))
+    return false;
+  if (seen.has(one)) return true;
+  seen.add(one);
+  return Object.entries(one).every(([key, field]) => isAlike(field, Reflect.get(other, key), seen));
+}

@@ -1,11 +1,12 @@
 /** One run's suspended code, which is given one result at a time, and comes to rest after each. */
 
+import { textFor, valueFrom } from "./additions.js";
 import { AsyncResource } from "node:async_hooks";
 
 import { Branch } from "./branch.js";
 import { addResults, currentContext, resultsReceived, runAs } from "./context.js";
 import { Abandoned, fromWire, type Logger, messageOf, shorten, type WireFailure } from "./failure.js";
-import { copy, hasUndefined, type Json, parse, replaced, stringify, UNDEFINED } from "./json.js";
+import { hasUndefined, type Json, replaced } from "./json.js";
 import { pin, withPinned } from "./pinned.js";
 import { Receipts, type Steps } from "./receipts.js";
 import { afterTurns, atRest } from "./rest.js";
@@ -84,14 +85,14 @@ export class Run {
    */
   read<T>(number: number, schema: Schema<T> | undefined, sent: Json): T {
     const [journaled, pinned] = [READING, PINNED].map((kind) => this.#readings?.get(`${kind}${number}`));
-    if (journaled !== undefined) return withPinned(read(schema, parse(journaled)), pinned);
+    if (journaled !== undefined) return withPinned(read(schema, valueFrom(sent, journaled)), pinned);
     if (this.isReplaying || pinned !== undefined) {
       return withPinned(read(schema, hasUndefined(sent) ? replaced(sent, undefined, null) : sent), pinned);
     }
     let reading = read(schema, sent);
     const kept = stabilized(schema, sent, reading);
     if (kept !== sent || hasUndefined(sent)) {
-      this.command(["patch", `${READING}${number} ${stringify(copy(kept, UNDEFINED))}`, false]);
+      this.command(["patch", `${READING}${number} ${textFor(sent, kept)}`, false]);
       reading = read(schema, kept);
     }
     const rest = pin(reading, keptChanges(schema, kept, reading));

@@ -5,7 +5,7 @@ import { isDeepStrictEqual } from "node:util";
 import { atAnotherTime, atTime } from "./clock.js";
 import { removeComputedDefaults } from "./computed-defaults.js";
 import { canBeKept, gapsIn, partAt, type Path, unshared, withDatesAsText, withParts } from "./gaps.js";
-import { keptDifferences } from "./instances.js";
+import { isAlike, keptDifferences } from "./instances.js";
 import { BadValue, copy, hasUndefined, type Json, UNDEFINED } from "./json.js";
 
 interface Issue {
@@ -141,14 +141,30 @@ function secondReading(schema: Schema<unknown>, value: Json, first: unknown): un
 }
 
 function readingAtAnotherTime(schema: Schema<unknown>, value: Json): unknown {
-  const second = atAnotherTime(() => attempt(schema, value));
+  const second = attemptAtAnotherTime(schema, value);
   // A check against the clock may fail at that time, which says nothing of the defaults.
-  return second.issues ? validate(schema, value) : second.value;
+  return !second || second.issues ? validate(schema, value) : second.value;
+}
+
+/** Gives nothing if the schema throws then, as a maker of ids does that refuses a clock which goes back. */
+function attemptAtAnotherTime(schema: Schema<unknown>, value: Json): Validated<unknown> | undefined {
+  return unlessItThrows(() => atAnotherTime(() => attempt(schema, value)));
+}
+
+function unlessItThrows<T>(code: () => T): T | undefined {
+  try {
+    return code();
+  } catch {
+    return undefined;
+  }
 }
 
 /** The value with its defaults filled in, if one of them is random or comes from the clock. Otherwise that very value. */
 export function stabilized(schema: Schema<unknown> | undefined, value: Json, reading: unknown): Json {
-  const second = schema ? secondReading(schema, value, reading) : reading;
+  if (!schema || !gapsIn(value, reading).length) return value;
+  const other = attemptAtAnotherTime(schema, value);
+  // If the schema throws only at another time, any of its defaults may come from the clock.
+  const second = other?.issues ? validate(schema, value) : other?.value;
   if (isDeepStrictEqual(reading, second)) return value;
   const isKeptBy = (other: unknown, path: Path): boolean =>
     isDeepStrictEqual(partAt(reading, path), partAt(other, path));
@@ -180,14 +196,7 @@ export function stabilizedRow(schema: Schema<unknown> | undefined, row: Json, re
   return isKept ? filled : row;
 }
 
-/** The parts of this reading that the schema has filled in, and would fill in otherwise the next time. */
-function changingGaps(schema: Schema<unknown> | undefined, value: Json, reading: unknown): Path[] {
-  const second = schema ? secondReading(schema, value, reading) : reading;
-  if (second === reading) return [];
-  return gapsIn(value, reading).filter((path) => !isDeepStrictEqual(partAt(reading, path), partAt(second, path)));
-}
-
-/** Those of them that a journal can keep. Of an instance of a class, those are its fields that change. */
+/** The filled-in parts of a reading that would differ the next time, and that a journal can keep. */
 export function keptChanges(schema: Schema<unknown> | undefined, value: Json, reading: unknown): Path[] {
   const second = schema ? secondReading(schema, value, reading) : reading;
   if (second === reading) return [];
@@ -202,15 +211,25 @@ export function keptChanges(schema: Schema<unknown> | undefined, value: Json, re
  */
 export function readStable<T>(schema: Schema<T> | undefined, value: Json, { fillsTimes = false } = {}): T {
   const first = read(schema, value);
-  if (!schema || isDeepStrictEqual(first, secondReading(schema, value, first))) return first;
-  if (fillsTimes && differsOnlyInTimes(schema, value, first)) return first;
+  if (!schema) return first;
+  const second = secondReading(schema, value, first);
+  if (isAlike(first, second)) return first;
+  const isTime = (part: unknown): boolean => typeof part !== "string" || TIME.test(part);
+  const names = gapsIn(value, first).filter((path) => {
+    const part = partAt(first, path);
+    return !isAlike(part, partAt(second, path)) && !(fillsTimes && isTime(part));
+  });
+  // If it makes no difference what is sent there, those parts are no defaults, but the work of a transform.
+  if (readAlikeAtOnce(schema, value, withParts(value, names, () => [[true]]) as Json)) return first;
   throw new LossyValue("a field is missing whose default would differ at each reading, so its sender must fill it in");
 }
 
-function differsOnlyInTimes(schema: Schema<unknown>, value: Json, reading: unknown): boolean {
-  const isName = (part: unknown): boolean => typeof part === "string" && !TIME.test(part);
-  if (changingGaps(schema, value, reading).some((path) => isName(partAt(reading, path)))) return false;
-  return atTime(Date.now(), () => isDeepStrictEqual(validate(schema, value), validate(schema, value)));
+function readAlikeAtOnce(schema: Schema<unknown>, one: Json, other: Json): boolean {
+  try {
+    return atTime(Date.now(), () => isAlike(validate(schema, one), validate(schema, other)));
+  } catch {
+    return false;
+  }
 }
 
 function compare(
@@ -281,12 +300,11 @@ export function describe(schema: Schema<unknown> | undefined): object {
   try {
     const described = (options = DESCRIBING): object => schema?.["~standard"].jsonSchema?.input(options) ?? {};
     const description = described();
-    removeUnstableDefaults(
-      description,
-      atAnotherTime(() => described(MARKING)),
-    );
+    const marked = (): object => described(MARKING);
+    removeUnstableDefaults(description, unlessItThrows(() => atAnotherTime(marked)) ?? marked());
     removeComputedDefaults(description);
-    const isOptional = schema && attemptExactly(schema, null).issues && !attempt(schema, null).issues;
+    const isOptional =
+      schema && unlessItThrows(() => attemptExactly(schema, null).issues && !attempt(schema, null).issues);
     if (!isOptional) return description;
     const { $schema, $defs, ...rest } = description as Record<string, unknown>;
     return { $schema, $defs, anyOf: [rest, { type: "null" }] };

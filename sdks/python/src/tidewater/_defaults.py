@@ -4,13 +4,14 @@ A value is read anew by each replay, and by each attempt of an effect. A workflo
 effect cannot, so it waits if the default could be the name of its call.
 """
 
+import asyncio
 import contextlib
 import datetime
 import re
 import sys
 import threading
 from collections.abc import Callable
-from contextvars import ContextVar
+from contextvars import Context, ContextVar
 from typing import NamedTuple
 
 from ._json import Codec, Json
@@ -49,10 +50,20 @@ def _probe(factory: Factory) -> tuple[list[object], set[str]]:
             made.extend([factory(), factory()])
         sys.setprofile(None)
 
-    # A thread of its own leaves the application's profiler alone.
-    probe = threading.Thread(target=call_twice)
-    probe.start()
-    probe.join()
+    if sys.getprofile():
+        # A thread of its own leaves the application's profiler alone, but would wait for an import that is under way.
+        probe = threading.Thread(target=call_twice)
+        probe.start()
+        probe.join()
+        return made, called
+    # The factory must not reach a workflow that happens to be running.
+    loop = asyncio._get_running_loop()
+    asyncio._set_running_loop(None)
+    try:
+        Context().run(call_twice)
+    finally:
+        sys.setprofile(None)
+        asyncio._set_running_loop(loop)
     return made, called
 
 

@@ -8,6 +8,7 @@ import enum
 import functools
 import inspect
 import sys
+import textwrap
 import uuid
 from typing import Any
 
@@ -45,6 +46,22 @@ def is_spelled_out(value: Any, kind: type) -> bool:
     if isinstance(value, decimal.Decimal | uuid.UUID | int | float):
         value = str(value)
     return isinstance(value, str) and any(value.lstrip("-") in _literals_in(it.__module__) for it in kind.__mro__)
+
+
+@functools.cache
+def has_computed_default(kind: type, name: str) -> bool:
+    """Whether the class's source gives this field a default that is no literal, such as a setting."""
+    # The source may be missing, or have a string that cannot be dedented.
+    with contextlib.suppress(Exception):
+        owner = next(it for it in kind.__mro__ if name in inspect.get_annotations(it))
+        declaration: Any = ast.parse(textwrap.dedent(inspect.getsource(owner))).body[0]
+        for it in declaration.body:
+            if isinstance(it, ast.AnnAssign) and getattr(it.target, "id", None) == name:
+                given = [it.value] if it.value else []
+                if isinstance(it.value, ast.Call) and ast.unparse(it.value.func).endswith("Field"):
+                    given = [*it.value.args, *(word.value for word in it.value.keywords if word.arg == "default")]
+                return not all(isinstance(default, ast.Constant) for default in given)
+    return False
 
 
 def _fields_of(value: Any) -> list[object]:

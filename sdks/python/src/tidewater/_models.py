@@ -143,7 +143,9 @@ def _check_kept(before: Json, after: Json, model: Any) -> None:
         _check_fields(before, after, model)
     elif type(before) is list and type(after) is list:
         is_set, parts = isinstance(model, set | frozenset), parts_of(model, after)
-        if len(before) != len(after) and not (is_set and after):
+        if is_set and not after:
+            return
+        if len(before) != len(after) and not is_set:
             raise LossyValue("the list would change its length")
         for item, index in zip(before, _likeliest(before, after) if is_set else range(len(after)), strict=True):
             _check_kept(item, after[index], parts[index])

@@ -7,17 +7,17 @@ import asyncio
 import contextlib
 import contextvars
 import functools
-import json
 import sys
 from collections import deque
 from collections.abc import AsyncGenerator, Callable, Coroutine
 from typing import Any, NoReturn, TypeAlias
 
+from ._changes import text_for, value_from
 from ._children import Children
 from ._failure import Failure, failure_in, from_wire, log, report, shorten
 from ._futures import GIVEN_UP, Gathering, Holder, Relay, Task, awaited_by, is_bare
 from ._generators import finalize
-from ._json import Codec, Json, dumps
+from ._json import Codec, Json
 from ._receipts import Receipts
 from ._results import Numbers, Results, each
 from ._round_trip import read_and_fill, read_filled
@@ -178,12 +178,12 @@ class Run(asyncio.AbstractEventLoop):
     def read(self, number: int, codec: Codec, value: Json) -> Any:
         """Journals what the type fills in by chance or by the clock, so that every replay reads the same."""
         if self._readings and str(number) in self._readings:
-            return read_filled(codec, value, json.loads(self._readings[str(number)]))
+            return read_filled(codec, value, value_from(value, self._readings[str(number)]))
         if self.is_replaying or not codec.may_vary:
             return codec.read(value)
         reading, filled = read_and_fill(codec, value)
         for it in filled:
-            self.command("patch", f"{_READING}{number} {dumps(it)}", False)
+            self.command("patch", f"{_READING}{number} {text_for(value, it)}", False)
         return reading
 
     def _open(self, wait: asyncio.Future[Json] | _Timer, kind: str, *details: Json) -> int:

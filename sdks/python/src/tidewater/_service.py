@@ -15,7 +15,7 @@ from ._json import BadValue, Codec, Json, agree_in, taking_whole_floats, whole_k
 from ._parameters import arity_of, hints_of, takes_second
 from ._signal_check import SIGNAL_CHECK, checker, needs_check
 from ._state import Counter, Pool, Row, State, Table
-from ._values import codec_of
+from ._values import checked_hint, codec_of, later_codec_of
 
 if TYPE_CHECKING:
     from ._flow import Flow
@@ -128,10 +128,15 @@ class Signal(Generic[T]):
     def __init__(self: Signal[Any], name: str, type: object) -> None: ...
     def __init__(self, name: str, type: object = None) -> None:
         self.name = checked_name(name)
-        self._type, self._codec = type, taking_whole_floats(codec_of(type, writes_unset=True))
+        self._type, self._is_read_here = checked_hint(type), False
+
+    @functools.cached_property
+    def _codec(self) -> Codec:
+        return taking_whole_floats(codec_of(self._type, writes_unset=not self._is_read_here))
 
     def _note_read_here(self) -> None:
-        self._codec = taking_whole_floats(codec_of(self._type))
+        self._is_read_here = True
+        vars(self).pop("_codec", None)
 
 
 class View(Generic[T]):
@@ -143,7 +148,11 @@ class View(Generic[T]):
     def __init__(self: View[Any], name: str, type: object = Any) -> None: ...
     def __init__(self, name: str, type: object = Any) -> None:
         self.name = checked_name(name)
-        self._type, self._codec = type, codec_of(type, writes_unset=True)
+        self._type = checked_hint(type)
+
+    @functools.cached_property
+    def _codec(self) -> Codec:
+        return codec_of(self._type, writes_unset=True)
 
     @functools.cached_property
     def _codec_for_clients(self) -> Codec:
@@ -301,7 +310,7 @@ class Service:
         self._state: set[str] = set()
         self._definitions: dict[str, Definition] = {}
         self._limits: dict[str, Limit] = {}
-        self._checked_signals: dict[tuple[str, str], Codec] = {}
+        self._checked_signals: dict[tuple[str, str], Callable[[], Codec]] = {}
 
     @staticmethod
     def elsewhere(name: str) -> Elsewhere:
@@ -314,7 +323,7 @@ class Service:
     def value(self, name: str, type: object = Any) -> Row[Any]: ...
     def value(self, name: str, type: object = Any) -> Row[Any]:
         """One row for each key."""
-        return Row(self.name, self._claim(name), None, codec_of(type))
+        return Row(self.name, self._claim(name), None, later_codec_of(type))
 
     @overload
     def table(self, name: str, type: type[T]) -> Table[T]: ...
@@ -322,7 +331,7 @@ class Service:
     def table(self, name: str, type: object = Any) -> Table[Any]: ...
     def table(self, name: str, type: object = Any) -> Table[Any]:
         """Any number of named rows for each key."""
-        return Table(self.name, self._claim(name), codec_of(type))
+        return Table(self.name, self._claim(name), later_codec_of(type))
 
     def counter(self, name: str) -> Counter:
         """A stock of things that are all alike, for each key."""
@@ -580,7 +589,7 @@ class Service:
             return
         if not self._checked_signals:
             self.handler(name=SIGNAL_CHECK)(checker(self._checked_signals))
-        self._checked_signals[workflow, signal.name] = signal._codec
+        self._checked_signals[workflow, signal.name] = lambda: signal._codec
 
     def _define(self, definition: Definition, limit: Limit | None) -> Definition:
         self._reserve(definition.declared.name, limit)

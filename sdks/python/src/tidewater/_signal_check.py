@@ -15,7 +15,7 @@ def needs_check(hint: object) -> bool:
     return hint not in (Any, object, None, *SCALARS)
 
 
-def checker(codecs: dict[tuple[str, str], Codec]) -> Callable[[State, Json], Awaitable[str | None]]:
+def checker(codecs: dict[tuple[str, str], Callable[[], Codec]]) -> Callable[[State, Json], Awaitable[str | None]]:
     """`codecs` is by the names of a workflow and of its signal."""
 
     async def check(_: State, asked: Json) -> str | None:
@@ -23,8 +23,8 @@ def checker(codecs: dict[tuple[str, str], Codec]) -> Callable[[State, Json], Awa
         codec = codecs.get((workflow, signal))
         try:
             # Another schema is another build's, which may read more.
-            if codec and codec.schema == schema:
-                codec.read(value)
+            if codec and codec().schema == schema:
+                codec().read(value)
         except BadValue as error:
             return None if isinstance(error, LossyValue) else shorten(str(error))
         return None

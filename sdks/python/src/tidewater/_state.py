@@ -26,7 +26,11 @@ class Row(Generic[T]):
     service: str
     name: str
     row: str | None
-    codec: Codec
+    _get_codec: Callable[[], Codec]
+
+    @property
+    def codec(self) -> Codec:
+        return self._get_codec()
 
 
 @dataclass(frozen=True, slots=True)
@@ -35,10 +39,10 @@ class Table(Generic[T]):
 
     service: str
     name: str
-    codec: Codec
+    _get_codec: Callable[[], Codec]
 
     def __getitem__(self, row: str) -> Row[T]:
-        return Row(self.service, self.name, text(row), self.codec)
+        return Row(self.service, self.name, text(row), self._get_codec)
 
 
 @dataclass(frozen=True, slots=True)

@@ -1,10 +1,14 @@
-"""Leaves out the nulls of a model's unset fields, so that a reader with the same type finds them unset."""
+"""Leaves out the nulls of a model's unset fields, so that a reader with the same type finds them unset.
+
+A null that a factory or a setting has made is kept, since the reader might make something else.
+"""
 
 from collections.abc import Callable, Container
 from typing import Any
 
 import pydantic
 
+from ._field_defaults import has_computed_default
 from ._json import Json
 from ._models import fields_of, parts_of, unwrapped
 
@@ -39,7 +43,8 @@ def _without(written: Json, value: Any, keeping: Container[type], found: dict[ty
     shorter = dict(zip(written, parts, strict=True))
     if isinstance(value, pydantic.BaseModel) and type(value) not in keeping:
         for name, field in fields_of(value.__class__).items():
-            if field.attribute not in value.model_fields_set and shorter.get(name, True) is None:
+            is_unset_null = field.attribute not in value.model_fields_set and shorter.get(name, True) is None
+            if is_unset_null and field.default is None and not has_computed_default(value.__class__, field.attribute):
                 del shorter[name]
                 found[type(value)] = None
     return shorter

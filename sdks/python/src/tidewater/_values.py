@@ -6,6 +6,7 @@ import dataclasses
 import datetime
 import decimal
 import enum
+import functools
 import types
 import typing
 import uuid
@@ -242,8 +243,8 @@ def _required_keys(kind: Any) -> set[str]:
 
 
 class _Builder:
-    def __init__(self, *, keeps_fields: bool) -> None:
-        self.keeps_fields = keeps_fields
+    def __init__(self, *, keeps_fields: bool, only_checks: bool = False) -> None:
+        self.keeps_fields, self.only_checks = keeps_fields, only_checks
         self.has_models = self.may_vary = False
         self.begun: dict[type, Codec] = {}
 
@@ -281,6 +282,8 @@ class _Builder:
             if issubclass(hint, enum.Enum):
                 return _choice(hint)
             if hasattr(hint, "model_validate_json"):
+                if self.only_checks:
+                    return Codec(plain, plain, {})
                 from ._models import model_codec
 
                 self.has_models = self.may_vary = True
@@ -369,11 +372,21 @@ class _Builder:
             "required": sorted(required - nullable | demanded),
             "additionalProperties": {"type": "null"},
         }
-        for it in () if is_dict else dataclasses.fields(kind):
+        for it in () if is_dict or self.only_checks else dataclasses.fields(kind):
             default = None if it.name in {*required, *unstable} else described_default(kind, it, fields[it.name])
             if default is not None:
                 codec.schema["properties"][it.name] = fields[it.name].schema | {"default": default}
         return codec
+
+
+def checked_hint(hint: Any) -> Any:
+    """Raises for a type with no JSON form. Making its codec would call its factories, too early for a declaration."""
+    _Builder(keeps_fields=False, only_checks=True).build(hint)
+    return hint
+
+
+def later_codec_of(hint: Any) -> Callable[[], Codec]:
+    return functools.cache(functools.partial(codec_of, checked_hint(hint)))
 
 
 def codec_of(hint: Any, *, keeps_fields: bool = True, writes_unset: bool = False) -> Codec:

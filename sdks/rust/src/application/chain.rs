@@ -127,9 +127,9 @@ impl<First: Value, Last: Value> IntoFuture for Chain<First, Last> {
     fn into_future(self) -> Self::IntoFuture {
         let Chain { flow, built, input, route, undos, named, .. } = self;
         flow.exchange().has_begun_chain = true;
-        let in_worker = flow.is_in_worker().then(|| flow.clone());
+        let reader = (flow.is_in_worker() || flow.has_workers()).then(|| flow.clone());
         let read = move |result: Result<(Option<u32>, Bytes), Failure>| match result? {
-            (Some(last), output) => Ok(decode_result(&output, last, in_worker.as_ref())),
+            (Some(last), output) => Ok(decode_result(&output, last, reader.as_ref())),
             (None, input) => decode(&input),
         };
         if flow.is_in_worker() {

@@ -65,7 +65,7 @@ impl Flow {
         let built = self.round();
         let future = async move {
             let (position, output) = self.begin_child(built, workflow, id, input, Purpose::AwaitEnd).await?;
-            Ok(decode_result(&output, position, self.is_in_worker().then_some(self)))
+            Ok(decode_result(&output, position, Some(self)))
         };
         Own { future }
     }

@@ -342,8 +342,8 @@ pub(crate) fn encode_and_drop<T: Value>(value: T) -> Result<Bytes, Failure> {
 
 /// For the result of a step or child that has succeeded. A failure would tell the code that nothing was done, so one
 /// that cannot be read pauses the run, until a build that can read it takes over.
-pub(crate) fn decode_result<T: Value>(bytes: &[u8], position: u32, in_worker: Option<&super::Flow>) -> T {
-    in_worker.map_or_else(|| value::decode_stored(bytes), |flow| flow.decode_sent(bytes)).unwrap_or_else(|error| {
+pub(crate) fn decode_result<T: Value>(bytes: &[u8], position: u32, reader: Option<&super::Flow>) -> T {
+    reader.map_or_else(|| value::decode_stored(bytes), |flow| flow.decode_sent(bytes)).unwrap_or_else(|error| {
         door::pass_on(Failure::defect(format!("step {position} has succeeded, but its result is {error}")))
     })
 }

@@ -23,6 +23,8 @@ use crate::{
 pub(super) type RunStep = Box<dyn Fn(&mut State, &[u8], &[u8]) -> Outcome + Send + Sync>;
 pub(super) type CallOutside = Box<dyn Fn(OutsideCall) -> OutsideFuture + Send + Sync>;
 pub(super) type BeginWorkflow = Box<dyn Fn(Flow, Bytes) -> WorkflowFuture + Send + Sync>;
+/// Also takes whether this is a worker, and whether the cluster has any.
+type ReadInput = fn(&[u8], (bool, bool)) -> Result<(), value::Error>;
 type OutsideFuture = Pin<Box<dyn Future<Output = CallAnswer> + Send>>;
 
 /// A step's code, with its types erased.
@@ -35,7 +37,7 @@ pub(super) enum Code {
 pub(super) struct EffectCode {
     pub record: RunStep,
     pub call: CallOutside,
-    pub read_input: fn(&[u8], bool) -> Result<(), value::Error>,
+    pub read_input: ReadInput,
 }
 
 #[derive(Clone)]
@@ -126,16 +128,16 @@ impl LinkedCode {
         input: &[u8],
         (is_in_worker, has_workers): (bool, bool),
     ) -> Result<(), InputFault> {
-        self.enter_effect(effect, |code| (code.read_input)(input, is_in_worker)).map_err(InputFault::Defect)?.map_err(
-            |error| {
+        self.enter_effect(effect, |code| (code.read_input)(input, (is_in_worker, has_workers)))
+            .map_err(InputFault::Defect)?
+            .map_err(|error| {
                 let error = error.for_input(has_workers);
                 if error.is_loss() {
                     InputFault::Loss(Refusal::of_loss("its input", &error))
                 } else {
                     InputFault::Defect(Failure::defect(error.to_string()))
                 }
-            },
-        )
+            })
     }
 
     /// A run of the errand's workflow, of which no code has run yet. `None` if this build lacks the workflow.

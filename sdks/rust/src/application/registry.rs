@@ -118,11 +118,8 @@ impl Application {
             };
             Box::pin(async move { Ok(calling.await.map(encode_answer)) })
         });
-        let code = EffectCode {
-            record: run,
-            call,
-            read_input: |input, is_in_worker| decode_sent::<Input>(input, is_in_worker).map(drop),
-        };
+        let code =
+            EffectCode { record: run, call, read_input: |input, place| decode_sent::<Input>(input, place).map(drop) };
         let declaration = Declaration { has_small_results: effect.has_small_results, ..declaration };
         self.register::<Input>(effect.service, declaration, Code::Effect(code))
     }
@@ -257,7 +254,7 @@ impl Application {
 }
 
 fn decode_step_input<Input: Value>(input: &[u8], state: &mut State) -> Result<Input, Failure> {
-    let decoded = decode_sent(input, state.access.is_in_worker());
+    let decoded = decode_sent(input, (state.access.is_in_worker(), state.access.has_workers()));
     judge_input(decoded.map_err(|error| error.for_input(state.access.has_workers())), |loss| state.refuse(loss))
 }
 

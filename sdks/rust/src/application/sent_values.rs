@@ -7,29 +7,49 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::{Flow, Value};
 use crate::value;
 
-/// Begins a patch that goes on with the number of a reading, the digest of what was sent, and the JSON that the code has read.
+/// Begins a patch that goes on with the number of a reading, the digest of what was sent, and what was filled in.
 const FILLED: &str = "tidewater.filled";
 
-pub(super) fn decode_sent<T: Value>(bytes: &[u8], is_in_worker: bool) -> Result<T, value::Error> {
-    if is_in_worker { value::decode(bytes) } else { value::decode_stored(bytes) }
+/// In a cluster that `has_workers`, a fraction may come from a language that has only one kind of float.
+pub(super) fn decode_sent<T: Value>(
+    bytes: &[u8],
+    (is_in_worker, has_workers): (bool, bool),
+) -> Result<T, value::Error> {
+    if is_in_worker {
+        return value::decode(bytes);
+    }
+    value::decode_stored(bytes).or_else(|error| has_workers.then(|| value::decode(bytes).ok()).flatten().ok_or(error))
 }
 
 impl Flow {
     /// In a worker, each replay reads the value anew. A default may be random or come from the clock, so one that is filled in is journaled.
     pub(super) fn decode_sent<T: Value>(&self, bytes: &[u8]) -> Result<T, value::Error> {
         if !self.is_in_worker() {
-            return value::decode_stored(bytes);
+            return decode_sent(bytes, (false, self.has_workers()));
         }
         let (number, is_replaying) = self.commands().count_reading();
         let heading = || format!("{FILLED} {number} {:x} ", xxh3_64(bytes));
         if is_replaying {
             let filled = self.commands().rest_of_patch(&heading());
-            return value::decode(filled.as_deref().map_or(bytes, str::as_bytes));
+            return filled.map_or_else(|| value::decode(bytes), |filled| value::decode_filled(bytes, &filled));
         }
         let (read, filled) = value::decode_filling(bytes)?;
         if let Some(filled) = filled {
-            self.commands().push_note(heading() + &String::from_utf8_lossy(&filled));
+            self.commands().push_note(heading() + &filled);
         }
         Ok(read)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::decode_sent;
+
+    #[test]
+    fn linked_code_reads_a_fraction_as_the_nearest_float_only_in_a_cluster_with_workers() {
+        let read = |has_workers| decode_sent::<f32>(b"0.3333333333333333", (false, has_workers));
+        assert_eq!(read(true), Ok(1.0 / 3.0));
+        assert!(read(false).unwrap_err().is_loss());
+        assert!(decode_sent::<f32>(b"16777217", (false, true)).unwrap_err().is_loss());
     }
 }

@@ -135,8 +135,8 @@ pub(crate) fn decode_row<T: Value>(bytes: &[u8]) -> Result<(T, Option<Bytes>), E
     Ok((value.consume(|value| value).unwrap_or_else(door::pass_on), filled))
 }
 
-/// [`decode`], which also gives the value's own JSON if the type has filled in a default other than zero or empty.
-pub(crate) fn decode_filling<T: Value>(bytes: &[u8]) -> Result<(T, Option<Bytes>), Error> {
+/// [`decode`], which also gives a text for [`decode_filled`] if the type has filled in a default other than zero or empty.
+pub(crate) fn decode_filling<T: Value>(bytes: &[u8]) -> Result<(T, Option<String>), Error> {
     fn filled_in(part: &json::Json) -> usize {
         let is_filled = part.scalar().is_some_and(|it| !matches!(it, "null" | "false" | "0" | "0.0" | "\"\""));
         let inner = part.items().iter().chain(part.fields().map(|(_, field)| field));
@@ -145,8 +145,25 @@ pub(crate) fn decode_filling<T: Value>(bytes: &[u8]) -> Result<(T, Option<Bytes>
     let count = |text: &[u8]| json::Json::parse(text).map(|json| filled_in(&json));
     let has_gained = |value: &T| serde_json::to_vec(value).is_ok_and(|it| it != bytes && count(&it) > count(bytes));
     let value = Guarded::new(decode::<T>(bytes)?);
-    let filled = value.with(|value| has_gained(value).then(|| encode(value).ok())?).unwrap_or_else(door::pass_on);
+    let shortest = |value: &T| {
+        let whole = String::from_utf8(encode(value).ok()?.into()).ok()?;
+        let added = format!("{ADDED}{}", gaps::between(str::from_utf8(bytes).ok()?, &whole));
+        let is_enough = added.len() < whole.len() && decode_filled::<T>(bytes, &added).is_ok_and(|it| it == *value);
+        Some(if is_enough { added } else { whole })
+    };
+    let filled = value.with(|value| has_gained(value).then(|| shortest(value))?).unwrap_or_else(door::pass_on);
     Ok((value.consume(|value| value).unwrap_or_else(door::pass_on), filled))
+}
+
+/// Begins a text that has only the parts which were filled in. Any other is the whole value.
+const ADDED: char = '+';
+
+/// Repeats a reading of [`decode_filling`].
+pub(crate) fn decode_filled<T: Value>(bytes: &[u8], filled: &str) -> Result<T, Error> {
+    match filled.strip_prefix(ADDED) {
+        Some(added) => decode(gaps::fill(String::from_utf8_lossy(bytes).trim(), added).as_bytes()),
+        None => decode(filled.as_bytes()),
+    }
 }
 
 /// Also says whether the type writes just what it has read.

@@ -217,12 +217,17 @@ import { isDeepStrictEqual as isDeepStrictEqual3 } from "node:util";
 
 // ../../../../sdks/typescript/src/clock.ts
 var LEAP_MS = 34567891234;
+var MOST_LOOKS = 1e6;
 function atAnotherTime(code) {
   return atTime(Date.now() - LEAP_MS, code);
 }
 function atTime(time, code) {
   const native = Date;
-  const now = () => time;
+  let looks = 0;
+  const now = () => {
+    if (++looks > MOST_LOOKS) throw new Error("the code waits for the clock, which stands still");
+    return time;
+  };
   globalThis.Date = new Proxy(native, {
     construct: (target, parameters) => Reflect.construct(target, parameters.length ? parameters : [now()]),
     get: (target, property) => property === "now" ? now : Reflect.get(target, property)
@@ -332,6 +337,15 @@ function keptDifferences(one, other, seen = /* @__PURE__ */ new Set()) {
   }
   return paths;
 }
+function isAlike(one, other, seen = /* @__PURE__ */ new Set()) {
+  if (isDeepStrictEqual2(one, other) || typeof one === "function" && typeof other === "function") return true;
+  const hasOnlyFields = (it) => Array.isArray(it) || Object.prototype.toString.call(it) === "[object Object]";
+  if (!hasOnlyFields(one) || !hasOnlyFields(other) || !isDeepStrictEqual2(Object.keys(one), Object.keys(other)))
+    return false;
+  if (seen.has(one)) return true;
+  seen.add(one);
+  return Object.entries(one).every(([key, field]) => isAlike(field, Reflect.get(other, key), seen));
+}
 
 // ../../../../sdks/typescript/src/schema.ts
 var DESCRIBING = { target: "draft-2020-12", libraryOptions: { unrepresentable: "any" } };
@@ -414,13 +428,25 @@ function secondReading(schema, value, first) {
   return gapsIn(value, first).length ? readingAtAnotherTime(schema, value) : first;
 }
 function readingAtAnotherTime(schema, value) {
-  const second = atAnotherTime(() => attempt(schema, value));
-  return second.issues ? validate(schema, value) : second.value;
+  const second = attemptAtAnotherTime(schema, value);
+  return !second || second.issues ? validate(schema, value) : second.value;
+}
+function attemptAtAnotherTime(schema, value) {
+  return unlessItThrows(() => atAnotherTime(() => attempt(schema, value)));
+}
+function unlessItThrows(code) {
+  try {
+    return code();
+  } catch {
+    return void 0;
+  }
 }
 function stabilized(schema, value, reading) {
-  const second = schema ? secondReading(schema, value, reading) : reading;
+  if (!schema || !gapsIn(value, reading).length) return value;
+  const other = attemptAtAnotherTime(schema, value);
+  const second = other?.issues ? validate(schema, value) : other?.value;
   if (isDeepStrictEqual3(reading, second)) return value;
-  const isKeptBy = (other, path) => isDeepStrictEqual3(partAt(reading, path), partAt(other, path));
+  const isKeptBy = (other2, path) => isDeepStrictEqual3(partAt(reading, path), partAt(other2, path));
   const fill = (paths) => {
     try {
       const filled = copy(withParts(value, paths, (path) => withDatesAsText(partAt(reading, path))));
@@ -444,11 +470,6 @@ function stabilizedRow(schema, row, reading) {
   const isKept = gapsIn(row, filled).every((path) => isDeepStrictEqual3(partAt(reading, path), partAt(other, path)));
   return isKept ? filled : row;
 }
-function changingGaps(schema, value, reading) {
-  const second = schema ? secondReading(schema, value, reading) : reading;
-  if (second === reading) return [];
-  return gapsIn(value, reading).filter((path) => !isDeepStrictEqual3(partAt(reading, path), partAt(second, path)));
-}
 function keptChanges(schema, value, reading) {
   const second = schema ? secondReading(schema, value, reading) : reading;
   if (second === reading) return [];
@@ -458,14 +479,23 @@ function keptChanges(schema, value, reading) {
 }
 function readStable(schema, value, { fillsTimes = false } = {}) {
   const first = read(schema, value);
-  if (!schema || isDeepStrictEqual3(first, secondReading(schema, value, first))) return first;
-  if (fillsTimes && differsOnlyInTimes(schema, value, first)) return first;
+  if (!schema) return first;
+  const second = secondReading(schema, value, first);
+  if (isAlike(first, second)) return first;
+  const isTime = (part) => typeof part !== "string" || TIME.test(part);
+  const names = gapsIn(value, first).filter((path) => {
+    const part = partAt(first, path);
+    return !isAlike(part, partAt(second, path)) && !(fillsTimes && isTime(part));
+  });
+  if (readAlikeAtOnce(schema, value, withParts(value, names, () => [[true]]))) return first;
   throw new LossyValue("a field is missing whose default would differ at each reading, so its sender must fill it in");
 }
-function differsOnlyInTimes(schema, value, reading) {
-  const isName = (part) => typeof part === "string" && !TIME.test(part);
-  if (changingGaps(schema, value, reading).some((path) => isName(partAt(reading, path)))) return false;
-  return atTime(Date.now(), () => isDeepStrictEqual3(validate(schema, value), validate(schema, value)));
+function readAlikeAtOnce(schema, one, other) {
+  try {
+    return atTime(Date.now(), () => isAlike(validate(schema, one), validate(schema, other)));
+  } catch {
+    return false;
+  }
 }
 function compare(before, after, path, retired, isWriting) {
   if (before === after || before === null || before === void 0) return;
@@ -512,12 +542,10 @@ function describe(schema) {
   try {
     const described = (options2 = DESCRIBING) => schema?.["~standard"].jsonSchema?.input(options2) ?? {};
     const description = described();
-    removeUnstableDefaults(
-      description,
-      atAnotherTime(() => described(MARKING))
-    );
+    const marked = () => described(MARKING);
+    removeUnstableDefaults(description, unlessItThrows(() => atAnotherTime(marked)) ?? marked());
     removeComputedDefaults(description);
-    const isOptional = schema && attemptExactly(schema, null).issues && !attempt(schema, null).issues;
+    const isOptional = schema && unlessItThrows(() => attemptExactly(schema, null).issues && !attempt(schema, null).issues);
     if (!isOptional) return description;
     const { $schema, $defs, ...rest } = description;
     return { $schema, $defs, anyOf: [rest, { type: "null" }] };
@@ -547,8 +575,8 @@ function shapesIn(stored, known, path) {
 }
 function mayBecome(one, other) {
   const [few, many] = one.fields.length < other.fields.length ? [one, other] : [other, one];
-  const isAlike = few.fields.every((key) => many.fields.includes(key));
-  return one.path === other.path || isAlike && !few.fields.length === !many.fields.length;
+  const isAlike2 = few.fields.every((key) => many.fields.includes(key));
+  return one.path === other.path || isAlike2 && !few.fields.length === !many.fields.length;
 }
 function textOf(value) {
   if (Array.isArray(value)) return `[${value.map(textOf).join()}]`;
@@ -2010,6 +2038,21 @@ function wrapCombinators() {
   }
 }
 
+// ../../../../sdks/typescript/src/additions.ts
+var ADDED = "+";
+function textFor(sent, filled) {
+  const whole = stringify(copy(filled, UNDEFINED));
+  if (hasUndefined(sent)) return whole;
+  const parts = gapsIn(sent, filled).map((path) => [path, copy(partAt(filled, path), UNDEFINED)]);
+  const added = ADDED + stringify(parts);
+  return added.length < whole.length && stringify(copy(valueFrom(sent, added), UNDEFINED)) === whole ? added : whole;
+}
+function valueFrom(sent, text) {
+  if (!text.startsWith(ADDED)) return parse(text);
+  const parts = new Map(parse(text.slice(ADDED.length)));
+  return withParts(copy(sent, null), [...parts.keys()], (path) => parts.get(path));
+}
+
 // ../../../../sdks/typescript/src/run.ts
 import { AsyncResource as AsyncResource2 } from "node:async_hooks";
 
@@ -2142,14 +2185,14 @@ var Run = class {
    */
   read(number, schema, sent) {
     const [journaled, pinned] = [READING, PINNED].map((kind) => this.#readings?.get(`${kind}${number}`));
-    if (journaled !== void 0) return withPinned(read(schema, parse(journaled)), pinned);
+    if (journaled !== void 0) return withPinned(read(schema, valueFrom(sent, journaled)), pinned);
     if (this.isReplaying || pinned !== void 0) {
       return withPinned(read(schema, hasUndefined(sent) ? replaced(sent, void 0, null) : sent), pinned);
     }
     let reading = read(schema, sent);
     const kept = stabilized(schema, sent, reading);
     if (kept !== sent || hasUndefined(sent)) {
-      this.command(["patch", `${READING}${number} ${stringify(copy(kept, UNDEFINED))}`, false]);
+      this.command(["patch", `${READING}${number} ${textFor(sent, kept)}`, false]);
       reading = read(schema, kept);
     }
     const rest = pin(reading, keptChanges(schema, kept, reading));

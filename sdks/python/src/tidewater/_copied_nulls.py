@@ -5,13 +5,16 @@ the input. A new object that equals one in another row may be its copy or not, s
 """
 
 import dataclasses
-from collections.abc import Iterator
+from collections.abc import Container, Iterator
 from typing import Any, NamedTuple
 
 from ._json import Codec, Json, LossyValue
 from ._unknown_nulls import has_null_field, is_lossy, reads_back_as, unpaired_objects, with_unknown_nulls
 
 RowName = tuple[str, str | None]
+
+# Each costs a reading of the whole row.
+_MOST_TRIED_NULLS = 64
 
 
 class _Origin(NamedTuple):
@@ -82,6 +85,20 @@ def _with_nulls(value: Json, nulls: dict[int, list[str]]) -> Json:
     return [_with_nulls(it, nulls) for it in value] if type(value) is list else value
 
 
+def _with_harmless_nulls(codec: Codec, written: Json, restored: Json, nulls: dict[int, list[str]]) -> Json:
+    """The row's type may know one of these fields, and must not cost the others their nulls."""
+    harmless: set[str] = set()
+    best = written
+    for name in sorted({name for names in nulls.values() for name in names})[:_MOST_TRIED_NULLS]:
+        allowed = harmless | {name}
+        tried = _with_nulls(written, {place: [it for it in names if it in allowed] for place, names in nulls.items()})
+        if reads_back_as(codec, tried, written):
+            harmless, best = allowed, tried
+    # The row's own nulls have been judged already.
+    keeps_own = all(kept.keys() - it.keys() <= harmless for _, it, kept in _objects_in(None, written, restored))
+    return best if keeps_own else restored
+
+
 class Origins:
     """The objects of those values that one step has read which have an unknown null."""
 
@@ -91,7 +108,10 @@ class Origins:
         self._by_id: dict[int, _Origin] = {}
         self._by_value: dict[object, list[_Origin]] = {}
 
-    def note(self, row: RowName | None, codec: Codec, whole: Json, reading: object) -> None:
+    def note(
+        self, row: RowName | None, codec: Codec, whole: Json, reading: object, strays: Container[str] = ()
+    ) -> None:
+        """`strays` names the nulls that no build has."""
         if not codec.schema or not has_null_field(whole):
             return
         try:
@@ -103,7 +123,7 @@ class Origins:
             return
         verdicts: dict[tuple[str, ...], bool] = {}
         for part, known, stored in _objects_in(reading, kept, whole):
-            nulls = [name for name, item in stored.items() if item is None and name not in known]
+            nulls = [name for name, item in stored.items() if item is None and name not in known and name not in strays]
             origin = _Origin(part, row, codec, whole, stored, known, nulls, verdicts)
             if part is not None:
                 self._by_id[id(part)] = origin
@@ -126,7 +146,9 @@ class Origins:
             if id(it) not in own:
                 nulls[id(it)] = [*nulls.get(id(it), ()), *(name for name in kept if name not in it)]
         copied = _with_nulls(written, nulls)
-        return copied if copied == restored or reads_back_as(codec, copied, written) else restored
+        if copied == restored or reads_back_as(codec, copied, written):
+            return copied
+        return _with_harmless_nulls(codec, written, restored, nulls)
 
     def _nulls_of_equals(self, row: RowName, written: Json) -> list[str]:
         equals = [it for it in self._by_value.get(_key_of(written), ()) if it.row != row]

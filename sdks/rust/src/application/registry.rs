@@ -4,7 +4,7 @@
 use std::{future::ready, sync::Arc};
 
 use bytes::Bytes;
-use tidewater_worker_protocol::Manifest;
+use tidewater_worker_protocol::{Manifest, SIGNAL_CHECK};
 
 use super::{
     BUILT_IN_SERVICE, CallQueue, Effect, Failure, Flow, Handler, Idempotent, LinkedCode, Outside, Permit, State,
@@ -118,11 +118,8 @@ impl Application {
             };
             Box::pin(async move { Ok(calling.await.map(encode_answer)) })
         });
-        let code = EffectCode {
-            record: run,
-            call,
-            read_input: |input, is_in_worker| decode_sent::<Input>(input, is_in_worker).map(drop),
-        };
+        let code =
+            EffectCode { record: run, call, read_input: |input, place| decode_sent::<Input>(input, place).map(drop) };
         let declaration = Declaration { has_small_results: effect.has_small_results, ..declaration };
         self.register::<Input>(effect.service, declaration, Code::Effect(code))
     }
@@ -180,6 +177,18 @@ impl Application {
         });
         let declaration = Declaration::new(BUILT_IN_SERVICE, name, StepKind::Handler);
         self.register::<Input>(BUILT_IN_SERVICE, declaration, Code::Handler(run, Default::default()))
+    }
+
+    /// Adds the handler that says why a signal cannot be read, if it cannot.
+    #[doc(hidden)]
+    pub fn signal_check(
+        self,
+        service: &'static str,
+        fault_in: impl Fn(&[u8]) -> Option<String> + Send + Sync + 'static,
+    ) -> Self {
+        let run: RunStep = Box::new(move |_, asked, _| encode(&fault_in(asked)));
+        let declaration = Declaration::new(service, SIGNAL_CHECK, StepKind::Handler);
+        self.register::<serde_json::Value>(service, declaration, Code::Handler(run, Default::default()))
     }
 
     pub(super) fn declare_limit(mut self, service: &'static str, name: &str, limit: crate::frames::Limit) -> Self {
@@ -245,7 +254,7 @@ impl Application {
 }
 
 fn decode_step_input<Input: Value>(input: &[u8], state: &mut State) -> Result<Input, Failure> {
-    let decoded = decode_sent(input, state.access.is_in_worker());
+    let decoded = decode_sent(input, (state.access.is_in_worker(), state.access.has_workers()));
     judge_input(decoded.map_err(|error| error.for_input(state.access.has_workers())), |loss| state.refuse(loss))
 }
 

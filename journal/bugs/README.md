@@ -18,14 +18,10 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Hang | [A child waits for a stuck loser that may be its twin](child-waits-for-stuck-loser.md) |
 | Hang | [While one replica is suspended, no other replica of its shard can be moved](drain-waits-for-a-suspended-replica.md) |
 | Hang | [An emptied node with the old cluster file refuses its partner's new host](emptied-partner-refuses-new-host.md) |
-| Hang | [After two deaths of workers, a long replay keeps all other work from the next](lone-replay-holds-up-worker.md) |
 | Hang | [A split or a backup starts over when a shard changes its leader](long-copies-start-over.md) |
-| Hang | [One malformed signal pauses a worker's run](malformed-signal-pauses-run.md) |
 | Hang | [One dead gateway of several holds up the checkouts that go to the others](one-gateway-of-several.md) |
-| Hang | [Runs that wait for one another's permits are not shown as deadlocked](permit-deadlock.md) |
 | Hang | [Runs that cannot end keep the room from those that can](stuck-runs-hold-the-room.md) |
 | Hang | [A new shard that has never served halts if two of its founders' logs are damaged first](unfounded-shard-halts.md) |
-| Broken promise | [An abandoned run's open call no longer counts against its limit](abandon-beats-limit.md) |
 | Broken promise | [An incident's length is wrong by the difference between two coordinators' clocks](incident-spans-two-clocks.md) |
 | Broken promise | [A child that loses a race during its last step is not undone](losing-child-stands.md) |
 | Broken promise | [A cut that rejects packets closes the calls of a live leader](rejected-leader-closes-calls.md) |
@@ -33,6 +29,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Broken promise | [When the outside turns slow by seconds, a small cluster refuses with room for a quarter of a minute](slow-outside-refused.md) |
 | Broken promise | [A node that is told to stop can take longer than 4 s](stop-outlasts-its-limit.md) |
 | Broken promise | [With two of its disks emptied at once, a shard waits for an operator](two-empty-disks-wait.md) |
+| Broken promise | [With workers and a slow flush, an overload costs a third of the goodput](workers-lose-goodput-at-a-slow-flush.md) |
 
 ## Partly mended
 
@@ -54,6 +51,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Wrong answer | [A Python call with no `await` was never sent, and its run succeeded](python-call-is-not-awaited.md) |
 | Wrong answer | [After a restore, a child with a random id charges again](random-child-id.md) |
 | Wrong answer | [Trying one gathered child again cancelled the other](retry-cancels-sibling-child.md) |
+| Wrong answer | [After a restore, a clock that went back ran the lost cluster's times again](slow-clock-after-restore.md) |
 | Wrong answer | [A side that had timed out went on to charge](then-resolve-outlives-timeout.md) |
 | Wrong answer | [A machine's old host came back beside its new one, and both voted](two-hosts.md) |
 | Wrong answer | [An order that got 404 acted through an earlier try, whose hang-up never arrived](unheard-hang-up.md) |
@@ -70,14 +68,16 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Crash | [A stack overflow often ended its process after all, or was forgotten, and no log named the code](verdict-dies-with-node.md) |
 | Hang | [A parent waited up to 45 s for a child's result that its own home had dropped](dropped-result-of-a-child.md) |
 | Hang | [A cycle of over 32 waiting runs did not show as paused](long-cycle.md) |
+| Hang | [One malformed signal pauses a worker's run](malformed-signal-pauses-run.md) |
 | Hang | [Under TLS, a machine's new host is refused until the others restart](new-host-is-refused-under-tls.md) |
 | Hang | [Three restarted members waited for the newcomer of a move](old-three-wait-for-a-fourth.md) |
+| Hang | [Runs that wait for one another's permits are not shown as deadlocked](permit-deadlock.md) |
 | Hang | [After a slow spell of the outside, a home let in one workflow at a time](shut-window.md) |
-| Hang | [A null field that no build has makes a later step wait](stray-null-stops-step.md) |
 | Hang | [A step that was tried again in place kept its permit, and passed its rate](tries-in-place-share-a-permit.md) |
+| Broken promise | [An abandoned run's open call no longer counts against its limit](abandon-beats-limit.md) |
 | Broken promise | [A cold start is refused with room to spare, if the outside takes seconds to answer](cold-start-refused.md) |
 | Broken promise | [Crashes can fail more than one checkout in a hundred as `payment_unresolved`](crashes-leave-many-unresolved.md) |
-| Broken promise | [A default that differed between processes reverted a deploy](default-reverts-deploy.md) |
+| Broken promise | [A cluster file that is edited by hand can put two replicas of a shard on one host](edited-host-is-two-domains.md) |
 | Broken promise | [A leader whose steps were sometimes slow never gave way, however unwell its node](excused-for-everything.md) |
 | Broken promise | [In an overload, an outage of the outside of about 3 s let a flood in afterwards](flood-after-outage.md) |
 | Broken promise | [An outside that takes only so many calls a second is flooded in an overload](narrow-outside.md) |
@@ -96,6 +96,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Lost data | [The undos of a child that timed out reversed the second try](child-and-its-twin.md) |
 | Lost data | [A copy that was begun before an override was installed after it, over newer commits](copy-outlasts-override.md) |
 | Lost data | [A flipped bit in the middle of a log was cut off in silence, and two such logs lost confirmed work](damaged-log-cut-silently.md) |
+| Lost data | [A Python worker on a loop with eager tasks lost confirmed writes](eager-tasks-lose-writes.md) |
 | Lost data | [A folder from an earlier life took its shard over, with the votes of two nodes that held nothing](earlier-life-among-spares.md) |
 | Lost data | [A folder from an earlier life of the same plan replaced two sound replicas](earlier-life.md) |
 | Lost data | [A node that knew of no service made an empty backup](empty-backup.md) |
@@ -157,6 +158,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Wrong answer | [After a restore, a child's try got an earlier child's refusal](childs-old-refusal.md) |
 | Wrong answer | [Reading a cold row poisoned the handler's locks, and failed its runs for good](cold-row-unwinds.md) |
 | Wrong answer | [Commands exited with 0 though their output was lost, or their folder not yet durable](command-succeeds-undone.md) |
+| Wrong answer | [A `None` that a factory had made came back as another value](computed-null-changes.md) |
 | Wrong answer | [A program's constant was copied, and so lost its identity](constant-is-copied.md) |
 | Wrong answer | [One step's context variables reached another's](context-leaks-between-steps.md) |
 | Wrong answer | [A charge before `continue_as` was hidden by a clean cancellation](continuing-hides-charge.md) |
@@ -245,6 +247,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Wrong answer | [After the retention, a checkout with an old id gave away that booking's room and points](reused-checkout-id.md) |
 | Wrong answer | [An id that was used again took over its old child's result, and shipped without a charge](reused-id-adopts-child.md) |
 | Wrong answer | [An id that was used again took a child's ending from a run that had joined it](reused-id-replaces-joined-child.md) |
+| Wrong answer | [A retry repeated a charge if its attempt reworded a refusal](reworded-refusal-charges-again.md) |
 | Wrong answer | [Scheduled times ran again after a restore](schedule-runs-again-after-restore.md) |
 | Wrong answer | [A search left out a sleeping run that an unsaved signal had ended](search-drops-a-sleeper.md) |
 | Wrong answer | [Three founders that were installed afresh began a second, empty cluster](second-founding.md) |
@@ -355,8 +358,10 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Hang | [A replica that was heard and could not hear kept two slow ones from electing a leader](deaf-rival-hurries-elections.md) |
 | Hang | [One external system's outage stopped a worker's other code](effect-fills-window.md) |
 | Hang | [In the middle of a move, a leader that could not commit even its first entry kept the lead](elected-with-two-of-four.md) |
+| Hang | [An input whose validator emptied a set paused its run](emptied-set-pauses-run.md) |
 | Hang | [A new field whose default was an enum's member paused replays](enum-default-pauses-replay.md) |
 | Hang | [Under load, slow code lost its excuse after two seconds, and was begun on one node after another](excuse-without-a-link.md) |
+| Hang | [A declaration called default factories, and so hung an import](factory-runs-at-import.md) |
 | Hang | [A leader whose handovers failed did nothing else](failed-handovers.md) |
 | Hang | [Two replicas that never restarted waited for the caller of an override that had died](failed-override-costs-votes.md) |
 | Hang | [Where machines were far apart, every leader stopped and went, and clients timed out with nothing wrong](far-leader-stops-and-goes.md) |
@@ -368,6 +373,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Hang | [Barred code stayed barred after a fix in another file](fix-in-another-file-stays-barred.md) |
 | Hang | [A shard that restarted just after a reinstatement waited while the former pair's link was cut](forgotten-reinstatement.md) |
 | Hang | [In the middle of a move, a shard stopped if half of its links were cut and a voter restarted](four-voters-in-a-line.md) |
+| Hang | [A worker's fraction stopped a linked step that takes an `f32`](fraction-pauses-linked-step.md) |
 | Hang | [A full inbox kept out the signal that its run was waiting for](full-inbox.md) |
 | Hang | [A slow gateway used up the nodes' open files, and the cluster stayed down after it was mended](gateway-uses-up-files.md) |
 | Hang | [`grow`, run on the new machine, stood still and grew nothing](grow-on-new-machine.md) |
@@ -397,6 +403,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Hang | [A move waited for ever if its learner was cut off from the leader alone](learner-cut-from-leader.md) |
 | Hang | [A machine that was down while all its peers were replaced could never come back](left-behind.md) |
 | Hang | [A rate waited for a clock that had gone back, or for a period that had been shortened](limit-waits-for-old-time.md) |
+| Hang | [After two deaths of workers, a long replay kept all other work from the next](lone-replay-holds-up-worker.md) |
 | Hang | [One shard's long merge stopped the checkpoints of all its node's shards](long-merge.md) |
 | Hang | [One run's replay deposed leader after leader](long-replay.md) |
 | Hang | [An order or a change of stock waited for as long as its connection was busy](look-never-catches-up.md) |
@@ -418,6 +425,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Hang | [A permit covered a whole chain, and not its one step](permit-follows-chain.md) |
 | Hang | [A command that places shards failed if a machine was drained meanwhile](placing-misses-a-drain.md) |
 | Hang | [Plain Python code paused its run](python-run-pauses-on-plain-code.md) |
+| Hang | [A workflow that looked at its tasks met the SDK's own objects](python-tasks-show-the-sdk.md) |
 | Hang | [A blocked or stopped Python worker did not end](python-worker-does-not-end.md) |
 | Hang | [In a shortage of memory, runs that race two children could wait for ever](race-in-a-shortage.md) |
 | Hang | [A large, busy shard's replica was never rebuilt](rebuild-under-load.md) |
@@ -461,6 +469,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Hang | [After going back, a stale witness condemned sound logs at the next upgrade](stale-witness-halts-upgrade.md) |
 | Hang | [A step that ended its own thread was never blamed](step-ends-its-thread.md) |
 | Hang | [One stopped shard held up every call of an effect, even those that did not need it](stopped-shard-holds-up-calls.md) |
+| Hang | [A null field that no build has makes a later step wait](stray-null-stops-step.md) |
 | Hang | [With a shard thread stuck, its node's ingress held requests for ever, and `restart` refused the node](stuck-shard-thread.md) |
 | Hang | [A successor that waited for its workflow's permit could not be cancelled](successor-ignores-cancellation.md) |
 | Hang | [A leader handed over for ever to a successor that won each election and could not serve](successor-wins-and-cannot-serve.md) |
@@ -468,6 +477,8 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Hang | [After two unrelated deaths of workers, all open requests ran one by one](suspects-take-turns.md) |
 | Hang | [A replica that was cut off from its leader stayed suspended](suspended-behind-a-cut-link.md) |
 | Hang | [A worker's timer that was set by the system's clock never fired, and its run showed as sleeping](timer-by-the-clock-never-fires.md) |
+| Hang | [A schedule missed its times after clocks had leapt one after another](timer-sleeps-through-a-leap.md) |
+| Hang | [An effect waited for a field that only a transform adds](transform-stops-effect.md) |
 | Hang | [Two replicas that never restarted waited for a third that came back only for a moment](trust-given-up.md) |
 | Hang | [During a move, one machine can hold two of a shard's four voters](two-voters-in-one-domain.md) |
 | Hang | [`compensate` did not return while over 128 other branches sent steps without a pause](undo-waits-behind-a-crowd.md) |
@@ -482,6 +493,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Hang | [A replica that was taken back could retire as it became a voter, and one bad disk then halted its shard](voter-retired-by-late-notice.md) |
 | Hang | [Runs whose ends waited for a stopped shard got everyone else refused](waiting-ends-fill-bound.md) |
 | Hang | [A blocked TypeScript worker that was process 1 did not end itself](watchdog-fails-in-a-container.md) |
+| Hang | [In a move, a slow link and another bad one stopped a shard once the leaving voter had restarted](winner-gives-up-in-a-move.md) |
 | Hang | [With a slow link between its followers, a shard stopped once its leader had restarted](winner-gives-up-on-a-slow-link.md) |
 | Hang | [The winner of every recovery election declined to lead](winner-outside-the-members.md) |
 | Hang | [In a Rust worker, a retry without end repeated its first try for ever](worker-repeats-first-try.md) |
@@ -511,15 +523,17 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Broken promise | [`cluster.json` kept a dead pid after a restart on a full disk](dead-pid-after-full-disk.md) |
 | Broken promise | [A drain or a decommission closed the calls that the machine had under way](decommission-closes-calls.md) |
 | Broken promise | [A request of 200 bytes was acknowledged and never ended](deep-undo.md) |
+| Broken promise | [A value that lacked a changing default was journaled twice](default-doubles-journal.md) |
+| Broken promise | [A default that differed between processes reverted a deploy](default-reverts-deploy.md) |
 | Broken promise | [A search for paused runs did not replay workers' sleeping runs](deploy-check-misses-workers.md) |
 | Broken promise | [Times that fell due together cancelled one another](due-together-cancelled.md) |
 | Broken promise | [`up` does not refuse a changed count in `[nodes]`, or a machine's removal from `machines`](edit-of-file-is-ignored.md) |
-| Broken promise | [A cluster file that is edited by hand can put two replicas of a shard on one host](edited-host-is-two-domains.md) |
 | Broken promise | [A child with an empty id could not be shown](empty-child-id.md) |
 | Broken promise | [A signal with a start took an empty id](empty-id-starts-run.md) |
 | Broken promise | [Python could not write `IntEnum` keys or combined flags](enum-cannot-be-written.md) |
 | Broken promise | [A leader that was voted out amid a backlog closed 1.7% of a run's payments](failover-into-backlog.md) |
 | Broken promise | [A dataclass of `Failure` stopped its worker from starting](failure-dataclass-inherits-defaults.md) |
+| Broken promise | [A default that could not be made at an earlier time failed its run](false-clock-fails-default.md) |
 | Broken promise | [A connection was closed for bodies that had long been answered](finished-bodies-held.md) |
 | Broken promise | [A new cluster of six machines served while one of them had never been started](founded-without-a-machine.md) |
 | Broken promise | [A change of leader delayed the suspension of a silent replica](handover-delays-suspension.md) |
@@ -558,6 +572,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Broken promise | [A removed workflow's schedule goes on starting runs](removed-workflow-is-scheduled.md) |
 | Broken promise | [A search by a renamed label misses a worker's older runs](renamed-label-is-not-found.md) |
 | Broken promise | [A certificate that was renewed while the disk was full was never taken up](renewal-lost-on-full-disk.md) |
+| Broken promise | [Python and TypeScript went on with a replay whose connection had closed](replay-outlives-connection.md) |
 | Broken promise | [A start with another input got 503 and not 409, if it had waited for a quarter of a second](resent-conflict-refused.md) |
 | Broken promise | [A rolling restart closed connections that had a request open or on its way](restart-cuts-requests.md) |
 | Broken promise | [A restart ran the old build again if the program's path went through a link](restart-keeps-old-build.md) |
@@ -570,7 +585,9 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Broken promise | [A restored schedule ran a time that fell between `up` and `init`](schedule-runs-before-init.md) |
 | Broken promise | [A replica whose shard's folder was lost started over without end](shard-folder-lost.md) |
 | Broken promise | [Full disks of a shard's former members stopped new runs](short-disks-of-former-members.md) |
+| Broken promise | [A `traceparent` with a short trace id was taken for a caller's trace](short-trace-id.md) |
 | Broken promise | [With a slow flush and no speculation, a planned restart closed the calls that were still on their way](slow-inquiry-closes-calls.md) |
+| Broken promise | [A key that was spoiled alone was logged as a renewal](spoiled-key-is-a-renewal.md) |
 | Broken promise | [Stopping every machine failed checkouts as `payment_unresolved`](stop-all-closes-calls.md) |
 | Broken promise | [A node that was told to stop during slow code skipped its handover](stop-during-slow-code.md) |
 | Broken promise | [Stopping `up --workers` killed workers that held other machines' calls](stop-kills-calling-workers.md) |

@@ -615,6 +615,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Broken promise | [In a Rust worker, a signal that was refused after another step was not tried again](worker-does-not-retry-signal.md) |
 | Slowness | [Large takes from a pool moved a leader on a starved host](large-takes-move-a-leader.md) |
 | Slowness | [A shard went back late to a machine that had returned](late-handback.md) |
+| Slowness | [Each Python step searched the event loop's whole queue](step-searches-the-queue.md) |
 | Unsteady test | [A story that was marked `by_chance` could not fail](by-chance-excuses-everything.md) |
 | Unsteady test | [The test of floods blamed them for a handover that was due anyway](unsteady-flood-test.md) |
 | Unsteady test | [The test of hundreds of links failed on a busy machine](unsteady-handshake-test.md) |

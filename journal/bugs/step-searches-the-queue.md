@@ -1,6 +1,6 @@
 # Each Python step searched the event loop's whole queue
 
-**Mended.** Overload.
+**Mended.** Slowness.
 
 Found while looking for [why workers had become slower](../cost-since-6fd6bd7e.md#why-workers-are-slower). It came with a fix since `6fd6bd7e`, and was never released.
 

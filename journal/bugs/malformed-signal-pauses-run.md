@@ -23,6 +23,7 @@ Two other cures were rejected, since each would break released programs:
 ## What is left
 
 A signal that no worker has judged is taken, and still pauses its run. That is so while no worker is connected, or none answers within 2 s. Answering 503 then would stop all sound signals too, which `6fd6bd7e` takes with no worker.
+Nor does a worker judge if its schema is not the one in force, as an old worker's may be in a deploy, or if a Python type [raises something other than a refusal](signal-check-lacks-context.md).
 A signal from another workflow is not checked, and in TypeScript neither is one whose schema is a bare number.
 
 ## Test
@@ -32,5 +33,5 @@ A signal from another workflow is not checked, and in TypeScript neither is one 
 
 ## Cost
 
-Such a signal takes a query more, which waits for a flush, and up to 2 s if the workers are stuck. While a deploy loosens a validator and leaves its schema as it is, an older worker may still refuse a value.
+Such a signal takes a query more, which waits for a flush, and up to 2 s if the workers are stuck or have no room. The SDKs' clients ask twice, and so wait up to 4 s. While a deploy loosens a validator and leaves its schema as it is, an older worker may still refuse a value.
 The handler is listed with the service's own.

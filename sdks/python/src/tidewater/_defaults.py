@@ -12,10 +12,11 @@ import sys
 import threading
 from collections.abc import Callable
 from contextvars import Context, ContextVar
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 from ._json import Codec, Json
 
+T = TypeVar("T")
 Factory = Callable[[], object]
 
 
@@ -39,6 +40,16 @@ _CLOCKS = frozenset(
 _DICE = frozenset({"random", "getrandbits", "urandom", "getpid", "gethostname"})
 
 
+def outside_workflows(code: Callable[[], T]) -> T:
+    """For code that calls a factory only to see what it makes. That must not reach a workflow that is running."""
+    loop = asyncio._get_running_loop()
+    asyncio._set_running_loop(None)
+    try:
+        return Context().run(code)
+    finally:
+        asyncio._set_running_loop(loop)
+
+
 def _probe(factory: Factory) -> tuple[list[object], set[str]]:
     """Gives two values unless the factory raises, and the names of the built-in functions that it has called."""
     called: set[str] = set()
@@ -56,14 +67,10 @@ def _probe(factory: Factory) -> tuple[list[object], set[str]]:
         probe.start()
         probe.join()
         return made, called
-    # The factory must not reach a workflow that happens to be running.
-    loop = asyncio._get_running_loop()
-    asyncio._set_running_loop(None)
     try:
-        Context().run(call_twice)
+        outside_workflows(call_twice)
     finally:
         sys.setprofile(None)
-        asyncio._set_running_loop(loop)
     return made, called
 
 

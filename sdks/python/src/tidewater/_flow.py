@@ -57,7 +57,6 @@ class _Shared:
     run: Run
     id: str
     input: Codec
-    draws: int = 0
     has_named_undo: bool = False
     compensations: int = 0
     """How often named undos were run. Work from before one of those must not be sent after it."""
@@ -328,8 +327,8 @@ class Flow:
         self._run.patch(checked_name(name), may_be_new=True, is_required=False)
 
     def _draw(self) -> bytes:
-        self._shared.draws += 1
-        return hashlib.sha256(f"{self._run.seed}:{self._shared.draws - 1}".encode()).digest()
+        self._run.draws += 1
+        return hashlib.sha256(f"{self._run.seed}:{self._run.draws - 1}".encode()).digest()
 
     async def _send(self, built_at: int, ticket: int, kind: str, *details: Json, codec: Codec | None = None) -> Any:
         self._run.unsent.remove(ticket)

@@ -31,9 +31,10 @@ def dumps(value: Json) -> str:
 class BadValue(ValueError):
     """A value does not fit its type, or JSON would change it."""
 
-    def __init__(self, problem: str) -> None:
+    def __init__(self, problem: str, *, is_certain: bool = True) -> None:
         super().__init__(problem)
         self.path: list[str] = []
+        self.is_certain = is_certain
 
     def at(self, field: object) -> "BadValue":
         self.path.insert(0, str(field))
@@ -183,8 +184,13 @@ def dropped(kind: type, name: str) -> BadValue:
     return LossyValue(f"{kind.__name__} lacks this field, and would drop it").at(name)
 
 
+def is_refusal(error: Exception) -> bool:
+    """A type that raises anything else may only lack something here, such as a context variable of its workflow."""
+    return isinstance(error, ValueError | AssertionError)
+
+
 def refused(kind: type, error: Exception) -> BadValue:
-    return BadValue(f"{kind.__name__} refused it: {error}")
+    return BadValue(f"{kind.__name__} refused it: {error}", is_certain=is_refusal(error))
 
 
 def retired_in(kind: type) -> frozenset[str]:

@@ -22,6 +22,7 @@ from ._json import (
     LossyValue,
     dropped,
     dumps,
+    is_refusal,
     mismatch,
     plain,
     retired_in,
@@ -70,7 +71,7 @@ def model_codec(kind: Any, *, keeps_fields: bool) -> Codec:
             model = _validate(kind, value)
             rewritten = dump(model) if keeps_fields else value
         except Exception as error:
-            raise BadValue(str(error)) from error
+            raise BadValue(str(error), is_certain=is_refusal(error)) from error
         _check_kept(value, rewritten, model)
         return model
 

@@ -70,7 +70,7 @@ class _Timer(asyncio.TimerHandle):
 
 class Run(asyncio.AbstractEventLoop):
     def __init__(self, name: str, seed: str, patches: list[str], time_ms: int) -> None:
-        self.name, self.seed = name, seed
+        self.name, self.seed, self.draws = name, seed, 0
         self._journaled_patches = patches
         self._readings = dict(it.split(" ", 2)[1:] for it in patches if it.startswith(_READING))
         self._patches: dict[str, bool] = {}
@@ -178,13 +178,28 @@ class Run(asyncio.AbstractEventLoop):
     def read(self, number: int, codec: Codec, value: Json) -> Any:
         """Journals what the type fills in by chance or by the clock, so that every replay reads the same."""
         if self._readings and str(number) in self._readings:
-            return read_filled(codec, value, value_from(value, self._readings[str(number)]))
+            filled = value_from(value, self._readings[str(number)])
+            return read_filled(self._drawing_once(codec, value), value, filled)
         if self.is_replaying or not codec.may_vary:
             return codec.read(value)
-        reading, filled = read_and_fill(codec, value)
-        for it in filled:
+        reading, fillings = read_and_fill(self._drawing_once(codec, value), value)
+        for it in fillings:
             self.command("patch", f"{_READING}{number} {text_for(value, it)}", False)
         return reading
+
+    def _drawing_once(self, codec: Codec, value: Json) -> Codec:
+        """A default may draw from the flow. However often it is read, the run goes on as after one reading."""
+        before = self.draws
+
+        def read(given: Json) -> object:
+            after, self.draws = self.draws, before
+            try:
+                return codec.read(given)
+            finally:
+                if given is not value:
+                    self.draws = after
+
+        return Codec(read, codec.write, codec.schema, may_vary=codec.may_vary)
 
     def _open(self, wait: asyncio.Future[Json] | _Timer, kind: str, *details: Json) -> int:
         self.command(kind, self._number + 1, *details)

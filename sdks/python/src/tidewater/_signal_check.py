@@ -26,7 +26,7 @@ def checker(codecs: dict[tuple[str, str], Callable[[], Codec]]) -> Callable[[Sta
             if codec and codec().schema == schema:
                 codec().read(value)
         except BadValue as error:
-            return None if isinstance(error, LossyValue) else shorten(str(error))
+            return shorten(str(error)) if error.is_certain and not isinstance(error, LossyValue) else None
         return None
 
     return check

@@ -14,7 +14,7 @@ from collections import abc
 from collections.abc import Callable
 from typing import Any
 
-from ._defaults import Factory, Unfilled, is_unstable, note_unfilled, read_noting_unfilled
+from ._defaults import Factory, Unfilled, is_unstable, note_unfilled, outside_workflows, read_noting_unfilled
 from ._field_defaults import can_be_changed, described_default
 from ._json import (
     OVERLOOKS_FORBID,
@@ -205,7 +205,8 @@ def _union(choices: list[Codec], *, keeps_fields: bool) -> Codec:
                 errors.append(error.with_traceback(None))
         if len(errors) == len(choices):
             lossy = [error for error in errors if isinstance(error, LossyValue)]
-            raise lossy[0] if lossy else BadValue("; or ".join(map(str, errors)))
+            is_certain = all(error.is_certain for error in errors)
+            raise lossy[0] if lossy else BadValue("; or ".join(map(str, errors)), is_certain=is_certain)
 
     def read(value: Json) -> object:
         def losses(fit: tuple[Codec, Any]) -> tuple[int, int]:
@@ -395,7 +396,7 @@ def codec_of(hint: Any, *, keeps_fields: bool = True, writes_unset: bool = False
     With `writes_unset`, a model's unset fields are written even if they are null, as another type may need them.
     """
     builder = _Builder(keeps_fields=keeps_fields)
-    codec = builder.build(hint)
+    codec = outside_workflows(lambda: builder.build(hint))
     if builder.has_models:
         codec = with_second_reading(codec, OVERLOOKS_FORBID)
     is_json = hint in (Any, object, None, *SCALARS)

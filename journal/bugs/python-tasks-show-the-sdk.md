@@ -20,5 +20,5 @@ Three programs that run on `6fd6bd7e` were paused.
 
 ## Cost
 
-A call, a child or a signal in a task made by `asyncio.Task(...)` still pauses its run, as on `6fd6bd7e`. Python lets nobody change that task's class, so the SDK cannot see who reads its result.
-The call is now refused before it is sent, and the reason names `create_task`.
+A task made by `asyncio.Task(...)` still raises when a call, a child or a signal gives it a result, as on `6fd6bd7e`. Python lets nobody change that task's class, so the SDK cannot see who reads its result.
+The reason now names `create_task`. At first the command was refused before it was sent, [which gave wrong answers](plain-task-does-not-wait.md).

@@ -23,3 +23,5 @@ Words no longer count. An attempt whose code was given a retryable refusal is no
 ## Cost
 
 A poll whose own code ignores a refusal gives up at its next "not yet", as on `6fd6bd7e`. The runtime cannot tell that from a rewording, and a second charge is the worse mistake. The guide now says so.
+
+Code that turns a failure that is not retryable into a retryable one still repeats its steps, as on `6fd6bd7e`, even if that failure is a step's last refusal. That is how the guide has code read again after a conflict.

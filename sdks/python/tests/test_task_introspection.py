@@ -1,8 +1,10 @@
 """A workflow finds its own tasks and coroutines where asyncio shows them, and none of the SDK's."""
 
 import asyncio
+import sys
 
-from test_results import call, ok
+import pytest
+from test_results import call, ok, vote
 from test_revocation import live
 from test_workflows import decide
 
@@ -48,6 +50,26 @@ async def test_a_task_that_the_loop_did_not_make_is_told_why_it_cannot_call():
     async def code(flow):
         await asyncio.Task(call(flow), loop=asyncio.get_running_loop())
 
-    kind, why = await live(code)
+    kind, why = await live(code, ok(1))
     assert kind == "unfit"
     assert "`asyncio.create_task`" in why
+
+
+async def test_a_task_that_the_loop_did_not_make_waits_for_its_signal():
+    async def code(flow):
+        watch = asyncio.Task(flow.signal(vote), loop=asyncio.get_running_loop())
+        await asyncio.wait([watch], timeout=5)
+        return watch.done()
+
+    assert (await live(code, ok(1)))[-1] == ["return", False]
+
+
+@pytest.mark.skipif(sys.version_info >= (3, 12), reason="a later `wait_for` makes no task")
+async def test_a_task_that_the_loop_did_not_make_may_call_through_wait_for():
+    async def limited(flow):
+        await asyncio.wait_for(call(flow), 5)
+
+    async def code(flow):
+        await asyncio.Task(limited(flow), loop=asyncio.get_running_loop())
+
+    assert (await live(code, ok(2)))[-1] == ["return", None]

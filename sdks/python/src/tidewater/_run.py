@@ -32,8 +32,6 @@ _CLOSING_ROUNDS = 16
 
 SHIELDED, ACCOUNTED_FOR = 1, 2
 
-_WITHOUT_RESULTS = "sleep", "compensate"
-
 # The SDK's own patch. In a journal without it, the code may have read a result after giving it up.
 _REVOCATION = "tidewater.revocation"
 # Likewise: in such a journal, the clean-up of a generator could send nothing.
@@ -200,8 +198,6 @@ class Run(asyncio.AbstractEventLoop):
         task, claims = self._current(), _claims_of(kind, details)
         if task:
             task.leave_groups()
-        elif kind not in _WITHOUT_RESULTS and asyncio._get_running_loop() is self:
-            raise RuntimeError("a task that waits for the flow must be made by `asyncio.create_task`")
         for claim in claims:
             for holder in self._given_up.pop(claim, ()):
                 self._revoke_unless_seen(holder)
@@ -228,7 +224,7 @@ class Run(asyncio.AbstractEventLoop):
             if is_childs_own and (explained := self._children.explain_cancellation(details[1], details[2], failure)):
                 raise explained from None
             # A chain may have done something before the step that failed.
-            if task and kind == "chain" and len(details[2]) > 1:
+            if kind == "chain" and len(details[2]) > 1:
                 self._hand_over(number, task, is_work=True)
             raise
         finally:
@@ -237,7 +233,7 @@ class Run(asyncio.AbstractEventLoop):
             self._children.open.pop(number, None)
             if kind == "chain":
                 self._receipts.note_result(number, details[2])
-        if task and kind not in _WITHOUT_RESULTS:
+        if kind not in ("sleep", "compensate"):
             self._hand_over(number, task, is_work=kind != "signal")
         return self.read(number, codec, value) if codec else value
 
@@ -261,7 +257,10 @@ class Run(asyncio.AbstractEventLoop):
         task = asyncio.current_task(self)
         return task if isinstance(task, Holder) else None
 
-    def _hand_over(self, number: int, task: Holder, *, is_work: bool) -> None:
+    def _hand_over(self, number: int, task: Holder | None, *, is_work: bool) -> None:
+        # Not before the result comes, or code that only asks whether the task is done would be misled.
+        if not task:
+            raise RuntimeError("a task that gets a result from the flow must be made by `asyncio.create_task`")
         self.results.held |= 1 << number
         self.results.unreported |= is_work << number
         task.receive(1 << number)

@@ -9,6 +9,8 @@ import types
 from collections.abc import Awaitable
 from typing import Any
 
+from ._futures import Holder
+
 # The SDK's own patch. A journal without it has the order of the Python that wrote it.
 _PATCH = "tidewater.wait-for"
 
@@ -30,8 +32,9 @@ async def _wait_directly(work: Awaitable[object], seconds: float) -> object:
 
 
 def _choose(work: Awaitable[object], seconds: float | None) -> Any:
-    patch = getattr(asyncio._get_running_loop(), "patch", None)
-    if patch and seconds is not None and seconds > 0 and patch(_PATCH, is_required=False):
+    # A task made by `asyncio.Task` can get no result, so it keeps the task that Python 3.11 makes for the work.
+    task = asyncio.current_task() if asyncio._get_running_loop() else None
+    if isinstance(task, Holder) and seconds is not None and seconds > 0 and task.run.patch(_PATCH, is_required=False):
         return _wait_directly(work, seconds)
     return _native(work, seconds)
 

@@ -15,12 +15,13 @@ Found by [an independent test of the SDKs' fixes](../finds/worker-fixes.md). A P
 Another try of the code that failed beside the child, on the same keys, does not count. The workflow has run those two together before.
 
 A fallback is other code. Until the run joins the child or ends, a fallback for the failed part looks like one for the child. If the child were kept and never joined, its undo would reverse the fallback in a run that succeeds, which is worse.
-So the SDK reads the workflow's bytecode (`_later_joins.py`), and keeps the child if every way from the present `await` to a `return` repeats the expression that made it. Exception handlers count as ways. The expression's variables must not be assigned in between, and its id must take no call.
+So the SDK reads the workflow's bytecode (`_later_joins.py`), and keeps the child if every way from the present `await` to a `return` awaits the expression that made it, and cannot get past its failure. Exception handlers count as ways. The expression's variables must not be assigned in between.
+[The first version](kept-child-reverses-fallback.md) asked for less, and lost data.
 Giving such a child up could only make that join fail. The answer is journaled as a patch, since a deploy may change the code that lies ahead.
 
 ## What is left
 
-The child is still given up if the join depends on a condition, is written in other words, or if a helper made the child. The join then fails as a defect that says why.
+The child is still given up if the join depends on a condition, is written in other words, or is not a plain `await` whose failure fails the run. So it is if a helper made the child, or if a helper or another task runs before the join. The join then fails as a defect that says why.
 
 | attempt | why not |
 |---|---|

@@ -33,7 +33,7 @@ async def joins_on_both_branches(flow):
             id=f"{flow.id}-f",
         )
     except Failure:
-        return None
+        raise Failure("no flight") from None
 
 
 async def joins_or_fails(flow):
@@ -60,6 +60,63 @@ async def may_catch_and_return(flow):
         await flow.child(fallback, "ada", id="b")
         await flow.call(step, key="notice")
         await flow.child(flight, "ada", id="f")
+
+
+async def may_catch_the_joins_failure(flow):
+    with contextlib.suppress(Failure):
+        await asyncio.gather(flow.child(hotel, "ada", id="h"), flow.child(flight, "ada", id="f"))
+    await flow.child(fallback, "ada", id="b")
+    try:
+        return await flow.child(flight, "ada", id="f")
+    except Failure:
+        return None
+
+
+async def may_stop_waiting(flow):
+    with contextlib.suppress(Failure):
+        await asyncio.gather(flow.child(hotel, "ada", id="h"), flow.child(flight, "ada", id="f"))
+    await flow.child(fallback, "ada", id="b")
+    await asyncio.wait([asyncio.create_task(flow.child(flight, "ada", id="f"))], timeout=1)
+
+
+async def may_take_a_failure_as_a_result(flow):
+    with contextlib.suppress(Failure):
+        await asyncio.gather(flow.child(hotel, "ada", id="h"), flow.child(flight, "ada", id="f"))
+    await flow.child(fallback, "ada", id="b")
+    await asyncio.gather(flow.child(flight, "ada", id="f"), return_exceptions=True)
+
+
+async def go_on(flow, *, falls_back):
+    if falls_back:
+        await flow.child(fallback, "ada", id="b")
+    await flow.continue_as()
+
+
+async def may_continue_in_a_later_helper(flow):
+    with contextlib.suppress(Failure):
+        await asyncio.gather(flow.child(hotel, "ada", id="h"), flow.child(flight, "ada", id="f"))
+    await flow.child(fallback, "ada", id="b")
+    await go_on(flow, falls_back=False)
+    await flow.child(flight, "ada", id="f")
+
+
+async def may_continue_in_the_present_helper(flow):
+    with contextlib.suppress(Failure):
+        await asyncio.gather(flow.child(hotel, "ada", id="h"), flow.child(flight, "ada", id="f"))
+    await go_on(flow, falls_back=True)
+    await flow.child(flight, "ada", id="f")
+
+
+async def may_continue_in_another_task(flow):
+    async def watch():
+        await asyncio.Event().wait()
+        await flow.continue_as()
+
+    with contextlib.suppress(Failure):
+        await asyncio.gather(flow.child(hotel, "ada", id="h"), flow.child(flight, "ada", id="f"))
+    _watch = asyncio.create_task(watch())  # noqa: RUF006
+    await flow.child(fallback, "ada", id="b")
+    await flow.child(flight, "ada", id="f")
 
 
 async def may_continue_first(flow):
@@ -92,6 +149,15 @@ async def asks_under_a_changed_id(flow):
         except Failure:
             tries += 1
             await flow.child(fallback, "ada", id="b")
+
+
+async def asks_under_an_id_that_a_list_gives(flow):
+    ids = ["f", "g"]
+    with contextlib.suppress(Failure):
+        await asyncio.gather(flow.child(hotel, "ada", id="h"), flow.child(flight, "ada", id=ids[0]))
+    ids.reverse()
+    await flow.child(fallback, "ada", id="b")
+    await flow.child(flight, "ada", id=ids[0])
 
 
 def named(*prefixes):

@@ -1,4 +1,4 @@
-"""Reads from a workflow's bytecode whether it cannot succeed without asking for one of its children again.
+"""Reads from a workflow's bytecode whether it cannot succeed without a successful join of one of its children.
 
 This is a must-analysis of the function's control flow graph. Whatever it cannot show counts as no.
 """
@@ -10,6 +10,11 @@ from types import CodeType
 
 _JUMPS = frozenset(dis.hasjrel + dis.hasjabs)
 _NEVER_FALL_THROUGH = "JUMP_FORWARD", "JUMP_BACKWARD", "RETURN_VALUE", "RETURN_CONST", "RAISE_VARARGS", "RERAISE"
+# What only puts text together from constants and local variables.
+_STEADY = "LOAD_CONST", "LOAD_SMALL_INT", "LOAD_FAST", "FORMAT_", "BUILD_STRING"
+_ID_AND_PLUS = ("LOAD_ATTR", "id"), ("BINARY_OP", 0)
+# Another task may continue.
+_MAY_END_THE_RUN = "continue_as", "create_task", "ensure_future"
 
 
 class _Graph:
@@ -24,12 +29,15 @@ class _Graph:
     def place_of(self, offset: int) -> int:
         return self.places[max(it for it in self.places if it <= offset)]
 
+    def catchers(self, place: int) -> list[int]:
+        offset = self.instructions[place].offset
+        return [self.places[entry.target] for entry in self.handlers if entry.start <= offset < entry.end]
+
     def successors(self, place: int) -> list[int]:
         it = self.instructions[place]
-        offsets = [entry.target for entry in self.handlers if entry.start <= it.offset < entry.end]
-        offsets = ([] if it.opname == "NOP" else offsets) + ([it.argval] if it.opcode in _JUMPS else [])
+        jumps = [self.places[it.argval]] if it.opcode in _JUMPS else []
         is_last = it.opname.startswith(_NEVER_FALL_THROUGH) or place + 1 == len(self.instructions)
-        return [self.places[offset] for offset in offsets] + ([] if is_last else [place + 1])
+        return ([] if it.opname == "NOP" else self.catchers(place)) + jumps + ([] if is_last else [place + 1])
 
     def reachable(self, start: int, stops: Collection[int]) -> set[int]:
         seen, pending = set[int](), self.successors(start)
@@ -59,13 +67,26 @@ class _Graph:
         return self.code.co_consts[it.arg or 0] if it.opname == "KW_NAMES" else it.argval
 
     def has_steady_id(self, call: range) -> bool:
-        """Whether the call's last argument is `id`, and takes no call, as a random one would."""
+        """Whether the call's last argument is `id`, and nothing but an assignment could change that."""
         for place in reversed(call):
             names = self._argument(self.instructions[place])
             if isinstance(names, tuple):
                 id = self.text(self.expression(place - 1))
-                return names[-1:] == ("id",) and not any(name.startswith(("CALL", "SEND")) for name, _ in id)
+                return names[-1:] == ("id",) and all(it[0].startswith(_STEADY) or it in _ID_AND_PLUS for it in id)
         return False
+
+    def may_end_well(self, place: int, flow: tuple[str, object]) -> bool:
+        """A wait for anything but the `flow` may be for a helper that continues."""
+        it = self.instructions[place]
+        if it.opname == "YIELD_VALUE":
+            return self.text(self.expression(place))[0] != flow
+        return "RETURN_" in it.opname or it.argval in _MAY_END_THE_RUN
+
+    def must_succeed(self, call: range, flow: tuple[str, object]) -> bool:
+        """Whether the call is awaited at once, and its failure is the run's. A child that fails runs its undos."""
+        after_failure = {it for catcher in self.catchers(call.stop) for it in self.reachable(catcher, ())}
+        is_awaited = self.instructions[call.stop].opname == "GET_AWAITABLE"
+        return is_awaited and not any(self.may_end_well(it, flow) for it in after_failure)
 
 
 def _contains(outer: dis.Instruction, inner: dis.Instruction) -> bool:
@@ -82,7 +103,7 @@ def _names(argument: object) -> set[str]:
 
 @functools.lru_cache(maxsize=1024)
 def is_joined_later(code: CodeType, made_at: int, waits_at: int) -> bool:
-    """Whether every way from the offset `waits_at` to a success repeats the call of `child` at `made_at`."""
+    """Whether every way from the offset `waits_at` to a success repeats and awaits the call of `child` at `made_at`."""
     graph = _Graph(code)
     made, now = graph.place_of(made_at), graph.place_of(waits_at)
     text = graph.text(graph.expression(made))
@@ -90,9 +111,9 @@ def is_joined_later(code: CodeType, made_at: int, waits_at: int) -> bool:
         return False
     instructions = dict(enumerate(graph.instructions))
     calls = [graph.expression(place) for place, it in instructions.items() if it.opname == text[-1][0]]
-    joins = {call.start for call in calls if graph.text(call) == text}
+    joins = {call.start for call in calls if graph.text(call) == text and graph.must_succeed(call, text[0])}
     ahead = graph.reachable(now, joins)
-    ends = [it for it in map(instructions.__getitem__, ahead) if "RETURN_" in it.opname or it.argval == "continue_as"]
+    ends = [it for it in (now, *ahead) if graph.may_end_well(it, text[0])]
     variables = {name for operation, argument in text if operation != "LOAD_CONST" for name in _names(argument)}
     stores = [place for place, it in instructions.items() if "STORE_" in it.opname and variables & _names(it.argval)]
     since = graph.reachable(made, joins)

@@ -167,7 +167,8 @@ class Run(asyncio.AbstractEventLoop):
     def _keeps_child(self, number: int) -> bool:
         """The answer is journaled, since a deploy may change the code that lies ahead."""
         made_at = self._children.made_at.get(self._children.open[number][3:5])
-        frame = self._main.awaited_frame() if self._main else None
+        is_alone = all(it is self._main or it.is_bare or asyncio.Future.done(it) for it in self._tasks)
+        frame = self._main.awaited_frame() if self._main and is_alone else None
         is_joined = made_at is not None and frame is not None and is_joined_later(frame.f_code, made_at, frame.f_lasti)
         return self.patch(f"{_KEPT}{number}", may_be_new=is_joined, is_required=False)
 

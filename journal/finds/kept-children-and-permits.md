@@ -16,6 +16,7 @@ Cases: `reports/kept_child_reverses_fallback`, `reports/late_child_reverses_fall
 | 48 abandoned runs with a limiter's permit and an open call, half of them with a node killed | Each permit was free within 29 s. |
 | An abandoned call at a limit of one, with eight runs in the queue | The next run showed as paused, and could be killed. All went on within 2 s of the answer or the worker's death, and 12 s after the worker froze. |
 | A deadlock under a workflow's limit, ended by a timeout, a cancellation or a kill of either run. Also after `continue_as`, and after all nodes were killed. | Both runs showed as paused, and ended within about a second. |
+| 270 runs that deadlock until their timeouts, while nodes were killed and paused, shards were split, and 23 paused runs were cancelled, killed or abandoned | The others all succeeded. The limit held, and the queue ended empty. |
 | The reading of bytecode, on about 2,000 pairs of places under each of Python 3.11 to 3.14 | It raised nothing. |
 
 ## Leads
@@ -23,4 +24,4 @@ Cases: `reports/kept_child_reverses_fallback`, `reports/late_child_reverses_fall
 - A deadlock is not shown if one of its requests was made before `finish-upgrade`.
 - A run whose call is held back by an abandoned one does not end at a cancellation until that call does. A kill ends it.
 - The search for unawaited coroutines follows a local variable into shared objects, so it might name another run's coroutine.
-- Splits and restores were not tried during a deadlock of permits.
+- A restore was not tried during a deadlock of permits.

@@ -9,23 +9,19 @@ The code then joined the flight and caught its failure. The run succeeded with n
 
 ## Cause
 
-[A child is kept](retry-cancels-sibling-child.md) if the code is sure to join it. The SDK took any repeat of the expression for such a join. But the child's undos are harmless only if the run cannot succeed after them.
+[An attempt at another bug](retry-cancels-sibling-child.md#what-is-left) kept a child if the workflow's bytecode was sure to join it. It took any repeat of the expression for such a join. But the child's undos are harmless only if the run cannot succeed after them.
 
 ## Fix
 
-The rule is narrower (`_later_joins.py`). Otherwise the child is given up before the fallback, as it was before.
+That attempt is undone, so the child is given up before the fallback. [The patch](../kept-children.patch) has its code and its tests.
 
-- The join is awaited at once, and no handler around it leads to a success.
-- Until the join, the code awaits only its flow and has no other task of its own code, since a helper or a task may call `continue_as`.
-- The id is made of constants, local variables and their `.id`. One from a list or another attribute can change with no assignment.
-
-A deploy that takes the join out while a child is kept still lets that child's undos run after the fallback.
+A narrower rule was built first, and passed both cases. It wanted a plain `await` whose failure fails the run, no helper or other task before it, and an id that cannot change.
+But by reading, a deploy that takes the join out while a child is kept still lets that child's undos run after the fallback. No reading of today's code can know tomorrow's, and a join that fails and says why is the lesser bug.
 
 ## Test
 
-`tools/cases/run child_reverses_fallback`, and seven histories in `sdks/python/tests/test_kept_children.py`. All failed before the fix.
-That file's `joins_on_both_branches` had caught the join's failure and returned, which is this bug. It now raises, and the old form must give the child up.
+`tools/cases/run child_reverses_fallback`. Both cases failed while children were kept.
 
 ## Cost
 
-Fewer programs keep their child. The others' joins fail as a defect that says why.
+The other bug stays open.

@@ -14,28 +14,24 @@ Found by [an independent test of the SDKs' fixes](../finds/worker-fixes.md). A P
 
 Another try of the code that failed beside the child, on the same keys, does not count. The workflow has run those two together before.
 
-A fallback is other code. Until the run joins the child or ends, a fallback for the failed part looks like one for the child. If the child were kept and never joined, its undo would reverse the fallback in a run that succeeds, which is worse.
-So the SDK reads the workflow's bytecode (`_later_joins.py`), and keeps the child if every way from the present `await` to a `return` awaits the expression that made it, and cannot get past its failure. Exception handlers count as ways. The expression's variables must not be assigned in between.
-[The first version](kept-child-reverses-fallback.md) asked for less, and lost data.
-Giving such a child up could only make that join fail. The answer is journaled as a patch, since a deploy may change the code that lies ahead.
-
 ## What is left
 
-The child is still given up if the join depends on a condition, is written in other words, or is not a plain `await` whose failure fails the run. So it is if a helper made the child, or if a helper or another task runs before the join. The join then fails as a defect that says why.
+Other code on a shared key, such as a fallback, still gives the child up, and the join then fails as a defect that says why. Until the run joins the child or ends, a fallback for the failed part looks like one for the child.
+If the child were kept and never joined, its undo would reverse the fallback in a run that succeeds, which is worse.
 
 | attempt | why not |
 |---|---|
 | Spare the child whenever the failed part had the same key | In a trip whose fallback books the same seat as the flight, and which never joins the flight, the seat was then free after 30 successful runs of 30. With the child given up first, it was held in all 30. |
 | Spare it, and have its cancellation leave out the undos that its parent has since repeated | Judged on paper. A spared child that fails by itself is never cancelled, and still reverses the fallback. A fallback that needs the seat which the child holds is refused. |
 | Start the child again under another id | Clients and keys go by that id. |
-| Follow a helper's frame too | The SDK would have to keep that frame alive, which moves the clean-up of its generators in runs that are in flight. |
+| Read the workflow's bytecode, and keep the child if every way to a `return` joins it ([the patch](../kept-children.patch)) | It was built, and the case passed. But [it lost data](kept-child-reverses-fallback.md), and a narrower rule still would after a deploy. It was undone. |
 
 Where the join depends on the fallback's result, no decision is right for both outcomes: the child must be gone before a fallback that replaces it, and alive for a join.
 
 ## Test
 
-`tools/cases/run reports/retry_cancels_sibling_child reports/fallback_cancels_sibling_child`, and `sdks/python/tests/test_kept_children.py`, where `test_a_child_that_a_helper_has_made…` is expected to fail. The other history is in `test_given_up_children.py`.
+`tools/cases/run reports/retry_cancels_sibling_child`. `reports/fallback_cancels_sibling_child` is expected to fail. The other history is in `sdks/python/tests/test_given_up_children.py`.
 
 ## Cost
 
-A run keeps the commands that failed while it had a child open. A kept child takes one patch, and runs beside the fallback as a task's would.
+A run keeps the commands that failed while it had a child open.

@@ -1,11 +1,10 @@
 """Tells when a child that no code can await any more is in the way of later work.
 
 A failed `gather` leaves its children running, since a retry may join them under their ids. But the undos of one that is
-cancelled only at the run's end could reverse a second try, so it is given up as soon as the code begins one,
-unless the code is sure to join it.
+cancelled only at the run's end could reverse a second try, so it is given up as soon as the code begins one.
 """
 
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 
 from ._failure import Failure, defect
@@ -46,8 +45,6 @@ class Children:
     open: dict[int, Json] = field(default_factory=dict)
     """Their commands, by number."""
     discarded: list[int] = field(default_factory=list)
-    made_at: dict[tuple[str, str], int] = field(default_factory=dict)
-    """Where in its bytecode the workflow's own function has made each, by workflow and id."""
     _failed: list[tuple[Json, int]] = field(default_factory=list)
     """The chains and children that have failed beside an open child, each with the newest command's number then."""
     _given_up: set[tuple[str, str]] = field(default_factory=set)
@@ -64,10 +61,6 @@ class Children:
         failure.in_doubt = cancellation.in_doubt
         return failure
 
-    def close(self, number: int) -> None:
-        if child := self.open.pop(number, None):
-            self.made_at.pop(child[3:5], None)
-
     def note_failure(self, command: Json, newest: int) -> None:
         if self.open and command[0] in ("chain", "child"):
             self._failed.append((command, newest))
@@ -83,7 +76,7 @@ class Children:
             for failed, newest in reversed(self._failed)
         )
 
-    def take_those_in_the_way(self, later: list[Json], is_kept: Callable[[int], bool]) -> list[int]:
+    def take_those_in_the_way(self, later: list[Json]) -> list[int]:
         """`later` are the chains and the children that the code has just asked for."""
         found = []
         for number in [it for it in self.discarded if it in self.open]:
@@ -92,9 +85,6 @@ class Children:
             if any(it[0] == "child" and it[3:5] == child[3:5] for it in others):
                 self.discarded.remove(number)
             elif any(self._is_second_try(it, child) for it in others):
-                if is_kept(number):
-                    self.discarded.remove(number)
-                    continue
                 found.append(number)
                 self._given_up.add(child[3:5])
         self.discarded = [it for it in self.discarded if it in self.open and it not in found]

@@ -252,11 +252,9 @@ class Flow:
     def child(self, workflow: Workflow[First, T], input: First, *, id: str) -> Coroutine[Any, Any, T]: ...
     def child(self, workflow: Workflow[Any, T], input: object = None, *, id: str) -> Coroutine[Any, Any, T]:
         """Starts a workflow, or joins the one with this id and input, and waits. Cancelling the wait cancels it."""
-        note_made(self._run, caller := sys._getframe(1))
+        note_made(self._run, sys._getframe(1))
         written = _written(workflow._input, input, workflow.name)
         details = workflow, text(id), written
-        if caller.f_back and caller.f_back.f_code is _main.__code__:
-            self._run.note_child(workflow.name, details[1], caller.f_lasti)
         return self._await_child(self._shared.compensations, self._run.unsent.add(workflow.name), *details)
 
     async def _await_child(self, built_at: int, ticket: int, workflow: Workflow[Any, T], id: str, input: Json) -> T:

@@ -201,10 +201,6 @@ class Task(Holder, asyncio.Task[Any]):
             self.run.give_up(self)
         return super().cancel(msg)
 
-    def awaited_frame(self) -> FrameType | None:
-        """That of the coroutine for which this task's own waits."""
-        return getattr(self._releasable.cr_await, "cr_frame", None)
-
     def release_coroutine(self) -> None:
         self._releasable.release()
         self._log_destroy_pending = False

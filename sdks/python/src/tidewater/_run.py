@@ -19,7 +19,6 @@ from ._futures import GIVEN_UP, Gathering, Holder, Relay, Task, awaited_by, is_b
 from ._generators import finalize
 from ._json import Codec, Json
 from ._kept_coroutines import kept_coroutines, running_frames
-from ._later_joins import is_joined_later
 from ._receipts import Receipts
 from ._results import Numbers, Results, each
 from ._round_trip import read_and_fill, read_filled
@@ -42,8 +41,6 @@ _CLEAN_UP = "tidewater.clean-up"
 _GATHER = "tidewater.gather"
 # Begins a patch that goes on with a command's number, or 0 for the input, and the JSON that the code has read for it.
 _READING = "tidewater.read "
-# Begins a patch that goes on with the number of a failed `gather`'s child, which later work did not give up.
-_KEPT = "tidewater.kept "
 
 _MAKES_A_GATHER = asyncio.tasks._GatheringFuture.__init__.__code__  # type: ignore[attr-defined]
 
@@ -154,23 +151,11 @@ class Run(asyncio.AbstractEventLoop):
 
     def _give_up_children_in_the_way(self, asked_before: int) -> None:
         later = [it for it in self.commands if it[0] in ("chain", "child") and it[1] > asked_before]
-        for number in self._children.take_those_in_the_way(later, self._keeps_child):
+        for number in self._children.take_those_in_the_way(later):
             wait = self._waits.get(number)
             if isinstance(wait, asyncio.Future) and self.patch(_REVOCATION, is_required=False):
                 self._drop(number)
                 wait.cancel(GIVEN_UP)
-
-    def note_child(self, workflow: str, id: str, offset: int) -> None:
-        """Is called as the workflow's own function makes a child, at this offset of its bytecode."""
-        self._children.made_at[workflow, id] = offset
-
-    def _keeps_child(self, number: int) -> bool:
-        """The answer is journaled, since a deploy may change the code that lies ahead."""
-        made_at = self._children.made_at.get(self._children.open[number][3:5])
-        is_alone = all(it is self._main or it.is_bare or asyncio.Future.done(it) for it in self._tasks)
-        frame = self._main.awaited_frame() if self._main and is_alone else None
-        is_joined = made_at is not None and frame is not None and is_joined_later(frame.f_code, made_at, frame.f_lasti)
-        return self.patch(f"{_KEPT}{number}", may_be_new=is_joined, is_required=False)
 
     def command(self, *command: Json) -> None:
         if asyncio._get_running_loop() is not self:
@@ -261,7 +246,7 @@ class Run(asyncio.AbstractEventLoop):
         finally:
             # A failure's traceback has this frame, so the future would be left to the garbage collector.
             del result
-            self._children.close(number)
+            self._children.open.pop(number, None)
             if kind == "chain":
                 self._receipts.note_result(number, details[2])
         if kind not in ("sleep", "compensate"):

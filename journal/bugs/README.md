@@ -111,6 +111,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Lost data | [A losing fallback undid a hold that the winner's `gather` already had](held-twin-is-reversed.md) |
 | Lost data | [JavaScript combinators and `catch` hid charges and signals](javascript-combinator-hides-result.md) |
 | Lost data | [A chain that was raced by `&mut`, to keep its effects, was undone](kept-chain-is-undone.md) |
+| Lost data | [A child that was kept for a later join reversed a fallback](kept-child-reverses-fallback.md) |
 | Lost data | [A late read undid a TypeScript step's write](late-read-undoes-write.md) |
 | Lost data | [A learner counted towards the quorum of an override](learner-in-override.md) |
 | Lost data | [Replicas whose log files had been deleted restarted from their tables, and said nothing](log-files-deleted.md) |
@@ -228,6 +229,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Wrong answer | [After any outage, a slow clock ran the times of a schedule's later pause](outage-reopens-pause.md) |
 | Wrong answer | [A run that had joined a child, and was paused for long, ran the child again](paused-joiner-reruns-child.md) |
 | Wrong answer | [A new host behind NAT took the old host's claim from a peer's list](peers-list-makes-twin-hosts.md) |
+| Wrong answer | [A task made by `asyncio.Task` ended without waiting for its signal](plain-task-does-not-wait.md) |
 | Wrong answer | [A poll gave up because one of its steps had once been refused](poll-gives-up.md) |
 | Wrong answer | [A schedule that was deleted and put again ran a time twice](put-again-repeats-time.md) |
 | Wrong answer | [A handled `TaskGroup` put a clean failure in doubt](python-handled-group-leaves-doubt.md) |
@@ -361,6 +363,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Hang | [An input whose validator emptied a set paused its run](emptied-set-pauses-run.md) |
 | Hang | [A new field whose default was an enum's member paused replays](enum-default-pauses-replay.md) |
 | Hang | [Under load, slow code lost its excuse after two seconds, and was begun on one node after another](excuse-without-a-link.md) |
+| Hang | [A default from `flow.uuid()` paused its run at a replay](factory-draws-from-flow.md) |
 | Hang | [A declaration called default factories, and so hung an import](factory-runs-at-import.md) |
 | Hang | [A leader whose handovers failed did nothing else](failed-handovers.md) |
 | Hang | [Two replicas that never restarted waited for the caller of an override that had died](failed-override-costs-votes.md) |
@@ -586,6 +589,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Broken promise | [A replica whose shard's folder was lost started over without end](shard-folder-lost.md) |
 | Broken promise | [Full disks of a shard's former members stopped new runs](short-disks-of-former-members.md) |
 | Broken promise | [A `traceparent` with a short trace id was taken for a caller's trace](short-trace-id.md) |
+| Broken promise | [A sound signal was refused because its type needs its workflow](signal-check-lacks-context.md) |
 | Broken promise | [With a slow flush and no speculation, a planned restart closed the calls that were still on their way](slow-inquiry-closes-calls.md) |
 | Broken promise | [A key that was spoiled alone was logged as a renewal](spoiled-key-is-a-renewal.md) |
 | Broken promise | [Stopping every machine failed checkouts as `payment_unresolved`](stop-all-closes-calls.md) |

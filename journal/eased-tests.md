@@ -74,4 +74,4 @@ Of 57 tests, 43 had ended when the run was stopped. Five of those fail when all 
 
 So the guess was right for four: they keep more calls open than the windows hold, and the refusals are correct.
 
-The fifth is [a new bug](bugs/workers-lose-goodput-at-a-slow-flush.md), which is open.
+The fifth was [a bug](bugs/workers-lose-goodput-at-a-slow-flush.md), which is mended.

@@ -129,7 +129,6 @@ fn long_trips_let_no_overload_run_away() {
 }
 
 #[test]
-#[should_panic(expected = "Figures { goodput")] // Known issue: journal/bugs/workers-lose-goodput-at-a-slow-flush.md
 fn long_trips_let_no_overload_of_workers_run_away() {
     let mut test = std::process::Command::new(std::env::current_exe().unwrap());
     test.args(["--exact", "long_trips::long_trips_let_no_overload_run_away"]).env("TIDEWATER_WORKERS", "always");

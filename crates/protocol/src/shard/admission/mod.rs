@@ -65,6 +65,9 @@ pub struct Place {
     is_stranded: bool,
     /// The other shards in whose lanes it is, for as long as it is in any.
     route: Option<Route>,
+    /// Its worker has yet to tell its first trip. Were the commit of its end allowed for meanwhile, as a trip of its own, the
+    /// two could earn more than the place that they take.
+    awaits_first_trip: bool,
     /// A step has failed, so the run may not have met every queue on its route.
     pub has_turned_back: bool,
 }
@@ -210,20 +213,21 @@ impl Admission {
         None
     }
 
-    pub fn enter(&mut self, mut route: Route, trip: Trip, env: &Environment) -> Place {
-        let now = env.now;
+    /// The `trip` is `None` if only a worker can tell it.
+    pub fn enter(&mut self, mut route: Route, trip: Option<Trip>, env: &Environment) -> Place {
+        let (now, awaits_first_trip) = (env.now, trip.is_none());
         route.retain(|shard| *shard != self.home);
         if route.iter().any(|&shard| self.lanes.of(shard).silence.since.is_some()) {
             self.stranded += 1;
-            return Place { since: now, is_stranded: true, route: None, has_turned_back: false };
+            return Place { since: now, is_stranded: true, route: None, awaits_first_trip, has_turned_back: false };
         }
         for &shard in route.iter().chain([&self.home]) {
             self.lanes.of(shard).enter(self.waitlist.has_any_for(shard));
         }
         self.places += 1;
-        self.begin_trip(trip, true, &route, env);
+        trip.into_iter().for_each(|trip| self.begin_trip(trip, true, &route, env));
         self.note_crowded(&route, env);
-        Place { since: now, is_stranded: false, route: Some(route), has_turned_back: false }
+        Place { since: now, is_stranded: false, route: Some(route), awaits_first_trip, has_turned_back: false }
     }
 
     /// For a run that had no chain when it took its place, since only its worker could tell them.
@@ -261,8 +265,9 @@ impl Admission {
 
     /// The run has more to do, which may be a new `trip`.
     pub fn go_on(&mut self, place: &mut Place, trip: Option<Trip>, env: &Environment) {
-        if let (Some(trip), false) = (trip, place.is_stranded) {
-            self.begin_trip(trip, false, place.route.as_deref().unwrap_or_default(), env);
+        let is_first = std::mem::take(&mut place.awaits_first_trip);
+        if let (Some(trip), false) = (trip.or(is_first.then(Trip::default)), place.is_stranded) {
+            self.begin_trip(trip, is_first, place.route.as_deref().unwrap_or_default(), env);
         }
         if env.now - place.since >= LONGEST_IN_LANES {
             self.leave_lanes(place, env.now);

@@ -63,7 +63,8 @@ impl Workflows {
     pub(super) fn take_place(&mut self, id: RunId, context: &Context) {
         let run = self.live.get_mut(&id).expect("the run is live");
         if run.place.is_none() && run.is_busy(context) {
-            let trip = run.progress.longest_trip(|_| true, context).unwrap_or_default();
+            let is_remote = run.progress.phase.execution().is_some_and(|execution| execution.history().is_some());
+            let trip = run.progress.longest_trip(|_| true, context).or((!is_remote).then(Trip::default));
             run.place = Some(self.admission.enter(route_of(run.progress.hops(context)), trip, context));
         }
     }

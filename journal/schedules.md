@@ -15,7 +15,7 @@ A workflow that ran every night had to be a loop with a sleep, with its own cale
 
 - **The calendar is read only in a handler,** whose result is journaled. A build with newer rules for a zone would otherwise not fit the journal.
 - **A run's id has its time.** A start is then idempotent, and a restore's list can name the run. The row's cursor never goes back, so a time does not come again after its run has expired.
-- **A change is a compare-and-set,** and its version outlives a deletion. Otherwise a `pause` that had timed out could act after the `resume` that followed it.
+- **A change is a compare-and-set,** and its version outlives a deletion. Otherwise a `pause` that had timed out could act after the `resume` that followed it. An ingress may get to a request late, so [the client fetches the version](bugs/late-try-undoes-schedule-change.md).
 - **The timer asks whether the last run has ended,** and does not await it as a child. A parent cannot `continue_as` while it awaits a child, and a run may last for months.
 - **The default for missed times is `latest`.** Temporal makes up for all of them and DBOS for none. A nightly job should run once after an outage, as it does under systemd and anacron.
 

@@ -38,7 +38,7 @@ pub use handle::Handle;
 pub use host::{Host, StartError};
 pub use ingress::{
     is_authenticated, note_body_pending,
-    requester::{lacks_clients_aim, on_behalf_of, with_clients_aim},
+    requester::{lacks_clients_aim, may_use_encoded, on_behalf_of, with_clients_aim},
     vouch_for,
 };
 pub use memory::{

@@ -19,8 +19,9 @@ use crate::{
 
 /// How many ingresses are heard before a command takes a failure for the whole cluster's.
 const OPINIONS: usize = 3;
-/// An order needs a new aim whenever its run is replayed just before it arrives.
-const MOST_AIMS: usize = 8;
+/// An order needs a new aim whenever its run is replayed just before it arrives. A change of a schedule or of a
+/// client's tokens needs one for each rival that comes first, and a script may make all the tokens that a cluster can have at once.
+const MOST_AIMS: usize = 256;
 
 type Answer = (http::StatusCode, Vec<u8>);
 

@@ -19,6 +19,7 @@ use tidewater_protocol::{
 
 use crate::{
     Client, ClientError, Failure, Missed, Overlap, Progress, Schedule, Table, Unavailable, Until, Value, Workflow,
+    http::clients_aim,
 };
 
 /// With a time or a trigger's id after it, a run's id still fits the routes.
@@ -194,6 +195,8 @@ impl<'a, Input> ScheduleHandle<'a, Input> {
     async fn send_trigger(&self, trigger_id: &str) -> Result<Result<Option<StoredSchedule>, Failure>, ClientError> {
         let change = || (ScheduleChange::Trigger(trigger_id.into()), None);
         let life = self.life().await?;
+        // Within one life, its id keeps a late try from acting.
+        clients_aim::check(&life)?;
         let second_name = format!("{trigger_id}@{life}");
         // The first name is forgotten before the second.
         if self.client.look(&CHANGE_SCHEDULE, &self.id_of_change(&second_name)?, Until::Accepted).await?.is_none()
@@ -222,7 +225,8 @@ impl<'a, Input> ScheduleHandle<'a, Input> {
         Ok(has_ever_existed(self.read().await?.0))
     }
 
-    /// This is a compare-and-set. So a try that has timed out cannot act after a later change.
+    /// This is a compare-and-set. So a try that has timed out cannot act after a later change. An ingress may get to a
+    /// request only after that change, so the version is also its client's aim.
     pub(crate) async fn change(&self, change: ScheduleChange) -> Result<ScheduleReport, ClientError> {
         const TRIES: usize = 5;
         let digest = blake3::hash(&codec::encode(&change)).to_hex();
@@ -231,6 +235,7 @@ impl<'a, Input> ScheduleHandle<'a, Input> {
             if stored.is_none() && !matches!(change, ScheduleChange::Put(_) | ScheduleChange::Delete) {
                 return Err(ClientError::NotFound);
             }
+            clients_aim::check(&version)?;
             match self.send(&format!("{version}:{digest:.16}"), (change.clone(), Some(version))).await? {
                 Err(overtaken) if overtaken.is_retryable() => {}
                 outcome => return self.report(outcome.map_err(ClientError::Refused)?),

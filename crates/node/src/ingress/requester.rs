@@ -29,8 +29,13 @@ pub async fn with_clients_aim<Route: Future>(sent: String, route: Route) -> (Rou
 
 /// Says no if the client must send this aim itself, and has not.
 pub fn may_use(aim: Aim) -> bool {
+    may_use_encoded(|| codec::encode(&aim))
+}
+
+/// Like [`may_use`], for a change that is not an order to a run. Only a client that sends aims costs the encoding.
+pub fn may_use_encoded<Encoded: AsRef<[u8]>>(aim: impl FnOnce() -> Encoded) -> bool {
     let has_sent = |aims: &Aims| {
-        let text: String = codec::encode(&aim).iter().map(|byte| format!("{byte:02x}")).collect();
+        let text: String = aim().as_ref().iter().map(|byte| format!("{byte:02x}")).collect();
         let has_sent = text == aims.sent;
         aims.needed.replace((!has_sent).then_some(text));
         has_sent

@@ -2,13 +2,21 @@
 //!
 //! A try that a proxy delivers late looks like a new request, so an ingress would fetch it a new aim. With this header it gets
 //! none: without an aim it cannot act, and any refusal since has voided the one that it has.
+//!
+//! A change of a schedule or of a client's tokens is aimed at the state that it changes, like a request with `If-Match`.
 
 use axum::response::IntoResponse;
 use hyper::header::{CONTENT_TYPE, HeaderValue};
+use serde::Serialize;
 use serde_json::json;
-use tidewater_node::with_clients_aim;
+use tidewater_node::{may_use_encoded, with_clients_aim};
+use tidewater_protocol::codec;
 
-use super::{Request, Response, StatusCode};
+use super::{
+    Request, Response, StatusCode,
+    operator::tokens::{REVOKE, TOKENS},
+};
+use crate::{ClientError, Unavailable};
 
 pub const HEADER: &str = "tidewater-aim";
 pub const NO_AIM: &str = "none";
@@ -24,6 +32,14 @@ fn gives_one_order(path: &str) -> bool {
     matches!(word("/v1/workflows/", 3), Some("signals" | "cancel"))
         || matches!(word("/v1/runs/", 3), Some("signals" | "cancel" | "kill" | "resume"))
         || matches!(word("/v1/machines/", 1), Some("drain" | "undrain"))
+        || word("/v1/schedules/", 2).is_some()
+        || matches!(path, TOKENS | REVOKE)
+}
+
+/// Fails if the route's client sends aims, and has not sent the one for this state. [`demand`] then answers with a 428.
+pub fn check(state: &impl Serialize) -> Result<(), ClientError> {
+    let aim = || blake3::hash(&codec::encode(state)).as_bytes()[..16].to_vec();
+    may_use_encoded(aim).then_some(()).ok_or(Unavailable::TimedOut.into())
 }
 
 /// The aim that a 428 asks for.

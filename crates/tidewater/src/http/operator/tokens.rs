@@ -20,7 +20,7 @@ use crate::{
     Client, ClientError,
     cluster::Topology,
     http::{
-        Ingress, Problem,
+        Ingress, Problem, clients_aim,
         cluster_clock::{cluster_time, middle_clocks},
         look_for_a_hang_up, token,
     },
@@ -96,6 +96,8 @@ async fn create(Operator(client): Operator, JsonBody(order): JsonBody<TokenOrder
         ClientToken { client: order.client, workflows: order.workflows.unwrap_or_default(), ..Default::default() };
     loop {
         let shape = client.node().shape();
+        // A late try would make a token that nobody gets. The client's tokens would not do as the aim, since revoked ones vanish.
+        clients_aim::check(&shape.layout.version)?;
         let id = shape.layout.version + 1;
         let (token, digest) = token::generate(id);
         let stored = ClientToken { digest, ..stored.clone() };
@@ -116,6 +118,8 @@ async fn revoke(Operator(client): Operator, JsonBody(order): JsonBody<Revocation
             "this client has no such token, or it was revoked some time ago; `tokens list` shows them",
         ));
     }
+    // A late try must not revoke a newer token.
+    clients_aim::check(&ids)?;
     if order.after_s == 0 {
         expire(&client, &ids, ClientToken::REVOKED).await?;
     } else {

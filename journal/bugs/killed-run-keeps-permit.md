@@ -14,6 +14,8 @@ Only the dispatcher's probes found it, and there is no dispatcher without a wait
 
 Once a killed run has ended, its home starts a short run that gives its permits back. Sending those steps in the killed run's name was tried first, and the simulator's checkers rightly refused steps that no journal had. Probes remain for a start that is refused, for a change of leader during the kill, for a paused run, whose tickets nobody knows, and for a run that is abandoned with steps under way.
 
+At first that run also started [if the kill was rolled back](undone-kill-takes-permit.md).
+
 ## Test
 
 `tools/cases/run workflows/permit_shown_held`, `tools/cases/run workflows/killed_permit_costs_period`, `tools/cases/run workflows/many_holders_slow_release`.

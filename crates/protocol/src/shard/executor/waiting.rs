@@ -39,6 +39,8 @@ pub enum Then {
     },
     /// The run's kill is durable.
     BeginRecalls(RunId),
+    /// A killed run's end is durable, so this request may start the run that gives its permits back.
+    Forfeit(Box<ShardRequest>),
     /// A recall is looked at again, now that its step's record is decided.
     Recall(Recall),
     /// A run that has called `continue_as` hands its id on.
@@ -51,7 +53,7 @@ pub enum Then {
         response: Response,
         request: Option<ShardRequest>,
     },
-    /// A request about a run whose start or end was in doubt is looked at again.
+    /// A request about a run whose start or end was in doubt is looked at again, whatever that fate was.
     Ask {
         client: ClientId,
         request: ShardRequest,
@@ -69,7 +71,15 @@ pub enum Then {
 impl Then {
     /// Whether it looks at the shard's state once more, and so must find the verdicts up to date.
     pub fn reads_again(&self) -> bool {
-        matches!(self, Then::Step(_) | Then::Record { .. } | Then::Recall(_) | Then::Scan { .. } | Then::Ask { .. })
+        matches!(
+            self,
+            Then::Step(_)
+                | Then::Record { .. }
+                | Then::Recall(_)
+                | Then::Scan { .. }
+                | Then::Ask { .. }
+                | Then::Forfeit(_)
+        )
     }
 
     /// Whether its sender asks again if it gets no answer.

@@ -188,6 +188,11 @@ impl Leader {
             (Then::Finish { run, end }, true) => workflows.finish(run, end, executor, context),
             (Then::Evicted(run), true) => workflows.finish_eviction(run, context),
             (Then::BeginRecalls(run), true) => workflows.begin_recalls(run, executor, context),
+            (Then::Forfeit(request), true) => {
+                // Nobody awaits the answer.
+                let client = ClientId { node: context.id, thread: context.thread, boot: !context.boot, ticket: 0 };
+                self.pass_barrier(Then::Ask { client, request: *request }, true, context);
+            }
             (Then::Recall(recall), _) => close_step(recall, (split, workflows), effects, executor, context),
             (Then::Respond { client, response, .. }, true) => context.respond(client, response),
             (Then::Respond { client, request: Some(request), .. }, false) => {

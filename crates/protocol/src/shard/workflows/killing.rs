@@ -17,7 +17,7 @@ use crate::{
     application::FORFEIT,
     context::{Context, Environment},
     history::Line,
-    message::{ClientId, Handoff, Hop, Keys, Kin, LeaderMessage, Trail},
+    message::{Handoff, Hop, Keys, Kin, LeaderMessage, Trail},
     shard::{
         chain::next_hop,
         executor::{Executor, Then},
@@ -147,7 +147,7 @@ impl Workflows {
         }
     }
 
-    /// Starts a run on this shard that gives them back, once the killed run's end is durable. Nobody awaits the answer.
+    /// Starts a run on this shard that gives them back, once the killed run's end is durable.
     fn forfeit_permits(
         &mut self,
         id: RunId,
@@ -166,8 +166,7 @@ impl Workflows {
         let input =
             StartInput { value: Some(serde_json::to_vec(&tickets).expect("it is plain data").into()), body: None };
         let request = ShardRequest::Start { workflow: FORFEIT.id, id, input, until: Until::Accepted };
-        let client = ClientId { node: context.id, thread: context.thread, boot: !context.boot, ticket: 0 };
-        executor.wait(run.progress.tag.clone(), false, Then::Ask { client, request }, context);
+        executor.wait(run.progress.tag.clone(), false, Then::Forfeit(Box::new(request)), context);
     }
 
     /// A kill that may yet be rolled back must fence nothing.

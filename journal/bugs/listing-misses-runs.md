@@ -20,7 +20,7 @@ That still missed a run whose home's clock was behind. So the position at which 
 
 A shard that was split off knew no fence. Its parent's release now brings the parent's. Sending it with the last rows would have missed a fence that came after them. One that comes after the release is set in the child by the listing itself.
 
-A home that cannot believe a fence now says so, and that page and all later ones are `incomplete`.
+A home that cannot believe a fence now says so, and that page and all later ones are `incomplete`. At first [two clients hid that](client-hides-incomplete-listing.md).
 
 ## What is left
 

@@ -9,7 +9,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { LONGEST_TIMER_MS } from "./calls.js";
 import { type Cluster, find, tlsOptions } from "./cluster.js";
 import { type Logger, messageOf } from "./failure.js";
-import { type History, historyOf, queryOf, type RunFilter, type RunSummary, summaryOf } from "./history.js";
+import { type History, historyOf, queryOf, type RunFilter, type Runs, summaryOf } from "./history.js";
 import { checkedText, type Json, parse, stringify } from "./json.js";
 import { type Schedule, scheduleOf, type ScheduleSettings } from "./schedules.js";
 import { validate, write } from "./schema.js";
@@ -116,7 +116,7 @@ interface Request {
   body?: string;
   /** An ingress holds a wait for a run's end open, so the patience cuts no try of that short. */
   isWait?: boolean;
-  /** A signal or a cancellation acts only with an aim, which a refusal voids. So a try that comes late cannot. */
+  /** An order or a change of a schedule acts only with an aim, which is void by the time that a late try comes. */
   aim?: string;
 }
 
@@ -291,18 +291,27 @@ export class Client {
     return historyOf(await this.#request({ method: "GET", path: `/v1/runs/${workflow.name}/${segment(id)}` }, signal));
   }
 
-  /** The newest runs that pass the filters, up to the limit. It needs the operator's token. */
-  async runs(options: RunFilter & { limit?: number; signal?: AbortSignal } = {}): Promise<RunSummary[]> {
+  /**
+   * The newest runs that pass the filters, up to the limit. It needs the operator's token.
+   * If some may be missing, the list is `incomplete` or names `silent` shards, and a warning is logged.
+   */
+  async runs(options: RunFilter & { limit?: number; signal?: AbortSignal } = {}): Promise<Runs> {
     const { limit = 100, signal, ...filter } = options;
     const query = queryOf(filter);
-    const found: RunSummary[] = [];
+    const found: Runs = [];
     while (found.length < limit) {
       query.set("limit", String(Math.min(limit - found.length, LONGEST_PAGE)));
       const answer = await this.#request({ method: "GET", path: `/v1/runs?${query.toString()}` }, signal);
-      const { workflows, next } = answer as { workflows: Json[]; next: string | null };
-      found.push(...workflows.map(summaryOf));
-      if (next === null) break;
-      query.set("from", next);
+      const page = answer as { workflows: Json[]; next: string | null; incomplete?: boolean; silent?: string[] };
+      found.push(...page.workflows.map(summaryOf));
+      if (page.incomplete) found.incomplete = true;
+      if (page.silent?.length) found.silent = [...new Set([...(found.silent ?? []), ...page.silent])].sort();
+      if (page.next === null) break;
+      query.set("from", page.next);
+    }
+    if (found.incomplete) this.#logger.warn("the listing is incomplete, and may miss runs that have ended meanwhile");
+    if (found.silent) {
+      this.#logger.warn(`the listing may miss runs of an earlier build: no answer from ${found.silent.join(", ")}`);
     }
     return found;
   }

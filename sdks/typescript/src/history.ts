@@ -33,6 +33,14 @@ export interface RunSummary {
   rollbacks: number;
 }
 
+/** What a search has found. Only a list that may not be whole has either of these properties. */
+export interface Runs extends Array<RunSummary> {
+  /** Runs that ended during the search may be missing: thousands did, or a home's clock is over a minute behind. */
+  incomplete?: true;
+  /** The shards that did not answer. They have no workflow now, but may have runs of an earlier build. */
+  silent?: string[];
+}
+
 /** One step of a history. Each try of a retry is a step of its own. */
 export interface StepRecord {
   name: string;

@@ -15,7 +15,7 @@ from ._client import (
 from ._cluster import Cluster
 from ._failure import Cancelled, Failure
 from ._flow import Chain, Flow, Retry
-from ._history import History, RunEvent, RunFilter, RunSummary, StepRecord
+from ._history import History, RunEvent, RunFilter, Runs, RunSummary, StepRecord
 from ._json import BadValue
 from ._local import local_cluster
 from ._schedules import Schedule, ScheduleSettings
@@ -51,6 +51,7 @@ __all__ = [
     "RunFailed",
     "RunFilter",
     "RunSummary",
+    "Runs",
     "Schedule",
     "ScheduleSettings",
     "Service",

@@ -16,7 +16,7 @@ from urllib.parse import quote
 
 from ._cluster import Where, find
 from ._failure import log
-from ._history import History, RunFilter, RunSummary, history_of, query_of, summary_of
+from ._history import History, RunFilter, Runs, history_of, query_of, summary_of
 from ._json import Json, dumps, text
 from ._pool import Pool
 from ._schedules import Schedule, ScheduleSettings, schedule_of
@@ -149,7 +149,7 @@ def _rejection(response: httpx.Response) -> Rejected:
 
 
 def _aim_in(response: httpx.Response) -> str | None:
-    """A signal or a cancellation acts only with an aim, which a refusal voids. So a try that comes late cannot."""
+    """An order or a change of a schedule acts only with an aim, which is void by the time that a late try comes."""
     try:
         return str(response.json()["aim"]) if response.status_code == 428 else None
     except (ValueError, KeyError, TypeError):
@@ -236,16 +236,25 @@ class AsyncClient:
         """What a run has done, whether or not it has ended. It needs the operator's token."""
         return history_of(await self._request("GET", f"/v1/runs/{workflow.name}/{_segment(id)}"))
 
-    async def runs(self, *, limit: int = 100, **filters: Unpack[RunFilter]) -> list[RunSummary]:
-        """The newest runs that pass the filters, up to the limit. It needs the operator's token."""
-        found: list[RunSummary] = []
+    async def runs(self, *, limit: int = 100, **filters: Unpack[RunFilter]) -> Runs:
+        """The newest runs that pass the filters, up to the limit. It needs the operator's token.
+
+        If some may be missing, the list is `incomplete` or names `silent` shards, and a warning is logged.
+        """
+        found = Runs()
         after = None
         while len(found) < limit:
             query = query_of(filters, min(limit - len(found), _LONGEST_PAGE), after)
             page = await self._request("GET", f"/v1/runs?{query}")
             found += map(summary_of, page["workflows"])
+            found.incomplete |= page.get("incomplete", False)
+            found.silent = tuple(sorted({*found.silent, *page.get("silent", ())}))
             if (after := page["next"]) is None:
                 break
+        if found.incomplete:
+            log.warning("the listing is incomplete, and may miss runs that have ended meanwhile")
+        if found.silent:
+            log.warning("the listing may miss runs of an earlier build: no answer from %s", ", ".join(found.silent))
         return found
 
     async def signal_with_start(
@@ -470,7 +479,7 @@ class Client:
         """See `AsyncClient.history`."""
         return self._wait(self._inner.history(workflow, id=id))
 
-    def runs(self, *, limit: int = 100, **filters: Unpack[RunFilter]) -> list[RunSummary]:
+    def runs(self, *, limit: int = 100, **filters: Unpack[RunFilter]) -> Runs:
         """See `AsyncClient.runs`."""
         return self._wait(self._inner.runs(limit=limit, **filters))
 

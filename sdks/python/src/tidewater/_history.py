@@ -47,6 +47,15 @@ class RunSummary:
     rollbacks: int
 
 
+class Runs(list[RunSummary]):
+    """What a search has found, and why that may not be all."""
+
+    incomplete: bool = False
+    """Runs that ended during the search may be missing: thousands did, or a home's clock is over a minute behind."""
+    silent: tuple[str, ...] = ()
+    """The shards that did not answer. They have no workflow now, but may have runs of an earlier build."""
+
+
 @dataclass(frozen=True)
 class StepRecord:
     """One step of a history. Each try of a retry is a step of its own."""

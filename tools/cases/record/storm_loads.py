@@ -198,7 +198,7 @@ class App(Load):
     async def mend(self, path):
         await asyncio.sleep(2.6)
         # A run may come to show as paused late, if its worker's answer was held up.
-        while (e := await self.insist("POST", f"{path.replace('workflows', 'runs')}/resume")).status != 404 and "ended" not in str(e.reply):
+        while (e := await self.insist("POST", f"{path.replace('workflows', 'runs')}/resume")).status != 404 and e.reply != {"delivery": "ended"}:
             if now() > self.client.deadline:
                 return
             await asyncio.sleep(2)

@@ -65,6 +65,10 @@ pub struct Restoration {
     legacies: Legacies,
     /// The steps of listed calls whose outcomes are in the backup.
     answered: BTreeSet<StepId>,
+    /// For each shard, the keys that stayed behind in a split, and where.
+    delegated: BTreeMap<ShardId, BTreeMap<Bytes, ShardId>>,
+    /// The shard where each listed id would start. A run replaces no other mark of its id, so only that one is indexed.
+    homes: BTreeMap<Bytes, ShardId>,
 }
 
 /// The keys of the workflows that may have called outside after the backup.
@@ -77,7 +81,7 @@ impl Restoration {
         let captures: BTreeMap<_, _> = captures.into_iter().map(|capture| (capture.shard, capture)).collect();
         let highest = captures.values().map(|capture| capture.incarnation).max().unwrap_or(0);
         let range = 1 + xxhash_rust::xxh3::xxh3_64(cluster.as_bytes()) % TERM_RANGE;
-        let (in_doubt, legacies, answered) = Default::default();
+        let (in_doubt, legacies, answered, delegated, homes) = Default::default();
         Restoration {
             layout: layout.clone(),
             captures,
@@ -86,13 +90,15 @@ impl Restoration {
             in_doubt,
             legacies,
             answered,
+            delegated,
+            homes,
         }
     }
 
     /// From now on, [`list_call`](Self::list_call) passes over the calls whose outcomes the survey has found. It must have
     /// read every shard.
     pub fn learn_from(&mut self, survey: &Survey) {
-        self.answered = survey.answered();
+        (self.answered, self.delegated) = (survey.answered(), survey.delegated.clone());
         survey.ended_ids().for_each(|(workflow, id)| self.legacies.note_ended(workflow, id));
     }
 
@@ -150,6 +156,9 @@ impl Restoration {
                 shard = heir;
             }
             mark(shard, slot)?;
+            let key = Start::key(handler, id);
+            let home = self.delegated.get(&shard).and_then(|keys| keys.get(&key)).copied().unwrap_or(shard);
+            self.homes.insert(key, home);
             self.legacies.add(handler, id, terms);
         }
         Ok(())
@@ -190,6 +199,7 @@ impl Restoration {
             shard,
             anchor: self.layout.slots(shard, 0).anchor(),
             legacies: &self.legacies,
+            homes: &self.homes,
             members: Members::founding(&self.layout, shard),
             term: self.highest + self.leap,
             in_doubt: self.in_doubt.get(&shard).cloned().unwrap_or_default(),
@@ -206,6 +216,7 @@ pub struct ShardRestoration<'a> {
     /// The slot that it never gives away.
     anchor: Slot,
     legacies: &'a Legacies,
+    homes: &'a BTreeMap<Bytes, ShardId>,
     members: Members,
     term: Incarnation,
     in_doubt: Listed,
@@ -278,8 +289,10 @@ impl ShardRestoration<'_> {
         }
         for (key, (slot, terms)) in self.in_doubt.iter().filter(|(key, _)| !self.with_rows.contains(*key)) {
             rows.insert(key, Some(&labelled(&Ending::doubt(head.aging.age, terms), *slot)));
-            let stamp = labelled(&codec::encode(&(head.aging.age.div_ceil(SECOND) as u32)), *slot);
-            each_index_row(key, (Standing::Failed, &unmatched_summary()), |row| rows.insert(row, Some(&stamp)));
+            if self.homes.get(key) == Some(&self.shard) {
+                let stamp = labelled(&codec::encode(&(head.aging.age.div_ceil(SECOND) as u32)), *slot);
+                each_index_row(key, (Standing::Failed, &unmatched_summary()), |row| rows.insert(row, Some(&stamp)));
+            }
         }
         if let Some(watermark) = head.watermarks.get(&self.shard) {
             rows.insert(

@@ -44,6 +44,8 @@ pub struct Survey<'a> {
     incarnations: BTreeSet<(ShardId, Incarnation)>,
     /// What earlier restores have saved of the incarnations that they cut short.
     last_watermarks: Vec<LowWatermark>,
+    /// For each shard, the keys that stayed behind in a split, and where.
+    pub(super) delegated: BTreeMap<ShardId, BTreeMap<Bytes, ShardId>>,
 }
 
 impl<'a> Survey<'a> {
@@ -62,6 +64,7 @@ impl<'a> Survey<'a> {
             watermarks,
             incarnations,
             last_watermarks,
+            delegated: BTreeMap::new(),
         }
     }
 
@@ -146,6 +149,7 @@ impl<'a> Survey<'a> {
         self.cuts.extend(ends.iter().map(|end| ((shard, end.term), end.index)));
         let whole = ends.windows(2).filter(|pair| !pair[1].is_a_restore_after(pair[0])).map(|pair| pair[0]);
         self.incarnations.extend(whole.chain([head.last]).map(|end| (shard, end.term)));
+        self.delegated.insert(shard, head.share.delegated);
         for (home, watermark) in head.watermarks {
             self.watermarks.entry(home).or_insert_with(|| LowWatermark::at(RunId::first(home))).raise(watermark);
         }

@@ -162,6 +162,10 @@ impl Retention {
         let (age, new_index_rows) = (self.tick(context), std::mem::take(&mut self.index.new_rows));
         let may_log = may_log && executor.state_machine().is_serving(&context.layout);
         if let Some(retention) = self.agreed_change(executor.head(), context).filter(|_| may_log) {
+            if retention < self.aging.retention(&context.settings) {
+                // The next passes were set by the longer retention, and a full disk cannot wait for them.
+                (self.aging.next_pass, self.index.next_pass) = (0, 0);
+            }
             self.aging.given_retention = retention;
             executor.log(Item::Aged { aging: self.aging.clone(), expired: vec![] }, context);
         }

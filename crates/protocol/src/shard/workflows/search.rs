@@ -15,13 +15,16 @@ use super::{
 use crate::{
     Micros, Response, RunId, RuntimeVersion, SECOND, ShardRequest, Slots, Unavailable, WallTime,
     application::KEY_BYTES,
+    backup::unmatched_summary,
     codec,
     context::{Context, Environment},
     history::{Position, Search, Standing, Summary},
     message::ClientId,
     shard::executor::{Executor, Then},
     speculation::Tag,
-    state_machine::{Aging, Candidates, EndedRun, Item, Start, StateMachine, Stored, is_past_signal, key_after},
+    state_machine::{
+        Aging, Candidates, EndedRun, Item, Start, StateMachine, Stored, each_index_row, is_past_signal, key_after,
+    },
 };
 
 const PAGE_BYTES: usize = 64 << 10;
@@ -244,12 +247,14 @@ impl Workflows {
     }
 }
 
-/// After a split, both shards have a restore's mark for an id, and a run that stayed behind replaces only one.
-fn would_start_here(key: &Bytes, state_machine: &StateMachine, env: &Environment) -> bool {
-    let address = env.layout.address_of(&env.layout.service_of(state_machine.shard).name, Start::id_in(key));
-    let share = &state_machine.head.share;
-    address.is_some_and(|(_, slot)| env.layout.heir(state_machine.shard, share.depth, slot).is_none())
-        && !share.delegated.contains_key(key)
+/// Whether a restore's mark for this key is the one that a run would replace. Each shard that has had the id's slot has a
+/// mark, and the restore indexed one. A later split copies that one, even if the id's run stays behind.
+fn would_start_here(key: &Bytes, state_machine: &StateMachine, context: &mut Context) -> bool {
+    let (slots, mut is_indexed) = (state_machine.slots(&context.layout), false);
+    each_index_row(key, (Standing::Failed, &unmatched_summary()), |row| {
+        is_indexed = is_indexed || state_machine.rows.has_in(slots, row, &mut context.store);
+    });
+    is_indexed && !state_machine.head.share.delegated.contains_key(key)
 }
 
 fn may_find_sleepers_paused(search: &Search) -> bool {
@@ -263,7 +268,7 @@ fn with_id(id: &str, search: &Search, state_machine: &StateMachine, context: &mu
     let position = |key: Bytes| {
         let is_own = !is_past_signal(&key) && state_machine.rows.has_in(slots, &key, store);
         let (summary, has_ended) = match is_own.then(|| state_machine.stored(&key, store))? {
-            Stored::Nothing(_) => return None,
+            Stored::Nothing(listed) => (listed.map(|_| unmatched_summary())?, true),
             Stored::Evicted(run) => (run.sleep.summary, false),
             Stored::Ended(run) => (Summary::of(&run.history), true),
         };

@@ -1,0 +1,27 @@
+//! A shorter retention frees space at once, as an operator with a full disk needs.
+
+use tidewater_protocol::{Application, Flow, Response, SECOND, Settings, Workflow};
+
+use crate::stage::{self, Role};
+
+static VISIT: Workflow<(), ()> = Workflow::new("home", "visit");
+
+#[test]
+fn a_shorter_retention_does_not_wait_for_the_pass_that_the_longer_one_set() {
+    let settings = Settings { retention: 400 * SECOND, is_retention_given: true, ..Settings::default() };
+    let mut cluster = stage::start(Application::new().workflow(&VISIT, |_: Flow, ()| async { Ok(()) }), settings);
+    let [first, second] = ["first", "second"].map(|id| Role(VISIT, id));
+    first.start(&mut cluster, &());
+    cluster.run_for(200 * SECOND);
+    second.start(&mut cluster, &());
+    // The pass that finds the first ending sets the next one for 50 s later.
+    while first.poll(&mut cluster) != Response::NotFound {
+        cluster.run_for(SECOND);
+    }
+    assert_ne!(second.poll(&mut cluster), Response::NotFound);
+
+    cluster.set_retention(100 * SECOND, true);
+    stage::cut_power(&mut cluster);
+    cluster.run_for(15 * SECOND);
+    assert_eq!(second.poll(&mut cluster), Response::NotFound);
+}

@@ -1,6 +1,9 @@
 //! Finds a host that counts as two failure domains, and so may hold a majority of a shard.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    net::IpAddr,
+};
 
 use tidewater_node::resolve;
 use tidewater_protocol::NodeId;
@@ -11,11 +14,15 @@ use super::{Place, Plan, Topology};
 pub fn conflict(hosts: impl IntoIterator<Item = (String, String)>) -> Option<String> {
     let mut domains = BTreeMap::new();
     hosts.into_iter().find_map(|(host, domain)| {
-        let first = domains.entry(host.to_ascii_lowercase()).or_insert_with(|| domain.clone());
+        let first = domains.entry(one_spelling(&host)).or_insert_with(|| domain.clone());
         (*first != domain && !resolve(&host).is_some_and(|address| address.is_loopback())).then(|| {
             format!("the host `{host}` is in two failure domains, `{first}` and `{domain}`, so it may hold two replicas of a shard")
         })
     })
+}
+
+fn one_spelling(host: &str) -> String {
+    host.parse().map_or_else(|_| host.trim_end_matches('.').to_ascii_lowercase(), |address: IpAddr| address.to_string())
 }
 
 /// Describes the first conflict on the host of a node that `is_new`. Nodes that are unused or `retired` do not count.
@@ -75,6 +82,12 @@ mod tests {
         let conflicts = |new, retired| new_conflict(&shape, |it| it == NodeId(new), retired, written).is_some();
         assert!(conflicts(1, &[]) && objection_to_init(&shape).is_some());
         assert!(!conflicts(2, &[]) && !conflicts(1, &[NodeId(0)]));
+    }
+
+    #[test]
+    fn two_spellings_of_a_host_are_one_host() {
+        assert_eq!(one_spelling("A.example."), one_spelling("a.example"));
+        assert!(conflict([("fd00::1", "m0"), ("fd00:0::1", "m1")].map(|it| (it.0.into(), it.1.into()))).is_some());
     }
 
     #[test]

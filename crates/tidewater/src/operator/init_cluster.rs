@@ -1,11 +1,13 @@
 //! The `init-cluster` command: a cluster file, a secret and certificates, from a list of hosts.
 
 use std::{
+    convert::Infallible,
     fs::File,
     io::Write,
     path::{Path, PathBuf},
 };
 
+use tidewater_node::HostName;
 use tidewater_protocol::{Layout, LayoutError, Redundancy, ReplicaCounts, ServicePlan};
 
 use crate::{
@@ -22,10 +24,10 @@ pub struct InitClusterArgs {
     #[command(flatten)]
     replicas: ReplicaArgs,
     /// Lead every shard from this zone while it is well, so that only replication crosses between zones
-    #[arg(long)]
+    #[arg(long, value_parser = parse_name)]
     leader_zone: Option<String>,
     /// Another name under which clients reach any machine, such as that of a load balancer. Every certificate gets it
-    #[arg(long = "ingress-name", value_name = "NAME")]
+    #[arg(long = "ingress-name", value_name = "NAME", value_parser = parse_name)]
     ingress_names: Vec<String>,
     /// The file to write. The secret and the certificates go beside it
     #[arg(long, default_value = "cluster.toml")]
@@ -54,14 +56,29 @@ impl Machine<'_> {
     }
 }
 
+/// Names are compared exactly, so a space, a line end or a byte order mark beside one would make another zone or domain.
+fn trim(name: &str) -> &str {
+    name.trim_matches(|it: char| it.is_whitespace() || it == '\u{feff}')
+}
+
+fn parse_name(text: &str) -> Result<String, Infallible> {
+    Ok(trim(text).into())
+}
+
 impl InitClusterArgs {
     /// Returns what to tell the operator.
     pub fn write(&self, defaults: &[ServicePlan]) -> Result<String, Error> {
         let spread = |service: &ServicePlan| {
-            let shards = service.shards.max(self.hosts.len().div_ceil(2));
+            let shards = service.shards.max(self.machines().count().div_ceil(2));
             ServicePlan { shards, ..service.clone() }
         };
         let services = resize(&defaults.iter().map(spread).collect::<Vec<_>>(), &self.shards, &self.nodes)?;
+        if let Some(Machine { host, .. }) = self.machines().find(|it| HostName::try_from(it.host.to_owned()).is_err()) {
+            return Err(Error::Refused(format!(
+                "nothing was written: {host:?} is neither a host name nor an address; write each host with no scheme or \
+                 port, and put commas between them"
+            )));
+        }
         if let Some(conflict) = shared_hosts::conflict(self.machines().map(|it| (it.host.into(), it.domain()))) {
             return Err(Error::Refused(format!("nothing was written: {conflict}; name each host once")));
         }
@@ -84,7 +101,7 @@ impl InitClusterArgs {
              Then on each run: up --dir DIR --config {out} --machine NAME\n\
              And then, on any one of them and only this once: init --dir DIR",
             layout.nodes.len(),
-            self.hosts.len(),
+            self.machines().count(),
             secret_file.display(),
             certify(&self.out)?,
             out = self.out.display(),
@@ -109,11 +126,11 @@ impl InitClusterArgs {
     }
 
     fn machines(&self) -> impl Iterator<Item = Machine<'_>> {
-        self.hosts.iter().enumerate().map(|(number, text)| {
+        self.hosts.iter().filter(|text| !trim(text).is_empty()).enumerate().map(|(number, text)| {
             let (host, domain) =
                 text.split_once('@').map_or((text.as_str(), None), |(host, domain)| (host, Some(domain)));
             let (zone, host) = host.split_once('/').map_or((None, host), |(zone, host)| (Some(zone), host));
-            Machine { name: format!("m{number}"), host, domain, zone }
+            Machine { name: format!("m{number}"), host: trim(host), domain: domain.map(trim), zone: zone.map(trim) }
         })
     }
 
@@ -160,4 +177,48 @@ pub fn certify(cluster_file: &Path) -> Result<String, Error> {
         file.issue_certificates()?,
         file.certificates().0.display(),
     ))
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::Parser;
+
+    use super::*;
+
+    #[derive(Parser)]
+    struct Command {
+        #[command(flatten)]
+        args: InitClusterArgs,
+    }
+
+    /// The lines of the file that describe the machines and the shards.
+    fn written(hosts: &str, leader_zone: &str) -> Result<Vec<String>, Error> {
+        let folder = tempfile::tempdir().unwrap();
+        let out = folder.path().join("cluster.toml");
+        let words = ["init-cluster", hosts, "--leader-zone", leader_zone, "--out", out.to_str().unwrap()];
+        let orders = ServicePlan { name: "orders".into(), shards: 1, nodes: 0, beside: None };
+        let outcome = Command::parse_from(words).args.write(&[orders]);
+        assert_eq!(out.exists(), outcome.is_ok());
+        let text = outcome.map(|_| std::fs::read_to_string(out).unwrap())?;
+        Ok(text.lines().filter(|line| line.contains("zone") || line.contains("orders")).map(String::from).collect())
+    }
+
+    #[test]
+    fn a_list_with_stray_spaces_line_ends_or_commas_gives_the_same_file() {
+        let clean = "east/127.0.0.2@a,east/127.0.0.3@a,west/127.0.0.4@b,north/127.0.0.5@c";
+        for typed in [
+            clean.replace(',', ", "),
+            clean.replace(',', "\r,"),
+            clean.replace('/', " / ").replace('@', " @ "),
+            format!("\u{feff}{clean},"),
+        ] {
+            assert_eq!(written(&typed, "east\r").unwrap(), written(clean, "east").unwrap(), "{typed:?}");
+        }
+    }
+
+    #[test]
+    fn a_host_that_up_would_refuse_is_refused_before_anything_is_written() {
+        let refusal = written("east/127.0.0.2:7000,west/127.0.0.3,north/127.0.0.4", "east").unwrap_err();
+        assert!(refusal.to_string().contains("neither a host name nor an address"), "{refusal}");
+    }
 }

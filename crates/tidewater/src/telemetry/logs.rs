@@ -39,13 +39,33 @@ fn write_out_panics() {
 /// An application that has set up its own logging keeps it.
 pub fn start_logging() {
     write_out_panics();
-    let level = env::var("TIDEWATER_LOG").ok().and_then(|level| level.parse().ok()).unwrap_or(LevelFilter::INFO);
+    let asked = env::var("TIDEWATER_LOG").unwrap_or_default();
+    let level = level_named(&asked).unwrap_or(LevelFilter::INFO);
     let logger = tracing_subscriber::fmt().with_writer(|| PrintableStderr).with_max_level(level).with_target(false);
     // Complaining about a log that cannot be written would panic, and a full disk must not do that.
     let logger = logger.log_internal_errors(false);
-    if env::var("TIDEWATER_LOG_FORMAT").is_ok_and(|format| format == "json") {
+    if env::var("TIDEWATER_LOG_FORMAT").is_ok_and(|format| format.trim().eq_ignore_ascii_case("json")) {
         logger.json().flatten_event(true).try_init().ok();
     } else {
         logger.try_init().ok();
+    }
+    if level_named(&asked).is_none() {
+        tracing::warn!("TIDEWATER_LOG is {asked:?}, which is none of error, warn, info, debug and trace; using info");
+    }
+}
+
+/// An empty variable counts as one that is not set.
+fn level_named(text: &str) -> Option<LevelFilter> {
+    if text.trim().is_empty() { Some(LevelFilter::INFO) } else { text.trim().parse().ok() }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_empty_level_is_the_default_and_an_unknown_one_is_noticed() {
+        let levels = ["", "warn\r", "warning"].map(level_named);
+        assert_eq!(levels, [Some(LevelFilter::INFO), Some(LevelFilter::WARN), None]);
     }
 }

@@ -8,7 +8,7 @@ use toml::Spanned;
 use super::{ClusterFile, Contents, Machine, addresses::UNRESOLVED};
 use crate::{
     Error,
-    cluster::{Place, Plan, Proposal, Stage, Topology, is_ingress, is_ingress_like, new_services},
+    cluster::{Place, Plan, Proposal, Stage, Topology, is_ingress, is_ingress_like, new_services, restored},
 };
 
 impl ClusterFile {
@@ -105,7 +105,9 @@ impl ClusterFile {
     fn services(&self, defaults: &[ServicePlan]) -> Result<Vec<ServicePlan>, Error> {
         let Contents { shards, nodes, .. } = &self.contents;
         let known = defaults.iter().map(|service| &service.name);
-        let mut named = shards.get_ref().iter().chain(nodes);
+        // A backup brings its workers' services, which no build has. `restore` has checked their lines against it.
+        let is_restored = restored::shards_in(self.id()) > 0;
+        let mut named = shards.get_ref().iter().filter(|_| !is_restored).chain(nodes);
         if let Some((name, count)) = named.find(|(name, _)| !known.clone().any(|known| known == *name)) {
             let problem = if defaults.is_empty() { Error::NoServices } else { Error::unknown("service", name, known) };
             return Err(self.error(count.span(), problem.to_string()));

@@ -37,6 +37,13 @@ fn machines_in_one_domain_share_its_nodes_but_never_a_shard() {
 }
 
 #[test]
+fn the_file_of_a_restored_cluster_may_name_its_workers_services() {
+    let restored = FILE.replace("\"test\"", "\"test-restored9-0a1b\"");
+    assert_eq!(plan(&format!("{restored}bank = 3\n")).unwrap().shape(), plan(&restored).unwrap().shape());
+    assert!(plan(&format!("{FILE}bank = 3\n")).is_err());
+}
+
+#[test]
 fn five_domains_give_a_new_coordinator_five_replicas_and_the_counts_cannot_be_edited_later() {
     let five = FILE.replace(", domain = \"left\"", "").replace("\n]", "\n  { name = \"e\", host = \"10.0.0.5\" },\n]");
     for (line, counts) in [("", [5, 3]), ("replicas = 5", [5, 5]), ("coordinator_replicas = 3", [3, 3])] {

@@ -4,11 +4,11 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use axum::Json;
 use futures_util::future::join_all;
-use jiff::{Span, SpanRelativeTo, Timestamp, civil, tz::TimeZone};
+use jiff::{Span, SpanRelativeTo, Timestamp, ZonedDateTime, civil, tz::TimeZone};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::{Deserialize, de::value::StrDeserializer};
 use tidewater_protocol::{
-    HandlerId, Request, Response, RunReport, ServiceLayout, ShardId, ShardRequest, WallTime,
+    HandlerId, Request, Response, RunReport, ServiceLayout, ShardId, ShardRequest, UNMATCHED_LABEL, WallTime,
     history::{Labels, Position, Search, Standing},
 };
 use tokio::time::timeout;
@@ -196,6 +196,10 @@ fn read_filter(parameters: &[(String, String)]) -> Result<RunFilter, String> {
         }
         read_parameter(&mut filter, name, value).map_err(|why| format!("the query parameter `{name}` {why}"))?;
     }
+    let seeks_unmatched = filter.labels.iter().any(|(name, value)| (&name[..], &value[..]) == UNMATCHED_LABEL);
+    if seeks_unmatched && filter.since.or(filter.until).is_some() {
+        return Err("the ids of `restore:unmatched` have no time; leave out `since` and `until`".into());
+    }
     match (filter.state, filter.ended) {
         (Some(state), Some(ended)) if state.has_ended() != ended => {
             Err(format!("no run is `{state}` with `ended={ended}`"))
@@ -243,11 +247,16 @@ fn read_time(text: &str) -> Result<SystemTime, &'static str> {
     const LEAST_MICROS: i64 = 100_000_000_000_000;
     let time = if let Ok(micros) = text.parse() {
         Timestamp::from_microsecond(micros).ok().filter(|_| micros >= LEAST_MICROS)
+    } else if text.contains(':') && text.chars().all(|it| it.is_ascii_digit() || ":.,".contains(it)) {
+        // As an age, `19:00:00` would be 19 hours.
+        return Err("is a time of day; add its date, as in `2027-01-08T19:00:00Z`, or write an age such as `90m`");
     } else if let Ok(age) = text.parse::<Span>() {
         age.abs()
             .to_duration(SpanRelativeTo::days_are_24_hours())
             .and_then(|age| Timestamp::now().checked_sub(age))
             .ok()
+    } else if text.contains('[') {
+        text.parse().or_else(|_| text.parse().map(|time: ZonedDateTime| time.timestamp())).ok()
     } else {
         text.parse().or_else(|_| TimeZone::UTC.to_timestamp(text.parse::<civil::DateTime>()?)).ok()
     };
@@ -278,6 +287,28 @@ mod tests {
         }
         let age = read_time("2d").unwrap().elapsed().unwrap();
         assert_eq!((age.as_secs() + 1_800) / 3_600, 48);
+    }
+
+    #[test]
+    fn a_time_in_a_named_zone_is_not_taken_as_utc() {
+        for text in ["2027-01-08T01:00[Europe/Paris]", "2027-01-08T01:00+01:00[Europe/Paris]", "2027-01-08[UTC]"] {
+            assert_eq!(read_time(text).map(unix_micros), Ok(1_799_366_400_000_000), "{text}");
+        }
+        assert!(read_time("2027-01-08T01:00[Europe/Pariss]").is_err());
+    }
+
+    #[test]
+    fn a_time_of_day_is_not_taken_as_an_age() {
+        for text in ["19:00:00", "00:00:01", "19:00", "9:00:00", "19:00:00.5"] {
+            assert!(read_time(text).is_err_and(|why| why.contains("time of day")), "{text}");
+        }
+    }
+
+    #[test]
+    fn unmatched_ids_cannot_be_sought_by_time() {
+        for query in ["label=restore:unmatched&since=2d", "until=2027-01-08&label=restore:unmatched"] {
+            assert!(read(query).is_err_and(|why| why.contains("have no time")), "{query}");
+        }
     }
 
     #[test]

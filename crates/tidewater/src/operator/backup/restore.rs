@@ -66,15 +66,13 @@ impl RestoreArgs {
         fs::create_dir_all(folder.path()).map_err(Error::file(folder.path()))?;
         private_file::create_folder(&draft)?;
         let take_back = |_: &Error| made.iter().for_each(|path| _ = fs::remove_dir(path));
-        let (manifest, plan, restoration) = self.rehearse(&from, services).inspect_err(take_back)?;
+        let (manifest, plan, secret, restoration) = self.rehearse(&from, services).inspect_err(take_back)?;
         let _running = claim_empty(&folder).inspect_err(take_back)?;
 
         for entry in fs::read_dir(&draft).map_err(Error::file(&draft))? {
             entry.and_then(|entry| fs::remove_dir_all(entry.path())).map_err(Error::file(&draft))?;
         }
         plan.local_nodes().try_for_each(|(node, _)| fill_node(&from, &draft, node, &plan, &manifest, &restoration))?;
-        let secret =
-            self.config.as_ref().map_or_else(|| Ok(Secret::generate()), |it| ClusterFile::read(it)?.secret())?;
         folder.save(&plan, &secret)?;
         // The data takes its place in one step, which is also the one that lets `up` in.
         let place = || fs::rename(&draft, folder.data("")).and_then(|()| private_file::sync_path(folder.path()));
@@ -102,16 +100,24 @@ impl RestoreArgs {
     }
 
     /// It covers other machines' shards too, so that a bad backup is refused everywhere and changes nothing.
-    fn rehearse(&self, from: &Location, services: &[ServicePlan]) -> Result<(Manifest, Plan, Restoration), Error> {
+    fn rehearse(
+        &self,
+        from: &Location,
+        services: &[ServicePlan],
+    ) -> Result<(Manifest, Plan, Secret, Restoration), Error> {
         let (manifest, lists) = (Manifest::read(from)?, self.lists.read()?);
         let saved = self.adjusted(&manifest.shape, services)?;
         let mut plan = match self.config.as_ref().zip(self.machine.as_ref()) {
             Some((config, machine)) => {
-                let source = blake3::hash(&codec::encode(&(manifest.checksum(), lists.text()))).to_hex();
+                let kept_tokens = saved.layout.client_tokens.keys().filter(|&&id| id != ClientToken::SHARED);
+                let kept_tokens: String = kept_tokens.map(|id| format!(" {id}")).collect();
+                let source = blake3::hash(&codec::encode(&(manifest.checksum(), lists.text() + &kept_tokens))).to_hex();
                 plan_machine(config, machine, services, &saved, &source[..12])?
             }
             None => plan_locally(self.machines, services, &saved)?,
         };
+        let secret =
+            self.config.as_ref().map_or_else(|| Ok(Secret::generate()), |it| ClusterFile::read(it)?.secret())?;
         let hours = manifest.shards.iter().map(|shard| shard.capture.retention / (3_600 * SECOND)).max();
         let hours = hours.map(|hours| hours.clamp(*Tuning::RETENTION_HOURS.start(), *Tuning::RETENTION_HOURS.end()));
         plan.tuning.retention_hours = plan.tuning.retention_hours.or(hours);
@@ -122,7 +128,7 @@ impl RestoreArgs {
         self.lists.apply(&lists, &mut restoration)?;
         each_change("checking", from, &Vec::from_iter(&manifest.shards), &restoration, |_, _| Ok(()))?;
         print(&lists.summary());
-        Ok((manifest, plan, restoration))
+        Ok((manifest, plan, secret, restoration))
     }
 
     /// The backup's shape without the tokens that may have been revoked, and with the listed services that workers have
@@ -254,7 +260,7 @@ fn plan_locally(machines: Option<u8>, services: &[ServicePlan], saved: &Topology
     Ok(Plan::new(cluster, None, shape, Stage::Restored))
 }
 
-/// The cluster's id must name the `source`, a digest of the backup and the lists. So the new cluster refuses the old one's
+/// The cluster's id must name the `source`, a digest of the backup, the lists and the kept tokens. So the new cluster refuses the old one's
 /// nodes and disks, and machines that were restored from different things refuse one another.
 fn plan_machine(
     config: &Path,
@@ -269,7 +275,10 @@ fn plan_machine(
     let mark = restored::mark(shape.layout.shards.len() - 1, source);
     match file.id().ends_with(&mark) {
         true => file.plan(file.cluster_id(&shape), machine, shape, Stage::Restored),
-        false => Err(Error::Refused(format!("end the cluster file's `id` with `{mark}`, on every machine"))),
+        false => Err(Error::Refused(format!(
+            "end the cluster file's `id` with `{mark}`, on every machine. If another machine asked for another mark, give \
+             both the same backup and lists, and --keep-tokens on both or on neither"
+        ))),
     }
 }
 

@@ -3,7 +3,15 @@
 use std::collections::BTreeSet;
 
 use super::{Session, unreadiness};
-use crate::{Error, cluster::zones, operator::printable};
+use crate::{
+    Error,
+    cluster::zones,
+    operator::{printable, workflows::encode},
+};
+
+fn path(machine: &str, order: &str) -> String {
+    format!("/v1/machines/{}/{order}", encode(machine))
+}
 
 impl Session {
     pub(super) fn drain(&self, machine: &str) -> Result<(), Error> {
@@ -22,7 +30,7 @@ impl Session {
         }
         layout.check_room_for_coordinator(staying())?;
         let names: BTreeSet<_> = nodes.iter().map(|&node| &layout.node(node).name).collect();
-        self.remote.post::<()>(&format!("/v1/machines/{machine}/drain"))?;
+        self.remote.post::<()>(&path(machine, "drain"))?;
         self.wait_until(&format!("draining {machine}"), || {
             let shards = self.shards()?;
             let obstacles = shards.iter().map(|shard| {
@@ -39,14 +47,14 @@ impl Session {
     pub(super) fn decommission(&self, machine: &String) -> Result<(), Error> {
         self.drain(machine)?;
         self.wait_until(&format!("decommissioning {machine}"), || {
-            let is_done: bool = self.remote.post(&format!("/v1/machines/{machine}/decommission"))?;
+            let is_done: bool = self.remote.post(&path(machine, "decommission"))?;
             Ok([(machine, (!is_done).then(|| "is not struck off yet".into()))].into_iter().collect())
         })
     }
 
     pub(super) fn undrain(&mut self, machine: &str) -> Result<(), Error> {
         let nodes = self.nodes_on(machine)?;
-        self.remote.post::<()>(&format!("/v1/machines/{machine}/undrain"))?;
+        self.remote.post::<()>(&path(machine, "undrain"))?;
         while self.is_local && nodes.iter().any(|node| self.shape.layout.unused_nodes().contains(node)) {
             if self.take_back_undrained_nodes()? {
                 break;

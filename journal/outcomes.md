@@ -7,8 +7,8 @@ The outcomes are model-labelled. A case's comes from [open.tsv](../tools/cases/o
 
 | outcome | cases | K rows | means |
 |---|--:|--:|---|
-| fixed | 239 | 45 | The case passes as a plain test in CI. For a K row, its page says that the bug is mended, or the test is strict again. |
-| fixed in part | 1 | 36 | Some forms are mended, and the page says which are left. |
+| fixed | 239 | 44 | The case passes as a plain test in CI. For a K row, its page says that the bug is mended, or the test is strict again. |
+| fixed in part | 1 | 37 | Some forms are mended, and the page says which are left. |
 | not reproduced | 0 | 4 | It was looked for, and did not show. |
 | impossible | 3 | 11 | Two histories look alike to every live process and need different answers, or a model shows that the wait is needed. |
 | tried in vain | 0 | 5 | A fix or a check was built or run, and failed. |
@@ -277,7 +277,7 @@ A case that passes shows only that its own trigger is harmless now. Where its pa
 | K6 | Five replicas forget a diverged one | fixed | [five-forget-a-diverged-replica](bugs/five-forget-a-diverged-replica.md) | |
 | K7 | `--even-in-doubt` sets committed entries aside | impossible | [histories-that-look-alike](bugs/histories-that-look-alike.md) | |
 | K8 | A node that is resumed from a snapshot votes | fixed in part | [copied-machine-votes](bugs/copied-machine-votes.md) | Only a peer that has heard it since can stop it. |
-| K9 | A copy of a running machine votes | fixed | [copied-machine-votes](bugs/copied-machine-votes.md) | |
+| K9 | A copy of a running machine votes | fixed in part | [copied-machine-votes](bugs/copied-machine-votes.md) | A boot is forgotten if all who know of it restart before they have saved it. |
 | K10 | An untagged list drops a field | fixed | [untagged-list-drops-field](bugs/untagged-list-drops-field.md) | |
 | K11 | A handler with no schema drops a field | impossible | [schemaless-handler-drops-field](bugs/schemaless-handler-drops-field.md) | The loss is still silent. |
 | K12 | Backups share damage | fixed | [backups-share-damage](bugs/backups-share-damage.md) | |

@@ -22,12 +22,13 @@ An emptied machine took its former host from a peer's layout, which follows that
 ## What is left
 
 `up` only warns if the coordinator cannot say whether the other machine is drained. To refuse there was rejected: the move may be a sound one to a drained machine's host, and the coordinator may be waiting for the very machine that asks.
-Nor does a peer on the last release say where a node ran.
+An emptied machine is also only warned if its peers have the edited file, and either run the last release or the new host is a name.
+To judge names by their addresses too [kept a machine out of a cluster that had always shared one](../finds/cluster-fixes-last.md), once that name had another address.
 
 ## Test
 
-`tools/cases/run operator/edited_host_is_two_domains operator/grown_host_is_two_domains operator/emptied_machine_takes_a_shared_host`, and `a_shared_host_counts_only_against_its_own_nodes…`.
-`operator/shared_host_without_coordinator` is expected to fail.
+`tools/cases/run operator/edited_host_is_two_domains operator/grown_host_is_two_domains operator/emptied_machine_takes_a_shared_host operator/emptied_machine_keeps_a_shared_name`, and `a_shared_host_counts_only_against_its_own_nodes…`.
+`operator/shared_host_without_coordinator` and `operator/emptied_machine_takes_a_shared_name` are expected to fail.
 
 ## Cost
 

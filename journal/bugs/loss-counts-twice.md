@@ -21,7 +21,8 @@ A leader counts a discarded action before that verdict is saved. If it dies, the
 
 The home notes the further attempts that a counted cut has hit, and ignores those in results. A report takes the highest count among a shard's leaders, in place of their sum.
 
-That left a home which had failed over, or had missed a report, to count every attempt in a result. So a shard now stores at most one new attempt of a run for each verdict that discards work.
+That left a home which had failed over, or had missed a report, to count every attempt in a result. So a shard now stores at most one new attempt of a run for each cut in a verdict.
+That takes a record of its own, from runtime version 23 on, since [a replica of `6fd6bd7e` stores every attempt](../finds/cluster-fixes-last.md).
 
 ## What is left
 
@@ -35,4 +36,4 @@ The counts can be too low, as the guides say: lost work leaves no count.
 
 ## Cost
 
-Eight bytes for each run in memory. If two leaders of a shard discard different orphans of one cut, the report has only the larger number. Two cuts that one verdict deals with count once, if the home hears neither report.
+Eight bytes for each run in memory. If two leaders of a shard discard different orphans of one cut, the report has only the larger number.

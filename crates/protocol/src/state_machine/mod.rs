@@ -236,7 +236,8 @@ impl StateMachine {
                     self.settle(&action.try_view()?, |_| {}, context)?;
                 }
             }
-            Item::Discarded(numbers) => self.discard(numbers)?,
+            Item::Discarded(numbers) => self.discard(numbers, false)?,
+            Item::DiscardedByCut(numbers) => self.discard(numbers, true)?,
             Item::LowWatermark(watermark) => self.raise_watermark(watermark),
             Item::Aged { aging, expired } => {
                 self.head.resident.index.unindexed_through.iter_mut().for_each(|age| *age = aging.age.min(*age));
@@ -369,8 +370,8 @@ impl StateMachine {
         self.head.runs.get_mut(&run).expect("a start settles first")
     }
 
-    /// One verdict is one rollback of a run, however many of its attempts lose work by it.
-    fn discard(&mut self, numbers: Vec<u64>) -> Result<(), Nonsense> {
+    /// One cut is one rollback of a run, however many of its attempts lose work by it.
+    fn discard(&mut self, numbers: Vec<u64>, is_one_cut: bool) -> Result<(), Nonsense> {
         let mut counted = BTreeSet::new();
         for number in numbers {
             if let Some(origin) = self.decide(number)?.try_view()?.origin
@@ -378,7 +379,7 @@ impl StateMachine {
             {
                 let (attempts, bit) =
                     (self.head.discarded.entry(origin.run).or_default(), Origin::attempt_bit(origin.attempt));
-                if *attempts & bit == 0 && counted.insert(origin.run) {
+                if *attempts & bit == 0 && (!is_one_cut || counted.insert(origin.run)) {
                     *attempts |= bit;
                 }
             }

@@ -40,6 +40,8 @@ pub enum Item<'a> {
     Eviction(Box<Eviction>),
     /// No later action is stamped before this time, which is just after a listing's fence. From runtime version 23.
     EarliestStamp(crate::WallTime),
+    /// Like [`Item::Discarded`], for the orphans of one cut. It is one rollback of each run. From runtime version 23.
+    DiscardedByCut(Vec<u64>),
 }
 
 /// How far a shard has got with forgetting old endings.

@@ -1,8 +1,8 @@
 //! One loss counts once, in a run's result and in a recovery's report.
 
-use tidewater_protocol::{MILLISECOND, SECOND, Until};
+use tidewater_protocol::{Layout, MILLISECOND, RuntimeVersion, SECOND, Settings, Until};
 use tidewater_simulator::{
-    Ticket,
+    Conditions, Ticket,
     generated::{self, WORKFLOW},
 };
 
@@ -33,8 +33,7 @@ fn start_two_chains(stage: &mut Stage) -> Ticket {
 }
 
 /// Each of two attempts has a step on beta that rests on alpha's unsaved work.
-fn with_orphans_of_two_attempts() -> (Stage, Ticket) {
-    let mut stage = Stage::new();
+fn with_orphans_of_two_attempts(mut stage: Stage) -> (Stage, Ticket) {
     let leader = stage.leader_of(GAMMA);
     stage.kill(leader);
     stage.run_for(10 * MILLISECOND);
@@ -50,7 +49,7 @@ fn with_orphans_of_two_attempts() -> (Stage, Ticket) {
 
 #[test]
 fn a_cut_that_takes_work_from_two_attempts_is_one_rollback() {
-    let (mut stage, run) = with_orphans_of_two_attempts();
+    let (mut stage, run) = with_orphans_of_two_attempts(Stage::new());
     stage.cut_power(ALPHA);
     assert_eq!(stage.await_end(run).1, 1);
     assert_eq!(stage.discarded_on(BETA).len(), 2);
@@ -67,10 +66,22 @@ fn cut_alpha_while_the_home_is_away(stage: &mut Stage) {
 
 #[test]
 fn a_cut_that_takes_work_from_two_attempts_is_one_rollback_though_the_home_is_away() {
-    let (mut stage, _) = with_orphans_of_two_attempts();
+    let (mut stage, _) = with_orphans_of_two_attempts(Stage::new());
     cut_alpha_while_the_home_is_away(&mut stage);
     let run = start_two_chains(&mut stage);
     assert!(stage.await_end(run).1 <= 1, "the cut counts twice");
+}
+
+/// A replica of `6fd6bd7e` stores both attempts, and the replicas of a shard must agree.
+#[test]
+fn until_an_upgrade_is_finished_a_shard_stores_each_attempt_that_loses_work() {
+    let layout = Layout { runtime_version: RuntimeVersion::default(), ..Layout::clone(Stage::new().layout()) };
+    let mut stage = Stage::of_layout(layout, Conditions::default(), Settings::default());
+    stage.run_for(2 * SECOND);
+    let (mut stage, _) = with_orphans_of_two_attempts(stage);
+    cut_alpha_while_the_home_is_away(&mut stage);
+    let run = start_two_chains(&mut stage);
+    assert_eq!(stage.await_end(run).1, 2);
 }
 
 #[test]

@@ -70,7 +70,10 @@ pub fn check_new_host(
 ) -> Result<(), Error> {
     let has_moved = |NodeId(id)| {
         let places = former.get(usize::from(id)).zip(plan.places.get(usize::from(id)));
-        let ran_elsewhere = |now: &Place| claimed.iter().any(|(node, at)| node.0 == id && at.ip() != now.listen.ip());
+        // A name may have got another address, with all the machines that have always shared it.
+        let ran_elsewhere = |now: &Place| {
+            now.host_name.is_none() && claimed.iter().any(|(node, at)| node.0 == id && at.ip() != now.listen.ip())
+        };
         places.is_some_and(|(then, now)| plan.is_local(now) && (then.host() != now.host() || ran_elsewhere(now)))
     };
     let conflict =

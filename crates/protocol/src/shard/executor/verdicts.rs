@@ -7,7 +7,7 @@ use std::collections::{BTreeSet, VecDeque};
 
 use super::Executor;
 use crate::{
-    Event, MILLISECOND, Micros, Point, RunId, Trace,
+    Event, MILLISECOND, Micros, Point, RunId, RuntimeVersion, Trace,
     context::{Context, Environment},
     speculation::Fate,
     state_machine::{Aging, Item, Record, Undecided, Write},
@@ -140,7 +140,7 @@ impl Executor {
 
     fn discard(
         &mut self,
-        orphans: Vec<(u64, Point)>,
+        mut orphans: Vec<(u64, Point)>,
         mut on_discard: impl FnMut(&Record, Point, &mut Context),
         context: &mut Context,
     ) {
@@ -156,7 +156,13 @@ impl Executor {
         }
         self.remote.note_rollback(&slots, context);
         context.report(Event::RolledBack { shard: self.shard, actions: orphans.len() });
-        self.log(Item::Discarded(orphans.into_iter().map(|(number, _)| number).collect()), context);
+        if context.layout.runtime_version < RuntimeVersion::V23 {
+            return self.log(Item::Discarded(orphans.into_iter().map(|(number, _)| number).collect()), context);
+        }
+        while let Some(&(_, cut)) = orphans.first() {
+            let of_cut = orphans.extract_if(.., |(_, lost)| lost.shares_incarnation_with(&cut));
+            self.log(Item::DiscardedByCut(of_cut.map(|(number, _)| number).collect()), context);
+        }
     }
 }
 

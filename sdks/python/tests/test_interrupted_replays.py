@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 
 from stand_in import Link, connected, node, running, start
 
-from tidewater import Flow, Service
+from tidewater import Flow, Service, State
 
 step = Service.elsewhere("other").step("step")
 
@@ -30,6 +30,12 @@ class Replays:
                 self.pages[name] += 1
                 if name in self.slow:
                     time.sleep(0.025)
+
+        row = service.value("row", int)
+
+        @service.handler(name="read")
+        async def read(state: State) -> None:
+            await state.get(row)
 
         @service.workflow(name="quick")
         async def quick(flow: Flow) -> None:
@@ -56,11 +62,7 @@ async def test_other_work_goes_on_only_between_the_turns_of_a_lone_replay() -> N
         pages = replays.pages["one"]
         assert (await link.ask(2, QUICK))[0] == "decision"
         assert await link.ask(3, ["alone", QUICK]) == ["busy"]
-
-        link.send(4, replay("other"))
-        assert await link.ask(1, ["resume"]) == ["paused"]
-        replays.slow.remove("other")
-        assert (await link.next(4))[0] == "decision"
+        await let_turns_pass(link)
         assert replays.pages["one"] == pages
 
         assert await link.ask(1, ["resume"]) == ["begun"]
@@ -70,6 +72,37 @@ async def test_other_work_goes_on_only_between_the_turns_of_a_lone_replay() -> N
         assert (kind, len(commands), replays.pages["one"]) == ("decision", PAGES + 1, PAGES)
         link.send(1, ["pause"])
         assert (await link.ask(2, QUICK))[0] == "decision"
+
+
+async def test_a_lone_replay_goes_on_beside_other_replays() -> None:
+    replays = Replays()
+    async with connected(replays.service()) as link:
+        assert await link.ask(1, ["alone", replay("one")]) == ["begun"]
+        assert await link.ask(1, ["pause"]) == ["paused"]
+        link.send(2, replay("other"))
+        assert await link.ask(1, ["resume"]) == ["paused"]
+        link.send(1, ["pause"])
+        assert (await link.ask(3, QUICK))[0] == "decision"
+        pages = replays.pages["one"]
+        await let_turns_pass(link)
+        assert replays.pages["one"] > pages
+        replays.slow.clear()
+
+
+async def test_a_lone_replay_does_not_wait_for_what_began_between_its_turns() -> None:
+    replays = Replays()
+    async with connected(replays.service()) as link:
+        assert await link.ask(1, ["alone", replay("one")]) == ["begun"]
+        assert await link.ask(1, ["pause"]) == ["paused"]
+        assert (await link.ask(2, ["step", "s/read", "k", "r/1", {}, None]))[0] == "read"
+        await let_turns_pass(link)
+        link.send(1, ["resume"])
+        assert await link.ask(3, QUICK) == ["busy"]
+        assert await link.ask(1, ["pause"]) == ["paused"]
+        assert (await link.ask(3, QUICK))[0] == "decision"
+        await let_turns_pass(link)
+        replays.slow.clear()
+        assert (await link.ask(1, ["resume"]))[0] == "decision"
 
 
 async def test_replays_end_with_their_connection() -> None:

@@ -106,13 +106,12 @@ export class Connection {
     this.#socket.destroy();
   }
 
-  /** Takes a request, or the rest of a replay. */
-  beginAlone(id: number, request: Json[] | (() => void)): void {
+  /** A replay's later turns have no request to begin. */
+  beginAlone(id: number, request: Json[] | undefined): void {
     this.send(id, ["begun"]);
     this.#writer.flush();
     try {
-      if (Array.isArray(request)) this.#begin(id, request);
-      else request();
+      if (request) this.#begin(id, request);
     } catch (error) {
       this.open.delete(id);
       this.#refuse(error);
@@ -159,7 +158,7 @@ export class Connection {
     } else if (kind === "alone") {
       expect(Array.isArray(first), kind);
       if (!this.#admit(id, true)) return;
-      this.host.alone = { connection: this, id, request: first, hasBegun: false };
+      this.host.alone = { connection: this, id, request: first, hasBegun: false, owesBegun: true };
       this.host.progress();
     } else if (this.#admit(id)) {
       this.#begin(id, message);
@@ -201,23 +200,26 @@ export class Connection {
 
   #pause(id: number): void {
     const alone = this.#alone(id);
-    if (!alone?.hasBegun) return;
-    alone.isPaused = true;
+    if (!alone?.hasBegun || alone.isPaused) return;
+    [alone.isPaused, alone.isStopped, alone.owesBegun] = [true, true, false];
     // Until the node has this, it would blame the replay for other code's crash.
     this.send(id, ["paused"]);
     this.#writer.flush();
   }
 
+  /** The replay goes on at once, since what it would wait for may never end. */
   #resume(id: number): void {
     const alone = this.#alone(id);
     if (!alone?.isPaused) return;
-    // To wait for another replay would hold up all other work for as long as that takes.
-    if (hasReplays() || !alone.goOn) {
+    const { goOn } = alone;
+    [alone.isStopped, alone.goOn] = [false, undefined];
+    if (hasReplays()) {
       this.send(id, ["paused"]);
     } else {
-      alone.isPaused = alone.hasBegun = false;
+      [alone.isPaused, alone.owesBegun] = [false, true];
       this.host.progress();
     }
+    goOn?.();
   }
 
   #admit(id: number, isAlone = false): boolean {
@@ -279,7 +281,7 @@ export class Connection {
       return true;
     }
     const alone = this.#alone(id);
-    if (!alone?.isPaused) return false;
+    if (!alone?.isStopped) return false;
     alone.goOn = goOn;
     return true;
   }

@@ -12,8 +12,11 @@ interface Alone {
   id: number;
   request: Json[];
   hasBegun: boolean;
+  owesBegun: boolean;
+  /** Other work is let in. */
   isPaused?: boolean;
-  /** The rest of a replay that is out of its turn. */
+  isStopped?: boolean;
+  /** The rest of a replay that is stopped. */
   goOn?: (() => void) | undefined;
 }
 
@@ -59,12 +62,11 @@ export class Host {
     if (!alone) return;
     if (!alone.connection.open.has(alone.id)) {
       this.alone = undefined;
-    } else if (!alone.hasBegun && this.calls.size === 0) {
+    } else if (alone.owesBegun && this.calls.size === 0) {
       if ([...this.connections].reduce((sum, it) => sum + it.open.size, 0) > 1) return;
-      alone.hasBegun = true;
-      const { goOn } = alone;
-      alone.goOn = undefined;
-      alone.connection.beginAlone(alone.id, goOn ?? alone.request);
+      const request = alone.hasBegun ? undefined : alone.request;
+      [alone.hasBegun, alone.owesBegun] = [true, false];
+      alone.connection.beginAlone(alone.id, request);
     }
   }
 }

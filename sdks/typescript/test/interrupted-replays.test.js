@@ -25,6 +25,8 @@ function replays(t) {
     });
   }
   it.workflow("quick", async () => {});
+  const row = it.value("row");
+  it.handler("read", (state) => state.get(row));
   t.after(() => slow.clear());
   return { it, slow, pages };
 }
@@ -56,11 +58,7 @@ test("other work goes on only between the turns of a lone replay", LIMIT, async 
   const before = pages.one;
   assert.equal((await link.ask(2, QUICK))[0], "decision");
   assert.deepEqual(await link.ask(3, ["alone", QUICK]), ["busy"]);
-
-  link.send(4, replay("other"));
-  assert.deepEqual(await link.ask(1, ["resume"]), ["paused"]);
-  slow.delete("other");
-  assert.equal((await link.next(4))[0], "decision");
+  await letTurnsPass(link);
   assert.equal(pages.one, before);
 
   assert.deepEqual(await link.ask(1, ["resume"]), ["begun"]);
@@ -70,6 +68,35 @@ test("other work goes on only between the turns of a lone replay", LIMIT, async 
   assert.deepEqual([kind, commands.length, pages.one], ["decision", PAGES + 1, PAGES]);
   link.send(1, ["pause"]);
   assert.equal((await link.ask(2, QUICK))[0], "decision");
+});
+
+test("a lone replay goes on beside other replays", LIMIT, async (t) => {
+  const { it, pages } = replays(t);
+  const link = await connected(t, it);
+  assert.deepEqual(await link.ask(1, ["alone", replay("one")]), ["begun"]);
+  assert.deepEqual(await link.ask(1, ["pause"]), ["paused"]);
+  link.send(2, replay("other"));
+  assert.deepEqual(await link.ask(1, ["resume"]), ["paused"]);
+  link.send(1, ["pause"]);
+  assert.equal((await link.ask(3, QUICK))[0], "decision");
+  const before = pages.one;
+  while (pages.one === before) await letTurnsPass(link);
+});
+
+test("a lone replay does not wait for what began between its turns", LIMIT, async (t) => {
+  const { it, slow } = replays(t);
+  const link = await connected(t, it);
+  assert.deepEqual(await link.ask(1, ["alone", replay("one")]), ["begun"]);
+  assert.deepEqual(await link.ask(1, ["pause"]), ["paused"]);
+  assert.equal((await link.ask(2, ["step", "s/read", "k", "r/1", {}, null]))[0], "read");
+  await letTurnsPass(link);
+  link.send(1, ["resume"]);
+  assert.deepEqual(await link.ask(3, QUICK), ["busy"]);
+  assert.deepEqual(await link.ask(1, ["pause"]), ["paused"]);
+  assert.equal((await link.ask(3, QUICK))[0], "decision");
+  await letTurnsPass(link);
+  slow.clear();
+  assert.equal((await link.ask(1, ["resume"]))[0], "decision");
 });
 
 test("a paused replay ends with its connection", LIMIT, async (t) => {

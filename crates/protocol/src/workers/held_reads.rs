@@ -15,6 +15,8 @@ const MOST_UNACKNOWLEDGED_BYTES: usize = 2 << 20;
 /// Of frames that came while another of their step was held. The window of requests bounds the others, and to answer those would
 /// free nothing: they carry their steps' writes, which are kept until the steps end.
 const MOST_HELD_BYTES: usize = 16 << 20;
+/// What any frame has beyond this counts too. Its step is likely to be over its limit, and then an answer does free it.
+const ORDINARY_FRAME_BYTES: usize = 2 << 20;
 
 #[derive(Default)]
 pub struct HeldReads {
@@ -67,7 +69,7 @@ impl HeldReads {
     }
 
     pub fn hold(&mut self, frame: HeldFrame) {
-        let bytes = if self.has_frame_of(frame.id) { frame.size() } else { 0 };
+        let bytes = frame.size().saturating_sub(if self.has_frame_of(frame.id) { 0 } else { ORDINARY_FRAME_BYTES });
         self.held_bytes += bytes;
         self.line_ends += usize::from(frame.ends_step_of_line());
         *self.counts.entry(frame.id).or_default() += 1;

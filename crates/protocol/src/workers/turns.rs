@@ -4,7 +4,7 @@ use super::setbacks::FIRST_TURN;
 use crate::{Micros, frames::ToWorker};
 
 pub struct Turns {
-    least_length: Micros,
+    length: Micros,
     /// Since when the worker has refused other work for this replay's sake.
     since: Micros,
     phase: Phase,
@@ -18,18 +18,20 @@ enum Phase {
 }
 
 impl Turns {
-    pub fn new(least_length: Micros, now: Micros) -> Turns {
-        Turns { least_length, since: now, phase: Phase::AwaitsBegun }
+    pub fn new(length: Micros, now: Micros) -> Turns {
+        Turns { length, since: now, phase: Phase::AwaitsBegun }
     }
 
-    /// The worker may have waited long for its calls to end. A turn is no shorter, or little time would go to the replay.
+    /// Only the first turn waits for this. A later one begins at `resume`, or one long call would hold up all other work.
     pub fn note_begun(&mut self, now: Micros) {
-        self.phase = Phase::Replaying { until: now + self.least_length.max(now - self.since) };
+        if let Phase::AwaitsBegun = self.phase {
+            self.phase = Phase::Replaying { until: now + self.length };
+        }
     }
 
     /// Says whether a `paused` was in order. Other work then gets as long as it was refused.
     pub fn note_paused(&mut self, now: Micros) -> bool {
-        let is_in_order = matches!(self.phase, Phase::AwaitsPaused | Phase::AwaitsBegun);
+        let is_in_order = matches!(self.phase, Phase::AwaitsPaused | Phase::Replaying { .. });
         self.phase = Phase::Paused { until: now + (now - self.since).max(FIRST_TURN) };
         is_in_order
     }
@@ -42,7 +44,7 @@ impl Turns {
                 Some(ToWorker::Pause)
             }
             Phase::Paused { until } if now >= until || is_draining => {
-                (self.phase, self.since) = (Phase::AwaitsBegun, now);
+                (self.phase, self.since) = (Phase::Replaying { until: now + self.length }, now);
                 Some(ToWorker::Resume)
             }
             _ => None,

@@ -100,13 +100,6 @@ fn other_work_goes_on_only_between_the_turns_of_a_lone_replay() {
 < 3 ["busy"]
 ! silent
 ! hold
-> 4 SHORT
-> 1 ["resume"]
-< 1 ["paused"]
-! release
-< 4 ["decision", "*"]
-! silent
-! hold
 > 1 ["resume"]
 < 1 ["begun"]
 > 2 ["step", "shop/echo", "k", "1.1.1/0", {}, 7]
@@ -114,6 +107,52 @@ fn other_work_goes_on_only_between_the_turns_of_a_lone_replay() {
 ! release
 < 1 ["decision", ["*", "*", [], []]]
 > 1 ["pause"]"#,
+    );
+}
+
+#[test]
+fn a_lone_replay_goes_on_beside_other_replays() {
+    play(
+        r#"
+! hold
+> 1 ["alone", LONG]
+< 1 ["begun"]
+> 1 ["pause"]
+< 1 ["paused"]
+> 2 SHORT
+> 1 ["resume"]
+< 1 ["paused"]
+> 1 ["pause"]
+> 3 ["step", "shop/echo", "k", "1.1.1/0", {}, 7]
+< 3 ["done", [], 7]
+! release
+< 2 ["decision", "*"]
+< 1 ["decision", "*"]"#,
+    );
+}
+
+#[test]
+fn a_lone_replay_does_not_wait_for_what_began_between_its_turns() {
+    play(
+        r#"
+! hold
+> 1 ["alone", LONG]
+< 1 ["begun"]
+> 1 ["pause"]
+< 1 ["paused"]
+> 2 ["step", "shop/deposit", "k", "1.1.1/0", {}, 5]
+< 2 ["read", [], "*"]
+> 1 ["resume"]
+> 3 ["step", "shop/echo", "k", "1.1.2/0", {}, 7]
+< 3 ["busy"]
+> 1 ["pause"]
+< 1 ["paused"]
+> 3 ["step", "shop/echo", "k", "1.1.2/0", {}, 7]
+< 3 ["done", [], 7]
+> 1 ["resume"]
+! release
+< 1 ["decision", "*"]
+! silent"#,
     );
 }
 

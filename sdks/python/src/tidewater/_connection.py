@@ -158,11 +158,12 @@ class Connection(Frames):
         """Goes on after the activations that have their `commands`. A long replay lets other work in between."""
         is_replay = len(activations) > 1
         while (number := len(commands)) < len(activations) and not (is_replay and self.closed.is_set()):
-            paused = self.worker._paused(self, id) if is_replay else None
-            if paused or (is_replay and not self.worker._slices.has_time()):
+            alone = self.worker._begun_alone(self, id) if is_replay else None
+            stopped = alone if alone and alone.is_stopped else None
+            if stopped or (is_replay and not self.worker._slices.has_time()):
                 go_on = functools.partial(self._activate, id, run, activations, commands)
-                if paused:
-                    paused.go_on = go_on
+                if stopped:
+                    stopped.go_on = go_on
                 else:
                     self.worker._slices.wait(go_on)
                 return

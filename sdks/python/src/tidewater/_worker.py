@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import contextvars
 import decimal
-import functools
 import hashlib
 import inspect
 import itertools
@@ -49,9 +48,12 @@ class _Alone:
     id: int
     request: Json
     has_begun: bool = False
+    owes_begun: bool = True
     is_paused: bool = False
+    """Other work is let in."""
+    is_stopped: bool = False
     go_on: Callable[[], None] | None = None
-    """The rest of a replay that is out of its turn."""
+    """The rest of a replay that is stopped."""
 
 
 def _build_of(services: Json) -> str:
@@ -258,25 +260,28 @@ class Worker:
         return alone is not None and (alone.connection, alone.id, alone.has_begun) == (connection, id, False)
 
     def _pause_alone(self, connection: Connection, id: int) -> None:
-        if (alone := self._alone) and (alone.connection, alone.id, alone.has_begun) == (connection, id, True):
-            alone.is_paused = True
+        if (alone := self._begun_alone(connection, id)) and not alone.is_paused:
+            alone.is_paused, alone.is_stopped, alone.owes_begun = True, True, False
             # Until the node has this, it would blame the replay for other code's crash.
             connection.send(id, ("paused",))
             connection.flush()
 
-    def _paused(self, connection: Connection, id: int) -> _Alone | None:
+    def _begun_alone(self, connection: Connection, id: int) -> _Alone | None:
         alone = self._alone
-        return alone if alone and (alone.connection, alone.id, alone.is_paused) == (connection, id, True) else None
+        return alone if alone and (alone.connection, alone.id, alone.has_begun) == (connection, id, True) else None
 
     def _resume_alone(self, connection: Connection, id: int) -> None:
-        if not (alone := self._paused(connection, id)):
+        """The replay goes on at once, since what it would wait for may never end."""
+        if not (alone := self._begun_alone(connection, id)) or not alone.is_paused:
             return
-        # To wait for another replay would hold up all other work for as long as that takes.
-        if self._slices.has_replays() or not alone.go_on:
+        if self._slices.has_replays():
             connection.send(id, ("paused",))
         else:
-            alone.is_paused = alone.has_begun = False
+            alone.is_paused, alone.owes_begun = False, True
             self._move_alone()
+        if alone.go_on:
+            connection.loop.call_soon(alone.go_on)
+        alone.is_stopped, alone.go_on = False, None
 
     def _move_alone(self) -> None:
         """Begins the request that must run alone once no other is open, and ends its turn once it is over."""
@@ -287,13 +292,14 @@ class Worker:
             # The node blames this request for any death before its reply, so that must leave before other code runs.
             alone.connection.flush()
             self._alone = None
-        elif not alone.has_begun and not self._calls and sum(len(it.open) for it in self._connections) == 1:
-            alone.has_begun = True
+        elif alone.owes_begun and not self._calls and sum(len(it.open) for it in self._connections) == 1:
+            alone.owes_begun = False
             alone.connection.send(alone.id, ("begun",))
             alone.connection.flush()
-            # This may be called from a handler's task, inside which a workflow's loop cannot run.
-            go_on, alone.go_on = alone.go_on, None
-            alone.connection.loop.call_soon(go_on or functools.partial(self._begin_alone, alone))
+            if not alone.has_begun:
+                alone.has_begun = True
+                # This may be called from a handler's task, inside which a workflow's loop cannot run.
+                alone.connection.loop.call_soon(self._begin_alone, alone)
 
     def _begin_alone(self, alone: _Alone) -> None:
         try:

@@ -67,7 +67,6 @@ enum Pause {
     /// Until `paused` is written, the node would blame the replay for other code's crash.
     Unwritten,
     Written,
-    Ending,
 }
 
 /// What the host must do, other than write.
@@ -122,16 +121,25 @@ impl Shared {
 impl Alone {
     /// Takes a `pause` or a `resume`. Either may have crossed the replay's reply.
     fn obey(&mut self, order: &ToWorker, connection: &mut Connection, replays: &mut VecDeque<(u64, u32)>) {
+        let own = (self.connection, self.id);
         match (order, self.pause) {
             _ if !matches!(connection.open.get(&self.id), Some(Open::Replaying(_))) => {}
             (ToWorker::Pause, None) => {
-                replays.retain(|replay| *replay != (self.connection, self.id));
-                self.pause = Some(Pause::Unwritten);
+                replays.retain(|replay| *replay != own);
+                (self.pause, self.has_said_begun) = (Some(Pause::Unwritten), true);
                 connection.send(self.id, &ToNode::Paused);
             }
-            // To wait for another replay would hold up all other work for as long as that takes.
-            (ToWorker::Resume, Some(_)) if !replays.is_empty() => connection.send(self.id, &ToNode::Paused),
-            (ToWorker::Resume, Some(_)) => (self.pause, self.has_said_begun) = (Some(Pause::Ending), false),
+            // The replay goes on at once, since what it would wait for may never end.
+            (ToWorker::Resume, Some(_)) => {
+                if replays.is_empty() {
+                    (self.pause, self.has_said_begun) = (None, false);
+                } else {
+                    connection.send(self.id, &ToNode::Paused);
+                }
+                if !replays.contains(&own) {
+                    replays.push_back(own);
+                }
+            }
             _ => {}
         }
     }
@@ -345,18 +353,14 @@ impl WorkerCore {
             self.alone = None;
             return;
         };
-        if open == 1 && self.shared.calls_under_way == 0 && !std::mem::replace(has_said_begun, true) {
+        let is_alone = open == 1 && connection.open.contains_key(&id) && self.shared.calls_under_way == 0;
+        if is_alone && !std::mem::replace(has_said_begun, true) {
             connection.send(id, &ToNode::Begun);
         }
-        // Code that kills the process is blamed only if `begun` has left by then.
-        match *pause {
-            Some(Pause::Unwritten) if connection.output.is_empty() => *pause = Some(Pause::Written),
-            Some(Pause::Ending) if *has_said_begun && connection.output.is_empty() => {
-                *pause = None;
-                self.shared.replays.iter_mut().for_each(|replays| replays.push_back((number, id)));
-            }
-            _ => {}
+        if *pause == Some(Pause::Unwritten) && connection.output.is_empty() {
+            *pause = Some(Pause::Written);
         }
+        // Code that kills the process is blamed only if `begun` has left by then.
         let Some(body) = body.take_if(|_| *has_said_begun && connection.output.is_empty()) else { return };
         let Ok(ToWorker::Alone { request }) = (Frame { id, body: &body }).decode() else {
             unreachable!("the frame was decoded before")

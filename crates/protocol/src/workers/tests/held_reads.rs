@@ -84,3 +84,12 @@ fn one_step_cannot_have_reads_held_without_end() {
     (0..30).for_each(|_| rig.say(1, id, read_after_a_large_write()));
     assert!(rig.replies.len() >= 10);
 }
+
+#[test]
+fn reads_with_more_writes_than_a_step_may_have_are_not_held_without_end() {
+    let mut rig = congested();
+    let read = json!(["read", [["set", "table", null, "x".repeat(10_000_000)]], ["get", "other", null]]);
+    (1..=5).for_each(|serial| _ = rig.step(serial));
+    rig.take_frames().into_iter().for_each(|(_, id, _)| rig.say(1, id, read.clone()));
+    assert_eq!(rig.replies.len(), 3);
+}

@@ -37,12 +37,12 @@ fn other_work_gets_as_long_as_it_was_refused() {
     assert_eq!(seconds_until(&mut rig, "pause"), 5);
     rig.say(3, 1, json!(["paused"]));
     assert_eq!(seconds_until(&mut rig, "resume"), 5);
-    // The worker waits for a slow call to end.
-    rig.wait(20 * SECOND);
+    // A slow call lasts for the whole turn, and the late `begun` crosses the `pause`.
+    assert_eq!(seconds_until(&mut rig, "pause"), 5);
+    rig.wait(3 * SECOND);
     rig.say(3, 1, json!(["begun"]));
-    assert_eq!(seconds_until(&mut rig, "pause"), 20);
     rig.say(3, 1, json!(["paused"]));
-    assert_eq!(seconds_until(&mut rig, "resume"), 40);
+    assert_eq!(seconds_until(&mut rig, "resume"), 8);
     // It has other replays under way.
     rig.say(3, 1, json!(["paused"]));
     assert_eq!(seconds_until(&mut rig, "resume"), 5);

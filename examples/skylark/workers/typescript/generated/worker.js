@@ -2766,13 +2766,12 @@ var Connection = class {
     this.#writer.flush();
     this.#socket.destroy();
   }
-  /** Takes a request, or the rest of a replay. */
+  /** A replay's later turns have no request to begin. */
   beginAlone(id, request) {
     this.send(id, ["begun"]);
     this.#writer.flush();
     try {
-      if (Array.isArray(request)) this.#begin(id, request);
-      else request();
+      if (request) this.#begin(id, request);
     } catch (error) {
       this.open.delete(id);
       this.#refuse(error);
@@ -2816,7 +2815,7 @@ var Connection = class {
     } else if (kind === "alone") {
       expect(Array.isArray(first), kind);
       if (!this.#admit(id, true)) return;
-      this.host.alone = { connection: this, id, request: first, hasBegun: false };
+      this.host.alone = { connection: this, id, request: first, hasBegun: false, owesBegun: true };
       this.host.progress();
     } else if (this.#admit(id)) {
       this.#begin(id, message);
@@ -2854,20 +2853,24 @@ var Connection = class {
   }
   #pause(id) {
     const alone = this.#alone(id);
-    if (!alone?.hasBegun) return;
-    alone.isPaused = true;
+    if (!alone?.hasBegun || alone.isPaused) return;
+    [alone.isPaused, alone.isStopped, alone.owesBegun] = [true, true, false];
     this.send(id, ["paused"]);
     this.#writer.flush();
   }
+  /** The replay goes on at once, since what it would wait for may never end. */
   #resume(id) {
     const alone = this.#alone(id);
     if (!alone?.isPaused) return;
-    if (hasReplays() || !alone.goOn) {
+    const { goOn } = alone;
+    [alone.isStopped, alone.goOn] = [false, void 0];
+    if (hasReplays()) {
       this.send(id, ["paused"]);
     } else {
-      alone.isPaused = alone.hasBegun = false;
+      [alone.isPaused, alone.owesBegun] = [false, true];
       this.host.progress();
     }
+    goOn?.();
   }
   #admit(id, isAlone = false) {
     if (this.open.has(id)) throw new Error(`request ${id} is already open`);
@@ -2924,7 +2927,7 @@ var Connection = class {
       return true;
     }
     const alone = this.#alone(id);
-    if (!alone?.isPaused) return false;
+    if (!alone?.isStopped) return false;
     alone.goOn = goOn;
     return true;
   }
@@ -2980,12 +2983,11 @@ var Host = class {
     if (!alone) return;
     if (!alone.connection.open.has(alone.id)) {
       this.alone = void 0;
-    } else if (!alone.hasBegun && this.calls.size === 0) {
+    } else if (alone.owesBegun && this.calls.size === 0) {
       if ([...this.connections].reduce((sum, it) => sum + it.open.size, 0) > 1) return;
-      alone.hasBegun = true;
-      const { goOn } = alone;
-      alone.goOn = void 0;
-      alone.connection.beginAlone(alone.id, goOn ?? alone.request);
+      const request = alone.hasBegun ? void 0 : alone.request;
+      [alone.hasBegun, alone.owesBegun] = [true, false];
+      alone.connection.beginAlone(alone.id, request);
     }
   }
 };

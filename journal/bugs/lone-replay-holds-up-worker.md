@@ -21,8 +21,8 @@ The node keeps the time, in `workers/turns.rs`. The SDKs only obey.
 | rule | without it |
 |---|---|
 | A death between turns doubles the later ones. | Other code that keeps killing the worker would keep the replay from its end. |
-| A turn is no shorter than the wait for it. | Beside calls of 30 s, the worker would refuse work for six times the replay's length. |
-| A replay does not resume while another is under way. | The worker would refuse work until that one had ended. |
+| A later turn begins at `resume`, though blame begins only at `begun`. | [One long call would stop the replay and all other work](lone-replay-waits-for-others.md). |
+| If another replay is under way at `resume`, the lone one joins the other work. | The worker would refuse work until one of them had ended. |
 
 Three designs were dropped on paper.
 
@@ -37,4 +37,4 @@ Three designs were dropped on paper.
 ## Cost
 
 A lone replay of over 5 s takes twice as long, and its worker refuses work for 5 s at a time. A node or an SDK of `6fd6bd7e` speaks only version 1, and so gives no turns.
-Before its first turn, a lone request still waits for all that its worker has open, which may be another replay.
+Before its first turn, a lone request still waits for all that its worker has open, which may be another replay or a long call.

@@ -22,7 +22,7 @@ A step's final reply waits behind its own reads, and a line's steps end in order
 ## What is left
 
 If steps ask for many rows at once, and over 16 MiB of such further reads wait on one connection, the oldest are answered regardless, and the old bounds apply.
-At first every read counted, and a read carries its step's earlier writes. So twenty steps that each wrote 900 KB before they read undid the fix. A step's first held read no longer counts.
+At first every read counted, and a read carries its step's earlier writes. So twenty steps that each wrote 900 KB before they read undid the fix. A step's first held read now counts only beyond 2 MiB, which is twice what a step may write.
 
 ## Test
 

@@ -19,6 +19,7 @@ At `resume`, a worker waited until it had nothing else open. If that was another
 
 At `resume` the replay goes on at once, in all three SDKs. Only the blame waits: the worker says `begun` once its other requests have ended. The node counts the turn from `resume`, so the worker refuses work for 5 s, however long its calls are.
 If another replay is under way, the worker still answers `paused`, and the lone one goes on beside the other work to its end.
+Other work's turn is now as long as the replay's. It had been as long as that work was refused, so a wait of 100 s before the first turn stopped the replay for 100 s more.
 
 ## Test
 

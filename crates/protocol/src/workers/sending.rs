@@ -217,7 +217,7 @@ impl Workers {
         {
             (body, company) = (Body(frames::alone(&body.0).into(), body.1), Company::AloneOnceBegun);
             if body.is_replay() && state.worker.can_pause {
-                state.turns.insert(id, Turns::new(history.length_of_a_turn(), self.now));
+                state.turns.insert(id, Turns::new(history.length_of_a_turn()));
             }
         }
         let bytes = body.0.len();

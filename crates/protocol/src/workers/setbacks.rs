@@ -16,7 +16,7 @@ const STRIKES_BEFORE_PAUSE: u8 = 4;
 const FIRST_WAIT_FOR_A_TURN: Micros = 5 * SECOND;
 /// How long a replay runs alone before other work gets a turn. It doubles whenever the replay is lost outside its own turn, so
 /// that other code which keeps killing workers does not keep it from its end.
-pub const FIRST_TURN: Micros = 5 * SECOND;
+const FIRST_TURN: Micros = 5 * SECOND;
 const MOST_DOUBLINGS: u8 = 20;
 /// Mended code may keep its build's label, so harmful code gets another try now and then.
 pub const HELD_BACK_FOR: Micros = 600 * SECOND;

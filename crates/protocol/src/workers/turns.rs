@@ -1,12 +1,9 @@
 //! A long replay that must run alone takes turns with its worker's other work. It is blamed only for a death in its own turn.
 
-use super::setbacks::FIRST_TURN;
 use crate::{Micros, frames::ToWorker};
 
 pub struct Turns {
     length: Micros,
-    /// Since when the worker has refused other work for this replay's sake.
-    since: Micros,
     phase: Phase,
 }
 
@@ -18,8 +15,8 @@ enum Phase {
 }
 
 impl Turns {
-    pub fn new(length: Micros, now: Micros) -> Turns {
-        Turns { length, since: now, phase: Phase::AwaitsBegun }
+    pub fn new(length: Micros) -> Turns {
+        Turns { length, phase: Phase::AwaitsBegun }
     }
 
     /// Only the first turn waits for this. A later one begins at `resume`, or one long call would hold up all other work.
@@ -29,10 +26,10 @@ impl Turns {
         }
     }
 
-    /// Says whether a `paused` was in order. Other work then gets as long as it was refused.
+    /// Says whether a `paused` was in order. Other work then gets a turn of the same length.
     pub fn note_paused(&mut self, now: Micros) -> bool {
         let is_in_order = matches!(self.phase, Phase::AwaitsPaused | Phase::Replaying { .. });
-        self.phase = Phase::Paused { until: now + (now - self.since).max(FIRST_TURN) };
+        self.phase = Phase::Paused { until: now + self.length };
         is_in_order
     }
 
@@ -44,7 +41,7 @@ impl Turns {
                 Some(ToWorker::Pause)
             }
             Phase::Paused { until } if now >= until || is_draining => {
-                (self.phase, self.since) = (Phase::Replaying { until: now + self.length }, now);
+                self.phase = Phase::Replaying { until: now + self.length };
                 Some(ToWorker::Resume)
             }
             _ => None,

@@ -32,7 +32,7 @@ fn seconds_until(rig: &mut Rig, order: &str) -> Micros {
 }
 
 #[test]
-fn other_work_gets_as_long_as_it_was_refused() {
+fn each_side_gets_five_seconds_however_slow_the_other_is() {
     let (mut rig, ticket) = lone_replay("pausing");
     assert_eq!(seconds_until(&mut rig, "pause"), 5);
     rig.say(3, 1, json!(["paused"]));
@@ -42,7 +42,7 @@ fn other_work_gets_as_long_as_it_was_refused() {
     rig.wait(3 * SECOND);
     rig.say(3, 1, json!(["begun"]));
     rig.say(3, 1, json!(["paused"]));
-    assert_eq!(seconds_until(&mut rig, "resume"), 8);
+    assert_eq!(seconds_until(&mut rig, "resume"), 5);
     // It has other replays under way.
     rig.say(3, 1, json!(["paused"]));
     assert_eq!(seconds_until(&mut rig, "resume"), 5);

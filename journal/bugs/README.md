@@ -29,13 +29,13 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Broken promise | [When the outside turns slow by seconds, a small cluster refuses with room for a quarter of a minute](slow-outside-refused.md) |
 | Broken promise | [A node that is told to stop can take longer than 4 s](stop-outlasts-its-limit.md) |
 | Broken promise | [With two of its disks emptied at once, a shard waits for an operator](two-empty-disks-wait.md) |
-| Broken promise | [With workers and a slow flush, an overload costs a third of the goodput](workers-lose-goodput-at-a-slow-flush.md) |
 
 ## Partly mended
 
 | kind | bug |
 |---|---|
 | Lost data | [A copy of a running machine, or one resumed from a snapshot, voted with forgotten state](copied-machine-votes.md) |
+| Lost data | [A try that a client had given up undid a later change of a schedule](late-try-undoes-schedule-change.md) |
 | Lost data | [Two WALs that had lost their last flushes, or were old copies, passed for sound](log-tail-lost.md) |
 | Lost data | [An older worker erased a null, which came back as the field's default](null-comes-back-as-default.md) |
 | Lost data | [After a move back to a former address, the host in between voted again](old-host-after-a-move-back.md) |
@@ -157,6 +157,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Wrong answer | [One build's answer was recorded by another, and declined cards were reported as paid](answer-crosses-builds.md) |
 | Wrong answer | [A run that was cancelled while paused charged once its code was mended](cancelled-run-charges.md) |
 | Wrong answer | [After a restore, a child's try got an earlier child's refusal](childs-old-refusal.md) |
+| Wrong answer | [The Python and TypeScript clients hid that a listing was incomplete](client-hides-incomplete-listing.md) |
 | Wrong answer | [Reading a cold row poisoned the handler's locks, and failed its runs for good](cold-row-unwinds.md) |
 | Wrong answer | [Commands exited with 0 though their output was lost, or their folder not yet durable](command-succeeds-undone.md) |
 | Wrong answer | [A `None` that a factory had made came back as another value](computed-null-changes.md) |
@@ -273,6 +274,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Wrong answer | [A time that a client had taken counted as started](taken-time-counts-as-started.md) |
 | Wrong answer | [After a restore, a child that was already running was not held to its ancestor's terms](terms-miss-live-children.md) |
 | Wrong answer | [After a restore, a payment is made again if its repeat is turned away and then retried](throttled-replay.md) |
+| Wrong answer | [`--since` misread a time of day, and ignored a zone's name](time-of-day-is-an-age.md) |
 | Wrong answer | [An acknowledged trigger never ran](trigger-never-runs.md) |
 | Wrong answer | [A trigger that was repeated across an upgrade cancelled a run](trigger-repeats-across-builds.md) |
 | Wrong answer | [In a list of enums with both a tuple and a set, different inputs joined and equal ones conflicted](tuple-beside-set.md) |
@@ -284,6 +286,9 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Wrong answer | [An undo overtook a step that was waiting for its turn, and the step stayed done](undo-overtakes-queued-step.md) |
 | Wrong answer | [An undo overtook a queued step that the code had set aside for a while, and the step stayed done](undo-overtakes-step-set-aside.md) |
 | Wrong answer | [A refund overtook its charge, and the customer stayed charged](undo-overtakes-step.md) |
+| Wrong answer | [A kill that was rolled back still took the run's permits](undone-kill-takes-permit.md) |
+| Wrong answer | [`restore:unmatched` found nothing with `--id` or `--since`](unmatched-id-is-not-found.md) |
+| Wrong answer | [`restore:unmatched` missed ids that had stayed behind in a split](unmatched-misses-split-ids.md) |
 | Wrong answer | [A charge whose result the workflow could not read passed for a refusal](unreadable-result.md) |
 | Wrong answer | [A signal that was acknowledged was dropped, if a later build could not read it](unreadable-signal.md) |
 | Wrong answer | [A child's unsent call put its parent in doubt on a node of the release](unsent-call-doubts-old-parent.md) |
@@ -395,6 +400,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Hang | [Near the limit on open files, an outside's idle connections kept its own calls from beginning](idle-pool-stalls-calls.md) |
 | Hang | [A cluster that fell behind its clients' timeouts never caught up](ingress-never-catches-up.md) |
 | Hang | [A new leader kept code from a worker that had the fix](inherited-bar-is-too-wide.md) |
+| Hang | [`--keep-tokens` on only some machines gave a cluster that never began](keep-tokens-on-some-machines.md) |
 | Hang | [A Python effect with a setting among its parameters was never called](keyword-parameter-is-never-called.md) |
 | Hang | [After a split, a paused run's kill resolved a call that was answered](kill-resolves-answered-call.md) |
 | Hang | [In a stream of kills, none was answered](kills-wait-for-each-other.md) |
@@ -407,6 +413,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Hang | [A machine that was down while all its peers were replaced could never come back](left-behind.md) |
 | Hang | [A rate waited for a clock that had gone back, or for a period that had been shortened](limit-waits-for-old-time.md) |
 | Hang | [After two deaths of workers, a long replay kept all other work from the next](lone-replay-holds-up-worker.md) |
+| Hang | [A lone replay that had given up its turn waited for work that might never end](lone-replay-waits-for-others.md) |
 | Hang | [One shard's long merge stopped the checkpoints of all its node's shards](long-merge.md) |
 | Hang | [One run's replay deposed leader after leader](long-replay.md) |
 | Hang | [An order or a change of stock waited for as long as its connection was busy](look-never-catches-up.md) |
@@ -441,6 +448,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Hang | [A rolling restart went on past a replica that had yet to find its rot](restart-past-unread-rot.md) |
 | Hang | [A node that restarted while the coordinator was down did not find shards that had moved](restart-without-coordinator.md) |
 | Hang | [A chain that rested for a rate kept its earlier steps' permits](resting-chain-keeps-permit.md) |
+| Hang | [A restored cluster's file stopped a machine that had lost its folder](restored-file-stops-new-machine.md) |
 | Hang | [After a restore, a sleeping parent that a split had moved never woke](restored-parent-never-wakes.md) |
 | Hang | [Two kinds of restored folder had the wrong plan](restored-plans-are-wrong.md) |
 | Hang | [A run paused for a limiter that its own worker still declared](retired-limiter.md) |
@@ -464,6 +472,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Hang | [Two small signals hung a run with a large journal](small-signals-wait-for-ever.md) |
 | Hang | [A backlog of small steps kept every larger one out](small-steps-keep-large-out.md) |
 | Hang | [A sound host was refused while its peers had the old cluster file](sound-host-is-refused.md) |
+| Hang | [A machine with a space in its name could not be drained](spaced-machine-cannot-be-drained.md) |
 | Hang | [One call that never got a clear answer stopped a split for ever](split-behind-unclear-call.md) |
 | Hang | [A busy shard was never split while its load lasted](split-falls-behind.md) |
 | Hang | [A split behind slow calls froze idle keys](split-freezes-idle-keys.md) |
@@ -533,6 +542,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Broken promise | [`up` does not refuse a changed count in `[nodes]`, or a machine's removal from `machines`](edit-of-file-is-ignored.md) |
 | Broken promise | [A child with an empty id could not be shown](empty-child-id.md) |
 | Broken promise | [A signal with a start took an empty id](empty-id-starts-run.md) |
+| Broken promise | [An empty `TIDEWATER_LOG` hid the log](empty-log-level.md) |
 | Broken promise | [Python could not write `IntEnum` keys or combined flags](enum-cannot-be-written.md) |
 | Broken promise | [A leader that was voted out amid a backlog closed 1.7% of a run's payments](failover-into-backlog.md) |
 | Broken promise | [A dataclass of `Failure` stopped its worker from starting](failure-dataclass-inherits-defaults.md) |
@@ -542,6 +552,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Broken promise | [A change of leader delayed the suspension of a silent replica](handover-delays-suspension.md) |
 | Broken promise | [A result stayed held after another task had read it](held-receipt-stays.md) |
 | Broken promise | [A history lacked a cancellation that came during `continue_as`](history-lacks-cancellation.md) |
+| Broken promise | [One host in two spellings counted as two failure domains](host-in-two-spellings.md) |
 | Broken promise | [`init-cluster` refused a host name that ends in a dot](host-with-final-dot.md) |
 | Broken promise | [`init --config` cannot begin a cluster that has `--no-tls` off loopback, or `--tls` on it](init-guesses-the-scheme.md) |
 | Broken promise | [`init` refuses machines whose names were published after the first had started](init-refuses-placeholder-names.md) |
@@ -572,6 +583,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Broken promise | [References in a nested model's schema led nowhere](references-under-an-id.md) |
 | Broken promise | [A renewal that was refused was installed all the same](refused-authority-is-used.md) |
 | Broken promise | [A restore that was refused could leave folders, or all its data, behind](refused-restore-leaves-files.md) |
+| Broken promise | [A restore that refused the secret left its data behind](refused-secret-leaves-data.md) |
 | Broken promise | [A removed workflow's schedule goes on starting runs](removed-workflow-is-scheduled.md) |
 | Broken promise | [A search by a renamed label misses a worker's older runs](renamed-label-is-not-found.md) |
 | Broken promise | [A certificate that was renewed while the disk was full was never taken up](renewal-lost-on-full-disk.md) |
@@ -589,6 +601,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Broken promise | [A replica whose shard's folder was lost started over without end](shard-folder-lost.md) |
 | Broken promise | [Full disks of a shard's former members stopped new runs](short-disks-of-former-members.md) |
 | Broken promise | [A `traceparent` with a short trace id was taken for a caller's trace](short-trace-id.md) |
+| Broken promise | [A shorter retention freed nothing for an eighth of the old one](shorter-retention-waits.md) |
 | Broken promise | [A sound signal was refused because its type needs its workflow](signal-check-lacks-context.md) |
 | Broken promise | [With a slow flush and no speculation, a planned restart closed the calls that were still on their way](slow-inquiry-closes-calls.md) |
 | Broken promise | [A key that was spoiled alone was logged as a renewal](spoiled-key-is-a-renewal.md) |
@@ -597,6 +610,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Broken promise | [Stopping `up --workers` killed workers that held other machines' calls](stop-kills-calling-workers.md) |
 | Broken promise | [Stopping every machine closed calls, with five replicas](stop-of-five-closes-calls.md) |
 | Broken promise | [A stopped cluster on one host could not resume while a newer one had its ports](stopped-cluster-loses-ports.md) |
+| Broken promise | [A stray space or carriage return made one zone or rack into two](stray-space-splits-zone.md) |
 | Broken promise | [A disk that hung stopped its node by way of the text log](text-log-stops-node.md) |
 | Broken promise | [A shard with three empty or damaged disks waited without saying why](three-bad-disks-say-nothing.md) |
 | Broken promise | [A missing field with a default from the clock was refused](time-default-is-refused.md) |
@@ -617,6 +631,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Broken promise | [A signal with a start was refused, or called too late, though it had been taken](with-start-is-misjudged.md) |
 | Broken promise | [A run that a signal started was not traced](with-start-is-not-traced.md) |
 | Broken promise | [In a Rust worker, a signal that was refused after another step was not tried again](worker-does-not-retry-signal.md) |
+| Broken promise | [With workers and a slow flush, an overload costs a third of the goodput](workers-lose-goodput-at-a-slow-flush.md) |
 | Slowness | [Large takes from a pool moved a leader on a starved host](large-takes-move-a-leader.md) |
 | Slowness | [A shard went back late to a machine that had returned](late-handback.md) |
 | Slowness | [Each Python step searched the event loop's whole queue](step-searches-the-queue.md) |

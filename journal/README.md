@@ -157,6 +157,8 @@ the [first](promise-check-1.md), [second](promise-check-2.md), [third](promise-c
 | [stalls-on-a-crowded-host](stalls-on-a-crowded-host.md) | Why one of its scenarios needs room |
 | attacks on [saved work](attacks-on-saved-work.md), [answers](attacks-on-answers.md), [nodes](attacks-on-nodes.md) and [progress](attacks-on-progress.md) | What fresh readers tried against the fixes, and what held |
 | [attacks on the fixes of the wrong answers](attacks-on-the-fixes.md) | Where two new features met: eight findings, and what held |
+| [eased-tests](eased-tests.md) | The tests that had been eased, and the failing runs that nobody had explained |
+| [outcomes](outcomes.md) | What came of each case and K row of `6fd6bd7e` |
 | [test-changes](test-changes.md) | Each change to a fault test, and who checked it |
 | [memory-at-a-modest-rate](memory-at-a-modest-rate.md) | Whether memory levels off under a steady load |
 | [fixes-of-6fd6bd7e](fixes-of-6fd6bd7e.md) | The independent tests of that release and of its fixes, and what the fixes cost |

@@ -51,6 +51,26 @@ Their bugs and most of the earlier open ones were then fixed, and those fixes we
 Two more fixes were undone, since each made a worse bug: that for JavaScript's `then(resolve)`, and that for an emptied partner of a new host.
 These repairs have had no independent test. The fixes of overload, of disk space, of the console and of the Helm chart were only read.
 
+## The last set of tests
+
+These ran on `daa18448`. [The folder of finds](finds) also has those that came in between.
+
+| test | bugs | left open | what held |
+|---|--:|--:|---|
+| [The SDKs' clients under storms](finds/clients-under-storms.md) | 3 | 1, in part | 28 storms, with 1,041 faults and 968,000 requests, broke one promise anew. |
+| [Programs of the release](finds/released-programs-2.md) | 10, of which the fixes had made 9 | 0 | Three upgrades under 89 faults. |
+| [The operator's manual](finds/operators-manual.md) | 7, and [19 untrue sentences](finds/manual-against-product.md) | 0 | Backups across splits, and the expiry of both releases' runs. |
+
+| fixes of | regressions found | what was done |
+|---|--:|---|
+| [children and permits](finds/kept-children-and-permits.md) | 1 | [The fix was undone.](bugs/kept-child-reverses-fallback.md) |
+| [signals and defaults](finds/checked-signals.md) | 2 | Repaired. |
+| [lone replays and large heads](finds/turns-and-heads.md) | 2 | Repaired. |
+| [schedules, hosts and elections](finds/cluster-fixes-last.md) | 2 | Repaired, one by narrowing its fix. |
+| [lines, retries and tasks](finds/lines-retries-and-tasks.md) | 2 | Repaired. |
+
+These repairs have had no independent test. [The outcomes](outcomes.md) have every case and K row.
+
 ## What they cost
 
-Each bug's page gives its cost in messages, flushes, bytes or refusals. The builds have not been timed against each other yet.
+Each bug's page gives its cost in messages, flushes, bytes or refusals. [The builds were also timed against each other.](cost-since-6fd6bd7e.md)

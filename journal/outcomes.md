@@ -8,11 +8,11 @@ The outcomes are model-labelled. A case's comes from [open.tsv](../tools/cases/o
 | outcome | cases | K rows | means |
 |---|--:|--:|---|
 | fixed | 239 | 44 | The case passes as a plain test in CI. For a K row, its page says that the bug is mended, or the test is strict again. |
-| fixed in part | 1 | 37 | Some forms are mended, and the page says which are left. |
+| fixed in part | 2 | 38 | Some forms are mended, and the page says which are left. |
 | not reproduced | 0 | 4 | It was looked for, and did not show. |
 | impossible | 3 | 11 | Two histories look alike to every live process and need different answers, or a model shows that the wait is needed. |
-| tried in vain | 0 | 5 | A fix or a check was built or run, and failed. |
-| not reached | 4 | 54 | No fix was built since `6fd6bd7e`. It may have been reproduced, given a test, or judged on paper. |
+| tried in vain | 1 | 5 | A fix or a check was built or run, and failed. |
+| not reached | 2 | 53 | No fix was built since `6fd6bd7e`. It may have been reproduced, given a test, or judged on paper. |
 | out of scope | 0 | 8 | A missed speed goal or a missing feature. Only bugs were worked on. |
 | no bug | 0 | 19 | The row disputes a limit whose bug has another row, names a change to a test that was right, or was explained. |
 | all | 247 | 182 | |
@@ -190,7 +190,7 @@ A case that passes shows only that its own trigger is harmless now. Where its pa
 | `rust/answer_changes_meaning` | wrong | fixed | [answer-crosses-builds](bugs/answer-crosses-builds.md) | |
 | `rust/forever_repeats_first_try` | hang | fixed | [worker-repeats-first-try](bugs/worker-repeats-first-try.md) | |
 | `rust/flattened_set_pauses` | hang | fixed | [set-in-flattened-variant](bugs/set-in-flattened-variant.md) | |
-| `rust/losing_child_stands` | promise | not reached | [losing-child-stands](bugs/losing-child-stands.md) | Three designs were judged on paper. |
+| `rust/losing_child_stands` | promise | tried in vain | [losing-child-stands](bugs/losing-child-stands.md) | A child that undoes itself was built, and freed the winner's room. |
 | `rust/signal_is_not_retried` | promise | fixed | [worker-does-not-retry-signal](bugs/worker-does-not-retry-signal.md) | |
 | `rust/read_spares_loser` | promise | fixed | [loser-undoes-its-twin](bugs/loser-undoes-its-twin.md) | |
 | `rust/widened_integer_fails_steps` | promise | fixed | [widened-number-is-rounded](bugs/widened-number-is-rounded.md) | Another form is open. |
@@ -263,7 +263,7 @@ A case that passes shows only that its own trigger is harmless now. Where its pa
 | `workflows/endless_retry_beats_rate` | promise | fixed | [tries-in-place-share-a-permit](bugs/tries-in-place-share-a-permit.md) | Another form is open. |
 | `workflows/endless_retry_at_failover` | promise | fixed | [tries-in-place-share-a-permit](bugs/tries-in-place-share-a-permit.md) | Another form is open. |
 | `workflows/limit_misses_unbegun_runs` | promise | fixed | [limit-misses-unbegun-runs](bugs/limit-misses-unbegun-runs.md) | |
-| `workflows/abandon_beats_limit` | promise | not reached | [abandon-beats-limit](bugs/abandon-beats-limit.md) | |
+| `workflows/abandon_beats_limit` | promise | fixed in part | [abandon-beats-limit](bugs/abandon-beats-limit.md) | The case passes, unless a leader changes during it. |
 | `workflows/paused_times_run` | promise | fixed | [schedule-has-several-clocks](bugs/schedule-has-several-clocks.md) | |
 | `workflows/due_together_cancelled` | promise | fixed | [due-together-cancelled](bugs/due-together-cancelled.md) | |
 | `workflows/times_lost_at_pause` | promise | fixed | [schedule-has-several-clocks](bugs/schedule-has-several-clocks.md) | |
@@ -353,7 +353,7 @@ A case that passes shows only that its own trigger is harmless now. Where its pa
 | K82 | A passing `EIO` condemns all replicas | fixed | [passing-read-error](bugs/passing-read-error.md) | |
 | K83 | A split starts over, never ends or freezes keys | fixed in part | [split-never-catches-up](bugs/split-never-catches-up.md), [split-freezes-idle-keys](bugs/split-freezes-idle-keys.md), [long-copies-start-over](bugs/long-copies-start-over.md) | It still starts over under a new leader. |
 | K84 | A backup starts over | not reached | [long-copies-start-over](bugs/long-copies-start-over.md) | It has a test. |
-| K85 | Runs wait for one another's permits | not reached | [permit-deadlock](bugs/permit-deadlock.md) | Reproduced in the simulator. |
+| K85 | Runs wait for one another's permits | fixed in part | [permit-deadlock](bugs/permit-deadlock.md) | A deadlock under a workflow's limit shows as paused. One through a limiter does not. |
 | K86 | A long cycle is not found | fixed in part | [long-cycle](bugs/long-cycle.md) | |
 | K87 | An abandoned schedule starts nothing | fixed | [trigger-never-runs](bugs/trigger-never-runs.md) | |
 | K88 | Stuck runs hold the room | tried in vain | [stuck-runs-hold-the-room](bugs/stuck-runs-hold-the-room.md) | |
@@ -410,7 +410,7 @@ A case that passes shows only that its own trigger is harmless now. Where its pa
 | K139 | 803 checkouts outlasted a dead machine | not reached | [eased-tests](eased-tests.md) | |
 | K140 | Refusals at 80% of the highest rate | not reached | [eased-tests](eased-tests.md) | |
 | K141 | `bad-link-six` and `overload-six` failed | not reached | [eased-tests](eased-tests.md) | |
-| K142 | Four tests of load refuse work with workers | no bug | [eased-tests](eased-tests.md) | Their workers' windows were full. A fifth test fails by a new bug, which is open. |
+| K142 | Four tests of load refuse work with workers | no bug | [eased-tests](eased-tests.md) | Their workers' windows were full. A fifth test failed by [a new bug](bugs/workers-lose-goodput-at-a-slow-flush.md), which is mended. |
 | K143 | Misses in the published kill | not reached | [eased-tests](eased-tests.md) | |
 | K144 | Failures on real machines | not reached | [eased-tests](eased-tests.md) | |
 | K145 | A starved or lossy machine gets others refused | not reached | [eased-tests](eased-tests.md) | |

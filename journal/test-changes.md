@@ -1496,3 +1496,9 @@ Each was judged, by reading, by a model that had not made the change.
 | The player of conversations | It replays in slices, as the Rust worker does. | As strict. |
 | The console's `aCheckoutPassesTheBarrierTwice` | It failed once, when one short list of timelines, taken just after a crash, had no charged checkout with all 12 actions. It now lists again until there is one. The list was not kept, and six more tries did not repeat it, so the cause is not proved. | Sound: the guide allows unfinished and incomplete timelines. It would now pass over a stall after the crash, or timelines that are broken only at times. |
 | `a_rolling_restart_brings_in_new_certificates…` | It failed if the node took up the sound pair before the test had spoiled the key. It now changes the certificate's file too. With a pause of 5 s at that point, the old test failed 2 of 2 in the same words, and the new one passed 3 of 3. | As strict, and the old test was wrong. The race did show a lead, K185: a key that is spoiled alone is not reported. |
+| `python/lone_replay_holds_up_worker` | It waits 120 s, and not 20, and its replay lasts 270 s, and not 45, now that it must pass. | As strict. |
+| The SDKs' tests of `hello` | They expect versions 1 and 2. | Sound. |
+| The mutation `drop-unknown-fields` | It makes the same break in the function that replaced its own. | As strict. |
+| `reports/malformed_signal_pauses_run`, `reports/operators_signal_pauses_run` | They are open by chance, and not always, since a worker's check that takes over 2 s still shows the bug. | Right, but they guard nothing. `signal_is_checked_by_worker` and its twin in Zod do. |
+| The sweep of lasting faults, `assert_no_harm_was_done`, and the test of `traceparent` | They [excuse less](eased-tests.md). | Stricter. |
+| The first drafts of `no_order_of_a_lines_replies_loses_a_write`, `a_cut_that_takes_two_attempts_on_two_shards…`, `abandoned_calls.rs` and `operator/emptied_machine_takes_a_shared_host` | Their set-ups did not reach their faults, or not always. | Sound. |

@@ -36,6 +36,8 @@ A command now fetches up to 256 aims from one ingress, where it fetched 8. Other
 
 Each of these requests takes one more round trip, and one more read. The metrics count its 428.
 
+Writers of one schedule now compete over their own round trips, so [a busy schedule can keep a distant client out](busy-schedule-starves-far-client.md).
+
 ## What is left
 
 - A request without the header, or to an ingress of `6fd6bd7e`, [cannot be told from a new one](unheard-hang-up.md#what-is-left).

@@ -41,5 +41,6 @@ Writers of one schedule now compete over their own round trips, so [a busy sched
 ## What is left
 
 - A request without the header, or to an ingress of `6fd6bd7e`, [cannot be told from a new one](unheard-hang-up.md#what-is-left).
+  `test_a_late_put_without_an_aim…` shows that, and is expected to fail.
 - By reading, a trigger's aim is compared only by the ingress. If that freezes just after comparing it, and the schedule is then deleted before any other try has acted, and put again, the trigger starts one run of the new schedule. No confirmed change is undone.
   To compare it in the write, the change would need another input, and the ingresses of `6fd6bd7e` would [no longer find its outcome](trigger-repeats-across-builds.md).

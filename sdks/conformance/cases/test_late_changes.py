@@ -96,3 +96,27 @@ def test_a_late_creation_makes_no_token_for_a_client_that_has_been_revoked(app: 
     app.cluster.command("tokens", "create", other)
 
     assert (creation.deliver_again(), tokens_of(app, key)) == ({428}, [])
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="journal/bugs/late-try-undoes-schedule-change.md is partly open"
+)
+def test_a_late_put_without_an_aim_leaves_a_schedule_as_it_was_last_confirmed(app: App, key: str) -> None:
+    listed, path = app.cluster.listed, f"/v1/schedules/flows/script/{key}"
+
+    def put_plainly() -> httpx.Response:
+        url, headers = listed["ingress"][0] + path, {"Authorization": f"Bearer {listed['token']}"}
+        body = {"cron": FAR_OFF, "input": add(key, 2)}
+        return eventually(
+            lambda: httpx.put(url, headers=headers, json=body, timeout=PATIENCE_SECONDS, trust_env=False),
+            lambda it: it.status_code != 503,
+        )
+
+    assert put_plainly().status_code == 200
+    app.client.request("put-schedule", "flows/script", key, add(key), FAR_OFF, "UTC", "skip")
+    confirmed = app.cluster.ask(path)["input"]
+
+    # The first try of the plain put, which a proxy has held back.
+    put_plainly()
+    if app.cluster.ask(path)["input"] != confirmed:
+        pytest.fail("the late try has undone the confirmed put")

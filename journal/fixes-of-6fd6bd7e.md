@@ -68,6 +68,7 @@ These ran on `daa18448`. [The folder of finds](finds) also has those that came i
 | [lone replays and large heads](finds/turns-and-heads.md) | 2 | Repaired. |
 | [schedules, hosts and elections](finds/cluster-fixes-last.md) | 2 | Repaired, one by narrowing its fix. |
 | [lines, retries and tasks](finds/lines-retries-and-tasks.md) | 2 | Repaired. |
+| [late changes of schedules](finds/aimed-changes.md) | 1 | [Left open,](bugs/busy-schedule-starves-far-client.md) since the old bug lost data. |
 
 These repairs have had no independent test. [The outcomes](outcomes.md) have every case and K row.
 

@@ -1502,3 +1502,4 @@ Each was judged, by reading, by a model that had not made the change.
 | `reports/malformed_signal_pauses_run`, `reports/operators_signal_pauses_run` | They are open by chance, and not always, since a worker's check that takes over 2 s still shows the bug. | Right, but they guard nothing. `signal_is_checked_by_worker` and its twin in Zod do. |
 | The sweep of lasting faults, `assert_no_harm_was_done`, and the test of `traceparent` | They [excuse less](eased-tests.md). | Stricter. |
 | The first drafts of `no_order_of_a_lines_replies_loses_a_write`, `a_cut_that_takes_two_attempts_on_two_shards…`, `abandoned_calls.rs` and `operator/emptied_machine_takes_a_shared_host` | Their set-ups did not reach their faults, or not always. | Sound. |
+| `mend`, in the storms | It stopped resuming a paused run at a reply with "mended", which it took for "ended". It now reads the reply's field. | At least as strict, and the old test was wrong. |

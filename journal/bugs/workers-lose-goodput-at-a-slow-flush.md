@@ -15,7 +15,7 @@ The simulator's tests of load were [played with all code in workers](../eased-te
 | `daa18448` | eight workers, windows of 4,096 | 2,411 |
 | with the fix | two workers, windows of 256 | 4,010 |
 
-The rest are refused. It has not been tried on real processes.
+The rest are refused. It has not been shown on real processes.
 
 ## Cause
 
@@ -34,6 +34,8 @@ A remote run earns nothing until its first decision. Its first trip is then coun
 
 The cost is that the bound widens one worker's answer later.
 
+At first a run earned nothing at all if that decision was to wait. With far workers, [a third of such starts were refused](../finds/admission-with-workers.md). Such a run now earns its commit as it gives up its place.
+
 ## What was ruled out
 
 Turning these later changes off, all together, gave 2,485 a second: seniority in the waitlist, an effect's share of a worker's window, recording by the worker that got the answer, and two rules for an effect's first calls.
@@ -44,4 +46,4 @@ By the code, a linked run that awaits the time or a random number before its fir
 
 ## Test
 
-`long_trips_let_no_overload_of_workers_run_away`, in the simulator's `features/long_trips.rs`.
+`long_trips_let_no_overload_of_workers_run_away`, in the simulator's `features/long_trips.rs`, and `a_slow_flush_makes_room_for_runs_whose_workers_first_answer_is_to_wait` in `features/far_workers.rs`.

@@ -258,8 +258,10 @@ impl Workflows {
             let stay = self.evictions.stay(&self.shortages, context);
             self.evictions.look_again(id, run, Some(context.now.saturating_add(stay)));
         }
-        if run.place.is_some() && !is_busy {
-            self.admission.leave(run.place.take().expect("it has one"), context.now);
+        if let Some(mut place) = run.place.take_if(|_| !is_busy) {
+            // If its worker's first answer is to wait, this is all that it earns for the time that the answer took.
+            self.admission.go_on(&mut place, None, context);
+            self.admission.leave(place, context.now);
         } else if let Some(place) = &mut run.place {
             if run.progress.phase.execution().is_some_and(|execution| execution.history().is_some()) {
                 self.admission.add_route(place, || route_of(run.progress.hops(context)), context);

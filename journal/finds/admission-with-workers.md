@@ -2,7 +2,7 @@
 
 An independent test of [counting a remote run's first trip once](../bugs/workers-lose-goodput-at-a-slow-flush.md), on three real nodes of a busy host.
 
-Both finds had one home, 128 places and 1,000 starts a second of a workflow that begins with a sleep. Each of its four TypeScript workers delayed its own writes by 200 ms.
+The first two finds had one home, 128 places and 1,000 starts a second of a workflow that begins with a sleep. Each of its four TypeScript workers delayed its own writes by 200 ms.
 
 ## 1. A run whose first decision is to wait earned no place (promise; a regression, mended)
 - **Promise:** only an overload gets new workflows refused (P84, P85).
@@ -14,6 +14,11 @@ Both finds had one home, 128 places and 1,000 starts a second of a workflow that
 - **Trigger:** the same, with a flush of 8 ms.
 - **Got** 503 for 3,344 of 10,000 starts on `daa18448`, in one run.
 
+## 3. Fewer starts are taken while the workers are away (a cost of the change, kept)
+- **Trigger:** a flush of 200 ms, 200 checkouts a second, and all of the workflow's workers paused for 2.5 s.
+- **Got** 503 for 76 and 80 of some 1,600 checkouts, in two runs. `daa18448` refused none.
+- **Cause:** no start earns a place until a worker answers. A stall of that length is beyond P84.
+
 ## What held
 These compare the change, before the repair of find 1, with `daa18448`. Each was run once, and every answer was right.
 - Skylark with Rust workers, at flushes of 8 and 200 ms: a cold start at 600 a second, and a burst of 900, got nobody refused.
@@ -21,5 +26,7 @@ These compare the change, before the repair of find 1, with `daa18448`. Each was
 - At 8 ms, workers that were paused for 1 s, or for 150 ms in every 180, got nobody refused. With workers dead for 3 s, 669 were refused, against 728.
 - Of 39 simulated tests of load with all code in workers, only the mended one had another outcome.
 
+After the repair, find 1's load got nobody refused. At a flush of 200 ms, nor did a pause of the workers for 1 s, and the overload confirmed 16,739 against 13,890.
+
 ## Leads
-- While workers are away, no start earns a place. At a slow flush a home should therefore accept about half as many as before, and the rest wait or are refused.
+- Python workers, several homes and the loss of a node were not tried.

@@ -12,7 +12,7 @@ A search by id passed over every row that was not a run, a restore's mark includ
 
 ## Fix
 
-A search by id takes the mark as a candidate. `GET /v1/runs` refuses `since` and `until` beside that label.
+A search by id takes the mark as a candidate. `GET /v1/runs` and `Client::runs` refuse `since` and `until` beside that label.
 
 ## Test
 

@@ -1,6 +1,6 @@
 # What the manual says that is untrue of commit `daa18448`
 
-The numbered finds are in [the test of the operator's tools](operators-manual.md). For each row, the code has since been fixed or the sentence corrected. A corrected sentence is no fix: the product does as it did.
+The numbered finds are in [the test of the operator's tools](operators-manual.md). For each row, the code has since been fixed or the sentence corrected. A corrected sentence is no fix: the product does as it did. [A second reading](operators-fixes.md) judged each correction.
 
 ## Untrue or misleading sentences
 

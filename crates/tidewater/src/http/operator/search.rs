@@ -8,7 +8,8 @@ use jiff::{Span, SpanRelativeTo, Timestamp, ZonedDateTime, civil, tz::TimeZone};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::{Deserialize, de::value::StrDeserializer};
 use tidewater_protocol::{
-    HandlerId, Request, Response, RunReport, ServiceLayout, ShardId, ShardRequest, UNMATCHED_LABEL, WallTime,
+    BUILT_IN_SERVICE, HandlerId, Request, Response, RunReport, ServiceLayout, ShardId, ShardRequest, UNMATCHED_LABEL,
+    WallTime,
     history::{Labels, Position, Search, Standing},
 };
 use tokio::time::timeout;
@@ -78,6 +79,14 @@ impl RunFilter {
         pairs.collect::<Vec<_>>().join("&")
     }
 
+    fn check_times(&self) -> Result<(), &'static str> {
+        let seeks_unmatched = self.labels.iter().any(|(name, value)| (&name[..], &value[..]) == UNMATCHED_LABEL);
+        match seeks_unmatched && self.since.or(self.until).is_some() {
+            true => Err("the ids of `restore:unmatched` have no time; leave out `since` and `until`"),
+            false => Ok(()),
+        }
+    }
+
     fn to_search(&self) -> Search {
         let workflow = self.workflow.as_ref().and_then(|name| name.split_once('/'));
         Search {
@@ -97,7 +106,9 @@ impl RunFilter {
     /// The shards to ask first. Each names those that have been split from it.
     fn roots(&self, client: &Client) -> Result<Vec<ShardId>, ClientError> {
         let layout = client.layout();
-        let services = match &self.workflow {
+        // A built-in workflow, such as a schedule's, runs in the shards of any service.
+        let is_built_in = |name: &str| name.split_once('/').is_some_and(|(service, _)| service == BUILT_IN_SERVICE);
+        let services = match self.workflow.as_ref().filter(|name| !is_built_in(name)) {
             None => &layout.services[1..],
             Some(name) => {
                 let service = name.split_once('/').and_then(|(service, _)| layout.service(service));
@@ -125,6 +136,7 @@ impl Client {
     /// One page of the runs that pass the filter, newest first. Each comes once, even while shards split. A run that ends
     /// before the pages have reached it comes first on the next page.
     pub async fn runs(&self, filter: &RunFilter) -> Result<WorkflowsReport, ClientError> {
+        filter.check_times().map_err(refusal)?;
         match filter.workflow.as_ref().and_then(|name| name.split_once('/')) {
             Some((service, _)) => self.learn_of(service).await?,
             None => self.node().catch_up().await?,
@@ -196,10 +208,7 @@ fn read_filter(parameters: &[(String, String)]) -> Result<RunFilter, String> {
         }
         read_parameter(&mut filter, name, value).map_err(|why| format!("the query parameter `{name}` {why}"))?;
     }
-    let seeks_unmatched = filter.labels.iter().any(|(name, value)| (&name[..], &value[..]) == UNMATCHED_LABEL);
-    if seeks_unmatched && filter.since.or(filter.until).is_some() {
-        return Err("the ids of `restore:unmatched` have no time; leave out `since` and `until`".into());
-    }
+    filter.check_times()?;
     match (filter.state, filter.ended) {
         (Some(state), Some(ended)) if state.has_ended() != ended => {
             Err(format!("no run is `{state}` with `ended={ended}`"))

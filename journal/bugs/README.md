@@ -23,8 +23,10 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Hang | [Runs that cannot end keep the room from those that can](stuck-runs-hold-the-room.md) |
 | Hang | [A new shard that has never served halts if two of its founders' logs are damaged first](unfounded-shard-halts.md) |
 | Broken promise | [A schedule that is changed all the time keeps a distant client's change out](busy-schedule-starves-far-client.md) |
+| Broken promise | [A home whose workers are far away refuses starts while it has room](far-workers-refused.md) |
 | Broken promise | [An incident's length is wrong by the difference between two coordinators' clocks](incident-spans-two-clocks.md) |
 | Broken promise | [A child that loses a race during its last step is not undone](losing-child-stands.md) |
+| Broken promise | [A mistyped value gives exit code 1, not 2](mistyped-value-exits-with-1.md) |
 | Broken promise | [A cut that rejects packets closes the calls of a live leader](rejected-leader-closes-calls.md) |
 | Broken promise | [With one replica down and a second restarted, a shard waits for an operator](second-restart-waits.md) |
 | Broken promise | [When the outside turns slow by seconds, a small cluster refuses with room for a quarter of a minute](slow-outside-refused.md) |
@@ -599,6 +601,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Broken promise | [A decommissioned machine raises alarms until `finish-upgrade`](retired-machine-alarms-in-upgrade.md) |
 | Broken promise | [A schedule ran the times of a pause, and left other times uncounted](schedule-has-several-clocks.md) |
 | Broken promise | [A restored schedule ran a time that fell between `up` and `init`](schedule-runs-before-init.md) |
+| Broken promise | [`--workflow` could not select a schedule's runs](schedules-runs-cannot-be-selected.md) |
 | Broken promise | [A replica whose shard's folder was lost started over without end](shard-folder-lost.md) |
 | Broken promise | [Full disks of a shard's former members stopped new runs](short-disks-of-former-members.md) |
 | Broken promise | [A `traceparent` with a short trace id was taken for a caller's trace](short-trace-id.md) |

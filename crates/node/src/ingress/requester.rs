@@ -32,7 +32,7 @@ pub fn may_use(aim: Aim) -> bool {
     may_use_encoded(|| codec::encode(&aim))
 }
 
-/// Like [`may_use`], for a change that is not an order to a run. Only a client that sends aims costs the encoding.
+/// Like `may_use`, for a change that is not an order to a run. Only a client that sends aims costs the encoding.
 pub fn may_use_encoded<Encoded: AsRef<[u8]>>(aim: impl FnOnce() -> Encoded) -> bool {
     let has_sent = |aims: &Aims| {
         let text: String = aim().as_ref().iter().map(|byte| format!("{byte:02x}")).collect();

@@ -47,6 +47,42 @@ and left 100,959 unanswered in its first run. The fixed build refused 288,485, 3
 - **With workers the fixed build is slower in every pair:** by 1.5 ms at the median in two, and by 122 ms in the first, with almost nothing stolen. Its p99 is 9 to 448 ms higher. The cause has not been looked for.
 - With 400 shards its p99 was higher in two pairs of three.
 
+## `afb4641b`
+
+| row | build | p50 | p99 | CPU a checkout | memory, GB | stolen |
+|---|---|---|---|---|---|---|
+| the default layout, 30,000 a second | release | 11.3; 11.3; 11.6 | 14.8; 14.5; 22.9 | 0.670; 0.668; 0.668 | 2.0; 1.7; 1.7 | 0.3; 0.6; 1.2 |
+| | fixed | 11.7; 12.4; 11.8 | 14.8; 17.4; 18.3 | 0.676; 0.675; 0.676 | 1.7; 1.7; 1.8 | 0.2; 2.0; 0.1 |
+| 400 shards on 12 nodes, 30,000 a second | release | 39.7; 41.9; 34.2 | 92.8; 469; 93.3 | 0.696; 0.667; 0.670 | 5.1; 5.5; 5.2 | 0.9; 1.6; 0.2 |
+| | fixed | 39.4; 48.1; 73.9 | 88.0; 124; 311 | 0.691; 0.680; 0.677 | 5.5; 5.5; 5.4 | 0.2; 0.5; 0.9 |
+| Python and TypeScript workers, 5,000 a second | release | 11.5; 11.9; 11.9 | 22.7; 42.2; 19.7 | 1.95; 1.99; 1.98 | 1.1; 1.1; 1.1 | 0.1; 1.0; 0.0 |
+| | fixed | 103; 124; 13.5 | 327; 364; 28.2 | 1.96; 1.93; 1.97 | 1.2; 1.3; 1.2 | 0.1; 0.4; 0.1 |
+
+Nothing was refused.
+
+## `f70caa5e`, which has all the fixes
+
+The last two rows are from `tools/scripts/measure-host --up '--workers mixed'`, the second with `--workers-per-service 6 --threads 3`, where no worker polls. This host was noisy.
+
+| row | build | p50 | p99 | CPU a checkout | memory, GB | stolen |
+|---|---|---|---|---|---|---|
+| the default layout, 30,000 a second | release | 15.0; 11.8; 11.6 | 56.7; 14.8; 15.0 | 0.653; 0.669; 0.675 | 2.0; 1.7; 1.7 | 20.0; 2.0; 0.7 |
+| | fixed | 12.6; 12.0; 12.5 | 20.3; 15.4; 18.5 | 0.676; 0.681; 0.678 | 1.7; 1.8; 1.7 | 4.5; 1.3; 4.3 |
+| 400 shards on 12 nodes, 30,000 a second | release | 90.9; 35.3; 64.3 | 216; 91.5; 136 | 0.693; 0.673; 0.662 | 5.2; 5.1; 5.3 | 8.2; 0.5; 7.1 |
+| | fixed | 81.3; 61.3; 98.4 | 279; 162; 1,072 | 0.691; 0.679; 0.686 | 5.4; 5.4; 5.8 | 3.8; 0.8; 3.2 |
+| Python and TypeScript workers, 5,000 a second | release | 12.5; 11.4; 12.2 | 21.6; 27.2; 36.7 | 1.96; 1.97; 1.97 | 1.2; 1.2; 1.1 | 3.0; 0.1; 1.2 |
+| | fixed | 23.8; 14.1; 140 | 196; 31.9; 363 | 1.98; 1.98; 1.98 | 1.2; 1.1; 1.4 | 1.6; 0.1; 0.4 |
+| the same, at 3,000 | release | 11.3; 11.2; 11.6 | 14.0; 15.7; 16.0 | 3.16; 3.19; 3.14 | 0.8; 0.8; 0.9 | 0.2; 0.1; 1.5 |
+| | fixed | 12.8; 11.9; 11.9 | 17.1; 16.9; 16.0 | 3.20; 3.30; 3.19 | 0.9; 0.9; 0.9 | 1.8; 0.1; 0.1 |
+| at 5,000, with six workers a service | release | 16.2; 15.6; 16.0 | 24.1; 25.1; 24.4 | 1.96; 1.95; 1.95 | 1.2; 1.1; 1.2 | 1.0; 0.3; 0.5 |
+| | fixed | 23.6; 21.8; 21.4 | 35.3; 32.7; 34.0 | 1.84; 1.83; 1.85 | 1.2; 1.2; 1.2 | 1.3; 0.5; 0.4 |
+
+The fixed build refused 839 checkouts in its last run with 400 shards, and nothing else was refused. Over the six pairs of these two builds:
+
+- The default layout takes about 1% more CPU. Its median is 0.2 to 1 ms higher in five pairs, and only one of its six runs had a p99 under 15 ms, against three of the release's.
+- With 400 shards the median is higher in four pairs, and so is the p99. The cause has not been looked for.
+- **Skylark's Python and TypeScript workers no longer keep up steadily with 5,000 a second.** Three runs of six had a median over 100 ms. No run at 3,000 a second did, nor any with six workers a service, which fits the account below.
+
 ## Why workers are slower
 
 Most of it is the price of fixes in the Python SDK, above all in the worker that runs the workflow. The column for CPU hides it, since workers that poll take their whole cores either way.
@@ -71,6 +107,6 @@ Alone in a loop, the workflow's two activations take 216 µs for 80, and make 77
 No new wait was found. At 5,000 a second each of the workflow's three workers now needs 0.36 of a core for that code alone, in place of 0.13, and its sockets come on top.
 So queues are longer, and a slow spell of the host can saturate them. That probably explains the run with 134 ms, but it was not repeated. Plan for twice the Python workers.
 
-One part was a defect: [each Python step searched the event loop's whole queue](bugs/step-searches-the-queue.md), and so grew dearer in a backlog. It is mended. The row has not been measured since.
+One part was a defect: [each Python step searched the event loop's whole queue](bugs/step-searches-the-queue.md), and so grew dearer in a backlog. It is mended, and the row is no faster for it.
 
 A type that holds only exact scalars, lists and plain dataclasses cannot come back changed, and could skip the round trip. That was not tried.

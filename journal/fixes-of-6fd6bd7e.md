@@ -69,6 +69,8 @@ These ran on `daa18448`. [The folder of finds](finds) also has those that came i
 | [schedules, hosts and elections](finds/cluster-fixes-last.md) | 2 | Repaired, one by narrowing its fix. |
 | [lines, retries and tasks](finds/lines-retries-and-tasks.md) | 2 | Repaired. |
 | [late changes of schedules](finds/aimed-changes.md) | 1 | [Left open,](bugs/busy-schedule-starves-far-client.md) since the old bug lost data. |
+| [admission with workers](finds/admission-with-workers.md) | 2 | One was repaired. The other, refusals while workers pause at a flush of 200 ms, is kept as the lesser bug. |
+| [the operator's commands](finds/operators-fixes.md) | 0 | Two corrections of the guides had weakened promises. One bug is mended, and the other listed. |
 
 These repairs have had no independent test. [The outcomes](outcomes.md) have every case and K row.
 

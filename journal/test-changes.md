@@ -1503,3 +1503,6 @@ Each was judged, by reading, by a model that had not made the change.
 | The sweep of lasting faults, `assert_no_harm_was_done`, and the test of `traceparent` | They [excuse less](eased-tests.md). | Stricter. |
 | The first drafts of `no_order_of_a_lines_replies_loses_a_write`, `a_cut_that_takes_two_attempts_on_two_shards…`, `abandoned_calls.rs` and `operator/emptied_machine_takes_a_shared_host` | Their set-ups did not reach their faults, or not always. | Sound. |
 | `mend`, in the storms | It stopped resuming a paused run at a reply with "mended", which it took for "ended". It now reads the reply's field. | At least as strict, and the old test was wrong. |
+| `test_a_task_that_the_loop_did_not_make_is_told_why_it_cannot_call` | It gives the call its result before it expects the pause. | Sound. The early refusal that it had required broke released programs. |
+| Four tests of a lone replay's turns | A replay goes on at `resume`, and both sides get equal turns. | As exact. The old ones pinned [a bug](bugs/lone-replay-waits-for-others.md) that was never released. |
+| The first draft of `far_workers.rs` | It passed without its fix, so its rate was doubled and its workers' windows widened. It then misses 8,851 starts without the fix, and none with it. | Stricter: more load, and the same demand. |

@@ -48,7 +48,9 @@ impl<W: Workload> Run<W> {
         let minority = self.cluster.layout().replicas_of(shard) / 2;
         let half_suspended = roster.suspended.filter(|_| !roster.is_recorded);
         // Three do without a fourth whose promotion is not in the register. The coordinator's shard has no register.
-        let half_promoted = self.cluster.half_promoted(shard).filter(|_| shard == ShardId::COORDINATOR || minority > 1);
+        // A pair cannot do without a suspended replica that it has begun to take back, since that is one of the three.
+        let does_without = shard != ShardId::COORDINATOR && minority == 1 && voters.len() >= 3;
+        let half_promoted = self.cluster.half_promoted(shard).filter(|_| !does_without);
         let named = voters.iter().copied().chain(half_suspended.or(half_promoted));
         let (able, unable): (Vec<NodeId>, Vec<NodeId>) = named.partition(|&voter| lasting.can_save(voter));
         let is_held_up = unable.len() >= minority || unable.iter().any(|&voter| !lasting.is_dead(voter));

@@ -14,7 +14,10 @@ use ureq::{
 use crate::{
     Error,
     cluster::{Certificates, Folder, Plan, Secret},
-    http::{clients_aim, reports::ClusterReport},
+    http::{
+        clients_aim,
+        reports::{ABOUT_TO_STOP, ClusterReport},
+    },
 };
 
 /// How many ingresses are heard before a command takes a failure for the whole cluster's.
@@ -22,6 +25,8 @@ const OPINIONS: usize = 3;
 /// An order needs a new aim whenever its run is replayed just before it arrives. A change of a schedule or of a
 /// client's tokens needs one for each rival that comes first, and a script may make all the tokens that a cluster can have at once.
 const MOST_AIMS: usize = 256;
+/// A node that is stopping says so at once. Its peers report one that is slower than this.
+const SAYS_IT_STOPS_WITHIN: Duration = Duration::from_secs(2);
 
 type Answer = (http::StatusCode, Vec<u8>);
 
@@ -85,6 +90,22 @@ impl Remote {
             }
         }
         Ok(best)
+    }
+
+    /// The ingress of a node that has been told to stop, by that node's own word. Its peers hear of it only with their next
+    /// ping, and report any slowness of it instead.
+    pub fn stopping_ingress(&self) -> Option<&str> {
+        let is_stopping = |ingress: &str| {
+            let request =
+                self.agent.get(format!("{ingress}/readyz")).config().timeout_global(Some(SAYS_IT_STOPS_WITHIN));
+            let answer = request.build().call().and_then(|mut it| it.body_mut().read_to_string());
+            answer.is_ok_and(|it| it.contains(ABOUT_TO_STOP))
+        };
+        std::thread::scope(|scope| {
+            let ask = |ingress| scope.spawn(move || is_stopping(ingress).then_some(ingress));
+            let asked: Vec<_> = self.ingresses.iter().map(String::as_str).map(ask).collect();
+            asked.into_iter().find_map(|it| it.join().expect("asking does not panic"))
+        })
     }
 
     pub fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, Error> {
@@ -216,6 +237,23 @@ mod tests {
         let agent = Agent::config_builder().proxy(None).http_status_as_error(false).build().into();
         Remote { agent, ingresses, preferred: 0.into(), token: "".into() }.post::<()>("/kill").unwrap();
         assert_eq!(ingress.join().unwrap(), ["tidewater-aim: none", "tidewater-aim: 0a"]);
+    }
+
+    #[test]
+    fn a_stopping_node_is_found_beside_one_that_is_only_not_ready() {
+        let ingresses = ["it is catching up", ABOUT_TO_STOP].map(|why| {
+            let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+            let url = format!("http://{}", listener.local_addr().unwrap());
+            std::thread::spawn(move || {
+                let (mut stream, _) = listener.accept().unwrap();
+                BufReader::new(&stream).lines().find(|line| line.as_ref().unwrap().is_empty());
+                write!(stream, "HTTP/1.1 503 X\r\ncontent-length: {}\r\n\r\n{why}", why.len()).ok();
+            });
+            url
+        });
+        let agent = Agent::config_builder().proxy(None).http_status_as_error(false).build().into();
+        let remote = Remote { agent, ingresses: ingresses.to_vec(), preferred: 0.into(), token: "".into() };
+        assert_eq!(remote.stopping_ingress(), Some(&*ingresses[1]));
     }
 
     #[test]

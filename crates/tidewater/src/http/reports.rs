@@ -27,6 +27,9 @@ pub use super::operator::{
     workers::{UnservedEndpoint, WorkerReport, WorkersReport},
 };
 
+/// Why `GET /readyz` fails on a node that has been told to stop.
+pub(crate) const ABOUT_TO_STOP: &str = "this node is about to stop";
+
 /// `GET /v1/cluster`
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterReport {

@@ -32,10 +32,13 @@ impl Session {
         let names: Vec<&str> = nodes.iter().map(|&node| &*self.shape.layout.node(node).name).collect();
         self.wait_until(&format!("catching up before {machine}"), || {
             // Another command may have told a node to stop, whose replicas are caught up until it does.
+            // The nodes are asked first, so that one which has stopped by then shows in the shards' reports.
+            let by_own_word = self.remote.stopping_ingress();
             let ClusterReport { unwell, .. } = self.remote.cluster_report()?;
             let stopping = unwell.iter().find(|it| it.ailment == HealthFault::Stopping && !names.contains(&&*it.node));
+            let stopping = stopping.map(|it| &*it.node).or(by_own_word);
             let need = |shard: &ShardReport| {
-                need_of(&names, shard).or(stopping.map(|it| format!("waits for {} to restart", it.node)))
+                need_of(&names, shard).or(stopping.map(|it| format!("waits for {it} to restart")))
             };
             Ok(self.shards()?.iter().map(|shard| (&shard.name, need(shard))).collect())
         })

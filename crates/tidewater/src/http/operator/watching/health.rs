@@ -44,7 +44,7 @@ pub fn routes() -> Router<Ingress> {
 
 async fn ready(client: &Client, readiness: &Mutex<Readiness>) -> Result<&'static str, Problem> {
     let obstacle = match client.node().is_leaving() {
-        true => Some("this node is about to stop"),
+        true => Some(crate::http::reports::ABOUT_TO_STOP),
         false => readiness.lock().await.obstacle(client).await,
     };
     obstacle.map_or(Ok("ready\n"), |why| Err(Problem::new(StatusCode::SERVICE_UNAVAILABLE, why)))

@@ -60,7 +60,7 @@ and left 100,959 unanswered in its first run. The fixed build refused 288,485, 3
 
 Nothing was refused.
 
-## `f70caa5e`, which has all the fixes
+## `f70caa5e`, which has all the fixes to nodes and SDKs
 
 The last two rows are from `tools/scripts/measure-host --up '--workers mixed'`, the second with `--workers-per-service 6 --threads 3`, where no worker polls. This host was noisy.
 

@@ -18,7 +18,7 @@ The verdicts here are those of a model that wrote none of those tests. [The chan
 |---|---|---|
 | K149 | `a_bare_id_tells…` is an expected failure again, with [both histories](bugs/lists-that-say-too-little.md). | The independent check still restores with `--trust-bare-ids`, so it never tries the list that the guide recommends. |
 | K151 | `http/k39-revoked-token-is-served` must pass in CI. `tools/cases/http/token_storm.py` fails on a revoked token that is served, and [found none](finds/token-fixes.md). | That storm is run by hand. To count such tokens and not fail was wrong. |
-| K156 | The sweep of lasting faults no longer mends a half-promoted fourth voter, since [the old three do without it](bugs/old-three-wait-for-a-fourth.md). | It still does for the coordinator, which has no register, and among five replicas. The stall after a suspension is K66, which has its own expected failure. The deadline is fair: a copy earns 3 s once for each chunk's number, so a stall is reported later, but always. |
+| K156 | The sweep of lasting faults no longer mends a half-promoted fourth voter, since [the old three do without it](bugs/old-three-wait-for-a-fourth.md). | It still does for the coordinator, which has no register, among five replicas, and for a suspended replica that a pair is taking back. The stall after a suspension is K66, which has its own expected failure. The deadline is fair: a copy earns 3 s once for each chunk's number, so a stall is reported later, but always. |
 | K158 | `ring-disks` holds writes on the default path. It passed again, in one run. | It is outside CI, since it depends on timing. |
 | K163 | A `resolve` is excused only after its run's kill, and no longer at any time in a run that is killed later. | The checkers still compare inputs by the runtime's reader. The old comparison of JSON was wrong, since it failed an honest upgrade. Only `value/tests/near_misses.rs` holds that reader to a second opinion. |
 | K164 | `runs_that_were_stuck_in_a_shortage_end_under_the_same_leaders` has runs that cannot be evicted. It bounds all the results that were made, and demands their end with no restart. | To bound what is held at once is right where runs can leave memory. No test counts the lag between an eviction and the service's forgetting. |

@@ -72,7 +72,10 @@ These ran on `daa18448`. [The folder of finds](finds) also has those that came i
 | [admission with workers](finds/admission-with-workers.md) | 2 | One was repaired. The other, refusals while workers pause at a flush of 200 ms, is kept as the lesser bug. |
 | [the operator's commands](finds/operators-fixes.md) | 0 | Two corrections of the guides had weakened promises. One bug is mended, and the other listed. |
 
-These repairs have had no independent test. [The outcomes](outcomes.md) have every case and K row.
+These repairs have had no independent test. The first test's check of its record was repeated on `f70caa5e`, after which only [`restart`](bugs/slow-node-hides-its-stop.md) changed.
+Seven storms had 197 faults, 147,069 requests, 549 rolled-back runs and seven restores, and broke none of 114 rules.
+
+[The outcomes](outcomes.md) have every case and K row.
 
 ## What they cost
 

@@ -1506,3 +1506,4 @@ Each was judged, by reading, by a model that had not made the change.
 | `test_a_task_that_the_loop_did_not_make_is_told_why_it_cannot_call` | It gives the call its result before it expects the pause. | Sound. The early refusal that it had required broke released programs. |
 | Four tests of a lone replay's turns | A replay goes on at `resume`, and both sides get equal turns. | As exact. The old ones pinned [a bug](bugs/lone-replay-waits-for-others.md) that was never released. |
 | The first draft of `far_workers.rs` | It passed without its fix, so its rate was doubled and its workers' windows widened. It then misses 8,851 starts without the fix, and none with it. | Stricter: more load, and the same demand. |
+| The sweep of lasting faults, once more | [Tightened](eased-tests.md), it failed on seed 997 of 1,500. A pair had begun to take its suspended replica back, that one died, and the others had to recover. The tighter rule was meant for a *fourth* voter, and now applies only to one. | The tightened test was wrong: one of the pair came back on an older disk, so the other cannot rule out later commits. The new form is at least as strict as that of `daa18448`. |

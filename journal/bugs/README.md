@@ -608,6 +608,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Broken promise | [A shorter retention freed nothing for an eighth of the old one](shorter-retention-waits.md) |
 | Broken promise | [A sound signal was refused because its type needs its workflow](signal-check-lacks-context.md) |
 | Broken promise | [With a slow flush and no speculation, a planned restart closed the calls that were still on their way](slow-inquiry-closes-calls.md) |
+| Broken promise | [A repeated `restart` stopped a second machine, if the first was slow](slow-node-hides-its-stop.md) |
 | Broken promise | [A key that was spoiled alone was logged as a renewal](spoiled-key-is-a-renewal.md) |
 | Broken promise | [Stopping every machine failed checkouts as `payment_unresolved`](stop-all-closes-calls.md) |
 | Broken promise | [A node that was told to stop during slow code skipped its handover](stop-during-slow-code.md) |

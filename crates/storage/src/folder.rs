@@ -19,7 +19,7 @@ use crate::{
 };
 
 /// Covers every file in the folder, and the protocol's records inside them.
-const FORMAT: u32 = 14;
+const FORMAT: u32 = 15;
 /// A folder from this format on is read as it is. Opening it stamps it with [`FORMAT`], before any record is written
 /// that the earlier build could not read.
 const OLDEST_FORMAT: u32 = 13;

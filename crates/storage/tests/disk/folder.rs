@@ -84,7 +84,7 @@ fn a_folder_in_the_released_format_opens_and_is_stamped_so_that_the_release_refu
             flip_byte(&path, 20);
         }
         assert_untouched(folder.path());
-        assert!(current.starts_with("format 14\n") && fs::read_to_string(path).unwrap() == current);
+        assert!(current.starts_with("format 15\n") && fs::read_to_string(path).unwrap() == current);
     }
 }
 

@@ -8,6 +8,7 @@ pub mod codec;
 mod hop;
 #[warn(missing_docs)]
 pub mod layout;
+mod mutation;
 pub mod names;
 pub mod row_key;
 pub mod step_keys;
@@ -15,6 +16,7 @@ pub mod step_keys;
 pub use catalog::{Catalog, ManifestDigest, ManifestError, Remote, StoredManifests, StrayNulls};
 pub use hop::{Hop, Hops};
 pub use layout::*;
+pub use mutation::mutant;
 pub use names::*;
 pub use row_key::RowName;
 pub use step_keys::Keys;

@@ -48,7 +48,11 @@ pub fn check(table: &str, name: &str, key: &str) -> Result<(), String> {
 
 /// The row that the key names is flat however its table is declared, so that builds that differ in that can take turns.
 pub fn of(table: &str, kind: Kind, name: &str, slot: Slot, key: &str) -> Bytes {
-    if name == key { flat(table, kind, name) } else { nested(table, kind, name, slot, key) }
+    if name == key || crate::mutant("nested-rows-forget-their-key") {
+        flat(table, kind, name)
+    } else {
+        nested(table, kind, name, slot, key)
+    }
 }
 
 /// Undoes [`of`]: gives the table, and the row's name unless that is the step's key.

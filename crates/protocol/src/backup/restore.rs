@@ -276,6 +276,7 @@ impl ShardRestoration<'_> {
         let mut label = row;
         let mut run = EvictedRun::take(&mut label)?;
         let (original, (start, steps)) = (run.original, run.start_and_steps());
+        let start = if crate::mutant("restore-trusts-evicted-runs") { &mut start.clone() } else { start };
         doubt_run(start, StepId { run: original, position: steps }, &self.in_doubt, self.legacies);
         self.with_rows.extend(self.in_doubt.contains_key(&start.key).then(|| start.key.clone()));
         Ok([&run.row(), label].concat().into())

@@ -117,7 +117,7 @@ impl Context {
     }
 
     pub fn send(&mut self, to: NodeId, message: Message) {
-        if !self.store.has_failed() {
+        if !self.store.has_failed() || crate::mutant("send-after-a-failed-read") {
             self.outbox.send(to, message, &self.fates, &self.env);
         }
     }

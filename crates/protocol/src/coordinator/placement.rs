@@ -81,7 +81,11 @@ impl Health {
             pulse.alive_for = 0;
         }
         pulse.silences.get_mut(status.thread.index()).into_iter().for_each(|silence| *silence = 0);
-        pulse.silent_for = pulse.silences.iter().copied().max().unwrap_or(0);
+        pulse.silent_for = if crate::mutant("one-thread-vouches-for-all") {
+            0
+        } else {
+            pulse.silences.iter().copied().max().unwrap_or(0)
+        };
     }
 
     pub fn tick(&mut self, context: &Context) -> Vec<(ShardId, Order)> {

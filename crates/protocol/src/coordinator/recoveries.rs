@@ -43,7 +43,8 @@ fn count_lost(parts: &[(&TallyId, &Tally)], all: &BTreeMap<TallyId, Tally>) -> u
         let counted = kept.map_or(0, |kept| tally.reached.saturating_sub(kept));
         counted.max(u64::from(tally.reached > 0 || tally.discarded > 0 || tally.rewound > 0))
     };
-    parts.iter().map(|(_, tally)| lost(tally)).max().unwrap_or(0)
+    let counts = parts.iter().map(|(_, tally)| lost(tally));
+    if crate::mutant("add-up-lost-actions") { counts.sum() } else { counts.max().unwrap_or(0) }
 }
 
 fn add_up(parts: &[(&TallyId, &Tally)], actions_lost: u64, fates: &Fates) -> Recovery {

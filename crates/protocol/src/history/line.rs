@@ -94,7 +94,11 @@ pub fn append_lines_of<B: AsRef<[u8]>>(write: &Write<B>, lines: &mut Vec<u8>) {
         Write::Chain { steps, .. } => Line::Sent(SmallVec::from_slice(steps)),
         Write::Journal { position, result } => {
             let failure = result.outcome.as_ref().err().map(|it| (StepOutcome::of_failure(it), short(it.reason())));
-            Line::Returned { position: *position, succeeded: result.succeeded, failure }
+            if crate::mutant("history-drops-failures") && failure.is_some() {
+                Line::Returned { position: *position, succeeded: result.succeeded + 1, failure: None }
+            } else {
+                Line::Returned { position: *position, succeeded: result.succeeded, failure }
+            }
         }
         Write::Occurred(occurrence) => match &**occurrence {
             Occurrence::Signal { name, id, .. } => Line::Signal { name: short(name), id: short(id) },

@@ -69,7 +69,10 @@ impl Members {
 
     /// Those whom a recovery election may ask. They include all who can help to commit the entries that follow this change.
     pub(crate) fn recovery_voters(&self) -> impl Iterator<Item = NodeId> + Clone {
-        self.voters.iter().copied().chain(self.being_suspended())
+        self.voters
+            .iter()
+            .copied()
+            .chain(self.being_suspended().filter(|_| !crate::mutant("pair-restarts-before-the-record")))
     }
 
     pub(crate) fn is_recovery_voter(&self, node: NodeId) -> bool {

@@ -41,6 +41,9 @@ impl Members {
     /// How many [recovery voters](Members::recovery_voters) may be left out, so that the rest still share two with every
     /// quorum: none of three replicas, and one of five. Of those two, one may be a bad disk or the leader.
     pub(crate) fn skippable(&self) -> usize {
+        if crate::mutant("five-skip-two") {
+            return self.replica_count().saturating_sub(3);
+        }
         (self.replica_count() / 2).saturating_sub(1)
     }
 

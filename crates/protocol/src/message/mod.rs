@@ -330,7 +330,7 @@ pub struct Kin {
 impl Kin {
     /// For a step that starts no workflow.
     pub(crate) fn of_plain_step(run: RunId, original: RunId) -> Option<Box<Kin>> {
-        (run != original).then(|| Kin::of_run(original))
+        (run != original && !(crate::mutant("show-the-new-run-id") && run > original)).then(|| Kin::of_run(original))
     }
 
     pub(crate) fn of_run(original: RunId) -> Box<Kin> {

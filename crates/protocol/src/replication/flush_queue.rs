@@ -186,7 +186,11 @@ impl FlushQueue {
         let paced = self.earliest_start().saturating_add(if self.is_urgent { 0 } else { self.pacer.spacing() / 4 });
         // Two followers are a quorum, so a disk that has stalled is not waited for.
         let stalled = now + self.pacer.longest_wait();
-        if self.waiting.len() < MOST_WAITING_BYTES { paced.min(stalled) } else { paced }
+        if self.waiting.len() < MOST_WAITING_BYTES && !crate::mutant("seal-waits-for-own-disk") {
+            paced.min(stalled)
+        } else {
+            paced
+        }
     }
 
     pub fn start_if_due(&mut self, now: Micros) -> Option<Output> {

@@ -41,7 +41,9 @@ impl<'a> Proposer<'a> {
         if self.leader.is_none() || !self.consensus.may_change_members() {
             return;
         }
-        self.seal(); // The change must not take the open entry's index.
+        if !crate::mutant("members-take-a-reserved-index") {
+            self.seal(); // The change must not take the open entry's index.
+        }
         members.version = EntryId { term: self.consensus.term(), index: self.consensus.last().index + 1 };
         let entry = self.consensus.propose(Payload::Members(Box::new(members.clone())));
         let state_machine = self.leader.as_mut().expect("it was just checked").state_machine_mut();

@@ -109,6 +109,9 @@ pub fn close_step(
         match executor.head().dedup_records.get(&step).cloned() {
             Some(record) if let Some(refusal) = record.finalised() => return fence(recall, refusal, executor, context),
             Some(DedupRecord::Done { outcome, .. }) => Finding::of(&outcome),
+            Some(DedupRecord::Intent { .. }) if crate::mutant("kill-trusts-an-open-call") && recall.has_key => {
+                Finding::InDoubt("it was called".into())
+            }
             Some(DedupRecord::Intent { handler: begun, kind, input, digest, caller }) => {
                 // Only a build that has the effect as it began can close its call.
                 if (begun, Some(kind)) == (handler, context.catalog.kind_of(handler)) {
@@ -118,7 +121,10 @@ pub fn close_step(
                 return;
             }
             Some(DedupRecord::Joined { .. } | DedupRecord::Attempts(_) | DedupRecord::Calling { .. }) | None => {
-                return fence(recall, Failure::recalled(), executor, context);
+                if !crate::mutant("kill-forgets-the-fence") {
+                    return fence(recall, Failure::recalled(), executor, context);
+                }
+                Finding::NotDone
             }
         }
     };

@@ -94,7 +94,8 @@ impl Fates {
         let known = &self.shards[usize::from(point.shard.0)];
         let has_ended = point.incarnation < known.descriptor.incarnation;
         let reaches = if has_ended { &known.descriptor.cuts[..] } else { &known.durable[..] };
-        match reaches.iter().rfind(|(incarnation, _)| *incarnation == point.incarnation) {
+        let later_counts = crate::mutant("notice-vouches-for-any-incarnation") && !has_ended;
+        match reaches.iter().rfind(|(it, _)| *it == point.incarnation || (later_counts && *it > point.incarnation)) {
             Some(&(_, durable)) if point.index <= durable => Fate::Durable,
             _ if has_ended => Fate::Lost(point),
             _ => Fate::Undecided,

@@ -28,6 +28,7 @@ pub struct Tag(SmallVec<[Point; 8]>);
 impl Tag {
     pub fn add(&mut self, point: Point) {
         match self.0.iter_mut().find(|held| held.shares_incarnation_with(&point)) {
+            Some(held) if crate::mutant("keep-the-lowest-index") => held.index = held.index.min(point.index),
             Some(held) => held.index = held.index.max(point.index),
             None => self.0.push(point),
         }

@@ -222,7 +222,10 @@ impl StateMachine {
     pub fn close_entry(&mut self, entry: EntryId) {
         let last = std::mem::replace(&mut self.head.last, entry);
         if last.term != entry.term && last.index > 0 {
-            self.head.cuts.push((last.term, last.index));
+            if crate::mutant("forget-a-cut") {
+                self.head.cuts.clear();
+            }
+            self.head.cuts.push((last.term, last.index + u64::from(crate::mutant("cut-one-too-late"))));
         }
     }
 

@@ -25,6 +25,9 @@ impl StepDigest {
 
     /// Whether it can no longer turn out to be the journaled one.
     pub fn strays_from(self, journaled: StepDigest) -> bool {
+        if crate::mutant("replay-runs-ahead") && self.steps > journaled.steps {
+            return false;
+        }
         self.steps >= journaled.steps && (self.steps, self.digest) != (journaled.steps, journaled.digest)
     }
 }

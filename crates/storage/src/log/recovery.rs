@@ -44,7 +44,9 @@ impl Log {
         for (&segment, valid_length) in segments.iter().zip(valid_lengths) {
             // A killed process leaves bytes that can be read and yet are not on the disk.
             files.truncate(segment, valid_length)?;
-            files.sync(segment)?;
+            if !tidewater_protocol::mutant("recovery-does-not-sync") {
+                files.sync(segment)?;
+            }
         }
         beyond.iter().rev().try_for_each(|&segment| files.remove(segment))?;
         let recovered = Recovered { flushes, next_flush: log.next_flush, damaged_at, ..Recovered::default() };

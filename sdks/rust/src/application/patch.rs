@@ -85,7 +85,8 @@ impl Patches {
     fn is_on_new_side(&mut self, name: &'static str, is_retired: bool) -> bool {
         answer_once(&mut self.answers, name, || {
             let is_journaled = claim(&mut self.journaled, name);
-            let is_fresh = !is_journaled && !self.is_replaying;
+            let is_fresh =
+                !(is_journaled || self.is_replaying || (crate::mutant("retire-without-a-mark") && is_retired));
             self.fresh.extend(is_fresh.then(|| Occurrence::Patched { name: name.into(), is_retired }));
             is_journaled || is_fresh
         })

@@ -58,6 +58,7 @@ pub(super) struct Route {
 impl Route {
     pub fn push(&mut self, &Target { hop, input_type, ref key, key_hash }: &Target) {
         self.input_type.get_or_insert(input_type);
+        let key_hash = if crate::mutant("replay-ignores-keys") { 0 } else { key_hash };
         self.digest =
             (self.digest ^ key_hash ^ u64::from(hop.handler.0)).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(29);
         self.hops.push(hop);

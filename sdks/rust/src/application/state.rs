@@ -201,6 +201,7 @@ impl<'a> State<'a> {
     fn row(&mut self, Declared { table, kind, is_nested }: Declared, name: &str) -> Bytes {
         let key = self.key;
         row_key::check(table, name, key).unwrap_or_else(|why| panic!("{why}"));
+        let key = if crate::mutant("any-key-may-name-a-row") && !is_nested { name } else { key };
         if is_nested || name == key {
             row_key::of(table, kind, name, self.slot, key)
         } else {

@@ -40,6 +40,7 @@ pub(super) fn is_beyond_integer(error: &serde_json::Error) -> bool {
 pub(super) fn check<T: Value>(value: &T, text: &[u8], exact: Exact) -> Result<bool, String> {
     let compare = |kept: &[u8]| match kept == text || unordered_hash(text) == unordered_hash(kept) {
         true => Ok(true),
+        false if crate::mutant("drop-unknown-fields") => Ok(false),
         false => compare(text, kept, Reading::of::<T>(), exact).map_or(Ok(false), Err),
     };
     with_json(value, DEEPEST, compare).unwrap_or_else(|_| compare(b"null"))

@@ -104,6 +104,9 @@ impl Consensus {
         if self.unwritten.is_some() || self.written_term != Some(self.term()) {
             self.write(flushes);
         }
+        if crate::mutant("acknowledge-before-the-flush") {
+            now.extend(self.owed.take().map(AfterFlush::Acknowledge));
+        }
         match self.unflushed.back_mut() {
             Some(last) => {
                 last.owed = self.owed.take().map(|owed| owed.replacing(last.owed)).or(last.owed);
@@ -239,7 +242,11 @@ impl Consensus {
         self.wal_index.note_pinned(flush, flushes.appended_bytes());
         let is_cheap_to_free = last <= saved && self.pins_too_much(memory.min(MEMORY_FOR_AN_IDLE_PIN), flushes);
         let limit = if is_cheap_to_free { 0 } else { limit };
-        if flush + limit < flushes.next_number() && self.is_flushed() && !self.wal_index.is_copying() {
+        if !crate::mutant("idle-shard-pins-the-log")
+            && flush + limit < flushes.next_number()
+            && self.is_flushed()
+            && !self.wal_index.is_copying()
+        {
             let record = self.stranded_log().unwrap_or_else(|| self.record_after(saved.max(self.log().base().index)));
             self.wal_index.note_copy(flushes.append(&record, false), &record);
         }

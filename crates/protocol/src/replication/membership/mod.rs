@@ -169,8 +169,11 @@ impl Membership {
                 successors.cycle().nth(failed_handovers as usize).copied().map(Step::HandOver)
             }
             (None, Some(leaving)) => {
-                let is_confirmed = self.confirm(&mut proposer, context.now);
-                let may_remove = is_confirmed && self.register.holds(members.version, boot, context);
+                let is_confirmed =
+                    crate::mutant("remove-before-confirming") || self.confirm(&mut proposer, context.now);
+                let may_remove = is_confirmed
+                    && (crate::mutant("remove-before-registering")
+                        || self.register.holds(members.version, boot, context));
                 let removed = self.voter_to_remove(leaving, proposer.consensus, context).filter(|_| may_remove)?;
                 members.voters.retain(|&voter| voter != removed);
                 Some(Step::Propose(Members { leaving: None, ..members }))
@@ -205,7 +208,7 @@ impl Membership {
         let all_but = |removed: NodeId| members.voters.iter().copied().filter(move |&voter| voter != removed);
         let lacks_it = |voter: &NodeId| consensus.matched(*voter) < confirmation.index;
         let may_go = |voter| all_but(voter).filter(lacks_it).count() <= members.skippable();
-        if may_go(leaving) {
+        if may_go(leaving) || crate::mutant("survivor-left-behind") {
             return Some(leaving);
         }
         // Those who stay in a swap are a quorum by themselves, so none of them may go.

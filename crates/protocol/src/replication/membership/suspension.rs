@@ -50,7 +50,8 @@ impl Membership {
     fn silent_voter(&self, consensus: &Consensus, context: &mut Context) -> Option<NodeId> {
         let (members, wait) = (consensus.members(), context.settings.suspend_after);
         let silence = |&voter: &NodeId| {
-            let since = context.health.unreachable_since(voter)?.max(context.last_heard(voter));
+            let heard = if crate::mutant("suspend-across-a-cut-link") { 0 } else { context.last_heard(voter) };
+            let since = context.health.unreachable_since(voter)?.max(heard);
             Some((context.now.saturating_sub(since), voter))
         };
         let (silent_for, silent) = members.voters.iter().filter_map(silence).max()?;
@@ -74,7 +75,8 @@ impl Membership {
         let mut members = proposer.consensus.members().clone();
         let learner = members.joining?;
         if members.being_suspended().is_some() {
-            return self.confirm(proposer, context.now).then_some(Members { leaving: None, ..members });
+            return (crate::mutant("suspend-before-confirming") || self.confirm(proposer, context.now))
+                .then_some(Members { leaving: None, ..members });
         }
         // A learner leads only if it won a recovery election.
         let is_leading = learner == context.id;

@@ -59,7 +59,7 @@ impl Acknowledgements {
     }
 
     fn excludes(&self, point: Point) -> bool {
-        self.since.is_some_and(|since| since <= point.incarnation)
+        self.since.is_some_and(|since| since <= point.incarnation || crate::mutant("witness-for-an-earlier-boot"))
             && self.by_term.get(&point.incarnation).is_none_or(|&furthest| furthest < point.index)
     }
 
@@ -135,7 +135,8 @@ impl Acknowledgements {
         let (members, term) = (consensus.newest_members(), consensus.last().term);
         let are_all = members.version.term < term && is_complete;
         let may_speak = |end: &EntryId| end.term == term || (end.index > 0 && !is_any_bad);
-        let furthest = ends.iter().max().filter(|end| are_all && end.term == term && ends.iter().all(may_speak));
+        let furthest = if crate::mutant("one-disk-is-witness-enough") { ends.iter().min() } else { ends.iter().max() };
+        let furthest = furthest.filter(|end| are_all && end.term == term && ends.iter().all(may_speak));
         self.lacked_by_voters =
             furthest.map(|end| EntryId { term, index: end.index + 1 }..EntryId { term, index: u64::MAX });
     }

@@ -135,7 +135,11 @@ impl Recovery {
             Some(append) => ReplicaMessage::CatchUp(CatchUp {
                 boot: report.boot,
                 append,
-                may_vote_at: is_proved.then_some(entry.index),
+                may_vote_at: if crate::mutant("trust-before-catching-up") {
+                    Some(0)
+                } else {
+                    is_proved.then_some(entry.index)
+                },
                 overridden,
             }),
             None => offer(consensus, overridden),

@@ -92,7 +92,9 @@ impl Recovery {
         let (in_force, is_voter) = (consensus.members(), |members: &Members| members.is_recovery_voter(context.id));
         let is_awaited = self.elections.reports.values().any(|(report, _)| is_voter(&report.members));
         let is_wanted = is_awaited || self.overrides.in_force(consensus, context).is_some();
-        is_voter(&own.members) || is_voter(in_force) || (in_force.joining == Some(context.id) && is_wanted)
+        is_voter(&own.members)
+            || is_voter(in_force)
+            || (in_force.joining == Some(context.id) && is_wanted && !crate::mutant("learner-never-stands"))
     }
 
     /// The other voters, if a recovery election is needed and this replica would win it.
@@ -123,7 +125,8 @@ impl Recovery {
         let heard = |node: &NodeId| heard(node).filter(|&(node, report)| !is_skipped(node, report));
         let reports: Vec<(NodeId, &Report)> = others.clone().filter_map(|voter| heard(&voter)).collect();
         let silent: Vec<NodeId> = others.filter(|voter| heard(voter).is_none()).collect();
-        let is_complete = self.may_skip(&silent, &asked, consensus, context);
+        let is_complete = self.may_skip(&silent, &asked, consensus, context)
+            || (crate::mutant("recovery-election-by-majority") && silent.len() < asked.majority());
         let report_of = |voter| if voter == context.id { Some(own) } else { heard(&voter).map(|(_, report)| report) };
         if !is_complete && (!is_overridden || !asked.is_quorum(&context.layout, |voter| report_of(voter).is_some())) {
             return None;

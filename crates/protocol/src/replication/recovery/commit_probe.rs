@@ -74,7 +74,8 @@ impl CommitProbe {
     fn has_heard_enough(&self, layout: &Layout) -> bool {
         let counts =
             |node: &NodeId| self.boots.get(node).is_some_and(|boot| self.earlier_boots.get(node) == Some(boot));
-        self.can_do_without(self.asked(layout).filter(|node| !counts(node)), layout)
+        (crate::mutant("commit-probe-ignores-the-silent") && self.boots.len() > 5)
+            || self.can_do_without(self.asked(layout).filter(|node| !counts(node)), layout)
     }
 
     fn can_do_without(&self, nodes: impl Iterator<Item = NodeId>, layout: &Layout) -> bool {

@@ -164,7 +164,8 @@ impl Recovery {
         if let Some(loss) = self.loss_in_sight(&own, &voters, order.is_some(), consensus, context) {
             self.elections.objection = Some((loss, context.now));
         } else if order.is_some()
-            || (self.are_still_members(&voters, consensus, membership, context)
+            || ((crate::mutant("recovery-election-without-the-register")
+                || self.are_still_members(&voters, consensus, membership, context))
                 && !self.lacks_init(&voters, consensus, context))
         {
             self.call_election(own, voters, order, consensus, context);
@@ -250,7 +251,7 @@ impl Recovery {
 
     pub fn may_vote_for(&self, candidate: NodeId, last: EntryId) -> bool {
         let allows = |pledge: &Pledge| pledge.voters.contains(&candidate) || last.term >= pledge.term;
-        self.elections.pledges.iter().all(allows)
+        self.elections.pledges.iter().all(allows) || crate::mutant("grant-pledges-nothing")
     }
 
     /// Whether refusing this request would tell its sender the term of a recovery election that still waits for this

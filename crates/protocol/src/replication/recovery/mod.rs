@@ -70,7 +70,10 @@ impl Recovery {
         Recovery {
             shard,
             boot: context.random.u64(..),
-            may_vote: false,
+            may_vote: crate::mutant("trust-an-old-disk") && !is_empty && {
+                context.report(crate::Event::Trusted { shard });
+                true
+            },
             has_diverged: false,
             marked_for: None,
             is_empty,

@@ -167,7 +167,9 @@ impl Checkpoints {
         if self.uncommitted.take().is_some() {
             context.dispose(state_machine.rows.thaw());
         }
-        context.dispose(state_machine.rows.forget_changes());
+        if !crate::mutant("deposed-leader-keeps-its-work") {
+            context.dispose(state_machine.rows.forget_changes());
+        }
         context.dispose(std::mem::replace(&mut state_machine.head, head));
     }
 

@@ -68,7 +68,10 @@ impl SnapshotSender {
         if consensus.is_leader() {
             let lately = context.now.saturating_sub(context.settings.election_span());
             for follower in consensus.members().all() {
-                if consensus.needs_snapshot(follower) && consensus.has_answered_since(follower, lately) {
+                if consensus.needs_snapshot(follower)
+                    && consensus.has_answered_since(follower, lately)
+                    && !crate::mutant("never-offer")
+                {
                     context.send_to_replica(follower, self.shard, offer(consensus, overridden()));
                 }
             }

@@ -50,7 +50,9 @@ impl Inquiry {
             Testimony::UnderWay => self.given_up = context.now + context.settings.testimony_timeout(),
             Testimony::NeverAcknowledged => {
                 let denials = self.followers.extract_if(.., |follower| *follower == from).count();
-                self.denials_needed = self.denials_needed.map(|needed| needed - denials);
+                self.denials_needed = self.denials_needed.map(|needed| {
+                    if crate::mutant("one-follower-is-witness-enough") && denials > 0 { 0 } else { needed - denials }
+                });
             }
             Testimony::Unknown => self.expect_nothing_of(|node| node == from),
         }

@@ -126,7 +126,9 @@ struct Call {
 
 impl Call {
     fn is_unmade(&self) -> bool {
-        self.called.is_none() || (self.is_unsent && self.kind == OutsideKind::Call)
+        self.called.is_none()
+            || (self.is_unsent
+                && (self.kind == OutsideKind::Call || crate::mutant("a-waiting-resolve-is-testified-as-never-called")))
     }
 
     fn is_on(&self, slots: Slots) -> bool {
@@ -297,6 +299,7 @@ impl Effects {
         let writes = [intent].into_iter().chain(attempts::keep_refusal(chain, executor.head())).collect();
         let record = Record { tag: tag.clone(), origin: Some(origin(&chain.trail)), writes, slot, ..Record::default() };
         let intent = executor.act(record, || Action::Intent { step, handler, input: chain.input.clone() }, context);
+        let tag = if crate::mutant("call-before-the-barrier") { Tag::default() } else { tag };
         executor.wait(tag.with(point), chain.trail.announced, Then::Call { step, intent }, context);
         Intent { number: intent, point, is_dependent }
     }

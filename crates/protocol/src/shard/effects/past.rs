@@ -33,7 +33,14 @@ impl PastCalls {
     pub(super) fn add(&mut self, intent: IntentId, ticket: Option<u64>) {
         self.under_way.extend(ticket.map(|ticket| (ticket, intent)));
         self.latest = intent.point.incarnation;
-        self.note(intent, if ticket.is_some() { Testimony::UnderWay } else { Testimony::NeverCalled });
+        self.note(
+            intent,
+            if ticket.is_some() && !crate::mutant("disown-a-call-under-way") {
+                Testimony::UnderWay
+            } else {
+                Testimony::NeverCalled
+            },
+        );
     }
 
     pub fn outside_answered(&mut self, ticket: u64, is_clear: bool, layout: &Layout) {

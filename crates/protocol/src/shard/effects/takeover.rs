@@ -180,6 +180,10 @@ impl Effects {
             }
             // With an intent of its own, or the next leader would be told the same and call again. That rests on
             // the settled one alone, and not on whichever message came asking.
+            Finding::NeverCalled if crate::mutant("call-under-anothers-intent") => {
+                self.begin(chain, None, digest, context);
+                self.call_outside(step, OutsideKind::Call, executor, context);
+            }
             Finding::NeverCalled => {
                 let intent =
                     Self::log_intent(&chain, Tag::default(), (StepKind::AtMostOnce, digest), executor, context);
@@ -188,7 +192,8 @@ impl Effects {
             Finding::InDoubt => {
                 self.begin(chain, None, digest, context);
                 self.open.entry(step).and_modify(|call| call.inherit(executor.head(), context));
-                self.call_outside(step, OutsideKind::Resolve, executor, context);
+                let kind = if crate::mutant("call-again") { OutsideKind::Call } else { OutsideKind::Resolve };
+                self.call_outside(step, kind, executor, context);
             }
         }
     }

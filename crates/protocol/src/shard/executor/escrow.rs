@@ -30,8 +30,15 @@ impl Transaction<'_> {
         let fits = room - writers.takes + writers.returns >= 0;
         // At worst a grant sees every take survive, and a refusal every return.
         let (sign, needed) = if fits { (-1, writers.takes - room) } else { (1, room + writers.returns + 1) };
+        let needed = needed - i128::from(fits && crate::mutant("count-on-unsettled-returns"));
+        if crate::mutant("takes-depend-on-strangers") {
+            writers.writes.iter().for_each(|write| self.build_on(write.number));
+        }
         if needed > 0 {
             let shares = writers.writes.iter().map(|write| (write.number, sign * i128::from(write.amount)));
+            if crate::mutant("contend-with-everyone") {
+                shares.clone().for_each(|(number, _)| self.build_on(number));
+            }
             self.build_on_enough(shares.filter(|&(_, share)| share > 0).collect(), needed);
         }
         fits
@@ -69,7 +76,8 @@ impl Transaction<'_> {
         }
         let missing = count - free.len();
         if returned.len() < missing {
-            let needed = (taken.len() + returned.len() + 1).saturating_sub(missing);
+            let needed = (taken.len() + returned.len() + 1)
+                .saturating_sub(missing + usize::from(crate::mutant("refuse-for-unsettled-takes")));
             self.build_on_enough(shares_of(&mut taken), needed as i128);
             return None;
         }

@@ -49,7 +49,8 @@ impl Executor {
             context.trace(|| Trace::Queried { point, handler, transcript });
         }
         let then = Then::Respond { client, response: Response::Answer(outcome), request: Some(request) };
-        self.wait(read.tag.with(point), false, then, context);
+        let tag = if crate::mutant("read-without-a-point") { read.tag } else { read.tag.with(point) };
+        self.wait(tag, false, then, context);
     }
 
     pub fn begin_scan(&mut self, client: ClientId, scan: Scan, context: &mut Context) {

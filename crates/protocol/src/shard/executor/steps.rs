@@ -187,8 +187,11 @@ impl Executor {
 
         self.large_results.note(step, handler, &outcome);
         let dedup = DedupRecord::Done { handler, outcome: outcome.clone() };
-        writes.push(Write::Remember { position: step.position, dedup });
+        if !(crate::mutant("forget-refusals") && outcome.is_err()) {
+            writes.push(Write::Remember { position: step.position, dedup });
+        }
         let (tag, slot) = (chain.trail.tag.clone(), next_hop(chain).slot);
+        let used = if crate::mutant("settle-out-of-order") { Default::default() } else { used };
         let record = Record { tag, after: used, origin: Some(origin(&chain.trail)), writes, slot };
         self.act(
             record,

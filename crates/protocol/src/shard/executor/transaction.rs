@@ -92,6 +92,11 @@ impl<'a> Transaction<'a> {
             if !tag.points().is_empty() {
                 visit::note_unsaved_read();
             }
+            let tag = if crate::mutant("drop-a-tag-entry") {
+                self.state_machine.head.undecided[number].point.into()
+            } else {
+                tag
+            };
             self.footprint.tag.merge(&tag);
             self.footprint.used.push(number);
         }
@@ -139,6 +144,12 @@ impl<'a> Transaction<'a> {
     fn read(&mut self, key: &[u8]) -> Option<Bytes> {
         if let Some(own) = last_set(&self.footprint.writes, key) {
             return own.clone();
+        }
+        if crate::mutant("absent-key-depends-on-nothing")
+            && let Some(newest) = self.writers(key).and_then(|it| it.writes.last())
+            && last_set(&self.state_machine.head.undecided[newest.number].record().writes, key) == Some(&None)
+        {
+            return None;
         }
         match self.read_version(key) {
             Some(writer) => last_set(&self.state_machine.head.undecided[writer].record().writes, key)?.clone(),

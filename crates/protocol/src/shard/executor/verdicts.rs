@@ -91,6 +91,9 @@ impl Executor {
             match context.fates.of(&action.tag()) {
                 Fate::Durable if context.fates.of_point(action.point) == Fate::Durable => settled.push(number),
                 Fate::Lost(lost) => orphans.push((number, lost)),
+                _ if crate::mutant("roll-back-everything-after") => {
+                    orphans.extend(orphans.last().map(|&(_, lost)| (number, lost)))
+                }
                 _ => {}
             }
         }

@@ -84,6 +84,9 @@ impl Leader {
             {
                 effects.take_over_call(chain, (input, digest), (kind, caller), executor, context);
             }
+            (Some(_), _) | (None, None) if crate::mutant("fail-an-unknown-step") => {
+                executor.hand_on(chain, Err(crate::Failure::defect("unknown")), context)
+            }
             (Some(_), _) | (None, None) => refuse_unsupported(executor.shard(), &chain, context),
             (None, Some(_)) if split.holds_back(next_hop(&chain)) => split.divert_step(chain, executor, context),
             (None, Some(StepKind::Workflow)) => {
@@ -199,7 +202,10 @@ impl Leader {
                 self.pass_barrier(Then::Ask { client, request }, false, context);
             }
             (Then::Ask { client, request }, _) => self.answer(client, request, context),
-            (Then::Scan { client, scan }, true) if !split.has_unsaved_release(executor, &context.fates) => {
+            (Then::Scan { client, scan }, true)
+                if crate::mutant("scan-names-an-unsaved-child")
+                    || !split.has_unsaved_release(executor, &context.fates) =>
+            {
                 executor.answer_scan(client, &scan, context);
             }
             (Then::Scan { client, scan }, _) => {

@@ -87,7 +87,7 @@ impl Giving {
 
     /// Past a few seconds it takes a call which did end after so long, since no wait outlasts an external system that is down.
     fn drain_timeout(&self, longest_call: Micros) -> Micros {
-        self.timeout.max(2 * longest_call)
+        if crate::mutant("freezes-stay-short") { self.timeout } else { self.timeout.max(2 * longest_call) }
     }
 
     pub(super) fn holds_back(&self, slot: Slot, handler: HandlerId) -> bool {

@@ -106,7 +106,9 @@ impl Run {
 
 /// A split must know which runs are rows and which stay behind, so none comes or goes while its slot is frozen.
 pub fn is_open(key: &[u8], open: Slots, executor: &Executor, env: &Environment) -> bool {
-    Start::try_id_in(key).is_some_and(|id| open.contains(executor.state_machine().label_for(id, &env.layout)))
+    Start::try_id_in(key).is_some_and(|id| {
+        open.contains(executor.state_machine().label_for(id, &env.layout)) || crate::mutant("reload-in-a-frozen-slot")
+    })
 }
 
 pub fn log(change: Eviction, executor: &mut Executor, context: &mut Context) {
@@ -135,7 +137,9 @@ impl Workflows {
         let may_go = context.now >= run.idle_since.saturating_add(stay.saturating_mul(stays as u64))
             && (context.now >= run.pinned_until || self.shortages.is_exempt(id))
             && run.alarm.is_none_or(|alarm| alarm > context.wall_time().saturating_add(least_sleep))
-            && run.progress.newest.is_none_or(|action| !executor.head().undecided.contains(action))
+            && run.progress.newest.is_none_or(|action| {
+                !executor.head().undecided.contains(action) || crate::mutant("evict-unsettled-work")
+            })
             && run.progress.obstacle().is_none()
             && self.shortages.line_of(id).is_none()
             && is_open(&run.start.key, open, executor, context);
@@ -166,7 +170,8 @@ impl Workflows {
         self.set_alarm(id, context);
         log(Eviction::Evict { run: id, sleep }, executor, context);
         let point = executor.fresh_point(context);
-        executor.wait(point.into(), true, Then::Evicted(id), context);
+        let tag = if crate::mutant("forget-an-unsaved-eviction") { Default::default() } else { point.into() };
+        executor.wait(tag, true, Then::Evicted(id), context);
     }
 
     /// The eviction is durable, so no leader will use this id of the run again, and low watermarks may pass it.

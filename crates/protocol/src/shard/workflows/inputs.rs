@@ -88,6 +88,7 @@ impl Inputs {
             GivenInput::Decided => return Err("it was begun by a worker"),
         };
         match is_equal {
+            _ if crate::mutant("replay-ignores-inputs") => Ok(first),
             Some(true) => Ok(first),
             Some(false) => Err("its journal has another input there"),
             None => {

@@ -307,7 +307,9 @@ impl Workflows {
         self.sleeper_checks.tick(context);
         self.tend_shortages(executor, context);
         self.repeat_recalls(executor, context);
-        self.send_overdue_chains(executor, context);
+        if !crate::mutant("never-send-again") {
+            self.send_overdue_chains(executor, context);
+        }
         self.strand_waiting_ends(context);
         self.admission.tick(context);
         self.room.follow_layout(self.shard, context);
@@ -415,6 +417,10 @@ impl Workflows {
 
     /// No run below this one is live.
     fn plain_watermark(&self) -> RunId {
+        if crate::mutant("forget-steps-too-soon") {
+            let unended = self.live.iter().find(|(_, run)| !matches!(run.progress.phase, phase::Phase::Ended { .. }));
+            return unended.map_or(self.next_run(), |(&id, _)| id);
+        }
         self.live.first_key_value().map_or(self.next_run(), |(&id, _)| id)
     }
 }

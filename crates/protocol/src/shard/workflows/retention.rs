@@ -125,6 +125,9 @@ impl Retention {
 
     pub fn age(&self, env: &Environment) -> Micros {
         let gap = env.now - self.ticked;
+        if crate::mutant("age-by-the-clock") {
+            return self.counted + gap;
+        }
         let may_be_jump = gap > self.last_gap.max(USUAL_TICK) * 3 / 2;
         self.counted + if may_be_jump { 0 } else { env.health.agreed_time(gap.min(LONGEST_TICK)) }
     }
@@ -270,7 +273,7 @@ fn spare_children_of_live_runs(
         let child = codec::decode::<EndedRun>(&row).ok();
         match child.and_then(|child| Some(Holder { run: child.parent?.run, key: child.parent_key })) {
             Some(parent) if !state_machine.head.is_over(parent.run) => drop(homes.insert(parent.run.home)),
-            Some(parent) if ended.get(&key) != Some(&parent.run) => {
+            Some(parent) if ended.get(&key) != Some(&parent.run) && !crate::mutant("expire-an-awaited-ending") => {
                 ask_about(parent, key, state_machine.shard, context)
             }
             _ => expired.push(key),

@@ -276,6 +276,8 @@ impl Workflows {
                 if !parents.is_empty() {
                     self.tell_parents(id, executor, context);
                 }
+                let tag =
+                    if crate::mutant("reply-before-the-barrier") { executor.fresh_point(context).into() } else { tag };
                 executor.wait(tag, announced, Then::Finish { run: id, end }, context);
             }
             (Phase::Killing(_), _) => self.recall_once_saved(id, executor, context),

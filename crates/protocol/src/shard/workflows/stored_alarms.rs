@@ -72,7 +72,7 @@ impl StoredAlarms {
 
     pub fn add(&mut self, alarm: WallTime, original: RunId, start: &Start) {
         let (queue, row) = (self.queue(start.workflow()), EvictedRun::alarm_key(start.workflow(), alarm, original));
-        if queue.unread.as_ref().is_none_or(|unread| row < *unread) {
+        if queue.unread.as_ref().map_or(!crate::mutant("lose-a-stored-alarm"), |unread| row < *unread) {
             queue.earliest.insert(row, start.key.clone());
         }
     }

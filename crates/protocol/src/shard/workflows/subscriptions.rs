@@ -112,7 +112,7 @@ impl<'a> Publisher<'a> {
         let waiters = [&[kin.original], &kin.waiters[..]].concat();
         let subscriber = Subscriber { step: chain.original_step(), key: parent.clone(), waiters };
         let is_news = self.earlier.as_ref() != Some(&subscriber);
-        if is_news {
+        if is_news && !crate::mutant("evict-without-a-subscription") {
             log(Eviction::Subscribe { key: self.key.clone(), subscriber }, executor, context);
         }
         send_once_saved(chain.trail.run.home, Subscription::Saved(chain.step()), Tag::default(), executor, context);

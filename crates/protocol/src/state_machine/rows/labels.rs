@@ -70,7 +70,7 @@ pub fn is_in(slots: Slots, labelled: &[u8]) -> bool {
 pub fn is_needed_by(slots: Slots, key: &[u8], labelled: &[u8], slot_of: impl Fn(&str) -> Slot) -> bool {
     is_in(slots, labelled)
         || is_holder_row(key)
-        || is_past_signal(key)
+        || (is_past_signal(key) && !crate::mutant("past-signals-stay-behind"))
         || (!labelled.is_empty() && flat_name(key).is_some_and(|name| slots.contains(slot_of(name))))
 }
 

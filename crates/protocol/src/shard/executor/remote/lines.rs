@@ -96,7 +96,7 @@ impl RemoteSteps {
     pub(super) fn return_to_line(&mut self, number: u64, returned: &mut Returned, now: Micros) -> Micros {
         let key = self.task(number).key.clone();
         let line = self.lines.get_mut(&key).expect("a line lasts while it has steps away");
-        for (row, used) in returned.writes() {
+        for (row, used) in returned.writes().filter(|_| !crate::mutant("a-line-leaves-unknown-writes")) {
             if let Use::Set(value) = used {
                 line.told.insert(row.clone(), value.clone());
             }

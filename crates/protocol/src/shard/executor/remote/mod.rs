@@ -159,7 +159,8 @@ impl RemoteSteps {
         let &Job { subject, handler, key, slot, .. } = job;
         if let Some(&number) = self.numbers.get(&subject) {
             let task = &self.tasks[&number];
-            if (task.handler, &*task.key, &task.input, &task.answer) == (handler, key, input, answer)
+            if ((task.handler, &*task.key, &task.input, &task.answer) == (handler, key, input, answer)
+                || (crate::mutant("a-copy-takes-another-inputs-return") && task.handler == handler))
                 && task.runner == job.runner
             {
                 return number;

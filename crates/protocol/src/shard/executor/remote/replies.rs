@@ -114,7 +114,8 @@ impl Executor {
         attempt.burst = (context.now, spent + attempt.uses.len() / 4 + cost_of(replayed.clone()));
         check_cost(attempt.burst.1)?;
         let mut state = Transaction::new(&mut self.state_machine, &self.versions, context);
-        if !is_here || !replayed.all(|used| holds(used, &mut state)) {
+        if !is_here || !replayed.all(|used| holds(used, &mut state) || crate::mutant("a-read-is-answered-unvalidated"))
+        {
             let began = if attempt.told.is_some() { attempt.began } else { Some(lines[&task.key].last_heard) };
             task.longest = task.longest.max(began.map_or(0, |began| context.now - began));
             let uses = self.remote.give_up_attempt(number, context);

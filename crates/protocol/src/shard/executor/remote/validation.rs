@@ -65,11 +65,16 @@ pub fn check_cost(cost: usize) -> Result<(), Failure> {
 /// Makes the use again, and says whether it gives the same answer.
 pub fn holds((row, used): &RowUse, state: &mut dyn Access) -> bool {
     match *used {
-        Use::Get(ref found) => return state.get(row) == *found,
-        Use::Take { amount, limit, granted } => return state.take(row.clone(), amount, limit) == granted,
-        Use::Used(total) => return state.used(row) == total,
+        Use::Get(ref found) => return state.get(row) == *found || crate::mutant("workers-reads-are-not-validated"),
+        Use::Take { amount, limit, granted } => {
+            return state.take(row.clone(), amount, limit) == granted
+                || crate::mutant("workers-takes-are-not-validated");
+        }
+        Use::Used(total) => return state.used(row) == total || crate::mutant("workers-totals-are-not-validated"),
         // Any free items are a right answer, so they need not be those that linked code would get.
-        Use::TakeAny { granted: Some(ref items), .. } => return state.take_these(row.clone(), items),
+        Use::TakeAny { granted: Some(ref items), .. } => {
+            return state.take_these(row.clone(), items) || crate::mutant("offered-items-are-not-validated");
+        }
         Use::TakeAny { count, capacity, granted: None } => {
             return state.take_any(row.clone(), count, capacity).is_none();
         }

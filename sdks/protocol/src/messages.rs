@@ -78,6 +78,8 @@ pub struct Failure<'a> {
     pub in_doubt: bool,
     #[serde(default, skip_serializing_if = "Not::not")]
     pub keep_writes: bool,
+    #[serde(default, skip_serializing_if = "Not::not")]
+    pub new_key: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -41,8 +41,8 @@ tagged! {
         "chain" => Chain { number: u32, flags: Flags, input: Value<'a>, steps: Vec<Hop<'a>>, retry: Option<Retry> },
         "sleep" => Sleep { number: u32, flags: Flags, until_ms: u64 },
         "signal" => Signal { number: u32, flags: Flags, name: Text<'a> },
-        "child" => Child { number: u32, flags: Flags, name: Text<'a>, id: Text<'a>, input: Value<'a> },
-        "spawn" => Spawn { number: u32, flags: Flags, name: Text<'a>, id: Text<'a>, input: Value<'a> },
+        "child" => Child { number: u32, flags: Flags, name: Text<'a>, id: Option<Text<'a>>, input: Value<'a> },
+        "spawn" => Spawn { number: u32, flags: Flags, name: Text<'a>, id: Option<Text<'a>>, input: Value<'a> },
         "send-signal" => SendSignal { number: u32, flags: Flags, name: Text<'a>, id: Text<'a>, signal: Text<'a>, value: Value<'a> },
         "acquire" => Acquire { number: u32, flags: Flags, name: Text<'a>, key: Text<'a> },
         "compensate" => Compensate { number: u32 },
@@ -52,6 +52,7 @@ tagged! {
         "lost" => Lost { number: u32 },
         "patch" => Patch { name: Text<'a>, is_required: bool },
         "label" => Label { name: Text<'a>, value: Text<'a> },
+        "drew" => Drew { from_flow: u64, by_other_means: u64 },
         "return" => Return { output: Value<'a> },
         "fail" => Fail { failure: Failure<'a> },
         "continue-as" => ContinueAs { flags: Flags, input: Value<'a> },
@@ -77,21 +78,22 @@ pub struct Retry {
 pub struct Flags {
     pub is_shielded: bool,
     pub is_accounted_for: bool,
+    pub may_join: bool,
 }
 
 impl TryFrom<u8> for Flags {
     type Error = &'static str;
 
     fn try_from(sum: u8) -> Result<Self, Self::Error> {
-        if sum > 3 {
+        if sum > 7 {
             return Err("a command has a flag that this version lacks");
         }
-        Ok(Flags { is_shielded: sum & 1 != 0, is_accounted_for: sum & 2 != 0 })
+        Ok(Flags { is_shielded: sum & 1 != 0, is_accounted_for: sum & 2 != 0, may_join: sum & 4 != 0 })
     }
 }
 
 impl From<Flags> for u8 {
     fn from(flags: Flags) -> u8 {
-        u8::from(flags.is_shielded) + 2 * u8::from(flags.is_accounted_for)
+        u8::from(flags.is_shielded) + 2 * u8::from(flags.is_accounted_for) + 4 * u8::from(flags.may_join)
     }
 }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 
 use crate::{Failure, HandlerId, RunId, StepId, Unclear, visit::Errand};
 
@@ -14,7 +15,7 @@ pub struct OutsideCall {
     pub input: Bytes,
     /// Of what the input means, if the effect is idempotent.
     pub digest: u64,
-    /// The key under which a restore's list says that it was made before.
+    /// The key under which a restore's list says that it was made before, or else that of the try before.
     pub listed_key: Option<String>,
     /// Its run is in doubt since a restore, so whatever was called before may have had another input.
     pub is_restored: bool,
@@ -27,11 +28,25 @@ pub struct OutsideCall {
 }
 
 impl OutsideCall {
-    /// The step alone would not do: after a restore, a run may take another course and make another call at that step.
     pub fn idempotency_key(&self) -> String {
-        let StepId { run: RunId { home, incarnation, serial }, position } = self.step;
-        let own = || format!("{}-{incarnation}-{serial}-{position}-{:08x}{:016x}", home.0, self.effect.0, self.digest);
-        self.listed_key.clone().unwrap_or_else(own)
+        self.listed_key.clone().unwrap_or_else(|| CallKey::of(self.step, self.effect, self.digest).text)
+    }
+}
+
+/// An idempotency key, as one try of a call hands it to the next.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[doc(hidden)]
+pub struct CallKey {
+    pub text: String,
+    /// The digest in the call's intent.
+    pub digest: u64,
+}
+
+impl CallKey {
+    /// The step alone would not do: after a restore, a run may take another course and make another call at that step.
+    pub fn of(step: StepId, effect: HandlerId, digest: u64) -> CallKey {
+        let StepId { run: RunId { home, incarnation, serial }, position } = step;
+        CallKey { text: format!("{}-{incarnation}-{serial}-{position}-{:08x}{digest:016x}", home.0, effect.0), digest }
     }
 }
 

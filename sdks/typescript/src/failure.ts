@@ -9,6 +9,7 @@ export interface WireFailure {
   reason: string;
   in_doubt?: boolean;
   keep_writes?: boolean;
+  new_key?: boolean;
 }
 
 /** `console` fits, and so do most logging libraries. */
@@ -22,6 +23,11 @@ export interface FailureOptions extends ErrorOptions {
   retryable?: boolean;
   /** A handler's writes are logged although it fails, as for a declined card. */
   keepWrites?: boolean;
+  /**
+   * The next try of an idempotent call gets a new idempotency key, and not this one's. Ask for it only if the external
+   * system has said that it did nothing, and would give that key the same refusal again.
+   */
+  newKey?: boolean;
 }
 
 /** A refusal by a handler, an effect or a workflow. It is remembered like any result, and stops a chain. */
@@ -29,6 +35,7 @@ export class Failure extends Error {
   override name = "Failure";
   readonly kind: FailureKind;
   readonly keepWrites: boolean;
+  readonly newKey: boolean;
   /** Whether some of the work may have been done all the same. */
   readonly inDoubt: boolean = false;
 
@@ -36,6 +43,7 @@ export class Failure extends Error {
     super(reason, options);
     this.kind = options.retryable ? "retryable" : "terminal";
     this.keepWrites = options.keepWrites ?? false;
+    this.newKey = options.newKey ?? false;
   }
 
   get reason(): string {
@@ -74,6 +82,7 @@ export function toWire(failure: Failure): WireFailure {
   const wire: WireFailure = { kind: failure.kind, reason: shorten(failure.reason) };
   if (failure.inDoubt) wire.in_doubt = true;
   if (failure.keepWrites) wire.keep_writes = true;
+  if (failure.newKey) wire.new_key = true;
   return wire;
 }
 

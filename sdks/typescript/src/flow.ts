@@ -1,7 +1,6 @@
 /** What a workflow does its steps and its waiting through. */
 
-import { createHash } from "node:crypto";
-
+import { fractionOf, replaceClocksAndDraws, uuidOf } from "./ambient.js";
 import { Branch } from "./branch.js";
 import { TASK_OF, wrapCombinators } from "./combinators.js";
 import { runAs, trackPromises } from "./context.js";
@@ -34,6 +33,7 @@ import { PlainPromise, sidesOfRaces, Task } from "./task.js";
 
 const SHIELDED = 1;
 const ACCOUNTED_FOR = 2;
+const JOINING = 4;
 const ENDLESS = 2 ** 32 - 1;
 
 /** How often a chain goes on from a step whose failure is retryable. Each pause doubles, less up to half. */
@@ -57,6 +57,16 @@ export interface CallOptions<In> extends StepOptions<In> {
   retry?: Retry | undefined;
 }
 
+export interface ChildOptions {
+  /** By default it is derived from this run's. Give one only if others must find the child by it. */
+  id?: string | undefined;
+  /** Joins a workflow that someone else has started under `id`, with the same input. Without it, such an id fails. */
+  join?: boolean | undefined;
+}
+
+/** The arguments after a child's workflow. A lone one is the input, unless the workflow takes none. */
+type ChildInput<In> = undefined extends In ? [] | [In] | [ChildOptions] | [In, ChildOptions] : [In, ChildOptions?];
+
 /** A side of a race. Work of several waits goes in a function, so that the flow can tell which waits are its own. */
 export type Side<T> = Task<T> | (PromiseLike<T> & { run(): Task<T> }) | (() => PromiseLike<T>);
 
@@ -69,9 +79,7 @@ type Input<In, Options> = undefined extends In ? [Options] | [In, Options] : [In
 interface Shared {
   run: Run;
   id: string;
-  seed: string;
   input: Schema<unknown> | undefined;
-  draws: number;
   hasNamedUndo: boolean;
   /** How often named undos were run. A chain from before one of those must not be sent after it. */
   compensations: number;
@@ -92,6 +100,17 @@ function written(name: string, schema: Schema<unknown> | undefined, input: unkno
 
 function split<Options>(rest: readonly unknown[]): [input: unknown, options: Options] {
   return [rest.length > 1 ? rest[0] : null, (rest.at(-1) ?? {}) as Options];
+}
+
+/** Whether the lone argument after a child's workflow is its options. An input such as `{ id }` would look the same. */
+function isOptions({ name, takesNoInput }: Partial<Workflow<never, unknown>>, argument: unknown): boolean {
+  const names = typeof argument === "object" && argument !== null ? Object.keys(argument) : [];
+  if (names.length === 0 || names.some((it) => it !== "id" && it !== "join")) return false;
+  // What is no declared workflow is refused when its command is sent.
+  if (takesNoInput === true || name === undefined) return true;
+  throw new TypeError(
+    `this could be the input of \`${name}\` or its options. Give both: \`input, {}\` or \`null, { id }\``,
+  );
 }
 
 /** For callers whom no compiler checks. */
@@ -156,7 +175,8 @@ export class Chain<First, Last> implements PromiseLike<Last> {
  * A workflow's handle on the runtime.
  *
  * A workflow is replayed from its journal. So it must await only what comes from here, and decide only by its input and
- * those results.
+ * those results. In its code, `Date`, `Math.random` and `crypto.randomUUID` give the time of `now` and draws that a
+ * replay repeats.
  */
 export class Flow {
   readonly #shared: Shared;
@@ -262,14 +282,14 @@ export class Flow {
     }
   }
 
-  /** Starts a workflow, or joins the one with this id and input, and waits for its end. */
-  child<In, Out>(workflow: Workflow<In, Out>, ...rest: NoInfer<Input<In, { id: string }>>): Task<Out> {
-    return this.#run.open("child", this.#childDetails(workflow, split(rest)), workflow.name, workflow.output);
+  /** Starts a workflow, and waits for its end. */
+  child<In, Out>(workflow: Workflow<In, Out>, ...rest: NoInfer<ChildInput<In>>): Task<Out> {
+    return this.#run.open("child", this.#childDetails(workflow, rest), workflow.name, workflow.output);
   }
 
   /** Like `child`, but waits only until the workflow has started, and never cancels it. */
-  spawn<In>(workflow: Workflow<In, unknown>, ...rest: NoInfer<Input<In, { id: string }>>): Task<void> {
-    return this.#run.open("spawn", this.#childDetails(workflow, split(rest)), workflow.name);
+  spawn<In>(workflow: Workflow<In, unknown>, ...rest: NoInfer<ChildInput<In>>): Task<void> {
+    return this.#run.open("spawn", this.#childDetails(workflow, rest), workflow.name);
   }
 
   /**
@@ -303,17 +323,17 @@ export class Flow {
     return new Date(this.#run.time);
   }
 
-  /** A number from 0 up to 1, which is the same in a replay. It is not fit for secrets. */
+  /**
+   * A number from 0 up to 1, which is the same in a replay. It is not fit for secrets. To add or remove a draw needs a
+   * patch, as it does for a step.
+   */
   random(): number {
-    return Number(this.#draw().readBigUInt64BE() >> 11n) / 2 ** 53;
+    return fractionOf(this.#run.draw());
   }
 
   /** A random UUID, which is the same in a replay. */
   uuid(): string {
-    const bytes = this.#draw();
-    bytes.writeUInt8((bytes.readUInt8(6) & 0x0f) | 0x40, 6);
-    bytes.writeUInt8((bytes.readUInt8(8) & 0x3f) | 0x80, 8);
-    return bytes.toString("hex", 0, 16).replace(/(.{8})(.{4})(.{4})(.{4})/, "$1-$2-$3-$4-");
+    return uuidOf(this.#run.draw());
   }
 
   /** Whether the run has been cancelled, so that waits and new steps throw `Cancelled`. */
@@ -356,13 +376,16 @@ export class Flow {
     this.#run.patch(checkedName(name), { mayBeNew: true, isRequired: false });
   }
 
-  #draw(): Buffer {
-    this.#run.checkActive();
-    return createHash("sha256").update(`${this.#shared.seed}:${this.#shared.draws++}`).digest();
-  }
-
-  #childDetails(workflow: Workflow<never, unknown>, [input, { id }]: [unknown, { id: string }]): unknown[] {
-    return [this.#flags, workflow.name, checkedText(id), written(workflow.name, workflow.input, input)];
+  #childDetails(workflow: Workflow<never, unknown>, rest: readonly unknown[]): unknown[] {
+    const hasInput = rest.length > 1 || (rest.length === 1 && !isOptions(workflow, rest[0]));
+    const [input, { id, join } = {}] = (hasInput ? rest : [null, ...rest]) as [unknown, ChildOptions?];
+    const flags = this.#flags | (join ? JOINING : 0);
+    return [
+      flags,
+      workflow.name,
+      id === undefined ? null : checkedText(id),
+      written(workflow.name, workflow.input, input),
+    ];
   }
 
   #race(sides: readonly Side<unknown>[]): Task<unknown> {
@@ -416,9 +439,10 @@ export function begin(definition: Definition, [id, seed, sent, journaledPatches]
     hasBegunAny = true;
     trackPromises(PlainPromise.prototype);
     wrapCombinators();
+    replaceClocksAndDraws();
   }
   const main = async (): Promise<void> => {
-    const shared = { run, id, seed, input, draws: 0, hasNamedUndo: false, compensations: 0 };
+    const shared = { run, id, input, hasNamedUndo: false, compensations: 0 };
     let value: unknown;
     try {
       value = run.read(0, input, sent);
@@ -443,6 +467,6 @@ export function begin(definition: Definition, [id, seed, sent, journaledPatches]
       run.pause(`cannot write the output of \`${name}\`: ${messageOf(error)}`);
     }
   };
-  const run = new Run(name, logger, journaledPatches, () => void main());
+  const run = new Run(name, logger, seed, journaledPatches, () => void main());
   return run;
 }

@@ -5,7 +5,7 @@ export type { ClientOptions, Delivery, RunOptions, Status, Unsuccessful } from "
 export { type Cluster, loadCluster } from "./cluster.js";
 export { Cancelled, Failure, TimedOut } from "./failure.js";
 export type { FailureKind, FailureOptions, Logger } from "./failure.js";
-export type { CallOptions, Chain, Flow, Retry, Side, StepOptions } from "./flow.js";
+export type { CallOptions, Chain, ChildOptions, Flow, Retry, Side, StepOptions } from "./flow.js";
 export type { History, RunEvent, RunFilter, Runs, RunState, RunSummary, StepRecord } from "./history.js";
 export { BadValue, type Integer, type Json } from "./json.js";
 export { withLocalCluster } from "./local.js";

@@ -1,8 +1,10 @@
 /** One run's suspended code, which is given one result at a time, and comes to rest after each. */
 
-import { textFor, valueFrom } from "./additions.js";
 import { AsyncResource } from "node:async_hooks";
+import { createHash } from "node:crypto";
 
+import { textFor, valueFrom } from "./additions.js";
+import { OWN } from "./ambient.js";
 import { Branch } from "./branch.js";
 import { addResults, currentContext, resultsReceived, runAs } from "./context.js";
 import { Abandoned, fromWire, type Logger, messageOf, shorten, type WireFailure } from "./failure.js";
@@ -50,6 +52,11 @@ export class Run {
   isOver = false;
   unfit: string | undefined;
   #isActive = false;
+  #isReading = false;
+  #draws = 0;
+  /** By package, so that a library which draws only now and then, as a tracer does, shifts nobody else's. */
+  #otherDraws: Map<string, number> | undefined;
+  #hasUntoldDraws = false;
   #commands: unknown[] = [];
   #number = 0;
   #begin: (() => void) | undefined;
@@ -68,6 +75,7 @@ export class Run {
   constructor(
     readonly name: string,
     readonly logger: Logger,
+    readonly seed: string,
     journaledPatches: string[],
     begin: () => void,
   ) {
@@ -79,11 +87,42 @@ export class Run {
     }
   }
 
+  /** Whether the code in this run's context is the workflow's own, and so will be replayed. */
+  get isRunningCode(): boolean {
+    return this.#isActive && !this.#isReading;
+  }
+
+  /** The flow's next random bytes. */
+  draw(): Buffer {
+    this.checkActive();
+    this.#hasUntoldDraws = true;
+    return createHash("sha256").update(`${this.seed}:${this.#draws++}`).digest();
+  }
+
+  /** The next random bytes for a package that has asked the platform. */
+  drawFor(name: string): Buffer {
+    const draws = (this.#otherDraws ??= new Map<string, number>());
+    const count = (draws.get(name) ?? 0) + 1;
+    draws.set(name, count);
+    this.#hasUntoldDraws ||= name === OWN;
+    return createHash("sha256").update(`${this.seed}:${name}:${count}`).digest();
+  }
+
+  read<T>(number: number, schema: Schema<T> | undefined, sent: Json): T {
+    // A replay reads a value less often than the first run did, so a default must not count as a draw.
+    this.#isReading = true;
+    try {
+      return this.#read(number, schema, sent);
+    } finally {
+      this.#isReading = false;
+    }
+  }
+
   /**
    * Journals a reading that a replay might not repeat: one with a default that is random or comes from the clock, or one
    * with `undefined`, which earlier nodes and SDKs take for null.
    */
-  read<T>(number: number, schema: Schema<T> | undefined, sent: Json): T {
+  #read<T>(number: number, schema: Schema<T> | undefined, sent: Json): T {
     const [journaled, pinned] = [READING, PINNED].map((kind) => this.#readings?.get(`${kind}${number}`));
     if (journaled !== undefined) return withPinned(read(schema, valueFrom(sent, journaled)), pinned);
     if (this.isReplaying || pinned !== undefined) {
@@ -143,6 +182,10 @@ export class Run {
         // A replay shows that this SDK knows its own patch, even if a later build's code has no need of it.
         const endsReplay = decisions.length === activations.length - 2;
         if (endsReplay && this.#journaledPatches.includes(SEPARATE_BRANCHES)) this.separatesBranches();
+        if (this.#hasUntoldDraws && !this.isOver) {
+          this.#commands.unshift(["drew", this.#draws, this.#otherDraws?.get(OWN) ?? 0]);
+          this.#hasUntoldDraws = false;
+        }
         decisions.push(this.#commands);
         this.#commands = [];
       }

@@ -32,6 +32,8 @@ export interface Step<in In, out Out> extends Declared<In, Out> {
 /** A workflow, which a client or another workflow can start. */
 export interface Workflow<in In, out Out> extends Declared<In, Out> {
   readonly kind: "workflow";
+  /** @internal Is set only if this program has its code. */
+  readonly takesNoInput?: boolean;
 }
 
 /** A kind of message that a workflow can wait for. */
@@ -277,14 +279,12 @@ export class Service {
   workflow(name: string, second: unknown, third?: unknown): Workflow<unknown, unknown> {
     const options = (third ? second : {}) as WorkflowOptions<unknown, unknown>;
     checkOptions(name, options, ["input", "output", "limit", "expose", "signals", "views"]);
-    const workflow = this.#names.workflow(name, options);
+    const code = checkedCode(name, third ?? second);
+    const workflow = { ...this.#names.workflow(name, options), takesNoInput: code.length < 2 && !options.input };
     const signals = Object.fromEntries((options.signals ?? []).map((it) => [it.name, describe(it.schema)]));
     const views = options.views?.map((it) => [it.name, describe(it.schema)] as const);
     const settings = { exposed: Boolean(options.expose), signals, ...(views && { views: Object.fromEntries(views) }) };
-    this.#define(
-      { ...workflow, section: "workflows", settings, code: checkedCode(name, third ?? second) },
-      options.limit,
-    );
+    this.#define({ ...workflow, section: "workflows", settings, code }, options.limit);
     for (const it of options.signals ?? []) this.#signalCheck.add(name, it.name, it.schema, signals[it.name] ?? {});
     if (this.#signalCheck.isNeeded && !this.definitions.has(`${this.name}/${SIGNAL_CHECK}`)) {
       this.handler(SIGNAL_CHECK, (_, asked: Parameters<SignalCheck["answer"]>[0]) => this.#signalCheck.answer(asked));

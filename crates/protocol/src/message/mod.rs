@@ -323,6 +323,8 @@ pub struct Kin {
     pub wants_to_subscribe: bool,
     /// Whether a retryable refusal is provisional, so that the next such copy runs the step again.
     pub retries_in_place: bool,
+    /// The idempotency key of the refused call that the chain's first step tries again.
+    pub earlier_key: Option<crate::CallKey>,
     /// For the run's history.
     pub calls: Vec<CallAttempts>,
 }
@@ -334,8 +336,8 @@ impl Kin {
     }
 
     pub(crate) fn of_run(original: RunId) -> Box<Kin> {
-        let (ancestors, waiters, wants_to_subscribe, retries_in_place, calls) = Default::default();
-        Box::new(Kin { original, first_run: original, ancestors, waiters, wants_to_subscribe, retries_in_place, calls })
+        let (ancestors, waiters, wants_to_subscribe, retries_in_place, earlier_key, calls) = Default::default();
+        Box::new(Kin { original, first_run: original, ancestors, waiters, wants_to_subscribe, retries_in_place, earlier_key, calls })
     }
 }
 

@@ -50,9 +50,9 @@ class Children:
     _given_up: set[tuple[str, str]] = field(default_factory=set)
     """The workflows and ids of those that were in the way."""
 
-    def explain_cancellation(self, workflow: str, id: str, cancellation: Failure) -> Failure | None:
+    def explain_cancellation(self, workflow: str, id: str | None, cancellation: Failure) -> Failure | None:
         """Nobody has asked for such a cancellation, so it must not pass for that of the run which joins the child."""
-        if (workflow, id) not in self._given_up:
+        if id is None or (workflow, id) not in self._given_up:
             return None
         failure = defect(
             f"`{workflow}` with id `{id}` was given up after its `gather` failed, since later work shares a key with"
@@ -82,7 +82,7 @@ class Children:
         for number in [it for it in self.discarded if it in self.open]:
             child = self.open[number]
             others = [it for it in later if it[1] > number]
-            if any(it[0] == "child" and it[3:5] == child[3:5] for it in others):
+            if child[4] is not None and any(it[0] == "child" and it[3:5] == child[3:5] for it in others):
                 self.discarded.remove(number)
             elif any(self._is_second_try(it, child) for it in others):
                 found.append(number)

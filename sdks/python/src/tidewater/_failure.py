@@ -11,7 +11,7 @@ INTERRUPTIONS = KeyboardInterrupt, GeneratorExit
 """Any other exception is the code's own, even if it is no `Exception`, as an extension's panic is not."""
 
 _LONGEST_REASON = 4096
-_DEFAULTS = {"kind": "terminal", "keep_writes": False, "in_doubt": False}
+_DEFAULTS = {"kind": "terminal", "keep_writes": False, "new_key": False, "in_doubt": False}
 
 
 class Failure(Exception):
@@ -19,14 +19,20 @@ class Failure(Exception):
 
     A `retryable` one is tried again by a step that has a `Retry`. With `keep_writes`, a handler's writes are logged
     although it fails, as for a declined card.
+
+    The next try of an idempotent call has the same idempotency key. Ask for a `new_key` only if the external system has
+    said that it did nothing, and would give that key the same refusal again.
     """
 
-    def __init__(self, reason: str, *, retryable: bool = False, keep_writes: bool = False) -> None:
+    def __init__(
+        self, reason: str, *, retryable: bool = False, keep_writes: bool = False, new_key: bool = False
+    ) -> None:
         super().__init__(reason)
         self.reason = str(reason)
         self.kind = "retryable" if retryable else "terminal"
         """One of `terminal`, `retryable`, `defect`, `cancelled`, `over-limit` and `killed`."""
         self.keep_writes = keep_writes
+        self.new_key = new_key
         self.in_doubt = False
         """Whether some of the work may have been done all the same."""
 
@@ -60,6 +66,8 @@ def to_wire(failure: Failure) -> Json:
         wire["in_doubt"] = True
     if failure.keep_writes:
         wire["keep_writes"] = True
+    if failure.new_key:
+        wire["new_key"] = True
     return wire
 
 

@@ -12,10 +12,11 @@ from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
 from typing import Any, Generic, NoReturn, TypeVar, overload
 
+from ._ambient import replace_clocks_and_draws
 from ._failure import INTERRUPTIONS, Failure, defect, failure_in, from_wire, report, to_wire
 from ._groups import watch_groups
 from ._json import BadValue, Codec, Json, LossyValue, text
-from ._run import ACCOUNTED_FOR, SHIELDED, Run
+from ._run import ACCOUNTED_FOR, JOINING, SHIELDED, Run
 from ._service import Definition, Limiter, Signal, Span, Step, View, Workflow, checked_count, checked_name, milliseconds
 from ._unawaited import Origin, note_made, note_unawaited, watch_coroutines
 from ._values import codec_of
@@ -153,7 +154,8 @@ class Flow:
     """A workflow's handle on the runtime.
 
     A workflow is replayed from its journal. So it must await only what comes from here, with asyncio's combinators and
-    `asyncio.sleep`, and decide only by its input and those results.
+    `asyncio.sleep`, and decide only by its input and those results. In its code, `time`, `datetime`, `random` and
+    `uuid` give the time of `now` and draws that a replay repeats.
     """
 
     __slots__ = ("_flags", "_run", "_shared")
@@ -247,32 +249,53 @@ class Flow:
         return _Permit(self._run, self._flags, limiter.name, text(key))
 
     @overload
-    def child(self, workflow: Workflow[None, T], *, id: str) -> Coroutine[Any, Any, T]: ...
+    def child(
+        self, workflow: Workflow[None, T], *, id: str | None = ..., join: bool = ...
+    ) -> Coroutine[Any, Any, T]: ...
     @overload
-    def child(self, workflow: Workflow[First, T], input: First, *, id: str) -> Coroutine[Any, Any, T]: ...
-    def child(self, workflow: Workflow[Any, T], input: object = None, *, id: str) -> Coroutine[Any, Any, T]:
-        """Starts a workflow, or joins the one with this id and input, and waits. Cancelling the wait cancels it."""
+    def child(
+        self, workflow: Workflow[First, T], input: First, *, id: str | None = ..., join: bool = ...
+    ) -> Coroutine[Any, Any, T]: ...
+    def child(
+        self, workflow: Workflow[Any, T], input: object = None, *, id: str | None = None, join: bool = False
+    ) -> Coroutine[Any, Any, T]:
+        """Starts a workflow, and waits for its end. Cancelling the wait cancels the child.
+
+        Its id is derived from this run's. Give an `id` only if others must find the child by it. That fails if anyone
+        but this run has taken the id, unless you ask to `join` that workflow, whose input must then be the same.
+        """
         note_made(self._run, sys._getframe(1))
         written = _written(workflow._input, input, workflow.name)
-        details = workflow, text(id), written
-        return self._await_child(self._shared.compensations, self._run.unsent.add(workflow.name), *details)
+        details = workflow, id if id is None else text(id), written
+        return self._joining(join)._await_child(
+            self._shared.compensations, self._run.unsent.add(workflow.name), *details
+        )
 
-    async def _await_child(self, built_at: int, ticket: int, workflow: Workflow[Any, T], id: str, input: Json) -> T:
+    async def _await_child(self, built_at: int, ticket: int, workflow: Workflow[Any, T], id: Json, input: Json) -> T:
         try:
             return await self._send(built_at, ticket, "child", workflow.name, id, input, codec=workflow._output)  # type: ignore[no-any-return]
         except BadValue as error:
             await self._pause(f"`{workflow.name}` has succeeded, but its result cannot be read: {error}")
 
     @overload
-    def spawn(self, workflow: Workflow[None, Any], *, id: str) -> Coroutine[Any, Any, None]: ...
+    def spawn(
+        self, workflow: Workflow[None, Any], *, id: str | None = ..., join: bool = ...
+    ) -> Coroutine[Any, Any, None]: ...
     @overload
-    def spawn(self, workflow: Workflow[T, Any], input: T, *, id: str) -> Coroutine[Any, Any, None]: ...
-    def spawn(self, workflow: Workflow[Any, Any], input: object = None, *, id: str) -> Coroutine[Any, Any, None]:
+    def spawn(
+        self, workflow: Workflow[T, Any], input: T, *, id: str | None = ..., join: bool = ...
+    ) -> Coroutine[Any, Any, None]: ...
+    def spawn(
+        self, workflow: Workflow[Any, Any], input: object = None, *, id: str | None = None, join: bool = False
+    ) -> Coroutine[Any, Any, None]:
         """Like `child`, but waits only until the workflow has started, and never cancels it."""
         note_made(self._run, sys._getframe(1))
         written = _written(workflow._input, input, workflow.name)
-        details = workflow.name, text(id), written
-        return self._send(self._shared.compensations, self._run.unsent.add(workflow.name), "spawn", *details)
+        details = "spawn", workflow.name, id if id is None else text(id), written
+        return self._joining(join)._send(self._shared.compensations, self._run.unsent.add(workflow.name), *details)
+
+    def _joining(self, join: bool) -> Flow:
+        return Flow(self._shared, self._flags | JOINING) if join else self
 
     async def continue_as(self, input: object = None) -> NoReturn:
         """Ends this code, and starts the workflow afresh under the same id, with the signals that are unread."""
@@ -286,7 +309,10 @@ class Flow:
         return _EPOCH + timedelta(milliseconds=self._run.time_ms)
 
     def random(self) -> float:
-        """A number from 0 up to 1, which is the same in a replay. It is not fit for secrets."""
+        """A number from 0 up to 1, which is the same in a replay. It is not fit for secrets.
+
+        To add or remove a draw needs a patch, as it does for a step.
+        """
         return (int.from_bytes(self._draw()[:8]) >> 11) / (1 << 53)
 
     def uuid(self) -> uuid.UUID:
@@ -347,7 +373,9 @@ def begin(definition: Definition, id: str, seed: str, input: Json, patches: list
     replace_wait_for()
     watch_groups()
     watch_coroutines()
+    replace_clocks_and_draws()
     run = Run(definition.declared.name, seed, patches, time_ms)  # type: ignore[abstract]
+    run.package = getattr(definition.code and definition.code.function, "__module__", "").partition(".")[0]
     run.create_task(_main(definition, Flow(_Shared(run, id, definition.declared._input)), input))
     return run
 

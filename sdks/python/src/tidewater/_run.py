@@ -12,6 +12,7 @@ from collections import deque
 from collections.abc import AsyncGenerator, Callable, Coroutine
 from typing import Any, NoReturn, TypeAlias
 
+from ._ambient import Ambient
 from ._changes import text_for, value_from
 from ._children import Children
 from ._failure import Failure, failure_in, from_wire, log, report, shorten
@@ -31,7 +32,7 @@ _ENDS_A_SLEEP = asyncio.futures._set_result_unless_cancelled  # type: ignore[att
 # Each round lets the `finally` blocks of forgotten code pass one more `await`.
 _CLOSING_ROUNDS = 16
 
-SHIELDED, ACCOUNTED_FOR = 1, 2
+SHIELDED, ACCOUNTED_FOR, JOINING = 1, 2, 4
 
 # The SDK's own patch. In a journal without it, the code may have read a result after giving it up.
 _REVOCATION = "tidewater.revocation"
@@ -69,13 +70,15 @@ class _Timer(asyncio.TimerHandle):
     sleeper: asyncio.Future[Any] | None
 
 
-class Run(asyncio.AbstractEventLoop):
+class Run(Ambient, asyncio.AbstractEventLoop):
     def __init__(self, name: str, seed: str, patches: list[str], time_ms: int) -> None:
-        self.name, self.seed, self.draws = name, seed, 0
+        Ambient.__init__(self, seed, time_ms)
+        self.name, self.draws = name, 0
+        self._told_draws = 0, 0
         self._journaled_patches = patches
         self._readings = dict(it.split(" ", 2)[1:] for it in patches if it.startswith(_READING))
         self._patches: dict[str, bool] = {}
-        self.time_ms = self._began_ms = time_ms
+        self._began_ms = time_ms
         self.is_cancelled = self.is_replaying = self.is_over = False
         self.unfit: str | None = None
         self.commands: list[Json] = []
@@ -121,6 +124,9 @@ class Run(asyncio.AbstractEventLoop):
             sys.set_coroutine_origin_tracking_depth(origin_frames)
         if not self.is_over and not self._waits:
             self.pause(f"`{self.name}` waits for something that is not from its flow")
+        if not self.is_over and (draws := (self.draws, self.count_other_draws())) != self._told_draws:
+            self._told_draws = draws
+            self.commands.insert(0, ("drew", *draws))
         commands, self.commands = self.commands, []
         return commands
 
@@ -178,6 +184,14 @@ class Run(asyncio.AbstractEventLoop):
 
     def read(self, number: int, codec: Codec, value: Json) -> Any:
         """Journals what the type fills in by chance or by the clock, so that every replay reads the same."""
+        # A replay reads a value less often than the first run did, so a default must not count as a draw.
+        self.is_suspended = True
+        try:
+            return self._read(number, codec, value)
+        finally:
+            self.is_suspended = False
+
+    def _read(self, number: int, codec: Codec, value: Json) -> Any:
         if self._readings and str(number) in self._readings:
             filled = value_from(value, self._readings[str(number)])
             return read_filled(self._drawing_once(codec, value), value, filled)

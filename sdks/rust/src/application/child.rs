@@ -2,14 +2,14 @@
 //!
 //! To its parent, a child is a chain of one step. So it starts, and its result comes back, before anything is saved.
 
-use std::{collections::BTreeMap, future::poll_fn};
+use std::{borrow::Cow, collections::BTreeMap, future::poll_fn};
 
 use bytes::Bytes;
 use futures_util::TryFutureExt;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Failure, Flow, Value, Workflow,
+    ChildId, Failure, Flow, Value, Workflow,
     branch::Own,
     child_twins::ChildInput,
     compensation::Round,
@@ -31,6 +31,8 @@ pub struct ChildStep {
     pub awaited_at: Option<u32>,
     /// The parent's workflow and id, which a later run may have too.
     pub parent_key: Bytes,
+    /// Whether it may join a workflow that another run or a client has started.
+    pub may_join: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,15 +56,17 @@ impl Drop for Awaited<'_> {
 }
 
 impl Flow {
-    /// Starts a workflow under `id`, or joins the one that has that id and an equal input, and waits for its end.
-    /// Cancelling this workflow cancels a child that it started, and only stops waiting for one that it joined.
-    pub fn child<Input: Value, Output: Value>(
+    /// Starts a workflow and waits for its end. Cancelling this workflow cancels the child.
+    ///
+    /// With `None` for `id`, the child gets an id that is derived from this run's. Give one only if others must find the
+    /// child by it. That fails if anyone but this run has taken the id, unless the handle is [`joining`](Self::joining).
+    pub fn child<'a, Input: Value, Output: Value>(
         &self,
         workflow: &Workflow<Input, Output>,
-        id: &str,
+        id: impl ChildId<'a>,
         input: &Input,
     ) -> impl Future<Output = Result<Output, Failure>> {
-        let built = self.round();
+        let (built, id) = (self.round(), id.given());
         let future = async move {
             let (position, output) = self.begin_child(built, workflow, id, input, Purpose::AwaitEnd).await?;
             Ok(decode_result(&output, position, Some(self)))
@@ -71,21 +75,27 @@ impl Flow {
     }
 
     /// Like [`child`](Self::child), but waits only until the workflow has started, and never cancels it.
-    pub fn spawn<Input: Value, Output: Value>(
+    pub fn spawn<'a, Input: Value, Output: Value>(
         &self,
         workflow: &Workflow<Input, Output>,
-        id: &str,
+        id: impl ChildId<'a>,
         input: &Input,
     ) -> impl Future<Output = Result<(), Failure>> {
-        let built = self.round();
+        let (built, id) = (self.round(), id.given());
         Own { future: self.begin_child(built, workflow, id, input, Purpose::Start).map_ok(drop) }
+    }
+
+    /// A handle whose [`child`](Self::child) and [`spawn`](Self::spawn) join a workflow that someone else has started under
+    /// that id, with an equal input. If that has ended, the work is not done again. Giving up the wait does not cancel it.
+    pub fn joining(&self) -> Flow {
+        Flow { may_join: true, ..self.clone() }
     }
 
     async fn begin_child<Input: Value, Output: Value>(
         &self,
         built: Round,
         workflow: &Workflow<Input, Output>,
-        id: &str,
+        id: Option<&str>,
         input: &Input,
         purpose: Purpose,
     ) -> Result<(u32, Bytes), Failure> {
@@ -93,6 +103,7 @@ impl Flow {
             let name = full_name(workflow.service, workflow.name);
             return Box::pin(self.ask_for_child(built, (name, id), || encode(input), purpose)).await;
         }
+        let id = &*id.map_or_else(|| self.next_child_id().into(), Cow::Borrowed);
         self.run_child(built, || self.child_target(workflow, id), id, || encode(input), purpose).await
     }
 
@@ -138,13 +149,14 @@ impl Flow {
 
     pub(super) fn child_step(&self, id: &str, input: Bytes, purpose: Purpose) -> ChildStep {
         let parent_key = row_key::of_run(self.shared.workflow, self.id());
-        ChildStep { id: id.into(), input, purpose, awaited_at: None, parent_key }
+        ChildStep { id: id.into(), input, purpose, awaited_at: None, parent_key, may_join: self.may_join }
     }
 
     fn cancel_child(&self, position: u32) {
         let cancel = self.exchange().children.get_mut(&position).and_then(Option::take);
         if let Some((target, step)) = cancel {
             self.accounted_for().send(&target, codec::encode(&step));
+            self.exchange().permits.note_given_up(position);
             self.exchange()
                 .cancelled_children
                 .insert(position, ChildInput { workflow: target.hop.handler, input: step.input });

@@ -14,6 +14,9 @@ use super::{
 };
 use crate::{Labels, Outcome, WallTime};
 
+/// Stands around the successor's generation, at the beginning of [`Handover::leftovers`]. Stored handovers have no field for it.
+const AROUND_GENERATION: char = '\u{2}';
+
 /// What a run's code hands to its successor's.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[doc(hidden)]
@@ -30,7 +33,12 @@ pub struct Handover {
 impl Handover {
     /// What the earlier runs have left behind, as the end of a failure's reason.
     pub fn leftovers(&self) -> String {
-        of_earlier_runs(split_unsent(&self.leftovers).1)
+        of_earlier_runs(split_unsent(self.generation_and_lists().1).1)
+    }
+
+    fn generation_and_lists(&self) -> (u64, &str) {
+        let parts = self.leftovers.strip_prefix(AROUND_GENERATION).and_then(|it| it.split_once(AROUND_GENERATION));
+        parts.and_then(|(number, lists)| Some((number.parse().ok()?, lists))).unwrap_or((1, &self.leftovers))
     }
 }
 
@@ -78,7 +86,7 @@ impl Exchange {
             unread,
             latest_time: inbox.latest,
             is_cancelled: inbox.is_cancelled,
-            leftovers,
+            leftovers: format!("{AROUND_GENERATION}{}{AROUND_GENERATION}{leftovers}", self.generation + 1),
             labels: self.labels.clone(),
         })
     }
@@ -94,7 +102,9 @@ impl Exchange {
         (self.inbox.latest, self.inbox.is_cancelled) = (handover.latest_time, handover.is_cancelled);
         self.history.iter_mut().for_each(|history| history.inherit(handover.is_cancelled));
         (self.labels, self.has_new_labels) = (handover.labels.clone(), true);
-        let (unsent, lists) = split_unsent(&handover.leftovers);
+        let (generation, lists) = handover.generation_and_lists();
+        let (unsent, lists) = split_unsent(lists);
+        self.generation = generation;
         (self.ledger.unsent, self.ledger.inherited) = (unsent, lists.into());
     }
 }

@@ -101,7 +101,9 @@ pub trait Outside<Input, Answer>: Send + Sync + 'static {
 
 /// The outside half of an [`Effect`] whose other side drops repeated calls by a key.
 pub trait Idempotent<Input, Answer>: Send + Sync + 'static {
-    /// Runs, with the same key and input, until it gives an answer. No other step in the cluster's life has this key.
+    /// Runs, with the same key and input, until it gives an answer. After a retryable failure, the run's next call with the
+    /// same step key and input has this key too, unless that failure was [`with_new_key`](Failure::with_new_key). No other
+    /// step in the cluster's life has it.
     fn call(&self, key: String, input: Input) -> impl Future<Output = Result<Answer, Unclear>> + Send;
 
     /// An attempt that takes longer is dropped, and is unclear. The default is as in [`Outside::time_limit`].

@@ -85,6 +85,10 @@ impl Execution {
         {
             self.flow.exchange().ledger.standing_in_children.insert(position, marks);
         }
+        if result.outcome.is_err() {
+            let _visit = self.errand.visit();
+            self.flow.exchange().refused_calls.note(command, &mut result);
+        }
         let has_permits = self.flow.exchange().permits.is_in_use();
         let is_taken = has_permits && self.flow.take_result_for_permits(position, &result);
         let mut exchange = self.flow.exchange();
@@ -303,6 +307,7 @@ impl Execution {
         exchange.patches.begin_replay(journal.inspect(|line| {
             exchange.permits.expect(line);
             exchange.undo_inputs.expect(line);
+            exchange.draws.expect(line);
             if let Occurrence::CancelledAt { position } = line {
                 exchange.cancelled_at = Some(*position);
             }
@@ -324,14 +329,17 @@ impl Execution {
         self.flow.exchange().patches.is_replaying()
     }
 
-    /// Fails if the journal has a patch that the code lacks.
+    /// Fails if the journal has a patch that the code lacks, or another number of draws.
     pub fn end_replay(&mut self) -> Result<(), String> {
-        self.flow.exchange().patches.end_replay()
+        let exchange = &mut *self.flow.exchange();
+        exchange.patches.end_replay().and(exchange.draws.end_replay())
     }
 
     /// The patches that the code has met and the journal lacks.
     pub fn take_fresh_patches(&mut self) -> Vec<Occurrence> {
-        self.flow.exchange().patches.take_fresh()
+        let exchange = &mut *self.flow.exchange();
+        exchange.draws.take_news().into_iter().for_each(|line| exchange.patches.add_fresh(line));
+        exchange.patches.take_fresh()
     }
 
     /// All of the code's labels, if it has changed any since this was last called.
@@ -378,6 +386,8 @@ impl Execution {
     /// Before the code first runs.
     pub fn inherit(&mut self, handover: &Handover) {
         self.flow.exchange().inherit(handover);
+        let child_ids = self.history().is_some().then(|| self.flow.child_ids());
+        self.history().into_iter().zip(child_ids).for_each(|(mut history, ids)| history.child_ids = ids);
     }
 
     pub fn leftovers(&self, has_succeeded: bool, catalog: &Catalog) -> Leftovers {
@@ -404,6 +414,8 @@ impl Execution {
     }
 
     pub fn take_commands(&mut self) -> SmallVec<[(u32, Command); 1]> {
-        std::mem::take(&mut self.flow.exchange().commands)
+        let exchange = &mut *self.flow.exchange();
+        exchange.commands.iter_mut().for_each(|(_, command)| exchange.refused_calls.pass_on(command));
+        std::mem::take(&mut exchange.commands)
     }
 }

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use super::child_twins::Undone;
 use crate::{
-    Value,
+    CallKey, Value,
     door::{self, Guarded},
     frames::{self, FailureKind},
     value,
@@ -49,6 +49,8 @@ enum Kind {
     CancelledInDoubt,
     /// How a cancelled run ends if it has sent undos, of which its parent must know. No code and no client sees it.
     AfterUndos(Box<(Kind, Undone)>),
+    /// An idempotent call's refusal, with the key for the next try. `None` asks for a new key. No workflow's code sees it.
+    WithNextKey(Box<(Kind, Option<CallKey>)>),
 }
 
 impl Failure {
@@ -60,6 +62,13 @@ impl Failure {
     /// A refusal that may pass, so that [`Flow::retry`](super::Flow::retry) tries again.
     pub fn retryable(reason: impl Into<String>) -> Failure {
         Failure { kind: Kind::Retryable, ..Failure::new(reason) }
+    }
+
+    /// Gives the next try of an [idempotent](super::Idempotent) call a new key. Without this, it has the refused call's.
+    ///
+    /// Use it only if the external system has said that it did nothing, and would give that key the same refusal again.
+    pub fn with_new_key(self) -> Failure {
+        if self.is_retryable() { self.with_next_key(None) } else { self }
     }
 
     /// Keeps the handler's writes, for a refusal that must itself be recorded, such as a declined card.
@@ -151,12 +160,12 @@ impl Failure {
     /// For the failure of a step that was given this `input` by the step before it.
     #[doc(hidden)]
     pub fn part_way(self, input: &Bytes) -> Failure {
-        if self.is_retryable() { Failure { kind: Kind::HalfDone(Box::new(input.clone())), ..self } } else { self }
+        if self.is_retryable() { self.with_kind(Kind::HalfDone(Box::new(input.clone()))) } else { self }
     }
 
     /// The input from which a chain that was refused [part of the way](Self::part_way) may go on.
     pub(crate) fn input_to_resume(&self) -> Option<&Bytes> {
-        if let Kind::HalfDone(input) = &self.kind { Some(input) } else { None }
+        if let Kind::HalfDone(input) = self.kind() { Some(input) } else { None }
     }
 
     /// How a parent is told of a child's success, if that child's ending lists work that may still stand.
@@ -172,7 +181,41 @@ impl Failure {
     }
 
     fn kind(&self) -> &Kind {
-        if let Kind::AfterUndos(inner) = &self.kind { &inner.0 } else { &self.kind }
+        let kind = if let Kind::AfterUndos(inner) = &self.kind { &inner.0 } else { &self.kind };
+        if let Kind::WithNextKey(inner) = kind { &inner.0 } else { kind }
+    }
+
+    /// Keeps the key for the next try.
+    fn with_kind(mut self, kind: Kind) -> Failure {
+        match &mut self.kind {
+            Kind::WithNextKey(inner) => inner.0 = kind,
+            plain => *plain = kind,
+        }
+        self
+    }
+
+    fn with_next_key(mut self, key: Option<CallKey>) -> Failure {
+        self.take_next_key();
+        Failure { kind: Kind::WithNextKey(Box::new((self.kind, key))), ..self }
+    }
+
+    fn asks_for_new_key(&self) -> bool {
+        matches!(&self.kind, Kind::WithNextKey(inner) if inner.1.is_none())
+    }
+
+    /// For the failure of an idempotent call that had this key.
+    #[doc(hidden)]
+    pub fn passing_on(self, key: CallKey) -> Failure {
+        if self.is_retryable() && !self.asks_for_new_key() { self.with_next_key(Some(key)) } else { self }
+    }
+
+    /// Removes the idempotency key that the next try should have, if it is not to have a new one.
+    #[doc(hidden)]
+    pub fn take_next_key(&mut self) -> Option<CallKey> {
+        let Kind::WithNextKey(inner) = &mut self.kind else { return None };
+        let key = inner.1.take();
+        self.kind = inner.0.clone();
+        key
     }
 
     /// For a run's own failure. Runtime version 22 cannot read it.
@@ -200,7 +243,7 @@ impl Failure {
 
     /// For a journal that has no room for values.
     pub(crate) fn without_value(self) -> Failure {
-        match self.kind {
+        match self.kind() {
             Kind::HalfDone(_) => self.for_good(),
             Kind::DoneInDoubt(_) => Failure::done_in_doubt(Bytes::new()),
             _ => self,
@@ -211,7 +254,7 @@ impl Failure {
     #[doc(hidden)]
     pub fn of_step(self) -> Failure {
         if self.input_to_resume().is_some() || self.is_provisional() {
-            Failure { kind: Kind::Retryable, ..self }
+            self.with_kind(Kind::Retryable)
         } else {
             self
         }
@@ -220,18 +263,18 @@ impl Failure {
     /// For the failure of a step that is being tried again in place.
     #[doc(hidden)]
     pub fn provisionally(self) -> Failure {
-        if self.is_retryable() { Failure { kind: Kind::Provisional, ..self } } else { self }
+        if self.is_retryable() { self.with_kind(Kind::Provisional) } else { self }
     }
 
     #[doc(hidden)]
     pub fn is_provisional(&self) -> bool {
-        self.kind == Kind::Provisional
+        *self.kind() == Kind::Provisional
     }
 
     /// The same refusal, but one that nobody should try again.
     pub(crate) fn for_good(self) -> Failure {
-        let may_pass = matches!(self.kind, Kind::Retryable | Kind::HalfDone(_));
-        if may_pass { Failure { kind: Kind::Terminal, ..self } } else { self }
+        let may_pass = matches!(self.kind(), Kind::Retryable | Kind::HalfDone(_));
+        if may_pass && !matches!(self.kind, Kind::AfterUndos(_)) { Failure { kind: Kind::Terminal, ..self } } else { self }
     }
 
     /// Whether this passes on a failure that had this reason, as it is or with more words around it.
@@ -240,7 +283,7 @@ impl Failure {
     }
 
     pub(crate) fn size(&self) -> usize {
-        let value = if let Kind::HalfDone(value) | Kind::DoneInDoubt(value) = &self.kind { value.len() } else { 0 };
+        let value = if let Kind::HalfDone(value) | Kind::DoneInDoubt(value) = self.kind() { value.len() } else { 0 };
         self.reason.len() + value
     }
 
@@ -287,9 +330,8 @@ impl Failure {
     /// As a worker is told of it, or tells of it.
     pub(crate) fn to_frame(&self) -> frames::Failure<'_> {
         let kind = match self.kind() {
-            Kind::Terminal | Kind::InDoubt | Kind::HalfDone(_) | Kind::DoneInDoubt(_) | Kind::AfterUndos(_) => {
-                FailureKind::Terminal
-            }
+            Kind::Terminal | Kind::InDoubt | Kind::HalfDone(_) | Kind::DoneInDoubt(_) => FailureKind::Terminal,
+            Kind::AfterUndos(_) | Kind::WithNextKey(_) => FailureKind::Terminal,
             Kind::Retryable | Kind::Provisional => FailureKind::Retryable,
             Kind::Defect | Kind::DefectAfterCall => FailureKind::Defect,
             Kind::Cancelled | Kind::CancelledInDoubt => FailureKind::Cancelled,
@@ -297,13 +339,13 @@ impl Failure {
             Kind::Killed => FailureKind::Killed,
         };
         let (in_doubt, keep_writes) = (self.is_in_doubt(), self.keeps_writes);
-        frames::Failure { kind, reason: self.reason().into(), in_doubt, keep_writes }
+        frames::Failure { kind, reason: self.reason().into(), in_doubt, keep_writes, new_key: self.asks_for_new_key() }
     }
 }
 
 #[doc(hidden)]
 impl From<frames::Failure<'_>> for Failure {
-    fn from(frames::Failure { kind, reason, in_doubt, keep_writes }: frames::Failure) -> Failure {
+    fn from(frames::Failure { kind, reason, in_doubt, keep_writes, new_key }: frames::Failure) -> Failure {
         let kind = match (kind, in_doubt) {
             (FailureKind::Killed, _) => Kind::Killed,
             (FailureKind::Defect, true) => Kind::DefectAfterCall,
@@ -315,7 +357,8 @@ impl From<frames::Failure<'_>> for Failure {
             (FailureKind::Cancelled, false) => Kind::Cancelled,
             (FailureKind::OverLimit, false) => Kind::OverLimit,
         };
-        Failure { kind, keeps_writes: keep_writes, ..Failure::new(reason.0) }
+        let failure = Failure { kind, keeps_writes: keep_writes, ..Failure::new(reason.0) };
+        if new_key { failure.with_new_key() } else { failure }
     }
 }
 

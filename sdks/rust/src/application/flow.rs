@@ -28,12 +28,14 @@ use super::{
     patch::Patches,
     permits::Permits,
     proxy::History,
+    refused_calls::RefusedCalls,
     retry::{EndlessRetry, RetryScope},
     route::{InputType, Route, Target},
+    time::Draws,
     undo_inputs::UndoInputs,
 };
 use crate::{
-    ChainResult, HandlerId, Hop, Hops, Keys, Labels, Layout, RuntimeVersion, ShardId, codec, door::Guarded,
+    CallKey, ChainResult, HandlerId, Hop, Hops, Keys, Labels, Layout, RuntimeVersion, ShardId, codec, door::Guarded,
     value::Reader,
 };
 
@@ -46,6 +48,7 @@ pub struct Flow {
     pub(super) shared: Rc<Shared>,
     pub(super) is_shielded: bool,
     pub(super) is_accounted_for: bool,
+    pub(super) may_join: bool,
 }
 
 pub(super) struct Shared {
@@ -92,6 +95,12 @@ pub(super) struct Exchange {
     /// Set once the code has called `continue_as`.
     pub next_input: Option<Bytes>,
     pub is_successor: bool,
+    /// How many runs have come before this one by `continue_as`.
+    pub generation: u64,
+    /// How many children have got their ids from this run.
+    pub derived_children: u32,
+    pub draws: Draws,
+    pub refused_calls: RefusedCalls,
     pub children: Children,
     pub cancelled_children: CancelledChildren,
     pub debts: Debts,
@@ -124,6 +133,8 @@ pub struct Command {
     pub is_accounted_for: bool,
     /// A worker's decision has put its input in the journal already.
     pub is_decided: bool,
+    /// That of the refused call which its first step tries again.
+    pub earlier_key: Option<Box<CallKey>>,
 }
 
 impl Command {
@@ -138,6 +149,7 @@ impl Command {
             input_type,
             is_accounted_for: false,
             is_decided: false,
+            earlier_key: None,
         }
     }
 
@@ -176,7 +188,7 @@ impl Flow {
         let runtime_version = Cell::new(layout.as_ref().map(|it| it.runtime_version).unwrap_or_default());
         let shared =
             Rc::new(Shared { workflow, id: id.into(), home, layout, runtime_version, exchange: RefCell::default() });
-        Flow { shared, is_shielded: false, is_accounted_for: false }
+        Flow { shared, is_shielded: false, is_accounted_for: false, may_join: false }
     }
 
     /// The id that the client gave this workflow.
@@ -239,7 +251,7 @@ impl Flow {
         let is_decided = exchange.history.is_some();
         exchange.commands.push((
             position,
-            Command { hops, keys: keys.build(), digest, input, input_type, is_accounted_for, is_decided },
+            Command { hops, keys: keys.build(), digest, input, input_type, is_accounted_for, is_decided, earlier_key: None },
         ));
         position
     }

@@ -92,6 +92,10 @@ pub enum Occurrence {
         steps: u32,
         age: crate::Micros,
     },
+    /// Linked code has asked for so many random numbers. It wakes no code.
+    Drew {
+        count: u32,
+    },
 }
 
 impl Occurrence {
@@ -103,6 +107,7 @@ impl Occurrence {
                 | Occurrence::Limited { .. }
                 | Occurrence::CancelledAt { .. }
                 | Occurrence::UndoNamed { .. }
+                | Occurrence::Drew { .. }
         )
     }
 
@@ -200,7 +205,8 @@ impl Inbox {
             | Occurrence::StepOver { .. }
             | Occurrence::PartOver { .. }
             | Occurrence::CancelledAt { .. }
-            | Occurrence::UndoNamed { .. } => {}
+            | Occurrence::UndoNamed { .. }
+            | Occurrence::Drew { .. } => {}
         }
         true
     }
@@ -374,6 +380,7 @@ impl fmt::Display for Occurrence {
         match self {
             Occurrence::Granted { awaitable, .. } => awaitable.fmt(formatter),
             Occurrence::Signal { name, id, .. } => write!(formatter, "signal `{name}` with id `{id}`"),
+            Occurrence::Drew { count } => write!(formatter, "a count of {count} random numbers"),
             Occurrence::UndoNamed { .. } => write!(formatter, "an undo's input"),
             Occurrence::Cancelled { .. } | Occurrence::CancelledAt { .. } => write!(formatter, "cancellation"),
             Occurrence::Patched { name, .. } => write!(formatter, "patch `{name}`"),

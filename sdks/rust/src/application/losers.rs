@@ -73,7 +73,11 @@ impl Drop for Unheard<'_> {
             if self.polled_on.get_mut().is_outlived(self.flow.round()) && self.flow.follows_v23() {
                 self.flow.exchange().debts.keep(position);
             }
-            self.flow.exchange().debts.abandon(position);
+            let Exchange { debts, permits, usage, .. } = &mut *self.flow.exchange();
+            debts.abandon(position);
+            if permits.is_in_use() && usage.under_way().any(|it| it == position) {
+                permits.note_given_up(position);
+            }
         }
     }
 }

@@ -5,6 +5,7 @@ mod built_in;
 mod call_queue;
 mod chain;
 mod child;
+mod child_ids;
 mod child_twins;
 mod compensation;
 mod continuation;
@@ -30,6 +31,7 @@ mod permits;
 #[doc(hidden)]
 pub mod proxy;
 mod receipts;
+mod refused_calls;
 mod registry;
 mod retry;
 mod reversals;
@@ -64,6 +66,7 @@ pub use built_in::{
 pub use call_queue::{CallQueue, queued};
 pub use chain::{Chain, Step};
 pub use child::{ChildStep, Purpose};
+pub use child_ids::ChildId;
 pub use continuation::Handover;
 pub use effect::{Effect, Idempotent, Outside, Unclear};
 pub use execution::{Execution, UndosLeft};

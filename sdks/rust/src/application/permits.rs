@@ -5,7 +5,7 @@
 //!
 //! A deploy may add or remove a limit at any time. So the journal says from which position on the run has heeded each one.
 
-use std::{collections::BTreeMap, future::poll_fn, pin::pin, sync::Arc, task::Poll};
+use std::{collections::{BTreeMap, BTreeSet}, future::poll_fn, pin::pin, sync::Arc, task::Poll};
 
 use bytes::Bytes;
 
@@ -30,6 +30,9 @@ use crate::{Catalog, ChainResult, HandlerId, catalog::Limits, codec, value::Read
 /// It leaves room in a row's key and in a dispatcher's id for what goes around it.
 const LONGEST_KEY: usize = 512;
 
+/// A patch of the runtime's own. A journal without it has given such a permit back at once.
+const PERMITS_OUTLAST_STEPS: &str = "tidewater: permits outlast their steps";
+
 #[derive(Default)]
 pub(super) struct Permits {
     /// `None` if the application has no limit.
@@ -48,6 +51,8 @@ struct Books {
     of_chains: BTreeMap<u32, Vec<u32>>,
     /// The positions of the steps whose results no code takes.
     unawaited: Vec<u32>,
+    /// By position, the chains and children that the code has given up and that are not back, each with the tickets kept for it.
+    given_up: BTreeMap<u32, Vec<u32>>,
 }
 
 struct Ticket {
@@ -55,6 +60,16 @@ struct Ticket {
     /// `None` while it waits.
     outcome: Option<Result<(), Failure>>,
     user: User,
+    /// The run's next position when it was granted.
+    granted_at: Option<u32>,
+    /// Once the code has dropped it, the given-up work that it is kept for.
+    kept_for: BTreeSet<u32>,
+}
+
+impl Ticket {
+    fn new(key: String, user: User) -> Ticket {
+        Ticket { key, outcome: None, user, granted_at: None, kept_for: BTreeSet::new() }
+    }
 }
 
 /// Who waits for a ticket.
@@ -82,6 +97,19 @@ impl Permits {
 
     fn books(&mut self) -> &mut Books {
         self.books.get_or_insert_default()
+    }
+
+    /// The code no longer waits for the chain or child at this position, which is still under way.
+    pub fn note_given_up(&mut self, position: u32) {
+        self.books.iter_mut().for_each(|books| _ = books.given_up.insert(position, vec![]));
+    }
+
+    /// The given-up work that was sent while this ticket was held, and for which no other ticket of its queue is kept.
+    fn work_that_outlasts(&mut self, ticket: u32) -> BTreeSet<u32> {
+        let Books { tickets, given_up, .. } = self.books();
+        let Ticket { key, granted_at: Some(granted_at), .. } = &tickets[&ticket] else { return BTreeSet::new() };
+        let uncovered = given_up.range(granted_at..).filter(|(_, kept)| kept.iter().all(|it| tickets[it].key != *key));
+        uncovered.map(|(&position, _)| position).collect()
     }
 
     pub fn is_in_use(&self) -> bool {
@@ -133,7 +161,8 @@ impl Exchange {
     }
 }
 
-/// A place under a [`Limiter`]. Dropping it gives the place back, and so does the end of the run.
+/// A place under a [`Limiter`]. Dropping it gives the place back, and so does the end of the run. If the code has given up
+/// a step or a child that it sent meanwhile, as in a timeout, the place is given back only when that is over.
 #[must_use = "a permit is given back as soon as it is dropped"]
 pub struct Permit {
     flow: Flow,
@@ -145,7 +174,7 @@ impl Drop for Permit {
     fn drop(&mut self) {
         match self.ticket {
             Some(number) if self.flow.is_in_worker() => self.flow.commands().give_up(number),
-            Some(position) => self.flow.give_back(position),
+            Some(position) => self.flow.give_back_after_steps(position),
             None => {}
         }
     }
@@ -240,14 +269,14 @@ impl Flow {
     pub(super) fn send_undo_in_turn(&self, debt: &Debt) -> u32 {
         let limit = self.exchange().limit_on(debt.undo.hop.handler);
         match limit {
-            Some(key) => self.ask_for_ticket(Ticket { key, outcome: None, user: User::Undo }, 1),
+            Some(key) => self.ask_for_ticket(Ticket::new(key, User::Undo), 1),
             None => self.send(&debt.undo, debt.input.clone()),
         }
     }
 
     async fn take_permit(&self, key: String, uses: u32) -> Result<Permit, Failure> {
         self.check_cancelled()?;
-        let position = self.ask_for_ticket(Ticket { key, outcome: None, user: User::Code }, uses);
+        let position = self.ask_for_ticket(Ticket::new(key, User::Code), uses);
         let permit = Permit { flow: self.clone(), ticket: Some(position) };
         poll_fn(|context| {
             self.check_cancelled()?;
@@ -266,6 +295,28 @@ impl Flow {
         let position = self.tell_queue(&ticket.key, &Operation::Acquire { by, uses });
         self.exchange().permits.books().tickets.insert(position, ticket);
         position
+    }
+
+    fn give_back_after_steps(&self, ticket: u32) {
+        let work = self.exchange().permits.work_that_outlasts(ticket);
+        if work.is_empty() || !self.patched(PERMITS_OUTLAST_STEPS) {
+            return self.give_back(ticket);
+        }
+        let mut exchange = self.exchange();
+        let Books { tickets, given_up, .. } = exchange.permits.books();
+        work.iter().for_each(|&position| given_up.entry(position).or_default().push(ticket));
+        tickets.entry(ticket).and_modify(|ticket| ticket.kept_for = work);
+    }
+
+    /// The given-up work at this position is over.
+    fn give_back_tickets_kept_for(&self, position: u32) {
+        let kept = self.exchange().permits.books().given_up.remove(&position);
+        for ticket in kept.into_iter().flatten() {
+            let is_free = |it: &mut Ticket| it.kept_for.remove(&position) && it.kept_for.is_empty();
+            if self.exchange().permits.books().tickets.get_mut(&ticket).is_some_and(is_free) {
+                self.give_back(ticket);
+            }
+        }
     }
 
     fn give_back(&self, position: u32) {
@@ -302,6 +353,7 @@ impl Flow {
     pub(super) fn take_result_for_permits(&self, position: u32, result: &ChainResult) -> bool {
         let tickets = self.exchange().permits.books().of_chains.remove(&position);
         tickets.into_iter().flatten().for_each(|ticket| self.give_back(ticket));
+        self.give_back_tickets_kept_for(position);
         if result.last == QUEUE_STEP {
             match result.outcome.clone().and_then(|answer| super::failure::decode(&answer)) {
                 Ok(Answer { is_granted, is_deadlocked, alert, .. }) => {
@@ -324,7 +376,7 @@ impl Flow {
     fn alert_dispatcher(&self, alert: Alert) {
         match alert {
             Alert::Start(id) => {
-                let step = self.child_step(&id, to_json(&()), Purpose::Start);
+                let step = self.joining().child_step(&id, to_json(&()), Purpose::Start);
                 self.send_unawaited(&self.child_target(&DISPATCHER, &id), codec::encode(&step));
             }
             Alert::Wake(id) => {
@@ -338,7 +390,9 @@ impl Flow {
     pub(super) fn decide_ticket(&self, position: u32, outcome: Result<(), Failure>) {
         let user = {
             let mut exchange = self.exchange();
+            let next_position = exchange.next_position;
             let Some(ticket) = exchange.permits.books().tickets.get_mut(&position) else { return };
+            ticket.granted_at = ticket.granted_at.or(outcome.is_ok().then_some(next_position));
             ticket.outcome = Some(outcome);
             ticket.user
         };

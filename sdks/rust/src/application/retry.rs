@@ -237,7 +237,7 @@ impl Flow {
     /// Says whether there is a try left after so many.
     pub(super) async fn pause_before_retry(&self, retry: Retry, tries: u32) -> Result<bool, Failure> {
         if tries < retry.attempts {
-            let thousandths = 500 + (self.random().await % 501) as u32;
+            let thousandths = 500 + (self.draw().await % 501) as u32;
             self.sleep(retry.pause_after(tries) / 1_000 * thousandths).await?;
         }
         Ok(tries < retry.attempts)

@@ -4,8 +4,48 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use futures_util::FutureExt;
 
-use super::{Awaitable, Failure, Flow};
+use super::{Awaitable, Failure, Flow, Occurrence};
 use crate::WallTime;
+
+/// Counts the random numbers that linked code asks for. A replay hands them out in order, so one more or one fewer would give
+/// the code other values than those that it has used.
+#[derive(Default)]
+pub(super) struct Draws {
+    asked: u32,
+    /// Zero also in a journal from before draws were counted.
+    journaled: u32,
+}
+
+impl Draws {
+    /// Before a replay.
+    pub fn expect(&mut self, line: &Occurrence) {
+        if let Occurrence::Drew { count } = line {
+            self.journaled = *count;
+        }
+    }
+
+    pub fn end_replay(&self) -> Result<(), String> {
+        if self.journaled == 0 || self.journaled == self.asked {
+            return Ok(());
+        }
+        Err(other_draws(self.journaled.into(), self.asked.into()))
+    }
+
+    /// The line that the journal lacks.
+    pub fn take_news(&mut self) -> Option<Occurrence> {
+        let is_news = std::mem::replace(&mut self.journaled, self.asked) != self.asked;
+        is_news.then_some(Occurrence::Drew { count: self.asked })
+    }
+}
+
+/// Why a run pauses whose replay draws another number of random values.
+pub(super) fn other_draws(journaled: u64, replayed: u64) -> String {
+    let now = if journaled == replayed { "draws them in other ways".into() } else { format!("draws {replayed}") };
+    format!(
+        "it had drawn {journaled} random values, but its code now {now}, which could change one that it has used; \
+         put the change behind a patch"
+    )
+}
 
 impl Flow {
     /// The wall clock of the machine that runs this workflow, recorded so that a replay sees the same. It never goes
@@ -17,8 +57,20 @@ impl Flow {
         UNIX_EPOCH + Duration::from_micros(self.reach(time))
     }
 
-    /// A random number, recorded so that a replay sees the same. It is not fit for secrets.
+    /// A random number, recorded so that a replay sees the same. It is not fit for secrets. To add or remove a draw needs a
+    /// [patch](Self::patched), as it does for a step.
     pub async fn random(&self) -> u64 {
+        if self.is_in_worker() {
+            let number = self.draw().await;
+            self.commands().tell_of_draws();
+            return number;
+        }
+        self.exchange().draws.asked += 1;
+        self.draw().await
+    }
+
+    /// A random number for the runtime's own use.
+    pub(super) async fn draw(&self) -> u64 {
         if self.is_in_worker() {
             return self.begin_wait().map(|()| self.commands().draw()).await;
         }

@@ -51,7 +51,7 @@ impl Handoff {
     }
 
     /// A retryable refusal of a repeat may be the listed call's own, or come from a rate limiter that never saw the key. The
-    /// next try would have a new key, so it may follow only if the list shows that the lost cluster tried again too.
+    /// next try may have a new key, so it may follow only if the list shows that the lost cluster tried again too.
     pub(super) fn doubt_refused_repeat(&self, failure: Failure, env: &Environment) -> Failure {
         let effect = next_hop(self).handler;
         if !(failure.is_retryable()

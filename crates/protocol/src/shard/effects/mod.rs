@@ -6,11 +6,12 @@
 //! Every other path leads to `resolve`, and so does a call that a
 //! restore has [`listed`]. A kill closes a call by [`recalling`] it. A worker makes the calls that are [`remote`].
 //! Operators hear of [`attempts`] that fail, and the next leader of their [`progress`]. A clear answer goes on to its [`recording`],
-//! which may be [`refused`]. The call of an [`abandoned`] run still counts against its limit.
+//! which may be [`refused`]. The call of an [`abandoned`] run still counts against its limit. Retries keep their [`keys`].
 
 mod abandoned;
 mod attempts;
 mod inquiries;
+mod keys;
 mod listed;
 mod past;
 mod progress;
@@ -25,7 +26,6 @@ mod takeover;
 use std::collections::{BTreeMap, BTreeSet};
 
 use rustc_hash::FxHashMap;
-use xxhash_rust::xxh3::xxh3_64;
 
 use self::{
     attempts::Tally,
@@ -47,7 +47,6 @@ use crate::{
     backup::Listing,
     catalog::StepKind,
     code_host::{Consequence, InputFault, Withheld},
-    codec,
     context::{Context, Environment},
     message::{Handoff, Hop},
     speculation::Tag,
@@ -228,6 +227,7 @@ impl Effects {
         if self.is_withdrawn {
             return;
         } else if let Some(failure) = lateness(&chain, context) {
+            let failure = chain.earlier_key(executor).into_iter().fold(failure, Failure::passing_on);
             return executor.refuse_step(chain, failure, context);
         } else if self.is_behind_abandoned_call(handler, executor, context) {
             let why = "is at its limit until the open call of an abandoned run ends".into();
@@ -274,9 +274,7 @@ impl Effects {
             StepKind::Idempotent => context.code.digest_for_key(site, &chain.input),
             _ => 0,
         };
-        // A try in place has the id of the one before, and needs an idempotency key of its own all the same.
-        let is_later_try = chain.retries_in_place() && executor.head().dedup_records.contains_key(&chain.step());
-        let digest = if is_later_try { xxh3_64(&codec::encode(&(digest, executor.point()))) } else { digest };
+        let digest = chain.digest_for_intent(digest, executor);
         let tag = std::mem::take(&mut chain.trail.tag);
         let intent = Self::log_intent(&chain, tag, (kind, digest), executor, context);
         chain.trail.announced = true;
@@ -362,7 +360,7 @@ impl Effects {
             kind,
             input: chain.input.clone(),
             digest: *digest,
-            listed_key: if is_restored { chain.listed_key() } else { None },
+            listed_key: chain.given_key(*digest, is_restored),
             is_restored,
             errand,
             time_limit,
@@ -469,8 +467,12 @@ impl Effects {
         context: &mut Context,
     ) {
         made.writes.extend(call.conclude_attempts());
-        let Call { mut chain, called, unclear_answers, .. } = call;
-        let outcome = outcome.map_err(|failure| chain.doubt_refused_repeat(failure, context));
+        let Call { mut chain, called, unclear_answers, digest, is_restored, .. } = call;
+        let outcome = outcome.map_err(|failure| {
+            let failure = chain.doubt_refused_repeat(failure, context);
+            let has_key = context.catalog.kind_of(next_hop(&chain).handler) == Some(StepKind::Idempotent);
+            if has_key { failure.passing_on(chain.call_key(digest, is_restored)) } else { failure }
+        });
         // The outcome belongs to the settled intent, not to whichever message came asking for it.
         let asker = std::mem::take(&mut chain.trail.tag);
         let outside = called.map_or(0, |called| context.now - called);

@@ -69,6 +69,7 @@ struct ChildRequest {
     key: Bytes,
     input: Bytes,
     purpose: Purpose,
+    may_join: bool,
     asker: Asker,
 }
 
@@ -80,6 +81,28 @@ fn beginning(start: &Start) -> Beginning<'_> {
 }
 
 impl ChildRequest {
+    /// Whether the workflow that has the id is someone else's, and the step has not asked to join it.
+    fn is_intruding(&self, (parent, parent_key, _): Beginning, executor: &Executor, context: &mut Context) -> bool {
+        let ChildRequest { key, asker, .. } = self;
+        // A run that has joined already goes on waiting, whatever its code now says.
+        !(self.may_join
+            || asker.has_started(parent, parent_key)
+            || has_joined(asker, key, executor.head())
+            || executor.state_machine().holders_of(key, &mut context.store).any(|it| it == asker.as_holder()))
+    }
+
+    /// The refusal is remembered, since a copy of the step could find the id free.
+    fn turn_away(&self, chain: Box<Handoff>, executor: &mut Executor, context: &mut Context) {
+        if self.purpose == Purpose::Cancel {
+            return executor.hand_on(chain, Ok(Bytes::new()), context);
+        }
+        let why = format!(
+            "the id `{}` belongs to a workflow that this run did not start; leave the id out, or ask to join that workflow",
+            Start::id_in(&self.key)
+        );
+        executor.refuse_step(chain, Failure::new(why), context);
+    }
+
     /// For a workflow that exists. Notes the join, and gives the failure if its input is another.
     fn join(
         &self,
@@ -123,7 +146,7 @@ impl ChildRequest {
 impl Workflows {
     pub fn run_child(&mut self, chain: Box<Handoff>, executor: &mut Executor, context: &mut Context) {
         let step = codec::decode::<ChildStep>(&chain.input).ok().filter(|step| step.id.len() <= KEY_BYTES);
-        let Some(ChildStep { id, input, purpose, awaited_at, parent_key }) = step else {
+        let Some(ChildStep { id, input, purpose, awaited_at, parent_key, may_join }) = step else {
             let why = format!("a child's id may have {KEY_BYTES} bytes at most");
             return executor.hand_on(chain, Err(Failure::defect(why)), context);
         };
@@ -131,7 +154,7 @@ impl Workflows {
         if let Some(&delegate) = executor.head().share.delegated.get(&key) {
             return delegate_child(chain, delegate, context);
         }
-        let request = ChildRequest { key, input, purpose, asker: Asker::new(&chain, awaited_at, parent_key) };
+        let request = ChildRequest { key, input, purpose, may_join, asker: Asker::new(&chain, awaited_at, parent_key) };
         if let Some(&run) = self.by_key.get(&request.key) {
             return self.meet_live_child(run, chain, &request, executor, context);
         }
@@ -155,6 +178,12 @@ impl Workflows {
             return executor.park(chain, soon.into(), context);
         }
         let child = &self.live[&run];
+        if request.is_intruding(beginning(&child.start), executor, context) {
+            return match self.doubt_about_start(run, executor.head()) {
+                Some(doubt) => executor.park(chain, doubt, context),
+                None => request.turn_away(chain, executor, context),
+            };
+        }
         let refusal = request.join(&chain, beginning(&child.start), executor, context);
         match (self.doubt_about_start(run, executor.head()), refusal) {
             (Some(doubt), _) => executor.park(chain, doubt, context),
@@ -180,6 +209,9 @@ impl Workflows {
         executor: &mut Executor,
         context: &mut Context,
     ) {
+        if request.is_intruding(beginning(child.start()), executor, context) {
+            return request.turn_away(chain, executor, context);
+        }
         let publisher = Publisher::new(&request.key, &child.subscribers, request.asker.original);
         if let Some(refusal) = request.join(&chain, beginning(child.start()), executor, context) {
             return executor.hand_on(chain, Err(refusal), context);
@@ -251,8 +283,11 @@ impl Workflows {
             // An operator has abandoned a schedule's timer, and the schedule's next change brings it back.
             self.start_child(chain, request, None, executor, context);
         } else if !is_of_earlier_life {
-            let outcome = match request.join(&chain, (child.parent, &child.parent_key, &child.input), executor, context)
-            {
+            let beginning = (child.parent, &child.parent_key[..], &child.input[..]);
+            if request.is_intruding(beginning, executor, context) {
+                return request.turn_away(chain, executor, context);
+            }
+            let outcome = match request.join(&chain, beginning, executor, context) {
                 Some(refusal) => Err(refusal),
                 None if *purpose == Purpose::AwaitEnd => child.ending.for_parent(),
                 None => Ok(Bytes::new()),

@@ -100,7 +100,7 @@ impl Progress {
 }
 
 /// Replays the run, since the code may have changed while it slept. `None` if it must be reloaded: its replay is too long
-/// for one turn, or the code now sets another timer than the one that is stored.
+/// for one turn.
 pub fn summarise_evicted(
     run: &EvictedRun,
     units: &mut usize,
@@ -110,12 +110,11 @@ pub fn summarise_evicted(
     let progress =
         Progress::of_trial_replay(state_machine.shard, &state_machine.read_whole(run, &mut context.store)?, context)?;
     *units += UNITS_OF_A_READ + progress.work + run.start().input.len() / BYTES_OF_A_UNIT;
-    let alarm = progress.phase.execution().map(|execution| execution.next_due().map(|(time, ..)| time));
-    let report = alarm.is_none_or(|alarm| alarm == run.sleep.alarm).then(|| RunReport {
+    let report = RunReport {
         is_sleeping: progress.why_paused().is_none(),
         rollbacks: run.sleep.discarded.count_ones(),
         ..progress.report(&run.start().key, &run.sleep.summary, progress.waiting_for(None, context), context)
-    })?;
+    };
     Some((report, progress))
 }
 

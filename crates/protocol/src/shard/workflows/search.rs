@@ -52,9 +52,6 @@ impl Workflows {
         executor: &mut Executor,
         context: &mut Context,
     ) {
-        if may_find_sleepers_paused(&search) && !self.reset_timers(open, executor, context) {
-            return context.respond(client, Response::Unavailable(Unavailable::Full));
-        }
         // Only its replay tells whether a run is paused.
         if search.wants_any(false) && !self.backlog.is_empty() {
             return executor.ask_again_soon(client, ShardRequest::List(search), context);

@@ -98,7 +98,7 @@ impl Workflows {
             let (position, tag) = (sent.position, sent.tag.clone());
             let is_child = sent.is_child(context);
             let terms = progress.reckoning.as_ref().map(|it| it.terms_for(position)).unwrap_or_default();
-            let kin = if is_child {
+            let mut kin = if is_child {
                 // Most children end before their step is first sent again, and are spared the subscription.
                 let is_long = sent.resends > 0 || original != id || stay == 0;
                 Some(Box::new(Kin {
@@ -108,6 +108,7 @@ impl Workflows {
                     waiters: waiters.clone(),
                     wants_to_subscribe: is_long && !sent.is_subscribed,
                     retries_in_place: false,
+                    earlier_key: None,
                     calls: vec![],
                 }))
             } else if !waiters.is_empty() && asks_for_own_permit(sent, start.workflow(), context) {
@@ -123,6 +124,9 @@ impl Workflows {
             } else {
                 Kin::of_plain_step(id, original)
             };
+            if let Some(key) = &sent.command.earlier_key {
+                kin.get_or_insert_with(|| Kin::of_run(original)).earlier_key = Some((**key).clone());
+            }
             let trail = Trail {
                 tag,
                 listener,

@@ -1,18 +1,17 @@
 //! Has workers replay sleeping runs, for a search that asks which of them would pause. Nothing that a worker decides is kept,
-//! but a timer that it sets differently is set again.
+//! so a search changes no run.
 
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
 
-use super::{Workflows, eviction::is_open, progress::Progress};
+use super::progress::Progress;
 use crate::{
-    Failure, MILLISECOND, Micros, Occurrence, RunReport, RunState, SECOND, ShardId, Slots,
-    application::proxy::{History, Names, Retiming, Terms},
+    Failure, MILLISECOND, Micros, RunReport, RunState, SECOND, ShardId,
+    application::proxy::{History, Names, Terms},
     context::{Context, Environment},
     frames::ToNode,
     message::ClientId,
-    shard::executor::Executor,
     state_machine::Start,
     workers::{Body, Kind, Origin, Reply, Ticket},
 };
@@ -31,8 +30,6 @@ pub struct SleeperChecks {
     clients: Vec<(ClientId, Micros)>,
     /// By the runs' keys: why no worker fits, if none does.
     results: BTreeMap<Bytes, Option<String>>,
-    /// These get their results once their timers have been set again.
-    retimings: BTreeMap<Bytes, Retiming>,
     last_reply: Micros,
 }
 
@@ -59,7 +56,7 @@ impl SleeperChecks {
                 (report.state, report.is_sleeping) = (RunState::Paused { why: why.clone() }, false);
             }
             return true;
-        } else if self.retimings.contains_key(key) || self.open.values().any(|check| check.key == key) {
+        } else if self.open.values().any(|check| check.key == key) {
             return false;
         }
         // Without a worker, a run that wakes only waits.
@@ -67,7 +64,7 @@ impl SleeperChecks {
         let Some(execution) = run.phase.execution().filter(|_| context.workers.has_worker(handler)) else {
             return true;
         };
-        if self.open.len() + self.retimings.len() >= MOST_OPEN {
+        if self.open.len() >= MOST_OPEN {
             return false;
         }
         let Some((history, build)) = execution.history().and_then(|it| Some((it.for_trial()?, it.build()))) else {
@@ -96,13 +93,7 @@ impl SleeperChecks {
         let Some(Check { key, history, .. }) = self.open.remove(&ticket) else { return };
         let result = match reply {
             Reply::Message { message: ToNode::Decision { commands }, .. } => {
-                match history.check_trial(commands, Names { catalog: &context.catalog, layout: &context.layout }) {
-                    Ok(Some(retiming)) => {
-                        self.last_reply = context.now;
-                        return drop(self.retimings.insert(key, retiming));
-                    }
-                    checked => checked.err(),
-                }
+                history.check_trial(commands, Names { catalog: &context.catalog, layout: &context.layout }).err()
             }
             Reply::Message { message: ToNode::Failed { failure, .. }, .. } => Some(Failure::from(failure).to_string()),
             Reply::Unfit(why) => Some(why),
@@ -116,7 +107,6 @@ impl SleeperChecks {
     /// A worker has connected, and may have other code.
     pub fn forget_results(&mut self) {
         self.results.clear();
-        self.retimings.clear();
     }
 
     pub fn tick(&mut self, context: &mut Context) {
@@ -136,31 +126,5 @@ impl SleeperChecks {
         if (self.open.is_empty() && now >= self.last_reply + KEPT_FOR) || self.results.len() > MOST_KEPT {
             self.forget_results();
         }
-    }
-}
-
-impl Workflows {
-    /// Sets the timers that replays have found changed, as far as their runs are loaded. Gives `false` if there is no room for one.
-    pub(super) fn reset_timers(&mut self, open: Slots, executor: &mut Executor, context: &mut Context) -> bool {
-        for key in Vec::from_iter(self.sleeper_checks.retimings.keys().cloned()) {
-            let id = match self.by_key.get(&key) {
-                Some(&id) => Some(id),
-                None if !self.has_room_to_reload(context) => return false,
-                None if !is_open(&key, open, executor, context) => None,
-                None => self.reload(&key, executor, context).inspect(|&id| self.run(id).pin(context)),
-            };
-            if id.is_some_and(|id| !self.catch_up(id, executor, context)) {
-                continue;
-            }
-            let Some(found) = self.sleeper_checks.retimings.remove(&key) else { continue };
-            // A run that is leaving in a split is tried again, here or in its new shard.
-            let Some(id) = id.filter(|id| self.live.contains_key(id)) else { continue };
-            let running = self.run(id).progress.phase.running();
-            if let Some(decision) = running.and_then(|it| it.execution.history()?.decision_for(&found)) {
-                self.occur(id, Occurrence::Decided(decision), executor, context);
-            }
-            self.sleeper_checks.results.insert(key, None);
-        }
-        true
     }
 }

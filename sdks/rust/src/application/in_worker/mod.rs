@@ -40,6 +40,8 @@ pub(super) struct Commands {
     receipts: Receipts,
     seed: String,
     draws: u64,
+    /// How many there had been at the code's latest own draw, until the activation ends.
+    untold_draws: Option<u64>,
     /// How many inputs, results and signals the code has read.
     readings: u64,
     is_replaying: bool,
@@ -101,6 +103,20 @@ impl Commands {
         let draw = Sha256::digest(format!("{}:{}", self.seed, self.draws));
         self.draws += 1;
         u64::from_be_bytes(*draw.first_chunk().expect("it has 32 bytes"))
+    }
+
+    /// The code has used the latest draw.
+    pub fn tell_of_draws(&mut self) {
+        self.untold_draws = Some(self.draws);
+    }
+
+    /// Ends an activation. Code that has ended is never replayed, so its draws need no count.
+    fn take_fresh(&mut self, has_ended: bool) -> Vec<Box<RawValue>> {
+        if let Some(from_flow) = self.untold_draws.take().filter(|_| !has_ended) {
+            self.push(&Command::Drew { from_flow, by_other_means: 0 });
+            self.fresh.rotate_right(1);
+        }
+        std::mem::take(&mut self.fresh)
     }
 
     /// Gives the reading's number, and whether it is being replayed.

@@ -142,7 +142,7 @@ impl Run {
             self.advance()?;
         }
         results.into_iter().try_for_each(|(number, outcome)| self.deliver(number, outcome))?;
-        Ok(std::mem::take(&mut self.flow.commands().fresh))
+        Ok(self.flow.commands().take_fresh(self.code.is_none()))
     }
 
     /// Lets the code come to rest on one result.

@@ -56,7 +56,7 @@ impl Flow {
     }
 
     pub(in crate::application) fn flags(&self) -> Flags {
-        Flags { is_shielded: self.is_shielded, is_accounted_for: self.is_accounted_for }
+        Flags { is_shielded: self.is_shielded, is_accounted_for: self.is_accounted_for, may_join: self.may_join }
     }
 
     /// Sends a command, and gives its number and its result.
@@ -203,7 +203,7 @@ impl Flow {
     pub(in crate::application) async fn ask_for_child(
         &self,
         built: Round,
-        (name, id): (Text<'_>, &str),
+        (name, id): (Text<'_>, Option<&str>),
         input: impl FnOnce() -> Outcome,
         purpose: Purpose,
     ) -> Result<(u32, Bytes), Failure> {
@@ -211,8 +211,8 @@ impl Flow {
         let input = input()?;
         let (name, input) = (&*name, value(&input));
         let child = |number, flags| match purpose {
-            Purpose::Start => Command::Spawn { number, flags, name: name.into(), id: id.into(), input },
-            _ => Command::Child { number, flags, name: name.into(), id: id.into(), input },
+            Purpose::Start => Command::Spawn { number, flags, name: name.into(), id: id.map(Into::into), input },
+            _ => Command::Child { number, flags, name: name.into(), id: id.map(Into::into), input },
         };
         self.ask_within_attempt(child).await
     }

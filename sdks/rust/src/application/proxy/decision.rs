@@ -23,7 +23,7 @@ pub struct Decision {
     pub(super) time_ms: u64,
     /// Only a run's first decision has it.
     pub(super) seed: Option<Seed>,
-    /// `None` if it is that of the decision before. In the node's own decision, the build that has postponed a fired timer.
+    /// `None` if it is that of the decision before. In the node's own decision, the build that has moved a timer.
     pub(super) build: Option<Arc<str>>,
     pub(super) commands: Vec<Command>,
 }
@@ -68,6 +68,8 @@ pub enum Command {
         flags: frames::Flags,
         until_ms: u64,
     },
+    /// How many random values the code has drawn so far, from its flow and by other means.
+    Drew([u64; 2]),
 }
 
 /// A command that has a result.
@@ -196,7 +198,8 @@ impl<'a> Names<'a> {
     pub(super) fn resolve(self, command: frames::Command, asked: &mut u32) -> Result<Command, Misfit> {
         use frames::Command as Sent;
         let copy = |value: frames::Value| Bytes::copy_from_slice(value.as_str().as_bytes());
-        let child = |name: &str, id: &str, input, purpose| {
+        let child = |name: &str, id: Option<frames::Text>, input, purpose| {
+            let id = &*id.expect("the history has derived any id that was left out");
             Ok::<_, Misfit>(Wait::Child {
                 hop: self.hop(name, id, true)?.1,
                 id: id.into(),
@@ -211,10 +214,10 @@ impl<'a> Names<'a> {
             Sent::Sleep { number, flags, until_ms } => (number, flags, Wait::Sleep { until_ms }),
             Sent::Signal { number, flags, name } => (number, flags, Wait::Signal(name.0.into())),
             Sent::Child { number, flags, name, id, input } => {
-                (number, flags, child(&name, &id, input, Purpose::AwaitEnd)?)
+                (number, flags, child(&name, id, input, Purpose::AwaitEnd)?)
             }
             Sent::Spawn { number, flags, name, id, input } => {
-                (number, flags, child(&name, &id, input, Purpose::Start)?)
+                (number, flags, child(&name, id, input, Purpose::Start)?)
             }
             Sent::SendSignal { number, flags, name, id, signal, value } => {
                 (number, flags, Wait::Chain(self.signal_step((&name, &id), &signal, value)?))
@@ -241,6 +244,7 @@ impl<'a> Names<'a> {
                 Labels::check_name(&name)?;
                 return Ok(Command::Label { name: name.0.into(), value: Labels::kept_part(&value).into() });
             }
+            Sent::Drew { from_flow, by_other_means } => return Ok(Command::Drew([from_flow, by_other_means])),
             Sent::Return { output } => return Ok(Command::Return(copy(output))),
             Sent::Fail { failure } => return Ok(Command::Fail(failure.into())),
             Sent::ContinueAs { input, .. } => return Ok(Command::ContinueAs(copy(input))),

@@ -13,11 +13,11 @@ use super::{
     decision::{Command, Decision, Misfit, Names, Seed, Wait},
     given_up::GivenUp,
     shown::Shown,
-    timers::{self, Retiming, Timers},
+    timers::{self, Timers},
 };
 use crate::{
     Failure, Labels, Outcome,
-    application::{limits::JOURNAL_BYTES, patch::NODE_KEEPS_OLD_RULES, receipts::Receipt},
+    application::{child_ids::ChildIds, time::other_draws, limits::JOURNAL_BYTES, patch::NODE_KEEPS_OLD_RULES, receipts::Receipt},
     codec, frames,
 };
 
@@ -53,6 +53,26 @@ pub struct History {
     pub(super) heeded_limit: Option<String>,
     /// Few runs have any that were set again.
     pub(super) timers: Option<Box<Timers>>,
+    pub(in crate::application) child_ids: ChildIds,
+    /// How many of the journaled children have such ids.
+    derived_children: u32,
+}
+
+/// How many commands that have results, and how many children with derived ids, have come so far.
+#[derive(Default)]
+struct Counts {
+    asked: u32,
+    derived_children: u32,
+}
+
+/// What a replay that fits has done beside the commands that it must repeat.
+#[derive(Default)]
+struct Replayed {
+    shown: Shown,
+    /// The timers that it sets differently, each with the build that first set it.
+    retimed: Vec<(Command, Option<Arc<str>>)>,
+    /// Its count of draws, if the journal has none.
+    draws: Option<Command>,
 }
 
 /// What the node chooses each time that it sends an activation, and journals with the decision.
@@ -84,6 +104,8 @@ impl History {
             new_limit: None,
             heeded_limit: None,
             timers: None,
+            child_ids: ChildIds::default(),
+            derived_children: 0,
         }
     }
 
@@ -136,6 +158,7 @@ impl History {
         let Some(activation) = self.open.take() else { return false };
         self.build = decision.build.clone().or(self.build.take());
         self.accepted = None;
+        self.derived_children += decision.commands.iter().filter(|it| self.is_derived_child(it)).count() as u32;
         self.decided.push((activation, decision.clone()));
         true
     }
@@ -189,25 +212,22 @@ impl History {
         let Some(fresh) = lists.pop().filter(|_| given == replayed + 1) else {
             return Err(format!("its worker decided {given} activations of {}", replayed + 1));
         };
-        let (mut shown, mut retimed) = (Shown::default(), vec![]);
-        let given_up = (replayed > 0).then(|| self.check_replay(lists, names, &mut shown, &mut retimed)).transpose()?;
-        retimed.retain(|timer| self.is_awaited(timer) || self.has_fired_early(timer, terms.time_ms));
+        let mut found = Replayed::default();
+        let given_up = (replayed > 0).then(|| self.check_replay(lists, names, &mut found)).transpose()?;
+        let Replayed { shown, retimed, draws } = found;
+        let retimed = self.check_moved_timers(retimed, terms.time_ms, build)?;
         if retimed.iter().any(|timer| !self.is_awaited(timer)) {
-            if let Some(timers) = &self.timers {
-                let mut fired = retimed.iter().filter(|timer| !self.is_awaited(timer));
-                fired.try_for_each(|timer| timers.check_postponement(timer, build))?;
-            }
-            self.accept_retiming(timers::decision_of(retimed, Some(build.clone())));
+            self.accept_retiming(timers::decision_of(retimed, build));
             return Ok(());
         }
-        let mut asked = self.asked;
-        let commands = fresh.into_iter().map(|command| names.resolve(command, &mut asked));
-        let mut commands: Vec<_> = commands.collect::<Result<_, _>>()?;
+        let mut counts = Counts { asked: self.asked, derived_children: self.derived_children };
+        let commands = fresh.into_iter().map(|command| self.resolve(command, names, &mut counts));
+        let mut commands: Vec<_> = draws.map(Ok).into_iter().chain(commands).collect::<Result<_, _>>()?;
         if let Some(given_up) = given_up {
             let journaled = self.decided.iter().flat_map(|(_, decision)| &decision.commands);
             commands = given_up.reconcile(journaled, commands, || self.failed_waits_for_signals())?;
         }
-        self.check_ending(&commands, asked)?;
+        self.check_ending(&commands, counts.asked)?;
         self.check_succession(&commands)?;
         let changes =
             shown.changes(self.decided.iter().map(|(_, decision)| &**decision), &commands, names.is_upgraded());
@@ -227,10 +247,42 @@ impl History {
             commands = vec![Command::TooLarge];
         }
         let seed = self.decided.is_empty().then_some(terms.seed);
-        let build = (self.build.as_ref() != Some(build)).then(|| build.clone());
-        self.accepted = Some(Arc::new(Decision { time_ms: terms.time_ms, seed, build, commands }));
-        self.accept_retiming(timers::decision_of(retimed, None));
+        let new_build = (self.build.as_ref() != Some(build)).then(|| build.clone());
+        self.accepted = Some(Arc::new(Decision { time_ms: terms.time_ms, seed, build: new_build, commands }));
+        self.accept_retiming(timers::decision_of(retimed, build));
         Ok(())
+    }
+
+    /// Gives a child that has no id the next derived one.
+    fn resolve(&self, mut command: frames::Command, names: Names, counts: &mut Counts) -> Result<Command, Misfit> {
+        if let frames::Command::Child { id, .. } | frames::Command::Spawn { id, .. } = &mut command {
+            id.get_or_insert_with(|| frames::Text(self.child_ids.after(counts.derived_children).into()));
+        }
+        let command = names.resolve(command, &mut counts.asked)?;
+        counts.derived_children += u32::from(self.is_derived_child(&command));
+        Ok(command)
+    }
+
+    fn is_derived_child(&self, command: &Command) -> bool {
+        matches!(command, Command::Ask(_, Wait::Child { id, .. }) if self.child_ids.contains(id))
+    }
+
+    /// Gives those that must be set again.
+    fn check_moved_timers(
+        &self,
+        mut moved: Vec<(Command, Option<Arc<str>>)>,
+        now_ms: u64,
+        build: &Arc<str>,
+    ) -> Result<Vec<Command>, Misfit> {
+        moved.retain(|(timer, _)| self.is_awaited(timer) || self.has_fired_early(timer, now_ms));
+        let none_reset = Timers::default();
+        let timers = self.timers.as_deref().unwrap_or(&none_reset);
+        for (timer, first) in &moved {
+            if let Command::Retime { number, .. } = timer {
+                timers.check_move(*number, first.as_ref(), build)?;
+            }
+        }
+        Ok(moved.into_iter().map(|(timer, _)| timer).collect())
     }
 
     fn is_awaited(&self, timer: &Command) -> bool {
@@ -249,34 +301,23 @@ impl History {
         }
     }
 
-    /// Its run's seed, and its length.
-    fn identity(&self) -> (Option<Seed>, usize) {
-        (self.decided.first().and_then(|(_, first)| first.seed), self.decided.len())
-    }
-
-    /// The decision to journal for a trial's finding, unless the run has woken since.
-    pub fn decision_for(&self, found: &Retiming) -> Option<Arc<Decision>> {
-        (self.open.is_none() && self.identity() == found.history).then(|| found.decision.clone())
-    }
-
     /// A copy whose open activation is empty, by which a worker's code is tried on a run that sleeps.
     pub fn for_trial(&self) -> Option<History> {
         let copy = || History {
             decided: self.decided.clone(),
             awaited: self.awaited.clone(),
             timers: self.timers.clone(),
+            child_ids: self.child_ids.clone(),
             ..History::new(self.input.clone())
         };
         (!self.is_unbegun()).then(copy)
     }
 
-    /// Checks the replay in a reply to such a copy's request, and finds the open timers that it sets differently.
-    pub fn check_trial(&self, lists: Vec<Vec<frames::Command>>, names: Names) -> Result<Option<Retiming>, Misfit> {
-        let (journaled, mut retimed) = (self.decided.iter().flat_map(|(_, decision)| &decision.commands), vec![]);
-        self.check_replay(lists, names, &mut Shown::default(), &mut retimed)?
-            .reconcile(journaled, vec![], || self.failed_waits_for_signals())?;
-        retimed.retain(|timer| self.is_awaited(timer));
-        Ok(timers::decision_of(retimed, None).map(|decision| Retiming { history: self.identity(), decision }))
+    /// Checks the replay in a reply to such a copy's request.
+    pub fn check_trial(&self, lists: Vec<Vec<frames::Command>>, names: Names) -> Result<(), Misfit> {
+        let journaled = self.decided.iter().flat_map(|(_, decision)| &decision.commands);
+        let given_up = self.check_replay(lists, names, &mut Replayed::default())?;
+        given_up.reconcile(journaled, vec![], || self.failed_waits_for_signals()).map(drop)
     }
 
     /// A worker fails a run whose input it cannot read. But a successor's input is the workflow's state, which some build has written.
@@ -284,7 +325,7 @@ impl History {
         let is_for_input = |failure: &Failure| {
             failure.is_defect() && UNREADABLE_INPUT.iter().any(|it| failure.reason().starts_with(it))
         };
-        match commands.iter().find(|command| !matches!(command, Command::Patch { .. })) {
+        match commands.iter().find(|command| !matches!(command, Command::Patch { .. } | Command::Drew(_))) {
             Some(Command::Fail(failure)) if self.is_successor && self.is_unbegun() && is_for_input(failure) => {
                 Err(failure.reason().into())
             }
@@ -307,23 +348,27 @@ impl History {
         &self,
         lists: Vec<Vec<frames::Command>>,
         names: Names,
-        shown: &mut Shown,
-        retimed: &mut Vec<Command>,
+        found: &mut Replayed,
     ) -> Result<GivenUp, Misfit> {
-        let (mut asked, mut patches, mut given_up) = (0, BTreeSet::new(), GivenUp::default());
+        let (mut counts, mut patches, mut given_up) = (Counts::default(), BTreeSet::new(), GivenUp::default());
+        let (mut build, mut draws) = (None, [0; 2]);
         let none_reset = Timers::default();
         let timers = self.timers.as_deref().unwrap_or(&none_reset);
         for (number, (list, (_, decision))) in (1..).zip(lists.into_iter().zip(&self.decided)) {
+            build = decision.build.as_ref().or(build);
             let mut journaled = decision.commands.iter().filter(|it| {
-                !matches!(it, Command::Patch { .. } | Command::Drop(_) | Command::Lost(_)) && !it.is_for_show()
+                !matches!(it, Command::Patch { .. } | Command::Drop(_) | Command::Lost(_) | Command::Drew(_)) && !it.is_for_show()
             });
             for command in list {
-                let replayed = names.resolve(command, &mut asked)?;
+                let replayed = self.resolve(command, names, &mut counts)?;
                 if let Command::Patch { name, .. } = replayed {
                     patches.insert(name);
                     continue;
+                } else if let Command::Drew(so_far) = replayed {
+                    draws = so_far;
+                    continue;
                 } else if replayed.is_for_show() {
-                    shown.note(replayed);
+                    found.shown.note(replayed);
                     continue;
                 } else if given_up.note(&replayed) {
                     continue;
@@ -333,7 +378,8 @@ impl History {
                     let expected = expected.map_or("no more".into(), |it| it.describe(names.catalog));
                     return Err(misfit(number, &expected, &replayed.describe(names.catalog)));
                 }
-                retimed.extend(expected.and_then(|expected| timers.change(asked, expected, &replayed)));
+                let moved = expected.and_then(|expected| timers.change(counts.asked, expected, &replayed));
+                found.retimed.extend(moved.map(|timer| (timer, build.cloned())));
             }
             if let Some(expected) = journaled.next() {
                 return Err(misfit(number, &expected.describe(names.catalog), "no more"));
@@ -341,7 +387,21 @@ impl History {
         }
         match self.patches().find(|&(name, is_required)| is_required && !patches.contains(name)) {
             Some((name, _)) => Err(format!("its journal has patch `{name}`, but its code does not")),
-            None => Ok(given_up),
+            None => {
+                found.draws = self.check_draws(draws)?;
+                Ok(given_up)
+            }
+        }
+    }
+
+    /// Draws are numbered, so one more or one fewer would change the later ones. Gives the count to journal, if there is none yet.
+    fn check_draws(&self, replayed: [u64; 2]) -> Result<Option<Command>, Misfit> {
+        let mut journaled = self.decided.iter().flat_map(|(_, decision)| &decision.commands);
+        let total = |counts: [u64; 2]| counts[0].saturating_add(counts[1]);
+        match journaled.rfind(|command| matches!(command, Command::Drew(_))) {
+            Some(&Command::Drew(first)) if first != replayed => Err(other_draws(total(first), total(replayed))),
+            Some(_) => Ok(None),
+            None => Ok((replayed != [0; 2]).then_some(Command::Drew(replayed))),
         }
     }
 

@@ -33,7 +33,6 @@ pub use self::decision::Decision;
 pub use self::{
     decision::Names,
     history::{History, Terms},
-    timers::Retiming,
 };
 use self::{
     decision::{Command, Wait},
@@ -60,7 +59,9 @@ impl Execution {
     /// For a workflow whose code is in workers.
     pub fn of_proxy(errand: Errand, id: &str, input: Bytes, layout: &Arc<Layout>) -> Execution {
         Execution::new(errand, id, layout.clone(), |flow| {
-            flow.exchange().history = Some(Box::new(History::new(input)));
+            let mut history = Box::new(History::new(input));
+            history.child_ids = flow.child_ids();
+            flow.exchange().history = Some(history);
             Box::pin(async move {
                 let permit = match limit_before_code(&flow).await {
                     Some(limit) => Box::pin(wait_for_turn(&flow, limit)).await?,
@@ -368,7 +369,7 @@ impl Drop for Proxy<'_> {
 }
 
 impl Flow {
-    fn with(&self, Flags { is_shielded, is_accounted_for }: Flags) -> Flow {
-        Flow { shared: self.shared.clone(), is_shielded, is_accounted_for }
+    fn with(&self, Flags { is_shielded, is_accounted_for, may_join }: Flags) -> Flow {
+        Flow { shared: self.shared.clone(), is_shielded, is_accounted_for, may_join }
     }
 }

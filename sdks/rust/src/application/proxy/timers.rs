@@ -1,27 +1,21 @@
-//! The timers that a replay sets differently from the journal. Those that are still open are set again, as in linked code.
+//! The timers that a replay sets differently from the journal. If another build has moved one that is still open, it is set
+//! again, as in linked code. A build that moves its own timer takes the time from outside the flow, and does not fit.
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use super::decision::{Command, Decision, Misfit, Seed, Wait};
+use super::decision::{Command, Decision, Misfit, Wait};
 use crate::frames::Flags;
 
 #[derive(Clone, Default)]
 pub(super) struct Timers {
     /// By number, the latest time of each that has been set again.
     reset: BTreeMap<u32, u64>,
-    /// By number, the build that last set each timer again after one had fired too early.
-    postponed_by: BTreeMap<u32, Arc<str>>,
+    /// By number, the build that last set each of those.
+    reset_by: BTreeMap<u32, Arc<str>>,
     /// It waits for its turn to be journaled.
     pub accepted: Option<Arc<Decision>>,
     /// These are journaled, and the proxy has yet to carry them out.
     pub due: Vec<(u32, Flags, u64)>,
-}
-
-/// What the trial of a sleeping run has found. It holds only for the history that was tried.
-#[doc(hidden)]
-pub struct Retiming {
-    pub(super) history: (Option<Seed>, usize),
-    pub(super) decision: Arc<Decision>,
 }
 
 impl Timers {
@@ -39,14 +33,15 @@ impl Timers {
         })
     }
 
-    /// A build that postpones a fired timer twice takes its time from outside the flow, so the timer might never be due.
-    pub fn check_postponement(&self, timer: &Command, build: &Arc<str>) -> Result<(), Misfit> {
-        match timer {
-            Command::Retime { number, .. } if self.postponed_by.get(number) == Some(build) => {
-                Err("its code gives a timer a later time in each replay; take the time from `flow.now()`".into())
-            }
-            _ => Ok(()),
+    /// For a timer that this `build` has moved, and that `first` had set.
+    pub fn check_move(&self, number: u32, first: Option<&Arc<str>>, build: &Arc<str>) -> Result<(), Misfit> {
+        let last = if self.reset.contains_key(&number) { self.reset_by.get(&number) } else { first };
+        if last != Some(build) {
+            return Ok(());
         }
+        Err("one build of its code gives a timer another time in a replay; take the time from `flow.now()`, or give \
+             changed code or settings another build label"
+            .into())
     }
 
     /// Takes any journaled decision, and gives the numbers of the timers that it sets again.
@@ -56,13 +51,12 @@ impl Timers {
             _ => None,
         });
         self.reset.extend(timers.clone().map(|(number, _, until_ms)| (number, until_ms)));
-        self.postponed_by.extend(timers.clone().filter_map(|(number, ..)| Some((number, decision.build.clone()?))));
+        self.reset_by.extend(timers.clone().filter_map(|(number, ..)| Some((number, decision.build.clone()?))));
         self.due.extend(timers.clone());
         timers.map(|(number, ..)| number).collect()
     }
 }
 
-/// It names a `build` only if that has postponed a timer that had fired.
-pub(super) fn decision_of(commands: Vec<Command>, build: Option<Arc<str>>) -> Option<Arc<Decision>> {
-    (!commands.is_empty()).then(|| Arc::new(Decision { time_ms: 0, seed: None, build, commands }))
+pub(super) fn decision_of(commands: Vec<Command>, build: &Arc<str>) -> Option<Arc<Decision>> {
+    (!commands.is_empty()).then(|| Arc::new(Decision { time_ms: 0, seed: None, build: Some(build.clone()), commands }))
 }

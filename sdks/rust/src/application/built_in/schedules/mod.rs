@@ -227,7 +227,7 @@ async fn change(flow: Flow, change: Conditional) -> Result<Option<StoredSchedule
         // One that was abandoned must know of the last run. One that has ended by a deletion refuses that other input.
         // Runtime version 22 gives none, and compares inputs when it replays.
         let last = last.as_ref().map(|(run, _)| run.clone()).filter(|_| !is_deletion && flow.follows_v23());
-        let spawned = flow.spawn(&TIMER, timer, &last).await;
+        let spawned = flow.joining().spawn(&TIMER, timer, &last).await;
         if last.is_none() {
             spawned?;
         }

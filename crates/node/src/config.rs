@@ -10,7 +10,7 @@ use std::{
 
 use tidewater_protocol::{Application, NodeId, Settings};
 
-use crate::{Boots, Generations, Tls, Topology, cluster::forks::FetchShape};
+use crate::{Boots, Generations, Tls, Topology};
 
 pub type Save<T> = Box<dyn Fn(&T) -> io::Result<()>>;
 pub type SaveShape = Arc<dyn Fn(&Topology) -> io::Result<()> + Send + Sync>;
@@ -50,7 +50,6 @@ pub struct Membership {
     pub save_shape: SaveShape,
     /// Likewise in the plan, which the machine's other processes share.
     pub save_plan: SaveShape,
-    pub fetch_shape: FetchShape,
     pub tenancies: Generations,
     pub save_tenancies: Save<Generations>,
     pub boots: Boots,
@@ -65,7 +64,6 @@ impl Default for Membership {
             is_founded: true,
             save_shape: Arc::new(|_| Ok(())),
             save_plan: Arc::new(|_| Ok(())),
-            fetch_shape: Arc::new(|_| None),
             tenancies: Generations::default(),
             save_tenancies: Box::new(|_| Ok(())),
             boots: Boots::new(),

@@ -33,7 +33,6 @@ pub fn greet(mut bytes: &[u8]) {
         layout_version: Default::default(),
         tenancies: Default::default(),
         confirmed: Default::default(),
-        expulsions: Default::default(),
     };
     assert!(!matches!(Handshake::new(&identity, None).advance(&identity, &mut bytes, |_| {}), Ok(Some(_))));
 }

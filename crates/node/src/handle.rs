@@ -12,7 +12,7 @@ use std::{
 
 use parking_lot::Mutex;
 use tidewater_protocol::{
-    Layout, NodeId, Offence, Quarantine, Request, Response, Router, RunOrder, RuntimeVersion, ShardId, ShardRequest,
+    Layout, NodeId, Offence, Quarantine, Request, Response, Router, RunOrder, ShardId, ShardRequest,
     StartDigest, ThreadId, Unavailable,
     visit::{Doorway, Errand},
 };
@@ -104,9 +104,7 @@ impl Handle {
     /// Answers in bounded time.
     pub async fn request(&self, request: Request) -> Response {
         let request = match request {
-            Request::Shard(ShardId::COORDINATOR, request)
-                if self.shape().layout.runtime_version >= RuntimeVersion::V23 =>
-            {
+            Request::Shard(ShardId::COORDINATOR, request) => {
                 Request::Shard(ShardId::COORDINATOR, request.with_need_of_aim())
             }
             request => request,

@@ -64,7 +64,7 @@ pub enum StartError {
     )]
     TooFewFiles { replicas: usize, needed: usize, limit: usize },
     #[error(
-        "the cluster has runtime version {0}, and this build has {own}; a finished upgrade cannot be undone, and no release can be skipped",
+        "the cluster has runtime version {0}, and this build has {own}; a finished upgrade cannot be undone",
         own = RuntimeVersion::OWN
     )]
     RuntimeVersion(RuntimeVersion),
@@ -104,7 +104,7 @@ pub struct Host {
 impl Host {
     /// Claims the node's ports, and then its folder. Call it on the thread that will [`run`](Host::run) the node.
     pub fn start(config: NodeConfig, shape: Topology) -> Result<Host, StartError> {
-        if !RuntimeVersion::supported().contains(&shape.layout.runtime_version) {
+        if shape.layout.runtime_version > RuntimeVersion::OWN {
             return Err(StartError::RuntimeVersion(shape.layout.runtime_version));
         }
         let place = &shape.places[usize::from(config.id.0)];

@@ -4,8 +4,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Aim, Beat, Failure, HealthFault, Incarnation, Incident, Layout, Leftovers, Loss, Micros, NodeId, NotOverridden,
-    Outcome, RowName, RuntimeVersion, SentStep, ShardId, WallTime,
+    Aim, Beat, Failure, HealthFault, Incarnation, Incident, Leftovers, Loss, Micros, NodeId, NotOverridden,
+    Outcome, RowName, SentStep, ShardId, WallTime,
     history::{Activity, Labels, Position, RunHistory, Standing},
 };
 
@@ -114,7 +114,7 @@ pub enum Response {
     Activity(Box<Activity>),
     Incidents(Vec<Incident>),
     /// As `TakeAim`, but the same order was refused so long ago. A try that had reached the ingress by then must not be aimed,
-    /// since its client may have given it up unheard. From runtime version 23.
+    /// since its client may have given it up unheard.
     TakeAimAfterRefusal {
         aim: Aim,
         since: Micros,
@@ -160,23 +160,12 @@ pub enum Unavailable {
     UnknownField,
     #[error("the cluster's disks are nearly full, so it starts no new workflow; try again once they have room")]
     DisksFull,
-    /// From runtime version 23.
     #[error("the request's token was revoked before an answer came; send it again with another")]
     TokenRevoked,
-    /// From runtime version 23.
     #[error("the workflow is paused, and takes signals again once it is mended; try again then")]
     Paused,
-    /// From runtime version 23.
     #[error("this query's code has just cost a node a restart, and is held back; try again later")]
     Quarantined,
-}
-
-impl Unavailable {
-    /// A reason that some node may not know yet becomes a timeout.
-    pub(crate) fn response(self, layout: &Layout) -> Response {
-        let is_known = self < Unavailable::TokenRevoked || layout.runtime_version >= RuntimeVersion::V23;
-        Response::Unavailable(if is_known { self } else { Unavailable::TimedOut })
-    }
 }
 
 /// How one shard stands, as its replicas tell it.

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_node::{Counters, Handle, look_for_a_hang_up};
 use tidewater_protocol::{
     Failure, Handler, HandlerId, Itinerary, Layout, Leftovers, NotOverridden, Recovery, Request, Response, RowName,
-    RunOrder, RuntimeVersion, ShardId, ShardRequest, ShardStatus, Signal, Table, Unavailable, Until, Value, View,
+    RunOrder, ShardId, ShardRequest, ShardStatus, Signal, Table, Unavailable, Until, Value, View,
     Workflow, value,
 };
 
@@ -258,11 +258,7 @@ impl Client {
         name: &str,
         turn: Option<u64>,
     ) -> Result<(), ClientError> {
-        if self.layout().runtime_version >= RuntimeVersion::V23 {
-            self.deliver(workflow.order(self.layout(), name, RunOrder::Supersede { age: 0, turn })).await?;
-        } else {
-            look_for_a_hang_up().await;
-        }
+        self.deliver(workflow.order(self.layout(), name, RunOrder::Supersede { age: 0, turn })).await?;
         Ok(())
     }
 

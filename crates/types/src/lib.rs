@@ -13,7 +13,7 @@ pub mod row_key;
 pub mod step_keys;
 
 pub use catalog::{Catalog, ManifestDigest, ManifestError, Remote, StoredManifests, StrayNulls};
-pub use hop::{Hop, Hops};
+pub use hop::{Hop, Hops, ServiceTag};
 pub use layout::*;
 pub use names::*;
 pub use row_key::RowName;

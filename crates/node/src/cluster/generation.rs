@@ -37,18 +37,12 @@ pub struct Generations {
     founding: Founding,
     #[serde(skip)]
     pub oustings: Oustings,
-    /// From this runtime version on, a claim also ousts earlier ones of its own address, since those can claim again.
-    #[serde(skip)]
-    pub(crate) is_version_23: bool,
     /// The nodes whose claims here may be older than this node's cluster file.
     #[serde(skip)]
     doubted: BTreeSet<u16>,
     /// This process has had another machine's list, and so knows more than its own disk.
     #[serde(skip)]
     pub(crate) has_heard_another_machine: bool,
-    /// This process has made the node's own claim.
-    #[serde(skip)]
-    has_claimed: bool,
     /// By node, its address in this node's cluster file.
     #[serde(skip)]
     listed: BTreeMap<u16, SocketAddr>,
@@ -57,7 +51,7 @@ pub struct Generations {
     pub lacks_former_hosts: bool,
 }
 
-/// What a link carries of [`Generations`] from runtime version 23 on.
+/// What a link carries of [`Generations`].
 #[derive(Serialize, Deserialize)]
 pub struct HostNews {
     pub claims: Generations,
@@ -122,7 +116,6 @@ impl Generations {
     fn claim_after(&mut self, time: u64, node: NodeId, listen: SocketAddr) {
         let since_micros = clock::wall_time().max(time.max(self.claim_of(node).since_micros).saturating_add(1));
         self.take_claim(node.0, Generation { since_micros, listen });
-        self.has_claimed = true;
     }
 
     /// For a list that is another node's, or came with the node's data alone, and so may have another host's claim.
@@ -275,26 +268,11 @@ impl Generations {
         Generations { founding, ..Generations::default() }
     }
 
-    /// A claim to each decommissioned node that no host has, and that none can outbid.
-    pub(crate) fn ousting_the_decommissioned(&self) -> Generations {
-        let claim = Generation { since_micros: u64::MAX, listen: ([0; 4], 0).into() };
-        let latest = self.oustings.decommissioned.iter().map(|node| (node.0, claim)).collect();
-        Generations { latest, founding: self.founding, ..Generations::default() }
-    }
-
     /// `None` if `heard` has no news for node `own`.
     pub(crate) fn merged(&self, heard: &HostNews, own: NodeId) -> Option<Generations> {
         let mut merged = self.clone();
         merged.take_news(heard, Some(own));
         merged.reconcile_with_file();
-        // Runtime version 22 hears a folder that was put back, and the end of the upgrade must not oust it.
-        if let Some((mine, theirs)) = self.latest.get(&own.0).zip(heard.claims.latest.get(&own.0))
-            && theirs > mine
-            && theirs.listen == mine.listen
-            && !(self.is_version_23 || self.has_claimed || self.is_ousted(own))
-        {
-            merged.claim_after(theirs.since_micros, own, mine.listen);
-        }
         (merged != *self).then_some(merged)
     }
 
@@ -307,7 +285,7 @@ impl Generations {
     pub(crate) fn ousting_of(&self, node: NodeId, claim: Claim) -> Option<Ousted> {
         let Claim { since_micros: latest, address_digest, .. } = self.claim_of(node);
         match address_digest == claim.address_digest {
-            true => (self.is_version_23 && latest > claim.since_micros).then_some(Ousted::BySameAddress(latest)),
+            true => (latest > claim.since_micros).then_some(Ousted::BySameAddress(latest)),
             false => (latest >= claim.since_micros).then_some(Ousted::ByOtherAddress),
         }
     }

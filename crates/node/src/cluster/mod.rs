@@ -2,7 +2,6 @@
 
 pub mod announcing;
 pub mod boots;
-pub mod forks;
 pub mod founding;
 pub mod generation;
 pub mod shape_saver;

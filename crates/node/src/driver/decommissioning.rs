@@ -7,14 +7,10 @@
 
 use std::{collections::BTreeSet, sync::atomic::Ordering::Relaxed};
 
-use tidewater_protocol::{Input, Micros, NodeId, RuntimeVersion};
+use tidewater_protocol::{Input, Micros, NodeId};
 
-use super::{Driver, Fault, Frame};
-use crate::{
-    Generations, Topology,
-    cluster::{forks::with_present_nodes, generation::HostNews},
-    net::links::expulsion::{LayoutId, layout_for_old_build},
-};
+use super::{Driver, Fault};
+use crate::{Generations, cluster::generation::HostNews};
 
 impl Driver<'_> {
     fn decommissioned(&self) -> &BTreeSet<NodeId> {
@@ -32,16 +28,7 @@ impl Driver<'_> {
         Ok(())
     }
 
-    /// While the cluster may still go back to the last release, the list only keeps those nodes out of the alarms.
-    pub(super) fn take_coordinators_list(&mut self, now: Micros, nodes: BTreeSet<NodeId>) -> Result<(), Fault> {
-        if self.host.handle.shape().layout.runtime_version >= RuntimeVersion::V23 {
-            return self.take_decommissioned(now, nodes);
-        }
-        self.host.handle.0.decommissioned.lock().extend(nodes);
-        Ok(())
-    }
-
-    fn take_decommissioned(&mut self, now: Micros, nodes: BTreeSet<NodeId>) -> Result<(), Fault> {
+    pub(super) fn take_decommissioned(&mut self, now: Micros, nodes: BTreeSet<NodeId>) -> Result<(), Fault> {
         let own = self.host.config.id;
         self.host.handle.0.decommissioned.lock().extend(&nodes);
         if self.host.config.membership.tenancies.is_empty() || nodes.is_subset(self.decommissioned()) {
@@ -75,25 +62,9 @@ impl Driver<'_> {
         self.give(now, Input::Decommissioned(self.decommissioned().iter().copied().collect()));
     }
 
-    pub(super) fn expel(&mut self, now: Micros, node: NodeId, its_layout: Option<LayoutId>) {
-        let shape = Topology::clone(&self.host.handle.shape());
-        let fetch = &self.host.config.membership.fetch_shape;
-        let fork = its_layout.filter(|it| it.is_fork_of(&shape.layout));
-        let shape = match fork.and_then(|fork| self.forks.shape_of(node, fork.digest, fetch)) {
-            Some(fork) => with_present_nodes(fork, &shape),
-            None => layout_for_old_build(shape.layout.clone(), its_layout).map(|layout| Topology { layout, ..shape }),
-        };
-        let mut frames = Vec::from_iter(shape.map(|shape| Frame::Topology(Box::new(shape))));
-        frames.push(Frame::Generations(self.host.config.membership.tenancies.ousting_the_decommissioned()));
-        let mut links = self.links.lock();
-        links.expel(now, node, &frames);
-        links.knock(node, &Frame::Hello, &mut self.host.counters);
-    }
-
     /// Whether the peer is decommissioned, and has not shown that it knows.
     pub(super) fn may_hold_a_false_history(&self, peer: NodeId) -> bool {
-        self.host.config.membership.tenancies.is_version_23
-            && self.decommissioned().contains(&peer)
+        self.decommissioned().contains(&peer)
             && self.peers_heard.get(&peer) != Some(&true)
     }
 }

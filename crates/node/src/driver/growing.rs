@@ -39,12 +39,8 @@ impl Driver<'_> {
         // Every thread has it ahead of any request that is made in its light.
         self.give(now, Input::Grow(Arc::new(shape.layout.clone())));
         self.shards.send_envelopes();
-        let is_upgrade = shape.layout.runtime_version > self.host.handle.shape().layout.runtime_version;
         self.host.handle.0.shapes.add(shape);
         self.tell_links_the_shape();
-        if is_upgrade {
-            self.tell_links_the_tenancies(now);
-        }
         Ok(())
     }
 
@@ -86,7 +82,6 @@ impl Driver<'_> {
             Frame::Topology(shape) if !shape.layout.agrees_with(&self.host.handle.shape().layout) => {
                 Some(Refusal::OtherGrowth)
             }
-            Frame::Generations(heard) if is_other(heard) => Some(Refusal::OtherFounding),
             Frame::Hosts(news) if is_other(&news.claims) => Some(Refusal::OtherFounding),
             _ => None,
         }
@@ -157,15 +152,10 @@ impl Driver<'_> {
     }
 
     pub(super) fn tell_links_the_tenancies(&mut self, now: Micros) {
-        let tenancies = &mut self.host.config.membership.tenancies;
-        tenancies.is_version_23 = self.host.handle.shape().layout.runtime_version >= RuntimeVersion::V23;
+        let tenancies = &self.host.config.membership.tenancies;
         *self.host.handle.0.claimed_addresses.lock() = tenancies.addresses();
         if !tenancies.is_empty() {
-            let preface = match tenancies.is_version_23 {
-                true => Frame::Hosts(Box::new(tenancies.news())),
-                false => Frame::Generations(tenancies.clone()),
-            };
-            self.links.lock().settle(now, tenancies, &preface);
+            self.links.lock().settle(now, tenancies, &Frame::Hosts(Box::new(tenancies.news())));
         }
     }
 }

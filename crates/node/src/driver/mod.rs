@@ -25,7 +25,7 @@ pub use self::leaving::Departure;
 use self::{holdings::Subscriptions, knocking::Knocking, leaving::Leaving, saving::UntilSaved, space::ShortNodes};
 use crate::{
     Counters, Generations, Host, StartError, Topology,
-    cluster::{forks::Forks, generation::HostNews},
+    cluster::generation::HostNews,
     injected_faults::DelayLine,
     memory::{
         malloc_trim::MallocTrim,
@@ -49,27 +49,23 @@ const WALL_CLOCK_INTERVAL: Micros = 1_000_000;
 pub enum Frame {
     Message(Message),
     AskCounters,
-    Counters(Box<Counters>),
     Topology(Box<Topology>),
     /// Says nothing, but brings the shape with it if the peer lacks that.
     Hello,
     Restart {
         started: u64,
     },
-    Generations(Generations),
     /// What holds if the sender's process ends now.
     Will(Option<Verdicts>),
     AskHoldings,
     Holdings(Holdings),
-    /// In place of `Generations`, from runtime version 23 on.
     Hosts(Box<HostNews>),
-    /// In place of `Counters`, from runtime version 23 on: with the version of the sender's saved layout.
-    TimedCounters {
+    /// With the version of the sender's saved layout.
+    Counters {
         counters: Box<Counters>,
         wall_time: u64,
         saved_layout: u32,
     },
-    /// From runtime version 23 on.
     Stamp(Box<Stamp>),
 }
 
@@ -119,7 +115,6 @@ pub struct Driver<'host> {
     short_nodes: ShortNodes,
     /// The peers that have been heard in this boot, and whether each knew itself to be decommissioned.
     peers_heard: BTreeMap<NodeId, bool>,
-    forks: Forks,
     subscriptions: Subscriptions,
     leaving: Option<Leaving>,
     node: Node,
@@ -231,7 +226,6 @@ impl<'host> Driver<'host> {
             thrift: MallocTrim::default(),
             leaving: None,
             short_nodes: ShortNodes::default(),
-            forks: Forks::default(),
             peers_heard: BTreeMap::new(),
             subscriptions: Subscriptions::default(),
             node,
@@ -358,9 +352,7 @@ impl<'host> Driver<'host> {
                 Heard::From(_, Frame::Topology(shape)) | Heard::Herald(Frame::Topology(shape)) => {
                     self.adopt(now, *shape)?
                 }
-                Heard::From(sender, Frame::Generations(heard)) => self.take_host_news(now, sender, heard.news())?,
                 Heard::From(sender, Frame::Hosts(news)) => self.take_host_news(now, sender, *news)?,
-                Heard::OldBuild(node, layout) => self.expel(now, node, layout),
                 Heard::Decommissioned(nodes) => self.boot_as_decommissioned(nodes)?,
                 Heard::Boots { known, is_superseded } => self.take_boots(known, is_superseded)?,
                 Heard::From(_, Frame::Hello | Frame::Stamp(_)) | Heard::Herald(_) => {}
@@ -368,8 +360,7 @@ impl<'host> Driver<'host> {
                 Heard::From(from, Frame::AskHoldings) => self.subscribe_to_holdings(now, from),
                 Heard::From(from, Frame::Holdings(holdings)) => self.take_holdings(from, holdings),
                 Heard::From(from, Frame::AskCounters) => self.answer_poll_once_saved(from),
-                Heard::From(from, Frame::Counters(counters)) => self.take_plain_counters(from, &counters),
-                Heard::From(from, Frame::TimedCounters { counters, wall_time, saved_layout }) => {
+                Heard::From(from, Frame::Counters { counters, wall_time, saved_layout }) => {
                     let clock_ahead = Some(wall_time.wrapping_sub(clock::wall_time()) as i64);
                     self.count_answer(from, &Counters { clock_ahead, ..*counters }, saved_layout)
                 }
@@ -442,7 +433,7 @@ impl<'host> Driver<'host> {
             }
             Output::Dispose(garbage) => self.disk.dispose(garbage),
             Output::Event(Event::Decommissioned { nodes }) => {
-                self.take_coordinators_list(now, nodes.into_iter().collect())?
+                self.take_decommissioned(now, nodes.into_iter().collect())?
             }
             Output::Event(event) => events::record(event, &handle.shape().layout, counters),
             Output::Local { .. }

@@ -1,6 +1,6 @@
 //! Asking every node for its counters. An answer also confirms that its node has saved the asker's layout.
 
-use tidewater_protocol::{Micros, NodeId, RuntimeVersion};
+use tidewater_protocol::{Micros, NodeId};
 
 use super::{Driver, Frame};
 use crate::{
@@ -31,18 +31,8 @@ impl Driver<'_> {
         let counters = Box::new(self.counters());
         if to == self.host.config.id {
             self.count_answer(to, &counters, saved_layout);
-        } else if self.host.handle.placement().runtime_version >= RuntimeVersion::V23 {
-            self.send(to, &Frame::TimedCounters { counters, wall_time: clock::wall_time(), saved_layout });
         } else {
-            self.send(to, &Frame::Counters(counters));
-        }
-    }
-
-    /// Before runtime version 23, counters name no layout, and are also how a node tells of its disk.
-    pub(super) fn take_plain_counters(&mut self, from: NodeId, counters: &Counters) {
-        self.short_nodes.hear(from, counters.disk.is_short());
-        if self.host.handle.placement().runtime_version < RuntimeVersion::V23 {
-            self.count_answer(from, counters, u32::MAX);
+            self.send(to, &Frame::Counters { counters, wall_time: clock::wall_time(), saved_layout });
         }
     }
 

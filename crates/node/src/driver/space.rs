@@ -1,7 +1,7 @@
 //! Finding the nodes whose disks are nearly full. They are given no more replicas, and may have new workflows refused.
 //!
 //! A workflow may go to any shard, so a node that is short of space tells every other. Those that have heard so keep
-//! asking it until it says otherwise, since a node whose disk has filled says nothing. From runtime version 23, both
+//! asking it until it says otherwise, since a node whose disk has filled says nothing. Both
 //! travel as messages, which go round a cut link.
 
 use std::{
@@ -14,7 +14,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use tidewater_protocol::{Input, Message, Micros, NodeId, Output, RuntimeVersion, SECOND, message::SpaceMessage};
+use tidewater_protocol::{Input, Message, Micros, NodeId, Output, SECOND, message::SpaceMessage};
 use tidewater_storage::Space;
 
 use super::{Driver, Frame};
@@ -92,14 +92,11 @@ impl Driver<'_> {
         self.short_nodes.hear(own, space.is_short());
         let layout = &self.host.handle.shape().layout;
         for node in self.short_nodes.nodes.clone() {
-            match (node == own, layout.runtime_version >= RuntimeVersion::V23) {
-                (true, true) => {
-                    let others = layout.node_ids().filter(|&other| other != own);
-                    others.for_each(|other| self.send_space_message(other, SpaceMessage::Short));
-                }
-                (false, true) => self.send_space_message(node, SpaceMessage::Ask),
-                (true, false) => self.send_to_all_others(&Frame::Counters(Box::new(self.counters()))),
-                (false, false) => self.send(node, &Frame::AskCounters),
+            if node == own {
+                let others = layout.node_ids().filter(|&other| other != own);
+                others.for_each(|other| self.send_space_message(other, SpaceMessage::Short));
+            } else {
+                self.send_space_message(node, SpaceMessage::Ask);
             }
         }
         let ShortNodes { nodes, told, .. } = &mut self.short_nodes;

@@ -62,7 +62,7 @@ pub struct Counters {
     pub worker_requests: RequestCounts,
     /// The threads that have workers, or need some, by their names.
     pub endpoints: BTreeMap<String, EndpointCounters>,
-    /// By how many microseconds its wall clock is ahead of the asking node's. Others tell that from runtime version 23.
+    /// By how many microseconds its wall clock is ahead of the asking node's.
     #[serde(skip)]
     pub clock_ahead: Option<i64>,
 }

@@ -111,7 +111,7 @@ impl<AddressOf: Fn(NodeId) -> Option<HostName>> Signatures for MachineSeals<Addr
 mod tests {
     use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, IsCa, KeyPair};
     use tidewater_protocol::{
-        Detours, Input, Layout, Message, Output, RuntimeVersion, ServicePlan, Settings, ShardId,
+        Detours, Input, Layout, Message, Output, ServicePlan, Settings, ShardId,
         message::ReplicaMessage,
     };
 
@@ -120,7 +120,6 @@ mod tests {
     const VOTER: NodeId = NodeId(1);
     const RELAY: NodeId = NodeId(2);
     const CANDIDATE: NodeId = NodeId(3);
-    const LAST_RELEASE: RuntimeVersion = RuntimeVersion(22);
 
     type Authority = CertifiedIssuer<'static, KeyPair>;
 
@@ -179,11 +178,9 @@ mod tests {
         assert!(!candidate.is_genuine(nobody, b"yes", &voter.seal(nobody, b"yes")));
     }
 
-    fn layout(version: RuntimeVersion) -> Layout {
+    fn layout() -> Layout {
         let shop = ServicePlan { name: "shop".into(), shards: 1, nodes: 1, beside: None };
-        let mut layout = Layout::plan(&["a", "b", "c"].map(String::from), &[shop]).unwrap();
-        layout.runtime_version = version;
-        layout
+        Layout::plan(&["a", "b", "c"].map(String::from), &[shop]).unwrap()
     }
 
     fn detours(node: NodeId, authority: &Authority, layout: &Layout) -> Detours {
@@ -193,28 +190,27 @@ mod tests {
     }
 
     #[test]
-    fn a_relay_cannot_make_up_work_once_the_cluster_is_upgraded() {
+    fn a_relay_cannot_make_up_work() {
         let (ours, message) = (authority(), Message::Locate(ShardId(1)));
         let (class, content) = (message.class(), codec::encode(&message));
-        let is_believed = |parcel: &Bytes, version| {
+        let is_believed = |parcel: &Bytes| {
             let parcel = Message::Parcel(codec::decode(parcel).expect("a parcel is laid out so"));
-            detours(CANDIDATE, &ours, &layout(version)).receive(RELAY, parcel, 0).is_some()
+            detours(CANDIDATE, &ours, &layout()).receive(RELAY, parcel, 0).is_some()
         };
         let unsealed = codec::encode(&(VOTER, CANDIDATE, 0_u8, class, &content, false));
-        assert!(is_believed(&unsealed, LAST_RELEASE), "the last release seals no work");
-        assert!(!is_believed(&unsealed, RuntimeVersion::V23));
+        assert!(!is_believed(&unsealed));
 
         let bundle = Bytes::from([&[127], &content[..]].concat());
         for (sealer, is_genuine) in [(VOTER, true), (RELAY, false)] {
             let seal = machine(sealer, &ours).seal((VOTER, CANDIDATE), &bundle);
-            let parcel = codec::encode(&(VOTER, CANDIDATE, 4_u8, class, &bundle, seal, false));
-            assert_eq!(is_believed(&parcel, RuntimeVersion::V23), is_genuine);
+            let parcel = codec::encode(&(VOTER, CANDIDATE, 3_u8, class, &bundle, seal, false));
+            assert_eq!(is_believed(&parcel), is_genuine);
         }
     }
 
     /// Sends three messages in each turn across a cut link. Gives those that arrive in the last, and the parcels that bring them.
-    fn round_a_cut(version: RuntimeVersion) -> (usize, usize) {
-        let (ours, layout, ends) = (authority(), layout(version), [NodeId(0), NodeId(1)]);
+    fn round_a_cut() -> (usize, usize) {
+        let (ours, layout, ends) = (authority(), layout(), [NodeId(0), NodeId(1)]);
         let mut nodes = [0, 1, 2].map(|node| detours(NodeId(node), &ours, &layout));
         let mut arrived = (0, 0);
         for now in (1..=300).map(|turn| turn * 10_000) {
@@ -241,8 +237,8 @@ mod tests {
     }
 
     #[test]
-    fn work_goes_round_a_cut_under_one_seal_for_each_turn_or_as_the_last_release_sends_it() {
-        assert_eq!([RuntimeVersion::V23, LAST_RELEASE].map(round_a_cut), [(3, 1), (3, 3)]);
+    fn work_goes_round_a_cut_under_one_seal_for_each_turn() {
+        assert_eq!(round_a_cut(), (3, 1));
     }
 
     #[test]
@@ -250,8 +246,9 @@ mod tests {
         let (ours, ends) = (authority(), (VOTER, CANDIDATE));
         let message = Message::ForReplica { shard: ShardId(1), message: ReplicaMessage::AskReport };
         let (class, content) = (message.class(), codec::encode(&message));
+        let bundle = Bytes::from([&[127], &content[..]].concat());
         let sealed_by = |node| {
-            codec::encode(&(VOTER, CANDIDATE, 3_u8, class, &content, machine(node, &ours).seal(ends, &content), false))
+            codec::encode(&(VOTER, CANDIDATE, 3_u8, class, &bundle, machine(node, &ours).seal(ends, &bundle), false))
         };
         let is_believed = |parcel: Bytes| {
             let parcel = Message::Parcel(codec::decode(&parcel).expect("a parcel is laid out so"));

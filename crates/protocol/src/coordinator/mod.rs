@@ -21,7 +21,7 @@ use self::{
     recoveries::Sightings,
 };
 use crate::{
-    Aim, Incarnation, Message, NodeId, Point, Response, RuntimeVersion, ShardId, ShardRequest, codec,
+    Aim, Incarnation, Message, NodeId, Point, Response, ShardId, ShardRequest, codec,
     context::Context,
     message::{Bookmark, ClientId, LeaderMessage, Order, Registration, ReplicaMessage, Status, StatusReply},
     shard::Leader,
@@ -139,7 +139,6 @@ impl Coordinator {
     fn note_commit(&mut self, shard: ShardId, leader: &mut Leader, context: &mut Context) {
         if let Some(point) = context.fates.frontier(shard)
             && shard != ShardId::COORDINATOR
-            && context.layout.runtime_version >= RuntimeVersion::V23
             && self.noted_commits.insert(shard, point) != Some(point)
         {
             Self::note(Note::Committed(point), leader, context);

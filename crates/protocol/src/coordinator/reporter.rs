@@ -1,7 +1,7 @@
 //! Every thread's side of its talk with the coordinator.
 
 use crate::{
-    Event, MILLISECOND, Message, Micros, NodeId, RuntimeVersion, SECOND, ShardId,
+    Event, MILLISECOND, Message, Micros, NodeId, SECOND, ShardId,
     context::Context,
     message::{Bookmark, LeaderMessage, Life, Status, StatusReply},
     replication::Replica,
@@ -16,8 +16,8 @@ const LOCATED_AT_ONCE: usize = 64;
 
 #[derive(Default)]
 pub struct Reporter {
-    /// How many decommissioned nodes the host has been told of, and in which runtime version. It saves them from 23 on.
-    decommissioned: (usize, RuntimeVersion),
+    /// How many decommissioned nodes the host has been told of.
+    decommissioned: usize,
     next_status: Micros,
     unanswered: u32,
     bookmark: Bookmark,
@@ -154,14 +154,13 @@ impl Reporter {
     /// Only a coordinator's reply shows that such a node holds no replica any more.
     fn report_decommissioned(&mut self, context: &mut Context) {
         let listed = &context.fates.descriptor(ShardId::COORDINATOR).members.decommissioned;
-        let version = context.layout.runtime_version;
-        if listed.is_empty() || (listed.len(), version) == self.decommissioned {
+        if listed.is_empty() || listed.len() == self.decommissioned {
             return;
         }
         let all_members = context.layout.shard_ids().map(|shard| &context.fates.descriptor(shard).members);
         let is_empty = |node: &NodeId| !all_members.clone().any(|it| it.includes(*node) || it.leaving == Some(*node));
         let nodes: Vec<NodeId> = listed.iter().copied().filter(is_empty).collect();
-        let told = (nodes.len(), version);
+        let told = nodes.len();
         if std::mem::replace(&mut self.decommissioned, told) != told && !nodes.is_empty() {
             context.report(Event::Decommissioned { nodes });
         }

@@ -4,8 +4,7 @@
 //! probed only as it is used, and for a second afterwards if no echo comes, so a node with nothing to send sleeps.
 //!
 //! Nothing here bears on safety. A change of route loses or reorders a few messages, as any link may. Where the host has
-//! [`Signatures`], a relay can do no more than that, or deliver a message again. Before runtime version 23 that holds only
-//! for what replicas tell each other.
+//! [`Signatures`], a relay can do no more than that, or deliver a message again.
 
 mod bundle;
 mod route;
@@ -21,7 +20,7 @@ use self::{
     route::{Probe, Route, Via},
 };
 use crate::{
-    Class, Event, Input, Layout, Message, Micros, NodeId, Output, RuntimeVersion, Settings, codec,
+    Class, Event, Input, Layout, Message, Micros, NodeId, Output, Settings, codec,
     message::ReplicaMessage,
 };
 
@@ -42,9 +41,7 @@ enum Content {
     Probe(Probe),
     /// It goes back the way that its probe came.
     Echo(Probe),
-    /// A message with its seal.
-    Sealed(Class, Bytes, Bytes),
-    /// A [`Bundle`] with its seal. From runtime version 23.
+    /// A [`Bundle`] with its seal.
     Bundle(Class, Bytes, Bytes),
 }
 
@@ -59,7 +56,7 @@ pub trait Signatures {
 impl Parcel {
     /// Probes pass work, so that they time the link and not its queue.
     pub(crate) fn class(&self) -> Class {
-        if let Content::Message(class, _) | Content::Sealed(class, ..) | Content::Bundle(class, ..) = self.content {
+        if let Content::Message(class, _) | Content::Bundle(class, ..) = self.content {
             class
         } else {
             Class::Urgent
@@ -76,8 +73,6 @@ pub struct Detours {
     watched: Vec<NodeId>,
     outputs: VecDeque<Output>,
     seals: Option<Box<dyn Signatures>>,
-    /// Some nodes may be of a release that seals no work.
-    is_upgrading: bool,
     /// They are sealed at the end of the turn.
     bundles: Vec<Bundle>,
     /// The rest of the bundle that was received last.
@@ -93,7 +88,6 @@ impl Detours {
             watched: vec![],
             outputs: VecDeque::new(),
             seals: None,
-            is_upgrading: false,
             bundles: vec![],
             inputs: VecDeque::new(),
         }
@@ -122,11 +116,11 @@ impl Detours {
         probe.into_iter().for_each(|probe| self.send_probes(to, probe, layout));
         match via {
             None => Some((to, message)),
-            Some(relay) if self.seals.is_some() && layout.runtime_version >= RuntimeVersion::V23 => {
+            Some(relay) if self.seals.is_some() => {
                 Bundle::add(&mut self.bundles, (to, relay), &message);
                 None
             }
-            Some(relay) => Some((relay, self.wrap(to, self.pack(to, &message), false))),
+            Some(relay) => Some((relay, self.wrap(to, Content::Message(message.class(), codec::encode(&message)), false))),
         }
     }
 
@@ -142,14 +136,8 @@ impl Detours {
         }
         match parcel.content {
             Content::Message(_, bytes) => {
-                let needs_none =
-                    |message: &Message| self.seals.is_none() || (self.is_upgrading && !is_always_sealed(message));
-                let is_believed = |message: &Message| may_go_round(message) && needs_none(message);
+                let is_believed = |message: &Message| may_go_round(message) && self.seals.is_none();
                 Some(Input::Message { from, message: codec::decode(&bytes).ok().filter(is_believed)? })
-            }
-            Content::Sealed(_, bytes, seal) => {
-                self.seals.as_mut()?.is_genuine((from, to), &bytes, &seal).then_some(())?;
-                Some(Input::Message { from, message: codec::decode(&bytes).ok().filter(may_go_round)? })
             }
             Content::Bundle(_, bytes, seal) => {
                 self.seals.as_mut()?.is_genuine((from, to), &bytes, &seal).then_some(())?;
@@ -181,7 +169,6 @@ impl Detours {
 
     /// Probes the quiet routes that are in doubt. Says when it is next due, unless a message is steered or received.
     pub fn poll(&mut self, layout: &Layout, now: Micros) -> Micros {
-        self.is_upgrading = layout.runtime_version < RuntimeVersion::V23;
         let (mut watched, mut due) = (std::mem::take(&mut self.watched), Micros::MAX);
         watched.retain(|&to| {
             let Some(route) = self.routes.get_mut(&to).filter(|_| layout.has_node(to)) else { return false };
@@ -247,14 +234,6 @@ impl Detours {
         self.outputs.push_back(Output::Send { to: via.unwrap_or(to), message: self.wrap(to, content, may_wait) });
     }
 
-    fn pack(&self, to: NodeId, message: &Message) -> Content {
-        let (class, bytes) = (message.class(), codec::encode(message));
-        match self.seals.as_ref().filter(|_| is_always_sealed(message)) {
-            Some(seals) => Content::Sealed(class, bytes.clone(), seals.seal((self.id, to), &bytes)),
-            None => Content::Message(class, bytes),
-        }
-    }
-
     fn wrap(&self, to: NodeId, content: Content, may_wait: bool) -> Message {
         Message::Parcel(Box::new(Parcel { from: self.id, to, content, may_wait }))
     }
@@ -283,9 +262,4 @@ fn is_sign_of_trouble(message: &Message) -> bool {
 /// Whoever sends work again also asks where its shard is. On a quiet link, that would take seconds to earn a probe.
 fn comes_with_a_repeat(message: &Message) -> bool {
     matches!(message, Message::Locate(_))
-}
-
-/// Votes, grants and the entries for a replica that rejoins are among these.
-fn is_always_sealed(message: &Message) -> bool {
-    matches!(message, Message::ForReplica { .. })
 }

@@ -15,7 +15,7 @@
 //! place as it adds its voter. So the members alone say which row applies.
 
 use super::Members;
-use crate::{Layout, NodeId, RuntimeVersion};
+use crate::{Layout, NodeId};
 
 impl Members {
     /// How many replicas the shard has when none is being moved.
@@ -46,15 +46,8 @@ impl Members {
 
     /// The voter that leaves and the extra one, if they may be lost together. So that the shard survives that, a quorum
     /// is then a majority of the old voters and one of the new, as in Raft's joint consensus.
+    /// They may be if they share a machine, or one of three or more zones.
     pub(crate) fn swap(&self, layout: &Layout) -> Option<(NodeId, NodeId)> {
-        let is_known_to_all = |&(leaving, extra): &(NodeId, NodeId)| {
-            layout.node(leaving).machine == layout.node(extra).machine || layout.runtime_version >= RuntimeVersion::V23
-        };
-        self.neighbours_in_a_move(layout).filter(is_known_to_all)
-    }
-
-    /// The voter that leaves and the extra one, if they share a machine, or one of three or more zones.
-    pub(crate) fn neighbours_in_a_move(&self, layout: &Layout) -> Option<(NodeId, NodeId)> {
         let (leaving, extra) = (self.leaving?, self.extra_voter()?);
         let is_last_step = leaving != extra && self.voters.contains(&leaving);
         let are_together = layout.node(leaving).machine == layout.node(extra).machine

@@ -108,7 +108,7 @@ pub enum Message {
     /// For a node's [`Detours`](crate::Detours), and not for its threads.
     Parcel(Box<Parcel>),
     RaftBatch(RaftBatch),
-    /// For a node's host, and not for its threads. From runtime version 23.
+    /// For a node's host, and not for its threads.
     Space(SpaceMessage),
 }
 
@@ -174,13 +174,13 @@ pub enum LeaderMessage {
     Recalled(Box<Recalled>),
     /// Between the homes of a child and of a parent that may be evicted.
     Subscription(Box<Subscription>),
-    /// A `Request`, with the id of its client's token. From runtime version 23.
+    /// A `Request`, with the id of its client's token.
     RequestWithToken {
         client: ClientId,
         request: ShardRequest,
         token: u32,
     },
-    /// To a workflow whose chain is still under way: this limited step has succeeded for good. From runtime version 23.
+    /// To a workflow whose chain is still under way: this limited step has succeeded for good.
     StepOver(StepId),
 }
 

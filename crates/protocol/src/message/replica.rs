@@ -57,7 +57,7 @@ pub enum ReplicaMessage {
     Ballot(RaftMessage),
     /// To the coordinator's first founder, which may then begin the cluster.
     Init(InitOrder),
-    /// From a follower of five that has been told to stop, to its leader. From runtime version 23 on.
+    /// From a follower of five that has been told to stop, to its leader.
     Stopping,
     /// The answer: it may, once it has saved the leader's log this far.
     MayStop(EntryId),

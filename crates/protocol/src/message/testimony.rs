@@ -1,6 +1,5 @@
 //! What a leader asks about an intent that an earlier one logged, and what it is told.
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{Point, StepId};
@@ -18,12 +17,10 @@ pub enum Testimony {
     NeverCalled,
     /// From that node: the call has left its shard, and may still be queued in its process.
     UnderWay,
-    /// What a node sends for `Ended` if its build has a runtime version below 23. The answer is of no use to other code.
-    Answered(Bytes),
     /// From one of its followers: it has not acknowledged the intent's entry to that leader, and never will.
     NeverAcknowledged,
     /// From either, which has nothing to add.
     Unknown,
-    /// From the node that logged the intent: the call has been answered, so `resolve` closes nothing. From runtime version 23.
+    /// From the node that logged the intent: the call has been answered, so `resolve` closes nothing.
     Ended,
 }

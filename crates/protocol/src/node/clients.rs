@@ -3,7 +3,7 @@
 use rustc_hash::FxHashMap;
 
 use crate::{
-    Micros, Output, Response, RunOrder, RuntimeVersion, SECOND, ShardId, ShardRequest, Unavailable,
+    Micros, Output, Response, RunOrder, SECOND, ShardId, ShardRequest, Unavailable,
     context::Context,
     message::{ClientId, LeaderMessage},
     resend_budget::ResendBudget,
@@ -157,7 +157,7 @@ impl Pending {
         }
         let client = ClientId { node: context.id, thread: context.thread, boot: context.boot, ticket };
         let request = self.request.clone();
-        let message = match self.token.filter(|_| context.layout.runtime_version >= RuntimeVersion::V23) {
+        let message = match self.token {
             Some(token) => LeaderMessage::RequestWithToken { client, request, token },
             None => LeaderMessage::Request { client, request },
         };

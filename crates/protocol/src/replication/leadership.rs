@@ -81,7 +81,7 @@ impl Replica {
     }
 
     pub fn outside_answered(&mut self, ticket: u64, answer: CallAnswer, context: &mut Context) {
-        self.past_calls.outside_answered(ticket, matches!(answer, Ok(Ok(_))), &context.layout);
+        self.past_calls.outside_answered(ticket, matches!(answer, Ok(Ok(_))));
         self.with_leader(context, |leader, context| leader.outside_answered(ticket, answer, context));
     }
 

@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 
 use super::Replica;
 use crate::{
-    HealthFault, Micros, NodeId, RuntimeVersion, ShardId, context::Context, log::EntryId, message::ReplicaMessage,
+    HealthFault, Micros, NodeId, ShardId, context::Context, log::EntryId, message::ReplicaMessage,
 };
 
 #[derive(Default)]
@@ -74,17 +74,16 @@ impl Replica {
     }
 
     /// The coordinator makes no calls.
-    fn needs_withdrawals_on_two_disks(&self, context: &Context) -> bool {
+    fn needs_withdrawals_on_two_disks(&self) -> bool {
         self.consensus.members().skippable() > 0
             && self.shard != ShardId::COORDINATOR
-            && context.layout.runtime_version >= RuntimeVersion::V23
     }
 
     /// The leader whose word this follower needs before it stops.
     fn leader_to_ask(&self, context: &Context) -> Option<NodeId> {
         let can_answer = |&leader: &NodeId| !context.is_gone(leader) && !context.health.is_unreachable(leader);
         let takes_part = self.recovery.may_vote() && !self.is_dormant();
-        self.follows().filter(can_answer).filter(|_| takes_part && self.needs_withdrawals_on_two_disks(context))
+        self.follows().filter(can_answer).filter(|_| takes_part && self.needs_withdrawals_on_two_disks())
     }
 
     pub(super) fn ask_to_stop_if_leaving(&self, context: &mut Context) {
@@ -113,7 +112,7 @@ impl Replica {
         let consensus = &self.consensus;
         if consensus.is_leader() {
             let lately = context.now.saturating_sub(context.settings.election_span());
-            self.needs_withdrawals_on_two_disks(context)
+            self.needs_withdrawals_on_two_disks()
                 && self.other_voters(context).all(|voter| consensus.matched(voter) < self.last_withdrawal())
                 && self.other_voters(context).any(|it| !context.is_gone(it) && consensus.has_answered_since(it, lately))
         } else {

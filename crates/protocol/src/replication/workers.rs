@@ -15,7 +15,7 @@ pub struct Unheard {
 
 impl Replica {
     pub fn worker_replied(&mut self, ticket: Ticket, origin: Origin, reply: Reply, context: &mut Context) {
-        self.past_calls.worker_replied(&origin, &reply, &context.layout);
+        self.past_calls.worker_replied(&origin, &reply);
         if self.leader().is_some() {
             self.with_leader(context, |leader, context| leader.worker_replied(ticket, origin, reply, context));
         } else if self.is_leading() && !matches!(reply, Reply::Restarted) {

@@ -26,12 +26,6 @@ impl Cluster {
         Ok(())
     }
 
-    /// Does what the command `finish-upgrade` does.
-    pub fn finish_runtime_upgrade(&mut self) {
-        let layout = Arc::new(self.layout.upgraded_to(tidewater_protocol::RuntimeVersion::OWN));
-        self.nodes().into_iter().for_each(|node| self.adopt(layout.clone(), node));
-    }
-
     /// Only the `told` nodes hear of it at once.
     pub fn revoke_tokens(&mut self, ids: &[u32], told: &[NodeId]) {
         let layout = Arc::new(self.layout.with_tokens_expiring(ids, ClientToken::REVOKED));

@@ -221,16 +221,3 @@ fn a_run_whose_child_is_cancelled_after_an_effect_is_cancelled_and_in_doubt() {
     assert_eq!(failure.reason(), "cancelled. Done, with no undo (1): step 0 `post/mail`.");
     assert!(failure.is_cancelled() && failure.is_in_doubt());
 }
-
-#[test]
-fn a_twin_that_an_earlier_build_has_undone_does_not_pause_its_run() {
-    async fn hedge(flow: Flow) -> Result<(), Failure> {
-        flow.race(hold(&flow, "ritz").then(&MAIL, ""), hold(&flow, "ritz")).await.into_inner()?;
-        flow.sleep(20 * A_SECOND).await
-    }
-    let mut cluster = crate::receipts::begin_in_version_22(|flow, ()| hedge(flow));
-    cluster.run_for(10 * SECOND);
-    cluster.finish_runtime_upgrade();
-    stage::cut_power(&mut cluster);
-    assert!(!end(cluster).0);
-}

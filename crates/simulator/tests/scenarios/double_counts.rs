@@ -1,6 +1,6 @@
 //! One loss counts once, in a run's result and in a recovery's report.
 
-use tidewater_protocol::{Layout, MILLISECOND, RuntimeVersion, SECOND, Settings, Until};
+use tidewater_protocol::{MILLISECOND, SECOND, Until};
 use tidewater_simulator::{
     Conditions, Ticket,
     generated::{self, WORKFLOW},
@@ -70,18 +70,6 @@ fn a_cut_that_takes_work_from_two_attempts_is_one_rollback_though_the_home_is_aw
     cut_alpha_while_the_home_is_away(&mut stage);
     let run = start_two_chains(&mut stage);
     assert!(stage.await_end(run).1 <= 1, "the cut counts twice");
-}
-
-/// A replica of `6fd6bd7e` stores both attempts, and the replicas of a shard must agree.
-#[test]
-fn until_an_upgrade_is_finished_a_shard_stores_each_attempt_that_loses_work() {
-    let layout = Layout { runtime_version: RuntimeVersion::default(), ..Layout::clone(Stage::new().layout()) };
-    let mut stage = Stage::of_layout(layout, Conditions::default(), Settings::default());
-    stage.run_for(2 * SECOND);
-    let (mut stage, _) = with_orphans_of_two_attempts(stage);
-    cut_alpha_while_the_home_is_away(&mut stage);
-    let run = start_two_chains(&mut stage);
-    assert_eq!(stage.await_end(run).1, 2);
 }
 
 #[test]

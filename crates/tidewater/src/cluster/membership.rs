@@ -47,11 +47,6 @@ fn cluster_in(data: &Path) -> Option<Founded> {
     Some(Founded { cluster, shape, retention_hours: None, claimed_addresses: vec![] })
 }
 
-fn fetch_shape(folder: &Folder, digest: u64) -> Option<Topology> {
-    let remote = Remote::new(&folder.plan().ok()?, folder).ok()?;
-    peers::ask(&remote, |it| it.shape.layout.digest() == digest).map(|it| it.shape)
-}
-
 /// Only a node of a cluster file can get another host, so only that claims its own.
 pub fn take_up(folder: &Folder, plan: &Plan, node: NodeId, listen: SocketAddr) -> Result<Membership, Error> {
     let name = &plan.layout.node(node).name;
@@ -64,10 +59,6 @@ pub fn take_up(folder: &Folder, plan: &Plan, node: NodeId, listen: SocketAddr) -
     let boots = boot_list::read(&data);
     let save_boots = boot_list::start_saver(data.clone(), plan.cluster.clone()).map_err(Error::file(&data))?;
     let (folder, cluster) = (folder.clone(), plan.cluster.clone());
-    let fetch_shape = {
-        let folder = folder.clone();
-        move |digest| fetch_shape(&folder, digest)
-    };
     let save_shape = move |shape: &Topology| {
         if shape_in(&data, &cluster).is_some_and(|saved| saved.layout == shape.layout) {
             return Ok(());
@@ -79,7 +70,6 @@ pub fn take_up(folder: &Folder, plan: &Plan, node: NodeId, listen: SocketAddr) -
         is_founded: plan.stage == Stage::Founded,
         save_shape: Arc::new(move |shape| save_shape(shape).map_err(plainly)),
         save_plan: Arc::new(move |shape| folder.save_founded(shape).map_err(plainly)),
-        fetch_shape: Arc::new(fetch_shape),
         tenancies,
         save_tenancies: Box::new(move |tenancies| list.save(tenancies).map_err(plainly)),
         boots,

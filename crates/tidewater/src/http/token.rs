@@ -8,7 +8,7 @@ use std::{
 use axum::http::{HeaderMap, StatusCode, header};
 use subtle::ConstantTimeEq;
 use tidewater_node::{Handle, wall_time};
-use tidewater_protocol::{ClientToken, Layout, RuntimeVersion};
+use tidewater_protocol::{ClientToken, Layout};
 use tokio::{sync::Mutex, time::timeout};
 
 use super::{Problem, cluster_clock::ClusterClock};
@@ -101,8 +101,7 @@ impl Token {
         let seems_so =
             |it: &ClientToken| it.expires.is_some_and(|end| end != ClientToken::REVOKED && end <= wall_time());
         let layout = &node.shape().layout;
-        layout.runtime_version >= RuntimeVersion::V23
-            && layout.client_tokens.get(&id_in(token).unwrap_or(ClientToken::SHARED)).is_some_and(seems_so)
+        layout.client_tokens.get(&id_in(token).unwrap_or(ClientToken::SHARED)).is_some_and(seems_so)
             && self.stored(token, Some(layout)).is_ok()
     }
 
@@ -113,10 +112,10 @@ impl Token {
         }
     }
 
-    /// This node's clock alone ends no overlap, unless the others are too old a build to tell theirs.
-    fn has_expired(&self, token: &ClientToken, layout: &Layout) -> Result<bool, Problem> {
+    /// This node's clock alone ends no overlap.
+    fn has_expired(&self, token: &ClientToken) -> Result<bool, Problem> {
         let Some(end) = token.expires.filter(|&end| end <= wall_time()) else { return Ok(false) };
-        if end == ClientToken::REVOKED || layout.runtime_version < RuntimeVersion::V23 {
+        if end == ClientToken::REVOKED {
             return Ok(true);
         }
         let why = "this token has expired by this node's clock, which too few other machines confirm; try again";
@@ -156,7 +155,7 @@ impl Token {
         let shape = self.node.get().map(Handle::shape);
         let layout = shape.as_ref().map(|shape| &shape.layout);
         match self.stored(token, layout)?.zip(layout) {
-            Some((stored, layout)) if self.has_expired(stored, layout)? => Err(invalid()),
+            Some((stored, _)) if self.has_expired(stored)? => Err(invalid()),
             Some((ClientToken { workflows, .. }, _))
                 if !workflows.is_empty() && !workflows.iter().any(|it| will_do(it)) =>
             {

@@ -3,7 +3,7 @@
 //! Two neighbouring releases can share a cluster, since the newer one uses nothing new until the layout has its version.
 //! A link carries a layout ahead of any message that was made under it, so an older node never meets what it cannot read.
 
-use std::{fmt, ops::RangeInclusive};
+use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
@@ -15,15 +15,15 @@ pub struct RuntimeVersion(pub u8);
 
 impl RuntimeVersion {
     /// The newest that this build knows.
-    pub const OWN: RuntimeVersion = RuntimeVersion(23);
-    /// Whatever release `6fd6bd7e` cannot read waits until the layout has this version.
-    pub const V23: RuntimeVersion = RuntimeVersion(23);
+    pub const OWN: RuntimeVersion = RuntimeVersion(24);
+    /// No earlier build can share a cluster with this one. A cluster of an earlier version is upgraded with one stop.
+    const OLDEST_PEER: RuntimeVersion = RuntimeVersion(24);
     /// That of a layout which names none.
     const FIRST: RuntimeVersion = RuntimeVersion(22);
 
-    /// Those of the clusters in which this build can be a node.
-    pub fn supported() -> RangeInclusive<RuntimeVersion> {
-        RuntimeVersion(Self::OWN.0 - 1).max(Self::FIRST)..=Self::OWN
+    /// The version whose messages and records this build uses in a cluster whose layout has `self`.
+    pub fn in_force(self) -> RuntimeVersion {
+        self.max(Self::OLDEST_PEER)
     }
 }
 

@@ -70,6 +70,11 @@ impl Layout {
         Some((service.shards[root], slot))
     }
 
+    /// The tag of the service's rows in the key's shard. A built-in key has that of the service that hosts it.
+    pub fn service_tag(&self, _service: &str, _key: &str) -> crate::ServiceTag {
+        crate::ServiceTag::default()
+    }
+
     /// The key's slot in this shard's service.
     pub fn slot_of(&self, shard: ShardId, key: &str) -> Slot {
         root_and_slot(key, self.service_of(shard).roots).1

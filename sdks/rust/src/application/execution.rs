@@ -71,11 +71,6 @@ impl Execution {
         Execution { errand, future: Some(Guarded::new(begin(flow.clone()))), flow, panic: None }
     }
 
-    /// Tells a run that is in memory of `finish-upgrade`.
-    pub fn set_runtime_version(&self, version: crate::RuntimeVersion) {
-        self.flow.shared.runtime_version.set(version);
-    }
-
     pub fn deliver(&mut self, position: u32, command: &Command, mut result: ChainResult) {
         if let Some(undone) = result.outcome.as_mut().err().and_then(Failure::take_undone) {
             self.flow.exchange().ledger.undone_by_children.insert(position, undone);
@@ -210,14 +205,13 @@ impl Execution {
 
     /// Says whether the first activation must wait, because a deploy has limited the workflow since the run started.
     pub fn hold_for_new_limit(&self, catalog: &Catalog) -> bool {
-        let (workflow, version) = (self.flow.shared.workflow, self.flow.runtime_version());
+        let workflow = self.flow.shared.workflow;
         let super::flow::Exchange { history: Some(history), permits, .. } = &mut *self.flow.exchange() else {
             return false;
         };
         if history.new_limit.is_none()
             && history.is_unbegun()
             && !permits.is_in_use()
-            && version >= crate::RuntimeVersion::V23
         {
             history.new_limit = catalog.limits().and_then(|limits| limits.get(&workflow)).map(|it| it.0.clone());
         }
@@ -313,11 +307,9 @@ impl Execution {
     /// For a journal whose cancellation no code has seen. Mended code meets the lines before it first, and must begin
     /// nothing on them beyond the so many `steps` that the journal has.
     pub fn expect_cancellation(&mut self, steps: u32) {
-        if self.flow.runtime_version() >= crate::RuntimeVersion::V23 {
-            let mut exchange = self.flow.exchange();
-            exchange.cancelled_at = Some(steps);
-            exchange.patches.add_fresh(Occurrence::CancelledAt { position: steps });
-        }
+        let mut exchange = self.flow.exchange();
+        exchange.cancelled_at = Some(steps);
+        exchange.patches.add_fresh(Occurrence::CancelledAt { position: steps });
     }
 
     pub fn is_replaying(&self) -> bool {
@@ -360,7 +352,7 @@ impl Execution {
         let (outcome, exchange) = (ending?, self.flow.exchange());
         let has_ended = exchange.next_input.is_none();
         Ok(has_ended
-            .then(|| outcome.map_err(|failure| exchange.with_leftovers(failure, catalog, self.flow.runtime_version()))))
+            .then(|| outcome.map_err(|failure| exchange.with_leftovers(failure, catalog))))
     }
 
     /// Whether the code has called `continue_as`, and has since seen all of its steps come back.
@@ -371,7 +363,7 @@ impl Execution {
     /// For one that [wants a successor](Self::wants_successor).
     pub fn hand_over(&self, catalog: &Catalog) -> Handover {
         let mut exchange = self.flow.exchange();
-        let lists = exchange.lists_for_successor(catalog, self.flow.runtime_version());
+        let lists = exchange.lists_for_successor(catalog);
         exchange.hand_over_run(lists).expect("its code has asked for a successor")
     }
 

@@ -1,7 +1,7 @@
 //! A workflow's handle on the runtime, and what its futures share.
 
 use std::{
-    cell::{Cell, RefCell, RefMut},
+    cell::{RefCell, RefMut},
     collections::BTreeMap,
     future::poll_fn,
     rc::Rc,
@@ -33,7 +33,7 @@ use super::{
     undo_inputs::UndoInputs,
 };
 use crate::{
-    ChainResult, HandlerId, Hop, Hops, Keys, Labels, Layout, RuntimeVersion, ShardId, codec, door::Guarded,
+    ChainResult, HandlerId, Hop, Hops, Keys, Labels, Layout, ShardId, codec, door::Guarded,
     value::Reader,
 };
 
@@ -55,8 +55,6 @@ pub(super) struct Shared {
     home: ShardId,
     /// `None` in a worker.
     layout: Option<Arc<Layout>>,
-    /// The cluster's, which rises at `finish-upgrade` while `layout` stays. It means nothing in a worker.
-    pub runtime_version: Cell<RuntimeVersion>,
     exchange: RefCell<Exchange>,
 }
 
@@ -173,9 +171,8 @@ impl Command {
 
 impl Flow {
     pub(super) fn new(workflow: HandlerId, id: &str, home: ShardId, layout: Option<Arc<Layout>>) -> Flow {
-        let runtime_version = Cell::new(layout.as_ref().map(|it| it.runtime_version).unwrap_or_default());
         let shared =
-            Rc::new(Shared { workflow, id: id.into(), home, layout, runtime_version, exchange: RefCell::default() });
+            Rc::new(Shared { workflow, id: id.into(), home, layout, exchange: RefCell::default() });
         Flow { shared, is_shielded: false, is_accounted_for: false }
     }
 
@@ -206,17 +203,13 @@ impl Flow {
         self.shared.layout.as_ref().is_none_or(|layout| !layout.manifests.is_empty())
     }
 
-    pub(super) fn runtime_version(&self) -> RuntimeVersion {
-        self.shared.runtime_version.get()
-    }
-
     fn layout(&self) -> &Layout {
         self.shared.layout.as_ref().expect("the run is in a node")
     }
 
     pub(super) fn target(&self, service: &str, handler: HandlerId, key: &str, input_type: InputType) -> Target {
         let (shard, slot) = address(self.layout(), service, key);
-        Target::new(Hop { handler, shard, slot }, key, input_type)
+        Target::new(Hop { handler, shard, slot, service: self.layout().service_tag(service, key) }, key, input_type)
     }
 
     /// The root and the slot of the run's own id.

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::{Failure, flow::Exchange, shorten, standing::Ground};
-use crate::{Catalog, HandlerId, RuntimeVersion};
+use crate::{Catalog, HandlerId};
 
 /// All the lists together must fit in an ending, which may be as large as any output.
 const LIST_BYTES: usize = 200 << 10;
@@ -65,7 +65,7 @@ impl Leftovers {
 
 impl Exchange {
     /// For a run whose code has failed, and whose steps and undos are all back.
-    pub(super) fn with_leftovers(&self, failure: Failure, catalog: &Catalog, version: RuntimeVersion) -> Failure {
+    pub(super) fn with_leftovers(&self, failure: Failure, catalog: &Catalog) -> Failure {
         // A worker that passes on a child's cancellation in doubt gives back only the doubt.
         let as_cancelled = failure.clone().still_cancelled();
         let is_of_child = self.ledger.doubts.iter().any(|(.., doubt)| *doubt == as_cancelled);
@@ -91,9 +91,6 @@ impl Exchange {
         let failure = if self.would_repeat_steps(&failure) { failure.for_good() } else { failure };
         let has_defect = self.debts.failures().any(|(.., why)| why.is_defect());
         let failure = failure.leaving(&[lists, with_no_undo, earlier].concat(), has_defect);
-        if version < RuntimeVersion::V23 {
-            return failure;
-        }
         let failure = if is_cancelled { failure.still_cancelled() } else { failure };
         if self.inbox.is_cancelled { failure.after_undos(self.undone()) } else { failure }
     }
@@ -109,12 +106,11 @@ impl Exchange {
         Leftovers { unread_signals: self.inbox.unread_ids(), notes: notes.trim_start().into() }
     }
 
-    pub(super) fn lists_for_successor(&self, catalog: &Catalog, version: RuntimeVersion) -> String {
+    pub(super) fn lists_for_successor(&self, catalog: &Catalog) -> String {
         let signals = self.inbox.discarded.iter().map(|signal| format!("`{}` with id `{}`", signal.name, signal.id));
         let signals = list("Signals that only a dropped join had", signals);
         let lists = shorten(self.own_lists(catalog) + &signals + self.inherited_lists(), INHERITED_BYTES);
-        // Runtime version 22 would show the sentence with every ending.
-        let stands = version >= RuntimeVersion::V23 && self.leaves_work_standing(catalog);
+        let stands = self.leaves_work_standing(catalog);
         self.unsent_for_successor() + &lists + if stands { EARLIER_WORK_STANDS } else { "" }
     }
 

@@ -6,7 +6,6 @@
 use smallvec::SmallVec;
 
 use super::{Flow, Occurrence, flow::Exchange};
-use crate::RuntimeVersion;
 
 /// The runtime's own patch, for all that runtime version 23 does differently in a run.
 const RULES_OF_V23: &str = "tidewater: runtime version 23";
@@ -115,23 +114,19 @@ fn claim(journaled: &mut Vec<(String, bool)>, name: &str) -> bool {
 impl Flow {
     /// Whether this run follows the rules of runtime version 23. The answer is journaled and holds for the whole run, so
     /// ask only where the two versions would differ.
-    ///
-    /// A node of version 22 pauses a run whose journal has this patch, so no run gets it before `finish-upgrade`. A
-    /// worker's patches mean nothing to such a node, and need not wait.
     pub(super) fn follows_v23(&self) -> bool {
-        let may_be_new = self.is_in_worker() || self.runtime_version() >= RuntimeVersion::V23;
         let has_new_worker = self.exchange().patches.has_new_worker;
-        self.patched_if(may_be_new, RULES_OF_V23)
-            || (has_new_worker && self.patched_if(may_be_new, RULES_OF_NEW_WORKER))
+        self.patched(RULES_OF_V23)
+            || (has_new_worker && self.patched(RULES_OF_NEW_WORKER))
     }
 
     /// Whether to hold back the undos that would take the next positions, since they would reverse a twin too.
     ///
-    /// An undo that was sent under the old rule binds no later one. So this rule begins at a position, and any run takes it up
-    /// after `finish-upgrade`, whichever other rules it follows.
+    /// An undo that was sent under the old rule binds no later one. So this rule begins at a position, and any run takes it up,
+    /// whichever other rules it follows.
     pub(super) fn spares_twins(&self) -> bool {
         let Exchange { patches, next_position, .. } = &mut *self.exchange();
-        if patches.spares_twins_from.is_none() && !patches.is_replaying && self.runtime_version() >= RuntimeVersion::V23
+        if patches.spares_twins_from.is_none() && !patches.is_replaying
         {
             patches.spares_twins_from = Some(*next_position);
             patches.add_fresh(Occurrence::Patched {
@@ -142,12 +137,12 @@ impl Flow {
         patches.spares_twins_from.is_some_and(|first| first <= *next_position)
     }
 
-    /// Any run takes this rule up after `finish-upgrade`, whichever others it follows. A short run is spared the patch.
+    /// Any run takes this rule up, whichever others it follows. A short run is spared the patch.
     pub(super) fn excuse_overhead_if_long(&self) {
         let Exchange { patches, permits, usage, .. } = &mut *self.exchange();
         let is_due =
             permits.is_in_use() && usage.is_long_or_wide() && !usage.overhead.is_excused && !usage.is_breached();
-        if is_due && !patches.is_replaying && self.runtime_version() >= RuntimeVersion::V23 {
+        if is_due && !patches.is_replaying {
             usage.overhead.is_excused = true;
             patches.add_fresh(Occurrence::Patched { name: OVERHEAD_IS_EXCUSED.into(), is_retired: true });
         }
@@ -159,7 +154,7 @@ impl Flow {
             return self.commands().is_listed(NODE_KEEPS_OLD_RULES);
         }
         let answers = [RULES_OF_V23, RULES_OF_NEW_WORKER].map(|name| self.exchange().patches.answer_to(name));
-        self.runtime_version() < RuntimeVersion::V23 || answers == [Some(false); 2]
+        answers == [Some(false); 2]
     }
 
     pub(super) fn patched_if(&self, may_be_new: bool, name: &'static str) -> bool {

@@ -4,7 +4,7 @@ use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
-    Hop, Hops, Keys, ShardId,
+    Hop, Hops, Keys, ServiceTag, ShardId,
     step_keys::{KeysBuilder, carried_part},
     value::Reader,
 };
@@ -17,12 +17,15 @@ pub(crate) enum InputType {
     Child(Reader),
 }
 
-/// Whose rows a step can reach: its shard, and a hash of its key.
-pub(super) type Owner = (ShardId, u64);
+/// A step's service, as a hop names it for one key: the key's root shard, and the service's tag there.
+pub(super) type Service = (ShardId, ServiceTag);
+
+/// Whose rows a step can reach: its service, and a hash of its key.
+pub(super) type Owner = (Service, u64);
 
 /// Those of a chain's steps.
 pub(super) fn owners(hops: &[Hop], keys: &Keys) -> impl Iterator<Item = Owner> {
-    hops.iter().zip(keys.iter()).map(|(hop, key)| (hop.shard, xxh3_64(key.as_bytes())))
+    hops.iter().zip(keys.iter()).map(|(hop, key)| ((hop.shard, hop.service), xxh3_64(key.as_bytes())))
 }
 
 /// One step, with its key. A hop alone cannot tell apart two keys that share a slot.
@@ -41,7 +44,7 @@ impl Target {
     }
 
     pub fn owner(&self) -> Owner {
-        (self.hop.shard, xxh3_64(&self.key))
+        ((self.hop.shard, self.hop.service), xxh3_64(&self.key))
     }
 }
 

@@ -10,13 +10,13 @@ use super::{
     failure::{NOT_SENT, NOT_SENT_BY_SDK},
     flow::Exchange,
     ledger::{Moment, SentStep},
-    route::Owner,
+    route::{Owner, Service},
 };
-use crate::{Catalog, HandlerId, ShardId};
+use crate::{Catalog, HandlerId};
 
 /// The steps that an undo from `Flow::undo_with` is taken to be for: those of its key in its own service, or, if the run sent
 /// none there, those of its key in any service.
-type Aim = (Option<ShardId>, u64);
+type Aim = (Option<Service>, u64);
 
 /// The undos that were named apart from their steps, by their aims.
 #[derive(Default)]
@@ -61,8 +61,8 @@ impl Aims {
     }
 }
 
-fn aims_at((shard, key): Owner) -> [Aim; 2] {
-    [(Some(shard), key), (None, key)]
+fn aims_at((service, key): Owner) -> [Aim; 2] {
+    [(Some(service), key), (None, key)]
 }
 
 /// Why a step is named.

@@ -11,7 +11,7 @@ use super::{
     flow::Exchange,
     route::{Route, Target},
 };
-use crate::{RuntimeVersion, value::Reader};
+use crate::value::Reader;
 
 /// Past this, a run journals no more of them. One action may name far more than a log entry could hold.
 const JOURNALED_BYTES: usize = 1 << 20;
@@ -58,7 +58,6 @@ impl Flow {
         let of_chain = undo_inputs.of_chains.get(&undo.owner().1).filter(|(given, _)| *given == input);
         let input = of_chain.map_or(input, |(_, first)| first.clone());
         if !patches.is_replaying()
-            && self.runtime_version() >= RuntimeVersion::V23
             && undo_inputs.bytes + input.len() <= JOURNALED_BYTES
         {
             undo_inputs.bytes += input.len();

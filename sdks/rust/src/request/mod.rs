@@ -75,7 +75,7 @@ pub enum ShardRequest {
     Activity,
     /// For the coordinator. Answers `Incidents`.
     Incidents,
-    /// A `Drain` or a `Decommission` that acts only if no other has come since it fetched its aim. From runtime version 23.
+    /// A `Drain` or a `Decommission` that acts only if no other has come since it fetched its aim.
     AimedDrain { nodes: Vec<NodeId>, change: DrainChange, aim: Option<Aim> },
 }
 
@@ -217,7 +217,7 @@ pub enum RunOrder {
     },
     /// Touches no run. Once it has answered `Done`, no ingress aims such an order for this id if its client's request is
     /// older. The ingress fills in the `age` of that request. It is also put off if an older one has passed with a later
-    /// `turn`. From runtime version 23.
+    /// `turn`.
     Supersede { age: Micros, turn: Option<u64> },
 }
 

@@ -5,7 +5,7 @@
 //! session, so that a proof cannot be passed on either. Without, what follows is neither encrypted nor signed.
 //!
 //! Some objections need what only one end knows. That end sends the hash of its proof and its objection in place of the
-//! proof, so neither end gets a link, and both can say why. From runtime version 23 on, each then sends a [`Parting`].
+//! proof, so neither end gets a link, and both can say why. Each then sends a [`Parting`].
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -16,7 +16,7 @@ use std::{
 use serde::{Deserialize, Serialize};
 use tidewater_protocol::{Layout, NodeId, RuntimeVersion};
 
-use super::{expulsion::LayoutId, frame};
+use super::frame;
 use crate::{
     ClusterKey, Generations, HostName,
     cluster::generation::{Claim, Ousted},
@@ -40,7 +40,7 @@ pub enum Refusal {
     )]
     NotANode,
     #[error(
-        "it has runtime version {0} and this node has {own}, and the cluster cannot use both; see \"Upgrading Tidewater\" in the guide to growing",
+        "it has runtime version {0} and this node has {own}, and the cluster cannot use both; stop every machine and upgrade them together, or see \"Upgrading Tidewater\" in the guide to growing",
         own = RuntimeVersion::OWN
     )]
     Version(RuntimeVersion),
@@ -66,8 +66,6 @@ pub enum Refusal {
     Doubted(Claim),
     #[error("it has replaced the host that this machine's cluster file gives for node {}, and is let in at its next call", .0.0)]
     Successor(NodeId, Claim),
-    #[error("it is decommissioned, and runs the last release; switch it off")]
-    Expelled(LayoutId),
     #[error("it knows that this machine is decommissioned; switch it off")]
     Decommissioned(BTreeSet<NodeId>),
     #[error("this machine has a newer host; switch this one off, or see \"A new host\" in the guide to growing")]
@@ -101,8 +99,6 @@ pub struct Identity {
     pub tenancies: Generations,
     /// The claims that a handshake has cleared of doubt, although it gave no link.
     pub confirmed: BTreeMap<NodeId, Claim>,
-    /// The frames of an [`expulsion`](super::expulsion), by the node that is to get them in place of a link.
-    pub expulsions: BTreeMap<NodeId, Arc<[u8]>>,
 }
 
 /// Of the layout.
@@ -115,14 +111,14 @@ pub struct LayoutVersion {
 
 impl Default for LayoutVersion {
     fn default() -> LayoutVersion {
-        LayoutVersion { digests: [0].into(), runtime_version: RuntimeVersion::default() }
+        LayoutVersion { digests: [0].into(), runtime_version: RuntimeVersion::default().in_force() }
     }
 }
 
 impl LayoutVersion {
     pub fn of(layout: &Layout) -> LayoutVersion {
         let grown = layout.ancestors.iter().copied().chain([layout.digest()]).skip(1);
-        LayoutVersion { digests: [0].into_iter().chain(grown).collect(), runtime_version: layout.runtime_version }
+        LayoutVersion { digests: [0].into_iter().chain(grown).collect(), runtime_version: layout.runtime_version.in_force() }
     }
 
     pub fn number(&self) -> u32 {
@@ -244,10 +240,7 @@ pub struct Handshake {
     /// Who the peer claims to be, and the proof that it owes.
     awaited: Option<(NodeId, blake3::Hash)>,
     objection: Option<Objection>,
-    peers_version: RuntimeVersion,
-    peers_layout_digest: u64,
     has_sent_parting: bool,
-    expulsion: Option<Arc<[u8]>>,
     /// What only the two ends of the TLS session know. Zeros without one.
     pub binding: Binding,
     pub peers_layout_version: u32,
@@ -259,18 +252,13 @@ impl Handshake {
         let mut challenge = [0; CHALLENGE_BYTES];
         getrandom::fill(&mut challenge).expect("the system supplies randomness");
         let (node, cluster, layout) = (identity.node.0, identity.cluster_hash(), &identity.layout_version);
-        let expulsion = dialled.and_then(|node| identity.expulsions.get(&node).cloned());
-        // A peer does not judge a layout that is further on than its own.
-        let (RuntimeVersion(in_force), number) = match expulsion {
-            Some(_) => (*RuntimeVersion::supported().start(), u32::MAX),
-            None => (layout.runtime_version, layout.number()),
-        };
+        let RuntimeVersion(in_force) = layout.runtime_version;
         let greeting = [
             &MAGIC[..],
             &[in_force, RuntimeVersion::OWN.0 - in_force],
             &node.to_le_bytes(),
             &cluster,
-            &number.to_le_bytes(),
+            &layout.number().to_le_bytes(),
             &layout.digests[layout.number() as usize].to_le_bytes(),
             &identity.own_claim().to_bytes(),
             &challenge,
@@ -281,10 +269,7 @@ impl Handshake {
             greeting,
             awaited: None,
             objection: None,
-            peers_version: RuntimeVersion::default(),
-            peers_layout_digest: 0,
             has_sent_parting: false,
-            expulsion,
             binding,
             peers_layout_version: 0,
             peers_claim,
@@ -320,12 +305,6 @@ impl Handshake {
         let theirs = Objection::ALL.into_iter().find(|objection| objection.in_place_of(owed) == *given);
         if theirs.is_none() && owed != *given {
             return Err(Refusal::WrongSecret);
-        } else if let Some(frames) = &self.expulsion {
-            send(frames);
-            return Err(Refusal::Expelled(LayoutId {
-                version: self.peers_layout_version,
-                digest: self.peers_layout_digest,
-            }));
         } else if theirs.or(self.objection).is_none() {
             *received = following;
             return Ok(Some(peer));
@@ -342,9 +321,6 @@ impl Handshake {
         mut received: &[u8],
         mut send: impl FnMut(&[u8]),
     ) -> Option<Parting> {
-        if self.peers_version < RuntimeVersion::V23 {
-            return Some(Parting::default());
-        }
         if !std::mem::replace(&mut self.has_sent_parting, true) {
             let parting = Parting {
                 latest_claim: identity.tenancies.claim_of(peer).since_micros,
@@ -384,22 +360,14 @@ impl Handshake {
         };
         let [oldest, newest] = [in_force, in_force.saturating_add(versions_ahead)].map(RuntimeVersion);
         let peer = NodeId(u16::from_le_bytes([node_low, node_high]));
-        self.peers_version = newest;
         let mut fields = &rest[blake3::OUT_LEN..];
         self.peers_layout_version = u32::from_le_bytes(field(&mut fields));
-        self.peers_layout_digest = u64::from_le_bytes(field(&mut fields));
+        let peers_layout_digest = u64::from_le_bytes(field(&mut fields));
         self.peers_claim = Claim::from_bytes(field(&mut fields));
         let is_other = identity.tenancies.founding().is_other_than(self.peers_claim.founding);
         self.objection = (is_other.then_some(Objection::OtherFounding))
-            .or(identity.layout_version.objection_to(self.peers_layout_version, self.peers_layout_digest))
+            .or(identity.layout_version.objection_to(self.peers_layout_version, peers_layout_digest))
             .or(identity.objection_to_host(peer, self.peers_claim, self.dialled.is_some()));
-        if self.expulsion.is_some() {
-            let is_meant = newest < RuntimeVersion::V23 && self.dialled == Some(peer) && !is_other;
-            self.objection = None;
-            return (is_meant && rest.starts_with(&identity.cluster_hash()))
-                .then_some(peer)
-                .ok_or(Refusal::Version(newest));
-        }
         // A node that a later growth has added may call, to tell of that growth.
         let may_exist = identity.knows(peer) || self.peers_layout_version > identity.layout_version.number();
         if oldest > RuntimeVersion::OWN || newest < identity.layout_version.runtime_version {

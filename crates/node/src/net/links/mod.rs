@@ -5,7 +5,6 @@
 
 mod broken;
 mod congestion;
-pub mod expulsion;
 pub mod frame;
 pub mod handshake;
 mod link;
@@ -78,8 +77,6 @@ pub enum Heard<T> {
     Unconfirmed(NodeId),
     /// A peer that got no link says that these nodes are decommissioned, this one among them.
     Decommissioned(BTreeSet<NodeId>),
-    /// A decommissioned node runs a build that cannot be told so. Its layout is known once it has proved itself.
-    OldBuild(NodeId, Option<expulsion::LayoutId>),
 }
 
 pub struct Links<T> {
@@ -127,7 +124,6 @@ impl<T: Serialize + DeserializeOwned + Send + 'static> Links<T> {
             layout_version: LayoutVersion::default(),
             tenancies: Generations::default(),
             confirmed: Default::default(),
-            expulsions: Default::default(),
         };
         let source = listener.local_addr()?.ip();
         let reception = Reception::new(listener, &identity, wake)?;
@@ -350,9 +346,7 @@ impl<T: Serialize + DeserializeOwned + Send + 'static> Links<T> {
             if !std::mem::replace(&mut link.has_told_tenancies, true) {
                 self.frames.extend_from_slice(&self.tenancies_preface);
             }
-            if let Some(screen) = self.screen.as_mut().filter(|it| it.stamps.is_due(now, link.told))
-                && self.identity.tenancies.is_version_23
-            {
+            if let Some(screen) = self.screen.as_mut().filter(|it| it.stamps.is_due(now, link.told)) {
                 screen.stamp(now, link, &mut self.frames);
             }
             peer.outbox.take_write(&mut self.frames);
@@ -423,7 +417,6 @@ impl<T: Serialize + DeserializeOwned + Send + 'static> Links<T> {
 
     fn dial_failed(&mut self, now: Micros, node: NodeId, why: Broken) {
         self.identity.name_of(node).into_iter().for_each(Name::refresh);
-        self.report_if_old_build(node, &why);
         let (peer, address) = (&mut self.peers[usize::from(node.0)], self.identity.address_of(node));
         let is_needed = !peer.is_knocked_at;
         if peer.sending_on.is_none() {

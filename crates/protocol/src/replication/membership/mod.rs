@@ -209,7 +209,7 @@ impl Membership {
             return Some(leaving);
         }
         // Those who stay in a swap are a quorum by themselves, so none of them may go.
-        let swapped = members.neighbours_in_a_move(&context.layout).map(|(_, extra)| extra);
+        let swapped = members.swap(&context.layout).map(|(_, extra)| extra);
         all_but(leaving).filter(lacks_it).filter(|&it| swapped.is_none_or(|extra| extra == it)).find(|&absent| {
             let is_dead = absent != context.id && context.now - appended >= context.settings.replace_after;
             let others = all_but(leaving).filter(|&voter| voter != absent);

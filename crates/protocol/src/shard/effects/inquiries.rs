@@ -46,7 +46,7 @@ impl Inquiry {
     fn hear(&mut self, from: NodeId, testimony: Testimony, context: &Context) -> Option<Finding> {
         match testimony {
             Testimony::NeverCalled => return Some(Finding::NeverCalled),
-            Testimony::Ended | Testimony::Answered(_) => return Some(Finding::InDoubt),
+            Testimony::Ended => return Some(Finding::InDoubt),
             Testimony::UnderWay => self.given_up = context.now + context.settings.testimony_timeout(),
             Testimony::NeverAcknowledged => {
                 let denials = self.followers.extract_if(.., |follower| *follower == from).count();
@@ -156,7 +156,7 @@ impl Inquiries {
         context: &Context,
     ) -> Option<(Inquiry, Finding)> {
         let Some(inquiry) = self.open.get_mut(&intent.step).filter(|inquiry| inquiry.intent == intent) else {
-            if matches!(testimony, Testimony::Ended | Testimony::Answered(_)) {
+            if matches!(testimony, Testimony::Ended) {
                 self.volunteered.insert(intent, (testimony, context.now));
             }
             return None;

@@ -6,7 +6,7 @@ use rustc_hash::FxHashMap;
 
 use super::{IntentId, Testimony};
 use crate::{
-    Incarnation, Layout, Message, Micros, NodeId, RuntimeVersion, SECOND, ShardId,
+    Incarnation, Message, Micros, NodeId, SECOND, ShardId,
     context::Context,
     frames::ToNode,
     message::LeaderMessage,
@@ -36,21 +36,20 @@ impl PastCalls {
         self.note(intent, if ticket.is_some() { Testimony::UnderWay } else { Testimony::NeverCalled });
     }
 
-    pub fn outside_answered(&mut self, ticket: u64, is_clear: bool, layout: &Layout) {
+    pub fn outside_answered(&mut self, ticket: u64, is_clear: bool) {
         if let Some(intent) = self.under_way.remove(&ticket) {
-            let has_ended = is_clear && layout.runtime_version >= RuntimeVersion::V23;
-            self.note(intent, if has_ended { Testimony::Ended } else { Testimony::Unknown });
+            self.note(intent, if is_clear { Testimony::Ended } else { Testimony::Unknown });
         }
     }
 
-    pub fn worker_replied(&mut self, origin: &Origin, reply: &Reply, layout: &Layout) {
+    pub fn worker_replied(&mut self, origin: &Origin, reply: &Reply) {
         match (origin.kind, reply) {
             (Kind::Call { may_repeat: false, .. }, Reply::Returned | Reply::Unfit(_)) => {
                 self.under_way.remove(&origin.note).into_iter().for_each(|it| self.note(it, Testimony::NeverCalled));
             }
             (Kind::Call { .. }, _) if reply.is_final() && self.are_under_way() => {
                 let is_clear = matches!(reply, Reply::Message { message: ToNode::Answer { .. }, .. });
-                self.outside_answered(origin.note, is_clear, layout);
+                self.outside_answered(origin.note, is_clear);
             }
             _ => {}
         }

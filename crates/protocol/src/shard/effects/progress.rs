@@ -7,7 +7,7 @@ use smallvec::smallvec;
 
 use super::Call;
 use crate::{
-    Action, Micros, RuntimeVersion, SECOND, StepId,
+    Action, Micros, SECOND, StepId,
     context::{Context, Environment},
     shard::{
         chain::{next_hop, origin},
@@ -44,7 +44,7 @@ impl Call {
     /// As an attempt leaves. The intent stands for the first.
     pub(super) fn log_progress(&self, executor: &mut Executor, context: &mut Context) {
         let earlier = self.inherited_attempts.saturating_add(self.unclear_answers);
-        if earlier == 0 || context.layout.runtime_version < RuntimeVersion::V23 {
+        if earlier == 0 {
             return;
         }
         let is_failing = self.unclear_answers > 0 || self.used_attempts > 0;

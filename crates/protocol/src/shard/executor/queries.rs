@@ -36,7 +36,7 @@ impl Executor {
         } else if let Some(key) = read.cold_key {
             return self.fetch(key, Then::Ask { client, request }, context);
         } else if read.is_put_off {
-            return context.respond(client, Unavailable::Quarantined.response(&context.layout));
+            return context.respond(client, Response::Unavailable(Unavailable::Quarantined));
         } else if read.refusal.is_some_and(|refusal| refusal.is_loss) {
             return context.respond(client, Response::Unavailable(Unavailable::UnknownField));
         }

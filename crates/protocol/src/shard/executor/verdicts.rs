@@ -7,7 +7,7 @@ use std::collections::{BTreeSet, VecDeque};
 
 use super::Executor;
 use crate::{
-    Event, MILLISECOND, Micros, Point, RunId, RuntimeVersion, Trace,
+    Event, MILLISECOND, Micros, Point, RunId, Trace,
     context::{Context, Environment},
     speculation::Fate,
     state_machine::{Aging, Item, Record, Undecided, Write},
@@ -156,9 +156,6 @@ impl Executor {
         }
         self.remote.note_rollback(&slots, context);
         context.report(Event::RolledBack { shard: self.shard, actions: orphans.len() });
-        if context.layout.runtime_version < RuntimeVersion::V23 {
-            return self.log(Item::Discarded(orphans.into_iter().map(|(number, _)| number).collect()), context);
-        }
         while let Some(&(_, cut)) = orphans.first() {
             let of_cut = orphans.extract_if(.., |(_, lost)| lost.shares_incarnation_with(&cut));
             self.log(Item::DiscardedByCut(of_cut.map(|(number, _)| number).collect()), context);

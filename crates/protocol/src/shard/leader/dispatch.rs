@@ -105,8 +105,7 @@ impl Leader {
                     ScheduleClock::STEPS.contains(&handler).then(|| {
                         let (now, restored_at) =
                             (context.wall_time(), context.unbegun_at.or(context.settings.restored_at));
-                        let keeps_leaps = context.layout.runtime_version >= crate::RuntimeVersion::V23;
-                        codec::encode(&ScheduleClock { now, age: workflows.age(context), restored_at, keeps_leaps })
+                        codec::encode(&ScheduleClock { now, age: workflows.age(context), restored_at })
                     })
                 });
                 executor.run_handler(chain, &given.unwrap_or_default(), context);

@@ -53,7 +53,7 @@ impl Split {
                 executor.state_machine().slots(&context.layout).contains(slot)
             }
             ShardRequest::Start { workflow, .. } => {
-                self.is_open_for(slot) && !self.holds_back(Hop { handler: workflow, shard: self.shard, slot })
+                self.is_open_for(slot) && !self.holds_back(Hop { handler: workflow, shard: self.shard, slot, service: Default::default() })
             }
             _ => self.is_open_for(slot),
         };

@@ -12,7 +12,7 @@ use super::{
     throttle::{PACE, Throttle},
 };
 use crate::{
-    HandlerId, MILLISECOND, Micros, RuntimeVersion, SECOND, ShardId, Slot, Slots, SplitStage, StepId,
+    HandlerId, MILLISECOND, Micros, SECOND, ShardId, Slot, Slots, SplitStage, StepId,
     context::{Context, Environment, Share},
     message::LeaderMessage,
     shard::{batch::take_about, effects::Effects, executor::Executor, workflows::Workflows},
@@ -275,7 +275,7 @@ impl Split {
                 effects.pass_testimony_to(giving.child, context);
                 self.release(giving.child, executor, context);
                 effects.hand_unsent_over(executor, context);
-                if !giving.given_calls.is_empty() && context.layout.runtime_version >= RuntimeVersion::V23 {
+                if !giving.given_calls.is_empty() {
                     change_share(ShareChange::Forget(giving.given_calls.into_iter().collect()), executor, context);
                 }
                 return workflows.take_stock_of_sleepers(executor);
@@ -372,7 +372,7 @@ impl Split {
 /// A listing that sets a fence after the release is told of the child, and sets it there too.
 fn tell_of_release(child: ShardId, executor: &mut Executor, context: &mut Context) {
     let message = match executor.head().resident.earliest_stamp {
-        time if time > 0 && context.layout.runtime_version >= RuntimeVersion::V23 => {
+        time if time > 0 => {
             SplitMessage::ReleasedAfterFence(time)
         }
         _ => SplitMessage::Released,

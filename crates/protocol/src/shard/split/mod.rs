@@ -41,7 +41,7 @@ pub enum SplitMessage {
     },
     /// The parent's release is durable.
     Released,
-    /// As `Released`, by a parent that a listing has fenced. No action may be stamped before this. From runtime version 23.
+    /// As `Released`, by a parent that a listing has fenced. No action may be stamped before this.
     ReleasedAfterFence(WallTime),
 }
 

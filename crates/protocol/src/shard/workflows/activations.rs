@@ -66,7 +66,6 @@ impl Workflows {
             return;
         }
         let (handler, catalog) = (start.workflow(), context.catalog.clone());
-        running.execution.set_runtime_version(context.layout.runtime_version);
         if running.execution.hold_for_new_limit(&catalog) {
             return self.set_alarm(id, context);
         } else if !context.workers.has_worker(handler) {

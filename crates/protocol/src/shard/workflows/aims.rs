@@ -8,7 +8,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::Workflows;
 use crate::{
-    Aim, Micros, Response, RunId, RunOrder, RuntimeVersion, Slots, Unavailable, codec,
+    Aim, Micros, Response, RunId, RunOrder, Slots, Unavailable, codec,
     context::{Context, Environment},
     message::ClientId,
     shard::executor::Executor,
@@ -96,9 +96,6 @@ impl Workflows {
     }
 
     pub(super) fn offer_aim(&self, aim: Aim, key: &[u8], order: &RunOrder, env: &Environment) -> Response {
-        if env.layout.runtime_version < RuntimeVersion::V23 {
-            return Response::TakeAim(aim);
-        }
         let latest = self.refused_orders.of(key, order).latest.max(self.refused_orders.unknown_until);
         Response::TakeAimAfterRefusal { aim, since: env.now - latest }
     }

@@ -6,7 +6,7 @@
 
 use super::Workflows;
 use crate::{
-    HandlerId, RunId, RuntimeVersion, SECOND, ShardId, Slots, WallTime,
+    HandlerId, RunId, SECOND, ShardId, Slots, WallTime,
     application::{Awaitable, Execution, Occurrence, longest_sleep},
     context::{Context, Environment},
     schedules::TIMER,
@@ -19,15 +19,12 @@ const ALARMS_IN_A_TICK: usize = 1_000;
 
 /// Whether an alarm of one of the runtime's own workflows was set by a wall clock that has since gone back. It is then due.
 pub(super) fn is_stale(workflow: HandlerId, alarm: WallTime, env: &Environment) -> bool {
-    // Before version 23, a node may give a schedule a sleep of any length.
-    env.layout.runtime_version >= RuntimeVersion::V23
-        && longest_sleep(workflow).is_some_and(|sleep| alarm > env.wall_time().saturating_add(sleep + SECOND))
+    longest_sleep(workflow).is_some_and(|sleep| alarm > env.wall_time().saturating_add(sleep + SECOND))
 }
 
 /// Whether a schedule's timer has read a later time than the wall clock now does. Its row may have times to open again.
 fn has_clock_gone_back(workflow: HandlerId, execution: &Execution, env: &Environment) -> bool {
-    env.layout.runtime_version >= RuntimeVersion::V23
-        && workflow == TIMER.id
+    workflow == TIMER.id
         && execution.last_time() > env.wall_time().saturating_add(SECOND)
 }
 

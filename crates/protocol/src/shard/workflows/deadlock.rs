@@ -12,7 +12,7 @@ use std::collections::BTreeSet;
 
 use super::{Run, progress::Sent, unsupported::report_refusal};
 use crate::{
-    HandlerId, RunId, RuntimeVersion, ShardId,
+    HandlerId, RunId, ShardId,
     application::{ChildStep, PERMIT_DEADLOCK, Purpose, QUEUE_STEP},
     codec,
     context::{Context, Environment},
@@ -61,7 +61,6 @@ pub(super) fn asks_for_own_permit(sent: &Sent, workflow: HandlerId, env: &Enviro
     sent.command.hops[0].handler == QUEUE_STEP
         && sent.position == 0
         && own_limit() == Some(sent.command.keys.first())
-        && env.layout.runtime_version >= RuntimeVersion::V23
 }
 
 /// For a `step` that waits for the end of `child`. Says whether that is paused in a deadlock of permits.

@@ -12,7 +12,7 @@ use smallvec::smallvec;
 
 use super::{Workflows, children::Asker, kill_report::Steps, phase::Phase, progress::Progress};
 use crate::{
-    Failure, HandlerId, Micros, RunId, RuntimeVersion, ShardId, ShardRequest, SignalId, Slot, StartInput, StepId,
+    Failure, HandlerId, Micros, RunId, ShardId, ShardRequest, SignalId, Slot, StartInput, StepId,
     Until,
     application::FORFEIT,
     context::{Context, Environment},
@@ -142,7 +142,7 @@ impl Workflows {
         let reason = steps.report(&run.start, &killing.kill, &killing.found, &context.catalog, &mut self.history_lines);
         let forfeits = self.killing(id).map(|killing| std::mem::take(&mut killing.forfeits)).unwrap_or_default();
         self.end_with(id, Err(Failure::killed(reason)), executor, context);
-        if !forfeits.is_empty() && context.layout.runtime_version >= RuntimeVersion::V23 {
+        if !forfeits.is_empty() {
             self.forfeit_permits(id, forfeits, executor, context);
         }
     }
@@ -242,7 +242,9 @@ impl Workflows {
                 let trail = Trail::new(id, position, &run.start, executor.action_count());
                 let trail =
                     Trail { terms: run.start.terms.clone(), kin: Kin::of_plain_step(id, run.original), ..trail };
-                let hop = (smallvec![Hop { handler: step.handler, shard, slot }], Keys::single(key));
+                // A recall reaches no rows, so it needs no service.
+let hop = Hop { handler: step.handler, shard, slot, service: Default::default() };
+let hop = (smallvec![hop], Keys::single(key));
                 let chain = Handoff::new(trail, hop, run.start.key.clone(), watermark);
                 let recall = Recall { chain: Box::new(chain), has_key: step.address.is_some() };
                 context.send_to_leader(shard, LeaderMessage::Recall(recall));

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 
 use super::{Workflows, progress::Sent};
 use crate::{
-    Micros, RuntimeVersion, SECOND, StepId,
+    Micros, SECOND, StepId,
     application::Occurrence,
     context::{Context, Environment},
     message::{ChainResult, Handoff, LeaderMessage, Trail},
@@ -32,7 +32,6 @@ pub struct Parts {
 pub fn report_limited_step(chain: &Handoff, context: &mut Context) {
     if chain.ahead.len() > 1
         && context.catalog.limit_on(next_hop(chain).handler).is_some()
-        && context.layout.runtime_version >= RuntimeVersion::V23
     {
         context.send_to_leader(chain.trail.run.home, LeaderMessage::StepOver(chain.step()));
     }
@@ -55,7 +54,7 @@ impl Sent {
     /// How many of its steps to send at this age of the shard, or else how long to rest.
     pub(super) fn next_part(&mut self, age: Micros, env: &Environment) -> Result<usize, Micros> {
         let hops = &self.command.hops;
-        if env.catalog.limits().is_none() || env.layout.runtime_version < RuntimeVersion::V23 {
+        if env.catalog.limits().is_none() {
             self.parts = None;
             return Ok(hops.len());
         }

@@ -7,7 +7,7 @@ use super::{
     BYTES_OF_A_PLACE, Workflows, large_endings::stored_for, listing::describe_ended, phase::Phase, progress::Progress,
 };
 use crate::{
-    Aim, BUILT_IN_SERVICE, Failure, HandlerId, Micros, Response, RunId, RunOrder, RuntimeVersion, SECOND, ShardRequest,
+    Aim, BUILT_IN_SERVICE, Failure, HandlerId, Micros, Response, RunId, RunOrder, SECOND, ShardRequest,
     Unavailable,
     application::Execution,
     application::{KEY_BYTES, Occurrence},
@@ -87,12 +87,11 @@ impl Workflows {
             order == RunOrder::Resume && aim == Some(Aim { execution: self.run(run).resumed_by, ..target });
         let needs_aim = match order {
             RunOrder::Signal { .. } | RunOrder::Cancel | RunOrder::Kill | RunOrder::Abandon => true,
-            // An ingress of an earlier version would take an aimed order's refusal for a timeout.
-            RunOrder::Resume => !has_resumed && context.layout.runtime_version >= RuntimeVersion::V23,
+            RunOrder::Resume => !has_resumed,
             _ => false,
         };
         let repeat = self.answer_to_repeated_signal(run, &order, executor, context);
-        let response = match repeat.or_else(|| needs_no_change(&order, &self.run(run).progress, context)) {
+        let response = match repeat.or_else(|| needs_no_change(&order, &self.run(run).progress)) {
             Some(response) => response,
             None if !self.has_room_for(run, &order, context) => Response::Unavailable(Unavailable::Full),
             None if needs_aim && aim != Some(target) => {
@@ -220,7 +219,7 @@ impl Workflows {
                     _ if is_repeat => Ok(()),
                     Some(execution) => execution.check_signal(&name, &value),
                     None if is_killed => Err("the workflow has been killed, and takes no signal".into()),
-                    None => return Unavailable::Paused.response(&context.layout),
+                    None => return Response::Unavailable(Unavailable::Paused),
                 };
                 if let Err(why) = checked {
                     return refuse(&why);
@@ -253,7 +252,7 @@ fn would_break_built_in_run(workflow: HandlerId, order: &RunOrder, env: &Environ
 }
 
 /// The answer to an order that has been carried out already, or cannot be.
-fn needs_no_change(order: &RunOrder, progress: &Progress, env: &Environment) -> Option<Response> {
+fn needs_no_change(order: &RunOrder, progress: &Progress) -> Option<Response> {
     match (order, &progress.phase) {
         (RunOrder::Cancel, _) if progress.is_cancelled => Some(Response::Done),
         (RunOrder::Kill, Phase::Killing(_)) => Some(Response::Done),
@@ -264,7 +263,7 @@ fn needs_no_change(order: &RunOrder, progress: &Progress, env: &Environment) -> 
             refuse_signal(name, name.len() + id.len(), value, &running.execution)
         }
         // A pause may end by itself, and a client gives up a signal that is refused.
-        (RunOrder::Signal { .. }, _) => Some(Unavailable::Paused.response(&env.layout)),
+        (RunOrder::Signal { .. }, _) => Some(Response::Unavailable(Unavailable::Paused)),
         // No replay helps a run that waits for another shard's build.
         (RunOrder::Resume, Phase::Running(_)) => Some(progress.obstacle().map_or(Response::Done, |why| {
             refuse(&format!("it is still paused, and goes on by itself once this is mended: {why}"))

@@ -8,7 +8,7 @@ use super::{
     tracing::trace_advance,
 };
 use crate::{
-    Event, Outcome, RunId, RuntimeVersion,
+    Event, Outcome, RunId,
     application::Execution,
     codec,
     context::Context,
@@ -170,7 +170,6 @@ impl Workflows {
         let progress = &mut self.run(id).progress;
         context.fates.prune(&mut progress.tag);
         progress.tag.add(executor.point());
-        progress.phase.execution().into_iter().for_each(|it| it.set_runtime_version(context.layout.runtime_version));
         progress
     }
 
@@ -224,7 +223,7 @@ impl Workflows {
             leftovers.notes.push_str(if leftovers.notes.is_empty() { listed.trim_start() } else { &listed });
             let leftovers = leftovers.boxed();
             let has_marks =
-                outcome.is_ok() && start.parent.is_some() && context.layout.runtime_version >= RuntimeVersion::V23;
+                outcome.is_ok() && start.parent.is_some();
             let marks = progress.phase.execution().filter(|_| has_marks).map(Execution::standing_marks);
             let ending = Ending { ended_at, outcome, rollbacks: discarded.count_ones(), leftovers, marks };
             writes.extend(ending.appendix().map(Write::Leftovers));

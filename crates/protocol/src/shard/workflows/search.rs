@@ -13,7 +13,7 @@ use super::{
     listing::{report_ended, report_unmatched, summarise_evicted},
 };
 use crate::{
-    Micros, Response, RunId, RuntimeVersion, SECOND, ShardRequest, Slots, Unavailable, WallTime,
+    Micros, Response, RunId, SECOND, ShardRequest, Slots, Unavailable, WallTime,
     application::KEY_BYTES,
     backup::unmatched_summary,
     codec,
@@ -68,7 +68,7 @@ impl Workflows {
             self.stamp_from(self.stamp(context).max(fence + 1), executor, context);
         }
         let is_behind =
-            fence.unwrap_or(0).max(search.since) >= horizon && context.layout.runtime_version >= RuntimeVersion::V23;
+            fence.unwrap_or(0).max(search.since) >= horizon;
         let mut tag = Tag::from(executor.fresh_point(context));
         let response = match self.page(&search, &mut tag, executor.state_machine(), context) {
             Ok(Response::Runs { runs, next, children }) if is_behind => {
@@ -94,9 +94,7 @@ impl Workflows {
     /// It is logged, since the next leader's clock may be behind.
     pub fn stamp_from(&mut self, time: WallTime, executor: &mut Executor, context: &mut Context) {
         self.earliest_stamp = time;
-        if context.layout.runtime_version >= RuntimeVersion::V23 {
-            executor.log(Item::EarliestStamp(time), context);
-        }
+        executor.log(Item::EarliestStamp(time), context);
     }
 
     /// The time for a run's next action. A listing would miss a run that ended behind its fence.

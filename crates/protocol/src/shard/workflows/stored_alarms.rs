@@ -9,7 +9,7 @@ use bytes::Bytes;
 
 use super::{Workflows, alarms::is_stale, eviction::is_open};
 use crate::{
-    HandlerId, RunId, RuntimeVersion, Slots, WallTime,
+    HandlerId, RunId, Slots, WallTime,
     context::{Context, Environment},
     schedules::TIMER,
     shard::executor::Executor,
@@ -139,9 +139,7 @@ impl Workflows {
     /// Reloads the next timer of a schedule that is unchecked. Says whether there was work.
     fn reload_unchecked(&mut self, open: Slots, executor: &mut Executor, context: &mut Context) -> bool {
         let alarms = &mut self.stored_alarms;
-        let is_needed =
-            || context.layout.runtime_version >= RuntimeVersion::V23 && alarms.queues.contains_key(&TIMER.id);
-        alarms.unchecked.take_if(|_| !is_needed());
+        alarms.unchecked.take_if(|_| !alarms.queues.contains_key(&TIMER.id));
         let Some(first) = alarms.unchecked.clone() else { return false };
         if !self.has_room_for_timer(self.evictions.reloaded_of(TIMER.id), context) {
             return false;

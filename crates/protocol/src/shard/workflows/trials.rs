@@ -47,8 +47,7 @@ impl Trials {
         }
         let (time_ms, seed) = (context.wall_time() / MILLISECOND, context.random.u128(..).to_be_bytes());
         let (history, name) = (History::new(start.input.clone()), &context.catalog.remote(handler)?.name);
-        let keeps_old_rules = context.layout.runtime_version < crate::RuntimeVersion::V23;
-        let request = history.request(name, start.id(), Terms { time_ms, seed, is_start: true }, keeps_old_rules);
+        let request = history.request(name, start.id(), Terms { time_ms, seed, is_start: true }, false);
         let body = request.and_then(|request| Body::new(&request)).ok()?;
         context.workers.send(Origin { shard: home, kind: Kind::Run, handler, step: None, note: 0 }, body, None)
     }

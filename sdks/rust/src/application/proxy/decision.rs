@@ -11,7 +11,7 @@ use smallvec::SmallVec;
 
 use crate::{
     BUILT_IN_SERVICE, Catalog, Envelope, Failure, HandlerId, Hop, Hops, Keys, Labels, Layout, Purpose, Retry,
-    RuntimeVersion, frames,
+    frames,
     step_keys::{KeysBuilder, carried_part},
 };
 
@@ -149,7 +149,7 @@ impl Command {
                 (hop, id, purpose) == (hop_again, id_again, purpose_again)
                     && names.is_same_input(hop.handler, input, again)
             }
-            (Command::Ask(_, Wait::Sleep { .. }), Command::Ask(_, Wait::Sleep { .. })) if names.is_upgraded() => true,
+            (Command::Ask(_, Wait::Sleep { .. }), Command::Ask(_, Wait::Sleep { .. })) => true,
             (Command::Ask(_, first), Command::Ask(_, again)) => first == again,
             (Command::Undo { hop, key, input }, Command::Undo { hop: hop_again, key: key_again, input: again }) => {
                 (hop, key) == (hop_again, key_again) && names.is_same_input(hop.handler, input, again)
@@ -187,11 +187,6 @@ pub struct Names<'a> {
 }
 
 impl<'a> Names<'a> {
-    /// Whether every node can read the commands of the node's own.
-    pub(super) fn is_upgraded(self) -> bool {
-        self.layout.runtime_version >= RuntimeVersion::V23
-    }
-
     /// `asked` counts the commands that have results. Values are copied, or each would keep a whole buffer of frames alive.
     pub(super) fn resolve(self, command: frames::Command, asked: &mut u32) -> Result<Command, Misfit> {
         use frames::Command as Sent;
@@ -294,7 +289,7 @@ impl<'a> Names<'a> {
     fn hop(self, name: &str, key: &str, is_child: bool) -> Result<(&'a str, Hop), Misfit> {
         let (service, handler) = self.step(name, is_child)?;
         let (shard, slot) = self.layout.address_of(service, key).ok_or_else(|| unknown(name))?;
-        Ok((service, Hop { handler, shard, slot }))
+        Ok((service, Hop { handler, shard, slot, service: self.layout.service_tag(service, key) }))
     }
 
     fn step(self, name: &str, is_child: bool) -> Result<(&'a str, HandlerId), Misfit> {

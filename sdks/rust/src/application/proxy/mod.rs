@@ -47,7 +47,7 @@ use super::{
     receipts::Receipt,
     route::InputType,
 };
-use crate::{Layout, MILLISECOND, Outcome, RuntimeVersion, frames::Flags, visit::Errand};
+use crate::{Layout, MILLISECOND, Outcome, frames::Flags, visit::Errand};
 
 /// The patch by which a worker says that it means `lost` of a signal. A Rust worker of runtime version 22 sends that for signals
 /// which its code has read.
@@ -270,10 +270,8 @@ impl<'a> Proxy<'a> {
                 Command::Patch { name, .. } if let Some((receipt, number)) = Receipt::in_patch(name) => {
                     self.take_receipt(receipt, number);
                 }
-                // Runtime version 22 would put the parent in doubt for any note.
                 Command::Patch { name, .. }
-                    if let Some(name) = name.strip_prefix(UNSENT)
-                        && self.flow.runtime_version() >= RuntimeVersion::V23 =>
+                    if let Some(name) = name.strip_prefix(UNSENT) =>
                 {
                     self.flow.exchange().note_unsent(name);
                 }

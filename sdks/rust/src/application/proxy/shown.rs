@@ -39,7 +39,6 @@ impl Shown {
         mut self,
         decided: impl Iterator<Item = &'a Decision>,
         fresh: &[Command],
-        may_remove: bool,
     ) -> Vec<Command> {
         if self.last.is_empty() {
             return vec![];
@@ -63,13 +62,11 @@ impl Shown {
             _ => None,
         });
         let removals: Vec<_> = removals.collect();
-        // Beside a label that the code no longer sets, a new one may take the room of a later one.
-        let has_room = may_remove || removals.is_empty();
         self.last.retain(|subject, replayed| match journaled.get(subject) {
             _ if fresh.contains(subject) => false,
             Some(&last) => last != replayed,
-            None => has_room || matches!(subject, Subject::View(_)),
+            None => true,
         });
-        removals.into_iter().filter(|_| may_remove).chain(self.last.into_values()).collect()
+        removals.into_iter().chain(self.last.into_values()).collect()
     }
 }

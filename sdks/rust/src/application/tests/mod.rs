@@ -3,4 +3,3 @@ mod manifests;
 mod outlines;
 mod row_defaults;
 mod stray_nulls;
-mod upgrade;

@@ -14,7 +14,6 @@ fn booted(node: NodeId, wall_time: u64) -> Stamps {
 
 fn screen(end: &mut End, stamps: Stamps) {
     end.links.reception.stop_the_clock();
-    end.links.identity.tenancies.is_version_23 = true;
     end.links.screen_with(Screen {
         stamps,
         to_frame: |stamp| [STAMP, &codec::encode(&stamp)].concat().into(),

@@ -25,8 +25,7 @@ fn new_nodes_that_are_both_behind_nat_link_once_each_has_dialled_the_other() {
 fn a_former_folder_withdraws_until_a_peer_dials_it_and_then_claims_again() {
     let mut ends = pair_with(key("ours", 1));
     let former = claim_behind_nat(&mut ends[1]);
-    let mut later = former.after_refusal(BOB, PRIVATE, Ousted::BySameAddress(u64::MAX / 2), true);
-    later.is_version_23 = true;
+    let later = former.after_refusal(BOB, PRIVATE, Ousted::BySameAddress(u64::MAX / 2), true);
     ends[0].links.settle(0, &later, &"a later claim".into());
     let why = Ousted::BySameAddress(u64::MAX / 2 + 1);
 

@@ -53,7 +53,7 @@ struct Messages<'a> {
 impl Messages<'_> {
     fn send(&mut self, ticket: StepId, to: &Address, message: RunMessage) {
         self.under_way.entry(ticket).or_insert_with(|| {
-            let hop = Hop { handler: DELIVER.id(), shard: to.root, slot: to.slot };
+            let hop = Hop { handler: DELIVER.id(), shard: to.root, slot: to.slot, service: Default::default() };
             let target = Target::new(hop, &to.id, InputType::Step(Reader::of::<Envelope>()));
             let is_probe = matches!(message, RunMessage::Probe(_));
             (

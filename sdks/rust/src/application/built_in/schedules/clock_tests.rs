@@ -10,7 +10,7 @@ const RIGHT: u64 = 60 * YEAR;
 const AHEAD: u64 = RIGHT + YEAR;
 
 fn clock(lead: u64, age: u64) -> ScheduleClock {
-    ScheduleClock { now: (lead + age) * MINUTE, age: age * MINUTE, restored_at: None, keeps_leaps: true }
+    ScheduleClock { now: (lead + age) * MINUTE, age: age * MINUTE, restored_at: None }
 }
 
 fn schedule(cron: &str) -> Schedule<String> {

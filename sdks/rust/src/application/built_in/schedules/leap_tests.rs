@@ -30,7 +30,7 @@ impl Watched {
     fn clock(&self, lead: u64) -> ScheduleClock {
         let (now, restored_at) =
             ((RIGHT + lead + self.age) * MINUTE + MINUTE / 2, self.restored_at.map(|it| it * MINUTE));
-        ScheduleClock { now, age: self.age * MINUTE, restored_at, keeps_leaps: true }
+        ScheduleClock { now, age: self.age * MINUTE, restored_at }
     }
 
     fn wake(&mut self, lead: u64) {

@@ -133,8 +133,6 @@ pub struct ScheduleClock {
     pub age: Micros,
     /// When the cluster began, if that was from a backup.
     pub restored_at: Option<WallTime>,
-    /// Whether every node can keep the row's `leaps`.
-    pub keeps_leaps: bool,
 }
 
 impl ScheduleClock {
@@ -263,9 +261,7 @@ fn write(
     };
     if change == ScheduleChange::Delete {
         state.delete(&SCHEDULES, key);
-        if clock.keeps_leaps {
-            state.put(&PASTS, key, &stored.past());
-        }
+        state.put(&PASTS, key, &stored.past());
     } else {
         stored.change(parts_of_schedule_key(key)[2], change, clock)?;
         state.put(&SCHEDULES, key, &stored);

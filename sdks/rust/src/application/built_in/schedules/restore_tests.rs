@@ -10,7 +10,7 @@ const RESTORED: u64 = BACKED_UP + 60;
 
 /// The age stood still between the backup and the restore.
 fn clock(time: u64, age: u64) -> ScheduleClock {
-    ScheduleClock { now: time * MINUTE, age: age * MINUTE, restored_at: Some(RESTORED * MINUTE), keeps_leaps: true }
+    ScheduleClock { now: time * MINUTE, age: age * MINUTE, restored_at: Some(RESTORED * MINUTE) }
 }
 
 fn in_lost_cluster(time: u64) -> ScheduleClock {

@@ -107,9 +107,6 @@ impl StoredSchedule {
         if let Some(restored_at) = self.restore_to_heed(clock) {
             self.leaps.forget_missed_through(restored_at);
         }
-        if !clock.keeps_leaps {
-            self.leaps = Default::default();
-        }
         changed
     }
 

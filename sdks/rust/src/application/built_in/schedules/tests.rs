@@ -111,7 +111,7 @@ fn each_rule_for_overlaps_starts_the_runs_that_it_names() {
 }
 
 fn advance_by(stored: &mut StoredSchedule, now: &str, restored_at: Option<&str>) -> Vec<String> {
-    let clock = ScheduleClock { now: at(now), age: 0, restored_at: restored_at.map(at), keeps_leaps: true };
+    let clock = ScheduleClock { now: at(now), age: 0, restored_at: restored_at.map(at) };
     stored.at(clock, |stored| stored.advance("s", true, clock.now)).start
 }
 

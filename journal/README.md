@@ -7,6 +7,14 @@ words, which [ownership](ownership.md#words) translates.
 [The bugs](bugs/README.md) have an index of their own, which shows which are mended. [What the fixes cost](cost-of-the-fixes.md) and
 the [first](promise-check-1.md), [second](promise-check-2.md), [third](promise-check-3.md), [fourth](promise-check-4.md), [fifth](promise-check-5.md), [sixth](promise-check-6.md), [seventh](promise-check-7.md), [eighth](promise-check-8.md), [ninth](promise-check-9.md), [tenth](promise-check-10.md) and [eleventh](promise-check-11.md) checks of the promises go with it, and so does [what became of the admitted limits](admitted-limits.md).
 
+## The data path
+
+| | |
+|---|---|
+| [full-size](full-size.md) | Where the time went at `499d1cdc`, on 80 machines and on one host |
+| [hot-path](hot-path.md), [floor](floor.md) | What a checkout cost there, and what it costs when built from scratch |
+| [data-path](data-path.md) | What the rebuilt stages share |
+
 ## Speculation
 
 | | |

@@ -26,11 +26,11 @@ It also found that [the extra boot closed calls](decommission-closes-calls.md), 
 ## What is left
 
 Machines that have all forgotten the move serve until a node that knows of it reaches them. [No fix is possible](histories-that-look-alike.md) for that time.
-On `6fd6bd7e` under TLS, a former cluster that has added machines of its own may have given every present node's id to another host. It then refuses their certificates. That comes from reading, and was not run.
+Machines that boot with release 0.1.0 or an earlier one cannot be told, since this release has no link with them. The upgrade steps say to delete their images.
 
 ## Test
 
-`replication/former-machines-after-the-cut`, `former-machines-with-another-layout`, `former-machines-on-the-old-release`, `former-machines-fork-on-the-old-release` and `former-machines-grown-on-the-old-release`. `replication/former-machines-take-over` also judges the time of the cut, and is expected to fail.
+`replication/former-machines-after-the-cut` and `former-machines-with-another-layout`. `replication/former-machines-take-over` also judges the time of the cut, and is expected to fail.
 
 ## Cost
 

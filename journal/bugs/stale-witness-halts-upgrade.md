@@ -17,7 +17,7 @@ Damage cannot pass for that: it only takes segments away.
 
 ## Test
 
-`tools/cases/run record/stale_witness_halts_upgrade`, and the two tests of `a_log_that_has_gone_on_without_its_witness` in `crates/storage`.
+The two tests of `a_log_that_has_gone_on_without_its_witness` in `crates/storage`.
 
 ## Cost
 

@@ -17,7 +17,7 @@ The note is made only from runtime version 23.
 
 ## Test
 
-`tools/cases/run python/unsent_call_doubts_old_parent`.
+None is left, since a cluster can no longer go back to that release.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 """Prices change and tokens are made and revoked in Skylark, while nodes are killed, frozen and cut off. Clients never hang up.
 
-With --upgrade it begins on the last release, and is upgraded under that load. It ends with a backup, and a restore that keeps tokens.
+It ends with a backup, and a restore that keeps tokens.
 It checks that no price comes back, that a valid token is never refused, and that a revoked one starts no checkout.
 """
 
@@ -9,7 +9,6 @@ import itertools
 import os
 import random
 import signal
-import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -78,19 +77,13 @@ def install(program: str) -> None:
 
 
 def case() -> tuple[bool, str, object]:
-    new, upgrades = lab.under("TIDEWATER_BIN", "skylark"), "--upgrade" in sys.argv
-    install(lab.under("TIDEWATER_RELEASE", "bin/skylark") if upgrades else new)
+    install(lab.under("TIDEWATER_BIN", "skylark"))
     cluster = lab.Cluster(lab.path("skylark")).up("--shards", "2", *os.environ.get("STORM_FLAGS", "").split())
     kept = cluster.command("tokens", "create", "kept")
     with ThreadPoolExecutor(200) as pool:
         loads = [pool.submit(change_prices, cluster, pool, f"/v1/flights/f{it}") for it in range(8)]
         loads += [pool.submit(change_tokens, cluster, f"c{it}") for it in range(3)]
         try:
-            if upgrades:
-                time.sleep(3)
-                install(new)
-                cluster.command("restart", "--rolling")
-                cluster.command("finish-upgrade")
             is_fenced.set()
             end = time.monotonic() + SECONDS
             while time.monotonic() < end:

@@ -7,7 +7,6 @@ refund that. In the control the `gather` has no deadline.
 import asyncio
 import contextlib
 import os
-import subprocess
 
 import lab
 from tidewater import Flow, Service, Signal, State
@@ -53,12 +52,12 @@ async def book(flow: Flow) -> str:
 def case(it):
     it.client.start(book, id="1")
     lab.until(lambda: it.client.query(is_refunded, key="ada"), "the refund")
-    os.remove(lab.SERVER)
-    os.symlink(NEW_SERVER, lab.SERVER)
-    for words in (["restart", "--rolling"], ["finish-upgrade"]):
-        subprocess.run([lab.SERVER, *words, "--dir", it.folder], check=True)
-    os.environ["PYTHONPATH"] = NEW_SDK
-    it.restart_worker()
+    it.stop_workers()
+    lab.stop(it.up, 60)
+    lab.SERVER, os.environ["PYTHONPATH"] = NEW_SERVER, NEW_SDK
+    (it.folder / "cluster.json").unlink(missing_ok=True)
+    it.up = lab.Process(it.scratch / "up.log", [NEW_SERVER, "up", "--dir", it.folder], start_new_session=False)
+    it.connect()
     lab.time.sleep(2)
     it.client.signal(book, go, None, id="1")
     status = it.ended(book, "1")
@@ -69,8 +68,7 @@ def case(it):
 
 def start_on_release(it, folder, services, start=lab.Lab.__init__):
     release = os.environ["TIDEWATER_RELEASE"]
-    lab.SERVER, os.environ["PYTHONPATH"] = f"{folder}/server", f"{release}/sdks/python/src"
-    os.symlink(f"{release}/bin/tidewater", lab.SERVER)
+    lab.SERVER, os.environ["PYTHONPATH"] = f"{release}/bin/tidewater", f"{release}/sdks/python/src"
     start(it, folder, services)
 
 

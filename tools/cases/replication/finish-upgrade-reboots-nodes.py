@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""Under 6fd6bd7e, m0 and later m1 each boot once without their volume, and then get it back. The cluster is upgraded machine by
-machine. With all ok, `finish-upgrade` is run under load.
+"""Under 6fd6bd7e, m0 and later m1 each boot once without their volume, and then get it back. The cluster is upgraded with one
+stop. With all ok, `finish-upgrade` is run under load.
 
 --control: the two only restart.  --one: only m0 was without its volume.
 """
@@ -31,9 +31,11 @@ def case(lab):
     lab.program = newest
     for host in hosts:
         host.kill()
+    for host in hosts:
         host.start()
-        m2.await_ok()
+    m2.await_ok()
     time.sleep(5)
+    earlier = {host.name: len(host.log()) for host in hosts}
     over, outcomes = threading.Event(), []
 
     def client(number):
@@ -51,7 +53,7 @@ def case(lab):
     over.set()
     [it.join() for it in clients]
     failed = [it.get("reason") for it, _ in outcomes if it.get("status") != "confirmed"]
-    down = [host.name for host in hosts if "has stepped down" in host.log()]
+    down = [host.name for host in hosts if "has stepped down" in host.log()[earlier[host.name]:]]
     got = f"{down} stepped down, {len(failed)} of {len(outcomes)} failed {set(failed) or ''}, the slowest took {max(it[1] for it in outcomes):.1f} s"
     return bool(down or failed), "finish-upgrade stops no node and fails no checkout", got
 

@@ -22,10 +22,11 @@ def case(lab):
     lab.program = newest
     for host in (m0, m1, m2):
         host.stop()
+    for host in (m0, m1, m2):
         if CONTROL:
             host.take_file()
         host.start()
-        m1.await_ok()
+    m1.await_ok()
     m1.must("finish-upgrade")
     m1.await_ok()
     say("upgraded, and all is ok")

@@ -14,9 +14,7 @@ def case(lab):
     new, base.APP = base.APP, twins_lab.program(twins_lab.release())
     lab.worker = lab.start_worker()
     lab.wait_until_ready()
-    for name, node in lab.nodes.items():
-        node["command"][0] = BIN / "tidewater"
-        lab.restart_node(name, "1")
+    lab.restart_together(BIN / "tidewater")
     base.APP = new
     lab.deploy("2")
     if CONTROL:

@@ -11,7 +11,7 @@ import upgrade_lab as upgrade
 
 
 def upgrade_all(lab):
-    upgrade.roll_nodes(lab, SOURCE)
+    upgrade.restart_nodes(lab, SOURCE)
     if "--unfinished" not in sys.argv:
         upgrade.finish(lab)
     upgrade.roll_worker(lab, SOURCE)

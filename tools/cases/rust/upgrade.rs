@@ -66,10 +66,14 @@ async fn approval(flow: Flow, _: String) -> Ending {
     wind_up(&flow, approved.map(|it| json!(it))).await
 }
 
-/// Waits for an external system, and then hedges a hold.
+/// Hedges the holds of two rooms, and waits between them.
 async fn hedge(flow: Flow, _: String) -> Ending {
-    flow.call(&SLOW, "k", &ada()).await?;
-    flow.race(hold(&flow, "room").then(&SLOW, "k").undo_with(&REFUND), hold(&flow, "room")).await;
+    let hedged = |room| flow.race(hold(&flow, room).then(&SLOW, "k").undo_with(&REFUND), hold(&flow, room));
+    hedged("savoy").await;
+    flow.sleep(3 * SECOND).await?;
+    flow.signal(&GO).await?;
+    hedged("ritz").await;
+    flow.sleep(3 * SECOND).await?;
     Ok(json!("booked"))
 }
 

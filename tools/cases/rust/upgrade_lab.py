@@ -24,10 +24,8 @@ def begin(it, source):
     lab.need("the routes", lambda: it.once("GET", "/v1/queries/hotel/holder/none")[0] == 200)
 
 
-def roll_nodes(it, source):
-    for name, node in it.nodes.items():
-        node["command"][0] = server(source)
-        it.restart_node(name, "1")
+def restart_nodes(it, source):
+    it.restart_together(server(source))
 
 
 def finish(it):

@@ -12,7 +12,7 @@ def case(lab):
     run.cancel()
     upgrade.wait_for_go(run)
     lab.open("slow")
-    upgrade.roll_nodes(lab, SOURCE)
+    upgrade.restart_nodes(lab, SOURCE)
     upgrade.finish(lab)
     upgrade.roll_worker(lab, upgrade.release() if CONTROL else SOURCE)
     state, reason = upgrade.end_or_pause(lab, run)

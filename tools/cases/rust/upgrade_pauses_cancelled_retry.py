@@ -16,7 +16,7 @@ def case(lab):
     run.cancel()
     upgrade.wait_for_go(run)
     need("the undo", lambda: not lab.held("room"))
-    upgrade.roll_nodes(lab, upgrade.release() if CONTROL else SOURCE)
+    upgrade.restart_nodes(lab, upgrade.release() if CONTROL else SOURCE)
     state, reason = upgrade.end_or_pause(lab, run)
     return state != "paused", f"expected the run to end as cancelled; got {state}: {reason}"
 

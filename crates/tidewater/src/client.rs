@@ -8,11 +8,10 @@ use std::{
 use axum::body::Bytes;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
-use tidewater_node::{Counters, Handle, look_for_a_hang_up};
+use tidewater_node::{Counters, Handle};
 use tidewater_protocol::{
     Failure, Handler, HandlerId, Itinerary, Layout, Leftovers, NotOverridden, Recovery, Request, Response, RowName,
-    RunOrder, ShardId, ShardRequest, ShardStatus, Signal, Table, Unavailable, Until, Value, View,
-    Workflow, value,
+    RunOrder, ShardId, ShardRequest, ShardStatus, Signal, Table, Unavailable, Until, Value, View, Workflow, value,
 };
 
 use crate::telemetry::Tracer;

@@ -24,7 +24,7 @@ use tidewater_storage::{Disk, DiskError};
 pub use self::leaving::Departure;
 use self::{holdings::Subscriptions, knocking::Knocking, leaving::Leaving, saving::UntilSaved, space::ShortNodes};
 use crate::{
-    Counters, Generations, Host, StartError, Topology,
+    Counters, Host, StartError, Topology,
     cluster::generation::HostNews,
     injected_faults::DelayLine,
     memory::{

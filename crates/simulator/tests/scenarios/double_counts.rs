@@ -1,10 +1,7 @@
 //! One loss counts once, in a run's result and in a recovery's report.
 
 use tidewater_protocol::{MILLISECOND, SECOND, Until};
-use tidewater_simulator::{
-    Conditions, Ticket,
-    generated::{self, WORKFLOW},
-};
+use tidewater_simulator::generated::{self, WORKFLOW};
 
 use crate::{reports::report_on, stage::*};
 

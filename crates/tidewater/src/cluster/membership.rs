@@ -5,13 +5,8 @@ use std::{collections::BTreeSet, fs, io, net::SocketAddr, path::Path, sync::Arc}
 use tidewater_node::Membership;
 use tidewater_protocol::NodeId;
 
-use super::{
-    Folder, Plan, Stage, Topology, boot_list,
-    host_list::HostList,
-    peers::{self, Founded},
-    private_file,
-};
-use crate::{Error, remote::Remote};
+use super::{Folder, Plan, Stage, Topology, boot_list, host_list::HostList, peers::Founded, private_file};
+use crate::Error;
 
 /// In a node's data folder, since its data cannot be read without the layout in which it was saved.
 const SHAPE: &str = "grown-shape.json";

@@ -3,7 +3,10 @@
 use std::{
     collections::BTreeSet,
     hash::{BuildHasher, Hash},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
 };
 
 use parking_lot::Mutex;
@@ -22,6 +25,7 @@ pub struct Ledger {
     pub part: u32,
     pub findings: Findings,
     endings: Vec<Mutex<Option<Ending>>>,
+    checkouts: AtomicUsize,
     /// The shards that answers have named beyond those that the cluster began with. `None` if it must not grow.
     later_shards: Option<Mutex<BTreeSet<(Role, usize)>>>,
 }
@@ -67,7 +71,14 @@ impl Ending {
 impl Ledger {
     pub fn new(workload: Arc<Workload>, part: u32, checkouts: usize) -> Ledger {
         let endings = (0..checkouts).map(|_| Mutex::default()).collect();
-        Ledger { workload, part, findings: Findings::default(), endings, later_shards: None }
+        Ledger {
+            workload,
+            part,
+            findings: Findings::default(),
+            endings,
+            checkouts: checkouts.into(),
+            later_shards: None,
+        }
     }
 
     /// An answer may then name any shard that a split would give its key to. Whether that split came about is known
@@ -84,7 +95,12 @@ impl Ledger {
     }
 
     pub fn checkouts(&self) -> usize {
-        self.endings.len()
+        self.checkouts.load(Relaxed)
+    }
+
+    /// Says that only the first so many checkouts were sent.
+    pub fn truncate(&self, checkouts: usize) {
+        self.checkouts.fetch_min(checkouts, Relaxed);
     }
 
     pub fn name(&self, number: usize) -> String {

@@ -1,4 +1,4 @@
-//! `skylark load`: open-loop traffic, timed from when each request was due, with every answer checked.
+//! `skylark load`: open-loop traffic, timed from when each request was due, or a closed loop, with every answer checked.
 
 mod counters;
 mod disturbances;
@@ -45,7 +45,12 @@ pub struct LoadArgs {
     dir: PathBuf,
     /// Checkouts a second, all parts together
     #[arg(long, default_value_t = 1000.0, value_parser = options::rate)]
+    #[arg(default_value_if("in_flight", clap::builder::ArgPredicate::IsPresent, "300000"))]
     rate: f64,
+    /// A closed loop: this many clients each send a checkout as soon as their last has ended, which saturates a
+    /// cluster without overloading it. --rate is then the most that the run has room for, by default 300,000
+    #[arg(long, value_name = "CLIENTS", conflicts_with_all = ["surge", "bursts", "part"])]
+    in_flight: Option<std::num::NonZeroUsize>,
     /// How long to measure
     #[arg(long, default_value = "10", value_parser = options::seconds)]
     seconds: Duration,
@@ -111,6 +116,7 @@ pub async fn load(args: LoadArgs) -> Result<()> {
     let plan = Plan {
         surges: args.surge.into_iter().map(|surge| Surge { rate: own_share(surge.rate), ..surge }).collect(),
         bursts: args.bursts,
+        in_flight: args.in_flight.map(usize::from),
         interval: Duration::from_secs(args.interval),
         run: args.run.unwrap_or_else(Recipe::fresh_run_name),
         warm_up: args.warm_up,

@@ -18,7 +18,7 @@ use super::{
     intervals::MINUTE,
     report::Tally,
     routes::Routes,
-    sender::{Senders, Traffic, checkout_call, enter_answer},
+    sender::{ClosedLoop, Senders, Traffic, checkout_call, enter_answer},
     timetable::{HIGHEST_BURST, Reception, Surge, Timetable, burst_factor},
     usage::Usage,
 };
@@ -50,6 +50,8 @@ pub struct Plan {
     pub run: String,
     /// For this part alone.
     pub rate: f64,
+    /// Makes it a closed loop of so many clients. The rate is then only the most that the run has room for.
+    pub in_flight: Option<usize>,
     pub warm_up: Duration,
     pub length: Duration,
     /// Their spans count from the end of the warm-up.
@@ -77,6 +79,7 @@ impl Plan {
         Plan {
             run,
             rate,
+            in_flight: None,
             warm_up,
             length,
             surges: vec![],
@@ -144,12 +147,15 @@ impl<'a> Run<'a> {
         if plan.part.index == 0 {
             books::stock_up(&client, &workload).await?;
         }
-        let timetable = Timetable::draw(|time| plan.rate_at(time), plan.measured().end);
-        let ledger = Ledger::new(workload, plan.part.index, timetable.checkouts()).allowing_growth();
+        let timetable = match plan.in_flight {
+            Some(_) => Timetable::with_capacity(checkouts / parts as usize),
+            None => Timetable::draw(|time| plan.rate_at(time), plan.measured().end),
+        };
+        let ledger = Ledger::new(workload, plan.part.index, timetable.capacity()).allowing_growth();
         let view_at_start = client.first_view().await?;
         routes.iter().for_each(|routes| _ = routes.update(&view_at_start));
         let (send_lag, refusals) = Default::default();
-        let (follow_ups, traced) = (FollowUps::new(plan.follow_up_share, timetable.checkouts()), plan.traced);
+        let (follow_ups, traced) = (FollowUps::new(plan.follow_up_share, timetable.capacity()), plan.traced);
         let retries = plan.retries;
         let traffic = Arc::new(Traffic { timetable, ledger, follow_ups, routes, traced, retries, send_lag, refusals });
 
@@ -208,6 +214,7 @@ impl<'a> Run<'a> {
 
     pub async fn measure(&self) -> Result<Report> {
         let usage = self.send().await?;
+        self.traffic.ledger.truncate(self.traffic.timetable.checkouts());
         let stages = super::stages::of_checkouts(&self.client).await;
         let failed_over = self.client.view().await?.failed_over_since(&self.view_at_start).map(String::from).collect();
         if !self.plan.answers_only {
@@ -220,11 +227,12 @@ impl<'a> Run<'a> {
 
         let Traffic { ledger, follow_ups, send_lag, refusals, .. } = &*self.traffic;
         let Tally { counts, to_gateway, to_reply, admitted } = self.traffic.tally(self.plan.measured());
+        let seconds = self.plan.length.as_secs_f64();
         Ok(Report {
             recipe: ledger.workload.recipe.clone(),
             parts: vec![self.plan.part.index],
-            rate: self.plan.rate,
-            seconds: self.plan.length.as_secs_f64(),
+            rate: self.plan.in_flight.map_or(self.plan.rate, |_| (counts.sent as f64 / seconds).round()),
+            seconds,
             counts,
             follow_ups: follow_ups.counts(),
             to_gateway,
@@ -249,7 +257,8 @@ impl<'a> Run<'a> {
         let threads = self.plan.threads.unwrap_or(usual);
         let client = |_| Ok(Client::new(cluster)?.speaking_http1(self.plan.http1));
         let clients = (0..threads).map(client).collect::<Result<_>>()?;
-        let senders = Senders::start(&self.traffic, clients, self.start);
+        let closed_loop = self.plan.in_flight.map(|clients| ClosedLoop { clients, length: self.plan.measured().end });
+        let senders = Senders::start(&self.traffic, clients, self.start, closed_loop);
         let keep_routes_fresh = async {
             match &self.traffic.routes {
                 Some(routes) => _ = tokio::join!(routes.keep_fresh(&self.client), self.doubt_when_overdue(routes)),
@@ -286,7 +295,7 @@ impl<'a> Run<'a> {
     }
 
     async fn show_progress(&self) {
-        self.progress.set_length(self.traffic.timetable.checkouts() as u64);
+        self.progress.set_length(self.traffic.timetable.capacity() as u64);
         loop {
             self.progress.set_message(if Instant::now() < self.warm_up_ends() { "warming up" } else { "measuring" });
             self.progress.set_position(self.traffic.timetable.finished());

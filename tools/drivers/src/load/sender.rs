@@ -8,9 +8,12 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use parking_lot::Mutex;
-use tokio::{sync::Semaphore, task::JoinHandle};
+use tokio::{
+    sync::Semaphore,
+    task::{JoinHandle, JoinSet},
+};
 
 use super::{
     follow_ups::{FollowUp, FollowUps, RETRY_AFTER},
@@ -52,6 +55,13 @@ pub struct Traffic {
     pub refusals: Mutex<Latencies>,
 }
 
+/// Clients that each send their next checkout as soon as the last has ended.
+#[derive(Clone, Copy)]
+pub struct ClosedLoop {
+    pub clients: usize,
+    pub length: Duration,
+}
+
 /// Stops the threads when dropped.
 pub struct Senders {
     threads: Vec<JoinHandle<Result<()>>>,
@@ -60,7 +70,12 @@ pub struct Senders {
 
 impl Senders {
     /// A thread for each client.
-    pub fn start(traffic: &Arc<Traffic>, clients: Vec<Client>, start: Instant) -> Senders {
+    pub fn start(
+        traffic: &Arc<Traffic>,
+        clients: Vec<Client>,
+        start: Instant,
+        closed_loop: Option<ClosedLoop>,
+    ) -> Senders {
         let (count, abandoned) = (clients.len(), Arc::<AtomicBool>::default());
         let spawn = |(first, client)| {
             let numbers = (first..traffic.timetable.checkouts()).step_by(count);
@@ -72,7 +87,14 @@ impl Senders {
                 abandoned: abandoned.clone(),
             });
             tokio::task::spawn_blocking(move || {
-                tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(sender.run(numbers))
+                let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+                match closed_loop {
+                    Some(all) => {
+                        let clients = (first..all.clients).step_by(count).len();
+                        runtime.block_on(sender.run_closed_loop(ClosedLoop { clients, ..all }))
+                    }
+                    None => runtime.block_on(sender.run(numbers)),
+                }
             })
         };
         Senders { threads: clients.into_iter().enumerate().map(spawn).collect(), abandoned }
@@ -129,6 +151,28 @@ impl Sender {
         self.traffic.send_lag.lock().merge(&send_lag);
         room.acquire_many(IN_FLIGHT).await?.forget();
         Ok(())
+    }
+
+    async fn run_closed_loop(self: Arc<Self>, ClosedLoop { clients, length }: ClosedLoop) -> Result<()> {
+        tokio::time::sleep_until(self.start.into()).await;
+        let clients: JoinSet<_> = (0..clients).map(|_| self.clone().check_out_repeatedly(length)).collect();
+        clients.join_all().await.into_iter().collect()
+    }
+
+    async fn check_out_repeatedly(self: Arc<Self>, length: Duration) -> Result<()> {
+        loop {
+            let due = Instant::now();
+            if due - self.start >= length || self.abandoned.load(Relaxed) {
+                return Ok(());
+            }
+            let number = self.traffic.timetable.schedule(due - self.start);
+            let number = number.context("the clients sent more checkouts than --rate has room for; raise it")?;
+            let (ingress, call) = self.prepare(number);
+            self.check_out(number, ingress, call, due).await;
+            if !matches!(self.traffic.timetable.reception(number), Reception::Answered(_)) {
+                tokio::time::sleep(LEAST_PERIOD.saturating_sub(due.elapsed())).await;
+            }
+        }
     }
 
     fn gathering_time(&self, number: usize) -> Duration {

@@ -1,10 +1,10 @@
 //! When each checkout is due, and what became of it. Arrivals are a Poisson process, fixed before the run starts, so a
-//! slow cluster cannot slow its own load.
+//! slow cluster cannot slow its own load. In a closed loop, each checkout is due when it is sent.
 
 use std::{
     ops::{Range, RangeInclusive},
     str::FromStr,
-    sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed},
+    sync::atomic::{AtomicU32, AtomicU64, AtomicUsize, Ordering::Relaxed},
     time::Duration,
 };
 
@@ -44,11 +44,13 @@ pub fn burst_factor(time: Duration) -> f64 {
 
 pub struct Timetable {
     slots: Vec<Slot>,
+    /// How many of the slots have a due time.
+    scheduled: AtomicUsize,
     finished: AtomicU64,
 }
 
 struct Slot {
-    due_micros: u64,
+    due_micros: AtomicU64,
     /// Microseconds after it was due, or one of the marks below.
     replied: AtomicU32,
     charged: AtomicU32,
@@ -82,17 +84,35 @@ impl Timetable {
 
     pub fn of(times: impl Iterator<Item = Duration>) -> Timetable {
         let slot = |due: Duration| Slot {
-            due_micros: due.as_micros() as u64,
+            due_micros: (due.as_micros() as u64).into(),
             replied: NEVER.into(),
             charged: NEVER.into(),
             admitted: NEVER.into(),
             ingress: 0.into(),
         };
-        Timetable { slots: times.map(slot).collect(), finished: AtomicU64::new(0) }
+        let slots: Vec<_> = times.map(slot).collect();
+        Timetable { scheduled: slots.len().into(), slots, finished: AtomicU64::new(0) }
+    }
+
+    /// An empty timetable, which a closed loop fills with [`schedule`](Self::schedule).
+    pub fn with_capacity(checkouts: usize) -> Timetable {
+        let unscheduled = Duration::from_secs(u32::MAX.into());
+        Timetable { scheduled: 0.into(), ..Timetable::of(std::iter::repeat_n(unscheduled, checkouts)) }
+    }
+
+    /// Adds a checkout that is due at this time, and gives its number. `None` if the timetable is full.
+    pub fn schedule(&self, due: Duration) -> Option<usize> {
+        let number = self.scheduled.fetch_add(1, Relaxed);
+        self.slots.get(number)?.due_micros.store(due.as_micros() as u64, Relaxed);
+        Some(number)
+    }
+
+    pub fn capacity(&self) -> usize {
+        self.slots.len()
     }
 
     pub fn checkouts(&self) -> usize {
-        self.slots.len()
+        self.scheduled.load(Relaxed).min(self.slots.len())
     }
 
     pub fn finished(&self) -> u64 {
@@ -101,11 +121,11 @@ impl Timetable {
 
     /// Like every time here, counted from the start of the run.
     pub fn due(&self, number: usize) -> Duration {
-        Duration::from_micros(self.slots[number].due_micros)
+        Duration::from_micros(self.slots[number].due_micros.load(Relaxed))
     }
 
     pub fn first_due_from(&self, time: Duration) -> usize {
-        self.slots.partition_point(|slot| u128::from(slot.due_micros) < time.as_micros())
+        self.slots.partition_point(|slot| u128::from(slot.due_micros.load(Relaxed)) < time.as_micros())
     }
 
     pub fn set_ingress(&self, number: usize, ingress: usize) {
@@ -136,7 +156,7 @@ impl Timetable {
 
     /// From when it was due until its answer came, which may be never.
     pub fn lifetime_micros(&self, number: usize) -> RangeInclusive<u64> {
-        let due = self.slots[number].due_micros;
+        let due = self.slots[number].due_micros.load(Relaxed);
         match self.reception(number) {
             Reception::Answered(latency) => due..=due + latency.as_micros() as u64,
             Reception::Refused | Reception::Unanswered => due..=u64::MAX,

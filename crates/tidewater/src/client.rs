@@ -284,9 +284,12 @@ impl Client {
 
     /// Reads a table from every shard of a service. Panics if the cluster has no such service.
     pub fn scan<V: Value>(&self, service: &str, table: &Table<V>) -> Scan<V> {
-        let service = self.layout().service(service).unwrap_or_else(|| panic!("no service is named `{service}`"));
-        let itinerary = Itinerary::from_roots(&service.shards[..service.roots]);
-        Scan { client: self.clone(), table: table.scan_after(None), itinerary, values: PhantomData }
+        let found = self.layout().service(service).unwrap_or_else(|| panic!("no service is named `{service}`"));
+        self.scan_from(&found.shards[..found.roots], table.scan_after(None).in_service(service, self.layout()))
+    }
+
+    pub(crate) fn scan_from<V: Value>(&self, roots: &[ShardId], table: tidewater_protocol::Scan) -> Scan<V> {
+        Scan { client: self.clone(), table, itinerary: Itinerary::from_roots(roots), values: PhantomData }
     }
 
     /// The state of every shard, as its replicas tell it. It needs no coordinator.

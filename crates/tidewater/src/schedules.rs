@@ -120,13 +120,10 @@ impl Client {
     ) -> Result<BTreeMap<String, V>, ClientError> {
         self.node().catch_up().await?;
         let (catalog, mut rows) = (self.node().catalog(), BTreeMap::new());
-        let services: Vec<_> = self.layout().services.iter().filter(|it| catalog.has_homes_in(&it.name)).collect();
-        for service in services {
-            let mut scan = self.scan(&service.name, table);
-            while let Some(page) = scan.next_page().await? {
-                rows.extend(page.into_iter().filter(|(key, row)| wanted(key, row)));
-                (most..rows.len()).for_each(|_| _ = rows.pop_last());
-            }
+        let mut scan = self.scan_from(&self.layout().roots_of(|it| catalog.has_homes_in(it)), table.scan_after(None));
+        while let Some(page) = scan.next_page().await? {
+            rows.extend(page.into_iter().filter(|(key, row)| wanted(key, row)));
+            (most..rows.len()).for_each(|_| _ = rows.pop_last());
         }
         Ok(rows)
     }

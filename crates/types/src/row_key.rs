@@ -5,11 +5,13 @@
 //! nested   table, kind, name, 0xFF, slot, step key   any other name
 //! ```
 //!
+//! In a shard that services share, the table's name comes after its service's [`Prefix`].
+//!
 //! Folders of format 13 hold only flat keys, whatever their rows are named. So a nested key begins with the flat key that
 //! its row may have had, and has the slot with which that row was labelled. A read finds the flat key without a copy, and a
 //! scan meets the two side by side, which spares a write from looking for the flat row.
 
-use std::fmt;
+use std::{fmt, ops::Range};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -30,6 +32,55 @@ pub enum Kind {
     Pool,
 }
 
+/// Keeps apart the rows of the services that share a shard. Only a node adds it, so no handler or worker can name another's rows.
+///
+/// It is two ASCII bytes, of which the first can begin neither a table's name nor a key of the runtime's own. So the stored key
+/// is that of a table with a longer name. It also tells the services of one shard apart wherever else that is needed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Prefix([u8; 2]);
+
+impl Prefix {
+    /// That of a service with shards of its own.
+    pub const NONE: Prefix = Prefix([0; 2]);
+    const FIRST_BYTES: Range<u8> = 0x10..0x20;
+
+    /// For the service at this place in the layout. Only the first 1,024 have one.
+    pub fn of_service(index: usize) -> Option<Prefix> {
+        let first = Self::FIRST_BYTES.clone().nth(index / 64)?;
+        Some(Prefix([first, 0x40 + (index % 64) as u8]))
+    }
+
+    /// What an application's stored key begins with.
+    pub fn of_row(row: &[u8]) -> Prefix {
+        match *row {
+            [first, second, ..] if Self::FIRST_BYTES.contains(&first) => Prefix([first, second]),
+            _ => Prefix::NONE,
+        }
+    }
+
+    pub fn as_bytes(&self) -> &[u8] {
+        if *self == Prefix::NONE { &[] } else { &self.0 }
+    }
+
+    /// The name under which a table is stored, and so the one that a scan asks for.
+    pub fn table(self, table: &str) -> String {
+        self.as_bytes().iter().map(|&byte| char::from(byte)).chain(table.chars()).collect()
+    }
+
+    /// The row that the key names is flat however its table is declared, so that builds that differ in that can take turns.
+    pub fn row(self, table: &str, kind: Kind, name: &str, slot: Slot, key: &str) -> Bytes {
+        if name == key {
+            return self.flat(table, kind, name);
+        }
+        let (table, name) = (table.as_bytes(), name.as_bytes());
+        [self.as_bytes(), table, &[kind as u8], name, &[NESTING, slot], key.as_bytes()].concat().into()
+    }
+
+    pub fn flat(self, table: &str, kind: Kind, name: &str) -> Bytes {
+        [self.as_bytes(), table.as_bytes(), &[kind as u8], name.as_bytes()].concat().into()
+    }
+}
+
 /// With a kind's byte in its name, a table could write to a counter's row, which no replica could then add to.
 pub fn is_usable_table_name(table: &str) -> bool {
     table.bytes().next().is_some_and(|first| first.is_ascii_graphic())
@@ -46,13 +97,9 @@ pub fn check(table: &str, name: &str, key: &str) -> Result<(), String> {
     Ok(())
 }
 
-/// The row that the key names is flat however its table is declared, so that builds that differ in that can take turns.
-pub fn of(table: &str, kind: Kind, name: &str, slot: Slot, key: &str) -> Bytes {
-    if name == key { flat(table, kind, name) } else { nested(table, kind, name, slot, key) }
-}
-
-/// Undoes [`of`]: gives the table, and the row's name unless that is the step's key.
+/// Undoes [`Prefix::row`]: gives the table, and the row's name unless that is the step's key.
 pub fn names_of(row: &[u8]) -> (&str, Option<&str>) {
+    let row = &row[Prefix::of_row(row).as_bytes().len()..];
     let text = |bytes| str::from_utf8(bytes).expect("the key was made of text");
     let kind = row.iter().position(|&byte| byte <= Kind::Pool as u8).expect("the key has a kind");
     (text(&row[..kind]), flat_part(row).map(|(flat, _)| text(&flat[kind + 1..])))
@@ -64,7 +111,7 @@ pub fn is_of_table(row: &[u8]) -> bool {
 }
 
 pub fn flat(table: &str, kind: Kind, name: &str) -> Bytes {
-    [table.as_bytes(), &[kind as u8], name.as_bytes()].concat().into()
+    Prefix::NONE.flat(table, kind, name)
 }
 
 pub fn nested(table: &str, kind: Kind, name: &str, slot: Slot, key: &str) -> Bytes {
@@ -156,6 +203,19 @@ mod tests {
     fn a_flat_key_has_the_bytes_of_format_13_and_a_nested_key_adds_two_and_the_step_key() {
         assert_eq!(flat("beds", Kind::Counter, "friday"), b"beds\x01friday"[..]);
         assert_eq!(nested("beds", Kind::Counter, "friday", 7, "ada"), b"beds\x01friday\xff\x07ada"[..]);
+    }
+
+    #[test]
+    fn no_table_of_one_service_can_be_named_so_as_to_reach_the_rows_of_another() {
+        let prefixes = Vec::from_iter((0..).map_while(Prefix::of_service));
+        assert!(prefixes.len() == 1024 && prefixes.is_sorted_by(|one, next| one < next));
+        for prefix in prefixes {
+            let row = prefix.row("notes", Kind::Pool, "monday", 7, "ada");
+            assert_eq!((Prefix::of_row(&row), names_of(&row)), (prefix, ("notes", Some("monday"))));
+            assert_eq!(row, nested(&prefix.table("notes"), Kind::Pool, "monday", 7, "ada"));
+            assert_eq!(flat_name(&prefix.flat("notes", Kind::Table, "ada")), Some("ada"));
+            assert!(!is_usable_table_name(&prefix.table("notes")));
+        }
     }
 
     #[test]

@@ -9,7 +9,7 @@ use serde_json::value::{RawValue, to_raw_value};
 use crate::{
     Failure, Slot, Use,
     frames::{self, Amount, Found, Question, Text, Value},
-    row_key::{self, Kind},
+    row_key::{self, Kind, Prefix},
 };
 
 /// A use, with the key of its row.
@@ -91,18 +91,19 @@ pub fn answer_of(used: &Use) -> Result<Box<RawValue>, frames::Error> {
     }?)
 }
 
-/// The key whose rows a worker's step uses. A name that would make linked code panic is a defect here too.
+/// The service and key whose rows a worker's step uses. A name that would make linked code panic is a defect here too.
 #[derive(Clone, Copy)]
 pub struct Owner<'a> {
     pub key: &'a str,
     pub slot: Slot,
+    pub prefix: Prefix,
 }
 
 impl Owner<'_> {
     fn row(self, table: &str, kind: Kind, name: Option<Text>) -> Result<Bytes, Failure> {
         let name = name.as_deref().unwrap_or(self.key);
         row_key::check(table, name, self.key).map_err(Failure::defect)?;
-        Ok(row_key::of(table, kind, name, self.slot, self.key))
+        Ok(self.prefix.row(table, kind, name, self.slot, self.key))
     }
 
     /// A frame does not say what a `get` found, so that is left empty.

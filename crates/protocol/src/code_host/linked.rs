@@ -42,10 +42,11 @@ impl CodeHost for LinkedCode {
         if since_crash_on_unsaved_rows(call, env).is_some_and(|age| age < SECOND_TRY_AFTER) {
             return Err(Withheld { why: "has just cost a node a restart".into(), consequence: Consequence::Waits });
         }
+        let prefix = env.catalog.row_prefix(id);
         watched(site, &given_to(call), env, || {
             let outcome = self.run(
                 id,
-                &mut State { access: rows, step, key, slot, defaults: Default::default() },
+                &mut State { access: rows, step, key, slot, prefix, defaults: Default::default() },
                 (input, answer),
             );
             outcome.ok_or_else(|| Failure::defect(format!("this build has no {}", env.catalog.name_of(id))))??

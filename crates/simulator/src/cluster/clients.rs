@@ -99,10 +99,11 @@ impl Cluster {
 
     /// All of a table's rows, from every shard of its service. Like a client's scan, it meets each once during a split.
     pub fn rows<V: Value>(&mut self, service: &str, table: &Table<V>) -> Result<Vec<(RowName, V)>, Violation> {
-        let service = self.layout.service(service).expect("the application has this service");
-        let (mut itinerary, mut all) = (Itinerary::from_roots(&service.shards[..service.roots]), vec![]);
+        let found = self.layout.service(service).expect("the application has this service");
+        let (mut itinerary, mut all) = (Itinerary::from_roots(&found.shards[..found.roots]), vec![]);
         while let Some((shard, after)) = itinerary.current().cloned() {
-            let (rows, next, children) = self.read_page(shard, table.scan_after(after))?;
+            let (rows, next, children) =
+                self.read_page(shard, table.scan_after(after).in_service(service, &self.layout))?;
             itinerary.pass(next, &children);
             all.extend(rows.into_iter().map(|(row, it)| (row, value::decode(&it).expect("a table has one type"))));
         }

@@ -54,6 +54,10 @@ impl Catalog {
             let limits = stored.parts().into_iter().flat_map(|part| part.limits.clone()).collect();
             Arc::make_mut(&mut catalog).set_limits_in(service, &limits);
         }
+        if !layout.shared_shards.shards.is_empty() {
+            let prefixes = catalog.declarations.iter().map(|(&id, it)| (id, layout.row_prefix(&it.service))).collect();
+            Arc::make_mut(&mut catalog).row_prefixes = prefixes;
+        }
         catalog
     }
 

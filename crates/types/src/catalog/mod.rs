@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 pub use stored::{ManifestDigest, StoredManifests};
 pub use stray_nulls::StrayNulls;
 
-use crate::{HandlerId, Micros, SECOND};
+use crate::{HandlerId, Micros, SECOND, row_key::Prefix};
 
 /// Only so that a call whose connection has silently died is not waited for without end.
 const FIRST_TIME_LIMIT: Micros = 60 * SECOND;
@@ -33,6 +33,8 @@ pub struct Catalog {
     declarations: FxHashMap<HandlerId, Declaration>,
     has_remote: bool,
     limits: Option<std::sync::Arc<Limits>>,
+    /// For the steps of services that share shards. It comes from the layout, and is not encoded.
+    row_prefixes: FxHashMap<HandlerId, Prefix>,
 }
 
 type Encoded = (Vec<Declaration>, Option<std::sync::Arc<Limits>>);
@@ -124,6 +126,11 @@ impl Catalog {
             declaration.remote.get_or_insert_with(|| Remote::new(service, &declaration.name));
             self.has_remote = true;
         }
+    }
+
+    /// What the keys of this step's rows begin with. Only a catalog [with a layout](Self::with_layout) knows.
+    pub fn row_prefix(&self, id: HandlerId) -> Prefix {
+        self.row_prefixes.get(&id).copied().unwrap_or_default()
     }
 
     /// Whether any code runs in workers.

@@ -16,7 +16,8 @@ pub struct Growth {
     /// or the cluster has no shared ones.
     #[serde(default)]
     pub services: Vec<ServicePlan>,
-    /// Services by name, each with the number of shards that it is to have.
+    /// Services by name, each with the number of instances that it is to have. A split of a shared shard halves all the
+    /// instances in it, so services that share shards may get more.
     pub shards: Vec<(String, usize)>,
     /// Nodes that are to hold nothing, such as those of a drained machine.
     pub without: BTreeSet<NodeId>,
@@ -34,6 +35,7 @@ type Seat = (usize, usize);
 /// Adds the machines and the shards, and places those of the services that have nodes of their own.
 struct Grower<'a> {
     layout: Layout,
+    before: &'a Layout,
     without: &'a BTreeSet<NodeId>,
     /// The machines that may be given something.
     open: Vec<usize>,
@@ -102,8 +104,8 @@ impl Layout {
 }
 
 impl<'a> Grower<'a> {
-    fn new(layout: &Layout, growth: &'a Growth) -> Result<Grower<'a>, LayoutError> {
-        let mut layout = layout.next_version();
+    fn new(before: &'a Layout, growth: &'a Growth) -> Result<Grower<'a>, LayoutError> {
+        let mut layout = before.next_version();
         for domain in &growth.machines {
             let machine = layout.machines.iter().take_while(|known| *known != domain).count();
             layout.machines.extend((machine == layout.machines.len()).then(|| domain.clone()));
@@ -119,7 +121,7 @@ impl<'a> Grower<'a> {
         };
         let open: Vec<usize> = (0..layout.machines.len()).filter(is_open).collect();
         layout.check_room(open.len())?;
-        Ok(Grower { layout, without: &growth.without, open })
+        Ok(Grower { layout, before, without: &growth.without, open })
     }
 
     fn may_lead(&self, machine: usize) -> bool {
@@ -172,17 +174,23 @@ impl<'a> Grower<'a> {
         }
         let beside = self.layout.services.iter().position(|earlier| Some(&earlier.name) == plan.beside.as_ref());
         let (name, is_shared) = (plan.name.clone(), plan.nodes == 0 && !self.layout.copysets.is_empty());
-        self.layout.services.push(ServiceLayout { name, shards: vec![], roots: plan.shards, beside, is_shared });
+        let (shards, instances) = (vec![], vec![]);
+        self.layout.services.push(ServiceLayout { name, shards, roots: plan.shards, beside, is_shared, instances });
         self.add_shards(&plan.name, plan.shards)
     }
 
     fn add_shards(&mut self, name: &str, wanted: usize) -> Result<(), LayoutError> {
         let found = self.layout.services.iter().position(|service| service.name == name).filter(|&found| found > 0);
         let service = found.ok_or_else(|| LayoutError::NoSuchService(name.into()))?;
-        let (has, most) =
-            (self.layout.services[service].shards.len(), self.layout.services[service].roots << Slot::BITS);
+        let shares = self.layout.services[service].shares_shards();
+        // Another service's growth, in this same step, may have split this one's instances already.
+        let counted = if shares { self.before } else { &self.layout };
+        let found = &counted.services[service];
+        let (has, most) = (counted.instance_count(found), found.first_instance_count() << Slot::BITS);
         if !(has..=most).contains(&wanted) {
             return Err(LayoutError::CannotGrowTo { service: name.into(), has, most });
+        } else if shares {
+            return self.layout.split_shared_shards(service, wanted);
         }
         for number in has..wanted {
             let (shard, name) = (self.layout.shards.len(), format!("{name}/{number}"));
@@ -291,7 +299,7 @@ fn add_node(layout: &mut Layout, service: Option<usize>, machine: usize) -> Resu
     Ok(NodeId(id))
 }
 
-fn id_after(count: usize) -> Result<u16, LayoutError> {
+pub(super) fn id_after(count: usize) -> Result<u16, LayoutError> {
     u16::try_from(count).ok().filter(|&id| id < u16::MAX).ok_or(LayoutError::TooLarge)
 }
 

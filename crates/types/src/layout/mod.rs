@@ -7,6 +7,7 @@ mod manifests;
 mod moving;
 mod runtime_version;
 mod shared;
+mod sharing;
 mod slots;
 mod soundness;
 mod spreading;
@@ -19,6 +20,7 @@ pub use client_tokens::ClientToken;
 pub use growth::Growth;
 pub use runtime_version::RuntimeVersion;
 use serde::{Deserialize, Serialize};
+pub use sharing::{Instance, SharedShards};
 pub use slots::{Depth, Slot, Slots, grown_shard_number, shard_number};
 pub use soundness::check_file_name;
 pub use v1::LayoutV1;
@@ -34,7 +36,7 @@ pub const REPLICAS: usize = 3;
 pub struct ServicePlan {
     /// As its handlers and workflows give it.
     pub name: String,
-    /// How many parts its keys are divided into.
+    /// How many instances its keys are divided into.
     pub shards: usize,
     /// Usually zero: its shards then share each machine's one node with those of other services. Any other number gives
     /// it processes of its own, at least three and one for each shard. At three times `shards`, every replica has one.
@@ -86,6 +88,9 @@ pub struct Layout {
     /// Nothing that a later version has added may be sent or stored.
     #[serde(default)]
     pub runtime_version: RuntimeVersion,
+    /// The shards that services share.
+    #[serde(default)]
+    pub shared_shards: SharedShards,
 }
 
 /// One service, and where it runs.
@@ -93,7 +98,7 @@ pub struct Layout {
 pub struct ServiceLayout {
     /// As its handlers and workflows give it.
     pub name: String,
-    /// In the order of their numbers.
+    /// Those that have any of its keys, in the order of their numbers.
     pub shards: Vec<ShardId>,
     /// How many shards it began with. The others were split from those.
     pub roots: usize,
@@ -101,16 +106,19 @@ pub struct ServiceLayout {
     pub beside: Option<usize>,
     /// Whether it runs on the machines' shared nodes, and not on nodes of its own.
     pub is_shared: bool,
+    /// For each instance that it began with, the shared shard in which that began. Empty if it has shards of its own.
+    #[serde(default, rename = "first_instances")]
+    pub instances: Vec<ShardId>,
 }
 
 /// One shard, and where its replicas start out.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShardLayout {
-    /// Such as `seat-hold/4`.
+    /// Such as `seat-hold/4`, or `shared-4` if services share it.
     pub name: String,
-    /// An index into [`Layout::services`].
+    /// An index into [`Layout::services`]. All shared shards name the first service that shares: see [`Layout::services_in`].
     pub service: usize,
-    /// Its place among its service's shards.
+    /// Its place among its service's shards, or among the shared ones.
     pub number: usize,
     /// The first members, with the first leader in front. Later changes live in the shard's own log.
     pub founders: Vec<NodeId>,
@@ -232,7 +240,8 @@ impl Layout {
             self.shards.push(ShardLayout { name, service, number, preferred: founders.clone(), founders });
         }
         let beside = self.services.iter().position(|earlier| Some(&earlier.name) == plan.beside.as_ref());
-        self.services.push(ServiceLayout { name: plan.name.clone(), shards, roots: plan.shards, beside, is_shared });
+        let (name, roots) = (plan.name.clone(), plan.shards);
+        self.services.push(ServiceLayout { name, shards, roots, beside, is_shared, instances: vec![] });
         Ok(())
     }
 
@@ -241,6 +250,7 @@ impl Layout {
     pub fn partner(&self, shard: ShardId) -> ShardId {
         let service = self.service_of(shard);
         let partner = service.beside.map(|it| &self.services[it]).filter(|it| it.roots == service.roots);
+        let partner = partner.filter(|it| !it.shares_shards() && !service.shares_shards());
         partner.and_then(|it| it.shards.get(self.shard(shard).number)).map_or(shard, |&it| self.partner(it))
     }
 
@@ -265,7 +275,7 @@ impl Layout {
         &self.shards[usize::from(shard.0)]
     }
 
-    /// The service of which this is a shard.
+    /// The service of which this is a shard. For one that may be shared, ask [`services_in`](Self::services_in).
     pub fn service_of(&self, shard: ShardId) -> &ServiceLayout {
         &self.services[self.shard(shard).service]
     }

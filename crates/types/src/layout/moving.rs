@@ -11,21 +11,30 @@ impl Layout {
         let in_use = || self.node_ids().filter(|node| !unused.contains(node));
         let plan = |(index, service): (usize, &ServiceLayout)| ServicePlan {
             name: service.name.clone(),
-            shards: service.shards.len(),
+            shards: self.family(service.shards[0]).0.len(),
             nodes: in_use().filter(|&node| self.node(node).service == Some(index)).count(),
-            beside: service.beside.map(|partner| self.services[partner].name.clone()),
+            beside: service.beside.map(|partner| &self.services[partner]).and_then(|partner| {
+                (!partner.shares_shards() && !service.shares_shards()).then(|| partner.name.clone())
+            }),
         };
-        let plans = Vec::from_iter(self.services.iter().enumerate().skip(1).map(plan));
-        let placed = Layout::plan_with(domains, &plans, redundancy)?;
+        // The first service that shares shards stands for all that do.
+        let has_shards = |&(index, service): &(usize, &ServiceLayout)| self.shard(service.shards[0]).service == index;
+        let planned = Vec::from_iter(self.services.iter().enumerate().filter(has_shards));
+        let plans = Vec::from_iter(planned[1..].iter().copied().map(plan));
+        let mut placed = Layout::plan_with(domains, &plans, redundancy)?;
+        placed.nodes.iter_mut().for_each(|node| node.service = node.service.map(|it| planned[it].0));
 
         // The version goes on counting, since tokens take their ids from it.
         let Layout { version, ancestors, mut services, mut shards, manifests, client_tokens, .. } = self.next_version();
-        for shard in &mut shards {
-            let nodes = &placed.shard(placed.services[shard.service].shards[shard.number]).founders;
-            (shard.founders, shard.preferred) = (nodes.clone(), nodes.clone());
+        for (&(index, service), twin) in planned.iter().zip(&placed.services) {
+            services[index].is_shared = twin.is_shared;
+            for (shard, &twin) in self.family(service.shards[0]).0.iter().zip(&twin.shards) {
+                let (shard, nodes) = (&mut shards[usize::from(shard.0)], &placed.shard(twin).founders);
+                (shard.founders, shard.preferred) = (nodes.clone(), nodes.clone());
+            }
         }
-        services.iter_mut().zip(&placed.services).for_each(|(service, placed)| service.is_shared = placed.is_shared);
-        let moved = Layout { version, ancestors, services, shards, manifests, client_tokens, ..placed };
+        let shared_shards = self.shared_shards.clone();
+        let moved = Layout { version, ancestors, services, shards, manifests, client_tokens, shared_shards, ..placed };
         moved.check().map(|()| moved)
     }
 }

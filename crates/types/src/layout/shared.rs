@@ -3,7 +3,7 @@
 //! Machines form *copysets* of three or five, and a shard's replicas stay within one. All that a node replicates then goes
 //! to the same few peers, in one write to each, however many shards it leads.
 
-use std::cmp::Reverse;
+use std::{cmp::Reverse, collections::BTreeMap};
 
 use super::{Layout, NodeLayout};
 use crate::{NodeId, ShardId};
@@ -65,11 +65,7 @@ impl Layout {
 
     /// The shards that each node leads. The nodes differ by one at most, and within that, partners stay together.
     fn deal_leaders(&self, nodes: usize) -> Vec<Vec<ShardId>> {
-        let mut bundles = vec![vec![]; self.shards.len()];
-        for shard in self.shard_ids().filter(|&shard| self.service_of(shard).is_shared) {
-            bundles[usize::from(self.partner(shard).0)].push(shard);
-        }
-        bundles.retain(|bundle| !bundle.is_empty());
+        let mut bundles = self.bundles(self.shard_ids().filter(|&shard| self.service_of(shard).is_shared));
         bundles.sort_by_key(|bundle| (Reverse(bundle.len()), bundle[0] == ShardId::COORDINATOR));
 
         let mut led: Vec<Vec<ShardId>> = vec![vec![]; nodes];
@@ -85,6 +81,13 @@ impl Layout {
             led[emptiest].extend(moved);
         }
         led
+    }
+
+    /// Puts partners together, in the order of each bundle's first shard.
+    pub(super) fn bundles(&self, shards: impl Iterator<Item = ShardId>) -> Vec<Vec<ShardId>> {
+        let mut bundles: BTreeMap<ShardId, Vec<ShardId>> = BTreeMap::new();
+        shards.for_each(|shard| bundles.entry(self.partner(shard)).or_default().push(shard));
+        bundles.into_values().collect()
     }
 
     /// The node in this place, and its followers. Nodes that are left over join the last copyset, which is then a ring.

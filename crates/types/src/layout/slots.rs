@@ -1,6 +1,7 @@
 //! Which shard owns a key, in a service that may have grown.
 //!
 //! This is linear hashing. A key's hash picks one of the service's first shards, its *root*, and a *slot* within it.
+//! Among shared shards the hash picks one of the service's first instances, and the root is the shard of that.
 //! A shard splits by giving away the slots that have the next bit set, so a key only ever moves down a family tree.
 
 use super::{Layout, ServiceLayout};
@@ -33,8 +34,23 @@ impl Slots {
 
 /// The number of the key's root among the `roots` that its service began with, and its slot.
 fn root_and_slot(key: &str, roots: usize) -> (usize, Slot) {
-    let hash = xxhash_rust::xxh3::xxh3_64(key.as_bytes());
+    let hash = hash_of(key);
     ((hash % roots as u64) as usize, (hash / roots as u64) as Slot)
+}
+
+fn hash_of(key: &str) -> u64 {
+    xxhash_rust::xxh3::xxh3_64(key.as_bytes())
+}
+
+/// In a shared shard a key has one slot for all services, whatever their numbers of instances.
+fn shared_slot(hash: u64) -> Slot {
+    (hash >> (u64::BITS - Slot::BITS)) as Slot
+}
+
+/// The number of the shard that has a root's slot, in a family that began with `roots` and has grown to `shards`.
+fn owner_number(root: usize, slot: Slot, roots: usize, shards: usize) -> usize {
+    let owner_at = |depth: u32| root + roots * (usize::from(slot) % (1 << depth));
+    (0..=Slot::BITS).map(owner_at).take_while(|&number| number < shards).last().unwrap_or(root)
 }
 
 /// Which of a service's `shards` owns `key`, if it never grew. A client can use it to go straight to the owner.
@@ -45,53 +61,84 @@ pub fn shard_number(key: &str, shards: usize) -> usize {
 /// Which shard owns `key` once a service that began with `roots` has grown to `shards`.
 pub fn grown_shard_number(key: &str, roots: usize, shards: usize) -> usize {
     let (root, slot) = root_and_slot(key, roots);
-    let owner_at = |depth: u32| root + roots * (usize::from(slot) % (1 << depth));
-    (0..=Slot::BITS).map(owner_at).take_while(|&number| number < shards).last().unwrap_or(root)
+    owner_number(root, slot, roots, shards)
+}
+
+impl ServiceLayout {
+    /// The number of the key's instance among those that the service began with, that instance's root, and the key's slot.
+    fn locate(&self, key: &str) -> (usize, ShardId, Slot) {
+        if self.shares_shards() {
+            let hash = hash_of(key);
+            let instance = (hash % self.instances.len() as u64) as usize;
+            (instance, self.instances[instance], shared_slot(hash))
+        } else {
+            let (root, slot) = root_and_slot(key, self.roots);
+            (root, self.shards[root], slot)
+        }
+    }
 }
 
 impl Layout {
     /// The shard of `service` that owns `key` once every split in this layout is done, if there is such a service.
     pub fn shard_of(&self, service: &str, key: &str) -> Option<ShardId> {
-        let ServiceLayout { shards, roots, .. } = self.service(service)?;
-        Some(
-            shards[if shards.len() == *roots {
-                shard_number(key, *roots)
-            } else {
-                grown_shard_number(key, *roots, shards.len())
-            }],
-        )
+        let (_, root, slot) = self.service(service)?.locate(key);
+        Some(self.owner_of(root, slot))
+    }
+
+    /// The number of the service's instance that has `key` once every split in this layout is done.
+    pub fn instance_of(&self, service: &str, key: &str) -> Option<usize> {
+        let service = self.service(service)?;
+        let (first, root, slot) = service.locate(key);
+        let splits = self.shard(self.owner_of(root, slot)).number / self.family(root).1;
+        Some(first + service.first_instance_count() * splits)
+    }
+
+    fn owner_of(&self, root: ShardId, slot: Slot) -> ShardId {
+        let (shards, roots) = self.family(root);
+        if shards.len() == roots {
+            root
+        } else {
+            shards[owner_number(self.shard(root).number, slot, roots, shards.len())]
+        }
+    }
+
+    /// The shards that are numbered with this one, which are its service's or the shared ones, and how many of them are roots.
+    pub(super) fn family(&self, shard: ShardId) -> (&[ShardId], usize) {
+        match self.service_of(shard) {
+            service if service.shares_shards() => (&self.shared_shards.shards, self.shared_shards.roots),
+            service => (&service.shards, service.roots),
+        }
     }
 
     /// The key's root and slot. They never change, so a workflow's code sees nothing of a split.
     pub fn address_of(&self, service: &str, key: &str) -> Option<(ShardId, Slot)> {
         let host = || self.service(crate::host_of(key)).filter(|_| service == crate::BUILT_IN_SERVICE);
-        let service = self.service(service).or_else(host)?;
-        let (root, slot) = root_and_slot(key, service.roots);
-        Some((service.shards[root], slot))
+        let (_, root, slot) = self.service(service).or_else(host)?.locate(key);
+        Some((root, slot))
     }
 
-    /// The key's slot in this shard's service.
+    /// The key's slot in this shard.
     pub fn slot_of(&self, shard: ShardId, key: &str) -> Slot {
-        root_and_slot(key, self.service_of(shard).roots).1
+        self.service_of(shard).locate(key).2
     }
 
     /// What a shard owns at this depth. At depth zero a root owns all, and any other shard nothing yet.
     pub fn slots(&self, shard: ShardId, depth: Depth) -> Slots {
-        let bits = (self.shard(shard).number / self.service_of(shard).roots) as u8;
+        let bits = (self.shard(shard).number / self.family(shard).1) as u8;
         Slots { mask: ((1u16 << depth.min(8)) - 1) as u8, bits }
     }
 
     /// The shard that this one is split from, and the depth that the parent has until then.
     pub fn parent(&self, shard: ShardId) -> Option<(ShardId, Depth)> {
-        let (service, number) = (self.service_of(shard), self.shard(shard).number);
-        let depth = (number / service.roots).checked_ilog2()?;
-        Some((service.shards[number - (service.roots << depth)], depth as Depth))
+        let ((shards, roots), number) = (self.family(shard), self.shard(shard).number);
+        let depth = (number / roots).checked_ilog2()?;
+        Some((shards[number - (roots << depth)], depth as Depth))
     }
 
     /// The shard that this one was itself, or through its ancestors, split from.
     pub fn root(&self, shard: ShardId) -> ShardId {
-        let service = self.service_of(shard);
-        service.shards[self.shard(shard).number % service.roots]
+        let (shards, roots) = self.family(shard);
+        shards[self.shard(shard).number % roots]
     }
 
     /// The shards that this one has split off by the time that it has this depth, oldest first.
@@ -109,8 +156,8 @@ impl Layout {
     }
 
     fn child(&self, shard: ShardId, depth: Depth) -> Option<ShardId> {
-        let service = self.service_of(shard);
-        service.shards.get(self.shard(shard).number + (service.roots << depth.min(8))).copied()
+        let (shards, roots) = self.family(shard);
+        shards.get(self.shard(shard).number + (roots << depth.min(8))).copied()
     }
 }
 

@@ -24,12 +24,14 @@ impl Layout {
             }
         }
         self.check_room(self.machines.len())?;
-        let listed: usize = self.services.iter().map(|service| service.shards.len()).sum();
+        let own = self.services.iter().filter(|service| !service.shares_shards());
+        let listed = own.map(|service| service.shards.len()).sum::<usize>() + self.shared_shards.shards.len();
         let is_sound = (1..=usize::from(u16::MAX)).contains(&listed)
             && listed == self.shards.len()
             && self.ancestors.len() == self.version as usize
             && self.nodes.len() <= usize::from(u16::MAX)
             && self.services.iter().enumerate().all(|(index, service)| self.is_sound_service(index, service))
+            && self.has_sound_sharing()
             && self.shard_ids().all(|shard| self.has_sound_replicas(shard))
             && [0, self.machines.len()].contains(&self.zones.len())
             && self.leader_zone.iter().all(|zone| self.zones.contains(zone))
@@ -69,7 +71,7 @@ impl Layout {
         };
         (1..=service.shards.len()).contains(&service.roots)
             && service.beside.is_none_or(|earlier| earlier < index)
-            && service.shards.iter().enumerate().all(agrees)
+            && (service.shares_shards() || service.shards.iter().enumerate().all(agrees))
     }
 
     fn is_sound_node(&self, node: &NodeLayout) -> bool {

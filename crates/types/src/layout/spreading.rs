@@ -1,6 +1,6 @@
 //! Spreading the shared shards again after a growth: leaders even, replicas in copysets, and little moved.
 
-use std::collections::BTreeSet;
+use std::{cmp::Reverse, collections::BTreeSet};
 
 use super::{Layout, LayoutError};
 use crate::{NodeId, ShardId};
@@ -55,13 +55,16 @@ impl Layout {
 struct Leaders<'a> {
     layout: &'a Layout,
     led: Vec<Vec<ShardId>>,
+    /// How many instances lie in each shard.
+    weights: Vec<usize>,
     /// Those that are new or must move anyway, so that placing them elsewhere costs nothing.
     loose: BTreeSet<ShardId>,
 }
 
 impl<'a> Leaders<'a> {
     fn new(layout: &'a Layout, nodes: &[NodeId], heirs: &[(NodeId, NodeId)]) -> Leaders<'a> {
-        let mut leaders = Leaders { layout, led: vec![vec![]; nodes.len()], loose: BTreeSet::new() };
+        let weights = layout.shard_ids().map(|shard| layout.weight_of(shard)).collect();
+        let mut leaders = Leaders { layout, led: vec![vec![]; nodes.len()], weights, loose: BTreeSet::new() };
         for shard in layout.shard_ids().filter(|&shard| layout.service_of(shard).is_shared) {
             let or_heir = |node: &NodeId| heirs.iter().find(|(left, _)| left == node).map_or(*node, |(_, heir)| *heir);
             let leader = layout.shard(shard).preferred.first().map(or_heir);
@@ -70,32 +73,52 @@ impl<'a> Leaders<'a> {
                 None => _ = leaders.loose.insert(shard),
             }
         }
-        for shard in leaders.loose.clone() {
+        let mut loose = Vec::from_iter(leaders.loose.clone());
+        loose.sort_by_key(|&shard| Reverse(leaders.weight(&[shard])));
+        for shard in loose {
             let partner = layout.partner(shard);
             let beside_partner = leaders.places().find(|&place| leaders.led[place].contains(&partner));
-            let roomiest = leaders.places().min_by_key(|&it| (leaders.led[it].len(), leaders.of_service(it, shard)));
+            let roomiest = leaders.places().min_by_key(|&it| (leaders.load(it), leaders.of_service(it, shard)));
             leaders.led[beside_partner.or(roomiest).expect("there are nodes")].push(shard);
         }
         leaders
     }
 
     fn even_out(&mut self) {
-        while let Some(from) = self.places().max_by_key(|&place| self.led[place].len())
-            && let Some(to) = self.places().min_by_key(|&place| self.led[place].len())
-            && let gap @ 2.. = self.led[from].len() - self.led[to].len()
+        while let Some(to) = self.places().min_by_key(|&place| self.load(place))
+            && let Some(from) =
+                self.places().filter(|&it| self.movable(it, to).next().is_some()).max_by_key(|&it| self.load(it))
         {
+            let gap = self.load(from) - self.load(to);
             // Partners part only if they must. Services take turns, so that a new node does not get all of the busiest.
-            let fitness = |&&shard: &&ShardId| {
+            let fitness = |&shard: &ShardId| {
                 let surplus = self.of_service(from, shard) as isize - self.of_service(to, shard) as isize;
                 (self.loose.contains(&shard), self.with_partners(from, shard).len() < gap, surplus)
             };
-            let movable = self.led[from].iter().filter(|&&shard| shard != ShardId::COORDINATOR);
-            let chosen = *movable.max_by_key(fitness).expect("it leads two shards");
+            let chosen = self.movable(from, to).max_by_key(fitness).expect("the place was chosen for having one");
             let moved = Some(self.with_partners(from, chosen)).filter(|all| all.len() < gap).unwrap_or(vec![chosen]);
             self.led[from].retain(|shard| !moved.contains(shard));
             self.loose.extend(&moved);
             self.led[to].extend(moved);
         }
+    }
+
+    /// The shards whose move would make the two places more even. None is moved to make room for the idle coordinator.
+    fn movable(&self, from: usize, to: usize) -> impl Iterator<Item = ShardId> {
+        let gap = self.load(from) - self.load(to);
+        let leads_coordinator = self.led[from].contains(&ShardId::COORDINATOR);
+        self.led[from].iter().copied().filter(move |&shard| {
+            let slack = usize::from(leads_coordinator && self.layout.is_shared_shard(shard));
+            shard != ShardId::COORDINATOR && self.weight(&[shard]) + slack < gap
+        })
+    }
+
+    fn load(&self, place: usize) -> usize {
+        self.weight(&self.led[place])
+    }
+
+    fn weight(&self, shards: &[ShardId]) -> usize {
+        shards.iter().map(|shard| self.weights[usize::from(shard.0)]).sum()
     }
 
     fn places(&self) -> std::ops::Range<usize> {

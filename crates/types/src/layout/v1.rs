@@ -10,7 +10,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
-use super::{ClientToken, Layout, NodeLayout, ReplicaCounts, RuntimeVersion, ServiceLayout, ShardLayout};
+use super::{ClientToken, Layout, NodeLayout, ReplicaCounts, RuntimeVersion, ServiceLayout, ShardLayout, SharedShards};
 use crate::{NodeId, ShardId, StoredManifests, codec};
 
 /// A [`Layout`] with the fields that it had in plan format 4, in their order.
@@ -39,6 +39,8 @@ enum LaterField {
     CoordinatorZoned,
     ClientTokens(BTreeMap<u32, ClientToken>),
     RuntimeVersion(RuntimeVersion),
+    /// With the instances of each service.
+    SharedShards(SharedShards, Vec<Vec<ShardId>>),
 }
 
 impl Layout {
@@ -72,6 +74,10 @@ impl Layout {
         if self.runtime_version != RuntimeVersion::default() {
             codec::append(&LaterField::RuntimeVersion(self.runtime_version), bytes);
         }
+        if self.shared_shards != SharedShards::default() {
+            let instances = self.services.iter().map(|service| service.instances.clone()).collect();
+            codec::append(&LaterField::SharedShards(self.shared_shards.clone(), instances), bytes);
+        }
     }
 
     /// Reads what [`append_later_fields`](Self::append_later_fields) wrote.
@@ -85,6 +91,10 @@ impl Layout {
                 LaterField::CoordinatorZoned => self.is_coordinator_zoned = true,
                 LaterField::ClientTokens(tokens) => self.client_tokens = tokens,
                 LaterField::RuntimeVersion(version) => self.runtime_version = version,
+                LaterField::SharedShards(shards, instances) => {
+                    self.shared_shards = shards;
+                    self.services.iter_mut().zip(instances).for_each(|(service, it)| service.instances = it);
+                }
             }
         }
         Ok(self)
@@ -113,10 +123,12 @@ impl From<Layout> for LayoutV1 {
             is_coordinator_zoned: _,
             client_tokens: _,
             runtime_version: _,
+            shared_shards: _,
         }: Layout,
     ) -> LayoutV1 {
-        let service =
-            |ServiceLayout { name, shards, roots, beside, is_shared }| (name, shards, roots, beside, is_shared);
+        let service = |ServiceLayout { name, shards, roots, beside, is_shared, instances: _ }| {
+            (name, shards, roots, beside, is_shared)
+        };
         let shard =
             |ShardLayout { name, service, number, founders, preferred }| (name, service, number, founders, preferred);
         let node = |NodeLayout { name, service, machine }| (name, service, machine);
@@ -134,8 +146,14 @@ impl From<Layout> for LayoutV1 {
 
 impl From<LayoutV1> for Layout {
     fn from(LayoutV1 { version, ancestors, services, shards, nodes, machines, copysets }: LayoutV1) -> Layout {
-        let service =
-            |(name, shards, roots, beside, is_shared)| ServiceLayout { name, shards, roots, beside, is_shared };
+        let service = |(name, shards, roots, beside, is_shared)| ServiceLayout {
+            name,
+            shards,
+            roots,
+            beside,
+            is_shared,
+            instances: vec![],
+        };
         let shard =
             |(name, service, number, founders, preferred)| ShardLayout { name, service, number, founders, preferred };
         let node = |(name, service, machine)| NodeLayout { name, service, machine };
@@ -154,6 +172,7 @@ impl From<LayoutV1> for Layout {
             is_coordinator_zoned: false,
             client_tokens: BTreeMap::new(),
             runtime_version: RuntimeVersion::default(),
+            shared_shards: SharedShards::default(),
         }
     }
 }

@@ -12,7 +12,7 @@ use crate::{
     RowName, Scan, Slot, StepId,
     access::{Access, Refusal},
     door,
-    row_key::{self, KEY_BYTES, Kind},
+    row_key::{self, KEY_BYTES, Kind, Prefix},
     value,
 };
 
@@ -98,6 +98,8 @@ pub struct State<'a> {
     pub key: &'a str,
     #[doc(hidden)]
     pub slot: Slot,
+    #[doc(hidden)]
+    pub prefix: Prefix,
     #[doc(hidden)]
     pub defaults: RowDefaults,
 }
@@ -202,7 +204,7 @@ impl<'a> State<'a> {
         let key = self.key;
         row_key::check(table, name, key).unwrap_or_else(|why| panic!("{why}"));
         if is_nested || name == key {
-            row_key::of(table, kind, name, self.slot, key)
+            self.prefix.row(table, kind, name, self.slot, key)
         } else {
             let why = format!(
                 "was sent to the key `{key}`, and uses the row `{name}` of `{table}`, which is another key's. If keys share \

@@ -89,9 +89,17 @@ pub enum DrainChange {
 /// Asks for a table's rows that come `after` this one.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Scan {
+    /// As it is stored, with its service's prefix.
     pub table: String,
     pub is_nested: bool,
     pub after: Option<RowName>,
+}
+
+impl Scan {
+    /// The same scan, of the table that this service has under that name.
+    pub fn in_service(self, service: &str, layout: &Layout) -> Scan {
+        Scan { table: layout.row_prefix(service).table(&self.table), ..self }
+    }
 }
 
 impl Request {

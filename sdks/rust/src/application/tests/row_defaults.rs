@@ -45,7 +45,8 @@ fn look(stored: &str, padding: usize) -> (u64, Vec<String>) {
     let (mut pass, step) = (Pass::begin(&mut view, 1, None), StepId::from_text("1.1.1/0"));
     let (application, input) = (Application::new().handler(&LOOK), padding.to_string());
     let transcript = crate::Transcript::record((b"", b""), &mut pass, |access| {
-        let mut state = State { access, step, key: "k", slot: 0, defaults: Default::default() };
+        let mut state =
+            State { access, step, key: "k", slot: 0, prefix: Default::default(), defaults: Default::default() };
         application.code().run(LOOK.id(), &mut state, (input.as_bytes(), b"")).unwrap().unwrap()
     });
     let ([first, second], _): ([u64; 2], String) = serde_json::from_slice(&transcript.outcome.unwrap()).unwrap();

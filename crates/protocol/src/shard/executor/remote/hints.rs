@@ -8,6 +8,7 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
+use super::Key;
 use crate::{
     HandlerId, Use,
     code_host::Access,
@@ -73,7 +74,7 @@ impl Habits {
     pub fn look_up(
         &self,
         handlers: impl Iterator<Item = HandlerId>,
-        (key, may_wait_for_disk): (&str, bool),
+        (Key { prefix, text: key }, may_wait_for_disk): (&Key, bool),
         offers: &mut Offers,
         state: &mut Transaction,
     ) -> Hinted {
@@ -85,7 +86,7 @@ impl Habits {
             }
         }
         for (table, kind, items) in wanted {
-            let (row, mut found) = (row_key::flat(table, kind, key), None);
+            let (row, mut found) = (prefix.flat(table, kind, key), None);
             if !may_wait_for_disk && !state.state_machine.rows.try_to_load(&row, kind == Kind::Pool, state.store) {
                 return Hinted { cold_key: Some(row), ..hinted };
             }

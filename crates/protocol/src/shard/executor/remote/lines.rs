@@ -4,14 +4,14 @@
 //! node must know every write that a step has left to the next. So if any step of a line ends without its uses, the rest are
 //! called back. They are also called back if the worker answers them out of order.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::collections::VecDeque;
 
 use bytes::Bytes;
 use rustc_hash::FxHashSet;
 use smallvec::SmallVec;
 
 use super::{
-    CONFLICTS_BEFORE_PAUSES, Executor, RemoteSteps, Returned, Stage,
+    CONFLICTS_BEFORE_PAUSES, Executor, Key, RemoteSteps, Returned, Stage,
     hints::{Offer, Told},
 };
 use crate::{
@@ -109,7 +109,7 @@ impl RemoteSteps {
     }
 
     /// Cancels the steps that the line has away, and puts them back at its front, but for one that leaves it.
-    pub(super) fn call_line_back(&mut self, key: &Arc<str>, leaver: u64, context: &mut Context) {
+    pub(super) fn call_line_back(&mut self, key: &Key, leaver: u64, context: &mut Context) {
         let line = self.lines.get_mut(key).expect("a line lasts while it has steps away");
         for number in line.away.drain(..).rev().filter(|&number| number != leaver) {
             let task = self.tasks.get_mut(&number).expect("a task leaves its line before it goes");
@@ -121,7 +121,7 @@ impl RemoteSteps {
         self.move_line_on(key);
     }
 
-    fn move_line_on(&mut self, key: &Arc<str>) {
+    fn move_line_on(&mut self, key: &Key) {
         if let Some(line) = self.lines.get_mut(key).filter(|line| line.away.is_empty()) {
             self.ready.extend(line.deferred.drain(..));
             self.due_lines.push_back(key.clone());
@@ -155,7 +155,7 @@ impl RemoteSteps {
     }
 
     /// Lets the first of the steps that are away go on by itself, and calls the rest back.
-    fn detach_first_step(&mut self, key: &Arc<str>, context: &mut Context) {
+    fn detach_first_step(&mut self, key: &Key, context: &mut Context) {
         let line = self.lines.get_mut(key).expect("a line lasts while it has steps away");
         let first = line.away[0];
         if let Some(Stage::Away(attempt)) = self.tasks.get_mut(&first).map(|task| &mut task.stage) {

@@ -35,6 +35,7 @@ use crate::{
     HandlerId, MILLISECOND, Micros, Outcome, Response, SECOND, Slot, StepId, Unavailable,
     context::Context,
     message::{ClientId, Handoff},
+    row_key::Prefix,
     shard::{
         chain::next_hop,
         queue::{MOST_WAITING, counted_bytes, has_bytes_for},
@@ -62,10 +63,9 @@ pub struct RemoteSteps {
     bytes: usize,
     /// Tasks to take up again as soon as the log has room.
     ready: VecDeque<u64>,
-    /// By key.
-    lines: BTreeMap<Arc<str>, Line>,
+    lines: BTreeMap<Key, Line>,
     /// The keys of lines that may have nothing with a worker.
-    due_lines: VecDeque<Arc<str>>,
+    due_lines: VecDeque<Key>,
     habits: Habits,
     offers: Offers,
     barred: Barred,
@@ -84,11 +84,18 @@ impl Subject {
     }
 }
 
+/// A step's key, with its service.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+struct Key {
+    prefix: Prefix,
+    text: Arc<str>,
+}
+
 /// One step or query, from its first sending until it has passed validation.
 struct Task {
     subject: Subject,
     handler: HandlerId,
-    key: Arc<str>,
+    key: Key,
     slot: Slot,
     input: Bytes,
     answer: Bytes,
@@ -159,7 +166,7 @@ impl RemoteSteps {
         let &Job { subject, handler, key, slot, .. } = job;
         if let Some(&number) = self.numbers.get(&subject) {
             let task = &self.tasks[&number];
-            if (task.handler, &*task.key, &task.input, &task.answer) == (handler, key, input, answer)
+            if (task.handler, &*task.key.text, &task.input, &task.answer) == (handler, key, input, answer)
                 && task.runner == job.runner
             {
                 return number;
@@ -170,7 +177,7 @@ impl RemoteSteps {
         let task = Task {
             subject,
             handler,
-            key: key.into(),
+            key: Key { prefix: context.catalog.row_prefix(handler), text: key.into() },
             slot,
             input: input.clone(),
             answer: answer.clone(),

@@ -98,7 +98,8 @@ impl Executor {
         let RemoteSteps { tasks, lines, offers, .. } = &mut self.remote;
         let task = tasks.get_mut(&number).expect("the task is at hand");
         let Stage::Away(attempt) = &mut task.stage else { unreachable!("the worker has the task") };
-        let (row, question) = Owner { key: &task.key, slot: task.slot }.take_question(question)?;
+        let (row, question) =
+            Owner { key: &task.key.text, slot: task.slot, prefix: task.key.prefix }.take_question(question)?;
         attempt.reads += 1;
         if attempt.reads > MOST_READS || attempt.bytes > LARGEST_FRAME {
             let most = LARGEST_FRAME >> 20;
@@ -183,7 +184,8 @@ impl RemoteSteps {
         let Stage::Away(attempt) = &mut task.stage else { unreachable!("the worker has the task") };
         let told = attempt.told.as_ref().unwrap_or_else(|| &self.lines[&task.key].told);
         for used in uses {
-            let (row, mut used) = Owner { key: &task.key, slot: task.slot }.take_use(used)?;
+            let (row, mut used) =
+                Owner { key: &task.key.text, slot: task.slot, prefix: task.key.prefix }.take_use(used)?;
             let is_possible = match &mut used {
                 Use::Get(found) => told.get(&row).map(|told| found.clone_from(told)).is_some(),
                 Use::TakeAny { count, capacity, granted: Some(items) } => {

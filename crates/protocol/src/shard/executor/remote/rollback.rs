@@ -23,7 +23,7 @@ struct Bar {
 }
 
 pub(super) fn digest_of(task: &Task) -> u64 {
-    xxh3_64_with_seed(&task.input, xxh3_64(task.key.as_bytes()))
+    xxh3_64_with_seed(&task.input, xxh3_64(task.key.text.as_bytes()))
 }
 
 impl Barred {

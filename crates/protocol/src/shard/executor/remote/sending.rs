@@ -1,10 +1,10 @@
 //! Sending a step by itself, or a key's line, with hints.
 
-use std::{iter::once, sync::Arc};
+use std::iter::once;
 
 use bytes::Bytes;
 
-use super::{Attempt, Executor, RemoteSteps, Returned, Stage, Task};
+use super::{Attempt, Executor, Key, RemoteSteps, Returned, Stage, Task};
 use crate::{
     Failure, ShardId, StrayNulls,
     context::Context,
@@ -55,7 +55,7 @@ impl Executor {
         let body = task.to_frame(name).and_then(|LineStep { name, step, input, answer, .. }| {
             Body::new(&ToWorker::Step {
                 name,
-                key: (*task.key).into(),
+                key: (*task.key.text).into(),
                 step,
                 hints: strays.added_to(hinted.to_frame()),
                 input,
@@ -83,7 +83,7 @@ impl Executor {
     }
 
     /// Sends the line's next steps if none is away, or ends the line if it has none.
-    pub(super) fn send_line(&mut self, key: &Arc<str>, context: &mut Context) {
+    pub(super) fn send_line(&mut self, key: &Key, context: &mut Context) {
         let RemoteSteps { tasks, lines, habits, offers, .. } = &mut self.remote;
         let Some(line) = lines.get_mut(key).filter(|line| line.away.is_empty()) else { return };
         offers.withdraw(&mut line.offer);
@@ -115,7 +115,8 @@ impl Executor {
         let mut state = Transaction::new(&mut self.state_machine, &self.versions, context);
         let hinted = habits.look_up(steps.iter().map(|(origin, _)| origin.handler), (key, true), offers, &mut state);
         let strays = StrayNulls::in_inputs(steps.iter().map(|(_, it)| it.input.as_str().as_bytes()), &context.layout);
-        for ticket in context.workers.line((**key).into(), strays.added_to(hinted.to_frame()), steps, runner.recorder())
+        for ticket in
+            context.workers.line((*key.text).into(), strays.added_to(hinted.to_frame()), steps, runner.recorder())
         {
             let number = line.waiting.pop_front().expect("each ticket is for one of these");
             let task = tasks.get_mut(&number).expect("it is in the line");

@@ -42,9 +42,9 @@ pub struct Prefix([u8; 2]);
 impl Prefix {
     /// That of a service with shards of its own.
     pub const NONE: Prefix = Prefix([0; 2]);
-    const FIRST_BYTES: Range<u8> = 0x10..0x20;
+    const FIRST_BYTES: Range<u8> = 0x10..0x14;
 
-    /// For the service at this place in the layout. Only the first 1,024 have one.
+    /// For the service at this place in the layout. Only the first 256 have one.
     pub fn of_service(index: usize) -> Option<Prefix> {
         let first = Self::FIRST_BYTES.clone().nth(index / 64)?;
         Some(Prefix([first, 0x40 + (index % 64) as u8]))
@@ -69,7 +69,7 @@ impl Prefix {
 
     /// The row that the key names is flat however its table is declared, so that builds that differ in that can take turns.
     pub fn row(self, table: &str, kind: Kind, name: &str, slot: Slot, key: &str) -> Bytes {
-        if name == key {
+        if name == key || crate::mutant("nested-rows-forget-their-key") {
             return self.flat(table, kind, name);
         }
         let (table, name) = (table.as_bytes(), name.as_bytes());
@@ -208,7 +208,7 @@ mod tests {
     #[test]
     fn no_table_of_one_service_can_be_named_so_as_to_reach_the_rows_of_another() {
         let prefixes = Vec::from_iter((0..).map_while(Prefix::of_service));
-        assert!(prefixes.len() == 1024 && prefixes.is_sorted_by(|one, next| one < next));
+        assert!(prefixes.len() == 256 && prefixes.is_sorted_by(|one, next| one < next));
         for prefix in prefixes {
             let row = prefix.row("notes", Kind::Pool, "monday", 7, "ada");
             assert_eq!((Prefix::of_row(&row), names_of(&row)), (prefix, ("notes", Some("monday"))));

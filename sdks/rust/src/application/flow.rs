@@ -205,7 +205,7 @@ impl Flow {
 
     pub(super) fn target(&self, service: &str, handler: HandlerId, key: &str, input_type: InputType) -> Target {
         let (shard, slot) = address(self.layout(), service, key);
-        Target::new(Hop { handler, shard, slot, service: self.layout().service_tag(service, key) }, key, input_type)
+        Target::new(Hop { handler, shard, slot, service: self.layout().service_tag(service) }, key, input_type)
     }
 
     /// The root and the slot of the run's own id.

@@ -288,7 +288,7 @@ impl<'a> Names<'a> {
     fn hop(self, name: &str, key: &str, is_child: bool) -> Result<(&'a str, Hop), Misfit> {
         let (service, handler) = self.step(name, is_child)?;
         let (shard, slot) = self.layout.address_of(service, key).ok_or_else(|| unknown(name))?;
-        Ok((service, Hop { handler, shard, slot, service: self.layout.service_tag(service, key) }))
+        Ok((service, Hop { handler, shard, slot, service: self.layout.service_tag(service) }))
     }
 
     fn step(self, name: &str, is_child: bool) -> Result<(&'a str, HandlerId), Misfit> {

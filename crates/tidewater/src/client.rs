@@ -8,11 +8,10 @@ use std::{
 use axum::body::Bytes;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
-use tidewater_node::{Counters, Handle, look_for_a_hang_up};
+use tidewater_node::{Counters, Handle};
 use tidewater_protocol::{
     Failure, Handler, HandlerId, Itinerary, Layout, Leftovers, NotOverridden, Recovery, Request, Response, RowName,
-    RunOrder, RuntimeVersion, ShardId, ShardRequest, ShardStatus, Signal, Table, Unavailable, Until, Value, View,
-    Workflow, value,
+    RunOrder, ShardId, ShardRequest, ShardStatus, Signal, Table, Unavailable, Until, Value, View, Workflow, value,
 };
 
 use crate::telemetry::Tracer;
@@ -258,11 +257,7 @@ impl Client {
         name: &str,
         turn: Option<u64>,
     ) -> Result<(), ClientError> {
-        if self.layout().runtime_version >= RuntimeVersion::V23 {
-            self.deliver(workflow.order(self.layout(), name, RunOrder::Supersede { age: 0, turn })).await?;
-        } else {
-            look_for_a_hang_up().await;
-        }
+        self.deliver(workflow.order(self.layout(), name, RunOrder::Supersede { age: 0, turn })).await?;
         Ok(())
     }
 
@@ -284,9 +279,12 @@ impl Client {
 
     /// Reads a table from every shard of a service. Panics if the cluster has no such service.
     pub fn scan<V: Value>(&self, service: &str, table: &Table<V>) -> Scan<V> {
-        let service = self.layout().service(service).unwrap_or_else(|| panic!("no service is named `{service}`"));
-        let itinerary = Itinerary::from_roots(&service.shards[..service.roots]);
-        Scan { client: self.clone(), table: table.scan_after(None), itinerary, values: PhantomData }
+        let found = self.layout().service(service).unwrap_or_else(|| panic!("no service is named `{service}`"));
+        self.scan_from(&found.shards[..found.roots], table.scan_after(None).in_service(service, self.layout()))
+    }
+
+    pub(crate) fn scan_from<V: Value>(&self, roots: &[ShardId], table: tidewater_protocol::Scan) -> Scan<V> {
+        Scan { client: self.clone(), table, itinerary: Itinerary::from_roots(roots), values: PhantomData }
     }
 
     /// The state of every shard, as its replicas tell it. It needs no coordinator.

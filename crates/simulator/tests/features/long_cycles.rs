@@ -16,7 +16,7 @@ static LINK: Workflow<usize, ()> = Workflow::new("home", "link");
 async fn link(flow: Flow, length: usize) -> Result<(), Failure> {
     flow.sleep(Duration::from_millis(100)).await?;
     let next = flow.id().parse().map_or(0, |own: usize| (own + 1) % length);
-    flow.child(&LINK, &next.to_string(), &length).await
+    flow.joining().child(&LINK, &next.to_string(), &length).await
 }
 
 /// Clients start the ring's runs with these numbers, and then the `outsiders`.

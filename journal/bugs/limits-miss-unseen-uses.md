@@ -12,7 +12,7 @@ A paused caller looks like a dead one. A backup after which nothing was called i
 
 ## Why it stays
 
-The paused caller is impossible to stop. The test of the restore has two histories with the same backup and list, and asks for different answers. A restored queue could count its window as full, though every daily quota would then stop for a day. To count the listed calls would do the same, since they have no times and may be a whole log. The other forms were not attempted. A period could be lengthened by the longest leap that counts. A permit could be kept until the steps asked for under it are over.
+The paused caller is impossible to stop. The test of the restore has two histories with the same backup and list, and asks for different answers. A restored queue could count its window as full, though every daily quota would then stop for a day. To count the listed calls would do the same, since they have no times and may be a whole log. The other forms were not attempted. A period could be lengthened by the longest leap that counts. A permit is now [kept until the steps that were given up under it are over](../safe-defaults.md).
 
 ## Test
 

@@ -18,6 +18,8 @@ Deriving a run's random numbers from its id was rejected: an id that is used aga
 
 ## What is fixed
 
+A child's id may be left out, and is then [derived from its parent's](../safe-defaults.md), so that it is the same after a restore. Only code that makes a random id by itself is left.
+
 The first charge was passed over in silence, since only a run's ending named its listed calls. A restore now puts each listed id that has no run into the index of runs, under the label `restore:unmatched`. A search for it names the calls, until a run takes the id.
 
 ## Test

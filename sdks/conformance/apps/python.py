@@ -38,6 +38,8 @@ def step(full_name):
 
 
 def accepted(answer, *, keep_writes=False):
+    if answer == "spent":
+        raise Failure(answer, retryable=True, new_key=True)
     if answer in ("busy", "declined", "closed"):
         raise Failure(answer, retryable=answer == "busy", keep_writes=keep_writes)
     return answer
@@ -297,6 +299,8 @@ async def run(flow, operation):
             return await flow.signal(note)
         case ["child", id, input]:
             return await flow.child(script, input, id=id)
+        case ["join-child", id, input]:
+            return await flow.child(script, input, id=id, join=True)
         case ["spawn", id, input]:
             return await flow.spawn(script, input, id=id)
         case ["send-signal", id, value]:

@@ -53,6 +53,7 @@ async function request(message, signal) {
 }
 
 function accepted(answer, keepWrites = false) {
+  if (answer === "spent") throw new Failure(answer, { retryable: true, newKey: true });
   if (!["busy", "declined", "closed"].includes(answer)) return answer;
   throw new Failure(answer, { retryable: answer === "busy", keepWrites });
 }
@@ -190,8 +191,9 @@ const run = interpreter({
     run(flow, work).catch(only(Failure, ({ kind, reason, inDoubt }) => ({ kind, reason, in_doubt: inDoubt }))),
   sleep: (flow, span) => flow.sleep(span),
   signal: (flow) => flow.signal(note),
-  child: (flow, id, input) => flow.child(script, input, { id }),
-  spawn: (flow, id, input) => flow.spawn(script, input, { id }),
+  child: (flow, id, input) => flow.child(script, input, { id: id ?? undefined }),
+  "join-child": (flow, id, input) => flow.child(script, input, { id, join: true }),
+  spawn: (flow, id, input) => flow.spawn(script, input, { id: id ?? undefined }),
   "send-signal": (flow, id, value) => flow.sendSignal(script, note, value, { id }),
   publish: (flow, value) => flow.publish(progress, value) ?? null,
   permit: (flow, key, work) => flow.withPermit(keys, { key }, () => run(flow, work)),

@@ -40,8 +40,8 @@ def test_an_idempotent_call_is_repeated_under_one_key_and_the_next_step_has_anot
     assert first == second == third != fourth
 
 
-def test_a_retry_of_a_refused_call_has_a_new_key(app, key):
-    app.outside.answer("send", key, "busy", "sent")
+def test_a_retry_of_a_refused_call_has_a_new_key_if_the_refusal_asks_for_one(app, key):
+    app.outside.answer("send", key, "spent", "sent")
     assert app.run(chain(key, ("bank/send", key), attempts=2)) == "sent"
     assert len(set(app.outside.requests("send", key))) == 2
 
@@ -66,7 +66,7 @@ def test_an_idempotent_call_that_runs_out_of_attempts_is_in_doubt(app, key):
 @pytest.mark.parametrize("through", ["itself", "a child"])
 def test_a_doubt_is_reported_though_the_code_catches_it(app, key, other, through):
     app.outside.answer("send", key, HANG_UP)
-    caught = ["catch", send(key) if through == "itself" else ["child", other, send(key)]]
+    caught = ["catch", send(key) if through == "itself" else ["join-child", other, send(key)]]
     failed, succeeded = app.start(seq(caught, ["fail", "no"])).ended(), app.start(caught).ended()
     assert failed.in_doubt
     assert succeeded.output["in_doubt"]

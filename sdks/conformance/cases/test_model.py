@@ -176,8 +176,8 @@ def test_a_parent_gets_its_childs_output_or_failure(app, key, other):
 
 
 def test_a_child_is_joined_by_its_id_and_input(app, key):
-    assert [app.run(["child", key, add(key)]) for _ in range(2)] == [1, 1]
-    assert app.run(["catch", ["child", key, add(key, 2)]])["kind"] == "terminal"
+    assert [app.run(["join-child", key, add(key)]) for _ in range(2)] == [1, 1]
+    assert app.run(["catch", ["join-child", key, add(key, 2)]])["kind"] == "terminal"
     assert app.total(key) == 1
 
 

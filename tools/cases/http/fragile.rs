@@ -60,7 +60,7 @@ async fn parse(_: Flow, text: String) -> Result<u64, Failure> {
 }
 
 async fn join(flow: Flow, text: String) -> Result<u64, Failure> {
-    flow.child(&PARSE, "shared", &text).await
+    flow.joining().child(&PARSE, "shared", &text).await
 }
 
 fn main() -> std::process::ExitCode {

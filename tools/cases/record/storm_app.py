@@ -209,7 +209,7 @@ async def do(flow, seen, op):
             flow.undo_with(unadd, {"tag": f"{flow.id}#{inner[1]}", "seen": " ".join(seen), "hand": ""}, key=inner[2][-1][1])
             await do(flow.accounted_for(), seen, ["hurry", span, inner])
         case ["join", id]:
-            output = await flow.child(sub, {"ops": [["chain", 0, [["mark", id], ["charge", id]]], ["sleep", 1.2]]}, id=id)
+            output = await flow.child(sub, {"ops": [["chain", 0, [["mark", id], ["charge", id]]], ["sleep", 1.2]]}, id=id, join=True)
             seen.append(f"c,{id},{hashlib.md5(output.encode()).hexdigest()[:8]}")
         case ["bug", mended_at] if time.time() < mended_at:
             raise RuntimeError("a bug, which pauses the run until it is mended")

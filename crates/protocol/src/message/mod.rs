@@ -337,7 +337,16 @@ impl Kin {
 
     pub(crate) fn of_run(original: RunId) -> Box<Kin> {
         let (ancestors, waiters, wants_to_subscribe, retries_in_place, earlier_key, calls) = Default::default();
-        Box::new(Kin { original, first_run: original, ancestors, waiters, wants_to_subscribe, retries_in_place, earlier_key, calls })
+        Box::new(Kin {
+            original,
+            first_run: original,
+            ancestors,
+            waiters,
+            wants_to_subscribe,
+            retries_in_place,
+            earlier_key,
+            calls,
+        })
     }
 }
 

@@ -34,7 +34,9 @@ use super::{
     time::Draws,
     undo_inputs::UndoInputs,
 };
-use crate::{CallKey, ChainResult, HandlerId, Hop, Hops, Keys, Labels, Layout, ShardId, codec, door::Guarded, value::Reader};
+use crate::{
+    CallKey, ChainResult, HandlerId, Hop, Hops, Keys, Labels, Layout, ShardId, codec, door::Guarded, value::Reader,
+};
 
 /// What a workflow does its steps through.
 ///
@@ -240,7 +242,16 @@ impl Flow {
         let is_decided = exchange.history.is_some();
         exchange.commands.push((
             position,
-            Command { hops, keys: keys.build(), digest, input, input_type, is_accounted_for, is_decided, earlier_key: None },
+            Command {
+                hops,
+                keys: keys.build(),
+                digest,
+                input,
+                input_type,
+                is_accounted_for,
+                is_decided,
+                earlier_key: None,
+            },
         ));
         position
     }

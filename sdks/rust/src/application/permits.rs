@@ -5,7 +5,13 @@
 //!
 //! A deploy may add or remove a limit at any time. So the journal says from which position on the run has heeded each one.
 
-use std::{collections::{BTreeMap, BTreeSet}, future::poll_fn, pin::pin, sync::Arc, task::Poll};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    future::poll_fn,
+    pin::pin,
+    sync::Arc,
+    task::Poll,
+};
 
 use bytes::Bytes;
 

@@ -74,8 +74,9 @@ async fn interpret(flow: &Flow, operation: &Value) -> Outcome {
         ("catch", [work]) => run(flow, work).await.unwrap_or_else(|failure| describe(&failure)),
         ("sleep", [span]) => flow.sleep(Duration::from_millis(read(span))).await?.into(),
         ("signal", []) => flow.signal(&NOTE).await?,
-        ("child", [id, script]) => flow.child(&SCRIPT, text(id), script).await?,
-        ("spawn", [id, script]) => flow.spawn(&SCRIPT, text(id), script).await?.into(),
+        ("child", [id, script]) => flow.child(&SCRIPT, id.as_str(), script).await?,
+        ("join-child", [id, script]) => flow.joining().child(&SCRIPT, text(id), script).await?,
+        ("spawn", [id, script]) => flow.spawn(&SCRIPT, id.as_str(), script).await?.into(),
         ("send-signal", [id, value]) => flow.send_signal(&SCRIPT, text(id), &NOTE, value).await?.into(),
         ("publish", [value]) => flow.publish(&PROGRESS, value).into(),
         ("permit", [key, work]) => {

@@ -36,6 +36,7 @@ fn record(state: &mut State, _: Value, answer: Value) -> Result<Value, Failure> 
 pub fn accepted(answer: Value) -> Result<Value, Failure> {
     match answer.as_str() {
         Some("busy") => Err(Failure::retryable("busy")),
+        Some("spent") => Err(Failure::retryable("spent").with_new_key()),
         Some(reason @ ("declined" | "closed")) => Err(Failure::new(reason)),
         _ => Ok(answer),
     }

@@ -150,7 +150,9 @@ impl Handle {
             if since_refusal.is_some_and(|since| aimed - arrived > since + AGE_MARGIN) {
                 break;
             }
-            if let Request::Shard(_, ShardRequest::Order { order: RunOrder::Supersede { age, .. }, .. }) = &mut order {
+            if let Request::Shard(_, ShardRequest::Order { order, .. }) = &mut order
+                && let RunOrder::Supersede { age, .. } = &mut **order
+            {
                 *age = arrived.elapsed().as_micros() as u64;
             }
             order = order.aimed(aim);

@@ -203,18 +203,17 @@ impl Client {
         is_same: impl FnOnce(&[u8], Option<&[u8]>) -> Result<bool, Unavailable>,
     ) -> Result<Delivery, ClientError> {
         let sent = match &signal {
-            Request::Shard(
-                _,
-                ShardRequest::Order {
-                    order: RunOrder::Signal { value, .. } | RunOrder::SignalWithStart { value, .. },
-                    ..
-                },
-            ) => Some(value.clone()),
+            Request::Shard(_, request)
+                if let Some(RunOrder::Signal { value, .. } | RunOrder::SignalWithStart { value, .. }) =
+                    request.run_order() =>
+            {
+                Some(value.clone())
+            }
             _ => None,
         };
         let tracer = self.tracer.as_ref();
         let response = if let Request::Shard(_, ShardRequest::Order { workflow, order, .. }) = &signal
-            && matches!(order, RunOrder::SignalWithStart { .. })
+            && matches!(**order, RunOrder::SignalWithStart { .. })
             && let Some(trace) = tracer.and_then(Tracer::sample)
         {
             let name = self.node.catalog().name_of(*workflow).to_string();

@@ -47,16 +47,13 @@ impl Transit {
                 Request::Shard(
                     _,
                     ShardRequest::Start { input: StartInput { value: Some(value), .. }, .. }
-                    | ShardRequest::Order {
-                        order: RunOrder::Signal { value, .. } | RunOrder::CheckSignal { value, .. },
-                        ..
-                    }
                     | ShardRequest::Query { input: value, .. },
                 ) => value.len(),
-                Request::Shard(
-                    _,
-                    ShardRequest::Order { order: RunOrder::SignalWithStart { input, value, .. }, .. },
-                ) => input.len() + value.len(),
+                Request::Shard(_, ShardRequest::Order { order, .. }) => match &**order {
+                    RunOrder::Signal { value, .. } | RunOrder::CheckSignal { value, .. } => value.len(),
+                    RunOrder::SignalWithStart { input, value, .. } => input.len() + value.len(),
+                    _ => 0,
+                },
                 _ => 0,
             },
         )

@@ -175,6 +175,8 @@ fn has_fields_of(identity: &[u8], input: &[u8]) -> bool {
 }
 
 impl Terms {
+    pub(crate) const NONE: Terms = Terms(Vec::new());
+
     pub(super) const MOST_BYTES: usize = 64 << 10;
     /// About what a stored [`Call`] takes beside the operator's text.
     const BYTES_OF_A_CALL: usize = 64;

@@ -89,7 +89,7 @@ impl Reporter {
         };
         let coordinator = context.leader_of(ShardId::COORDINATOR);
         context.tell_frontiers(coordinator, led.iter().map(|&(shard, _)| shard), ShardId::COORDINATOR);
-        context.send_to_leader(ShardId::COORDINATOR, LeaderMessage::Status(status));
+        context.send_to_leader(ShardId::COORDINATOR, LeaderMessage::Status(Box::new(status)));
     }
 
     fn note_tick(&mut self, is_caught_up: bool, now: Micros) {

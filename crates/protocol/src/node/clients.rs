@@ -139,10 +139,14 @@ impl Pending {
             {
                 None
             }
-            (paused @ Response::Answer(Err(_)), ShardRequest::Order { order: RunOrder::Resume, .. }) => Some(paused),
+            (paused @ Response::Answer(Err(_)), request) if request.run_order() == Some(&RunOrder::Resume) => {
+                Some(paused)
+            }
             (Response::NotFound | Response::Answer(Err(_)), ShardRequest::Order { aim: Some(_), .. }) => Some(unknown),
             // The run that it met was rolled back.
-            (Response::NotFound, ShardRequest::Order { order: RunOrder::SignalWithStart { .. }, .. }) => Some(unknown),
+            (Response::NotFound, request) if matches!(request.run_order(), Some(RunOrder::SignalWithStart { .. })) => {
+                Some(unknown)
+            }
             (Response::PassingConflict, _) => Some(if self.copies == 1 { Response::Conflict } else { unknown }),
             (response, _) => Some(response),
         }

@@ -96,7 +96,7 @@ impl ShardThread {
         match message {
             LeaderMessage::Order(order) => leading.obey(order, context),
             LeaderMessage::Status(status) => {
-                self.with_coordinator(|coordinator, leader, context| coordinator.hear(from, status, leader, context));
+                self.with_coordinator(|coordinator, leader, context| coordinator.hear(from, *status, leader, context));
                 self.spread_cuts();
             }
             LeaderMessage::Register(registration) => {

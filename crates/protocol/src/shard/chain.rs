@@ -2,7 +2,6 @@
 
 use crate::{
     RunId, ShardId,
-    backup::Terms,
     context::Environment,
     message::{ActionCount, Handoff, Hop, LeaderMessage, Trail},
     speculation::Tag,
@@ -49,8 +48,6 @@ impl Trail {
             announced: false,
             tier: start.tier,
             goes_first: false,
-            doubt: start.doubt.of_chain(position, false),
-            terms: Terms::default(),
             kin: None,
             attempt: 0,
             discarded: 0,

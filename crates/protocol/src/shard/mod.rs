@@ -27,6 +27,7 @@ mod kills;
 mod leader;
 mod queue;
 mod recall;
+mod refusals;
 mod split;
 mod watermarks;
 mod workflows;
@@ -38,7 +39,8 @@ pub use self::{
     kills::Round,
     leader::Leader,
     recall::{Recall, Recalled},
+    refusals::Unsupported,
     split::SplitMessage,
-    workflows::{Subscription, Unsupported},
+    workflows::Subscription,
 };
 pub use workflows::LargeEndings;

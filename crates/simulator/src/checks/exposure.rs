@@ -56,7 +56,7 @@ pub(super) fn find_exposures(
                 let advances = by_workflow.get(id.as_str()).map_or(&[][..], Vec::as_slice);
                 expose(moment, advances, &|act| ends_with(act, outcome));
             }
-            (ShardRequest::Order { id, order, .. }, Response::Done) if *order != RunOrder::Resume => {
+            (ShardRequest::Order { id, order, .. }, Response::Done) if **order != RunOrder::Resume => {
                 let advances = by_workflow.get(id.as_str()).map_or(&[][..], Vec::as_slice);
                 expose(moment, advances, &|act| carries_out(act, order));
             }

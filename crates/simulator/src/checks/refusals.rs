@@ -40,7 +40,7 @@ fn carries_out(act: &Act, request: &Request) -> bool {
         (ShardRequest::Start { id, input, .. }, Cause::Start { input: started }) => {
             id == run && input.value.as_ref() == Some(started)
         }
-        (ShardRequest::Order { id, order, .. }, _) if id == run => match (order, cause) {
+        (ShardRequest::Order { id, order, .. }, _) if id == run => match (&**order, cause) {
             (
                 RunOrder::Signal { name, id, .. } | RunOrder::SignalWithStart { name, id, .. },
                 Cause::Occurrence(Occurrence::Signal { name: kind, id: taken, .. }),

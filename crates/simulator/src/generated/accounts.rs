@@ -138,10 +138,11 @@ fn acknowledged_deposits(cluster: &Cluster) -> BTreeMap<String, Vec<Deposit>> {
     let (mut asked, mut acknowledged) = (BTreeMap::new(), BTreeMap::<String, Vec<Deposit>>::new());
     for sighting in cluster.history().iter() {
         match &sighting.observation {
-            Observation::Asked {
-                ticket,
-                request: Request::Shard(_, ShardRequest::Order { id, order: RunOrder::Signal { value, .. }, .. }),
-            } => drop(asked.insert(ticket, (id, value))),
+            Observation::Asked { ticket, request: Request::Shard(_, ShardRequest::Order { id, order, .. }) }
+                if let RunOrder::Signal { value, .. } = &**order =>
+            {
+                drop(asked.insert(ticket, (id, value)))
+            }
             Observation::Answered { ticket, response: Response::Done }
                 if let Some((id, deposit)) = asked.get(ticket) =>
             {

@@ -107,8 +107,8 @@ impl Cluster {
         let mut looks = BTreeMap::new();
         for sighting in self.history().iter() {
             if let Observation::Asked { request: Request::Shard(shard, request), .. } = &sighting.observation
-                && let ShardRequest::Start { workflow, id, .. }
-                | ShardRequest::Order { workflow, id, order: RunOrder::SignalWithStart { .. }, .. } = request
+                && let ShardRequest::Start { workflow, id, .. } | ShardRequest::Order { workflow, id, .. } = request
+                && request.run_order().is_none_or(|order| matches!(order, RunOrder::SignalWithStart { .. }))
             {
                 let look = ShardRequest::Look { workflow: *workflow, id: id.clone(), until: Until::Ended };
                 looks.insert(id.clone(), Request::Shard(*shard, look));

@@ -61,10 +61,7 @@ impl Cluster {
         let describe = |run: &RunReport| {
             let (service, name) = run.workflow.split_once('/')?;
             let (workflow, id, order) = (HandlerId::of(service, name), run.id.clone(), RunOrder::Describe);
-            Some(Request::Shard(
-                self.layout().address_of(service, &id)?.0,
-                ShardRequest::Order { workflow, id, order, aim: None },
-            ))
+            Some(Request::Shard(self.layout().address_of(service, &id)?.0, ShardRequest::order(workflow, id, order)))
         };
         let counts = self.layout().shard_ids().skip(1).map(|shard| Request::Shard(shard, ShardRequest::Activity));
         let requests: Vec<_> = listed.iter().filter_map(describe).chain(counts).collect();

@@ -199,7 +199,7 @@ impl Workload for Shopping {
             else {
                 continue;
             };
-            match (order, cluster.response(*ticket)) {
+            match (&**order, cluster.response(*ticket)) {
                 (RunOrder::SignalWithStart { id: item, .. }, Some(Response::Done)) => demand(
                     received.contains(item) || unread.contains(item),
                     format!("`{item}` was acknowledged, and lost"),

@@ -99,7 +99,7 @@ impl<Input: Value, Output: Value> Workflow<Input, Output> {
 
     /// The request that gives the run with this id an order.
     pub fn order(&self, layout: &Layout, id: &str, order: RunOrder) -> Request {
-        self.about(layout, id, ShardRequest::Order { workflow: self.id, id: id.into(), order, aim: None })
+        self.about(layout, id, ShardRequest::order(self.id, id.into(), order))
     }
 
     fn about(&self, layout: &Layout, id: &str, request: ShardRequest) -> Request {

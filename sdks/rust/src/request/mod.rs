@@ -44,7 +44,7 @@ pub enum ShardRequest {
     Look { workflow: HandlerId, id: String, until: Until },
     /// Answers `Done` once the order is durable, or else `Ended`, `NotFound`, `SignalIdTaken`, or an `Answer` that refuses it.
     /// A client leaves the `aim` out.
-    Order { workflow: HandlerId, id: String, order: RunOrder, aim: Option<Aim> },
+    Order { workflow: HandlerId, id: String, order: Box<RunOrder>, aim: Option<Aim> },
     /// Answers `Runs`, without their histories.
     List(Box<Search>),
     /// Answers `Timeline` or `SentSteps`.
@@ -105,6 +105,16 @@ impl Request {
 }
 
 impl ShardRequest {
+    /// An order as a client sends it, with no aim.
+    pub fn order(workflow: HandlerId, id: String, order: RunOrder) -> ShardRequest {
+        ShardRequest::Order { workflow, id, order: Box::new(order), aim: None }
+    }
+
+    /// What it asks of a run, if it is an order.
+    pub fn run_order(&self) -> Option<&RunOrder> {
+        if let ShardRequest::Order { order, .. } = self { Some(order) } else { None }
+    }
+
     /// Whether it takes an aim, and has not been given this one.
     pub fn lacks_aim(&self, given: Aim) -> bool {
         matches!(self, ShardRequest::Order { aim, .. } | ShardRequest::AimedDrain { aim, .. } if *aim != Some(given))

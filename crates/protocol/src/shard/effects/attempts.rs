@@ -11,7 +11,7 @@ use crate::{
     application::shorten,
     context::{Context, Environment},
     history::{CallAttempts, EffectActivity, TEXT_BYTES},
-    message::{Handoff, Kin},
+    message::Handoff,
     shard::chain::next_hop,
     state_machine::{DedupRecord, Head, Write},
 };
@@ -69,7 +69,7 @@ impl Call {
 }
 
 fn carry(chain: &mut Handoff, attempts: CallAttempts) {
-    chain.trail.kin.get_or_insert_with(|| Kin::of_run(chain.trail.run)).calls.push(attempts);
+    chain.trail.kin_mut().calls.push(attempts);
 }
 
 /// For a copy of a step that has been done.

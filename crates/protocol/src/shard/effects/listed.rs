@@ -12,35 +12,35 @@ use crate::{
 
 impl Handoff {
     pub(super) fn listing(&self) -> Listing<'_> {
-        if self.trail.terms.is_empty() {
+        if self.trail.terms().is_empty() {
             return Listing::Unlisted;
         }
-        self.trail.terms.look_up(self.step().position, next_hop(self).handler, &self.input)
+        self.trail.terms().look_up(self.step().position, next_hop(self).handler, &self.input)
     }
 
     /// Whether a lost cluster may have made the next step's call, so that this one may only ask about it.
     pub(crate) fn may_have_called(&self) -> bool {
-        self.trail.doubt.is_some() || self.listing() != Listing::Unlisted
+        self.trail.doubt().is_some() || self.listing() != Listing::Unlisted
     }
 
     /// Marks the listed call that the next step has come to, given what its shard remembers of the step.
     pub(crate) fn meet_listed_call(&mut self, dedup: Option<&DedupRecord>) {
-        if self.trail.terms.is_empty() {
+        if self.trail.terms().is_empty() {
             return;
         }
         let may_be_older = match dedup {
             Some(DedupRecord::Intent { caller, .. }) => !caller.is_restored,
             // It may have been tried in place since the backup, and a line with its position be one of those tries.
             Some(DedupRecord::Done { outcome: Err(failure), .. })
-                if failure.is_retryable() && self.trail.doubt.is_some() =>
+                if failure.is_retryable() && self.trail.doubt().is_some() =>
             {
                 return;
             }
-            Some(_) => self.trail.doubt.is_some(),
+            Some(_) => self.trail.doubt().is_some(),
             None => false,
         };
         let (step, effect) = (self.step().position, next_hop(self).handler);
-        self.trail.terms.meet(step, effect, &self.input, may_be_older);
+        self.trail.kin_mut().terms.meet(step, effect, &self.input, may_be_older);
     }
 
     pub(super) fn listed_key(&self) -> Option<String> {
@@ -55,7 +55,7 @@ impl Handoff {
     pub(super) fn doubt_refused_repeat(&self, failure: Failure, env: &Environment) -> Failure {
         let effect = next_hop(self).handler;
         if !(failure.is_retryable()
-            && self.trail.terms.is_last_try(self.step().position, effect, &self.input)
+            && self.trail.terms().is_last_try(self.step().position, effect, &self.input)
             && env.catalog.kind_of(effect) == Some(StepKind::Idempotent)
             && env.catalog.call_limits(effect).needs_first_key)
         {
@@ -73,7 +73,7 @@ impl Handoff {
     pub(super) fn lost_key(&self, env: &Environment) -> Option<Failure> {
         let is_lost = match self.listing() {
             Listing::Same { key } => key.is_none(),
-            Listing::Unlisted => self.trail.doubt == Doubt::BegunAgain,
+            Listing::Unlisted => self.trail.doubt() == Doubt::BegunAgain,
             Listing::OtherTerms => false,
         };
         let effect = next_hop(self).handler;

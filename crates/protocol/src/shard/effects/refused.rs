@@ -8,7 +8,7 @@ use crate::{
     OutsideKind,
     context::Context,
     message::Handoff,
-    shard::{chain::next_hop, executor::Executor, workflows::report_refusal},
+    shard::{chain::next_hop, executor::Executor, refusals::report_refusal},
 };
 
 const NO_ATTEMPT_LEFT: &str = "was answered in its last attempt, but that build could not record the answer. \

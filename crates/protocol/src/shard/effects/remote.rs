@@ -17,7 +17,7 @@ use crate::{
     shard::{
         chain::next_hop,
         executor::{Executor, Then},
-        workflows::report_refusal,
+        refusals::report_refusal,
     },
     wire_uses::owned,
     workers::{Body, Kind, NEXT_TRY, Origin, Reply},

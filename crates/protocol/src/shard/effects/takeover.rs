@@ -17,7 +17,7 @@ use crate::{
     shard::{
         chain::next_hop,
         executor::{Executor, Then},
-        workflows::{report_attempts, report_defect, report_refusal},
+        refusals::{report_attempts, report_defect, report_refusal},
     },
     speculation::Tag,
     state_machine::Caller,
@@ -111,7 +111,10 @@ impl Effects {
         // intent is this incarnation's and was not withdrawn, it has called, and no code could record the answer.
         let is_uncalled = executor.head().never_called.contains(&IntentId { step, point: caller.point });
         let is_own = (caller.point.shard, caller.point.incarnation) == (executor.shard(), executor.incarnation());
-        if kind == StepKind::Idempotent || caller.is_restored || chain.trail.doubt.is_some() || (is_own && !is_uncalled)
+        if kind == StepKind::Idempotent
+            || caller.is_restored
+            || chain.trail.doubt().is_some()
+            || (is_own && !is_uncalled)
         {
             self.begin(chain, None, digest, context);
             let call = self.open.get_mut(&step).expect("it has just been opened");

@@ -8,7 +8,7 @@ use crate::{
     Slot,
     context::Context,
     message::Handoff,
-    shard::workflows::refusal_message,
+    shard::refusals::refusal_message,
     speculation::{Fate, Fates, Tag},
 };
 

@@ -14,7 +14,8 @@ use crate::{
         effects::repeat_attempts,
         executor::Then,
         recall::close_step,
-        workflows::{refuse_unsupported, report_limited_step},
+        refusals::refuse_unsupported,
+        workflows::report_limited_step,
     },
     speculation::Fate,
     state_machine::DedupRecord,
@@ -133,7 +134,7 @@ impl Leader {
                 self.answer_about(client, (workflow, &id), None, until, context)
             }
             ShardRequest::Order { workflow, id, order, aim } => {
-                workflows.take_order(client, (workflow, id), (order, aim), executor, context)
+                workflows.take_order(client, (workflow, id), (*order, aim), executor, context)
             }
             ShardRequest::Timeline(of) => context.respond(client, executor.timeline.answer(of, context)),
             ShardRequest::List(search) => workflows.search(client, search, split.open_slots(), executor, context),

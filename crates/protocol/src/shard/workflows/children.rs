@@ -13,7 +13,6 @@ use super::{
     deadlock::{report_any_cycle, report_any_permit_deadlock},
     eviction::log,
     holders::ask_about_last_joiner,
-    report_refusal,
     subscriptions::Publisher,
 };
 use crate::{
@@ -24,6 +23,7 @@ use crate::{
     context::Context,
     message::{Handoff, Hop, LeaderMessage, Trail},
     schedules::TIMER,
+    shard::refusals::report_refusal,
     shard::{
         chain::{next_hop, origin},
         executor::Executor,
@@ -294,8 +294,8 @@ impl Workflows {
         };
         self.waiting_children.remove(request.asker.original);
         let mut terms = listed.unwrap_or_default();
-        let doubt = Doubt::of_new_run(&terms, chain.trail.doubt);
-        terms.inherit(&chain.trail.terms);
+        let doubt = Doubt::of_new_run(&terms, chain.trail.doubt());
+        terms.inherit(chain.trail.terms());
         let start = Start {
             key: request.key.clone(),
             input: request.input.clone(),
@@ -390,7 +390,8 @@ impl Workflows {
             if let Some(reckoning) = &child.progress.reckoning
                 && child.start.parent.is_some_and(|step| step == chain.step() || step == chain.original_step())
             {
-                reckoning.report_to(&mut chain.trail.terms, chain.trail.position, has_failed);
+                let position = chain.trail.position;
+                reckoning.report_to(&mut chain.trail.kin_mut().terms, position, has_failed);
             }
             self.answer_parent(id, Box::new(chain), outcome.clone(), executor, context);
         }

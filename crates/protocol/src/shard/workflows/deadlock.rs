@@ -10,13 +10,14 @@
 
 use std::collections::BTreeSet;
 
-use super::{Run, progress::Sent, unsupported::report_refusal};
+use super::{Run, progress::Sent};
 use crate::{
     HandlerId, RunId, RuntimeVersion, ShardId,
     application::{ChildStep, PERMIT_DEADLOCK, Purpose, QUEUE_STEP},
     codec,
     context::{Context, Environment},
     message::Handoff,
+    shard::refusals::report_refusal,
     state_machine::Head,
 };
 

@@ -240,8 +240,8 @@ impl Workflows {
                     None => (anchor_of(shard, context), ""),
                 };
                 let trail = Trail::new(id, position, &run.start, executor.action_count());
-                let trail =
-                    Trail { terms: run.start.terms.clone(), kin: Kin::of_plain_step(id, run.original), ..trail };
+                let mut trail = Trail { kin: Kin::of_plain_step(id, run.original), ..trail };
+                trail.note_restore(run.start.doubt.of_chain(position, false), run.start.terms.clone());
                 let hop = (smallvec![Hop { handler: step.handler, shard, slot }], Keys::single(key));
                 let chain = Handoff::new(trail, hop, run.start.key.clone(), watermark);
                 let recall = Recall { chain: Box::new(chain), has_key: step.address.is_some() };

@@ -11,7 +11,6 @@ use super::{
     children::delegate_child,
     orders::{LARGEST_SIGNAL_BYTES, MOST_UNREAD_SIGNALS},
     phase::Phase,
-    report_refusal,
 };
 use crate::{
     Envelope, Failure, HandlerId, Micros, Occurrence, Outcome, RunId, RunMessage, RunOrder, SECOND,
@@ -19,6 +18,7 @@ use crate::{
     context::Context,
     message::Handoff,
     shard::executor::{Executor, Footprint},
+    shard::refusals::report_refusal,
     state_machine::{Start, Stored},
 };
 

@@ -69,9 +69,6 @@ use smallvec::SmallVec;
 pub use self::large_endings::LargeEndings;
 pub use self::limited_chains::report_limited_step;
 pub use self::subscriptions::Subscription;
-pub use self::unsupported::{
-    Unsupported, refusal_message, refuse_unsupported, report_attempts, report_defect, report_refusal,
-};
 use self::{
     activations::Activations,
     census::Census,

@@ -69,7 +69,7 @@ impl Workflows {
                 None => {}
             };
         };
-        let request = ShardRequest::Order { workflow, id: id.clone(), order: order.clone(), aim };
+        let request = ShardRequest::Order { workflow, id: id.clone(), order: Box::new(order.clone()), aim };
         let progress = &self.run(run).progress;
         let ending = progress.phase.has_ended().then(|| progress.tag.clone());
         if let Some(doubt) = self.doubt_about_start(run, executor.head()).or(ending) {
@@ -80,7 +80,11 @@ impl Workflows {
             && waits_since.is_none_or(|since| context.now < since + VIEW_WAITS)
         {
             let order = RunOrder::View { name: name.clone(), waits_since: waits_since.or(Some(context.now)) };
-            return executor.ask_again_soon(client, ShardRequest::Order { workflow, id, order, aim }, context);
+            return executor.ask_again_soon(
+                client,
+                ShardRequest::Order { workflow, id, order: Box::new(order), aim },
+                context,
+            );
         }
         let target = self.aim_for(&key, &order, Some(run), context);
         let has_resumed =
@@ -100,7 +104,7 @@ impl Workflows {
                 return context.respond(client, self.offer_aim(target, &key, &order, context));
             }
             None if order == RunOrder::Resume && !has_resumed && !self.resume(run, target, executor, context) => {
-                let request = ShardRequest::Order { workflow, id, order, aim: Some(target) };
+                let request = ShardRequest::Order { workflow, id, order: Box::new(order), aim: Some(target) };
                 return executor.ask_again_soon(client, request, context);
             }
             None => self.carry_out(run, order.clone(), executor, context),
@@ -140,7 +144,7 @@ impl Workflows {
         if self.catch_up(run, executor, context) {
             self.take_order(client, (workflow, id), (order, aim), executor, context);
         } else {
-            executor.ask_again_soon(client, ShardRequest::Order { workflow, id, order, aim }, context);
+            executor.ask_again_soon(client, ShardRequest::Order { workflow, id, order: Box::new(order), aim }, context);
         }
     }
 

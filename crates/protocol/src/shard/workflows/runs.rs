@@ -111,7 +111,7 @@ impl Workflows {
         let run = self.live.get_mut(&trail.run).expect("the run is live");
         run.note_discarded(trail.discarded);
         if let (Some(reckoning), Some(running)) = (&mut run.progress.reckoning, run.progress.phase.running()) {
-            reckoning.bring_home(trail.position, &trail.terms, running.step_digest.steps);
+            reckoning.bring_home(trail.position, trail.terms(), running.step_digest.steps);
         }
         run.progress.tag.merge(&trail.tag);
         run.progress.unannounced |= !trail.announced || trail.listener != self.shard;

@@ -102,13 +102,11 @@ impl Workflows {
                 // Most children end before their step is first sent again, and are spared the subscription.
                 let is_long = sent.resends > 0 || original != id || stay == 0;
                 Some(Box::new(Kin {
-                    original,
                     first_run: progress.lineage.map_or(original, |lineage| lineage.first),
                     ancestors: Ancestors::of_children_of(start),
                     waiters: waiters.clone(),
                     wants_to_subscribe: is_long && !sent.is_subscribed,
-                    retries_in_place: false,
-                    calls: vec![],
+                    ..*Kin::of_run(original)
                 }))
             } else if !waiters.is_empty() && asks_for_own_permit(sent, start.workflow(), context) {
                 Some(Box::new(Kin { waiters: waiters.clone(), ..*Kin::of_run(original) }))
@@ -123,18 +121,17 @@ impl Workflows {
             } else {
                 Kin::of_plain_step(id, original)
             };
-            let trail = Trail {
+            let mut trail = Trail {
                 tag,
                 listener,
                 announced,
                 goes_first: sent.went_first,
-                doubt: start.doubt.of_chain(position, is_child),
-                terms,
                 kin,
                 attempt,
                 sent_at: context.now as u32,
                 ..Trail::new(id, position, start, action_count)
             };
+            trail.note_restore(start.doubt.of_chain(position, is_child), terms);
             let (first, input, resends) = (ahead[ahead.len() - 1].shard, sent.command.input.clone(), sent.resends);
             let (due, keys) = (sent.due, sent.command.keys.clone());
             self.slice.spend(ahead.len() + input.len() / BYTES_OF_A_UNIT, context);

@@ -45,7 +45,8 @@ impl Workflows {
             return None;
         }
         let start = Start::by_client(key.clone(), input, None, listed);
-        let request = ShardRequest::Order { workflow: start.workflow(), id: start.id().into(), order, aim };
+        let request =
+            ShardRequest::Order { workflow: start.workflow(), id: start.id().into(), order: Box::new(order), aim };
         let hops = || Progress::try_out(self.shard, &start, context).hops(context).collect();
         match self.admission.decide(start.workflow(), self.places_taken(context), hops, context) {
             Decision::Start => {

@@ -137,7 +137,7 @@ fn signals_in(history: &History) -> Signals {
     for (moment, sighting) in history.iter().enumerate() {
         match &sighting.observation {
             Observation::Asked { ticket, request: Request::Shard(_, ShardRequest::Order { id, order, .. }) } => {
-                let RunOrder::Signal { name, id: word, .. } = order else { continue };
+                let RunOrder::Signal { name, id: word, .. } = &**order else { continue };
                 let key = (id.clone(), name == "yes", word.parse().unwrap());
                 let fresh = Sending { first_sent: moment, durable: Moment::MAX, was_refused: false };
                 signals.entry(key.clone()).or_insert(fresh);

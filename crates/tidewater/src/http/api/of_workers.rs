@@ -251,7 +251,7 @@ impl<'a> Run<'a> {
     }
 
     fn order(&self, order: RunOrder) -> tidewater_protocol::Request {
-        self.request(ShardRequest::Order { workflow: self.workflow, id: self.id.clone(), order, aim: None })
+        self.request(ShardRequest::order(self.workflow, self.id.clone(), order))
     }
 }
 

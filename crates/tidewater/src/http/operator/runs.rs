@@ -74,8 +74,7 @@ impl RunName {
     }
 
     async fn order(&self, client: &Client, order: RunOrder) -> Result<Request, ClientError> {
-        self.request(client, ShardRequest::Order { workflow: self.workflow(), id: self.id.clone(), order, aim: None })
-            .await
+        self.request(client, ShardRequest::order(self.workflow(), self.id.clone(), order)).await
     }
 
     async fn describe(&self, client: &Client) -> Result<WorkflowReport, ClientError> {

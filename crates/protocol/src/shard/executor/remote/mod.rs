@@ -38,7 +38,7 @@ use crate::{
     shard::{
         chain::next_hop,
         queue::{MOST_WAITING, counted_bytes, has_bytes_for},
-        workflows::report_refusal,
+        refusals::report_refusal,
     },
     speculation::Fate,
     wire_uses::RowUse,

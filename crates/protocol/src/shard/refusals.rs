@@ -1,0 +1,66 @@
+//! Telling a home about steps that a shard's build cannot carry out, as happens in the middle of an upgrade, if `resolve` panics, or if a handler
+//! uses another key's row.
+//!
+//! Such a step has no outcome: another build may have begun it, and the next may finish it. So nothing is logged, and
+//! its workflow shows as paused and goes on sending it.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Failure, HandlerId, RunId, ShardId,
+    context::Context,
+    history::CallAttempts,
+    message::{Handoff, LeaderMessage},
+    shard::chain::next_hop,
+};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Unsupported {
+    pub(super) run: RunId,
+    /// Of the chain's first step.
+    pub(super) position: u32,
+    pub(super) handler: HandlerId,
+    pub by: ShardId,
+    pub(super) cause: Cause,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) enum Cause {
+    LacksStep,
+    /// The effect's outside cannot be asked, for this defect.
+    CannotResolve(String),
+    /// The handler began, and its [`State`](crate::State) stopped it. Or the step is a child that waits for its parent.
+    Refused(String),
+    /// Its call is slow or failing. That is no obstacle, and pauses nothing.
+    Calling(CallAttempts),
+}
+
+pub fn refuse_unsupported(by: ShardId, chain: &Handoff, context: &mut Context) {
+    tell_home(by, chain, Cause::LacksStep, context);
+}
+
+pub fn report_defect(by: ShardId, chain: &Handoff, defect: &Failure, context: &mut Context) {
+    tell_home(by, chain, Cause::CannotResolve(defect.reason().into()), context);
+}
+
+pub fn report_refusal(by: ShardId, chain: &Handoff, why: String, context: &mut Context) {
+    tell_home(by, chain, Cause::Refused(why), context);
+}
+
+pub fn report_attempts(by: ShardId, chain: &Handoff, attempts: CallAttempts, context: &mut Context) {
+    tell_home(by, chain, Cause::Calling(attempts), context);
+}
+
+/// For a reason that may quote unsaved work, and so must wait at the barrier.
+pub fn refusal_message(by: ShardId, chain: &Handoff, why: String) -> LeaderMessage {
+    message(by, chain, Cause::Refused(why))
+}
+
+fn tell_home(by: ShardId, chain: &Handoff, cause: Cause, context: &mut Context) {
+    context.send_to_leader(chain.trail.run.home, message(by, chain, cause));
+}
+
+fn message(by: ShardId, chain: &Handoff, cause: Cause) -> LeaderMessage {
+    let (run, position, handler) = (chain.trail.run, chain.trail.position, next_hop(chain).handler);
+    LeaderMessage::Unsupported(Unsupported { run, position, handler, by, cause })
+}

@@ -141,7 +141,7 @@ fn acknowledged_deposits(cluster: &Cluster) -> BTreeMap<String, Vec<Deposit>> {
             Observation::Asked { ticket, request: Request::Shard(_, ShardRequest::Order { id, order, .. }) }
                 if let RunOrder::Signal { value, .. } = &**order =>
             {
-                drop(asked.insert(ticket, (id, value)))
+                asked.insert(ticket, (id, value));
             }
             Observation::Answered { ticket, response: Response::Done }
                 if let Some((id, deposit)) = asked.get(ticket) =>

@@ -241,7 +241,7 @@ impl<'a> Past<'a> {
         application: &Application,
         lineage: &mut Lineage,
     ) {
-        let mut source = makers(self.outcomes.get(&step), |made| made == outcome);
+        let mut source = makers(self.outcomes.get(&step), |made| is_same_outcome(made, outcome));
         for &(workflow, child) in self.children.get(&step).into_iter().flatten() {
             for &line in self.workflows.get(child.id.as_str()).into_iter().flatten() {
                 let Some(Action::Advance { cause, ending, .. }) = acts[line].action() else { continue };
@@ -330,4 +330,15 @@ fn items(used: &Use) -> &[u32] {
         Use::TakeAny { granted: Some(items), .. } | Use::TakeThese { items, .. } | Use::PutBack(items) => items,
         _ => &[],
     }
+}
+
+/// The idempotency key that a refusal carries home is the runtime's, and no part of what the step made.
+fn is_same_outcome(made: &Outcome, heard: &Outcome) -> bool {
+    let bare = |outcome: &Outcome| {
+        outcome.clone().map_err(|mut failure| {
+            failure.take_next_key();
+            failure
+        })
+    };
+    made == heard || (made.is_err() && bare(made) == bare(heard))
 }

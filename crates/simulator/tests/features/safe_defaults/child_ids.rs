@@ -59,6 +59,7 @@ fn a_child_that_another_run_began_is_refused_whether_it_runs_sleeps_or_has_ended
         let bank = Bank::default();
         let mut cluster = start(shop(named, &bank));
         Role(BATCH, "monday").start(&mut cluster, &0);
+        cluster.run_for(SECOND / 10);
         for id in ["tuesday", "wednesday", "thursday"] {
             let failure = run(&mut cluster, id, 0).unwrap_err();
             assert!(failure.reason().contains("this run did not start") && !failure.is_in_doubt(), "{failure:?}");
@@ -90,6 +91,7 @@ fn a_run_that_has_joined_goes_on_waiting_under_code_that_does_not_ask_to() {
     for wait in [SECOND / 10, 10 * SECOND] {
         let bank = Bank::default();
         let mut cluster = stage::start(shop(batch::<true>, &bank), Settings::default());
+        cluster.run_for(5 * SECOND);
         ["monday", "tuesday"].into_iter().for_each(|id| _ = Role(BATCH, id).start(&mut cluster, &0));
         cluster.run_for(wait);
         super::deploy(&mut cluster, shop(batch::<false>, &bank));

@@ -184,7 +184,7 @@ for effect, time_limit in ("charge", None), ("charge-briefly", 0.5):
         time_limit=time_limit,
     )
 for effect, most in ("send", 3), ("send-for-ever", None):
-    bank.idempotent(effect, call=lambda name, it: accepted(request("send", name, it.idempotency_key)), attempts=most)
+    bank.idempotent(effect, call=lambda name, call: accepted(request("send", name, call.idempotency_key)), attempts=most)
 bank.idempotent("send-slowly", call=lambda name: request("send", name, None), limit=Limit(rate=2, per=0.2))
 
 flows = Service("flows")

@@ -21,6 +21,7 @@ from tidewater import (
     Client,
     Cluster,
     Conflict,
+    Mismatch,
     NotFound,
     Rejected,
     RunFailed,
@@ -31,6 +32,7 @@ from tidewater import (
 
 greet = Service.elsewhere("greeter").workflow("greet", str, str)
 SUCCEEDED = 200, {"status": "succeeded", "output": 2**64 + 1, "rollbacks": 0}
+PROXY = "marks an answer that a proxy gives by itself"
 
 
 @contextlib.contextmanager
@@ -47,7 +49,9 @@ def ingress(*answers):
                 answer = left.pop(0)
             if answer := answer() if callable(answer) else answer:
                 self.send_response(answer[0])
-                self.send_header("Retry-After", "1")
+                self.send_header("Retry-After", "0" if PROXY in answer else "1")
+                if PROXY not in answer:
+                    self.send_header("Tidewater-Answer", "1")
                 self.end_headers()
                 self.wfile.write(json.dumps(answer[1]).encode())
 
@@ -79,6 +83,43 @@ def test_run_attaches_to_a_workflow_that_outlasts_a_request():
         assert client.run(order, 2, id="a/b") == 2**64 + 1
     path = "/v1/workflows/shop/order/a%2Fb"
     assert requests == [f"PUT {path} 2", f"GET {path}?wait=true", f"GET {path}?wait=true"]
+
+
+@pytest.mark.parametrize("status", [200, 302, 401, 404, 409, 429, 500])
+def test_a_proxys_own_answer_is_no_verdict(status):
+    foreign = status, {"status": "failed", "detail": "no"}, PROXY
+    with ingress(foreign, (202, {"status": "running"}), foreign, SUCCEEDED) as (url, _), client_of(url) as client:
+        assert client.run(order, 2, id="w") == 2**64 + 1
+
+
+@pytest.mark.parametrize("earlier", [None, (502, {}, PROXY), (202, {"status": "running"})])
+@pytest.mark.parametrize("status", [400, 401, 404])
+def test_a_refusal_after_a_try_that_may_have_started_the_run_leaves_the_outcome_unknown(earlier, status):
+    answers = ingress(earlier, (status, {"detail": "gone"}))
+    with answers as (url, _), client_of(url) as client, pytest.raises(Unavailable, match=f"{status}: gone"):
+        client.run(order, 2, id="w")
+
+
+def test_a_refusal_is_final_if_no_try_was_sent_before_or_it_speaks_of_them_all():
+    with ingress() as (closed, _):
+        pass
+    with ingress((404, {}), None, (409, {})) as (url, _), client_of(closed, url) as client:
+        with pytest.raises(NotFound):
+            client.run(order, 2, id="w")
+        with pytest.raises(Conflict):
+            client.run(order, 2, id="w")
+
+
+def test_an_output_of_another_type_says_that_the_run_was_carried_out():
+    with ingress(SUCCEEDED) as (url, _), client_of(url) as client, pytest.raises(Mismatch, match="carried out"):
+        client.run(greet, "Ada", id="w")
+
+
+def test_one_async_client_serves_several_event_loops():
+    with ingress(*[SUCCEEDED] * 3) as (url, requests):
+        client = AsyncClient(Cluster(ingress=[url], token="t"))
+        assert [asyncio.run(client.run(order, 2, id="w")) for _ in range(3)] == [2**64 + 1] * 3
+    assert len(requests) == 3
 
 
 def test_a_failure_shows_its_doubt_and_what_it_left():

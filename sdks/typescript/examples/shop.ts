@@ -1,5 +1,7 @@
 /** The service of the protocol's example conversations. It uses every part of the SDK, and misuses some on purpose. */
 
+import { once } from "node:events";
+
 import { Cancelled, elsewhere, Failure, retiring, service, signal, TimedOut } from "tidewater";
 import { z } from "zod";
 
@@ -95,9 +97,9 @@ shop.handler("hang", never);
 
 shop.atMostOnce("charge", {
   input: Profile,
-  async call({ name }) {
+  async call({ name }, { signal }) {
     if (name === "timeout") throw new Error("boom");
-    if (name === "hang") await never();
+    if (name === "hang") await once(signal, "abort");
     if (name === "refuse") throw new Failure("refused");
     return "approved";
   },

@@ -1,4 +1,4 @@
-/** Makes one attempt of an effect's `call` or `resolve`. */
+/** Makes one attempt of an effect's `call` or `resolve`. It has its final reply only once its code has really ended. */
 
 import { AsyncResource } from "node:async_hooks";
 
@@ -24,6 +24,8 @@ export const LONGEST_TIMER_MS = 2 ** 31 - 1;
 const MOST_QUEUED = 16;
 /** For a worker that has no call past its queue. A crash of one node closes the queues of all its workers. */
 const MOST_QUEUED_AT_A_STANDSTILL = 4;
+/** How long code has to end once its signal is aborted. */
+const ABORT_MS = 100;
 
 /** An object literal's getters would be allocated as old, and keep each call alive until a full collection. */
 class Details implements Call {
@@ -31,6 +33,7 @@ class Details implements Call {
   readonly afterRestore: boolean | undefined;
   readonly #key: string | null;
   readonly #aborter: AbortController;
+  #hasGivenSignal = false;
 
   constructor(
     key: string | null,
@@ -51,12 +54,27 @@ class Details implements Call {
 
   /** Making a signal costs more than the rest of a call, so one is made only for code that uses it. */
   get signal(): AbortSignal {
+    this.#hasGivenSignal = true;
     return this.#aborter.signal;
+  }
+
+  /** A function that has taken this for a second input must not send it anywhere. */
+  toJSON(): never {
+    throw new TypeError("the second parameter of `call` and `resolve` is a `Call`, and no input");
+  }
+
+  [Symbol.toPrimitive](): never {
+    return this.toJSON();
+  }
+
+  /** Code that has caught its abort may answer without having heard from the external system. */
+  get isInterrupted(): boolean {
+    return this.#hasGivenSignal && this.#aborter.signal.aborted;
   }
 }
 
 export function attempt(connection: Connection, id: number, [verb, name, key, sent, limit, detail]: WireCall): void {
-  const { definitions, logger, calls, queuedCalls } = connection.host;
+  const { definitions, logger, calls, overdueCalls, queuedCalls } = connection.host;
   const definition = definitions.get(name);
   const kind = verb === "call" && detail !== null ? "idempotent" : "at-most-once";
   if (definition?.settings.kind !== kind) {
@@ -80,17 +98,31 @@ export function attempt(connection: Connection, id: number, [verb, name, key, se
   const call = new Details(key, detail, aborter, (wait) => countWhile(wait, queuedCalls, name));
   const end = (reply: unknown[]): void => {
     clearTimeout(timer);
+    overdueCalls.delete(giveUp);
     if (calls.delete(giveUp)) connection.finish(id, reply);
   };
-  // The reply does not wait for the code, which may ignore the abort.
   const giveUp = (why: string): void => {
     end(["unclear", why]);
     aborter.abort(new Abandoned(why));
   };
   const late = `\`${name}\` passed its time limit of ${limit} ms`;
-  const timer = setTimeout(giveUp, Math.min(limit, LONGEST_TIMER_MS), late);
+  const tellOfDelay = (): void => {
+    // `resolve` closes an at-most-once call safely while that still runs. But the end of its step would free its permit.
+    const isAwaited = verb === "resolve" || kind === "idempotent" || definition.hasLimit === true;
+    const why = `${late}, and its code is still running`;
+    logger.warn(`${why}. Pass \`call.signal\` on to its client`);
+    connection.send(id, ["overdue", why, isAwaited]);
+    connection.host.noteOverdue(giveUp, { connection, id, isAwaited });
+  };
+  const stop = (): void => {
+    timer = setTimeout(tellOfDelay, ABORT_MS);
+    aborter.abort(new Abandoned(late));
+  };
+  let timer = setTimeout(stop, Math.min(limit, LONGEST_TIMER_MS));
   calls.add(giveUp);
-  void replyOf(definition, () => definition[verb]?.(input, call), logger).then(end);
+  void replyOf(definition, () => definition[verb]?.(input, call), logger).then((reply) => {
+    end(call.isInterrupted ? ["unclear", late] : reply);
+  });
 }
 
 /** A wait that is over at once is not counted, or a batch of calls would look like a queue. */

@@ -12,9 +12,10 @@ import { type Logger, messageOf } from "./failure.js";
 import { type History, historyOf, queryOf, type RunFilter, type Runs, summaryOf } from "./history.js";
 import { checkedText, type Json, parse, stringify } from "./json.js";
 import { type Schedule, scheduleOf, type ScheduleSettings } from "./schedules.js";
-import { validate, write } from "./schema.js";
+import { type Schema, validate, write } from "./schema.js";
 import { positive, type Signal, type Step, type View, type Workflow } from "./service.js";
 import { reset, secureAgent, Turns } from "./sockets.js";
+import { ANSWER_HEADER, isSettledBy, type Purpose, wasNotSent } from "./verdicts.js";
 
 // An ingress answers within about ten seconds, even for a workflow that goes on.
 const LONGEST_ANSWER_MS = 15_000;
@@ -59,7 +60,10 @@ export interface RunOptions {
 /** A request did not succeed. */
 export class ClientError extends Error {}
 
-/** No ingress answered in time. The outcome is not known, and the same request may be sent again. */
+/**
+ * The outcome is not known, and the same request may be sent again. No ingress answered in time, or one refused after an
+ * earlier try may have acted.
+ */
 export class Unavailable extends ClientError {
   override name = "Unavailable";
   /** With this id, any client can send the signal again, and the run takes it once. */
@@ -90,6 +94,11 @@ export class Conflict extends Rejected {
   override name = "Conflict";
 }
 
+/** The request was carried out, but the schema does not take the answer. */
+export class Mismatch extends ClientError {
+  override name = "Mismatch";
+}
+
 /** The run failed or was cancelled. */
 export class RunFailed extends ClientError {
   override name = "RunFailed";
@@ -114,6 +123,8 @@ interface Request {
   method: string;
   path: string;
   body?: string;
+  /** By default a `GET` is a read, and any other request a change. */
+  purpose?: Purpose;
   /** An ingress holds a wait for a run's end open, so the patience cuts no try of that short. */
   isWait?: boolean;
   /** An order or a change of a schedule acts only with an aim, which is void by the time that a late try comes. */
@@ -122,6 +133,7 @@ interface Request {
 
 interface Response {
   status: number;
+  isFromCluster: boolean;
   retryAfter: string | undefined;
   body: string;
 }
@@ -151,12 +163,24 @@ function schedulePath(workflow: Workflow<never, unknown>, id: string): string {
   return `/v1/schedules/${workflow.name}/${segment(id)}`;
 }
 
+function answerAs<T>(schema: Schema<T> | undefined, answer: Json): T {
+  try {
+    return validate(schema, answer);
+  } catch (cause) {
+    throw new Mismatch(`the request was carried out, but its answer does not fit: ${messageOf(cause)}`, { cause });
+  }
+}
+
+function unavailable(cause: string): Unavailable {
+  return new Unavailable(`the outcome is not known, and the same request may be sent again. The last try met ${cause}`);
+}
+
 function statusOf<Out>(workflow: Workflow<never, Out>, answer: unknown): Status<Out> {
   const { status: state, output, reason, in_doubt, unread_signals, leftovers, rollbacks } = answer as WireStatus;
   if (state === "running") return { state };
   const ending = { unreadSignals: unread_signals ?? [], leftovers, rollbacks };
   // A client writes nothing back, so its schema may leave out fields.
-  if (state === "succeeded") return { state, output: validate(workflow.output, output), ...ending };
+  if (state === "succeeded") return { state, output: answerAs(workflow.output, output), ...ending };
   return { state, reason: reason ?? state, inDoubt: in_doubt ?? false, ...ending };
 }
 
@@ -240,7 +264,7 @@ export class Client {
 
   /** Starts a run, or joins the one with this id and input, and gives its output. Throws `RunFailed`. */
   async run<In, Out>(workflow: Workflow<In, Out>, input: NoInfer<In>, options: RunOptions): Promise<Out> {
-    return this.#output(workflow, await this.#put(workflow, input, "", options), options);
+    return this.#output(workflow, await this.#put(workflow, input, "", options), options, "await-started");
   }
 
   /** Like `run`, but returns once the start is durable. */
@@ -255,7 +279,7 @@ export class Client {
 
   /** Waits for a run that has been started, however long it takes, and gives its output. Throws `RunFailed`. */
   result<Out>(workflow: Workflow<never, Out>, options: RunOptions): Promise<Out> {
-    return this.#output(workflow, { state: "running" }, options);
+    return this.#output(workflow, { state: "running" }, options, "read");
   }
 
   /** A run takes one signal for each `signalId`. Pass your own if you may send this one again. */
@@ -283,7 +307,7 @@ export class Client {
   /** Runs a handler as a durable, fresh read. */
   async query<Out>(handler: Step<never, Out>, { key, signal }: { key: string; signal?: AbortSignal }): Promise<Out> {
     const path = `/v1/queries/${handler.name}/${segment(key)}`;
-    return validate(handler.output, await this.#request({ method: "GET", path }, signal));
+    return answerAs(handler.output, await this.#request({ method: "GET", path }, signal));
   }
 
   /** What a run has done, whether or not it has ended. It needs the operator's token. */
@@ -325,7 +349,12 @@ export class Client {
     { id, signal, signalId }: RunOptions & { signalId?: string },
   ): Promise<Delivery> {
     const body = stringify({ input: write(workflow.input, input), value: write(schema, value) });
-    const request = { target: pathOf(workflow, id), route: `/signals/${name}/{id}/with-start`, body };
+    const request = {
+      target: pathOf(workflow, id),
+      route: `/signals/${name}/{id}/with-start`,
+      body,
+      purpose: "signal-with-start" as const,
+    };
     const receipt = await this.#putOnce(request, "signalId", signalId, signal);
     return (receipt as { delivery: Delivery }).delivery;
   }
@@ -334,7 +363,7 @@ export class Client {
   async view<T>(workflow: Workflow<never, unknown>, view: View<T>, { id, signal }: RunOptions): Promise<T | undefined> {
     const answer = await this.#request({ method: "GET", path: `${pathOf(workflow, id)}/views/${view.name}` }, signal);
     const { published, value } = answer as { published: boolean; value: Json };
-    return published ? validate(view.schema, value) : undefined;
+    return published ? answerAs(view.schema, value) : undefined;
   }
 
   /** Makes the workflow's schedule with this id, or replaces its settings. A paused one stays paused. */
@@ -401,22 +430,35 @@ export class Client {
     const body = stringify(write(workflow.input, input));
     return statusOf(
       workflow,
-      await this.#request({ isWait: query === "", method: "PUT", path: pathOf(workflow, id) + query, body }, signal),
-    );
-  }
-
-  async #get<Out>(workflow: Workflow<never, Out>, query: string, { id, signal }: RunOptions): Promise<Status<Out>> {
-    return statusOf(
-      workflow,
       await this.#request(
-        { isWait: query === "?wait=true", method: "GET", path: pathOf(workflow, id) + query },
+        { isWait: query === "", method: "PUT", purpose: "start", path: pathOf(workflow, id) + query, body },
         signal,
       ),
     );
   }
 
-  async #output<Out>(workflow: Workflow<never, Out>, status: Status<Out>, options: RunOptions): Promise<Out> {
-    while (status.state === "running") status = await this.#get(workflow, "?wait=true", options);
+  async #get<Out>(
+    workflow: Workflow<never, Out>,
+    query: string,
+    { id, signal }: RunOptions,
+    purpose: Purpose = "read",
+  ): Promise<Status<Out>> {
+    return statusOf(
+      workflow,
+      await this.#request(
+        { isWait: query === "?wait=true", method: "GET", purpose, path: pathOf(workflow, id) + query },
+        signal,
+      ),
+    );
+  }
+
+  async #output<Out>(
+    workflow: Workflow<never, Out>,
+    status: Status<Out>,
+    options: RunOptions,
+    purpose: Purpose,
+  ): Promise<Out> {
+    while (status.state === "running") status = await this.#get(workflow, "?wait=true", options, purpose);
     if (status.state !== "succeeded") throw new RunFailed(status);
     if (status.leftovers !== undefined || status.unreadSignals.length) {
       const left = status.leftovers ?? `the unread signals ${JSON.stringify(status.unreadSignals)}`;
@@ -427,7 +469,7 @@ export class Client {
 
   /** Sends a request under an id that makes it safe to repeat. A caller who is told to repeat it is told the id too. */
   async #putOnce(
-    { target, route, ...content }: { target: string; route: string; body?: string },
+    { target, route, ...content }: { target: string; route: string; body?: string; purpose?: Purpose },
     option: "signalId" | "triggerId",
     given: string | undefined,
     signal: AbortSignal | undefined,
@@ -453,23 +495,29 @@ export class Client {
 
   async #insist(request: Request, outer: AbortSignal | undefined): Promise<Json> {
     let [cause, tries, pause] = ["no answer", 0, 0];
+    const earlier = { mayHaveActed: false };
     const tryNext = async (signal: AbortSignal | undefined): Promise<Response | undefined> => {
       if (tries++ > 0) await sleep(pause * (1 + Math.random() / 4), undefined, { signal });
       const [ingress] = this.#ingress as [Ingress];
       pause = tries % this.#ingress.length === 0 ? 250 : 0;
       try {
         const response = await this.#try(ingress, request, signal);
-        const aim = aimIn(response);
+        const { isFromCluster, status } = response;
+        const aim = isFromCluster ? aimIn(response) : undefined;
         if (aim !== undefined) {
           [request, tries, pause] = [{ ...request, aim }, tries - 1, 0];
           return undefined;
         }
-        if (![502, 503, 504].includes(response.status)) return response;
-        cause = `${ingress.url.origin}: ${rejection(response).message}`;
-        if (/^\d{1,6}$/.test(response.retryAfter ?? "")) pause = 1000 * Number(response.retryAfter);
+        if (isFromCluster && status < 300) return response;
+        cause = `${ingress.url.origin}: ${rejection(response).message}${isFromCluster ? "" : ", and not from the cluster"}`;
+        if (isFromCluster && ![502, 503, 504].includes(status)) return response;
+        earlier.mayHaveActed = true;
+        if (/^\d{1,6}$/.test(response.retryAfter ?? ""))
+          pause = Math.min(1000 * Number(response.retryAfter), this.#patienceMs);
       } catch (error) {
         signal?.throwIfAborted();
         cause = `${ingress.url.origin}: ${messageOf(error)}`;
+        earlier.mayHaveActed ||= !wasNotSent(error);
       }
       // Another request may have moved on already.
       if (this.#ingress[0] === ingress) this.#ingress.push(...this.#ingress.splice(0, 1));
@@ -482,12 +530,17 @@ export class Client {
     };
     const response = await (request.isWait ? wait() : within(this.#patienceMs, outer, ask)).catch(() => {
       outer?.throwIfAborted();
-      throw new Unavailable(
-        `the outcome is not known, and the same request may be sent again. The last try met ${cause}`,
-      );
+      throw unavailable(cause);
     });
-    if (response.status >= 300) throw rejection(response);
-    return parse(response.body);
+    const { purpose = request.method === "GET" ? "read" : "change" } = request;
+    if (response.status >= 300) {
+      throw isSettledBy(purpose, response.status, earlier.mayHaveActed) ? rejection(response) : unavailable(cause);
+    }
+    try {
+      return parse(response.body);
+    } catch (error) {
+      throw unavailable(`an answer that cannot be read: ${messageOf(error)}`);
+    }
   }
 
   /** Aborting closes the connection, so that the ingress stops acting on a try that has been given up. */
@@ -536,7 +589,8 @@ export class Client {
       });
       const answer = await text(response);
       ingress.heardAt = performance.now();
-      return { status: response.statusCode ?? 500, retryAfter: response.headers["retry-after"], body: answer };
+      const [isFromCluster, retryAfter] = [ANSWER_HEADER in response.headers, response.headers["retry-after"]];
+      return { status: response.statusCode ?? 500, isFromCluster, retryAfter, body: answer };
     } finally {
       signal.removeEventListener("abort", abort);
     }

@@ -20,10 +20,21 @@ interface Alone {
   goOn?: (() => void) | undefined;
 }
 
+/** A call that runs on past its time limit. */
+interface Overdue {
+  connection: Connection;
+  id: number;
+  /** Whether a node waits for its answer. */
+  isAwaited: boolean;
+}
+
 export class Host {
   readonly connections = new Set<Connection>();
   /** For each open call, what gives it up. */
   readonly calls = new Set<(why: string) => void>();
+  /** By what gives each up. */
+  readonly overdueCalls = new Map<(why: string) => void, Overdue>();
+  isDraining = false;
   /** For each effect, how many of its calls are in `queued`. */
   readonly queuedCalls = new Map<string, number>();
   alone: Alone | undefined;
@@ -55,6 +66,20 @@ export class Host {
     return run;
   }
 
+  /** Such a call may never end, so it neither runs alone nor keeps another request from doing so. */
+  noteOverdue(giveUp: (why: string) => void, call: Overdue): void {
+    this.overdueCalls.set(giveUp, call);
+    if (this.alone?.connection === call.connection && this.alone.id === call.id) this.alone = undefined;
+    this.progress();
+    if (this.isDraining) this.beginDrain();
+  }
+
+  /** Gives up the overdue calls that no node awaits. */
+  beginDrain(): void {
+    this.isDraining = true;
+    for (const [giveUp, { isAwaited }] of this.overdueCalls) if (!isAwaited) giveUp("the worker is stopping");
+  }
+
   /** Begins the request that must run alone once no other is open, and ends its turn once it is over. */
   progress(): void {
     this.onProgress?.();
@@ -62,8 +87,9 @@ export class Host {
     if (!alone) return;
     if (!alone.connection.open.has(alone.id)) {
       this.alone = undefined;
-    } else if (alone.owesBegun && this.calls.size === 0) {
-      if ([...this.connections].reduce((sum, it) => sum + it.open.size, 0) > 1) return;
+    } else if (alone.owesBegun && this.calls.size === this.overdueCalls.size) {
+      const overdue = [...this.overdueCalls.values()].filter((it) => this.connections.has(it.connection)).length;
+      if ([...this.connections].reduce((sum, it) => sum + it.open.size, 0) > 1 + overdue) return;
       const request = alone.hasBegun ? undefined : alone.request;
       [alone.hasBegun, alone.owesBegun] = [true, false];
       alone.connection.beginAlone(alone.id, request);

@@ -1,6 +1,6 @@
 /** Tidewater's SDK for TypeScript: services, workflows, a worker to serve them, and a client of the HTTP API. */
 
-export { Client, ClientError, Conflict, NotFound, Rejected, RunFailed, Unavailable } from "./client.js";
+export { Client, ClientError, Conflict, Mismatch, NotFound, Rejected, RunFailed, Unavailable } from "./client.js";
 export type { ClientOptions, Delivery, RunOptions, Status, Unsuccessful } from "./client.js";
 export { type Cluster, loadCluster } from "./cluster.js";
 export { Cancelled, Failure, TimedOut } from "./failure.js";

@@ -4,6 +4,7 @@ import type { Flow } from "./flow.js";
 import { checkedText } from "./json.js";
 import { describe, type Schema } from "./schema.js";
 import { SIGNAL_CHECK, SignalCheck } from "./signal-check.js";
+import { checkedCode, checkedOutside, checkResult, type Code } from "./signatures.js";
 import { Counter, Pool, Row, type State, type Table } from "./state.js";
 
 type Awaitable<T> = T | PromiseLike<T>;
@@ -92,7 +93,7 @@ export interface WorkflowOptions<In, Out> extends CodeOptions<In, Out> {
 export interface Call {
   /** The key that the step was sent to. `resolve` should go by its input, since a killed run may lack its keys. */
   readonly key: string;
-  /** Aborted at the time limit. */
+  /** Aborted at the time limit. Code that does not pass it on goes on running, and counts against every limit. */
   readonly signal: AbortSignal;
   /**
    * Awaits something during which nothing of the call has been sent, such as a place in a pool. While 16 of a worker's
@@ -129,8 +130,6 @@ export interface Idempotent<In, Answer, Out> extends EffectOptions<In, Answer, O
   mayRepeatAfterRestore?: boolean;
 }
 
-type Code = (...parameters: unknown[]) => unknown;
-
 /** What a worker has under one name. */
 export interface Definition extends Declared<never, unknown> {
   readonly section: "handlers" | "effects" | "workflows";
@@ -140,6 +139,7 @@ export interface Definition extends Declared<never, unknown> {
   readonly call?: Code;
   readonly resolve?: Code | undefined;
   readonly answer?: Schema<unknown> | undefined;
+  readonly hasLimit?: boolean;
 }
 
 export function checkedName(name: string): string {
@@ -169,11 +169,6 @@ const EFFECT_OPTIONS = ["input", "output", "limit", "answer", "record", "timeLim
 function checkOptions(name: string, options: object, known: string[]): void {
   const unknown = Object.keys(options).find((it) => !known.includes(it));
   if (unknown) throw new TypeError(`\`${name}\` has no option \`${unknown}\`; it takes ${known.join(", ")}`);
-}
-
-function checkedCode(name: string, code: unknown): Code {
-  if (typeof code === "function") return code as Code;
-  throw new TypeError(`\`${name}\` needs a function`);
 }
 
 /** Names the code of a service that another program holds, in any language. */
@@ -265,7 +260,10 @@ export class Service {
       reads_outside: Boolean(options.readsOutside),
       time_limit_ms: positive("timeLimitMs", options.timeLimitMs),
     };
-    this.#define({ ...step, section: "handlers", settings, code: checkedCode(name, third ?? second) }, options.limit);
+    this.#define(
+      { ...step, section: "handlers", settings, code: checkedCode(name, third ?? second, 2) },
+      options.limit,
+    );
     return step;
   }
 
@@ -279,7 +277,7 @@ export class Service {
   workflow(name: string, second: unknown, third?: unknown): Workflow<unknown, unknown> {
     const options = (third ? second : {}) as WorkflowOptions<unknown, unknown>;
     checkOptions(name, options, ["input", "output", "limit", "expose", "signals", "views"]);
-    const code = checkedCode(name, third ?? second);
+    const code = checkedCode(name, third ?? second, 2);
     const workflow = { ...this.#names.workflow(name, options), takesNoInput: code.length < 2 && !options.input };
     const signals = Object.fromEntries((options.signals ?? []).map((it) => [it.name, describe(it.schema)]));
     const views = options.views?.map((it) => [it.name, describe(it.schema)] as const);
@@ -296,7 +294,7 @@ export class Service {
   atMostOnce<In, Answer, Out = Answer>(name: string, effect: AtMostOnce<In, Answer, Out>): Step<In, Out> {
     checkOptions(name, effect, [...EFFECT_OPTIONS, "resolve"]);
     const settings = { kind: "at-most-once", attempts: null, deadline_ms: null, may_repeat_after_restore: false };
-    return this.#effect(name, effect, checkedCode("resolve", effect.resolve), settings);
+    return this.#effect(name, effect, checkedOutside("resolve", effect.resolve), settings);
   }
 
   /** An effect whose outside drops repeated calls by a key. */
@@ -333,6 +331,7 @@ export class Service {
     settings: Record<string, unknown>,
   ): Step<In, Out> {
     const step = this.#names.step<In, Out>(name, effect);
+    for (const schema of [effect.answer, effect.output]) checkResult(name, schema);
     this.#define(
       {
         ...step,
@@ -343,8 +342,8 @@ export class Service {
           small_results: Boolean(effect.smallResults),
           time_limit_ms: positive("timeLimitMs", effect.timeLimitMs),
         },
-        code: effect.record && checkedCode("record", effect.record),
-        call: checkedCode("call", effect.call),
+        code: effect.record && checkedCode("record", effect.record, 3),
+        call: checkedOutside("call", effect.call),
         resolve,
         answer: effect.answer ?? (effect.record ? undefined : effect.output),
       },
@@ -355,7 +354,7 @@ export class Service {
 
   #define(definition: Definition, limit: Limit | undefined): void {
     this.#reserve(definition.name, limit);
-    this.definitions.set(definition.name, definition);
+    this.definitions.set(definition.name, { ...definition, hasLimit: limit !== undefined });
   }
 
   #reserve(fullName: string, limit: Limit | undefined): void {

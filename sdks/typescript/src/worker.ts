@@ -169,6 +169,7 @@ export class Worker {
 
   async #drain(): Promise<void> {
     const host = this.#host;
+    host.beginDrain();
     for (const connection of host.connections) {
       if (connection.isWelcome) connection.send(0, ["drain"]);
       else connection.close();

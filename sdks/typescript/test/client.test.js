@@ -12,7 +12,8 @@ import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 
-import { Client, Conflict, elsewhere, loadCluster, NotFound, Unavailable } from "tidewater";
+import { Client, Conflict, elsewhere, loadCluster, Mismatch, NotFound, Unavailable } from "tidewater";
+import { z } from "zod";
 
 import { approve, balance, order } from "../build/examples/shop.js";
 import { LIMIT, Queue } from "./stand-in.js";
@@ -20,6 +21,7 @@ import { LIMIT, Queue } from "./stand-in.js";
 const greet = elsewhere("greeter").workflow("greet");
 const SUCCEEDED = [200, '{"status":"succeeded","output":18446744073709551617,"rollbacks":0}'];
 const RUNNING = [202, '{"status":"running"}'];
+const PROXY = "marks an answer that a proxy gives by itself";
 
 /** Gives the answers in turn. Null hangs up, and a function is called for the answer. */
 async function ingress(t, ...answers) {
@@ -29,7 +31,8 @@ async function ingress(t, ...answers) {
     requests.push(`${request.method} ${request.url} ${await text(request)}`.trim());
     const next = answers.shift();
     const answer = typeof next === "function" ? await next(response) : next;
-    return answer ? response.writeHead(answer[0], { "retry-after": "1" }).end(answer[1]) : response.destroy();
+    const headers = answer?.includes(PROXY) ? { "retry-after": "0" } : { "retry-after": "1", "tidewater-answer": "1" };
+    return answer ? response.writeHead(answer[0], headers).end(answer[1]) : response.destroy();
   });
   await once(server.listen(0, "127.0.0.1"), "listening");
   t.after(() => server.close().closeAllConnections());
@@ -45,6 +48,39 @@ test("run attaches to a workflow that outlasts a request", LIMIT, async (t) => {
   assert.equal(await clientOf([server]).run(order, 2, { id: "a/b" }), 2n ** 64n + 1n);
   const path = "/v1/workflows/shop/order/a%2Fb";
   assert.deepEqual(server.requests, [`PUT ${path} 2`, `GET ${path}?wait=true`, `GET ${path}?wait=true`]);
+});
+
+test("a proxy's own answer is no verdict", LIMIT, async (t) => {
+  for (const status of [200, 302, 401, 404, 409, 429, 500]) {
+    const foreign = [status, '{"status":"failed","detail":"no"}', PROXY];
+    const server = await ingress(t, foreign, RUNNING, foreign, SUCCEEDED);
+    assert.equal(await clientOf([server]).run(order, 2, { id: "w" }), 2n ** 64n + 1n);
+  }
+});
+
+test("a refusal after a try that may have started the run leaves the outcome unknown", LIMIT, async (t) => {
+  for (const earlier of [null, [502, "", PROXY], RUNNING]) {
+    for (const status of [400, 401, 404]) {
+      const client = clientOf([await ingress(t, earlier, [status, '{"detail":"gone"}'])]);
+      await assert.rejects(client.run(order, 2, { id: "w" }), { name: "Unavailable", message: /: gone/ });
+    }
+  }
+});
+
+test("a refusal is final if no try was sent before, or if it speaks of them all", LIMIT, async (t) => {
+  const unused = createServer();
+  await once(unused.listen(0, "127.0.0.1"), "listening");
+  const closed = { url: `http://127.0.0.1:${unused.address().port}` };
+  const server = await ingress(t, [404, "{}"], null, [409, "{}"]);
+  unused.close();
+  const client = clientOf([closed, server]);
+  await assert.rejects(client.run(order, 2, { id: "w" }), NotFound);
+  await assert.rejects(client.run(order, 2, { id: "w" }), Conflict);
+});
+
+test("an answer of another type says that the request was carried out", LIMIT, async (t) => {
+  const typed = elsewhere("s").workflow("w", { output: z.string() });
+  await assert.rejects(clientOf([await ingress(t, SUCCEEDED)]).run(typed, null, { id: "w" }), Mismatch);
 });
 
 test("a failure shows its doubt and what it left", LIMIT, async (t) => {

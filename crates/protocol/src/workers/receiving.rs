@@ -6,7 +6,10 @@ use super::{
     ConnectionId, Kind, Origin, Reply, Ticket, WorkerInfo, Workers, connection::Company, held_reads::HeldFrame,
     request::Address,
 };
-use crate::frames::{Command, Frame, LARGEST_FRAME, ToNode, ToWorker};
+use crate::{
+    Micros,
+    frames::{Command, Frame, LARGEST_FRAME, ToNode, ToWorker},
+};
 
 /// A worker that asks for more than this in one turn cannot be reading it.
 const MOST_UNSENT_BYTES: usize = 2 * LARGEST_FRAME;
@@ -136,6 +139,12 @@ impl Workers {
             }
             return Ok(None);
         }
+        if let (ToNode::Overdue { .. }, Kind::Call { .. }) = (&message, kind) {
+            // The call's code still runs, so the call keeps its place in the window until its final reply.
+            (attempt.time_limit, attempt.company) = (Micros::MAX, Company::Others);
+            let worker = connection.worker.clone();
+            return Ok(ticket.and_then(|ticket| self.note_overdue(ticket, message, worker)));
+        }
         if !fits(&message, kind) || (ticket.is_some() && matches!(message, ToNode::Cancelled)) {
             return Err(format!("the reply to request {} is of the wrong kind", from.id));
         }
@@ -194,6 +203,20 @@ impl Workers {
         }
         Ok(Some(Delivery { ticket, origin, is_restart, message, worker }))
     }
+
+    /// A leader that need not await the call's end takes its outcome for unknown.
+    fn note_overdue<'a>(
+        &mut self,
+        ticket: Ticket,
+        message: ToNode<'a>,
+        worker: Arc<WorkerInfo>,
+    ) -> Option<Delivery<'a>> {
+        if let ToNode::Overdue { why, is_awaited: false } = &message {
+            self.finish(ticket, Reply::Unknown(why.to_string()));
+            return None;
+        }
+        Some(Delivery { ticket, origin: self.requests[&ticket].origin, is_restart: false, message, worker })
+    }
 }
 
 fn fits(message: &ToNode, kind: Kind) -> bool {
@@ -203,7 +226,7 @@ fn fits(message: &ToNode, kind: Kind) -> bool {
         ToNode::Answer { .. } | ToNode::Unclear { .. } | ToNode::NotCalled { .. } => matches!(kind, Kind::Call { .. }),
         ToNode::Decision { .. } | ToNode::Miss => kind == Kind::Run,
         ToNode::Hello { .. } | ToNode::Manifest { .. } | ToNode::Pong { .. } | ToNode::Drain => false,
-        ToNode::Begun | ToNode::Paused => false,
+        ToNode::Begun | ToNode::Paused | ToNode::Overdue { .. } => false,
     }
 }
 

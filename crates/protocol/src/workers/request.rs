@@ -74,7 +74,7 @@ impl Body {
 
 #[derive(Debug)]
 pub enum Reply<'a> {
-    /// A `read`, or a final reply that fits the request's kind. The registry itself deals with `unfit`, `busy`, `miss`,
+    /// A `read`, an `overdue`, or a final reply that fits the request's kind. The registry itself deals with `unfit`, `busy`, `miss`,
     /// `cancelled` and `begun`.
     Message { message: ToNode<'a>, worker: Arc<WorkerInfo> },
     /// The next message is of another run of the same body, so the step's reads so far are void.
@@ -93,7 +93,12 @@ pub enum Reply<'a> {
 
 impl Reply<'_> {
     pub fn is_final(&self) -> bool {
-        !matches!(self, Reply::Message { message: ToNode::Read { .. }, .. } | Reply::Restarted | Reply::NoWorker)
+        !matches!(
+            self,
+            Reply::Message { message: ToNode::Read { .. } | ToNode::Overdue { .. }, .. }
+                | Reply::Restarted
+                | Reply::NoWorker
+        )
     }
 }
 

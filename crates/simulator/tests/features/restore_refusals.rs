@@ -10,8 +10,9 @@ use tidewater_simulator::{Blueprint, Cluster};
 use crate::stage::{self, Role};
 
 static INSIST: Workflow<(), ()> = Workflow::new("home", "insist");
-static PAY: Effect<u32, bool, ()> =
-    Effect::new("bank", "pay", |_, _, is_paid| is_paid.then_some(()).ok_or_else(|| Failure::retryable("not now")));
+static PAY: Effect<u32, bool, ()> = Effect::new("bank", "pay", |_, _, is_paid| {
+    is_paid.then_some(()).ok_or_else(|| Failure::retryable("not now").with_new_key())
+});
 const ADA: Role<(), ()> = Role(INSIST, "ada");
 
 #[derive(Default)]

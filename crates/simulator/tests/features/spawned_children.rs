@@ -32,7 +32,7 @@ fn run<F: Future<Output = Result<(), Failure>> + 'static>(code: fn(Flow, ()) -> 
 }
 
 async fn spawn_booking(flow: &Flow) -> Result<(), Failure> {
-    flow.spawn(&BOOK_ALOUD, "quick", &"Ritz".into()).await
+    flow.joining().spawn(&BOOK_ALOUD, "quick", &"Ritz".into()).await
 }
 
 async fn lose_hold(flow: &Flow) -> Result<(), Failure> {

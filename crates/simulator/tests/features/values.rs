@@ -146,7 +146,7 @@ fn an_input_that_the_next_build_cannot_read_is_neither_joined_nor_a_conflict() {
     go(&mut cluster, &Role(OLD, "ended"));
     Role(OLD, "ended").result(&mut cluster).unwrap();
 
-    let dine = |flow: Flow, ()| async move { flow.child(&NEW, flow.id(), &"500".into()).await };
+    let dine = |flow: Flow, ()| async move { flow.joining().child(&NEW, flow.id(), &"500".into()).await };
     cluster.deploy(Application::new().workflow(&NEW, wait).workflow(&DINE, dine));
     stage::cut_power(&mut cluster);
     for id in ["running", "ended"] {
@@ -185,7 +185,7 @@ static CHILD: Workflow<HashSet<String>, ()> = Workflow::new("children", "child")
 /// Its child's input is its own, and is written in another order in every replay.
 async fn fickle_parent(flow: Flow, (): ()) -> Result<(), Failure> {
     let input = (0..8).map(|number| format!("{} {number}", flow.id())).collect();
-    match flow.race(flow.child(&CHILD, "child", &input), flow.signal(&GO)).await {
+    match flow.race(flow.joining().child(&CHILD, "child", &input), flow.signal(&GO)).await {
         Either::Left(result) | Either::Right(result) => result,
     }
 }

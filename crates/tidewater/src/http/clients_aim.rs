@@ -19,6 +19,8 @@ use super::{
 use crate::{ClientError, Unavailable};
 
 pub const HEADER: &str = "tidewater-aim";
+/// Marks the answer to a request that has [`HEADER`], so that its client can tell that answer from a proxy's own.
+pub const ANSWER_HEADER: &str = "tidewater-answer";
 pub const NO_AIM: &str = "none";
 
 pub fn sent_with(request: &Request) -> Option<String> {

@@ -64,13 +64,19 @@ pub fn answerer<R: Routes, Make: FnOnce(Ingress) -> R>(
 
 impl<R: Routes> Server<R> {
     fn answer(self: &Arc<Self>, request: hyper::Request<Incoming>) -> Answering {
+        let must_mark = request.headers().contains_key(clients_aim::HEADER);
         let (request, unread) = request_body::receive(request);
         let answering = self.apply_cors(request);
-        let Some(unread) = unread else { return answering };
+        if unread.is_none() && !must_mark {
+            return answering;
+        }
         Box::pin(async move {
-            let response = answering.await?;
+            let mut response = answering.await?;
+            if must_mark {
+                response.headers_mut().insert(clients_aim::ANSWER_HEADER, HeaderValue::from_static("1"));
+            }
             // A route that succeeds may go on reading its body while it answers.
-            if !response.status().is_success() {
+            if let Some(unread) = unread.filter(|_| !response.status().is_success()) {
                 unread.discard().await;
             }
             Ok(response)

@@ -1,19 +1,19 @@
-"""Makes one attempt of an effect's `call` or `resolve`."""
+"""Makes one attempt of an effect's `call` or `resolve`. It has its final reply only once its code has really ended."""
 
 from __future__ import annotations
 
 import asyncio
-import concurrent.futures
-import contextvars
+import functools
 import inspect
-import threading
-from typing import TYPE_CHECKING
+from concurrent.futures import Future
+from typing import TYPE_CHECKING, Any
 
 from ._eager import create_lazy_task
-from ._failure import INTERRUPTIONS, Failure, defect, report, shorten, to_wire
+from ._failure import INTERRUPTIONS, Failure, defect, log, report, shorten, to_wire
 from ._json import BadValue, Codec, Json, LossyValue
 from ._round_trip import read_stable
 from ._service import Call, Code, Definition
+from ._threads import JOBS, count_jobs_of_pools, on_own_thread
 
 if TYPE_CHECKING:
     from ._connection import Connection
@@ -21,6 +21,8 @@ if TYPE_CHECKING:
 _MOST_QUEUED = 16
 # For a worker that has no call past its queue. A crash of one node closes the queues of all its workers.
 _MOST_QUEUED_AT_A_STANDSTILL = 4
+# How long code has to end once it is cancelled, or once its threads have ended, before it is looked at again.
+_LOOK_AGAIN_SECONDS = 0.1
 
 
 def attempt(connection: Connection, id: int, message: Json) -> None:
@@ -42,53 +44,76 @@ def attempt(connection: Connection, id: int, message: Json) -> None:
     code = definition.call if verb == "call" else definition.resolve
     assert code is not None
 
-    def end(reply: Json) -> None:
-        if not timer.cancelled():
-            timer.cancel()
-            connection.worker._calls.discard(task)
-            connection.finish(id, reply)
-
-    def give_up() -> None:
-        # The reply does not wait for the task, which may ignore its cancellation.
-        end(("unclear", f"`{name}` passed its time limit of {time_limit_ms} ms"))
-        task.cancel()
-
-    async def run() -> None:
-        try:
-            end(await _reply(definition, code, (input, call)[: code.arity]))
-        except asyncio.CancelledError:
-            end(("unclear", f"`{name}` was cancelled"))
-
-    timer = connection.loop.call_later(time_limit_ms / 1000, give_up)
-    task = create_lazy_task(connection.loop, run, connection.worker._new_context())
-    connection.worker._calls.add(task)
+    # `resolve` closes an at-most-once call safely while that still runs. But the end of its step would free its permit.
+    is_awaited = verb == "resolve" or kind == "idempotent" or definition.has_limit
+    made = _Attempt(connection, id, name, time_limit_ms, is_awaited=is_awaited)
+    made.begin(definition, code, (input, call)[: code.arity])
     return None
+
+
+class _Attempt:
+    __slots__ = ("_connection", "_id", "_is_awaited", "_is_cancelled", "_jobs", "_limit_ms", "_name", "_task", "_timer")
+
+    def __init__(self, connection: Connection, id: int, name: str, limit_ms: int, *, is_awaited: bool) -> None:
+        self._connection, self._id, self._limit_ms, self._is_awaited = connection, id, limit_ms, is_awaited
+        self._jobs: set[Future[Any]] = set()
+        self._name, self._is_cancelled = name, False
+
+    def begin(self, definition: Definition, code: Code, arguments: tuple[object, ...]) -> None:
+        async def run() -> None:
+            JOBS.set(self._jobs)
+            try:
+                reply = await _reply(definition, code, arguments)
+            except asyncio.CancelledError:
+                reply = "unclear", f"`{self._name}` was cancelled"
+            # Code that has caught its cancellation may answer without having heard from the external system.
+            self._end(("unclear", self._lateness()) if self._is_cancelled else reply)
+
+        count_jobs_of_pools()
+        loop, worker = self._connection.loop, self._connection.worker
+        self._timer = loop.call_later(self._limit_ms / 1000, self._stop)
+        self._task = create_lazy_task(loop, run, worker._new_context())
+        worker._calls.add(self._task)
+
+    def _lateness(self) -> str:
+        return f"`{self._name}` passed its time limit of {self._limit_ms} ms"
+
+    def _stop(self, *, had_threads: bool = False) -> None:
+        """Code that waits for a thread is not cancelled, since the thread would go on and its answer be lost."""
+        has_threads = any(job.running() for job in list(self._jobs))
+        if has_threads or self._is_cancelled:
+            self._tell_of_delay()
+        elif not had_threads:
+            self._is_cancelled = True
+            self._task.cancel()
+        look_again = functools.partial(self._stop, had_threads=has_threads)
+        self._timer = self._connection.loop.call_later(_LOOK_AGAIN_SECONDS, look_again)
+
+    def _tell_of_delay(self) -> None:
+        worker = self._connection.worker
+        if self._task not in worker._overdue_calls:
+            why = f"{self._lateness()}, and its code is still running"
+            log.warning("%s. Give its client a timeout", why)
+            give_up = None if self._is_awaited else lambda: self._end(("unclear", why))
+            worker._overdue_calls[self._task] = self._connection, give_up
+            self._connection.send(self._id, ("overdue", why, self._is_awaited))
+            worker._note_overdue(self._connection, self._id)
+
+    def _end(self, reply: Json) -> None:
+        worker = self._connection.worker
+        if self._task in worker._calls:
+            self._timer.cancel()
+            worker._calls.discard(self._task)
+            worker._overdue_calls.pop(self._task, None)
+            self._connection.finish(self._id, reply)
 
 
 async def make_call(code: Code, arguments: tuple[object, ...]) -> object:
     """A function that is not async may block, so it runs on a thread."""
     if inspect.iscoroutinefunction(code.function):
         return await code.function(*arguments)
-    answer = await _on_own_thread(code, arguments)
+    answer = await on_own_thread(code.function, arguments)
     return await answer if inspect.isawaitable(answer) else answer
-
-
-def _on_own_thread(code: Code, arguments: tuple[object, ...]) -> asyncio.Future[object]:
-    """In a pool, a few calls that hang would hold up all others, and the process's exit. The window bounds them."""
-    outcome: concurrent.futures.Future[object] = concurrent.futures.Future()
-
-    def run() -> None:
-        if outcome.set_running_or_notify_cancel():
-            try:
-                outcome.set_result(code.function(*arguments))
-            except StopIteration as error:
-                # asyncio lets no future hold this exception.
-                outcome.set_exception(RuntimeError(f"the code raised {error!r}"))
-            except BaseException as error:
-                outcome.set_exception(error)
-
-    threading.Thread(target=contextvars.copy_context().run, args=[run], name="tidewater-call", daemon=True).start()
-    return asyncio.wrap_future(outcome)
 
 
 async def _reply(definition: Definition, code: Code, arguments: tuple[object, ...]) -> Json:

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import concurrent.futures
 import contextlib
 import json
 import os
@@ -10,17 +11,18 @@ import random
 import threading
 import uuid
 from collections.abc import Coroutine, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import TYPE_CHECKING, Any, Generic, Literal, Self, TypeVar, Unpack
 from urllib.parse import quote
 
 from ._cluster import Where, find
 from ._failure import log
 from ._history import History, RunFilter, Runs, history_of, query_of, summary_of
-from ._json import Json, dumps, text
+from ._json import BadValue, Codec, Json, dumps, text
 from ._pool import Pool
 from ._schedules import Schedule, ScheduleSettings, schedule_of
 from ._service import Signal, Step, View, Workflow
+from ._verdicts import ANSWER_HEADER, Purpose, is_settled_by
 
 if TYPE_CHECKING:
     import httpx
@@ -47,12 +49,30 @@ class ClientError(Exception):
 
 
 class Unavailable(ClientError):
-    """No ingress answered in time. The outcome is not known, and the same request may be sent again."""
+    """The outcome is not known, and the same request may be sent again.
+
+    No ingress answered in time, or one refused after an earlier try may have acted.
+    """
 
     signal_id: str | None = None
     """With this id, any client can send the signal again, and the run takes it once."""
     trigger_id: str | None = None
     """With this id, any client can send the trigger again, and it queues one run."""
+
+
+def _unavailable(cause: str) -> Unavailable:
+    return Unavailable(f"the outcome is not known, and the same request may be sent again. The last try met {cause}")
+
+
+class Mismatch(ClientError, BadValue):
+    """The request was carried out, but the declared type cannot hold the answer."""
+
+
+def _read(codec: Codec, answer: Json) -> Any:
+    try:
+        return codec.read(answer)
+    except Exception as error:
+        raise Mismatch(f"the request was carried out, but its answer is not of the declared type: {error}") from error
 
 
 @contextlib.contextmanager
@@ -131,7 +151,7 @@ def _schedule_path(workflow: Workflow[Any, Any], id: str) -> str:
 def _status(workflow: Workflow[Any, Out], answer: Json) -> Status[Out]:
     return Status(
         state=answer["status"],
-        output=workflow._output_for_clients.read(answer["output"]) if answer["status"] == "succeeded" else None,
+        output=_read(workflow._output_for_clients, answer["output"]) if answer["status"] == "succeeded" else None,
         reason=answer.get("reason"),
         in_doubt=answer.get("in_doubt", False),
         unread_signals=tuple((it["name"], it["id"]) for it in answer.get("unread_signals", ())),
@@ -156,6 +176,15 @@ def _aim_in(response: httpx.Response) -> str | None:
         return None
 
 
+@dataclass(slots=True)
+class _OfLoop:
+    """What a client has on one event loop. Neither connections nor tasks can be used from another."""
+
+    http: Pool
+    turns: asyncio.Semaphore = field(default_factory=lambda: asyncio.Semaphore(_MOST_BEGINNING))
+    probes: dict[str, asyncio.Task[None]] = field(default_factory=dict)
+
+
 class AsyncClient:
     """Starts, signals and reads workflows.
 
@@ -173,14 +202,23 @@ class AsyncClient:
         self._silence, self._patience = silence, patience
         self._current = 0
         self._heard_at = dict.fromkeys(self._ingress, float("-inf"))
-        self._probes: dict[str, asyncio.Task[None]] = {}
         self._headers = {"Authorization": f"Bearer {found.token}", "Content-Type": "application/json"}
         # Imported here, so that a worker needs only the standard library.
         import httpx
 
-        self._silences = httpx.TransportError, TimeoutError
-        self._http = Pool(found._tls())
-        self._turns = asyncio.Semaphore(_MOST_BEGINNING)
+        self._not_sent = httpx.ConnectError
+        self._tls = found._tls()
+        self._loops: dict[asyncio.AbstractEventLoop, _OfLoop] = {}
+        self._is_closed = False
+
+    @property
+    def _here(self) -> _OfLoop:
+        loop = asyncio.get_running_loop()
+        if loop not in self._loops:
+            for closed in [it for it in list(self._loops) if it.is_closed()]:
+                self._loops.pop(closed, None)
+            self._loops[loop] = _OfLoop(Pool(self._tls))
+        return self._loops[loop]
 
     async def __aenter__(self) -> Self:
         return self
@@ -189,20 +227,22 @@ class AsyncClient:
         await self.close()
 
     async def close(self) -> None:
-        for probe in self._probes.values():
+        self._is_closed, here = True, self._here
+        for probe in here.probes.values():
             probe.cancel()
-        await asyncio.gather(*self._probes.values(), return_exceptions=True)
-        await self._http.close()
+        await asyncio.gather(*here.probes.values(), return_exceptions=True)
+        await here.http.close()
 
     async def run(self, workflow: Workflow[In, Out], input: In = _NO_INPUT, *, id: str) -> Out:
         """Starts a run, or joins the one with this id and input, and gives its output. Raises `RunFailed`."""
-        answer = await self._request("PUT", _path(workflow, id), dumps(workflow._input.write(input, 0)), is_wait=True)
-        return await self._output(workflow, id, _status(workflow, answer))
+        body = dumps(workflow._input.write(input, 0))
+        answer = await self._request("PUT", _path(workflow, id), body, purpose="start", is_wait=True)
+        return await self._output(workflow, id, _status(workflow, answer), "await-started")
 
     async def start(self, workflow: Workflow[In, Out], input: In = _NO_INPUT, *, id: str) -> Status[Out]:
         """Like `run`, but returns once the start is durable."""
         body = dumps(workflow._input.write(input, 0))
-        return _status(workflow, await self._request("PUT", f"{_path(workflow, id)}?wait=false", body))
+        return _status(workflow, await self._request("PUT", f"{_path(workflow, id)}?wait=false", body, purpose="start"))
 
     async def status(self, workflow: Workflow[Any, Out], *, id: str) -> Status[Out]:
         """Where a run stands now."""
@@ -210,7 +250,7 @@ class AsyncClient:
 
     async def result(self, workflow: Workflow[Any, Out], *, id: str) -> Out:
         """Waits for a run that has been started, however long it takes, and gives its output. Raises `RunFailed`."""
-        return await self._output(workflow, id, Status("running"))
+        return await self._output(workflow, id, Status("running"), "read")
 
     async def signal(
         self, workflow: Workflow[Any, Any], signal: Signal[T], value: T, *, id: str, signal_id: str | None = None
@@ -230,7 +270,7 @@ class AsyncClient:
     async def query(self, handler: Step[Any, Out], *, key: str) -> Out:
         """Runs a handler as a durable, fresh read."""
         answer = await self._request("GET", f"/v1/queries/{handler.name}/{_segment(key)}")
-        return handler._output_for_clients.read(answer)  # type: ignore[no-any-return]
+        return _read(handler._output_for_clients, answer)  # type: ignore[no-any-return]
 
     async def history(self, workflow: Workflow[Any, Any], *, id: str) -> History:
         """What a run has done, whether or not it has ended. It needs the operator's token."""
@@ -271,13 +311,15 @@ class AsyncClient:
         body = {"input": workflow._input.write(input, 0), "value": signal._codec.write(value, 0)}
         with _id_for("signal_id", signal_id) as signal_id:
             path = f"{_signal_path(workflow, id, signal, signal_id)}/with-start"
-            delivery: Delivery = (await self._request("PUT", path, dumps(body)))["delivery"]
+            delivery: Delivery = (await self._request("PUT", path, dumps(body), purpose="signal-with-start"))[
+                "delivery"
+            ]
         return delivery
 
     async def view(self, workflow: Workflow[Any, Any], view: View[T], *, id: str) -> T | None:
         """What a running workflow has last published, if anything. One that has ended raises `Rejected`."""
         answer = await self._request("GET", f"{_path(workflow, id)}/views/{view.name}")
-        return view._codec_for_clients.read(answer["value"]) if answer["published"] else None
+        return _read(view._codec_for_clients, answer["value"]) if answer["published"] else None
 
     async def put_schedule(
         self, workflow: Workflow[In, Any], input: In, *, id: str, **settings: Unpack[ScheduleSettings]
@@ -318,9 +360,10 @@ class AsyncClient:
         """Does nothing if there is no such schedule. The runs that have started go on."""
         await self._request("DELETE", _schedule_path(workflow, id))
 
-    async def _output(self, workflow: Workflow[Any, Out], id: str, status: Status[Out]) -> Out:
+    async def _output(self, workflow: Workflow[Any, Out], id: str, status: Status[Out], purpose: Purpose) -> Out:
         while status.state == "running":
-            status = _status(workflow, await self._request("GET", f"{_path(workflow, id)}?wait=true", is_wait=True))
+            path = f"{_path(workflow, id)}?wait=true"
+            status = _status(workflow, await self._request("GET", path, purpose=purpose, is_wait=True))
         if status.state != "succeeded":
             raise RunFailed(status)
         if status.leftovers or status.unread_signals:
@@ -328,48 +371,59 @@ class AsyncClient:
             log.warning("`%s` %r has succeeded, and left behind: %s", workflow.name, id, left)
         return status.output  # type: ignore[return-value]
 
-    async def _request(self, method: str, path: str, body: str | None = None, *, is_wait: bool = False) -> Json:
-        await self._turns.acquire()
+    async def _request(
+        self, method: str, path: str, body: str | None = None, *, purpose: Purpose | None = None, is_wait: bool = False
+    ) -> Json:
+        if self._is_closed and purpose != "await-started":
+            raise RuntimeError("this client has been closed")
+        turns, purpose = self._here.turns, purpose or ("read" if method == "GET" else "change")
+        await turns.acquire()
         with contextlib.ExitStack() as turn:
-            turn.callback(self._turns.release)
+            turn.callback(turns.release)
             turn.callback(asyncio.get_running_loop().call_later(_BEGINNING_SECONDS, turn.close).cancel)
-            return await self._insist(method, path, body, is_wait=is_wait)
+            return await self._insist(method, path, body, purpose, is_wait=is_wait)
 
-    async def _insist(self, method: str, path: str, body: str | None, *, is_wait: bool) -> Json:
+    async def _insist(self, method: str, path: str, body: str | None, purpose: Purpose, *, is_wait: bool) -> Json:
         """An ingress holds a wait for a run's end open, so the patience cuts no try of that short."""
         cause, tries, loop = "no answer", 0, asyncio.get_running_loop()
-        deadline, aim = float("inf"), "none"
+        deadline, aim, may_have_acted = float("inf"), "none", False
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(None if is_wait else self._patience):
-                while loop.time() < deadline:
+                while loop.time() < deadline and not self._is_closed:
                     index, tries = self._current, tries + 1
                     base = self._ingress[index]
                     pause = 0.25 if tries % len(self._ingress) == 0 else 0.0
                     try:
                         response = await self._try(base, method, path, body, aim)
-                    except self._silences as error:
-                        cause = f"{base}: {error!r}"
-                    else:
-                        if response.is_success:
+                        is_from_cluster = ANSWER_HEADER in response.headers
+                        if is_from_cluster and response.is_success:
                             return json.loads(response.content)
-                        if needed := _aim_in(response):
+                    except Exception as error:
+                        # Passing any error on would hide that the request may have been sent.
+                        cause = f"{base}: {error!r}"
+                        may_have_acted |= not isinstance(error, self._not_sent)
+                    else:
+                        status, rejection = response.status_code, _rejection(response)
+                        cause = f"{base}: {rejection}{'' if is_from_cluster else ', and not from the cluster'}"
+                        if is_from_cluster and (needed := _aim_in(response)):
                             aim, tries = needed, tries - 1
                             continue
-                        if response.status_code not in (502, 503, 504):
-                            raise _rejection(response)
-                        cause = f"{base}: {_rejection(response)}"
+                        if is_from_cluster and status not in (502, 503, 504):
+                            is_settled = is_settled_by(purpose, status, may_have_acted=may_have_acted)
+                            raise rejection if is_settled else _unavailable(cause)
+                        may_have_acted = True
                         if (asked := response.headers.get("Retry-After", "")).isdecimal():
-                            pause = int(asked)
+                            pause = min(int(asked), self._patience)
                     deadline = min(deadline, loop.time() + self._patience)
                     # Another request may have moved on already.
                     if self._current == index:
                         self._current = (index + 1) % len(self._ingress)
                     await asyncio.sleep(pause * random.uniform(1, 1.25))
-        raise Unavailable(f"the outcome is not known, and the same request may be sent again. The last try met {cause}")
+        raise _unavailable(cause)
 
     async def _try(self, base: str, method: str, path: str, body: str | None, aim: str) -> httpx.Response:
         loop, headers = asyncio.get_running_loop(), {**self._headers, "Tidewater-Aim": aim}
-        sending = asyncio.create_task(self._http.request(method, base + path, content=body, headers=headers))
+        sending = asyncio.create_task(self._here.http.request(method, base + path, content=body, headers=headers))
         try:
             async with asyncio.timeout(_LONGEST_ANSWER_SECONDS):
                 while not sending.done():
@@ -388,14 +442,15 @@ class AsyncClient:
 
     def _probe(self, base: str) -> asyncio.Task[None]:
         async def probe() -> None:
-            with contextlib.suppress(*self._silences):
+            with contextlib.suppress(Exception):
                 async with asyncio.timeout(self._silence):
-                    await self._http.request("GET", f"{base}/healthz")
+                    await self._here.http.request("GET", f"{base}/healthz")
                 self._heard_at[base] = asyncio.get_running_loop().time()
 
-        if base not in self._probes or self._probes[base].done():
-            self._probes[base] = asyncio.create_task(probe())
-        return self._probes[base]
+        probes = self._here.probes
+        if base not in probes or probes[base].done():
+            probes[base] = asyncio.create_task(probe())
+        return probes[base]
 
 
 class Client:
@@ -430,7 +485,7 @@ class Client:
         self.close()
 
     def close(self) -> None:
-        """Other threads' requests that are still open raise `concurrent.futures.CancelledError`."""
+        """Other threads' requests that are still open raise `Unavailable`."""
 
         async def wind_up() -> None:
             others = asyncio.all_tasks() - {asyncio.current_task()}
@@ -534,5 +589,7 @@ class Client:
         future = asyncio.run_coroutine_threadsafe(work, self._loop)
         try:
             return future.result()
+        except concurrent.futures.CancelledError:
+            raise _unavailable("the closing of its client") from None
         finally:
             future.cancel()

@@ -3,10 +3,14 @@
 import contextlib
 import inspect
 import re
+import types
 import typing
 from collections.abc import Callable
 from inspect import Parameter
 from typing import Any
+
+_PLACEHOLDER = re.compile(r"_*(call|ctx|context|)")
+"""A parameter with such a name needs no hint to be given a `Call`."""
 
 
 def hints_of(code: Callable[..., Any]) -> tuple[list[Any], Any]:
@@ -22,23 +26,55 @@ def arity_of(code: Callable[..., Any], shape: str, allowed: tuple[int, ...], *, 
     # A wrapper of the form `(*args, **kwargs)` is given two.
     count = len(kinds) - (Parameter.VAR_KEYWORD in kinds and Parameter.VAR_POSITIONAL not in kinds)
     needs_keyword = any(it.kind is Parameter.KEYWORD_ONLY and it.default is Parameter.empty for it in parameters)
-    if count not in allowed or needs_keyword or not (may_block or inspect.iscoroutinefunction(code)):
+    yields = inspect.isgeneratorfunction(code) or inspect.isasyncgenfunction(code)
+    if count not in allowed or needs_keyword or yields or not (may_block or inspect.iscoroutinefunction(code)):
         raise TypeError(f"`{getattr(code, '__name__', code)}` must be {shape}")
     return count
 
 
-def takes_second(code: Callable[..., Any], kind: type) -> bool:
-    """Whether the second parameter is for an instance of `kind`, and not a setting that should keep its default."""
-    second = list(inspect.signature(code).parameters.values())[1]
-    hint = Any if second.annotation is Parameter.empty else second.annotation
-    # The input's hint may name a class that is not defined yet, and `typing` reads no hints of a `partial`.
+def _hint_of(code: Callable[..., Any], place: int) -> Any:
+    """It is still text if it cannot be looked up yet."""
+    # A hint may name a class that is not defined yet, and `typing` reads no hints of a `partial`.
     with contextlib.suppress(NameError, AttributeError, TypeError):
-        hint = hints_of(code)[0][1]
-    if second.default is Parameter.empty:
-        if hint in (bool, int, float, str, list, dict):
-            name = getattr(code, "__name__", code)
-            raise TypeError(f"`{second.name}`, the second parameter of `{name}`, must be a `{kind.__name__}`")
+        return hints_of(code)[0][place]
+    written = list(inspect.signature(code).parameters.values())[place].annotation
+    return Any if written is Parameter.empty else written
+
+
+def _names(hint: Any, name: str) -> bool:
+    """Whether the hint is the SDK's class of this name, or a union with it."""
+    if isinstance(hint, str):
+        return name in re.split(r"\W", hint)
+    members = typing.get_args(hint) if typing.get_origin(hint) in (typing.Union, types.UnionType) else [hint]
+    return any(getattr(it, "__name__", "") == name and it.__module__.startswith(f"{__package__}.") for it in members)
+
+
+def _refusal(code: Callable[..., Any], parameter: Parameter, name: str) -> TypeError:
+    function = getattr(code, "__name__", code)
+    return TypeError(
+        f"`{parameter.name}`, a parameter of `{function}`, would be given a `{name}`. If it is for that, give it that"
+        " hint. A step or a workflow has one input, so pass several values as a dataclass or a tuple"
+    )
+
+
+def check_first(code: Callable[..., Any], name: str) -> None:
+    """Refuses a function whose first parameter is not for the SDK's class of this name."""
+    hint = _hint_of(code, 0)
+    if (
+        hint not in (Any, object, "Any", "object")
+        and not _names(hint, name)
+        and not getattr(hint, "_is_protocol", False)
+    ):
+        raise _refusal(code, next(iter(inspect.signature(code).parameters.values())), name)
+
+
+def takes_call(code: Callable[..., Any]) -> bool:
+    """Whether the second parameter is for a `Call`, and not a setting that should keep its default."""
+    second, hint = list(inspect.signature(code).parameters.values())[1], _hint_of(code, 1)
+    if second.kind in (Parameter.VAR_POSITIONAL, Parameter.VAR_KEYWORD) or _names(hint, "Call"):
         return True
-    if hint in (Any, object):
-        return second.default is None or isinstance(second.default, kind)
-    return kind in (hint, *typing.get_args(hint)) or (isinstance(hint, str) and kind.__name__ in re.split(r"\W", hint))
+    if hint in (Any, object, "Any", "object") and _PLACEHOLDER.fullmatch(second.name):
+        return second.default in (Parameter.empty, None)
+    if second.default is Parameter.empty:
+        raise _refusal(code, second, "Call")
+    return _names(type(second.default), "Call")

@@ -12,7 +12,7 @@ from datetime import timedelta
 from typing import TYPE_CHECKING, Any, Generic, Protocol, TypeAlias, TypeVar, overload
 
 from ._json import BadValue, Codec, Json, agree_in, taking_whole_floats, whole_key
-from ._parameters import arity_of, hints_of, takes_second
+from ._parameters import arity_of, check_first, hints_of, takes_call
 from ._signal_check import SIGNAL_CHECK, checker, needs_check
 from ._state import Counter, Pool, Row, State, Table
 from ._values import checked_hint, codec_of, later_codec_of
@@ -188,7 +188,7 @@ class Call:
 
     _key: str | None
     idempotency_key: str | None = None
-    """For an idempotent effect: the same in every attempt of this step, and in no other step."""
+    """For an idempotent effect: the same in every attempt of this step and of its retries, and in no other step."""
     after_restore: bool = False
     """For `resolve`: the cluster was restored from a backup, so a call that arrived may have had another input."""
     _queue: list[None] = field(default_factory=list, repr=False, compare=False)
@@ -235,6 +235,7 @@ class Definition:
     signals: list[Signal[Any]] = field(default_factory=list)
     views: list[View[Any]] = field(default_factory=list)
     answer: Codec | None = None
+    has_limit: bool = False
 
     def describe(self) -> Json:
         if self.call:
@@ -269,7 +270,7 @@ Record: TypeAlias = Callable[[State, In, Answer], Awaitable[Out]]
 
 def _outside(function: Callable[..., Any]) -> Code:
     arity = arity_of(function, "a function of an input, and perhaps a `Call`", (1, 2), may_block=True)
-    return Code(function, 2 if arity == 2 and takes_second(function, Call) else 1)
+    return Code(function, 2 if arity == 2 and takes_call(function) else 1)
 
 
 class Elsewhere:
@@ -556,6 +557,8 @@ class Service:
         limit: Limit | None,
     ) -> Step[Any, Any]:
         code = record and Code(record, arity_of(record, "an async function of a state, an input and an answer", (3,)))
+        if record:
+            check_first(record, "State")
         step: Step[Any, Any] = Step(
             self.name, name, lambda: (hints_of(call.function)[0][0], hints_of(record or call.function)[1])
         )
@@ -574,6 +577,7 @@ class Service:
     ) -> Definition:
         first = "a flow" if kind is Workflow else "a state"
         arity = arity_of(function, f"an async function of {first}, and perhaps an input", (1, 2))
+        check_first(function, "Flow" if kind is Workflow else "State")
 
         def types() -> tuple[Any, Any]:
             parameters, result = hints_of(function)
@@ -593,6 +597,7 @@ class Service:
 
     def _define(self, definition: Definition, limit: Limit | None) -> Definition:
         self._reserve(definition.declared.name, limit)
+        definition.has_limit = limit is not None
         return self._definitions.setdefault(definition.declared.name, definition)
 
     def _reserve(self, full_name: str, limit: Limit | None) -> None:

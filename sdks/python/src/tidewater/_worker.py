@@ -123,6 +123,8 @@ class Worker:
         self._dialers: dict[str | None, asyncio.Task[None]] = {}
         self._runs: OrderedDict[tuple[Connection, int], Run] = OrderedDict()
         self._calls: set[asyncio.Task[None]] = set()
+        self._overdue_calls: dict[asyncio.Task[None], tuple[Connection, Callable[[], None] | None]] = {}
+        """Those that run on past their time limits, each with what gives it up if no node awaits it."""
         self._queued_calls: defaultdict[str, list[None]] = defaultdict(list)
         self._alone: _Alone | None = None
         self._slices = Slices()
@@ -171,6 +173,7 @@ class Worker:
         return context
 
     async def _drain(self) -> None:
+        self._give_up_unawaited_calls()
         for connection in list(self._connections):
             if connection.is_welcome:
                 connection.send(0, ("drain",))
@@ -283,6 +286,26 @@ class Worker:
             connection.loop.call_soon(alone.go_on)
         alone.is_stopped, alone.go_on = False, None
 
+    def _note_overdue(self, connection: Connection, id: int) -> None:
+        """Such a call may never end, so it neither runs alone nor keeps another request from doing so."""
+        if self._begun_alone(connection, id):
+            self._alone = None
+        self._move_alone()
+        if self._is_stopping:
+            self._give_up_unawaited_calls()
+
+    def _give_up_unawaited_calls(self) -> None:
+        for task, (_, give_up) in list(self._overdue_calls.items()):
+            if give_up:
+                give_up()
+                task.cancel()
+
+    def _count_open_work(self) -> int:
+        """A call counts even if its connection has closed, but not once it is overdue."""
+        calls = len(self._calls) - len(self._overdue_calls)
+        overdue = sum(it in self._connections for it, _ in self._overdue_calls.values())
+        return calls + sum(len(it.open) for it in self._connections) - overdue
+
     def _move_alone(self) -> None:
         """Begins the request that must run alone once no other is open, and ends its turn once it is over."""
         alone = self._alone
@@ -292,7 +315,7 @@ class Worker:
             # The node blames this request for any death before its reply, so that must leave before other code runs.
             alone.connection.flush()
             self._alone = None
-        elif alone.owes_begun and not self._calls and sum(len(it.open) for it in self._connections) == 1:
+        elif alone.owes_begun and self._count_open_work() == 1:
             alone.owes_begun = False
             alone.connection.send(alone.id, ("begun",))
             alone.connection.flush()

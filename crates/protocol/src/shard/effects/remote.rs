@@ -148,8 +148,14 @@ impl Effects {
         executor: &mut Executor,
         context: &mut Context,
     ) -> Option<Then> {
-        let step = *self.tickets.get(&ticket).filter(|_| reply.is_final())?;
+        let step = *self.tickets.get(&ticket)?;
         let call = self.open.get_mut(&step).expect("a call stays open until its answer is logged");
+        if let Reply::Message { message: ToNode::Overdue { why, .. }, .. } = &reply {
+            call.last_error = Some(Unclear::because(&**why).to_string());
+        }
+        if !reply.is_final() {
+            return None;
+        }
         let effect = next_hop(&call.chain).handler;
         let (failure, not_before) = match reply {
             Reply::Message { message: ToNode::Failed { failure, .. }, .. } => {

@@ -142,3 +142,24 @@ fn a_worker_that_answers_busy_is_asked_again_after_a_pause() {
     rig.wait(40 * MILLISECOND);
     rig.expect_frame(json!(["step", 1]));
 }
+
+#[test]
+fn an_overdue_call_keeps_its_place_and_is_awaited_only_if_its_worker_says_so() {
+    for is_awaited in [true, false] {
+        let mut rig = Rig::new();
+        rig.connect("old", 2, false);
+        let call = rig.send(AT_MOST_ONCE, 1).unwrap();
+        rig.send(AT_MOST_ONCE, 2).unwrap();
+        let frames = rig.take_frames();
+        rig.wait(60 * SECOND);
+        frames.iter().for_each(|&(worker, id, _)| rig.say(worker, id, json!(["overdue", "late", is_awaited])));
+        rig.wait(600 * SECOND);
+        let is_unknown = |(_, reply): &(Ticket, String)| reply.to_lowercase().contains("unknown");
+        assert_eq!(rig.replies.drain(..).filter(is_unknown).count(), if is_awaited { 0 } else { 2 });
+        assert_eq!(rig.send(AT_MOST_ONCE, 3), None);
+
+        rig.say(frames[0].0, frames[0].1, json!(["answer", 7]));
+        assert_eq!(rig.replies.iter().any(|(ticket, _)| *ticket == call), is_awaited);
+        assert!(rig.send(AT_MOST_ONCE, 3).is_some());
+    }
+}

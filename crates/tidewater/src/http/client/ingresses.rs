@@ -29,7 +29,10 @@ use tokio::{
 };
 use tokio_rustls::TlsConnector;
 
-use super::HttpError;
+use super::{
+    HttpError,
+    verdicts::{Purpose, is_from_cluster},
+};
 use crate::{
     Error,
     http::clients_aim,
@@ -84,8 +87,14 @@ impl Ingresses {
         Ok(Ingresses { all, current: AtomicUsize::new(0), authorization })
     }
 
-    pub async fn send(&self, method: Method, path: &str, body: Bytes, patience: Duration) -> Result<Bytes, HttpError> {
-        let (mut cause, mut tries) = ("no answer".to_owned(), 0);
+    pub async fn send(
+        &self,
+        (method, purpose): (Method, Purpose),
+        path: &str,
+        body: Bytes,
+        patience: Duration,
+    ) -> Result<Bytes, HttpError> {
+        let (mut cause, mut tries, mut may_have_acted) = ("no answer".to_owned(), 0, false);
         let mut aim = HeaderValue::from_static(clients_aim::NO_AIM);
         let trying = async {
             loop {
@@ -98,21 +107,30 @@ impl Ingresses {
                 let request = request.body(body.clone().into()).map_err(|why| HttpError::NotSent(why.to_string()))?;
                 tries += 1;
                 let mut pause = if tries % self.all.len() == 0 { PAUSE_AFTER_A_ROUND } else { Duration::ZERO };
-                match timeout(LONGEST_ANSWER, ingress.exchange(request)).await.unwrap_or_else(|late| Err(late.into())) {
+                let mut is_sent = false;
+                let answer = timeout(LONGEST_ANSWER, ingress.exchange(request, &mut is_sent)).await;
+                match answer.unwrap_or_else(|late| Err(late.into())) {
+                    Ok(response) if !is_from_cluster(&response) => {
+                        cause = format!("{}: {}, and not from the cluster", ingress.url, response.status());
+                        pause = retry_after(&response).unwrap_or(pause);
+                    }
                     Ok(response) if response.status().is_success() => return Ok(response.into_body()),
                     Ok(response) if let Some(needed) = clients_aim::demanded_by(response.status(), response.body()) => {
                         (aim, tries) = (needed, tries - 1);
                         continue;
                     }
-                    Ok(response) if !matches!(response.status().as_u16(), 502..=504) => {
-                        return Err(rejection(&response));
-                    }
                     Ok(response) => {
-                        cause = format!("{}: {}", ingress.url, rejection(&response));
+                        let (status, rejection) = (response.status().as_u16(), rejection(&response));
+                        cause = format!("{}: {rejection}", ingress.url);
+                        if !matches!(status, 502..=504) {
+                            let is_settled = purpose.is_settled_by(status, may_have_acted);
+                            return Err(if is_settled { rejection } else { HttpError::Unavailable(cause.clone()) });
+                        }
                         pause = retry_after(&response).unwrap_or(pause);
                     }
                     Err(error) => cause = format!("{}: {error}", ingress.url),
                 }
+                may_have_acted |= is_sent;
                 // Another request may have moved on already.
                 self.current.compare_exchange(index, (index + 1) % self.all.len(), Relaxed, Relaxed).ok();
                 sleep(pause.mul_f64(1.0 + f64::from(getrandom::u32().unwrap_or(0) % 250) / 1000.0)).await;
@@ -137,8 +155,9 @@ impl Ingress {
     }
 
     /// Dropping this resets the stream, so that the ingress stops acting on a try that has been given up.
-    async fn exchange(&self, request: Request<Body>) -> Result<Response<Bytes>, BoxError> {
+    async fn exchange(&self, request: Request<Body>, is_sent: &mut bool) -> Result<Response<Bytes>, BoxError> {
         let connection = timeout(2 * SILENCE, self.connection()).await??;
+        *is_sent = true;
         let (head, body) = SendRequest::clone(&connection).send_request(request).await?.into_parts();
         Ok(Response::from_parts(head, to_bytes(Body::new(body), usize::MAX).await?))
     }
@@ -170,7 +189,6 @@ fn retry_after(response: &Response<Bytes>) -> Option<Duration> {
 }
 
 fn rejection(response: &Response<Bytes>) -> HttpError {
-    // A proxy's error page is not JSON.
     let problem: serde_json::Value = serde_json::from_slice(response.body()).unwrap_or_default();
     let detail = problem["detail"].as_str().or(response.status().canonical_reason()).unwrap_or_default().into();
     match response.status().as_u16() {

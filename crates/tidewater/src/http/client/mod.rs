@@ -3,6 +3,7 @@
 mod ingresses;
 mod schedules;
 mod status;
+mod verdicts;
 
 use std::{path::Path, sync::Arc, time::Duration};
 
@@ -12,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use tidewater_protocol::value;
 
-use self::ingresses::Ingresses;
+use self::{ingresses::Ingresses, verdicts::Purpose};
 pub use self::{
     schedules::HttpSchedule,
     status::{RunState, Status},
@@ -28,6 +29,7 @@ const PATIENCE: Duration = Duration::from_secs(30);
 /// Starts, signals and reads [exposed](super::Api) workflows. It needs a tokio runtime, and clones share their connections.
 ///
 /// Every request is safe to repeat, so it goes to the next ingress if one fails, answers 503, or is silent for two seconds.
+/// So it does if a proxy answers by itself.
 #[derive(Clone)]
 pub struct HttpClient {
     ingresses: Arc<Ingresses>,
@@ -41,7 +43,7 @@ pub enum HttpError {
     /// The run has failed or was cancelled. If it is in doubt, do not just run it again under another id.
     #[error("{}", .0.state.describe())]
     RunFailed(Status<()>),
-    /// No ingress answered in time. The text is what the last try met.
+    /// No ingress answered in time, or one refused after an earlier try may have acted. The text is what the last try met.
     #[error("the outcome is not known, and the same request may be sent again. The last try met {0}")]
     Unavailable(String),
     /// The id has another input, or the signal's id another value.
@@ -85,8 +87,8 @@ impl HttpClient {
         id: &str,
         input: &Input,
     ) -> Result<Output, HttpError> {
-        let status = Status::parse(&self.send_and_wait(Method::PUT, path_of(workflow, id)?, encode(input)?).await?)?;
-        self.output(workflow, id, status).await
+        let answer = self.send_and_wait((Method::PUT, Purpose::Start), path_of(workflow, id)?, encode(input)?).await?;
+        self.output(workflow, id, Status::parse(&answer)?, Purpose::AwaitStarted).await
     }
 
     /// Like [`run`](Self::run), but returns once the start is durable.
@@ -96,7 +98,8 @@ impl HttpClient {
         id: &str,
         input: &Input,
     ) -> Result<Status<Output>, HttpError> {
-        Status::parse(&self.send(Method::PUT, path_of(workflow, id)? + "?wait=false", encode(input)?).await?)
+        let path = path_of(workflow, id)? + "?wait=false";
+        Status::parse(&self.ingresses.send((Method::PUT, Purpose::Start), &path, encode(input)?, self.patience).await?)
     }
 
     /// Where a run stands now.
@@ -114,7 +117,7 @@ impl HttpClient {
         workflow: &Workflow<Input, Output>,
         id: &str,
     ) -> Result<Output, HttpError> {
-        self.output(workflow, id, self.wait(workflow, id).await?).await
+        self.output(workflow, id, self.wait(workflow, id, Purpose::Read).await?, Purpose::Read).await
     }
 
     /// Sends a signal. A run takes one of each kind for each `signal_id`.
@@ -141,11 +144,8 @@ impl HttpClient {
         value: &V,
     ) -> Result<Delivery, HttpError> {
         let path = format!("{}/signals/{}/{}/with-start", path_of(workflow, id)?, signal.name(), segment(signal_id)?);
-        delivery(
-            &self
-                .send(Method::PUT, path, wrap(&WithStart { input: as_field(input)?, value: as_field(value)? }))
-                .await?,
-        )
+        let body = wrap(&WithStart { input: as_field(input)?, value: as_field(value)? });
+        delivery(&self.ingresses.send((Method::PUT, Purpose::SignalWithStart), &path, body, self.patience).await?)
     }
 
     /// What a running workflow has last published as this view, if anything. One that has ended is rejected.
@@ -197,8 +197,11 @@ impl HttpClient {
         &self,
         workflow: &Workflow<Input, Output>,
         id: &str,
+        purpose: Purpose,
     ) -> Result<Status<Output>, HttpError> {
-        Status::parse(&self.send_and_wait(Method::GET, path_of(workflow, id)? + "?wait=true", Bytes::new()).await?)
+        Status::parse(
+            &self.send_and_wait((Method::GET, purpose), path_of(workflow, id)? + "?wait=true", Bytes::new()).await?,
+        )
     }
 
     async fn output<Input: Value, Output: Value>(
@@ -206,12 +209,13 @@ impl HttpClient {
         workflow: &Workflow<Input, Output>,
         id: &str,
         mut status: Status<Output>,
+        purpose: Purpose,
     ) -> Result<Output, HttpError> {
         loop {
             let Status { state, rollbacks, leftovers } = status;
             let state = match state {
                 RunState::Running => {
-                    status = self.wait(workflow, id).await?;
+                    status = self.wait(workflow, id, purpose).await?;
                     continue;
                 }
                 RunState::Succeeded(output) => {
@@ -228,13 +232,14 @@ impl HttpClient {
     }
 
     /// An ingress that is well answers such a request only after its own wait for the run's end.
-    async fn send_and_wait(&self, method: Method, path: String, body: Bytes) -> Result<Bytes, HttpError> {
+    async fn send_and_wait(&self, kind: (Method, Purpose), path: String, body: Bytes) -> Result<Bytes, HttpError> {
         const INGRESS_WAITS: Duration = Duration::from_secs(5);
-        self.ingresses.send(method, &path, body, self.patience.saturating_add(INGRESS_WAITS)).await
+        self.ingresses.send(kind, &path, body, self.patience.saturating_add(INGRESS_WAITS)).await
     }
 
     async fn send(&self, method: Method, path: String, body: Bytes) -> Result<Bytes, HttpError> {
-        self.ingresses.send(method, &path, body, self.patience).await
+        let purpose = Purpose::of(&method);
+        self.ingresses.send((method, purpose), &path, body, self.patience).await
     }
 }
 

@@ -777,12 +777,14 @@ var Failure = class extends Error {
   name = "Failure";
   kind;
   keepWrites;
+  newKey;
   /** Whether some of the work may have been done all the same. */
   inDoubt = false;
   constructor(reason, options2 = {}) {
     super(reason, options2);
     this.kind = options2.retryable ? "retryable" : "terminal";
     this.keepWrites = options2.keepWrites ?? false;
+    this.newKey = options2.newKey ?? false;
   }
   get reason() {
     return this.message;
@@ -810,6 +812,7 @@ function toWire(failure) {
   const wire = { kind: failure.kind, reason: shorten(failure.reason) };
   if (failure.inDoubt) wire.in_doubt = true;
   if (failure.keepWrites) wire.keep_writes = true;
+  if (failure.newKey) wire.new_key = true;
   return wire;
 }
 function failureIn(error) {
@@ -852,6 +855,7 @@ function afterTurns(turns, callback) {
 var LONGEST_TIMER_MS = 2 ** 31 - 1;
 var MOST_QUEUED = 16;
 var MOST_QUEUED_AT_A_STANDSTILL = 4;
+var ABORT_MS = 100;
 var Details = class {
   constructor(key, detail, aborter, queued) {
     this.queued = queued;
@@ -865,17 +869,30 @@ var Details = class {
   afterRestore;
   #key;
   #aborter;
+  #hasGivenSignal = false;
   get key() {
     if (this.#key !== null) return wholeKey(this.#key);
     throw new Error("the step's key is not known, since its run was killed while it was paused");
   }
   /** Making a signal costs more than the rest of a call, so one is made only for code that uses it. */
   get signal() {
+    this.#hasGivenSignal = true;
     return this.#aborter.signal;
+  }
+  /** A function that has taken this for a second input must not send it anywhere. */
+  toJSON() {
+    throw new TypeError("the second parameter of `call` and `resolve` is a `Call`, and no input");
+  }
+  [Symbol.toPrimitive]() {
+    return this.toJSON();
+  }
+  /** Code that has caught its abort may answer without having heard from the external system. */
+  get isInterrupted() {
+    return this.#hasGivenSignal && this.#aborter.signal.aborted;
   }
 };
 function attempt2(connection, id, [verb, name, key, sent, limit, detail]) {
-  const { definitions, logger, calls, queuedCalls } = connection.host;
+  const { definitions, logger, calls, overdueCalls, queuedCalls } = connection.host;
   const definition = definitions.get(name);
   const kind = verb === "call" && detail !== null ? "idempotent" : "at-most-once";
   if (definition?.settings.kind !== kind) {
@@ -899,6 +916,7 @@ function attempt2(connection, id, [verb, name, key, sent, limit, detail]) {
   const call = new Details(key, detail, aborter, (wait) => countWhile(wait, queuedCalls, name));
   const end = (reply) => {
     clearTimeout(timer);
+    overdueCalls.delete(giveUp);
     if (calls.delete(giveUp)) connection.finish(id, reply);
   };
   const giveUp = (why) => {
@@ -906,9 +924,22 @@ function attempt2(connection, id, [verb, name, key, sent, limit, detail]) {
     aborter.abort(new Abandoned(why));
   };
   const late = `\`${name}\` passed its time limit of ${limit} ms`;
-  const timer = setTimeout(giveUp, Math.min(limit, LONGEST_TIMER_MS), late);
+  const tellOfDelay = () => {
+    const isAwaited = verb === "resolve" || kind === "idempotent" || definition.hasLimit === true;
+    const why = `${late}, and its code is still running`;
+    logger.warn(`${why}. Pass \`call.signal\` on to its client`);
+    connection.send(id, ["overdue", why, isAwaited]);
+    connection.host.noteOverdue(giveUp, { connection, id, isAwaited });
+  };
+  const stop = () => {
+    timer = setTimeout(tellOfDelay, ABORT_MS);
+    aborter.abort(new Abandoned(late));
+  };
+  let timer = setTimeout(stop, Math.min(limit, LONGEST_TIMER_MS));
   calls.add(giveUp);
-  void replyOf(definition, () => definition[verb]?.(input, call), logger).then(end);
+  void replyOf(definition, () => definition[verb]?.(input, call), logger).then((reply) => {
+    end(call.isInterrupted ? ["unclear", late] : reply);
+  });
 }
 async function countWhile(wait, counts, name) {
   const add3 = (change) => void counts.set(name, (counts.get(name) ?? 0) + change);
@@ -1011,6 +1042,53 @@ var SignalCheck = class {
     }
   }
 };
+
+// ../../../../sdks/typescript/src/signatures.ts
+var ONE_INPUT = "A step or a workflow has one input, so pass several values as an object";
+var OF_A_CALL = "key|signal|queued|idempotencyKey|afterRestore";
+var PLACEHOLDER = /^(_.*|..?|.*(call|ctx|context|opt(ion)?s))$/i;
+var NOT_JSON = /* @__PURE__ */ new Set(["date", "map", "set", "symbol", "function", "promise", "file", "nan"]);
+function checkedCode(name, code, most) {
+  if (typeof code !== "function") throw new TypeError(`\`${name}\` needs a function`);
+  if (/Generator/.test(code.constructor.name)) throw new TypeError(`\`${name}\` cannot be a generator`);
+  if (code.length > most)
+    throw new TypeError(`\`${name}\` has ${code.length} parameters, and gets ${most}. ${ONE_INPUT}`);
+  return code;
+}
+function secondParameter(source) {
+  const list = /^[^(=]*\(((?:[^()]|\([^()]*\))*)\)/.exec(source)?.[1] ?? "";
+  return /^\s*(?:[\w$]+|\{.*\}|\[.*\])\s*,\s*([\w$]+)\s*,?\s*$/s.exec(list)?.[1];
+}
+function checkedOutside(name, code) {
+  const checked = checkedCode(name, code, 2);
+  const source = Function.prototype.toString.call(checked);
+  const second = secondParameter(source);
+  if (!second || PLACEHOLDER.test(second)) return checked;
+  if (new RegExp(`${second.replaceAll("$", "\\$")}\\??\\.(${OF_A_CALL})\\b`).test(source)) return checked;
+  throw new TypeError(
+    `\`${second}\`, a parameter of \`${name}\`, would be given a \`Call\`. If it is for that, name it \`call\`. ${ONE_INPUT}`
+  );
+}
+function partThatIsNoJson(schema, seen = /* @__PURE__ */ new Set()) {
+  const definition = schema?._zod?.def;
+  if (!definition || seen.has(schema)) return void 0;
+  seen.add(schema);
+  if (NOT_JSON.has(definition.type)) return definition.type;
+  const { shape, items, element, valueType, innerType } = definition;
+  const parts = [
+    ...Object.values(shape ?? {}),
+    ...items ?? [],
+    element,
+    valueType,
+    innerType
+  ];
+  return parts.map((part) => partThatIsNoJson(part, seen)).find(Boolean);
+}
+function checkResult(name, schema) {
+  const type = partThatIsNoJson(schema);
+  if (type)
+    throw new TypeError(`the result of \`${name}\` has a ${type}, which JSON cannot hold. Use a string or an array`);
+}
 
 // ../../../../sdks/typescript/src/state.ts
 var LARGEST_AMOUNT = 2n ** 63n - 1n;
@@ -1364,10 +1442,6 @@ function checkOptions(name, options2, known) {
   const unknown = Object.keys(options2).find((it) => !known.includes(it));
   if (unknown) throw new TypeError(`\`${name}\` has no option \`${unknown}\`; it takes ${known.join(", ")}`);
 }
-function checkedCode(name, code) {
-  if (typeof code === "function") return code;
-  throw new TypeError(`\`${name}\` needs a function`);
-}
 var Elsewhere = class {
   name;
   constructor(name) {
@@ -1435,20 +1509,21 @@ var Service = class {
       reads_outside: Boolean(options2.readsOutside),
       time_limit_ms: positive("timeLimitMs", options2.timeLimitMs)
     };
-    this.#define({ ...step, section: "handlers", settings, code: checkedCode(name, third ?? second) }, options2.limit);
+    this.#define(
+      { ...step, section: "handlers", settings, code: checkedCode(name, third ?? second, 2) },
+      options2.limit
+    );
     return step;
   }
   workflow(name, second, third) {
     const options2 = third ? second : {};
     checkOptions(name, options2, ["input", "output", "limit", "expose", "signals", "views"]);
-    const workflow = this.#names.workflow(name, options2);
+    const code = checkedCode(name, third ?? second, 2);
+    const workflow = { ...this.#names.workflow(name, options2), takesNoInput: code.length < 2 && !options2.input };
     const signals = Object.fromEntries((options2.signals ?? []).map((it) => [it.name, describe(it.schema)]));
     const views = options2.views?.map((it) => [it.name, describe(it.schema)]);
     const settings = { exposed: Boolean(options2.expose), signals, ...views && { views: Object.fromEntries(views) } };
-    this.#define(
-      { ...workflow, section: "workflows", settings, code: checkedCode(name, third ?? second) },
-      options2.limit
-    );
+    this.#define({ ...workflow, section: "workflows", settings, code }, options2.limit);
     for (const it of options2.signals ?? []) this.#signalCheck.add(name, it.name, it.schema, signals[it.name] ?? {});
     if (this.#signalCheck.isNeeded && !this.definitions.has(`${this.name}/${SIGNAL_CHECK}`)) {
       this.handler(SIGNAL_CHECK, (_, asked) => this.#signalCheck.answer(asked));
@@ -1459,7 +1534,7 @@ var Service = class {
   atMostOnce(name, effect) {
     checkOptions(name, effect, [...EFFECT_OPTIONS, "resolve"]);
     const settings = { kind: "at-most-once", attempts: null, deadline_ms: null, may_repeat_after_restore: false };
-    return this.#effect(name, effect, checkedCode("resolve", effect.resolve), settings);
+    return this.#effect(name, effect, checkedOutside("resolve", effect.resolve), settings);
   }
   /** An effect whose outside drops repeated calls by a key. */
   idempotent(name, effect) {
@@ -1485,6 +1560,7 @@ var Service = class {
   }
   #effect(name, effect, resolve2, settings) {
     const step = this.#names.step(name, effect);
+    for (const schema of [effect.answer, effect.output]) checkResult(name, schema);
     this.#define(
       {
         ...step,
@@ -1495,8 +1571,8 @@ var Service = class {
           small_results: Boolean(effect.smallResults),
           time_limit_ms: positive("timeLimitMs", effect.timeLimitMs)
         },
-        code: effect.record && checkedCode("record", effect.record),
-        call: checkedCode("call", effect.call),
+        code: effect.record && checkedCode("record", effect.record, 3),
+        call: checkedOutside("call", effect.call),
         resolve: resolve2,
         answer: effect.answer ?? (effect.record ? void 0 : effect.output)
       },
@@ -1506,7 +1582,7 @@ var Service = class {
   }
   #define(definition, limit) {
     this.#reserve(definition.name, limit);
-    this.definitions.set(definition.name, definition);
+    this.definitions.set(definition.name, { ...definition, hasLimit: limit !== void 0 });
   }
   #reserve(fullName, limit) {
     const name = fullName.slice(this.name.length + 1);
@@ -1588,8 +1664,9 @@ import net2 from "node:net";
 import { setTimeout as sleep2 } from "node:timers/promises";
 import tls from "node:tls";
 
-// ../../../../sdks/typescript/src/flow.ts
-import { createHash } from "node:crypto";
+// ../../../../sdks/typescript/src/ambient.ts
+import crypto from "node:crypto";
+import { syncBuiltinESMExports } from "node:module";
 
 // ../../../../sdks/typescript/src/context.ts
 import { promiseHooks } from "node:v8";
@@ -1715,6 +1792,76 @@ function resultsIn(promise) {
 }
 function addResults(promise, results) {
   add2(promise[CONTEXT], results);
+}
+
+// ../../../../sdks/typescript/src/ambient.ts
+var OWN = "";
+var SDK = new URL(".", import.meta.url).href;
+function fractionOf(draw) {
+  return Number(draw.readBigUInt64BE() >> 11n) / 2 ** 53;
+}
+function uuidOf(draw) {
+  draw.writeUInt8(draw.readUInt8(6) & 15 | 64, 6);
+  draw.writeUInt8(draw.readUInt8(8) & 63 | 128, 8);
+  return draw.toString("hex", 0, 16).replace(/(.{8})(.{4})(.{4})(.{4})/, "$1-$2-$3-$4-");
+}
+function runningWorkflow() {
+  const run = currentContext()?.owner.run;
+  return run?.isRunningCode ? run : void 0;
+}
+function packageCalling(guard) {
+  const { prepareStackTrace, stackTraceLimit } = Error;
+  const holder = {};
+  Error.stackTraceLimit = 3;
+  Error.prepareStackTrace = (_, sites) => sites.map((site) => site.getFileName()).find(Boolean) ?? "";
+  Error.captureStackTrace(holder, guard);
+  const file = holder.stack ?? "";
+  Object.assign(Error, { prepareStackTrace, stackTraceLimit });
+  if (file.startsWith("node:") || file.startsWith(SDK)) return void 0;
+  return /.*node_modules[/\\]((?:@[^/\\]+[/\\])?[^/\\]+)/.exec(file)?.[1] ?? OWN;
+}
+function replace(owner, name, standIn) {
+  const real = Reflect.get(owner, name);
+  function guard(...parameters) {
+    const run = runningWorkflow();
+    return (run && standIn(run, () => packageCalling(guard), parameters)) ?? real.apply(this, parameters);
+  }
+  Object.defineProperty(owner, name, { value: Object.assign(guard, real), writable: true, configurable: true });
+}
+function steadyClock(read2) {
+  return (run, caller, parameters) => caller() === OWN ? read2(run.time, parameters) : void 0;
+}
+function replaceClocks() {
+  replace(Date, "now", (run) => run.time);
+  globalThis.Date = Date.prototype.constructor = new Proxy(Date, {
+    apply: (native) => new native(native.now()).toString(),
+    construct: (native, parameters, target) => Reflect.construct(native, parameters.length ? parameters : [native.now()], target)
+  });
+  replace(performance, "now", steadyClock(Number));
+  replace(
+    process.hrtime,
+    "bigint",
+    steadyClock((time) => BigInt(time) * 1000000n)
+  );
+}
+function drawing(convert) {
+  return (run, caller) => {
+    const name = caller();
+    return name === void 0 ? void 0 : convert(run.drawFor(name));
+  };
+}
+function refuseSecret() {
+  throw new Error("a workflow cannot make a secret, since no replay could repeat it. Make it in a handler");
+}
+function replaceClocksAndDraws() {
+  replaceClocks();
+  replace(Math, "random", drawing(fractionOf));
+  for (const owner of [crypto, crypto.webcrypto]) replace(owner, "randomUUID", drawing(uuidOf));
+  for (const name of ["randomBytes", "randomInt", "randomFill", "randomFillSync"]) {
+    replace(crypto, name, drawing(refuseSecret));
+  }
+  replace(crypto.webcrypto, "getRandomValues", drawing(refuseSecret));
+  syncBuiltinESMExports();
 }
 
 // ../../../../sdks/typescript/src/branch.ts
@@ -2038,6 +2185,10 @@ function wrapCombinators() {
   }
 }
 
+// ../../../../sdks/typescript/src/run.ts
+import { AsyncResource as AsyncResource2 } from "node:async_hooks";
+import { createHash } from "node:crypto";
+
 // ../../../../sdks/typescript/src/additions.ts
 var ADDED = "+";
 function textFor(sent, filled) {
@@ -2052,9 +2203,6 @@ function valueFrom(sent, text) {
   const parts = new Map(parse(text.slice(ADDED.length)));
   return withParts(copy(sent, null), [...parts.keys()], (path) => parts.get(path));
 }
-
-// ../../../../sdks/typescript/src/run.ts
-import { AsyncResource as AsyncResource2 } from "node:async_hooks";
 
 // ../../../../sdks/typescript/src/pinned.ts
 import { deserialize as deserialize2, serialize as serialize2 } from "node:v8";
@@ -2147,9 +2295,10 @@ var SEPARATE_BRANCHES = "tidewater.branches";
 var READING = "tidewater.read ";
 var PINNED = "tidewater.pinned ";
 var Run = class {
-  constructor(name, logger, journaledPatches, begin2) {
+  constructor(name, logger, seed, journaledPatches, begin2) {
     this.name = name;
     this.logger = logger;
+    this.seed = seed;
     this.#journaledPatches = journaledPatches;
     this.#begin = begin2;
     for (const patch of journaledPatches.filter((it) => it.startsWith(READING) || it.startsWith(PINNED))) {
@@ -2159,6 +2308,7 @@ var Run = class {
   }
   name;
   logger;
+  seed;
   root = new Branch(this);
   /** The results that several pieces of code have awaited. */
   sharedResults = 0n;
@@ -2168,6 +2318,11 @@ var Run = class {
   isOver = false;
   unfit;
   #isActive = false;
+  #isReading = false;
+  #draws = 0;
+  /** By package, so that a library which draws only now and then, as a tracer does, shifts nobody else's. */
+  #otherDraws;
+  #hasUntoldDraws = false;
   #commands = [];
   #number = 0;
   #begin;
@@ -2182,11 +2337,37 @@ var Run = class {
   #journaledPatches;
   #readings;
   #patches;
+  /** Whether the code in this run's context is the workflow's own, and so will be replayed. */
+  get isRunningCode() {
+    return this.#isActive && !this.#isReading;
+  }
+  /** The flow's next random bytes. */
+  draw() {
+    this.checkActive();
+    this.#hasUntoldDraws = true;
+    return createHash("sha256").update(`${this.seed}:${this.#draws++}`).digest();
+  }
+  /** The next random bytes for a package that has asked the platform. */
+  drawFor(name) {
+    const draws = this.#otherDraws ??= /* @__PURE__ */ new Map();
+    const count = (draws.get(name) ?? 0) + 1;
+    draws.set(name, count);
+    this.#hasUntoldDraws ||= name === OWN;
+    return createHash("sha256").update(`${this.seed}:${name}:${count}`).digest();
+  }
+  read(number, schema, sent) {
+    this.#isReading = true;
+    try {
+      return this.#read(number, schema, sent);
+    } finally {
+      this.#isReading = false;
+    }
+  }
   /**
    * Journals a reading that a replay might not repeat: one with a default that is random or comes from the clock, or one
    * with `undefined`, which earlier nodes and SDKs take for null.
    */
-  read(number, schema, sent) {
+  #read(number, schema, sent) {
     const [journaled, pinned] = [READING, PINNED].map((kind) => this.#readings?.get(`${kind}${number}`));
     if (journaled !== void 0) return withPinned(read(schema, valueFrom(sent, journaled)), pinned);
     if (this.isReplaying || pinned !== void 0) {
@@ -2238,6 +2419,10 @@ var Run = class {
         if (this.#waits.size === 0) this.pause(`\`${this.name}\` waits for something that is not from its flow`);
         const endsReplay = decisions.length === activations.length - 2;
         if (endsReplay && this.#journaledPatches.includes(SEPARATE_BRANCHES)) this.separatesBranches();
+        if (this.#hasUntoldDraws && !this.isOver) {
+          this.#commands.unshift(["drew", this.#draws, this.#otherDraws?.get(OWN) ?? 0]);
+          this.#hasUntoldDraws = false;
+        }
         decisions.push(this.#commands);
         this.#commands = [];
       }
@@ -2382,6 +2567,7 @@ var Run = class {
 // ../../../../sdks/typescript/src/flow.ts
 var SHIELDED = 1;
 var ACCOUNTED_FOR = 2;
+var JOINING = 4;
 var ENDLESS = 2 ** 32 - 1;
 function wholeMilliseconds(span) {
   if (typeof span !== "number" || Number.isNaN(span)) throw new RangeError(`${span} is not a number of milliseconds`);
@@ -2396,6 +2582,14 @@ function written(name, schema, input) {
 }
 function split(rest) {
   return [rest.length > 1 ? rest[0] : null, rest.at(-1) ?? {}];
+}
+function isOptions({ name, takesNoInput }, argument) {
+  const names = typeof argument === "object" && argument !== null ? Object.keys(argument) : [];
+  if (names.length === 0 || names.some((it) => it !== "id" && it !== "join")) return false;
+  if (takesNoInput === true || name === void 0) return true;
+  throw new TypeError(
+    `this could be the input of \`${name}\` or its options. Give both: \`input, {}\` or \`null, { id }\``
+  );
 }
 function checkStep(step, key) {
   if (step?.kind !== "step") {
@@ -2517,13 +2711,13 @@ var Flow = class _Flow {
       permit.giveUp?.(false);
     }
   }
-  /** Starts a workflow, or joins the one with this id and input, and waits for its end. */
+  /** Starts a workflow, and waits for its end. */
   child(workflow, ...rest) {
-    return this.#run.open("child", this.#childDetails(workflow, split(rest)), workflow.name, workflow.output);
+    return this.#run.open("child", this.#childDetails(workflow, rest), workflow.name, workflow.output);
   }
   /** Like `child`, but waits only until the workflow has started, and never cancels it. */
   spawn(workflow, ...rest) {
-    return this.#run.open("spawn", this.#childDetails(workflow, split(rest)), workflow.name);
+    return this.#run.open("spawn", this.#childDetails(workflow, rest), workflow.name);
   }
   /**
    * Like `Promise.race`, but gives up the losers. A timer is withdrawn, a wait for a signal takes none, and a child is
@@ -2549,16 +2743,16 @@ var Flow = class _Flow {
   now() {
     return new Date(this.#run.time);
   }
-  /** A number from 0 up to 1, which is the same in a replay. It is not fit for secrets. */
+  /**
+   * A number from 0 up to 1, which is the same in a replay. It is not fit for secrets. To add or remove a draw needs a
+   * patch, as it does for a step.
+   */
   random() {
-    return Number(this.#draw().readBigUInt64BE() >> 11n) / 2 ** 53;
+    return fractionOf(this.#run.draw());
   }
   /** A random UUID, which is the same in a replay. */
   uuid() {
-    const bytes = this.#draw();
-    bytes.writeUInt8(bytes.readUInt8(6) & 15 | 64, 6);
-    bytes.writeUInt8(bytes.readUInt8(8) & 63 | 128, 8);
-    return bytes.toString("hex", 0, 16).replace(/(.{8})(.{4})(.{4})(.{4})/, "$1-$2-$3-$4-");
+    return uuidOf(this.#run.draw());
   }
   /** Whether the run has been cancelled, so that waits and new steps throw `Cancelled`. */
   get isCancelled() {
@@ -2593,12 +2787,16 @@ var Flow = class _Flow {
   retirePatch(name) {
     this.#run.patch(checkedName(name), { mayBeNew: true, isRequired: false });
   }
-  #draw() {
-    this.#run.checkActive();
-    return createHash("sha256").update(`${this.#shared.seed}:${this.#shared.draws++}`).digest();
-  }
-  #childDetails(workflow, [input, { id }]) {
-    return [this.#flags, workflow.name, checkedText(id), written(workflow.name, workflow.input, input)];
+  #childDetails(workflow, rest) {
+    const hasInput = rest.length > 1 || rest.length === 1 && !isOptions(workflow, rest[0]);
+    const [input, { id, join: join3 } = {}] = hasInput ? rest : [null, ...rest];
+    const flags = this.#flags | (join3 ? JOINING : 0);
+    return [
+      flags,
+      workflow.name,
+      id === void 0 ? null : checkedText(id),
+      written(workflow.name, workflow.input, input)
+    ];
   }
   #race(sides) {
     const isKnown = (side) => side instanceof Chain || side instanceof Task && !!side.giveUp;
@@ -2645,9 +2843,10 @@ function begin(definition, [id, seed, sent, journaledPatches], logger) {
     hasBegunAny = true;
     trackPromises(PlainPromise.prototype);
     wrapCombinators();
+    replaceClocksAndDraws();
   }
   const main = async () => {
-    const shared = { run, id, seed, input, draws: 0, hasNamedUndo: false, compensations: 0 };
+    const shared = { run, id, input, hasNamedUndo: false, compensations: 0 };
     let value;
     try {
       value = run.read(0, input, sent);
@@ -2671,7 +2870,7 @@ function begin(definition, [id, seed, sent, journaledPatches], logger) {
       run.pause(`cannot write the output of \`${name}\`: ${messageOf(error)}`);
     }
   };
-  const run = new Run(name, logger, journaledPatches, () => void main());
+  const run = new Run(name, logger, seed, journaledPatches, () => void main());
   return run;
 }
 
@@ -3090,6 +3289,9 @@ var Host = class {
   connections = /* @__PURE__ */ new Set();
   /** For each open call, what gives it up. */
   calls = /* @__PURE__ */ new Set();
+  /** By what gives each up. */
+  overdueCalls = /* @__PURE__ */ new Map();
+  isDraining = false;
   /** For each effect, how many of its calls are in `queued`. */
   queuedCalls = /* @__PURE__ */ new Map();
   alone;
@@ -3111,6 +3313,18 @@ var Host = class {
     if (run) this.#runs.delete(run);
     return run;
   }
+  /** Such a call may never end, so it neither runs alone nor keeps another request from doing so. */
+  noteOverdue(giveUp, call) {
+    this.overdueCalls.set(giveUp, call);
+    if (this.alone?.connection === call.connection && this.alone.id === call.id) this.alone = void 0;
+    this.progress();
+    if (this.isDraining) this.beginDrain();
+  }
+  /** Gives up the overdue calls that no node awaits. */
+  beginDrain() {
+    this.isDraining = true;
+    for (const [giveUp, { isAwaited }] of this.overdueCalls) if (!isAwaited) giveUp("the worker is stopping");
+  }
   /** Begins the request that must run alone once no other is open, and ends its turn once it is over. */
   progress() {
     this.onProgress?.();
@@ -3118,8 +3332,9 @@ var Host = class {
     if (!alone) return;
     if (!alone.connection.open.has(alone.id)) {
       this.alone = void 0;
-    } else if (alone.owesBegun && this.calls.size === 0) {
-      if ([...this.connections].reduce((sum, it) => sum + it.open.size, 0) > 1) return;
+    } else if (alone.owesBegun && this.calls.size === this.overdueCalls.size) {
+      const overdue = [...this.overdueCalls.values()].filter((it) => this.connections.has(it.connection)).length;
+      if ([...this.connections].reduce((sum, it) => sum + it.open.size, 0) > 1 + overdue) return;
       const request = alone.hasBegun ? void 0 : alone.request;
       [alone.hasBegun, alone.owesBegun] = [true, false];
       alone.connection.beginAlone(alone.id, request);
@@ -3280,6 +3495,7 @@ var Worker2 = class {
   }
   async #drain() {
     const host = this.#host;
+    host.beginDrain();
     for (const connection of host.connections) {
       if (connection.isWelcome) connection.send(0, ["drain"]);
       else connection.close();

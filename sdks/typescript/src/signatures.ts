@@ -1,0 +1,67 @@
+/** Refuses, as it is declared, a function that does not fit its place. Plain JavaScript has no compiler to do that. */
+
+import type { Schema } from "./schema.js";
+
+export type Code = (...parameters: unknown[]) => unknown;
+
+const ONE_INPUT = "A step or a workflow has one input, so pass several values as an object";
+const OF_A_CALL = "key|signal|queued|idempotencyKey|afterRestore";
+/** Names of one or two letters may be a minifier's. */
+const PLACEHOLDER = /^(_.*|..?|.*(call|ctx|context|opt(ion)?s))$/i;
+/** The types of Zod, from 4 on, whose values JSON cannot hold. */
+const NOT_JSON = new Set(["date", "map", "set", "symbol", "function", "promise", "file", "nan"]);
+
+/** `most` is how many arguments the function will be given. */
+export function checkedCode(name: string, code: unknown, most: number): Code {
+  if (typeof code !== "function") throw new TypeError(`\`${name}\` needs a function`);
+  if (/Generator/.test(code.constructor.name)) throw new TypeError(`\`${name}\` cannot be a generator`);
+  if (code.length > most)
+    throw new TypeError(`\`${name}\` has ${code.length} parameters, and gets ${most}. ${ONE_INPUT}`);
+  return code as Code;
+}
+
+/** The name of a function's second parameter, if its source shows a plain one that has no default. */
+function secondParameter(source: string): string | undefined {
+  const list = /^[^(=]*\(((?:[^()]|\([^()]*\))*)\)/.exec(source)?.[1] ?? "";
+  return /^\s*(?:[\w$]+|\{.*\}|\[.*\])\s*,\s*([\w$]+)\s*,?\s*$/s.exec(list)?.[1];
+}
+
+/** For an effect's `call` or `resolve`, whose second argument is a `Call`. */
+export function checkedOutside(name: string, code: unknown): Code {
+  const checked = checkedCode(name, code, 2);
+  const source = Function.prototype.toString.call(checked);
+  const second = secondParameter(source);
+  if (!second || PLACEHOLDER.test(second)) return checked;
+  if (new RegExp(`${second.replaceAll("$", "\\$")}\\??\\.(${OF_A_CALL})\\b`).test(source)) return checked;
+  throw new TypeError(
+    `\`${second}\`, a parameter of \`${name}\`, would be given a \`Call\`. If it is for that, name it \`call\`. ${ONE_INPUT}`,
+  );
+}
+
+interface ZodLike {
+  _zod?: { def: Record<string, unknown> & { type: string } };
+}
+
+/** A union needs only one member that JSON can hold, and what a pipe or a default gives is not known. */
+function partThatIsNoJson(schema: unknown, seen = new Set<unknown>()): string | undefined {
+  const definition = (schema as ZodLike | undefined)?._zod?.def;
+  if (!definition || seen.has(schema)) return undefined;
+  seen.add(schema);
+  if (NOT_JSON.has(definition.type)) return definition.type;
+  const { shape, items, element, valueType, innerType } = definition;
+  const parts = [
+    ...Object.values((shape ?? {}) as Record<string, unknown>),
+    ...((items ?? []) as unknown[]),
+    element,
+    valueType,
+    innerType,
+  ];
+  return parts.map((part) => partThatIsNoJson(part, seen)).find(Boolean);
+}
+
+/** For the result of a call, which is written only once the call has acted. */
+export function checkResult(name: string, schema: Schema<unknown> | undefined): void {
+  const type = partThatIsNoJson(schema);
+  if (type)
+    throw new TypeError(`the result of \`${name}\` has a ${type}, which JSON cannot hold. Use a string or an array`);
+}

@@ -12,7 +12,8 @@ import sys
 from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 
-HTTPX = "httpx>=0.27,<1"
+HTTPX = "httpx"
+PINS = Path(__file__).with_name("constraints.txt")
 SERDE = 'serde = { version = "1", features = ["derive"] }\nserde_json = "1"\n'
 TOKIO = 'tokio = { version = "1", features = ["time"] }\n'
 
@@ -56,11 +57,11 @@ def made_once(name: str, make: Callable[[str], object]) -> str:
 
 
 def python_with(name: str, *requirements: str | Path) -> str:
-    """The interpreter of a virtual environment. The requirements are arguments of `pip install`."""
+    """The interpreter of a virtual environment. The requirements are arguments of `pip install`, at the pinned versions."""
 
     def make(folder: str) -> None:
         subprocess.run([sys.executable, "-m", "venv", folder], check=True)
-        subprocess.run([f"{folder}/bin/pip", "install", "--quiet", *requirements], check=True)
+        subprocess.run([f"{folder}/bin/pip", "install", "--quiet", "--constraint", PINS, *requirements], check=True)
 
     return made_once(name, make) + "/bin/python"
 

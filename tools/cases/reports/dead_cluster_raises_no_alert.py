@@ -8,7 +8,7 @@ import urllib.parse
 
 import lab
 
-prometheus = lambda: lab.tool("prometheus", "prometheus")
+prometheus = lambda: lab.tool("prometheus", "prometheus=2.34.0")
 
 
 def api(path):

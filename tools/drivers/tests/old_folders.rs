@@ -131,6 +131,7 @@ fn check_charges(site: &Site, checkouts: &Checkouts) -> Vec<String> {
 fn a_released_folder_that_was_killed_under_load_serves_checkouts_with_its_books_balanced() {
     resume_and_sell("6f4629af/skylark");
     resume_and_sell("6fd6bd7e/skylark");
+    resume_and_sell("499d1cdc/skylark");
 }
 
 fn resume_and_sell(archive: &str) {
@@ -148,6 +149,7 @@ fn resume_and_sell(archive: &str) {
 fn a_released_backup_that_was_made_under_load_serves_checkouts_with_its_books_balanced() {
     restore_and_sell("6f4629af/skylark-backup");
     restore_and_sell("6fd6bd7e/skylark-backup");
+    restore_and_sell("499d1cdc/skylark-backup");
 }
 
 fn restore_and_sell(archive: &str) {

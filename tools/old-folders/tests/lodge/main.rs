@@ -1,7 +1,12 @@
 //! This build opens each folder that a release has written, and finishes its runs with no outside call repeated.
 
+#![allow(clippy::duplicate_mod, reason = "the same tests open the folders of each release")]
+
 mod audit;
 mod guests;
+#[path = "release.rs"]
+mod release_499d1cdc;
+#[path = "release.rs"]
 mod release_6fd6bd7e;
 
 use guests::Outcomes;

@@ -214,7 +214,7 @@ async fn run_errand(flow: &Flow, key: String, errand: Errand) -> Entries {
         }
         Errand::Share { number, patience_millis } => {
             let (id, input) = (format!("shared{number}"), (0, vec![Errand::Sleep { millis: 1_000 }, Errand::Hold]));
-            flow.timeout(millis(patience_millis), flow.child(&FAR, &id, &input)).await?;
+            flow.timeout(millis(patience_millis), flow.joining().child(&FAR, &id, &input)).await?;
         }
         Errand::Spawn(errands) => {
             let spawned = flow.spawn(&FAR, &key, &(flow.random().await, errands)).await;

@@ -31,7 +31,7 @@ def count_jobs_of_pools() -> None:
     def counted(pool: ThreadPoolExecutor, /, *arguments: Any, **options: Any) -> Future[Any]:
         return _count(submit(pool, *arguments, **options))
 
-    ThreadPoolExecutor.submit = counted  # type: ignore[method-assign]
+    ThreadPoolExecutor.submit = counted  # type: ignore[method-assign, assignment]
 
 
 def on_own_thread(function: Callable[..., object], arguments: tuple[object, ...]) -> asyncio.Future[object]:

@@ -14,6 +14,7 @@ async function listing(t, ...marks) {
   const server = createServer((request, response) => {
     const page = Number(new URL(request.url, "http://ingress").searchParams.get("from"));
     const next = page + 1 < marks.length ? String(page + 1) : null;
+    response.setHeader("tidewater-answer", "1");
     response.end(JSON.stringify({ workflows: [RUN], next, ...marks[page] }));
   });
   await once(server.listen(0, "127.0.0.1"), "listening");

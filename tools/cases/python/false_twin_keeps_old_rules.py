@@ -50,8 +50,8 @@ async def book(flow: Flow) -> str:
 
 
 def case(it):
-    it.client.start(book, id="1")
-    lab.until(lambda: it.client.query(is_refunded, key="ada"), "the refund")
+    lab.until(lambda: it.http.put("/v1/workflows/shop/book/1?wait=false").is_success, "the start")
+    lab.until(lambda: it.http.get("/v1/queries/shop/is_refunded/ada").json() is True, "the refund")
     it.stop_workers()
     lab.stop(it.up, 60)
     lab.SERVER, os.environ["PYTHONPATH"] = NEW_SERVER, NEW_SDK

@@ -168,8 +168,7 @@ impl Handle {
     /// Requests name a root, but each shard that was split from it admits for itself.
     fn home_of(&self, root: ShardId, id: &str) -> ShardId {
         let layout = self.placement();
-        let service = layout.has_shard(root).then(|| &layout.services[layout.shard(root).service]);
-        service.and_then(|service| layout.shard_of(&service.name, id)).unwrap_or(root)
+        if layout.has_shard(root) { layout.owner_of(layout.root(root), layout.slot_of(root, id)) } else { root }
     }
 
     async fn pass_on(&self, request: Request) -> Response {

@@ -58,4 +58,4 @@ pub use net::{
     },
 };
 pub use overload::crowd::is_facing_a_crowd;
-pub use runtime::{async_side::look_for_a_hang_up, clock::wall_time};
+pub use runtime::{async_side::look_for_a_hang_up, clock::wall_time, cores::busy_threads};

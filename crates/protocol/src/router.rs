@@ -58,8 +58,10 @@ impl Router {
                 false => router.shard_threads().min_by_key(|&thread| loads[thread]).expect("there is a thread"),
             };
             loads[thread] += match leads {
-                true if runs_workflows(&layout.services[layout.shard(shard).service].name) => HOME_LOAD,
-                true => LEADER_LOAD,
+                true if layout.holds_any(shard, &runs_workflows) => {
+                    HOME_LOAD + LEADER_LOAD * (layout.weight_of(shard) - 1)
+                }
+                true => LEADER_LOAD * layout.weight_of(shard),
                 false => FOLLOWER_LOAD,
             };
             router.shards[usize::from(shard.0)].0 = ThreadId(thread as u8);
@@ -68,8 +70,12 @@ impl Router {
     }
 
     /// Every message passes the main thread twice, so if there are threads enough it has no shards to make them wait.
+    pub fn threads_with_shards(threads: usize) -> Range<usize> {
+        usize::from(threads > 2)..threads
+    }
+
     fn shard_threads(&self) -> Range<usize> {
-        usize::from(self.threads > 2)..self.threads.into()
+        Router::threads_with_shards(self.threads.into())
     }
 
     pub fn threads(&self) -> impl ExactSizeIterator<Item = ThreadId> + use<> {

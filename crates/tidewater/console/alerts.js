@@ -3,7 +3,7 @@
 import { byId, count, html, serviceOf, sum, whole } from "./draw.js";
 import { morph } from "./morph.js";
 import { link, listed, verbatim } from "./parts.js";
-import { withNewLeaders } from "./rates.js";
+import { servicesIn, withNewLeaders } from "./rates.js";
 
 /** @import { Children } from "./draw.js" */
 /** @import { Overview } from "./reports.js" */
@@ -94,7 +94,8 @@ function ofUnjudgedRuns(overview, at) {
   const services = Object.keys(workflows)
     .filter((workflow) => workflows[workflow]?.stuck)
     .map(serviceOf);
-  const homes = withNewLeaders(lastStuck.overview, overview).filter((shard) => services.includes(serviceOf(shard)));
+  const isHome = (/** @type {string} */ shard) => servicesIn(shard, overview).some((it) => services.includes(it));
+  const homes = withNewLeaders(lastStuck.overview, overview).filter(isHome);
   return homes.length
     ? [warn(`${count(stuck, "run")} may still be stuck: ${listed(homes)} changed its leader just now.`)]
     : [];

@@ -71,9 +71,13 @@ function growthOf(workflow, before, after) {
   const [failedBefore = 0, failedAfter = 0] = [before, after].map((it) => it.trouble.workflows[workflow]?.failed);
   // A new leader counts from zero, and what the old one had counted since the last overview is gone.
   const unknown = [...before.trouble.silent, ...after.trouble.silent, ...withNewLeaders(before, after)];
-  const isKnown = !unknown.some((shard) => serviceOf(shard) === serviceOf(workflow));
+  const isKnown = !unknown.some((shard) => servicesIn(shard, after).includes(serviceOf(workflow)));
   return { workflow, counts: addUp(ofHomes), failed: Math.max(0, failedAfter - failedBefore), isKnown };
 }
+
+/** @type {(shard: string, overview: Overview) => string[]} */
+export const servicesIn = (shard, { shards }) =>
+  (shards.find(({ name }) => name === shard)?.instances ?? [shard]).map(serviceOf);
 
 /** @type {(before: Overview, after: Overview) => string[]} */
 export function withNewLeaders(before, after) {

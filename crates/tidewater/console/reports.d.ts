@@ -30,6 +30,8 @@ export interface NodeOverview {
 
 export interface Shard {
   name: string;
+  /** Those that lie in a shard which services share. */
+  instances?: string[];
   state: string;
   problems: string[];
   leader: string | null;

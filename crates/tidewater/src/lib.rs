@@ -34,7 +34,7 @@ mod up;
 mod worker;
 
 pub use client::{Client, ClientError, Delivery, Progress, Scan};
-pub use cluster::{ClusterInfo, Counts, NodeInfo, ReplicaArgs, WorkerInfo};
+pub use cluster::{ClusterInfo, Counts, NodeInfo, ReplicaArgs, SharingArgs, WorkerInfo};
 pub use elsewhere::Elsewhere;
 pub use error::Error;
 pub use http::client::{HttpClient, HttpError};
@@ -48,14 +48,14 @@ pub use tidewater_node::{
     Answers, Counters, Refused, ThreadCached, keep_freed_memory, keep_memory_warm, make_room_for_files,
 };
 pub use tidewater_protocol::{
-    Application, Chain, Counter, Effect, Either, Failure, Flow, Handler, Idempotent, Incarnation, Layout, Leftovers,
-    Limit, Limiter, NodeId, NodeLayout, Outside, Permit, Pool, Recovery, Removed, Retry, RowName, RunId, ServiceLayout,
-    ServicePlan, ShardId, ShardLayout, ShardStatus, Signal, SignalId, State, Step, StepId, Table, Unavailable, Unclear,
-    Until, Value, View, Workflow, grown_shard_number,
+    Application, Chain, Counter, Effect, Either, Failure, Flow, Handler, Idempotent, Incarnation, Instance, Layout,
+    Leftovers, Limit, Limiter, NodeId, NodeLayout, Outside, Permit, Pool, Recovery, Removed, Retry, RowName, RunId,
+    ServiceLayout, ServicePlan, ShardId, ShardLayout, ShardStatus, Signal, SignalId, State, Step, StepId, Table,
+    Unavailable, Unclear, Until, Value, View, Workflow, grown_shard_number,
     history::Standing,
     queued,
     schedules::{Missed, Overlap, Schedule},
-    shard_number,
+    shard_number, shared_instance_number,
 };
 pub use up::{Up, UpArgs};
 pub use worker::{WorkerArgs, run_worker};

@@ -1,6 +1,8 @@
 //! How many threads a node runs, given its share of the host's cores.
 
-use tidewater_protocol::NodeId;
+use std::num::NonZeroUsize;
+
+use tidewater_protocol::{NodeId, Router};
 
 use crate::Topology;
 
@@ -41,6 +43,13 @@ impl Cores {
         let shard_threads = if cores < 4 { 1 } else { (1 + cores / 2).min(MOST_SHARD_THREADS) };
         Cores { share, shard_threads, async_threads, has_spare: cores >= 8 }
     }
+}
+
+/// How many shards a node can keep busy at once, if so many `nodes` share this host and each has its usual threads, or `threads`.
+pub fn busy_threads(nodes: usize, threads: Option<usize>) -> NonZeroUsize {
+    let share = std::thread::available_parallelism().map_or(1, usize::from) as f32 / nodes as f32;
+    let threads = Router::threads_with_shards(threads.unwrap_or(Cores::for_share(share).shard_threads));
+    NonZeroUsize::new(threads.len()).unwrap_or(NonZeroUsize::MIN)
 }
 
 pub fn nodes_on_host_of(node: NodeId, shape: &Topology) -> usize {

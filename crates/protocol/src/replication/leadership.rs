@@ -145,8 +145,8 @@ impl Replica {
             let founders = coordinators.into_iter().chain(voters(self.shard));
             return founders.for_each(|node| context.tell_descriptor(node, self.shard));
         }
-        let homes = context.layout.services.iter().filter(|it| context.catalog.has_homes_in(&it.name));
-        let homes: Vec<NodeId> = homes.flat_map(|service| &service.shards).flat_map(|&shard| voters(shard)).collect();
+        let homes = context.layout.shards_of(|service| context.catalog.has_homes_in(service));
+        let homes: Vec<NodeId> = homes.into_iter().flat_map(voters).collect();
         homes.into_iter().chain(coordinators).for_each(|node| context.gossip_to(node));
     }
 }

@@ -104,15 +104,17 @@ impl Backup {
 impl StateCopy {
     fn of(executor: &mut Executor, context: &mut Context) -> Box<StateCopy> {
         let (shard, head) = (executor.shard(), executor.encode_head());
-        let service = &context.layout.service_of(shard).name;
+        let names = |is_wanted| {
+            context.layout.services_in(shard).flat_map(|it| context.catalog.names_in(&it.name, is_wanted)).collect()
+        };
         let capture = Capture {
             shard,
             incarnation: executor.incarnation(),
             depth: executor.head().share.depth,
             layout_version: context.layout.version,
             retention: executor.head().aging.retention(&context.settings),
-            workflows: context.catalog.names_in(service, Catalog::is_workflow),
-            effects: context.catalog.names_in(service, Catalog::is_effect),
+            workflows: names(Catalog::is_workflow),
+            effects: names(Catalog::is_effect),
         };
         let unsaved = executor.state_machine().rows.copy_unsaved().into_iter().peekable();
         let stored = context.store.view(shard, &[]);

@@ -1,11 +1,12 @@
 //! Every action in a history, with what became of it.
 
 use std::fmt;
+use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 use tidewater_protocol::{
-    Action, Application, Event, HandlerId, Incarnation, Layout, Micros, NodeId, Point, Request, Response, RunId,
-    ShardId, Trace, Transcript,
+    Action, Application, Catalog, Event, HandlerId, Incarnation, Layout, Micros, NodeId, Point, Request, Response,
+    RunId, ShardId, Trace, Transcript,
 };
 
 use super::{
@@ -21,6 +22,7 @@ pub(super) type ActId = usize;
 pub(super) struct Evidence<'a> {
     pub history: &'a History,
     pub layout: &'a Layout,
+    pub catalog: Arc<Catalog>,
     pub has_mixed_builds: bool,
     pub logs: Logs,
     pub acts: Vec<Act<'a>>,
@@ -84,7 +86,16 @@ impl<'a> Evidence<'a> {
         trace_lineages(&mut acts, &logs, application);
         let exchanges = gather_exchanges(history);
         let exposures = find_exposures(history, &acts, &exchanges, application);
-        Evidence { history, layout, has_mixed_builds, logs, acts, exchanges, exposures }
+        Evidence {
+            history,
+            layout,
+            catalog: application.catalog().clone(),
+            has_mixed_builds,
+            logs,
+            acts,
+            exchanges,
+            exposures,
+        }
     }
 
     pub fn settled(&self) -> impl Iterator<Item = &Act<'a>> {

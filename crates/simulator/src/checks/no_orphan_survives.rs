@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use rustc_hash::FxHashSet;
-use tidewater_protocol::{Action, Request, Response, RowName, Scan, ShardRequest};
+use tidewater_protocol::{Action, BUILT_IN_SERVICE, Request, Response, RowName, Scan, ShardRequest};
 
 use super::{
     demand,
@@ -41,13 +41,23 @@ fn replay_survivors<'a>(evidence: &'a Evidence) -> Result<BTreeMap<&'a str, Repl
     let mut services = BTreeMap::<&str, Replay>::new();
     for (id, act) in evidence.acts.iter().enumerate() {
         if act.was(Verdict::Settled) || (matches!(act.work, Work::Query(..)) && shown.contains(&id)) {
-            let replayed = services.entry(&evidence.layout.service_of(act.root).name).or_default().run(act);
+            let replayed = services.entry(owner_of_rows(act, evidence)).or_default().run(act);
             replayed.map_err(|difference| {
                 format!("replayed among the survivors alone and on one shard, {act} differs: {difference}")
             })?;
         }
     }
     Ok(services)
+}
+
+/// In a shared shard the handler tells, and not the rows' keys. So one that reaches another service's rows differs in its replay.
+fn owner_of_rows<'a>(act: &Act, Evidence { layout, catalog, .. }: &'a Evidence) -> &'a str {
+    match act.work {
+        Work::Action(&Action::Step { handler, .. }) | Work::Query(handler, _) if layout.is_shared_shard(act.root) => {
+            catalog.service_of(handler).unwrap_or(BUILT_IN_SERVICE)
+        }
+        _ => layout.services_in(act.root).next().map_or(BUILT_IN_SERVICE, |service| &service.name),
+    }
 }
 
 /// The run ends with a scan of every table, so this also compares the final state with the replay's.
@@ -64,8 +74,8 @@ fn check_page(exchange: &Exchange, services: &BTreeMap<&str, Replay>, evidence: 
         let is_own = writer.root == layout.root(*shard) && slots.contains(*slot);
         (is_own && (*is_nested || !row.is_nested())).then(|| if *is_nested { row.among_nested(*slot) } else { row })
     };
-    let service = services.get(layout.service_of(*shard).name.as_str()).into_iter();
-    for (row, versions) in service.flat_map(|replay| replay.table(table)) {
+    let owners = layout.services_in(*shard).map(|service| service.name.as_str()).chain([BUILT_IN_SERVICE]);
+    for (row, versions) in owners.filter_map(|owner| services.get(owner)).flat_map(|replay| replay.table(table)) {
         if let Some(row) = listed(row, versions[0].writer)
             && after.as_ref().is_none_or(|after| *after < row)
             && next.as_ref().is_none_or(|last| row <= *last)

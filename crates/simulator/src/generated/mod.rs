@@ -60,9 +60,10 @@ impl Workload for Generated {
             let task = if dice.chance(0.1) { self.author.read_of_another_key(dice) } else { self.author.task(dice) };
             return query(layout, task);
         } else if dice.chance(0.03) {
-            let shard = dice.pick(&layout.services[self.author.services].shards);
+            let service = &layout.services[self.author.services];
+            let shard = dice.pick(&service.shards);
             let table = if dice.chance(0.8) { &VALUES } else { &OWN_VALUES };
-            return Request::Shard(shard, ShardRequest::Scan(table.scan_after(None)));
+            return Request::Shard(shard, ShardRequest::Scan(table.scan_after(None).in_service(&service.name, layout)));
         } else if dice.chance(self.kill_chance) {
             let order = if dice.chance(0.2) { RunOrder::Abandon } else { RunOrder::Kill };
             return WORKFLOW.order(layout, &format!("w{}", self.started.saturating_sub(dice.below(3))), order);

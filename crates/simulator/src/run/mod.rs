@@ -149,6 +149,7 @@ impl<W: Workload> Run<W> {
             blueprint.layout = shape::draw_zoned_layout(&mut dice, &blueprint.application, replicas).into();
             blueprint.conditions.zone_latency = dice.magnitude(100..=15 * MILLISECOND);
         }
+        blueprint.layout = shape::with_sharing_of(seed, (*blueprint.layout).clone()).into();
         let workers =
             if has_workers { draw_worker_plan(&mut dice, &blueprint.application) } else { WorkerPlan::of(&[]) };
         let cluster = Cluster::start_with_workers(blueprint, workers.clone());

@@ -67,7 +67,9 @@ impl<W: Workload> Run<W> {
         let surely = 1 + self.dice.below(layout.services.len() - 1);
         for (number, service) in layout.services.iter().enumerate().skip(1) {
             if number == surely || self.dice.chance(0.25) {
-                growth.shards.push((service.name.clone(), service.shards.len() + self.dice.pick(&[1, 1, 2, 3])));
+                growth
+                    .shards
+                    .push((service.name.clone(), layout.instance_count(service) + self.dice.pick(&[1, 1, 2, 3])));
             }
         }
         self.cluster.grow(&growth, first).expect("the growth is within the limits");

@@ -15,11 +15,9 @@ const LABELS_SOUGHT: usize = 3;
 impl Cluster {
     /// All that a search finds, newest first, from every page of every shard that runs workflows.
     pub fn search(&mut self, search: &Search) -> Result<Vec<RunReport>, Violation> {
-        let services = self.layout().services[1..].iter();
-        let homes = services.filter(|service| self.application().catalog().has_homes_in(&service.name));
-        let roots = homes.flat_map(|service| &service.shards[..service.roots]);
+        let roots = self.layout().roots_of(|service| self.application().catalog().has_homes_in(service));
         let (mut pages, mut found): (Vec<_>, Vec<RunReport>) =
-            (roots.map(|&root| (root, search.clone())).collect(), vec![]);
+            (roots.into_iter().map(|root| (root, search.clone())).collect(), vec![]);
         let mut named = BTreeSet::new();
         while let Some((shard, search)) = pages.pop() {
             let answer = self.insist(&Request::Shard(shard, ShardRequest::List(search.clone().into())))?;

@@ -1,6 +1,6 @@
 //! The cluster that a seed runs on. Limits are often tiny, so that what is rare in production is common here.
 
-use std::sync::Arc;
+use std::{num::NonZeroUsize, sync::Arc};
 
 use tidewater_protocol::{
     Application, Layout, MILLISECOND, Micros, Redundancy, ReplicaCounts, SECOND, ServicePlan, Settings,
@@ -37,6 +37,14 @@ pub(super) fn draw_zoned_layout(dice: &mut Dice, application: &Application, repl
         replicas,
     };
     Layout::plan_with(&machines, &draw_services(dice, application), &redundancy).expect("the plan is within the limits")
+}
+
+/// In two seeds of three, services without nodes of their own share shards. The draw takes nothing from the run's dice.
+pub(super) fn with_sharing_of(seed: u64, plan: Layout) -> Layout {
+    let mut dice = Dice::new(!seed);
+    let Some(per_node) = NonZeroUsize::new(dice.pick(&[0, 0, 1, 1, 1, 2])) else { return plan };
+    let own = Vec::from_iter(plan.services.iter().filter(|_| dice.chance(0.15)).map(|service| service.name.clone()));
+    plan.with_shared_shards(per_node, |service| own.iter().any(|name| name == service))
 }
 
 fn draw_services(dice: &mut Dice, application: &Application) -> Vec<ServicePlan> {

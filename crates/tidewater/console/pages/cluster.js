@@ -70,6 +70,7 @@ function bar({ name, state, unsaved_entries }) {
 const figures = (shards) =>
   table(shards, {
     Shard: (shard) => shard.name,
+    ...(shards.some((shard) => shard.instances) && { Instances: (shard) => shard.instances?.join(", ") }),
     State: (shard) => badge(shard.state, toneOfShard(shard.state)),
     Leader: (shard) => shard.leader ?? "none",
     Replicas: (shard) => shard.replicas.join(", "),

@@ -23,6 +23,7 @@ mod replicas;
 pub(crate) mod restored;
 mod secret;
 pub mod shared_hosts;
+mod sharing;
 pub mod zones;
 
 pub(crate) use certificates::Certificates;
@@ -38,4 +39,6 @@ pub(crate) use proposal::{Newcomer, Proposal, is_ingress_like};
 pub(crate) use renewal::Renewal;
 pub use replicas::ReplicaArgs;
 pub(crate) use secret::{Secret, random_hex};
+pub(crate) use sharing::Sharing;
+pub use sharing::SharingArgs;
 pub(crate) use tidewater_node::{Place, Topology};

@@ -33,7 +33,7 @@ pub(crate) const ABOUT_TO_STOP: &str = "this node is about to stop";
 /// `GET /v1/cluster`
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterReport {
-    /// Every shard, the coordinator's first.
+    /// Every instance, the coordinator first. Those that share a shard come together, and show that shard's state.
     pub shards: Vec<ShardReport>,
     /// The nodes that their peers find unwell. They are given no shard to lead.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -58,6 +58,12 @@ pub struct UnwellReport {
 pub struct ShardReport {
     /// Such as `orders/4`.
     pub name: String,
+    /// For an instance that lies in a shared shard, that shard's name, such as `shared/2`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub shard: Option<String>,
+    /// For a shared shard itself, as in a report [by shard](ClusterReport::by_shard), the instances in it.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub instances: Vec<String>,
     /// The node that serves it, if any does.
     pub leader: Option<String>,
     /// Rises with each new leader.
@@ -141,8 +147,21 @@ impl ClusterReport {
             UnwellReport { node: node.name.clone(), machine, ailment, why: ailment.describe().into() }
         });
         let (shards, unwell) =
-            (shards.iter().map(|status| ShardReport::new(layout, status)).collect(), unwell.collect());
+            (shards.iter().flat_map(|status| ShardReport::of_instances(layout, status)).collect(), unwell.collect());
         ClusterReport { shards, unwell }
+    }
+
+    /// The same with one row for each shard, in the order of their ids.
+    pub fn by_shard(self) -> ClusterReport {
+        let merged = |rows: &[ShardReport]| match rows[0].shard.clone() {
+            None => rows[0].clone(),
+            Some(name) => {
+                let instances = rows.iter().map(|row| row.name.clone()).collect();
+                ShardReport { name, shard: None, instances, split_from: None, ..rows[0].clone() }
+            }
+        };
+        let shards = self.shards.chunk_by(|one, next| one.shard.is_some() && one.shard == next.shard);
+        ClusterReport { shards: shards.map(merged).collect(), ..self }
     }
 
     /// The shards that have no leader, are not caught up, or commit nothing.
@@ -202,10 +221,28 @@ impl ShardReport {
         halted.chain(diverged).chain(stopped).chain(short).collect()
     }
 
+    fn of_instances(layout: &Layout, status: &ShardStatus) -> Vec<ShardReport> {
+        let whole = ShardReport::new(layout, status);
+        if !layout.is_shared_shard(status.shard) {
+            return vec![whole];
+        }
+        // A shard and its parent list their instances in the same order.
+        let mut parents = layout.parent(status.shard).into_iter().flat_map(|(parent, _)| layout.instances_in(parent));
+        let rows = layout.instances_in(status.shard).map(|instance| ShardReport {
+            name: instance.name,
+            shard: Some(whole.name.clone()),
+            split_from: parents.next().map(|parent| parent.name),
+            ..whole.clone()
+        });
+        rows.collect()
+    }
+
     fn new(layout: &Layout, status: &ShardStatus) -> ShardReport {
         let name = |&node| layout.node(node).name.clone();
         ShardReport {
             name: layout.shard(status.shard).name.clone(),
+            shard: None,
+            instances: vec![],
             leader: status.leader.as_ref().map(name),
             incarnation: status.incarnation,
             replicas: status.replicas.iter().map(name).collect(),

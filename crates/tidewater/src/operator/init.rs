@@ -85,6 +85,7 @@ fn init_by_file(path: &Path, services: &[ServicePlan]) -> Result<Verdict, Error>
     keep_ordering(|| {
         // Once a cluster has been seen, the same command must not begin another in empty folders.
         let report: ClusterReport = remote.call(|it| if has_begun { it.get("/v1/cluster") } else { it.post(INIT) })?;
+        let report = report.by_shard();
         has_begun |= report.shards.first().is_some_and(|coordinator| coordinator.leader.is_some());
         match judge(&report, &plan, &mut has_ordered)? {
             Progress::FoundedEarlier if !has_begun => Ok(Progress::Waiting("its coordinator has no leader yet".into())),

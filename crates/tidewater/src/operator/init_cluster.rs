@@ -12,7 +12,7 @@ use tidewater_protocol::{Layout, LayoutError, Redundancy, ReplicaCounts, Service
 
 use crate::{
     Counts, Error,
-    cluster::{ClusterFile, ReplicaArgs, Secret, random_hex, resize, shared_hosts, zones},
+    cluster::{ClusterFile, ReplicaArgs, Secret, Sharing, SharingArgs, random_hex, resize, shared_hosts, zones},
 };
 
 #[derive(Clone, Debug, clap::Args)]
@@ -32,9 +32,11 @@ pub struct InitClusterArgs {
     /// The file to write. The secret and the certificates go beside it
     #[arg(long, default_value = "cluster.toml")]
     out: PathBuf,
-    /// Shards for each service: `4`, or `orders=5,stock=4` [default: one for every two hosts, or more]
+    /// Instances for each service: `4`, or `orders=5,stock=4` [default: one for every two hosts, or more]
     #[arg(long)]
     shards: Option<Counts>,
+    #[command(flatten)]
+    sharing: SharingArgs,
     /// Give services processes of their own, written like --shards [default: all share one node on each host]
     #[arg(long)]
     nodes: Option<Counts>,
@@ -82,7 +84,8 @@ impl InitClusterArgs {
         if let Some(conflict) = shared_hosts::conflict(self.machines().map(|it| (it.host.into(), it.domain()))) {
             return Err(Error::Refused(format!("nothing was written: {conflict}; name each host once")));
         }
-        let layout = self.layout(&services)?;
+        let sharing = self.sharing.resolve(&services, tidewater_node::busy_threads(1, None))?;
+        let layout = sharing.apply_to(self.layout(&services)?);
         zones::warnings(&layout, &[]).iter().for_each(|warning| eprintln!("{warning}"));
 
         let secret_file = self.out.with_extension("secret");
@@ -91,7 +94,7 @@ impl InitClusterArgs {
             return Err(Error::file(taken)(std::io::Error::other("it exists; remove it, or choose another --out")));
         }
         Secret::generate().write_new(&secret_file)?;
-        let text = self.text(&secret_name, &services, layout.replicas);
+        let text = self.text(&secret_name, &services, layout.replicas, &sharing);
         File::create_new(&self.out)
             .and_then(|mut file| file.write_all(text.as_bytes()))
             .map_err(Error::file(&self.out))?;
@@ -134,7 +137,7 @@ impl InitClusterArgs {
         })
     }
 
-    fn text(&self, secret_name: &str, services: &[ServicePlan], replicas: ReplicaCounts) -> String {
+    fn text(&self, secret_name: &str, services: &[ServicePlan], replicas: ReplicaCounts, sharing: &Sharing) -> String {
         let quoted = |text: &str| toml::Value::from(text).to_string();
         let field =
             |key: &str, value: Option<&str>| value.map(|it| format!(", {key} = {}", quoted(it))).unwrap_or_default();
@@ -162,6 +165,7 @@ impl InitClusterArgs {
             machines = self.machines().map(machine).collect::<String>(),
             leader_zone =
                 self.leader_zone.as_ref().map(|it| format!("leader_zone = {}\n", quoted(it))).unwrap_or_default(),
+            sharing = sharing.to_toml(),
             shards = counts(|service| service.shards),
             nodes = counts(|service| service.nodes),
         )

@@ -57,10 +57,11 @@ impl OverrideArgs {
     pub fn run(self) -> Result<(), Error> {
         let folder = Folder::at(&self.target.dir)?;
         let plan = folder.plan()?;
-        let names = plan.layout.shards.iter().map(|shard| &shard.name);
-        if let Some(shard) = self.shard.as_ref().filter(|&shard| !names.clone().any(|name| name == shard)) {
-            return Err(Error::unknown("shard", shard, names));
-        }
+        let find = |name: &String| {
+            let unknown = || Error::unknown("shard", name, plan.layout.shards.iter().map(|shard| &shard.name));
+            plan.layout.shard_named(name).map(|shard| plan.layout.shard(shard).name.clone()).ok_or_else(unknown)
+        };
+        let shard = self.shard.as_ref().map(find).transpose()?;
         eprintln!("{RISK}\n");
         if !self.accept_data_loss {
             return Err(Error::Unconfirmed);
@@ -68,7 +69,7 @@ impl OverrideArgs {
         let remote = Remote::new(&plan, &folder)?;
         let patience = PATIENCE + Duration::from_micros(20 * plan.tuning.settings().flush);
         let mut overrides = Overrides { remote, patience, even_in_doubt: self.even_in_doubt, ordered: vec![] };
-        let Some(shard) = self.shard else {
+        let Some(shard) = shard else {
             // The others may be waiting for nothing else, and it knows who their members are.
             let coordinator = &plan.layout.shard(ShardId::COORDINATOR).name;
             let first = overrides.see_through(|name| name == coordinator);
@@ -100,7 +101,7 @@ impl Overrides {
         let (mut fewest, mut deadline) = (usize::MAX, Instant::now());
         let mut reasons = BTreeMap::new();
         loop {
-            let shards = self.remote.get::<ClusterReport>("/v1/cluster")?.shards.into_iter();
+            let shards = self.remote.get::<ClusterReport>("/v1/cluster")?.by_shard().shards.into_iter();
             let stalled = shards.filter(|it| (it.leader.is_none() || it.stalled_ms.is_some()) && is_meant(&it.name));
             let stalled: Vec<ShardReport> = stalled.collect();
             // A leader whose quorum needs a hung disk steps down by itself, and only then can be overridden.

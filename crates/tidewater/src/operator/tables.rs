@@ -10,6 +10,7 @@ use crate::{
 };
 
 pub fn status(report: &ClusterReport) -> String {
+    let report = report.clone().by_shard();
     let rows = report.shards.iter().map(|shard| {
         [
             shard.name.clone(),
@@ -22,12 +23,14 @@ pub fn status(report: &ClusterReport) -> String {
         ]
     });
     let shards = table(["shard", "state", "leader", "incarnation", "unsaved", "undecided", "replicas"], rows);
+    let shared = report.shards.iter().filter(|shard| !shard.instances.is_empty());
+    let shared = shared.map(|shard| format!("\n{} has {}.", shard.name, shard.instances.join(" ")));
     let waiting = report.shards.iter().filter(|shard| !shard.waiting_for.is_empty());
     let waiting = waiting.map(|shard| format!("\n{} waits for {}.", shard.name, shard.waiting_for.join(", ")));
     let problems = report.shards.iter().flat_map(ShardReport::problems).map(|problem| format!("\n{problem}"));
     let unwell =
         report.unwell.iter().map(|it| format!("\n{} on machine {} is unwell: {}.", it.node, it.machine, it.why));
-    [shards].into_iter().chain(waiting).chain(problems).chain(unwell).collect()
+    [shards].into_iter().chain(shared).chain(waiting).chain(problems).chain(unwell).collect()
 }
 
 /// A line for each reason for which any request has been refused.

@@ -5,7 +5,7 @@ use std::{net::IpAddr, path::PathBuf};
 use clap::value_parser;
 
 use crate::{
-    cluster::{Counts, ReplicaArgs, Tuning},
+    cluster::{Counts, ReplicaArgs, SharingArgs, Tuning},
     http::Origin,
 };
 
@@ -27,9 +27,12 @@ pub struct UpArgs {
     /// Lead every shard from this zone while it is well, so that only replication crosses between zones
     #[arg(long, requires = "zones", conflicts_with = "config")]
     pub leader_zone: Option<String>,
-    /// Shards for each service: `4`, or `orders=5,stock=4` [default: what suits this host]
+    /// Instances for each service: `4`, or `orders=5,stock=4` [default: what suits this host]
     #[arg(long)]
     pub shards: Option<Counts>,
+    #[command(flatten)]
+    #[allow(missing_docs, reason = "clap would take a comment here for the command's description")]
+    pub sharing: SharingArgs,
     /// Give services processes of their own, written like --shards: at least three, and one for each shard [default:
     /// all share one node on each machine]
     #[arg(long)]
@@ -78,7 +81,7 @@ pub struct UpArgs {
     #[arg(long, conflicts_with = "tls")]
     pub no_tls: bool,
     /// Run one machine of the cluster in this file, as written by `init-cluster`
-    #[arg(long, requires = "machine", conflicts_with_all = ["machines", "shards", "nodes", "replicas", "coordinator_replicas"])]
+    #[arg(long, requires = "machine", conflicts_with_all = ["machines", "shards", "own_shards", "shards_per_node", "nodes", "replicas", "coordinator_replicas"])]
     pub config: Option<PathBuf>,
     /// Which machine of --config this is
     #[arg(long, requires = "config")]

@@ -59,7 +59,9 @@ impl<'a> Requested<'a> {
             leader_zone: self.args.leader_zone.clone(),
             replicas: self.args.replicas.counts(&machines),
         };
-        Ok(Layout::plan_with(&machines, &self.services, &redundancy)?)
+        let plan = Layout::plan_with(&machines, &self.services, &redundancy)?;
+        let threads = tidewater_node::busy_threads(plan.nodes.len(), self.args.threads.map(|it| it as usize));
+        Ok(self.args.sharing.resolve(&self.services, threads)?.apply_to(plan))
     }
 
     /// Fails if the folder holds a cluster that is not the one wished for.
@@ -206,9 +208,12 @@ fn local_differences(saved: &Layout, wished: &Layout, args: &UpArgs) -> Vec<[Str
             count => format!("--zones {count}"),
         }));
     }
+    if let Some(service) = args.sharing.contradicted_by(saved) {
+        figures.push([format!("{service} in shared shards"), format!("--own-shards {service}")]);
+    }
     for name in wished.services[1..].iter().map(|service| &service.name).filter(|name| saved.service(name).is_some()) {
         if args.shards.as_ref().is_some_and(|counts| counts.of(name).is_some()) {
-            let shards = |layout: &Layout| layout.service(name).map_or(0, |service| service.shards.len());
+            let shards = |layout: &Layout| layout.service(name).map_or(0, |service| layout.instance_count(service));
             figures.push(figure(format!("--shards {name}="), &shards));
         }
         if args.nodes.as_ref().is_some_and(|counts| counts.of(name).is_some()) {

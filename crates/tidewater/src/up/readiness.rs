@@ -96,6 +96,7 @@ impl Waiter<'_> {
         // All of such a cluster is in this folder, so no other machine can know that it is not new.
         let is_new_on_one_host = plan.machine.is_none() && plan.stage != Stage::Founded;
         let report: ClusterReport = if is_new_on_one_host { remote.post(INIT) } else { remote.get("/v1/cluster") }?;
+        let report = report.by_shard();
         let serves = serves_what_commits(plan, &report);
         let (wholly, partly) = (serves && report.shards.iter().all(commits), serves && self.was_founded);
         let awaits_others = !has_held(wholly, &mut self.serving_since, PATIENCE_WITH_OTHER_MACHINES)

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use super::{Layout, LayoutError, NodeLayout, ServiceLayout, ServicePlan, ShardLayout, Slot};
+use super::{Layout, LayoutError, NodeLayout, SHARED, ServiceLayout, ServicePlan, ShardLayout, Slot};
 use crate::{NodeId, ShardId};
 
 /// One step of growth.
@@ -35,7 +35,6 @@ type Seat = (usize, usize);
 /// Adds the machines and the shards, and places those of the services that have nodes of their own.
 struct Grower<'a> {
     layout: Layout,
-    before: &'a Layout,
     without: &'a BTreeSet<NodeId>,
     /// The machines that may be given something.
     open: Vec<usize>,
@@ -104,8 +103,8 @@ impl Layout {
 }
 
 impl<'a> Grower<'a> {
-    fn new(before: &'a Layout, growth: &'a Growth) -> Result<Grower<'a>, LayoutError> {
-        let mut layout = before.next_version();
+    fn new(layout: &Layout, growth: &'a Growth) -> Result<Grower<'a>, LayoutError> {
+        let mut layout = layout.next_version();
         for domain in &growth.machines {
             let machine = layout.machines.iter().take_while(|known| *known != domain).count();
             layout.machines.extend((machine == layout.machines.len()).then(|| domain.clone()));
@@ -121,7 +120,7 @@ impl<'a> Grower<'a> {
         };
         let open: Vec<usize> = (0..layout.machines.len()).filter(is_open).collect();
         layout.check_room(open.len())?;
-        Ok(Grower { layout, before, without: &growth.without, open })
+        Ok(Grower { layout, without: &growth.without, open })
     }
 
     fn may_lead(&self, machine: usize) -> bool {
@@ -167,7 +166,9 @@ impl<'a> Grower<'a> {
     fn add_service(&mut self, plan: &ServicePlan) -> Result<(), LayoutError> {
         if plan.shards == 0 {
             return Err(LayoutError::NoShards(plan.name.clone()));
-        } else if self.layout.service(&plan.name).is_some() {
+        } else if self.layout.service(&plan.name).is_some()
+            || (plan.name == SHARED && self.layout.shared_shards.roots > 0)
+        {
             return Err(LayoutError::Repeated(plan.name.clone()));
         } else if plan.shards > usize::from(u16::MAX) {
             return Err(LayoutError::TooLarge);
@@ -182,12 +183,11 @@ impl<'a> Grower<'a> {
     fn add_shards(&mut self, name: &str, wanted: usize) -> Result<(), LayoutError> {
         let found = self.layout.services.iter().position(|service| service.name == name).filter(|&found| found > 0);
         let service = found.ok_or_else(|| LayoutError::NoSuchService(name.into()))?;
-        let shares = self.layout.services[service].shares_shards();
-        // Another service's growth, in this same step, may have split this one's instances already.
-        let counted = if shares { self.before } else { &self.layout };
-        let found = &counted.services[service];
-        let (has, most) = (counted.instance_count(found), found.first_instance_count() << Slot::BITS);
-        if !(has..=most).contains(&wanted) {
+        let found = &self.layout.services[service];
+        let (shares, first) = (found.shares_shards(), found.first_instance_count());
+        let (has, most) = (self.layout.instance_count(found), first << Slot::BITS);
+        // Another service's growth may have split this one's instances further than is asked here.
+        if !(if shares { first } else { has }..=most).contains(&wanted) {
             return Err(LayoutError::CannotGrowTo { service: name.into(), has, most });
         } else if shares {
             return self.layout.split_shared_shards(service, wanted);

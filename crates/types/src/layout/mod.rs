@@ -20,8 +20,8 @@ pub use client_tokens::ClientToken;
 pub use growth::Growth;
 pub use runtime_version::RuntimeVersion;
 use serde::{Deserialize, Serialize};
-pub use sharing::{Instance, SharedShards};
-pub use slots::{Depth, Slot, Slots, grown_shard_number, shard_number};
+pub use sharing::{Instance, SHARED, SharedShards};
+pub use slots::{Depth, Slot, Slots, grown_shard_number, shard_number, shared_instance_number};
 pub use soundness::check_file_name;
 pub use v1::LayoutV1;
 pub use zones::{Redundancy, ReplicaCounts};
@@ -114,7 +114,7 @@ pub struct ServiceLayout {
 /// One shard, and where its replicas start out.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShardLayout {
-    /// Such as `seat-hold/4`, or `shared-4` if services share it.
+    /// Such as `seat-hold/4`, or `shared/4` if services share it.
     pub name: String,
     /// An index into [`Layout::services`]. All shared shards name the first service that shares: see [`Layout::services_in`].
     pub service: usize,

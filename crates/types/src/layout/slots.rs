@@ -64,6 +64,11 @@ pub fn grown_shard_number(key: &str, roots: usize, shards: usize) -> usize {
     owner_number(root, slot, roots, shards)
 }
 
+/// Like [`grown_shard_number`], for a service that shares shards.
+pub fn shared_instance_number(key: &str, first: usize, instances: usize) -> usize {
+    owner_number(shard_number(key, first), shared_slot(hash_of(key)), first, instances)
+}
+
 impl ServiceLayout {
     /// The number of the key's instance among those that the service began with, that instance's root, and the key's slot.
     fn locate(&self, key: &str) -> (usize, ShardId, Slot) {
@@ -93,7 +98,8 @@ impl Layout {
         Some(first + service.first_instance_count() * splits)
     }
 
-    fn owner_of(&self, root: ShardId, slot: Slot) -> ShardId {
+    /// The shard that has a root's slot once every split in this layout is done.
+    pub fn owner_of(&self, root: ShardId, slot: Slot) -> ShardId {
         let (shards, roots) = self.family(root);
         if shards.len() == roots {
             root

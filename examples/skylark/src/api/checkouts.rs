@@ -1,5 +1,6 @@
 //! `/v1/checkouts/{id}`.
 
+use compact_str::ToCompactString;
 use hyper::HeaderMap;
 use serde_json::json;
 use tidewater::{
@@ -54,7 +55,7 @@ fn reply(status: StatusCode, layout: &Layout, id: Id, progress: Progress<Ending>
 
 fn describe(layout: &Layout, id: Id, ending: Ending, rollbacks: u32) -> CheckoutReply {
     let running = CheckoutReply::running(id);
-    let shards = ending.route(&running.id).map(|(role, key)| shard_name(layout, role, key)).collect();
+    let shards = ending.route(&running.id).map(|(role, key)| instance_name(layout, role, key)).collect();
     let ended = CheckoutReply { shards, rollbacks: Some(rollbacks), ..running };
     match ending.result {
         Ok(Booking { code, seats, amount }) => {
@@ -64,7 +65,9 @@ fn describe(layout: &Layout, id: Id, ending: Ending, rollbacks: u32) -> Checkout
     }
 }
 
-fn shard_name(layout: &Layout, role: &str, key: &str) -> Id {
-    let shard = layout.shard_of(role, key).expect("the checkout ran there");
-    layout.shard(shard).name.as_str().into()
+fn instance_name(layout: &Layout, role: &str, key: &str) -> Id {
+    let mut name = Id::from(role);
+    name.push('/');
+    name.push_str(&layout.instance_of(role, key).expect("the checkout ran there").to_compact_string());
+    name
 }

@@ -166,7 +166,7 @@ impl Drop for Listing {
 
 fn services_in<'a>(holdings: &'a Holdings, layout: &'a Layout) -> impl Iterator<Item = (&'a String, ThreadId)> {
     let known = holdings.iter().filter(|(shard, _)| layout.has_shard(**shard));
-    known.map(|(&shard, &thread)| (&layout.services[layout.shard(shard).service].name, thread))
+    known.flat_map(|(&shard, &thread)| layout.services_in(shard).map(move |service| (&service.name, thread)))
 }
 
 pub(super) fn endpoint_name(layout: &Layout, node: NodeId, thread: ThreadId) -> String {

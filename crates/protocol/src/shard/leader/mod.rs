@@ -114,7 +114,8 @@ impl Leader {
             LeaderMessage::Request { client, request: ShardRequest::Activity } => {
                 let runs = workflows.activity(executor.state_machine(), context);
                 let mut activity = Activity { effects: effects.activity(context), ..runs };
-                activity.add_zeros(&context.layout.service_of(executor.shard()).name, &context.catalog);
+                let services = context.layout.services_in(executor.shard());
+                services.for_each(|service| activity.add_zeros(&service.name, &context.catalog));
                 context.respond(client, Response::Activity(Box::new(activity)));
             }
             work if held.is_empty() && takes_work => self.work_on(work, context),

@@ -155,7 +155,8 @@ impl Workflows {
         executor: &mut Executor,
         context: &mut Context,
     ) {
-        let (run, service) = (&self.live[&id], &context.layout.service_of(self.shard).name);
+        let host = context.layout.services_in(self.shard).min_by_key(|it| !context.catalog.has_homes_in(&it.name));
+        let (run, Some(service)) = (&self.live[&id], host.map(|it| &it.name)) else { return };
         let step = |position| StepId { run: run.original, position };
         let is_at_home = |id: &String| {
             context.layout.address_of(service, id).is_some_and(|(root, slot)| context.owner(root, slot) == self.shard)

@@ -175,10 +175,10 @@ impl Retention {
         let horizon = age.checked_sub(self.aging.retention(&context.settings));
         let [horizon, index_horizon] =
             [self.aging.next_pass, self.index.next_pass].map(|due| horizon.filter(|_| age >= due));
-        let service = context.layout.service_of(executor.shard());
+        let is_home = || context.layout.holds_any(executor.shard(), |service| context.catalog.has_homes_in(service));
         let version = context.layout.version;
         self.keeps_endings.take_if(|(found_for, _)| *found_for != version);
-        if !self.keeps_endings.get_or_insert_with(|| (version, context.catalog.has_homes_in(&service.name))).1 {
+        if !self.keeps_endings.get_or_insert_with(|| (version, is_home())).1 {
             return;
         }
         executor.age = age;

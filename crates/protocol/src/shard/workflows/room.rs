@@ -39,8 +39,8 @@ impl Room {
         if self.version.replace(layout.version) == Some(layout.version) {
             return;
         }
-        let services = layout.services.iter().filter(|service| env.catalog.has_homes_in(&service.name));
-        let homes: Vec<_> = services.flat_map(|service| &service.shards).map(|&home| layout.shard(home)).collect();
+        let homes = layout.shards_of(|service| env.catalog.has_homes_in(service));
+        let homes: Vec<_> = homes.into_iter().map(|home| layout.shard(home)).collect();
         let count = |node| (node, homes.iter().filter(|home| home.preferred.contains(&node)).count().max(1));
         self.holders = layout.shard(shard).preferred.iter().copied().map(count).collect();
     }

@@ -8,7 +8,7 @@ use toml::Spanned;
 use super::{ClusterFile, Contents, Machine, addresses::UNRESOLVED};
 use crate::{
     Error,
-    cluster::{Place, Plan, Proposal, Stage, Topology, is_ingress, is_ingress_like, new_services, restored},
+    cluster::{Place, Plan, Proposal, Sharing, Stage, Topology, is_ingress, is_ingress_like, new_services, restored},
 };
 
 impl ClusterFile {
@@ -20,12 +20,23 @@ impl ClusterFile {
         self.host_of(machine)?;
         let services = self.services(defaults)?;
         let layout = self.layout(None, |domains, redundancy| Layout::plan_with(domains, &services, redundancy))?;
+        let layout = self.with_shared_shards(layout)?;
         let places = self.deal_nodes(&layout, |node| is_ingress(node, &layout, application));
         let mut shape = self.with_addresses(Topology { places, layout })?;
         for section in 0..self.sections() {
             shape = self.proposal_for_draft(section, &shape, defaults)?.apply_to(&shape)?;
         }
         self.plan(self.cluster_id(&shape), machine, shape, Stage::Draft)
+    }
+
+    fn with_shared_shards(&self, plan: Layout) -> Result<Layout, Error> {
+        let Contents { shards, shards_per_node, own_shards, .. } = &self.contents;
+        if let Some(name) = own_shards.iter().find(|name| !Sharing::may_name(name.get_ref(), shards.get_ref().keys())) {
+            let problem = Error::unknown("service", name.get_ref(), shards.get_ref().keys());
+            return Err(self.error(name.span(), problem.to_string()));
+        }
+        let Some(per_node) = *shards_per_node else { return Ok(plan) };
+        Ok(Sharing { per_node, own_shards: own_shards.iter().map(ToString::to_string).collect() }.apply_to(plan))
     }
 
     /// Fails unless the file gives each of these services a number of shards.

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, net::IpAddr, ops::Range};
 
 use serde::Deserialize;
-use tidewater_protocol::{Growth, NodeId, ServicePlan};
+use tidewater_protocol::{Growth, NodeId, ServiceLayout, ServicePlan};
 use toml::Spanned;
 
 use super::{ClusterFile, Machine, PerService};
@@ -38,7 +38,7 @@ impl Section {
     fn is_applied_in(&self, shape: &Topology) -> bool {
         let layout = &shape.layout;
         let has_shards = |(name, count): (&String, &Spanned<u64>)| {
-            layout.service(name).is_some_and(|service| service.shards.len() as u64 >= *count.get_ref())
+            layout.service(name).is_some_and(|service| layout.instance_count(service) as u64 >= *count.get_ref())
         };
         let unused = layout.unused_nodes();
         self.machines.iter().all(|machine| machine.is_in(shape))
@@ -88,11 +88,18 @@ impl ClusterFile {
     fn unlisted_growth(&self, sections: usize, shape: &Topology) -> Result<Option<String>, Error> {
         let (layout, machines, left_out) =
             (&shape.layout, self.machines_after(sections), self.left_out(sections, shape)?);
-        for service in &layout.services {
+        let listed = |service: &ServiceLayout| {
             let counts =
                 [self.contents.shards.get_ref()].into_iter().chain(self.first_sections(sections).map(|it| &it.shards));
-            let (listed, has) = (counts.filter_map(|counts| counts.get(&service.name)).last(), service.shards.len());
-            if let Some(listed) = listed.filter(|listed| *listed.get_ref() != has as u64) {
+            counts.filter_map(|counts| counts.get(&service.name)).last().map(|count| *count.get_ref() as usize)
+        };
+        // Services that share shards may have more instances than is listed, if the last split was needed by one of them.
+        let is_sharing_explained = layout.services.iter().any(|service| {
+            service.shares_shards() && listed(service) > Some(layout.instance_count_before_last_split(service))
+        });
+        for service in layout.services.iter().filter(|service| !(service.shares_shards() && is_sharing_explained)) {
+            let has = layout.instance_count(service);
+            if let Some(listed) = listed(service).filter(|&listed| listed != has) {
                 return Ok(Some(format!("`{}` has {has} shards, not {listed}", service.name)));
             }
         }

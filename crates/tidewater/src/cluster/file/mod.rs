@@ -16,6 +16,7 @@ mod zones;
 use std::{
     collections::BTreeMap,
     fs,
+    num::NonZeroUsize,
     ops::{Range, RangeInclusive},
     path::{Path, PathBuf},
 };
@@ -63,6 +64,10 @@ struct Contents {
     replicas: Option<Spanned<usize>>,
     coordinator_replicas: Option<Spanned<usize>>,
     leader_zone: Option<Spanned<String>>,
+    /// Without it no shard is shared, so that a file of an earlier release gives the layout, and the id, that it always did.
+    shards_per_node: Option<NonZeroUsize>,
+    #[serde(default)]
+    own_shards: Vec<Spanned<String>>,
     #[serde(default = "no_shards")]
     shards: Spanned<PerService>,
     #[serde(default)]
@@ -162,8 +167,11 @@ impl ClusterFile {
         for (name, count) in shards.get_ref() {
             match layout.service(name) {
                 None => return refuse(count.span(), format!("the cluster did not begin with a service `{name}`")),
-                Some(service) if service.roots as u64 != *count.get_ref() => {
-                    return refuse(count.span(), format!("`{name}` began with {} shards", service.roots));
+                Some(service) if service.first_instance_count() as u64 != *count.get_ref() => {
+                    return refuse(
+                        count.span(),
+                        format!("`{name}` began with {} shards", service.first_instance_count()),
+                    );
                 }
                 Some(service) if service.is_shared == nodes.contains_key(name) => {
                     let kind = if service.is_shared { "shared nodes" } else { "nodes of its own" };

@@ -123,7 +123,7 @@ async fn override_shard(
     path: Result<Path<(String, usize)>, PathRejection>,
 ) -> Result<(StatusCode, Json<serde_json::Value>), Problem> {
     let layout = client.layout();
-    let shard = path.ok().and_then(|Path((service, number))| layout.service(&service)?.shards.get(number).copied());
+    let shard = path.ok().and_then(|Path((service, number))| layout.shard_named(&format!("{service}/{number}")));
     let shard = shard.ok_or_else(|| Problem::not_found("there is no such shard; `GET /v1/cluster` lists them"))?;
     let name = &layout.shard(shard).name;
     look_for_a_hang_up().await;

@@ -1,5 +1,6 @@
 //! `GET /v1/runs`: asks each shard for its page of a search, and merges the pages.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use axum::Json;
@@ -120,7 +121,7 @@ impl RunFilter {
             Some(id) => Vec::from_iter(layout.address_of(&service.name, id).map(|(root, _)| root)),
             None => service.shards[..service.roots].to_vec(),
         };
-        Ok(services.iter().flat_map(roots).collect())
+        Ok(Vec::from_iter(BTreeSet::from_iter(services.iter().flat_map(roots))))
     }
 }
 
@@ -159,7 +160,7 @@ impl Client {
             let ask = |shard| async move {
                 let page = self.ask(Request::Shard(shard, ShardRequest::List(search.clone().into())));
                 let is_home =
-                    !self.layout().has_shard(shard) || catalog.has_homes_in(&self.layout().service_of(shard).name);
+                    !self.layout().has_shard(shard) || self.layout().holds_any(shard, |it| catalog.has_homes_in(it));
                 (
                     shard,
                     if is_home { Some(page.await) } else { timeout(SHORT_WAIT, page).await.ok().filter(Result::is_ok) },

@@ -43,7 +43,7 @@ pub(super) async fn list(Operator(client): Operator) -> Result<Json<ServicesRepo
         };
         ServiceReport {
             name: service.name.clone(),
-            shards: service.shards.len(),
+            shards: client.layout().instance_count(service),
             code: code.into(),
             workflows: workflows.into_keys().collect(),
             handlers: handlers.into_keys().collect(),

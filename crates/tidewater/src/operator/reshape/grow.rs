@@ -18,7 +18,7 @@ pub struct GrowArgs {
     /// For a cluster on one host: how many machines it is to have
     #[arg(long, value_parser = value_parser!(u8).range(3..=250))]
     machines: Option<u8>,
-    /// For a cluster on one host: how many shards its services are to have, as `8` or `orders=5,stock=8`. A service
+    /// For a cluster on one host: how many instances its services are to have, as `8` or `orders=5,stock=8`. A service
     /// that this build has and the cluster lacks is added if it is named
     #[arg(long)]
     shards: Option<Counts>,
@@ -44,7 +44,14 @@ enum Outcome {
 impl Session {
     /// Only a service that this program's `build` has can be added, so that a mistyped name adds none.
     pub(super) fn grow(&mut self, args: &GrowArgs, build: &[ServicePlan]) -> Result<(), Error> {
+        let before = self.shape.layout.shared_shards.shards.len();
         while self.try_to_grow(args, build)? == Outcome::Overtaken {}
+        let layout = &self.shape.layout;
+        if layout.shared_shards.shards.len() > before {
+            let sharing = layout.services.iter().filter(|service| service.shares_shards());
+            let counts = Vec::from_iter(sharing.map(|it| format!("{}={}", it.name, layout.instance_count(it))));
+            eprintln!("a shared shard splits with every instance in it, which makes {}", counts.join(","));
+        }
         self.rebalance()
     }
 
@@ -81,7 +88,10 @@ impl Session {
             added.push(ServicePlan { shards: *shards, ..service.clone() });
         }
         let changed = services.iter().filter_map(|service| {
-            counts.of(&service.name).filter(|&count| count != service.shards.len()).map(|it| (service.name.clone(), it))
+            // A split of a shared shard may have given a service more than was asked for.
+            let has = layout.instance_count(service);
+            let least = if service.shares_shards() { has.min(service.first_instance_count() + 1) } else { has };
+            counts.of(&service.name).filter(|count| !(least..=has).contains(count)).map(|it| (service.name.clone(), it))
         });
         let new = Vec::from_iter((layout.machines.len()..machines).map(|number| format!("m{number}")));
         let zones = args.zones.map_or(layout.zone_names().len(), usize::from);

@@ -142,7 +142,7 @@ impl Session {
     }
 
     fn shards(&self) -> Result<Vec<ShardReport>, Error> {
-        let ClusterReport { shards, .. } = self.remote.cluster_report()?;
+        let ClusterReport { shards, .. } = self.remote.cluster_report()?.by_shard();
         match shards.len() < self.shape.layout.shards.len() {
             true => Err(Error::Unreachable("the one that answered has not heard of the new shards".into())),
             false => Ok(shards),
@@ -151,7 +151,9 @@ impl Session {
 
     /// What may be in the way: a node that is unwell, or a shard that was added and has never started.
     fn advice(&self) -> Vec<String> {
-        let Ok(ClusterReport { shards, unwell }) = self.remote.cluster_report() else { return vec![] };
+        let Ok(ClusterReport { shards, unwell }) = self.remote.cluster_report().map(ClusterReport::by_shard) else {
+            return vec![];
+        };
         let is_unfounded = |it: &ShardReport| it.leader.is_none() && it.incarnation == 0;
         let names: Vec<_> = shards
             .into_iter()

@@ -15,6 +15,9 @@ use serde::{Deserialize, Serialize};
 use super::{Layout, LayoutError, ServiceLayout, ShardLayout, Slot};
 use crate::{NodeId, ShardId, row_key::Prefix};
 
+/// Shared shards are named as if they were this service's. So a cluster with a service of that name has none.
+pub const SHARED: &str = "shared";
+
 /// The shards that services share. Empty in a cluster where each service has its own.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SharedShards {
@@ -52,6 +55,9 @@ impl Layout {
     /// only one that would share.
     pub fn with_shared_shards(self, per_node: NonZeroUsize, wants_own: impl Fn(&str) -> bool) -> Layout {
         assert!(self.version == 0 && self.shared_shards.shards.is_empty(), "only a new plan's shards can be merged");
+        if self.service(SHARED).is_some() {
+            return self;
+        }
         let may_share = |(index, service): (usize, &ServiceLayout)| {
             index > 0 && Prefix::of_service(index).is_some() && service.is_shared && !wants_own(&service.name)
         };
@@ -191,6 +197,20 @@ impl Layout {
         self.shard_ids().find(|&shard| self.shard(shard).name == name).or_else(of_instance)
     }
 
+    /// The instances that lie in this shard.
+    pub fn instances_in(&self, shard: ShardId) -> impl Iterator<Item = Instance> {
+        self.services_in(shard).flat_map(move |service| {
+            let name = move |number| format!("{}/{number}", service.name);
+            self.instance_numbers(service, shard).map(move |number| Instance { name: name(number), shard })
+        })
+    }
+
+    /// How many instances the service had before the last split of a shared shard.
+    pub fn instance_count_before_last_split(&self, service: &ServiceLayout) -> usize {
+        let newest = self.shared_shards.shards.last().filter(|&shard| service.shards.contains(shard));
+        self.instance_count(service) - newest.map_or(0, |&shard| self.instance_numbers(service, shard).count())
+    }
+
     /// Those of the service's instances that lie in one of its shards.
     fn instance_numbers<'a>(
         &self,
@@ -229,9 +249,8 @@ impl Layout {
     }
 }
 
-/// It has no slash, so it is no instance's name.
 fn shared_shard_name(number: usize) -> String {
-    format!("shared-{number}")
+    format!("{SHARED}/{number}")
 }
 
 #[cfg(test)]

@@ -1,5 +1,5 @@
 use super::*;
-use crate::{Growth, LayoutV1, Redundancy, ServicePlan, codec};
+use crate::{Growth, LayoutV1, Redundancy, ServicePlan, codec, shared_instance_number};
 
 /// Each service, with the earlier one that has its keys.
 const SERVICES: [(&str, Option<&str>); 10] = [
@@ -130,6 +130,7 @@ fn twice_the_machines_and_instances_give_each_node_one_shard_again() {
     assert_eq!((leaders.len(), grown.shared_shards.shards.len()), (6, 6));
     let names = grown.instances(grown.service("cars").unwrap()).into_iter().map(|it| it.name);
     assert!(names.eq((0..12).map(|number| format!("cars/{number}"))));
+    assert!(keys().all(|(service, key)| grown.instance_of(service, &key) == Some(shared_instance_number(&key, 6, 12))));
 }
 
 #[test]

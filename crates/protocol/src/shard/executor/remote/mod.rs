@@ -59,8 +59,8 @@ pub struct RemoteSteps {
     tasks: FxHashMap<u64, Task>,
     numbers: FxHashMap<Subject, u64>,
     last_number: u64,
-    /// Of the tasks' inputs.
-    bytes: usize,
+    /// By service, so that one whose workers are gone leaves the others room.
+    loads: FxHashMap<Prefix, Load>,
     /// Tasks to take up again as soon as the log has room.
     ready: VecDeque<u64>,
     lines: BTreeMap<Key, Line>,
@@ -69,6 +69,13 @@ pub struct RemoteSteps {
     habits: Habits,
     offers: Offers,
     barred: Barred,
+}
+
+#[derive(Default)]
+struct Load {
+    tasks: usize,
+    /// Of their inputs.
+    bytes: usize,
 }
 
 /// Whom a handler is run for.
@@ -174,11 +181,14 @@ impl RemoteSteps {
             }
             self.remove(number, context);
         }
-        let has_room = self.tasks.len() < MOST_WAITING && has_bytes_for(input.len(), self.bytes, context);
+        let prefix = context.catalog.row_prefix(handler);
+        let load = self.loads.entry(prefix).or_default();
+        let has_room = load.tasks < MOST_WAITING && has_bytes_for(input.len(), load.bytes, context);
+        (load.tasks, load.bytes) = (load.tasks + 1, load.bytes + counted_bytes(input.len()));
         let task = Task {
             subject,
             handler,
-            key: Key { prefix: context.catalog.row_prefix(handler), text: key.into() },
+            key: Key { prefix, text: key.into() },
             slot,
             input: input.clone(),
             answer: answer.clone(),
@@ -199,7 +209,6 @@ impl RemoteSteps {
             context.workers.inherit_harm(handler, step, || rollback::digest_of(&task));
         }
         self.last_number += 1;
-        self.bytes += counted_bytes(input.len());
         self.numbers.insert(subject, self.last_number);
         self.tasks.insert(self.last_number, task);
         self.last_number
@@ -213,7 +222,8 @@ impl RemoteSteps {
         self.give_up_attempt(number, context);
         let mut task = self.tasks.remove(&number).expect("the task is at hand");
         self.numbers.remove(&task.subject);
-        self.bytes -= counted_bytes(task.input.len());
+        let load = self.loads.get_mut(&task.key.prefix).expect("the task was counted");
+        (load.tasks, load.bytes) = (load.tasks - 1, load.bytes - counted_bytes(task.input.len()));
         self.offers.withdraw(&mut task.offer);
     }
 

@@ -80,7 +80,7 @@ impl Readiness {
 /// Any will do: if one shard's trouble made every ingress unready, a load balancer would turn it into an outage.
 async fn reaches_a_home(client: &Client) -> bool {
     let (mut homes, catalog) = (homes(client), client.node().catalog());
-    homes.retain(|&shard| catalog.has_homes_in(&client.layout().service_of(shard).name));
+    homes.retain(|&shard| client.layout().holds_any(shard, |service| catalog.has_homes_in(service)));
     // A server with no workflow yet must be ready, or a load balancer would keep its first worker away.
     if homes.is_empty() {
         return matches!(timeout(TIMEOUT, client.node().catch_up()).await, Ok(Ok(())));

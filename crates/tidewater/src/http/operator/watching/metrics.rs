@@ -93,7 +93,6 @@ impl Scrape {
     ) -> Scrape {
         let is_silent = |node: &NodeId| nodes.get(usize::from(node.0)).is_none_or(Option::is_none);
         let retired = decommissioned.into_iter().filter(is_silent).collect();
-        let service = |number: usize| ("service", layout.services[number].name.clone());
         let labels = layout.node_ids().zip(&layout.nodes).map(|(node, it)| {
             [
                 ("node", it.name.clone()),
@@ -102,8 +101,9 @@ impl Scrape {
             ]
         });
         let labelled = |status: ShardStatus| {
-            let shard = layout.shard(status.shard);
-            ([("shard", shard.name.clone()), service(shard.service)], status)
+            let shard = &layout.shard(status.shard).name;
+            let service = shard.rsplit_once('/').map_or("", |(service, _)| service);
+            ([("shard", shard.clone()), ("service", service.into())], status)
         };
         let unwell = ShardStatus::unwell_nodes(&shards);
         Scrape {

@@ -69,7 +69,7 @@ pub(super) async fn overview(Operator(client): Operator) -> Result<Json<Overview
     let (counters, (activities, statuses)) = try_join(client.counters(), ask_shards).await?;
     let (shape, catalog) = (client.node().shape(), client.node().catalog());
     let (layout, decommissioned) = (&shape.layout, client.node().decommissioned());
-    let ClusterReport { shards, unwell } = ClusterReport::new(&shape, &statuses);
+    let ClusterReport { shards, unwell } = ClusterReport::new(&shape, &statuses).by_shard();
 
     let mut durations = BTreeMap::<_, BTreeMap<_, _>>::new();
     for (shard, activity) in shards.iter().zip(&activities) {

@@ -163,6 +163,9 @@ pub struct ShardView {
     /// Set for a shard that was added after the cluster was created.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub split_from: Option<String>,
+    /// Set for an instance that lies in a shard with others.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub shard: Option<String>,
 }
 
 impl ClusterView {

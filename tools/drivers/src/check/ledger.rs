@@ -11,7 +11,7 @@ use std::{
 
 use parking_lot::Mutex;
 use rustc_hash::FxBuildHasher;
-use tidewater::grown_shard_number;
+use tidewater::{grown_shard_number, shared_instance_number};
 
 use super::{Findings, Rule};
 use crate::{
@@ -28,6 +28,8 @@ pub struct Ledger {
     checkouts: AtomicUsize,
     /// The shards that answers have named beyond those that the cluster began with. `None` if it must not grow.
     later_shards: Option<Mutex<BTreeSet<(Role, usize)>>>,
+    /// The roles that share shards, whose keys a split divides by other bits.
+    sharing: BTreeSet<Role>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -78,13 +80,16 @@ impl Ledger {
             endings,
             checkouts: checkouts.into(),
             later_shards: None,
+            sharing: BTreeSet::new(),
         }
     }
 
     /// An answer may then name any shard that a split would give its key to. Whether that split came about is known
     /// only afterwards, so finish with [`check_later_shards`](Self::check_later_shards).
-    pub fn allowing_growth(self) -> Ledger {
-        Ledger { later_shards: Some(Mutex::default()), ..self }
+    pub fn allowing_growth(self, view: &ClusterView) -> Ledger {
+        let shared = view.shards.iter().filter(|instance| instance.shard.is_some());
+        let sharing = shared.filter_map(|instance| Some(Role::of_shard(&instance.name)?.0)).collect();
+        Ledger { later_shards: Some(Mutex::default()), sharing, ..self }
     }
 
     pub fn check_later_shards(&self, view: &ClusterView) {
@@ -173,7 +178,8 @@ impl Ledger {
                 later.lock().insert((role, shard));
                 shards = shard + 1;
             }
-            let owns = |key: &str| shard == grown_shard_number(key, roots, shards);
+            let number_of = if shard >= roots && self.sharing.contains(&role) { shared_instance_number } else { grown_shard_number };
+            let owns = |key: &str| shard == number_of(key, roots, shards);
             // Without a hotel or a car there is no key, and any shard will do.
             let holds = |item: Option<ItemId>| item.map_or(shard < shards, |item| owns(&workload.inventory[item].name));
             match role {

@@ -151,8 +151,8 @@ impl<'a> Run<'a> {
             Some(_) => Timetable::with_capacity(checkouts / parts as usize),
             None => Timetable::draw(|time| plan.rate_at(time), plan.measured().end),
         };
-        let ledger = Ledger::new(workload, plan.part.index, timetable.capacity()).allowing_growth();
         let view_at_start = client.first_view().await?;
+        let ledger = Ledger::new(workload, plan.part.index, timetable.capacity()).allowing_growth(&view_at_start);
         routes.iter().for_each(|routes| _ = routes.update(&view_at_start));
         let (send_lag, refusals) = Default::default();
         let (follow_ups, traced) = (FollowUps::new(plan.follow_up_share, timetable.capacity()), plan.traced);

@@ -14,7 +14,7 @@ pub mod row_key;
 pub mod step_keys;
 
 pub use catalog::{Catalog, ManifestDigest, ManifestError, Remote, StoredManifests, StrayNulls};
-pub use hop::{Hop, Hops};
+pub use hop::{Hop, Hops, ServiceTag};
 pub use layout::*;
 pub use mutation::mutant;
 pub use names::*;

@@ -275,7 +275,8 @@ impl Layout {
         &self.shards[usize::from(shard.0)]
     }
 
-    /// The service of which this is a shard. For one that may be shared, ask [`services_in`](Self::services_in).
+    /// The service of which this is a shard. A shared shard gives the first service that shares, which may have nothing in
+    /// it: ask [`services_in`](Self::services_in).
     pub fn service_of(&self, shard: ShardId) -> &ServiceLayout {
         &self.services[self.shard(shard).service]
     }

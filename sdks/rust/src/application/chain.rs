@@ -110,7 +110,7 @@ impl<First: Value, Last: Value> Chain<First, Last> {
             step.strip_prefix(service).is_some_and(|rest| rest.starts_with('/'))
         } else {
             let mut target = self.last.clone().expect("`undo_with` follows the step that it undoes");
-            let is_in_service = self.flow.serves(target.hop.shard, service);
+            let is_in_service = self.flow.serves(target.hop, service);
             (target.hop.handler, target.input_type) = (handler, InputType::Step(Reader::of::<First>()));
             self.undos.push((self.route.hops.len() - 1, target));
             is_in_service

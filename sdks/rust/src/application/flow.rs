@@ -213,8 +213,8 @@ impl Flow {
         (self.layout().root(self.shared.home), self.layout().slot_of(self.shared.home, self.id()))
     }
 
-    pub(super) fn serves(&self, shard: ShardId, service: &str) -> bool {
-        self.layout().service_of(shard).name == service
+    pub(super) fn serves(&self, hop: Hop, service: &str) -> bool {
+        self.layout().service_tagged(hop.shard, hop.service).name == service
     }
 
     /// Sends at once, whether or not the result is awaited, and gives the chain's position.

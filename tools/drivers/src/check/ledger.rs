@@ -178,7 +178,11 @@ impl Ledger {
                 later.lock().insert((role, shard));
                 shards = shard + 1;
             }
-            let number_of = if shard >= roots && self.sharing.contains(&role) { shared_instance_number } else { grown_shard_number };
+            let number_of = if shard >= roots && self.sharing.contains(&role) {
+                shared_instance_number
+            } else {
+                grown_shard_number
+            };
             let owns = |key: &str| shard == number_of(key, roots, shards);
             // Without a hotel or a car there is no key, and any shard will do.
             let holds = |item: Option<ItemId>| item.map_or(shard < shards, |item| owns(&workload.inventory[item].name));

@@ -66,9 +66,8 @@ pub struct Bound {
 }
 
 impl Bound {
-    pub fn new(home: ShardId, env: &Environment) -> Bound {
-        let service = &env.layout.services[env.layout.shard(home).service];
-        let homes = service.shards.iter().filter(|&&it| env.layout.shard(it).preferred[0] == env.id).count().max(1);
+    pub fn new(homes: &[ShardId], env: &Environment) -> Bound {
+        let homes = homes.iter().filter(|&&it| env.layout.shard(it).preferred[0] == env.id).count().max(1);
         let queued = LEAST_QUEUED.max((QUEUED_FOR_A_CORE * env.cores) as usize).div_ceil(homes);
         Bound {
             queued,

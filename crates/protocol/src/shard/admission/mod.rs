@@ -2,7 +2,7 @@
 //! sent again, until nothing else got done. It holds back no work that has begun.
 //!
 //! A home has a [`bound`] on its runs under way. Each run also takes a place in a [`lane`] for the home, and in one for
-//! each shard on its first chains, and a lane that shows one long queue gets a narrower [`window`]. A request that finds
+//! each service and shard on its first chains, and a lane that shows one long queue gets a narrower [`window`]. A request that finds
 //! no place is not refused, but put in the [`waitlist`]. So a bound that is wrong costs a wait, and only a wait that does
 //! not end costs a refusal. A client that comes back after one is ranked by its entry in [`retry_ages`].
 
@@ -15,6 +15,7 @@ mod window;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use self::{
@@ -29,7 +30,7 @@ pub use self::{
     waitlist::Waiter,
 };
 use crate::{
-    HandlerId, Micros, Response, SECOND, ShardId, Unavailable,
+    HandlerId, Micros, Response, SECOND, ServiceTag, ShardId, Unavailable,
     context::{Context, Environment},
     message::Hop,
 };
@@ -49,12 +50,25 @@ const MEAN_OVER_LEAST: f32 = 2.0;
 const LAGS_BY: f32 = 2.0 * MEAN_OVER_LEAST;
 const IN_USE_FOR: Micros = 2 * SECOND;
 
-/// The shards that a run's chains pass, in order and each once.
-pub type Route = SmallVec<[ShardId; 10]>;
+/// A shard, and one of the services in it. So a service whose workers are dead or slow closes no lane of another.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct LaneId {
+    shard: ShardId,
+    service: ServiceTag,
+}
+
+impl From<Hop> for LaneId {
+    fn from(Hop { shard, service, .. }: Hop) -> LaneId {
+        LaneId { shard, service }
+    }
+}
+
+/// The lanes that a run's chains pass, in order and each once.
+pub type Route = SmallVec<[LaneId; 10]>;
 
 pub fn route_of(hops: impl Iterator<Item = Hop>) -> Route {
     let mut route = Route::new();
-    hops.for_each(|hop| route.extend((!route.contains(&hop.shard)).then_some(hop.shard)));
+    hops.map(LaneId::from).for_each(|lane| route.extend((!route.contains(&lane)).then_some(lane)));
     route
 }
 
@@ -74,13 +88,13 @@ pub struct Place {
 
 pub enum Decision {
     Start,
-    /// For a place in this shard's lane.
-    Wait(ShardId, Route),
+    /// For a place in this lane.
+    Wait(LaneId, Route),
     Refuse(Unavailable),
 }
 
 pub struct Admission {
-    home: ShardId,
+    home: LaneId,
     /// The shards of its service.
     homes: usize,
     /// Its node, as of the last tick.
@@ -89,7 +103,7 @@ pub struct Admission {
     /// By shard and effect. Other steps may pass a shard while one of its outsides is dead.
     outsides: BTreeMap<(ShardId, HandlerId), Silence>,
     /// Those of other shards that have a window, or are crowded. Nearly always empty.
-    limited: BTreeSet<ShardId>,
+    limited: BTreeSet<LaneId>,
     bound: Bound,
     places: usize,
     stranded: usize,
@@ -98,38 +112,44 @@ pub struct Admission {
     next_sweep: Micros,
 }
 
-/// By shard.
 #[derive(Default)]
-struct Lanes(Vec<Lane>);
+struct Lanes(FxHashMap<LaneId, Lane>);
 
 impl Lanes {
-    fn of(&mut self, shard: ShardId) -> &mut Lane {
-        let index = usize::from(shard.0);
-        self.0.resize_with(self.0.len().max(index + 1), Lane::default);
-        &mut self.0[index]
+    fn of(&mut self, id: LaneId) -> &mut Lane {
+        self.0.entry(id).or_default()
     }
 
     /// Whether its runs will take much longer, by Little's law, than those through the other shards of its service do.
     /// If not, it is merely popular: its lane fills because the home's does, and it is the home that should refuse.
-    fn lags_its_siblings(&self, shard: ShardId, env: &Environment) -> bool {
-        let lane = |shard: &ShardId| self.0.get(usize::from(shard.0));
-        let siblings = env.layout.services[env.layout.shard(shard).service].shards.iter().filter(|&&it| it != shard);
-        let in_use = siblings.filter_map(lane).filter(|it| it.silence.heard > env.now.saturating_sub(IN_USE_FOR));
+    fn lags_its_siblings(&self, id: LaneId, env: &Environment) -> bool {
+        let siblings = env.layout.service_tagged(id.shard, id.service).shards.iter().filter(|&&it| it != id.shard);
+        let siblings = siblings.filter_map(|&shard| self.0.get(&LaneId { shard, ..id }));
+        let in_use = siblings.filter(|it| it.silence.heard > env.now.saturating_sub(IN_USE_FOR));
         // As an overload begins, the siblings' runs pile up before any has ended late enough to raise their least time.
         let least_runs = |it: &Lane| (it.rate * it.least as f32).max(it.under_way as f32 / MEAN_OVER_LEAST);
         let (rate, runs) = in_use.fold((0.0, 0.0), |(rate, runs), it| (rate + it.rate, runs + least_runs(it)));
-        lane(&shard).is_some_and(|own| own.under_way as f32 * rate > LAGS_BY * runs * own.rate)
+        self.0.get(&id).is_some_and(|own| own.under_way as f32 * rate > LAGS_BY * runs * own.rate)
     }
+}
+
+/// This home, and the others among which the same workflows' runs are divided.
+fn fellow_homes(home: ShardId, env: &Environment) -> Vec<ShardId> {
+    let mut homes = env
+        .layout
+        .shards_of(|name| env.catalog.has_homes_in(name) && env.layout.holds_any(home, |service| service == name));
+    homes.extend(homes.is_empty().then_some(home));
+    homes
 }
 
 impl Admission {
     pub fn new(home: ShardId, context: &Context) -> Admission {
         let (lanes, outsides, limited, waitlist) = Default::default();
-        let bound = Bound::new(home, context);
-        let homes = context.layout.services[context.layout.shard(home).service].shards.len();
+        let homes = fellow_homes(home, context);
+        let bound = Bound::new(&homes, context);
         Admission {
-            home,
-            homes,
+            home: LaneId { shard: home, service: ServiceTag::default() },
+            homes: homes.len(),
             is_busy: false,
             lanes,
             outsides,
@@ -160,38 +180,38 @@ impl Admission {
         let hops = if self.has_enough_stranded() || !self.limited.is_empty() { hops() } else { vec![] };
         let route = route_of(hops.iter().copied());
         let dead = self.dead_outsides(&hops, now);
-        let silent = route.iter().filter(|&&shard| self.is_shut(shard)).count() + dead.len();
+        let silent = route.iter().filter(|&&id| self.is_shut(id)).count() + dead.len();
         if let Some(outside) = dead.last().and_then(|last| self.outsides.get_mut(last)) {
             let is_probe = outside.take_probe(workflow, silent, &context.settings, now);
             return if is_probe { Decision::Start } else { Decision::Refuse(Unavailable::SilentShard) };
         }
         // Of several silent shards the last is to blame, since the others may only be on the way to it.
-        let Some(&shard) = route.iter().rfind(|&&shard| self.is_shut(shard)) else {
-            return self.first_full(&route, now).map_or(Decision::Start, |shard| Decision::Wait(shard, route));
+        let Some(&id) = route.iter().rfind(|&&id| self.is_shut(id)) else {
+            return self.first_full(&route, now).map_or(Decision::Start, |id| Decision::Wait(id, route));
         };
-        let silence = &mut self.lanes.of(shard).silence;
+        let silence = &mut self.lanes.of(id).silence;
         if silence.take_probe(workflow, silent, &context.settings, now) {
             Decision::Start
         } else if silence.length(now) < waitlist::PATIENCE {
-            Decision::Wait(shard, route)
+            Decision::Wait(id, route)
         } else {
             Decision::Refuse(Unavailable::SilentShard)
         }
     }
 
     /// If the line is too long, each who comes pushes out the last two.
-    pub fn wait(&mut self, shard: ShardId, waiter: Waiter, context: &mut Context) {
+    pub fn wait(&mut self, id: LaneId, waiter: Waiter, context: &mut Context) {
         // Its ingress has sent it again, which is not a new attempt.
         if self.waitlist.holds(waiter.client) {
             return;
         }
         let age = waiter.start().map_or(0, |start| self.retry_ages.of(start, context.now));
-        self.waitlist.add(shard, age, waiter);
-        self.lanes.of(shard).dry_spell = 0;
-        let most = self.lanes.of(shard).longest_line(context.now);
+        self.waitlist.add(id, age, waiter);
+        self.lanes.of(id).dry_spell = 0;
+        let most = self.lanes.of(id).longest_line(context.now);
         for _ in 0..2 {
-            if let Some(last) = self.waitlist.take_last_beyond(most, shard) {
-                self.refuse(shard, last, context);
+            if let Some(last) = self.waitlist.take_last_beyond(most, id) {
+                self.refuse(id, last, context);
             }
         }
     }
@@ -199,14 +219,14 @@ impl Admission {
     /// Someone for whom there is room now.
     pub fn next_waiter(&mut self, now: Micros) -> Option<Waiter> {
         let mut after = None;
-        while let Some(shard) = self.waitlist.next_shard(after) {
+        while let Some(id) = self.waitlist.next_lane(after) {
             if self.is_full(self.home, now) {
                 return None;
-            } else if self.is_full(shard, now) {
-                after = Some(shard);
+            } else if self.is_full(id, now) {
+                after = Some(id);
                 continue;
             }
-            let (rank, waiter) = self.waitlist.take_first(shard, self.lanes.of(shard).since_refusal(now).is_some());
+            let (rank, waiter) = self.waitlist.take_first(id, self.lanes.of(id).since_refusal(now).is_some());
             let Some(other) = self.first_full(&waiter.route, now) else { return Some(waiter) };
             self.waitlist.put_back(other, rank, waiter);
         }
@@ -216,13 +236,13 @@ impl Admission {
     /// The `trip` is `None` if only a worker can tell it.
     pub fn enter(&mut self, mut route: Route, trip: Option<Trip>, env: &Environment) -> Place {
         let (now, awaits_first_trip) = (env.now, trip.is_none());
-        route.retain(|shard| *shard != self.home);
-        if route.iter().any(|&shard| self.lanes.of(shard).silence.since.is_some()) {
+        route.retain(|id| *id != self.home);
+        if route.iter().any(|&id| self.lanes.of(id).silence.since.is_some()) {
             self.stranded += 1;
             return Place { since: now, is_stranded: true, route: None, awaits_first_trip, has_turned_back: false };
         }
-        for &shard in route.iter().chain([&self.home]) {
-            self.lanes.of(shard).enter(self.waitlist.has_any_for(shard));
+        for &id in route.iter().chain([&self.home]) {
+            self.lanes.of(id).enter(self.waitlist.has_any_for(id));
         }
         self.places += 1;
         trip.into_iter().for_each(|trip| self.begin_trip(trip, true, &route, env));
@@ -234,22 +254,20 @@ impl Admission {
     pub fn add_route(&mut self, place: &mut Place, route: impl FnOnce() -> Route, env: &Environment) {
         let Some(known) = place.route.as_mut().filter(|known| known.is_empty()) else { return };
         let mut route = route();
-        route.retain(|shard| *shard != self.home);
-        if route.iter().any(|&shard| self.lanes.of(shard).silence.since.is_some()) {
+        route.retain(|id| *id != self.home);
+        if route.iter().any(|&id| self.lanes.of(id).silence.since.is_some()) {
             return self.strand(place, env.now, env.now);
         }
-        route.iter().for_each(|&shard| self.lanes.of(shard).enter(self.waitlist.has_any_for(shard)));
+        route.iter().for_each(|&id| self.lanes.of(id).enter(self.waitlist.has_any_for(id)));
         self.note_crowded(&route, env);
         *known = route;
     }
 
-    fn note_crowded(&mut self, route: &[ShardId], env: &Environment) {
-        for &shard in route {
-            if self.lanes.of(shard).queued() >= self.bound.share_of_one_shard()
-                && self.lanes.lags_its_siblings(shard, env)
-            {
-                self.lanes.of(shard).is_crowded = true;
-                self.limited.insert(shard);
+    fn note_crowded(&mut self, route: &[LaneId], env: &Environment) {
+        for &id in route {
+            if self.lanes.of(id).queued() >= self.bound.share_of_one_shard() && self.lanes.lags_its_siblings(id, env) {
+                self.lanes.of(id).is_crowded = true;
+                self.limited.insert(id);
             }
         }
     }
@@ -274,9 +292,9 @@ impl Admission {
         }
     }
 
-    fn begin_trip(&mut self, trip: Trip, is_first: bool, route: &[ShardId], env: &Environment) {
+    fn begin_trip(&mut self, trip: Trip, is_first: bool, route: &[LaneId], env: &Environment) {
         let earned = self.bound.begin(trip, is_first, env);
-        route.iter().for_each(|&shard| self.lanes.of(shard).travelling += earned);
+        route.iter().for_each(|&id| self.lanes.of(id).travelling += earned);
     }
 
     fn leave_lanes(&mut self, place: &mut Place, now: Micros) {
@@ -286,9 +304,9 @@ impl Admission {
         let mut home = Home { shards: self.homes, under_way: own.under_way, is_busy: self.is_busy, least: 0 };
         own.add(sample, home, now);
         home.least = own.least;
-        for shard in route {
-            if self.lanes.of(shard).add(sample, home, now) {
-                self.limited.insert(shard);
+        for id in route {
+            if self.lanes.of(id).add(sample, home, now) {
+                self.limited.insert(id);
             }
         }
     }
@@ -298,8 +316,8 @@ impl Admission {
         if !std::mem::replace(&mut place.is_stranded, true) {
             (self.places, self.stranded) = (self.places - 1, self.stranded + 1);
         }
-        for shard in self.vacate(place).unwrap_or_default() {
-            self.lanes.of(shard).silence.miss(since, now);
+        for id in self.vacate(place).unwrap_or_default() {
+            self.lanes.of(id).silence.miss(since, now);
         }
     }
 
@@ -328,13 +346,13 @@ impl Admission {
     pub fn end_trip(&mut self, trip: Trip, took: Micros, outside: Micros, env: &Environment) {
         self.bound.end(trip, took, outside, env);
         if let Some(more) = self.bound.top_up(self.places) {
-            self.lanes.0.iter_mut().for_each(|lane| lane.travelling += more * lane.under_way as f32);
+            self.lanes.0.values_mut().for_each(|lane| lane.travelling += more * lane.under_way as f32);
         }
     }
 
     pub fn chain_returned(&mut self, through: impl Iterator<Item = Hop>, now: Micros) {
         for hop in through {
-            self.lanes.of(hop.shard).silence.hear(now);
+            self.lanes.of(hop.into()).silence.hear(now);
             self.outsides.entry((hop.shard, hop.handler)).and_modify(|outside| outside.hear(now));
         }
     }
@@ -343,21 +361,21 @@ impl Admission {
         self.is_busy = context.is_busy();
         self.retry_ages.tick(context.now);
         let left = self.bound.tick(context.now);
-        for lane in &mut self.lanes.0 {
+        for lane in self.lanes.0.values_mut() {
             lane.travelling *= left;
             lane.tick(context.settings.tick(), context.now);
         }
-        for (shard, waiter) in self.waitlist.tick(context.now) {
-            self.refuse(shard, waiter, context);
+        for (id, waiter) in self.waitlist.tick(context.now) {
+            self.refuse(id, waiter, context);
         }
         let own = self.lanes.of(self.home);
         own.note_stranded(self.stranded, context.now);
         if own.has_window() && own.open_if_unused(context.now) && own.since_refusal(context.now).is_some() {
             self.bound.start_slowly(own.under_way);
         }
-        self.limited.retain(|&shard| {
-            let lags = self.lanes.lags_its_siblings(shard, context);
-            let lane = self.lanes.of(shard);
+        self.limited.retain(|&id| {
+            let lags = self.lanes.lags_its_siblings(id, context);
+            let lane = self.lanes.of(id);
             lane.is_crowded &= lags && lane.queued() >= self.bound.share_of_one_shard() / 2;
             !lane.open_if_unused(context.now) || lane.is_crowded
         });
@@ -365,19 +383,19 @@ impl Admission {
 
     fn vacate(&mut self, place: &mut Place) -> Option<Route> {
         let route = place.route.take()?;
-        route.iter().chain([&self.home]).for_each(|&shard| self.lanes.of(shard).under_way -= 1);
+        route.iter().chain([&self.home]).for_each(|&id| self.lanes.of(id).under_way -= 1);
         Some(route)
     }
 
-    fn is_full(&mut self, shard: ShardId, now: Micros) -> bool {
-        let is_at_bound = if shard == self.home { self.places >= self.bound.size() } else { self.is_shut(shard) };
-        let lane = self.lanes.of(shard);
+    fn is_full(&mut self, id: LaneId, now: Micros) -> bool {
+        let is_at_bound = if id == self.home { self.places >= self.bound.size() } else { self.is_shut(id) };
+        let lane = self.lanes.of(id);
         lane.is_full(now) || is_at_bound || (lane.is_crowded && lane.queued() >= self.bound.share_of_one_shard())
     }
 
     /// In a bad enough overload every shard seems silent. If that let runs in freely, it would never end.
-    fn is_shut(&mut self, shard: ShardId) -> bool {
-        self.lanes.of(shard).silence.since.is_some() && self.has_enough_stranded()
+    fn is_shut(&mut self, id: LaneId) -> bool {
+        self.lanes.of(id).silence.since.is_some() && self.has_enough_stranded()
     }
 
     /// Those on these hops that are shut, and have been silent for longer than it is worth waiting.
@@ -393,16 +411,16 @@ impl Admission {
         self.stranded >= self.bound.size()
     }
 
-    fn first_full(&mut self, route: &[ShardId], now: Micros) -> Option<ShardId> {
-        route.iter().copied().find(|&shard| self.is_full(shard, now))
+    fn first_full(&mut self, route: &[LaneId], now: Micros) -> Option<LaneId> {
+        route.iter().copied().find(|&id| self.is_full(id, now))
     }
 
-    fn refuse(&mut self, shard: ShardId, waiter: Waiter, context: &mut Context) {
-        self.lanes.of(shard).last_refusal = Some(context.now);
+    fn refuse(&mut self, id: LaneId, waiter: Waiter, context: &mut Context) {
+        self.lanes.of(id).last_refusal = Some(context.now);
         waiter.start().into_iter().for_each(|start| self.retry_ages.note_refusal(start, context.now));
-        let why = match shard == self.home {
-            false if self.lanes.of(shard).silence.since.is_some() => Unavailable::SilentShard,
-            false if self.limited.contains(&shard) => Unavailable::SlowShard,
+        let why = match id == self.home {
+            false if self.lanes.of(id).silence.since.is_some() => Unavailable::SilentShard,
+            false if self.limited.contains(&id) => Unavailable::SlowShard,
             _ => Unavailable::Saturated,
         };
         context.respond(waiter.client, Response::Unavailable(why));

@@ -169,6 +169,11 @@ impl Layout {
         crate::ServiceTag(self.place_if_sharing(service).map_or(0, |place| place as u8))
     }
 
+    /// The service whose steps in this shard have this tag.
+    pub fn service_tagged(&self, shard: ShardId, tag: crate::ServiceTag) -> &ServiceLayout {
+        self.services.get(usize::from(tag.0)).filter(|it| it.shares_shards()).unwrap_or(self.service_of(shard))
+    }
+
     fn place_if_sharing(&self, service: &str) -> Option<usize> {
         self.services.iter().position(|it| it.name == service && it.shares_shards())
     }

@@ -145,7 +145,8 @@ impl Model {
 
     fn look_at_cluster(&mut self, at: Time) {
         let (name, leader, replicas) = ("seat-hold/0".into(), Some("a".into()), ["a", "b", "c"].map(Into::into).into());
-        let shards = vec![ShardView { name, leader, incarnation: 1, replicas, caught_up: true, split_from: None, shard: None }];
+        let shards =
+            vec![ShardView { name, leader, incarnation: 1, replicas, caught_up: true, split_from: None, shard: None }];
         self.exchange(at, 0, Ask::Cluster, Got::Cluster(ClusterView { shards }));
     }
 

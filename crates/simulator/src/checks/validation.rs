@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
-use tidewater_protocol::{Action, Event, HandlerId, StepId, Trace, Transcript, Use};
+use tidewater_protocol::{Action, Event, HandlerId, StepId, Trace, Transcript, Use, row_key::Prefix};
 
 use super::{demand, evidence::Evidence};
 use crate::Observation;
@@ -58,7 +58,8 @@ fn may_be_the_leaders_own(logged: &Transcript) -> bool {
 fn gist(transcript: &Transcript) -> impl PartialEq {
     let mut rows = BTreeMap::<_, Vec<Use>>::new();
     for (row, used) in &transcript.uses {
-        // A worker is not told the slot, which follows a nested row's name.
+        // A worker is told neither its service's prefix nor the slot, which follows a nested row's name.
+        let row = &row[Prefix::of_row(row).as_bytes().len()..];
         let uses = rows.entry(row.split(|&byte| byte == 0xff).next()).or_default();
         match used.clone() {
             Use::Get(_) if !uses.is_empty() => {}

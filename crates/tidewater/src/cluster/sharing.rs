@@ -35,9 +35,9 @@ impl SharingArgs {
         if let Some(name) = self.own_shards.iter().flatten().find(|name| !Sharing::may_name(name, known.clone())) {
             return Err(Error::unknown("service", name, known));
         }
-        let inherited = || Some(std::env::var(OWN_SHARDS_VARIABLE).ok()?.split(',').map(Into::into).collect());
+        let inherited =
+            || Some(std::env::var(OWN_SHARDS_VARIABLE).ok()?.split_terminator(',').map(Into::into).collect());
         let own_shards = self.own_shards.clone().or_else(inherited).unwrap_or_default();
-        let own_shards = if self.shards_per_node.is_none() { vec![EVERY_SERVICE.into()] } else { own_shards };
         Ok(Sharing { per_node: self.shards_per_node.unwrap_or(threads), own_shards })
     }
 

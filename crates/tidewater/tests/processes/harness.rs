@@ -21,6 +21,9 @@ use tidewater::{ClusterInfo, NodeInfo, http::reports::ClusterReport};
 /// When this is set, the test program is the shop.
 pub const AS_SHOP: &str = "TIDEWATER_TEST_AS_SHOP";
 
+/// Most tests harm one service's shard, so each instance gets its own. With this set to nothing, services share shards.
+pub const OWN_SHARDS: &str = "TIDEWATER_OWN_SHARDS";
+
 /// The server with no application in it.
 pub const SERVER: &str = env!("CARGO_BIN_EXE_tidewater");
 
@@ -85,6 +88,7 @@ impl Process {
             .args(&command[1..])
             .env(AS_SHOP, "1")
             .env("TIDEWATER_PORT_BLOCK", port_block.to_string())
+            .env(OWN_SHARDS, std::env::var_os(OWN_SHARDS).unwrap_or("all".into()))
             .env("XDG_STATE_HOME", "/dev/null")
             .process_group(0);
         Process { child: process.stdin(Stdio::null()).stdout(append()).stderr(append()).spawn().unwrap(), output }

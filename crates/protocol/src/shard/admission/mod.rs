@@ -136,8 +136,8 @@ impl Lanes {
 /// This home, and the others among which the same workflows' runs are divided.
 fn fellow_homes(home: ShardId, env: &Environment) -> Vec<ShardId> {
     let (layout, is_shared) = (&env.layout, env.layout.is_shared_shard(home));
-    let mut homes =
-        layout.shards_of(|name| layout.holds_any(home, |it| it == name) && (!is_shared || env.catalog.has_homes_in(name)));
+    let mut homes = layout
+        .shards_of(|name| layout.holds_any(home, |it| it == name) && (!is_shared || env.catalog.has_homes_in(name)));
     homes.extend(homes.is_empty().then_some(home));
     homes
 }

@@ -1,6 +1,6 @@
 //! Services that share a shard keep their rows, and their troubles, apart.
 
-use std::num::NonZeroUsize;
+use std::{num::NonZeroUsize, time::Duration};
 
 use tidewater_protocol::{
     Application, Failure, Flow, Growth, Handler, Layout, MILLISECOND, NodeId, Response, SECOND, ServicePlan, Settings,
@@ -12,7 +12,7 @@ use crate::stage::Role;
 
 const VISITS: Table<u32> = Table::new("visits");
 static DINE: Handler<u32, u32> = Handler::new("inn", "visit", visit);
-static BATHE: Handler<u32, u32> = Handler::new("spa", "visit", visit);
+static BATHE: Handler<u32, u32> = Handler::new("spa", "visit", visit).slow(Duration::from_secs(20));
 static BOTH: Workflow<String, (u32, u32)> = Workflow::new("home", "both");
 static INN: Workflow<String, u32> = Workflow::new("home", "inn");
 static SPA: Workflow<String, u32> = Workflow::new("home", "spa");

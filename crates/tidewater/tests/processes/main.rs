@@ -17,6 +17,7 @@ mod new_services;
 mod poison;
 mod reshaping;
 mod retries;
+mod sharing;
 mod shop;
 mod strangers;
 mod tally;
@@ -181,6 +182,9 @@ fn main() -> ExitCode {
         zones::leaders_stay_in_their_zone_and_gather_in_one_other_while_it_is_lost,
         zones::five_replicas_restart_without_one_machine_and_serve_without_two,
         zones::two_zones_get_a_warning_and_flags_that_do_not_fit_are_refused,
+        sharing::each_instance_has_a_row_and_fails_over_with_those_in_its_shard,
+        sharing::shared_shards_split_under_load_and_are_restored_on_other_machines,
+        sharing::a_service_can_have_shards_of_its_own_and_a_cluster_keeps_the_shards_that_it_began_with,
         reshaping::shards_split_under_load_and_the_first_flags_still_resume_the_cluster,
         reshaping::a_step_that_uses_another_keys_row_pauses_its_run_and_holds_up_no_split,
         reshaping::a_machine_is_added_and_another_drained_under_load,

@@ -247,3 +247,34 @@ fn a_machine_that_first_saw_an_edited_file_takes_both_that_and_the_true_one() {
         file(&text).check_origin(&edited.origin(), &shape, &[].into()).unwrap();
     }
 }
+
+fn draft_of_two_services(top: &str, growth: &str) -> Result<Plan, Error> {
+    let services = ["orders", "stock"].map(|name| ServicePlan { name: name.into(), shards: 1, nodes: 0, beside: None });
+    file(&format!("{top}\n{FILE}stock = 9\n{growth}")).draft("a", &Application::new(), &services)
+}
+
+#[test]
+fn services_share_shards_only_if_the_file_says_so_and_an_earlier_file_keeps_its_id() {
+    let [earlier, apart, shared] = ["", "shards_per_node = 1\nown_shards = ['all']", "shards_per_node = 1"]
+        .map(|top| draft_of_two_services(top, "").unwrap());
+    assert_eq!([&earlier, &apart, &shared].map(|plan| plan.layout.shards.len()), [16, 16, 5]);
+    assert!(earlier.cluster == apart.cluster && earlier.cluster != shared.cluster);
+    let refusal = draft_of_two_services("own_shards = ['stokc']", "").err().unwrap().to_string();
+    assert!(refusal.contains("line 1") && refusal.contains("choose from orders, stock"), "{refusal}");
+}
+
+#[test]
+fn a_section_that_splits_shared_shards_explains_the_other_instances_that_they_give() {
+    let (top, first, second) =
+        ("shards_per_node = 1", "[[growth]]\nshards.orders = 7\n", "[[growth]]\nshards.stock = 17\n");
+    let pending = |listed: &str, applied: &str| {
+        let shape = draft_of_two_services(top, applied).unwrap().shape();
+        file(&format!("{top}\n{FILE}stock = 9\n{listed}")).pending_sections(&shape).ok()
+    };
+    let both = format!("{first}{second}");
+    assert_eq!(
+        [pending(&both, ""), pending(&both, first), pending(&both, &both)],
+        [Some(0..2), Some(1..2), Some(2..2)]
+    );
+    assert_eq!([pending("", first), pending(first, &both)], [None, None]);
+}

@@ -18,7 +18,7 @@ describe("faults", () => {
   let tab, names;
 
   before(async () => {
-    [tab] = await Promise.all([Console.launch(), cluster.up("--shards=1")]);
+    [tab] = await Promise.all([Console.launch(), cluster.up("--shards=1", "--own-shards=all")]);
     names = cluster.info.nodes.map((node) => node.name);
     await skylark.addFlight();
     await skylark.checkOut("k1");

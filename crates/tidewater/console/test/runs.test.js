@@ -178,6 +178,12 @@ describe("runs", () => {
     await tab.shows("#shards [open] tr", /^coordinator\/0 /);
   });
 
+  test("a shared shard lists its instances", async () => {
+    await tab.open("cluster");
+    await tab.click('#shards [title="shared/0"]');
+    await tab.shows("#shards [open] tr", /^shared\/0 [a-z-]+\/\d/);
+  });
+
   test("services are listed with their workers' builds", async () => {
     await tab.open("services");
     await tab.shows("#services tr", /^desk \d+ in workers audit, refund, report/);

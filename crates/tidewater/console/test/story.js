@@ -164,7 +164,7 @@ async function takeScreenshot() {
 
 try {
   const layout = [`--shards=${shards}`, `--machines=${machines}`, `--nodes=seat-hold=${3 * shards}`];
-  await cluster.up(...layout, tls ? "--tls" : "--no-tls");
+  await cluster.up(...layout, "--own-shards=all", tls ? "--tls" : "--no-tls");
   for (const step of [
     onlyTheOperatorGetsIn,
     everyShardAndMachineIsOnShow,

@@ -28,7 +28,7 @@ describe("the truth", () => {
 
   before(async () => {
     await once(gateway.listen(0, "127.0.0.1"), "listening");
-    const up = cluster.up("--shards=1", `--gateway=http://127.0.0.1:${gateway.address().port}`);
+    const up = cluster.up("--shards=1", "--own-shards=all", `--gateway=http://127.0.0.1:${gateway.address().port}`);
     [tab] = await Promise.all([Console.launch(), up]);
     await skylark.addFlight();
     await Promise.all([...unheard].map(skylark.start));

@@ -71,7 +71,7 @@ pub fn shared_shards_split_under_load_and_are_restored_on_other_machines() {
 
 pub fn a_service_can_have_shards_of_its_own_and_a_cluster_keeps_the_shards_that_it_began_with() {
     let (apart, together) = (default_site(), default_site());
-    apart.run("up --own-shards stokc").ends_with(1, "choose from orders, stock");
+    apart.run("up --own-shards stokc").ends_with(2, "choose from orders, stock");
     let (up, info) = apart.up("--own-shards stock");
     assert_eq!(ask(&info, "PUT", "/orders/first"), "sent");
     up.stop(Signal::SIGTERM);

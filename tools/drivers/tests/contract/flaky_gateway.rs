@@ -96,7 +96,7 @@ async fn a_checkout_that_is_killed_after_its_charge_is_in_doubt_and_not_refused(
 
 #[tokio::test]
 async fn a_kill_behind_a_dead_gateway_fails_until_it_is_given_again_with_abandon() {
-    let cluster = open_shop(&[]).await;
+    let cluster = open_shop(&["--own-shards", "payment"]).await;
     cluster.set_gateway_faults(json!([{"fault": "fail_after", "probability": 1}])).await;
     cluster.api.begin_checkout("k", &order(json!({}))).await.json(202);
     eventually("the charge arrives", async || (cluster.charges("k") > 0).then_some(())).await;

@@ -91,6 +91,7 @@ fn late_runs(cluster: &mut Cluster) -> [usize; 2] {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_service_whose_workers_are_dead_soon_holds_up_no_run_of_another_in_its_shards() {
     let mut cluster = start(WorkerPlan::of(&["spa"]));
     cluster.workers().into_iter().for_each(|worker| cluster.kill_worker(worker));
@@ -99,6 +100,7 @@ fn a_service_whose_workers_are_dead_soon_holds_up_no_run_of_another_in_its_shard
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_service_whose_workers_are_slow_soon_holds_up_no_run_of_another_in_its_shards() {
     let conduct = |_: &[u8]| Conduct::Takes(2 * SECOND);
     let [inn, spa] = late_runs(&mut start(WorkerPlan { conduct, ..WorkerPlan::of(&["spa"]) }));

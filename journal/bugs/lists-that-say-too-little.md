@@ -12,7 +12,7 @@ In each there are two histories with the same backup, the same list and the same
 
 ## Why it stays
 
-Only the external system knows. `restore` refuses bare ids unless told to trust them, and refuses differing lines without identities. What could be told apart has been: a key shows that a line is older, and a child tells its parent which lines it has met.
+Only the external system knows. `restore` refuses bare ids, and lines without identities, unless told to trust them. It always refuses differing lines without identities. What could be told apart has been: a key shows that a line is older, and a child tells its parent which lines it has met.
 
 ## Test
 

@@ -2,13 +2,13 @@
 
 use std::process::ExitCode;
 
-use axum::Router;
+use axum::{Router, extract::Request, middleware::map_request};
 use clap::Parser;
 
 use crate::{
     Application, Error, Handler, NodeArgs, OperatorCommand, ServicePlan, Signal, Up, UpArgs, View, WorkerArgs,
     Workflow,
-    http::{Api, Ingress, Json},
+    http::{Api, Ingress, Json, Token},
     run_node,
     worker::run_described,
 };
@@ -21,7 +21,8 @@ pub struct Program {
     application: Application,
     services: Vec<ServicePlan>,
     api: Api,
-    routes: fn(Ingress) -> Router,
+    routes: Option<fn(Ingress) -> Router>,
+    public_routes: fn(Ingress) -> Router,
 }
 
 /// Durable workflows, on Tidewater.
@@ -40,7 +41,7 @@ enum Command {
 impl Program {
     /// A program that runs this application.
     pub fn new(application: Application) -> Program {
-        Program { application, services: vec![], api: Api::default(), routes: |_| Router::new() }
+        Program { application, services: vec![], api: Api::default(), routes: None, public_routes: |_| Router::new() }
     }
 
     /// See [`Api::workflow`].
@@ -71,9 +72,16 @@ impl Program {
         Program { api: self.api.query(handler), ..self }
     }
 
-    /// Serves routes of the application's own as well. They must check the token themselves.
+    /// Serves routes of the application's own as well. A request that has no valid token gets 401 and reaches none of them.
+    ///
+    /// Any token will do for that, so a route should still check [which it is](crate::http::Token::caller).
     pub fn routes(self, routes: fn(Ingress) -> Router) -> Program {
-        Program { routes, ..self }
+        Program { routes: Some(routes), ..self }
+    }
+
+    /// Serves routes that need no token, such as a web page, or a route with authentication of its own.
+    pub fn public_routes(self, public_routes: fn(Ingress) -> Router) -> Program {
+        Program { public_routes, ..self }
     }
 
     /// The shards that services get unless the operator asks for others. Without this, each gets one.
@@ -87,14 +95,45 @@ impl Program {
     }
 
     fn run(self, command: Command) -> Result<(), Error> {
-        let Program { application, services, api, routes } = self;
+        let Program { application, services, api, routes, public_routes } = self;
         match command {
             Command::Up(args) => Up::prepare(&args, &application, &services)?.run(),
-            Command::Node(args) => run_node(&args, application, move |it| api.routes(it.clone()).merge(routes(it))),
+            Command::Node(args) => run_node(&args, application, move |it: Ingress| {
+                let own = routes.map(|routes| behind_token(routes(it.clone()), it.token.clone()));
+                api.routes(it.clone()).merge(own.unwrap_or_default()).merge(public_routes(it))
+            }),
             Command::Worker(args) => {
                 run_described(&args, &api.with_signal_checks(application), |manifest| api.describe(manifest))
             }
             Command::Operator(command) => command.run(&crate::up::with_every_service(&application, &services)),
+        }
+    }
+}
+
+fn behind_token(routes: Router, token: Token) -> Router {
+    routes.layer(map_request(move |request: Request| {
+        std::future::ready(token.any_caller(request.headers()).map(|_| request))
+    }))
+}
+
+#[cfg(test)]
+mod tests {
+    use axum::{body::Body, routing::get};
+    use tower::Service;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_route_that_checks_no_token_is_closed_to_a_request_without_one() {
+        let routes = Router::new().route("/guests", get(async || "ada")).fallback(async || "anything else");
+        let mut routes =
+            Router::new().merge(behind_token(routes, Token::new("operator", "client"))).merge(Router::new());
+        for path in ["/guests", "/other"] {
+            for (token, status) in [("", 401), ("Bearer wrong", 401), ("Bearer client", 200), ("Bearer operator", 200)]
+            {
+                let request = Request::get(path).header("authorization", token).body(Body::empty()).unwrap();
+                assert_eq!(routes.call(request).await.unwrap().status(), status, "{path} with `{token}`");
+            }
         }
     }
 }

@@ -90,8 +90,9 @@ async fn a_restore_keeps_what_was_acknowledged_and_charges_nobody_again() {
         charged.iter().map(|id| format!("{}\n", line(id))).collect::<String>(),
     )
     .unwrap();
-    let restore =
-        format!("restore --from {dir}/backup --dir {dir}/restored --in-doubt checkout/checkout={dir}/charged");
+    let restore = format!(
+        "restore --from {dir}/backup --dir {dir}/restored --in-doubt checkout/checkout={dir}/charged --trust-missing-identities"
+    );
     assert!(succeeds(restore).await);
     std::fs::copy(old_log, &log).unwrap();
     let api = &cluster.start_instead(&cluster.dir().join("restored")).await;

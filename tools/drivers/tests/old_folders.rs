@@ -158,7 +158,7 @@ fn restore_and_sell(archive: &str) {
         format!("{}\n", json!({"id": charge["checkout"], "effect": "payment/charge", "input": input}))
     };
     fs::write(site.path("charged"), charges(&site, "gateway.jsonl").into_iter().map(line).collect::<String>()).unwrap();
-    site.run("restore --from backup --dir cluster --in-doubt checkout/checkout=charged");
+    site.run("restore --from backup --dir cluster --in-doubt checkout/checkout=charged --trust-missing-identities");
     fs::rename(site.path("gateway.jsonl"), site.path("cluster/gateway.jsonl")).unwrap();
 
     let cluster = site.up("");

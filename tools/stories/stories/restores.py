@@ -22,7 +22,7 @@ def with_terms(charge):
 def restore(shop, gateway, machines, line=with_terms):
     """As the documents say: every id that was charged is in doubt, and the cluster's id gets the mark that `restore` asks for."""
     Path("charged").write_text("".join(line(it) + "\n" for it in gateway.charges()))
-    trust = ["--trust-bare-ids"] if line is bare_id else []
+    trust = ["--trust-bare-ids"] if line is bare_id else ["--trust-missing-identities"]
     words = ["restore", "--from", BACKUP, "--in-doubt", "checkout/checkout=charged", *trust, "--config", shop.file, "--machine"]
     mark = shop.command(*words, "m0", must=False).stderr.split("with `")[1].split("`")[0]
     shop.edit('"\nsecret_file', mark + '"\nsecret_file')
@@ -167,7 +167,7 @@ def refuse_a_list(is_control, text, advice):
         charges = len(gateway.charges("ada"))
         return demand((reply.get("status"), charges) == ("confirmed", 1), f"she is told {reply} after {charges} charges")
     Path("charged").write_text(text(gateway.charges("ada")[0]))
-    words = ["restore", "--from", BACKUP, "--dir", "new", "--in-doubt", "checkout/checkout=charged"]
+    words = ["restore", "--from", BACKUP, "--dir", "new", "--in-doubt", "checkout/checkout=charged", "--trust-missing-identities"]
     done = subprocess.run([old.program, *words], capture_output=True, text=True)
     demand(done.returncode == 1 and advice in done.stderr, f"`restore` exits with {done.returncode}, and says {done.stderr}")
     demand(not Path("new").exists(), "the refusal has left a folder")

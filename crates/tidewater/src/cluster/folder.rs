@@ -7,6 +7,7 @@
 //! secret          readable by its owner alone
 //! certificates/   with TLS: the authority's, and this machine's with its key
 //! cluster.json    for clients, and there only while the cluster takes requests
+//! worker-access.json    for workers: no operator's token
 //! up.pid          locked by the running `up`
 //! run/NAME.pid    locked by each running node or companion
 //! logs/NAME.log

@@ -2,7 +2,8 @@
 //!
 //! The library answers `/v1/cluster`, `/v1/recoveries`, `/v1/counters`, `/v1/runs`, `/v1/cluster/…`, `/v1/machines/…`
 //! and `/v1/shards/…` itself, and the routes for watching a cluster that `docs/operating.md` lists. It also serves what
-//! workers expose. Every other request goes to the application's [`Routes`], which must check the [`Token`] themselves. An
+//! workers expose. Every other request goes to the application's [`Routes`], which must check the [`Token`] themselves, unless
+//! [`Program::routes`](crate::Program::routes) has added them. An
 //! [`Api`] makes such routes for chosen workflows.
 //!
 //! Connections that have never shown a token share a tenth of a core, and may be closed to make room for others. That

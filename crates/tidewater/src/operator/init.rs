@@ -7,6 +7,9 @@ use std::{
     time::{Duration, Instant},
 };
 
+use tidewater_node::wall_time;
+use tidewater_protocol::SECOND;
+
 use super::{either_scheme::EitherScheme, print};
 use crate::{
     Application, ClusterInfo, Error, ServicePlan,
@@ -37,7 +40,10 @@ pub struct InitArgs {
     /// The cluster file, for beginning a new cluster from a host that is none of its machines
     #[arg(long, conflicts_with = "dir")]
     config: Option<PathBuf>,
-    /// For scripts that may run again: refuse unless `init-cluster` wrote the file within the last hour
+    /// Begin a cluster although `init-cluster` wrote its file over an hour ago. Be sure that it has never served
+    #[arg(long, conflicts_with = "unattended")]
+    any_age: bool,
+    /// For scripts that may run again: exit with 1 unless `init-cluster` wrote the file within the last hour
     #[arg(long, requires = "config", conflicts_with = "dir")]
     unattended: bool,
     /// Print JSON instead of text
@@ -48,49 +54,69 @@ pub struct InitArgs {
 impl InitArgs {
     pub(super) fn run(&self, services: &[ServicePlan]) -> Result<(), Error> {
         let (status, words) = match (&self.dir, &self.config) {
-            (_, Some(file)) if self.unattended && !ClusterFile::read(file)?.was_created_within(AGE_OF_A_NEW_FILE) => {
-                return Err(Error::Refused(
-                    "nothing was changed: this cluster file is not from the last hour, so its cluster may exist already, \
-                     on disks that are away. If the cluster is new, run `init` without --unattended"
-                        .into(),
-                ));
-            }
-            (_, Some(file)) => init_by_file(file, services)?,
-            (dir, None) => init_in(dir.as_deref().expect("clap requires one of the two"))?,
+            (_, Some(file)) => self.init_by_file(&ClusterFile::read(file)?, services)?,
+            (dir, None) => self.init_in(dir.as_deref().expect("clap requires one of the two"))?,
         };
         print(&if self.json { format!("{:#}", serde_json::json!({"status": status})) } else { words.into() });
         Ok(())
+    }
+
+    fn init_in(&self, dir: &Path) -> Result<Verdict, Error> {
+        let (folder, mut first_anchor, mut has_ordered) = (Folder::at(dir)?, None, false);
+        let verdict = keep_ordering(|| {
+            let plan = folder.plan()?;
+            let has_old_file = plan.origin.as_ref().and_then(|it| it.created_at).is_some_and(is_old);
+            if has_old_file && plan.stage == Stage::Draft && !has_ordered && !self.any_age {
+                return Err(refuse_old_file("with --any-age"));
+            }
+            order_in(&folder, &plan, &mut first_anchor, &mut has_ordered)
+        })?;
+        // A script goes on to read it. `up` writes it within moments, unless the nodes were started by hand.
+        let served = Instant::now();
+        while has_ordered && ClusterInfo::read(folder.path()).is_err() && served.elapsed() < EXPLAIN_EVERY {
+            thread::sleep(ORDER_EVERY);
+        }
+        Ok(verdict)
+    }
+
+    fn init_by_file(&self, file: &ClusterFile, services: &[ServicePlan]) -> Result<Verdict, Error> {
+        if self.unattended && file.created_at().is_none_or(is_old) {
+            return Err(refuse_old_file("with --any-age, and without --unattended"));
+        }
+        let may_begin = self.any_age || !file.created_at().is_some_and(is_old);
+        let plan = file.draft(file.first_machine(), &Application::new(), services)?;
+        let mut remote = EitherScheme::new(&plan, file)?;
+        let (mut has_ordered, mut has_begun) = (false, false);
+        keep_ordering(|| {
+            // Once a cluster has been seen, the same command must not begin another in empty folders.
+            let only_looks = has_begun || !may_begin;
+            let report: ClusterReport =
+                remote.call(|it| if only_looks { it.get("/v1/cluster") } else { it.post(INIT) })?;
+            has_begun |= report.shards.first().is_some_and(|coordinator| coordinator.leader.is_some());
+            match judge(&report, &plan, &mut has_ordered)? {
+                Progress::Waiting(_) if !may_begin => Err(refuse_old_file("with --any-age")),
+                Progress::FoundedEarlier if !has_begun => {
+                    Ok(Progress::Waiting("its coordinator has no leader yet".into()))
+                }
+                progress => Ok(progress),
+            }
+        })
     }
 }
 
 /// The status for JSON, and the same in words.
 type Verdict = (&'static str, &'static str);
 
-fn init_in(dir: &Path) -> Result<Verdict, Error> {
-    let (folder, mut first_anchor, mut has_ordered) = (Folder::at(dir)?, None, false);
-    let verdict = keep_ordering(|| order_in(&folder, &mut first_anchor, &mut has_ordered))?;
-    // A script goes on to read it. `up` writes it within moments, unless the nodes were started by hand.
-    let served = Instant::now();
-    while has_ordered && ClusterInfo::read(folder.path()).is_err() && served.elapsed() < EXPLAIN_EVERY {
-        thread::sleep(ORDER_EVERY);
-    }
-    Ok(verdict)
+/// Machines whose volumes are all unmounted look new. Their cluster file's age is the only sign that they are not.
+fn is_old(created_at: u64) -> bool {
+    (wall_time() / SECOND).abs_diff(created_at) >= AGE_OF_A_NEW_FILE.as_secs()
 }
 
-fn init_by_file(path: &Path, services: &[ServicePlan]) -> Result<Verdict, Error> {
-    let file = ClusterFile::read(path)?;
-    let plan = file.draft(file.first_machine(), &Application::new(), services)?;
-    let mut remote = EitherScheme::new(&plan, &file)?;
-    let (mut has_ordered, mut has_begun) = (false, false);
-    keep_ordering(|| {
-        // Once a cluster has been seen, the same command must not begin another in empty folders.
-        let report: ClusterReport = remote.call(|it| if has_begun { it.get("/v1/cluster") } else { it.post(INIT) })?;
-        has_begun |= report.shards.first().is_some_and(|coordinator| coordinator.leader.is_some());
-        match judge(&report, &plan, &mut has_ordered)? {
-            Progress::FoundedEarlier if !has_begun => Ok(Progress::Waiting("its coordinator has no leader yet".into())),
-            progress => Ok(progress),
-        }
-    })
+fn refuse_old_file(remedy: &str) -> Error {
+    Error::Refused(format!(
+        "nothing was changed: this cluster file is not from the last hour, so its cluster may exist already, on disks \
+         that are away. If the cluster is new, run `init` {remedy}"
+    ))
 }
 
 fn keep_ordering(mut order: impl FnMut() -> Result<Progress, Error>) -> Result<Verdict, Error> {
@@ -119,10 +145,10 @@ fn keep_ordering(mut order: impl FnMut() -> Result<Progress, Error>) -> Result<V
 /// The plan is read each time, since `up` gives up a draft if it finds a cluster.
 fn order_in(
     folder: &Folder,
+    plan: &Plan,
     first_anchor: &mut Option<(File, (u64, u64))>,
     has_ordered: &mut bool,
 ) -> Result<Progress, Error> {
-    let plan = folder.plan()?;
     // An earlier order may have founded a cluster unseen. The same command must not found another in empty folders.
     let (file, inode) = folder.anchor()?;
     if first_anchor.get_or_insert((file, inode)).1 != inode {
@@ -132,7 +158,7 @@ fn order_in(
                 .into(),
         ));
     }
-    judge(&Remote::new(&plan, folder)?.post(INIT)?, &plan, has_ordered)
+    judge(&Remote::new(plan, folder)?.post(INIT)?, plan, has_ordered)
 }
 
 fn judge(report: &ClusterReport, plan: &Plan, has_ordered: &mut bool) -> Result<Progress, Error> {

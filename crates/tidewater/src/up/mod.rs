@@ -6,6 +6,7 @@ mod child;
 mod disk_core;
 mod encryption;
 mod joining;
+mod log_rotation;
 mod own_address;
 mod planning;
 mod readiness;

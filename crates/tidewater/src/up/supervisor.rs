@@ -14,7 +14,7 @@ use signal_hook::{
 
 use super::{
     child::{Child, Logs},
-    joining,
+    joining, log_rotation,
     roster::{Roster, watch_plan},
     say,
 };
@@ -59,6 +59,8 @@ impl Supervisor {
         self.children.iter_mut().rev().try_for_each(|child| child.start(&self.folder, self.logs))?;
         let (folder, plans) = (self.folder.clone(), sender.clone());
         thread::spawn(move || watch_plan(&folder, |plan| plans.send(Event::Planned(Box::new(plan))).is_ok()));
+        let logs = self.folder.path().join("logs");
+        thread::spawn(move || log_rotation::keep_rotating(&logs));
         if let Some(file) = self.cluster_file.clone() {
             let (folder, sender) = (self.folder.clone(), sender.clone());
             let take = move |found: Result<Plan, Error>| sender.send(Event::Found(found.map(Box::new))).is_ok();
@@ -192,6 +194,7 @@ impl Supervisor {
         self.info.nodes.iter_mut().zip(&self.children).for_each(|(node, child)| node.pid = child.pid);
         let after_nodes = &self.children[self.info.nodes.len()..];
         self.info.workers.iter_mut().zip(after_nodes).for_each(|(worker, child)| worker.pid = child.pid);
+        self.folder.save_worker_access(&crate::worker::Access::of(&self.info))?;
         self.folder.publish(&self.info)
     }
 

@@ -28,7 +28,7 @@ pub(crate) fn read_cluster_json<Fields: DeserializeOwned>(path: &Path) -> Result
 }
 
 impl Access {
-    /// In the cluster's folder. `up` writes it before it starts its workers, and `cluster.json` only once they serve.
+    /// In the cluster's folder. `up` writes it with `cluster.json`, and also before it starts any workers of its own.
     pub const FILE_NAME: &str = "worker-access.json";
 
     pub fn of(info: &ClusterInfo) -> Access {

@@ -56,9 +56,11 @@ pub fn a_damaged_backup_an_unknown_workflow_and_a_used_folder_are_refused() {
 
     fs::write(&ids, r#"{"id": "late", "effect": "stock/send", "input": "late"}"#).unwrap();
     new.run(&format!("restore --from {backup}")).ends_with(2, "--in-doubt");
-    new.run(&format!("restore --from {backup} --in-doubt orders/odrer={ids}"))
+    new.run(&format!("restore --from {backup} --in-doubt orders/odrer={ids} --trust-missing-identities"))
         .ends_with(1, "choose from orders/echo, orders/order");
-    let for_new = |workflow| format!("restore --from {backup} --new-workflows --in-doubt {workflow}={ids}");
+    let for_new = |workflow| {
+        format!("restore --from {backup} --new-workflows --in-doubt {workflow}={ids} --trust-missing-identities")
+    };
     new.run(&for_new("odrers/refund")).ends_with(1, "choose from orders/echo, orders/order");
     assert!(!new.dir().exists());
     old.run(&restore).ends_with(1, "it holds a cluster");
@@ -87,8 +89,10 @@ pub fn a_list_that_could_let_a_call_be_repeated_is_refused_and_a_sound_one_is_co
         fs::write(&list, text).unwrap();
         new.run(&format!("restore --from {backup} --in-doubt orders/order={list} {flags}"))
     };
-    let (line, uncalled) =
-        (r#"{"id": "late", "effect": "stock/send", "input": "late"}"#, format!("--uncalled {}", other_effects()));
+    let (line, uncalled) = (
+        r#"{"id": "late", "effect": "stock/send", "input": "late"}"#,
+        format!("--trust-missing-identities --uncalled {}", other_effects()),
+    );
     for (text, advice) in [
         ("id,amount\nlate,100\n", "line 1 is not a JSON object"),
         ("\n", "--nothing-in-doubt"),
@@ -99,7 +103,8 @@ pub fn a_list_that_could_let_a_call_be_repeated_is_refused_and_a_sound_one_is_co
     ] {
         restore(text, &uncalled).ends_with(1, advice);
     }
-    restore(line, "").ends_with(1, "give `--uncalled ");
+    restore(line, "").ends_with(1, "has no `identity`");
+    restore(line, "--trust-missing-identities").ends_with(1, "give `--uncalled ");
     restore(line, &format!("{uncalled},stock/snd")).ends_with(1, "no effect named `stock/snd`");
     restore(line, "--nothing-in-doubt").ends_with(2, "cannot be used with");
     assert!(!new.dir().exists());

@@ -5,7 +5,7 @@ use std::fs;
 use nix::sys::signal::Signal::{SIGCONT, SIGKILL, SIGSTOP, SIGTERM};
 
 use crate::{
-    harness::{Process, Site, ask, eventually, http, signal},
+    harness::{Process, Site, ask, eventually, http, shop, signal},
     membership::{Machines, shard_count},
 };
 
@@ -51,6 +51,25 @@ pub fn init_may_be_run_on_every_machine_at_once_and_again_later() {
     assert_eq!(ask(&info, "GET", "/taken"), r#"["first"]"#);
     assert_eq!(http("POST", &format!("{}/v1/cluster/init", info.ingress[0]), &info.client_token).0, 403);
     assert_eq!(http("GET", &format!("{}/v1/cluster/founded", info.ingress[0]), &info.client_token).0, 403);
+}
+
+pub fn init_begins_no_cluster_from_an_old_file_unless_it_is_told_to() {
+    let machines = Machines::new(3);
+    let (file, site) = (&machines.first_file, &machines.sites[0]);
+    let text = fs::read_to_string(file).unwrap();
+    let lines = text.lines().filter(|line| !line.starts_with("created_at"));
+    fs::write(file, Vec::from_iter(["created_at = 1700000000"].into_iter().chain(lines)).join("\n")).unwrap();
+    let mut ups = start_all(&machines, file);
+    site.run("init").ends_with(1, "--any-age");
+    shop(["init", "--config", file]).ends_with(1, "--any-age");
+    assert_waits_for_init(&machines);
+
+    site.run("init --any-age").ends_with(0, "The cluster is founded");
+    let info = site.ready(&mut ups[0]);
+    site.run("init").ends_with(0, "exists already");
+    shop(["init", "--config", file]).ends_with(0, "exists already");
+    let access = fs::read_to_string(site.dir().join("worker-access.json")).unwrap();
+    assert!(access.contains(&info.worker_token) && !access.contains(&info.token));
 }
 
 /// The paused command does not see the cluster begin. When it goes on, every machine has lost its folder.

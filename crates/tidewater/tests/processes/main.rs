@@ -81,6 +81,7 @@ fn main() -> ExitCode {
         founding::an_init_that_is_still_waiting_founds_no_second_cluster,
         founding::init_waits_for_its_own_up_and_for_the_last_machine,
         founding::init_may_be_run_on_every_machine_at_once_and_again_later,
+        founding::init_begins_no_cluster_from_an_old_file_unless_it_is_told_to,
         founding::machines_without_their_whole_folders_found_no_cluster_and_go_on_when_those_are_back,
         founding::a_stray_init_founds_nothing_while_one_machine_has_its_folder,
         founding::a_file_that_is_edited_before_init_gives_the_cluster_and_one_edited_afterwards_is_refused,

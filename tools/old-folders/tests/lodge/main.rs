@@ -158,7 +158,7 @@ fn restore_and_finish(archive: &str) {
         format!("{}\n", json!({"id": call.guest, "effect": effect, "input": {"amount": call.amount}, "key": call.key}))
     };
     std::fs::write(site.path("list"), site.outside().calls().into_iter().map(line).collect::<String>()).unwrap();
-    site.run("restore --from backup --dir cluster --in-doubt desk/stay=list");
+    site.run("restore --from backup --dir cluster --in-doubt desk/stay=list --trust-missing-identities");
     let (mut runs, outcomes) = finish_restored(&site);
     // The first is cancelled here, where it slept in the lost cluster. The second's charge never arrived there.
     runs.retain(|id, _| !["nap-late", "unsent-charge-late"].contains(&id.as_str()));

@@ -125,9 +125,9 @@ impl ClusterFile {
         Secret::read(&self.path.with_file_name("").join(&self.contents.secret_file))
     }
 
-    pub fn was_created_within(&self, span: std::time::Duration) -> bool {
-        let now = tidewater_node::wall_time() / tidewater_protocol::SECOND;
-        self.contents.created_at.is_some_and(|created| now.abs_diff(created) < span.as_secs())
+    /// In seconds since 1970.
+    pub fn created_at(&self) -> Option<u64> {
+        self.contents.created_at
     }
 
     pub fn path(&self) -> &Path {

@@ -15,6 +15,8 @@ use crate::{Error, cluster::Topology};
 pub struct Origin {
     machines: Vec<String>,
     nodes: BTreeMap<String, u64>,
+    #[serde(default)]
+    pub created_at: Option<u64>,
 }
 
 impl ClusterFile {
@@ -22,6 +24,7 @@ impl ClusterFile {
         Origin {
             machines: self.machines().iter().map(|machine| machine.name.to_string()).collect(),
             nodes: self.contents.nodes.iter().map(|(name, count)| (name.clone(), *count.get_ref())).collect(),
+            created_at: self.contents.created_at,
         }
     }
 

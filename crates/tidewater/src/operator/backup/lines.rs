@@ -37,6 +37,11 @@ impl Line {
         Some(ListedCall { effect: self.effect.as_ref()?, input: self.input.as_ref()?.get(), identity, key })
     }
 
+    /// Such a line cannot be told from the next call of its run that looks the same.
+    pub fn lacks_identity(&self) -> bool {
+        self.effect.is_some() && self.identity.is_none()
+    }
+
     fn read(text: &str, trusts_bare_ids: bool) -> Result<Line, String> {
         if text.starts_with('[') {
             return Err("begins a JSON array; give each call a line of its own, as `jq -c '.[]'` does".into());

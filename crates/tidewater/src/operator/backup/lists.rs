@@ -11,8 +11,8 @@ use crate::Error;
 #[command(group = clap::ArgGroup::new("doubt").required(true).args(["in_doubt", "nothing_in_doubt"]))]
 pub struct ListArgs {
     /// A workflow, such as `orders/place`, and a file with every outside call that its runs have made since the backup
-    /// began, one on each line: `{"id": ID, "effect": "SERVICE/NAME", "input": FIELDS}`. Add the `"key"` of an idempotent
-    /// call, and an `"identity"` if a run calls one effect several times. Those calls are then not made again. Give it
+    /// began, one on each line: `{"id": ID, "effect": "SERVICE/NAME", "input": FIELDS, "identity": FIELDS}`. Add the
+    /// `"key"` of an idempotent call. Those calls are then not made again. Give it
     /// once for each workflow
     #[arg(long, value_name = "WORKFLOW=FILE", value_parser = workflow_and_file)]
     in_doubt: Vec<(String, PathBuf)>,
@@ -25,6 +25,9 @@ pub struct ListArgs {
     /// Accept lines with only an `"id"`. Another order under such an id may then be confirmed on the first one's call
     #[arg(long, conflicts_with = "nothing_in_doubt")]
     trust_bare_ids: bool,
+    /// Accept lines with no `"identity"`. A later call of the same run that looks the same may then be taken for a listed one
+    #[arg(long, conflicts_with = "nothing_in_doubt")]
+    trust_missing_identities: bool,
     /// Accept lists for workflows and effects that the backup does not know, because they were deployed after it
     #[arg(long, requires = "in_doubt")]
     new_workflows: bool,
@@ -45,7 +48,17 @@ impl ListArgs {
     pub fn read(&self) -> Result<Lists, Error> {
         let read = |(workflow, file): &(String, PathBuf)| {
             let lines = lines::read(&fs::read_to_string(file).map_err(Error::file(file))?, self.trust_bare_ids);
-            Ok((workflow.clone(), lines.map_err(|why| Error::Refused(format!("in {}, {why}", file.display())))?))
+            let refuse = |why| Error::Refused(format!("in {}, {why}", file.display()));
+            let lines = lines.map_err(refuse)?;
+            match lines.iter().find(|line| line.lacks_identity()) {
+                Some(Line { id, .. }) if !(self.trust_missing_identities || self.trust_bare_ids) => {
+                    Err(refuse(format!(
+                        "a line for `{id}` has no `identity`, so a later call that looks the same could be taken for it; add \
+                     the fields that tell it from its run's other calls, or accept that with --trust-missing-identities"
+                    )))
+                }
+                _ => Ok((workflow.clone(), lines)),
+            }
         };
         self.in_doubt.iter().map(read).collect::<Result<_, _>>().map(Lists)
     }

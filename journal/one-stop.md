@@ -1,0 +1,24 @@
+# An upgrade with one stop
+
+**The problem.** While `6fd6bd7e` could share a cluster with this build, a message could only gain variants, and each fix needed two behaviours. Some 50 tests of `RuntimeVersion::V23` stood in 38 files.
+A rebuilt data path changes the entry, the chain and the links, so keeping that would have meant keeping the old path.
+
+**The decision.** This release links with no earlier one. Runtime version 24 is the oldest peer, and a layout that was stored with 22 or 23 counts as 24. So a stopped cluster of any release starts on this build,
+and needs no `finish-upgrade`. `RuntimeVersion` stays, with its test against a made-up next release.
+
+| option | why not |
+|---|---|
+| Rewrite a stored layout's version as it is read | The version is part of the layout's digest, which later layouts and the peers compare. |
+| Refuse a layout of version 22, as one that skips a release | Every release's data must open in every later one. |
+| Refuse older workers too, at once | Their protocol has not changed yet. Some 25 cases run `6fd6bd7e`'s SDKs against this node, to write old journals, and must first begin on an old node. Both belong to version 3 of that protocol. |
+
+**What went:** the gates, the expulsion of decommissioned machines that run an old build, the search for their forked layouts, two doubled frames, and relays without a signature.
+**What stays:** the patches in a run's journal that say which rules it has met, since those are stored data.
+
+**What it costs.** A decommissioned machine that boots from an image with an old build can no longer be stopped by the present nodes. The upgrade steps say to delete such images.
+
+## A step's owner
+
+Undos and twins go by a step's *owner*, which was a shard and a key. Once services share a shard, `seat-hold` and `pricing` would be one owner for a flight, and a different set of steps would be undone.
+So a hop now has its service's tag. Asking the catalog was rejected: after a deploy it may no longer know a journaled step's handler, and a replay must not change.
+The tag shares a varint with the shard's id and is zero for a service with shards of its own, so stored hops decode as before, and a hop is still eight bytes.

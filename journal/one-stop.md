@@ -16,6 +16,8 @@ and needs no `finish-upgrade`. `RuntimeVersion` stays, with its test against a m
 **What stays:** the patches in a run's journal that say which rules it has met, since those are stored data.
 
 **What it costs.** A decommissioned machine that boots from an image with an old build can no longer be stopped by the present nodes. The upgrade steps say to delete such images.
+And a cluster of `6fd6bd7e` in which two machines still list a third one's former host does not start until they get the newest file. In a rolling upgrade an old node vouched for the new host.
+Believing the disk instead would let a former host vote if the disk were the older of the two, so the nodes wait, and say what to do.
 
 ## A step's owner
 

@@ -1,15 +1,16 @@
 #!/usr/bin/env python3
-"""Under 6fd6bd7e and without TLS, m0 gets a new host, and the other two keep the old cluster file. The cluster is upgraded, and
-all is ok. Then every machine is stopped and started.
+"""Under 6fd6bd7e and without TLS, m0 gets a new host, and the other two keep the old cluster file. The cluster is upgraded with
+one stop. That release kept no former hosts, so the two cannot tell whether their files or their disks are older. They must say what to
+do, and once they have the newest file the cluster must serve, also after another stop.
 
---control: the other two are given the new file.
+--control: the other two are given the new file before the upgrade.
 Needs TIDEWATER_RELEASE.
 """
 import os
 import sys
 
 sys.dont_write_bytecode = True
-from lab import CONTROL, run, say
+from lab import CONTROL, need, run, say, within
 
 
 def case(lab):
@@ -26,8 +27,12 @@ def case(lab):
         if CONTROL:
             host.take_file()
         host.start()
-    m1.await_ok()
-    m1.must("finish-upgrade")
+    if not CONTROL:
+        need(within(20, lambda: "give every machine the newest file" in m0.log()), "the new host is not told why it is refused")
+        for host in (m1, m2):
+            host.stop()
+            host.take_file()
+            host.start()
     m1.await_ok()
     say("upgraded, and all is ok")
     for host in (m0, m1, m2):

@@ -239,8 +239,8 @@ impl Workflows {
                     None => (anchor_of(shard, context), ""),
                 };
                 let trail = Trail::new(id, position, &run.start, executor.action_count());
-                let trail =
-                    Trail { terms: run.start.terms.clone(), kin: Kin::of_plain_step(id, run.original), ..trail };
+                let mut trail = Trail { kin: Kin::of_plain_step(id, run.original), ..trail };
+                trail.note_restore(run.start.doubt.of_chain(position, false), run.start.terms.clone());
                 // A recall reaches no rows, so it needs no service.
                 let hop = Hop { handler: step.handler, shard, slot, service: Default::default() };
                 let hop = (smallvec![hop], Keys::single(key));

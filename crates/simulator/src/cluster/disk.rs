@@ -95,10 +95,10 @@ impl Cluster {
         let at = self.draw_end_of_flush(boot_id.node);
         self.agenda.add(at, Due::FlushEnd(boot_id, number));
         self.promotions.extend(promotions_in_flush(&bytes));
-        let depth = self.settings.flush_depth;
+        let (depth, points) = (self.settings.flush_depth, points_in_flush(&bytes));
+        self.count_flush(boot_id.node, points.len(), bytes.len());
         let disk = &mut self.host_mut(boot_id.node).disk;
         assert!(disk.in_flight.len() < depth, "more than {depth} flushes are in flight");
-        let points = points_in_flush(&bytes);
         let write = disk.log.as_mut().expect("the node is up").append(number, &bytes);
         disk.in_flight.insert(number, Flush { write, points, has_landed: false });
     }

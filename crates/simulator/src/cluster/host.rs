@@ -305,6 +305,7 @@ impl Cluster {
         if id == ThreadId::MAIN {
             self.open_parcels(boot_id.node);
         }
+        let allocations = (self.allocations_so_far)();
         let thread = self.thread(boot_id.node, id).expect("it was there a moment ago");
         if !std::mem::replace(&mut thread.told_wall_clock, true) {
             thread.shards.handle(clock, Input::WallClock { ahead: wall_time.wrapping_sub(clock) });
@@ -320,6 +321,7 @@ impl Cluster {
             Err(error) => panic!("{} stopped on a sound store: {error}", self.names(&[boot_id.node])),
         };
         self.host_mut(boot_id.node).work.turns += 1;
+        self.count_allocations(boot_id.node, allocations);
         if is_busy {
             self.give(boot_id.node, Input::Busy);
         }

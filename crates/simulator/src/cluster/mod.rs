@@ -105,6 +105,7 @@ pub struct Cluster {
     wires: FxHashMap<(NodeId, NodeId), Wire>,
     flaws: FxHashMap<(NodeId, NodeId), Flaw>,
     is_lost: fn(&Message) -> bool,
+    allocations_so_far: fn() -> u64,
     throttled: Throttled,
     /// By ticket.
     responses: Vec<Option<Response>>,
@@ -151,7 +152,19 @@ impl Cluster {
     }
 
     /// Likewise, with some of the application's services in workers, which it also starts.
-    pub fn start_with_workers(blueprint: Blueprint, workers: WorkerPlan) -> Cluster {
+    pub fn start_with_workers(mut blueprint: Blueprint, workers: WorkerPlan) -> Cluster {
+        blueprint.settings.trace = true;
+        Cluster::start_as_given(blueprint, workers)
+    }
+
+    /// Starts nodes that record no trace, as in production, so that their [`Work`] is what it would be there. Their
+    /// promises cannot be [checked](crate::check).
+    pub fn start_untraced(mut blueprint: Blueprint) -> Cluster {
+        blueprint.settings.trace = false;
+        Cluster::start_as_given(blueprint, WorkerPlan::of(&[]))
+    }
+
+    fn start_as_given(blueprint: Blueprint, workers: WorkerPlan) -> Cluster {
         let Blueprint { seed, layout, application, settings, conditions, narration } = blueprint;
         let mut dice = Dice::new(seed);
         let mut cluster = Cluster {
@@ -161,7 +174,7 @@ impl Cluster {
             flaws: FxHashMap::default(),
             leaders: vec![None; layout.shards.len()],
             members: layout.shards.iter().map(|shard| Roster::first(shard.founders.clone())).collect(),
-            settings: Settings { trace: true, ..settings },
+            settings,
             agenda: Agenda::new(),
             history: History::default(),
             coverage: Coverage::default(),
@@ -169,6 +182,7 @@ impl Cluster {
             awaited_orders: BTreeMap::new(),
             digest: (narration == Narration::Digest).then(|| Digest::new(seed)),
             is_lost: |_| false,
+            allocations_so_far: || 0,
             throttled: Throttled::default(),
             last_voted_for: None,
             last_invited: None,
@@ -288,7 +302,9 @@ impl Cluster {
             Due::Poll(boot_id, thread) if self.is_current(boot_id) => self.poll(boot_id, thread),
             Due::FlushEnd(boot_id, number) if self.is_current(boot_id) => self.end_flush(boot_id.node, number),
             Due::Apply(boot_id, batch) if self.is_current(boot_id) => {
+                let before = (self.allocations_so_far)();
                 tidewater_protocol::Applier::new(Box::new(self.host(boot_id.node).disk.store.clone())).apply(batch);
+                self.count_allocations(boot_id.node, before);
             }
             Due::StoreApply(boot_id, shard) if self.is_current(boot_id) => self.apply_store_change(boot_id, shard),
             Due::Fetched(boot_id, shard, ticket) if self.is_current(boot_id) => {

@@ -26,7 +26,7 @@ pub fn shards_in(cluster: &str) -> usize {
 
 /// What to tell the operator, if a shard of the backup has never had a leader in this cluster.
 pub fn advice(plan: &Plan, report: &ClusterReport) -> Option<String> {
-    let settings = plan.settings();
+    let (settings, report) = (plan.settings(), report.clone().by_shard());
     let is_missing = |&(shard, it): &(ShardId, &ShardReport)| {
         settings.is_restored(shard) && it.leader.is_none() && it.incarnation == 0
     };

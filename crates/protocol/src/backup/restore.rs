@@ -357,7 +357,7 @@ fn doubt_run(start: &mut Start, next: StepId, listed: &Listed, legacies: &Legaci
 
 fn doubt_live_runs(head: &mut Head, listed: &Listed, legacies: &Legacies) {
     let mut asked: BTreeMap<RunId, u32> = head.runs.iter().map(|(&id, run)| (id, run.step_digest.steps)).collect();
-    for Record { origin, writes, .. } in head.undecided.values_mut().map(|action| action.record()) {
+    for Record { origin, writes, .. } in head.undecided.values().map(|action| action.record()) {
         for (write, origin) in writes.iter().zip(origin.iter().cycle()) {
             if let Write::Asked(digest) = write {
                 let steps = asked.entry(origin.run).or_default();
@@ -372,14 +372,13 @@ fn doubt_live_runs(head: &mut Head, listed: &Listed, legacies: &Legacies) {
     // The cluster went on after its backup, and may have made those calls under later intents.
     head.never_called.clear();
     head.runs.iter_mut().for_each(|(&id, run)| doubt(id, &mut run.start));
-    for action in head.undecided.values_mut() {
-        let mut record = action.record();
+    head.undecided.rewrite(|record| {
         match (record.writes.first_mut(), record.origin) {
             (Some(Write::Start(start)), Some(origin)) => doubt(origin.run, start),
             // It may have been rolled back since, and the step done again with another input.
             (Some(Write::Remember { dedup: DedupRecord::Intent { caller, .. }, .. }), _) => caller.is_restored = true,
-            _ => continue,
+            _ => return false,
         }
-        action.replace_record(&record);
-    }
+        true
+    });
 }

@@ -131,7 +131,7 @@ impl<'a> Survey<'a> {
         }
         let is_final = |it: &DedupRecord| matches!(it, DedupRecord::Done { .. }) && it.finalised().is_none();
         let settled = head.dedup_records.iter().filter(|(_, it)| is_final(it));
-        self.done.extend(settled.map(|(&step, _)| (step, Tag::default())));
+        self.done.extend(settled.map(|(step, _)| (step, Tag::default())));
         for action in head.undecided.values() {
             let Record { tag, origin: Some(origin), writes, .. } = action.record() else { continue };
             for write in writes {

@@ -106,7 +106,7 @@ pub fn close_step(
     } else if let Some(undecided) = executor.doubt_about_step(step) {
         return executor.wait(undecided, false, Then::Recall(recall), context);
     } else {
-        match executor.head().dedup_records.get(&step).cloned() {
+        match executor.head().dedup_records.get(&step) {
             Some(record) if let Some(refusal) = record.finalised() => return fence(recall, refusal, executor, context),
             Some(DedupRecord::Done { outcome, .. }) => Finding::of(&outcome),
             Some(DedupRecord::Intent { .. }) if crate::mutant("kill-trusts-an-open-call") && recall.has_key => {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use super::{effects::Effects, executor::Executor};
 use crate::{
-    Micros, RunId, SECOND, ShardId, StepId,
+    Micros, RunId, SECOND, ShardId,
     context::Context,
     message::LeaderMessage,
     state_machine::{Item, LowWatermark},
@@ -63,8 +63,11 @@ impl Watermarks {
 
     /// Chains carry a plain low watermark. It stalls when they stop coming, or behind one long run, and then this asks.
     pub fn ask_if_stalled(&mut self, executor: &Executor, effects: &Effects, context: &mut Context) {
+        if context.now < self.last_look + LONG {
+            return;
+        }
         let head = executor.head();
-        let (homes, held) = (head.watermarks.len(), head.dedup_records.len() + head.discarded.len());
+        let (homes, held) = (head.watermarks.len(), head.dedup_records.count() + head.discarded.len());
         let stretch = if held > FEW_RECORDS_A_HOME * homes { 1 } else { homes.div_ceil(FEW_HOMES) };
         if context.now < self.last_look + LONG * stretch as u64 || held == 0 {
             return;
@@ -76,8 +79,7 @@ impl Watermarks {
         let waiting = effects.waiting_runs();
         for home in context.layout.shard_ids() {
             let first = RunId::first(home);
-            let remembered =
-                head.dedup_records.range(StepId { run: first, position: 0 }..).next().map(|(step, _)| step.run);
+            let remembered = head.dedup_records.oldest_run_of(home);
             let discarded = head.discarded.range(first..).next().map(|(run, _)| *run);
             let runs = [remembered, discarded, waiting.range(first..).next().copied()];
             let Some(oldest) = runs.into_iter().flatten().filter(|run| run.home == home).min() else {

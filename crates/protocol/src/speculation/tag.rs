@@ -58,3 +58,11 @@ impl From<Point> for Tag {
         Tag::default().with(point)
     }
 }
+
+impl FromIterator<Point> for Tag {
+    fn from_iter<Points: IntoIterator<Item = Point>>(points: Points) -> Tag {
+        let mut tag = Tag::default();
+        points.into_iter().for_each(|point| tag.add(point));
+        tag
+    }
+}

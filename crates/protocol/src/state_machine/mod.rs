@@ -4,7 +4,9 @@
 //! Neither judges a tag here: the leader logs its verdicts, and the state machine only carries them out.
 //! A follower must believe its leader, so an entry may be [`Nonsense`]. That stops its replica, and no more.
 //!
-//! - [`record`] is what the log holds. An action is [`undecided`], and [`numbered`], until its verdict.
+//! - [`record`] is what the log holds. An [`action`] stays in the log's [`tail`] until its verdict, which [`settling`] carries out.
+//! - [`dedup`] records are kept until their runs are over. A checkpoint holds those, and a [`saved_tail`].
+//! - [`old_formats`] converts the actions of earlier releases.
 //! - [`rows`] holds what has settled.
 //! - A [`LowWatermark`] says which runs are over, and a [`step_digest`] which steps a run has asked for.
 //! - A [`kill`] is the last line of a run's journal.
@@ -14,25 +16,30 @@
 //! - The [`run_index`] finds runs that are rows.
 //! - [`share`] says which keys are this shard's.
 
+mod action;
+mod dedup;
 mod eviction;
 mod holders;
 mod kill;
-mod numbered;
+mod old_formats;
 mod record;
 mod rows;
 pub(crate) mod run_index;
+mod saved_tail;
+mod settling;
 mod share;
 mod step_digest;
 mod succession;
-mod undecided;
+mod tail;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+pub use action::{ActionView, Change, Header, Part, PartBuffer, PartWriter, Parts, RowWrite};
 use bytes::Bytes;
+pub use dedup::DedupRecords;
 pub use eviction::{EvictedRun, Eviction, Resident, Sleep, Stored, Subscriber};
 pub use holders::{Holder, is_holder_row};
 pub use kill::{Address, Kill};
-use numbered::Numbered;
 pub use record::{
     Aging, Caller, DedupRecord, EndedRun, Ending, GivenInput, Item, Items, Origin, Record, Start, Write, Writes,
 };
@@ -42,11 +49,10 @@ use serde::{Deserialize, Serialize};
 pub use share::{Attempt, Piece, Share, ShareChange};
 pub use step_digest::StepDigest;
 pub use succession::{Inheritance, Lineage, SentSignal, Signals, is_past_signal};
-pub use undecided::{RecordView, Undecided};
+pub use tail::{Tail, Undecided};
 
 use crate::{
-    Failure, Incarnation, Layout, Micros, Point, RunId, ShardId, Slot, StepId, codec, door,
-    history::{Standing, Summary, append_lines_of},
+    Incarnation, Layout, Micros, Point, RunId, ShardId, Slot, codec, door,
     log::{Entry, EntryId, Members, Payload},
     message::IntentId,
     store_reader::StoreReader,
@@ -64,6 +70,8 @@ pub struct StateMachine {
 pub enum Nonsense {
     #[error("cannot be decoded: {0}")]
     Undecodable(#[from] codec::DecodeError),
+    #[error(transparent)]
+    Malformed(#[from] action::Malformed),
     #[error("gives a verdict on an action that is not undecided")]
     StrayVerdict,
     #[error("settles an action that writes about a run, and has none")]
@@ -90,8 +98,8 @@ pub struct Head {
     /// Kept for good, since a message from any earlier incarnation may still turn up.
     pub cuts: Vec<(Incarnation, u64)>,
     pub next_number: u64,
-    pub undecided: Numbered<Undecided>,
-    pub dedup_records: BTreeMap<StepId, DedupRecord>,
+    pub undecided: Tail,
+    pub dedup_records: DedupRecords,
     /// Testimony that outlasts every process. Like a dedup record, it is kept until its run is over.
     pub never_called: BTreeSet<IntentId>,
     pub watermarks: BTreeMap<ShardId, LowWatermark>,
@@ -127,7 +135,7 @@ pub struct SavedRun {
 impl SavedRun {
     /// Chains, results and occurrences, in the order in which the workflow sent and saw them.
     pub fn journal(&self) -> impl Iterator<Item = Write> {
-        undecided::decode_writes(&self.journal)
+        codec::decode_all(&self.journal).map(|line| line.expect(action::AS_ENCODED))
     }
 
     pub fn journal_bytes(&self) -> usize {
@@ -148,8 +156,8 @@ impl Head {
             presence: Presence::Member,
             cuts: vec![],
             next_number: 0,
-            undecided: Numbered::default(),
-            dedup_records: BTreeMap::new(),
+            undecided: Tail::default(),
+            dedup_records: DedupRecords::default(),
             never_called: BTreeSet::new(),
             watermarks: BTreeMap::new(),
             discarded: BTreeMap::new(),
@@ -209,12 +217,13 @@ impl StateMachine {
                 let point = Point { shard: self.shard, incarnation: entry.id.term, index: entry.id.index };
                 for item in codec::decode_all(items) {
                     match item? {
-                        Item::Action(record) => self.hold(items.slice_ref(record), point, context.now),
+                        Item::Action(action) => self.hold((items, action), point, context.now),
                         item => self.apply(item, point, context)?,
                     }
                 }
             }
         }
+        self.head.dedup_records.release_old_entries(context.now);
         self.close_entry(entry.id);
         Ok(())
     }
@@ -231,14 +240,17 @@ impl StateMachine {
 
     pub fn apply(&mut self, item: Item, point: Point, context: &mut ApplyContext) -> Result<(), Nonsense> {
         match item {
-            Item::Action(record) => self.hold(Bytes::copy_from_slice(record), point, context.now),
-            Item::Settled(numbers) => {
-                numbers.iter().filter_map(|&number| self.head.undecided.get(number)).for_each(Undecided::prefetch);
-                for number in numbers {
-                    let action = self.decide(number)?;
-                    self.settle(&action.try_view()?, |_| {}, context)?;
-                }
+            Item::Action(action) => {
+                let copy = Bytes::copy_from_slice(action);
+                self.hold((&copy, &copy), point, context.now);
             }
+            Item::Settled { first, more } => {
+                self.settle_range(first, first.saturating_add(more).saturating_add(1), context)?
+            }
+            Item::OldAction(old) => {
+                self.apply(Item::Action(&old_formats::convert_action(old, point)?), point, context)?
+            }
+            Item::OldSettled(numbers) => numbers.into_iter().try_for_each(|it| self.settle(it, |_| {}, context))?,
             Item::Discarded(numbers) => self.discard(numbers, false)?,
             Item::DiscardedByCut(numbers) => self.discard(numbers, true)?,
             Item::LowWatermark(watermark) => self.raise_watermark(watermark),
@@ -270,132 +282,23 @@ impl StateMachine {
         Ok(self.label_for(Start::try_id_in(key).ok_or(Nonsense::BadKey)?, context.layout))
     }
 
-    /// Applies an [`Item::Action`].
-    pub fn hold(&mut self, encoded: Bytes, point: Point, now: Micros) {
-        self.head.undecided.push(self.head.next_number, Undecided { point, encoded, since: now });
+    fn hold(&mut self, (items, action): (&Bytes, &[u8]), point: Point, now: Micros) {
+        self.head.undecided.hold(self.head.next_number, (items, action), point, now);
         self.head.next_number += 1;
     }
 
-    fn decide(&mut self, number: u64) -> Result<Undecided, Nonsense> {
-        self.head.undecided.remove(number).ok_or(Nonsense::StrayVerdict)
-    }
-
-    /// For an action that has just been taken from among the undecided.
-    pub fn settle(
-        &mut self,
-        record: &RecordView,
-        mut on_write: impl FnMut(&Write<&[u8]>),
-        context: &mut ApplyContext,
-    ) -> Result<(), Nonsense> {
-        let (run, slot) = (|| record.origin.map(|origin| origin.run).ok_or(Nonsense::NoRun), record.slot);
-        let mut leftovers: &[u8] = &[];
-        for write in record.try_writes() {
-            let (write, encoded) = write?;
-            on_write(&write);
-            let label = Label { slot, is_own: write.is_to_own_row() };
-            match write {
-                Write::Set { key, value } | Write::SetOwn { key, value } => self.rows.set(key, value, label),
-                Write::Add { key, amount } | Write::AddOwn { key, amount } => {
-                    self.rows.add(key, amount, label, context.store)
-                }
-                Write::Mark { key, items, taken } | Write::MarkOwn { key, items, taken } => {
-                    self.rows.mark(key, &items, taken, label, context.store)
-                }
-                Write::Remember { .. } if self.head.is_over(run()?) => {}
-                Write::Remember { position, dedup } => {
-                    self.head.dedup_records.insert(StepId { run: run()?, position }, dedup.into_owned());
-                }
-                Write::Start(start) => {
-                    Start::try_id_in(&start.key).ok_or(Nonsense::BadKey)?;
-                    self.head.runs.insert(
-                        run()?,
-                        SavedRun { start: *start, journal: vec![], step_digest: StepDigest::default() },
-                    );
-                }
-                Write::Inherit(inheritance) => {
-                    self.retire_predecessor(inheritance.lineage, context);
-                    self.head.runs.get_mut(&run()?).ok_or(Nonsense::NoRun)?.journal.extend_from_slice(encoded);
-                }
-                Write::History(_) | Write::SignalBody { .. } | Write::JoinsHeld => {
-                    self.head.runs.get_mut(&run()?).into_iter().for_each(|it| it.journal.extend_from_slice(encoded));
-                }
-                Write::Leftovers(encoded) => leftovers = encoded,
-                // A line after the end would be a leader's mistake, but once committed it must not stop every replica.
-                Write::Journal { .. }
-                | Write::Occurred(_)
-                | Write::Chain { .. }
-                | Write::Met(_)
-                | Write::Killed(_)
-                | Write::Asked(_)
-                | Write::End(_)
-                    if !self.head.runs.contains_key(&run()?) => {}
-                Write::Journal { .. } | Write::Occurred(_) | Write::Chain { .. } | Write::Met(_) | Write::Killed(_) => {
-                    self.saved_run(run()?).journal.extend_from_slice(encoded)
-                }
-                Write::Asked(step_digest) => self.saved_run(run()?).step_digest = step_digest,
-                Write::End(ending) => {
-                    let ended = self.head.remove_run(run()?).expect("a start settles first");
-                    self.store_ending(&ended, ending, leftovers, context)?;
-                }
-            }
-        }
-        Ok(())
-    }
-
-    fn store_ending(
-        &mut self,
-        SavedRun { start, journal, .. }: &SavedRun,
-        ending: &[u8],
-        leftovers: &[u8],
-        context: &ApplyContext,
-    ) -> Result<(), Nonsense> {
-        // Nobody could see the ending until now, however long ago it was logged.
-        let ending = Ending::stamped_from(ending, self.head.aging.age.saturating_add(Aging::MOST_UNLOGGED));
-        let (mut row, slot) = (EndedRun::row(&ending, start, leftovers), self.label_for(start.id(), context.layout));
-        let history_at = row.len();
-        for write in codec::decode_all::<Write<&[u8]>>(journal) {
-            append_lines_of(&write?, &mut row);
-        }
-        let summary = Summary::of(&row[history_at..]);
-        if summary.latest.is_some() {
-            let (stamp, outcome): (u32, Result<&[u8], Failure>) = codec::take(&mut &ending[..])?;
-            self.rows.index(&start.key, (Standing::of_end(outcome.as_ref().err()), &summary), Some(stamp), slot);
-        } else {
-            // The end was logged in format 13, which left the run's last result out.
-            row.truncate(history_at);
-            self.head.resident.index.note_unindexed_ending();
-        }
-        self.rows.set(&start.key, Some(&row), slot);
-        Ok(())
-    }
-
-    fn saved_run(&mut self, run: RunId) -> &mut SavedRun {
-        self.head.runs.get_mut(&run).expect("a start settles first")
-    }
-
-    /// One cut is one rollback of a run, however many of its attempts lose work by it.
-    fn discard(&mut self, numbers: Vec<u64>, is_one_cut: bool) -> Result<(), Nonsense> {
-        let mut counted = BTreeSet::new();
-        for number in numbers {
-            if let Some(origin) = self.decide(number)?.try_view()?.origin
-                && !self.head.is_over(origin.run)
-            {
-                let (attempts, bit) =
-                    (self.head.discarded.entry(origin.run).or_default(), Origin::attempt_bit(origin.attempt));
-                if *attempts & bit == 0 && (!is_one_cut || counted.insert(origin.run)) {
-                    *attempts |= bit;
-                }
-            }
-        }
-        Ok(())
+    /// For a leader: writes an action into its open entry, which is at `point`.
+    #[inline]
+    pub fn write_action(&mut self, header: Header, parts: impl FnOnce(&mut PartWriter), point: Point, now: Micros) {
+        self.head.undecided.write(self.head.next_number, header, parts, (point, now));
+        self.head.next_number += 1;
     }
 
     fn raise_watermark(&mut self, raised: LowWatermark) {
         let first = RunId::first(raised.below.home);
         let watermark = self.head.watermarks.entry(first.home).or_insert_with(|| LowWatermark::at(first));
         watermark.raise(raised);
-        let steps = StepId { run: first, position: 0 }..StepId { run: watermark.below, position: 0 };
-        self.head.dedup_records.extract_if(steps, |step, _| watermark.passes(step.run)).for_each(drop);
+        self.head.dedup_records.forget(watermark);
         self.head
             .never_called
             .retain(|intent| intent.step.run.home != first.home || !watermark.passes(intent.step.run));

@@ -20,10 +20,9 @@ use crate::{
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Item<'a> {
-    /// An encoded [`Record`]. It takes the next action number, and stays undecided until a verdict names that number.
-    Action(#[serde(with = "serde_bytes")] &'a [u8]),
-    /// These actions' writes take effect, in this order.
-    Settled(Vec<u64>),
+    /// Only logs of formats 13 and 14 have these two: an action in its [old layout](super::old_formats), and a list to settle.
+    OldAction(#[serde(with = "serde_bytes")] &'a [u8]),
+    OldSettled(Vec<u64>),
     Discarded(Vec<u64>),
     LowWatermark(LowWatermark),
     /// The endings, or the index's rows, with these keys are forgotten.
@@ -42,6 +41,18 @@ pub enum Item<'a> {
     EarliestStamp(crate::WallTime),
     /// Like [`Item::Discarded`], for the orphans of one cut. It is one rollback of each run. From runtime version 23.
     DiscardedByCut(Vec<u64>),
+    /// An [action](super::action). It takes the next action number, and stays undecided until a verdict covers that number.
+    Action(#[serde(with = "serde_bytes")] &'a [u8]),
+    /// The action `first` takes effect, and then those that are still undecided among the `more` numbers after it.
+    Settled {
+        first: u64,
+        more: u64,
+    },
+}
+
+impl Item<'_> {
+    /// What the encoding of an [`Item::Action`] begins with.
+    pub(super) const ACTION: u8 = 12;
 }
 
 /// How far a shard has got with forgetting old endings.
@@ -68,7 +79,7 @@ impl Aging {
     }
 }
 
-/// One action.
+/// One action, decoded. Steps are logged and settled without one.
 #[derive(Clone, Debug, Default)]
 pub struct Record {
     /// Without the action's own point, which is where the record stands.
@@ -82,13 +93,6 @@ pub struct Record {
 }
 
 impl Record {
-    /// The tag comes first, after its length, so that it can be decoded alone or skipped. The writes fill the rest.
-    pub fn append_to(&self, bytes: &mut Vec<u8>) {
-        let Record { tag, origin, after, writes, slot } = self;
-        codec::append(&(codec::size(tag), tag, origin, after, slot), bytes);
-        writes.iter().for_each(|write| codec::append(write, bytes));
-    }
-
     /// Whether it is an action of a workflow, as against a step in a service.
     pub fn advances_run(&self) -> bool {
         matches!(
@@ -228,18 +232,6 @@ impl Write {
             write => matches!(write, Write::Start(_) | Write::Journal { .. }),
         }
     }
-
-    /// About how many bytes of a handler's own it holds.
-    pub fn size(&self) -> usize {
-        match self {
-            Write::Set { key, value } | Write::SetOwn { key, value } => {
-                key.len() + value.as_ref().map_or(0, Bytes::len)
-            }
-            Write::Add { key, .. } | Write::AddOwn { key, .. } => key.len(),
-            Write::Mark { key, items, .. } | Write::MarkOwn { key, items, .. } => key.len() + size_of_val(&items[..]),
-            _ => 0,
-        }
-    }
 }
 
 /// What a service keeps of a step, so that sending it again is safe.
@@ -284,26 +276,16 @@ pub struct Caller {
 }
 
 impl DedupRecord {
+    /// The key in an encoded [`DedupRecord::Joined`]. `None` for any other record, which is not decoded.
+    pub fn joined_key_in(encoded: &[u8]) -> Option<&[u8]> {
+        const JOINED: u8 = 2;
+        codec::take::<(HandlerId, _)>(&mut encoded.strip_prefix(&[JOINED])?).ok().map(|(_, key)| key)
+    }
+
     /// If it holds a provisional refusal, the final form of that.
     pub fn finalised(&self) -> Option<Failure> {
         let DedupRecord::Done { outcome: Err(failure), .. } = self else { return None };
         failure.is_provisional().then(|| failure.clone().of_step())
-    }
-}
-
-impl DedupRecord<&[u8]> {
-    pub fn into_owned(self) -> DedupRecord {
-        match self {
-            Self::Intent { handler, kind, input, digest, caller } => {
-                DedupRecord::Intent { handler, kind, input: input.to_vec().into(), digest, caller }
-            }
-            Self::Done { handler, outcome } => {
-                DedupRecord::Done { handler, outcome: outcome.map(Bytes::copy_from_slice) }
-            }
-            Self::Joined { handler, key } => DedupRecord::Joined { handler, key: key.to_vec().into() },
-            Self::Calling { attempts, failing } => DedupRecord::Calling { attempts, failing },
-            Self::Attempts(attempts) => DedupRecord::Attempts(attempts),
-        }
     }
 }
 

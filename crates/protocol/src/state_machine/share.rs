@@ -138,7 +138,7 @@ impl StateMachine {
                 share.has_strays = !is_last;
                 keys.into_iter().for_each(|key| self.rows.set_labelled(key, None));
             }
-            ShareChange::Forget(steps) => steps.iter().for_each(|step| _ = self.head.dedup_records.remove(step)),
+            ShareChange::Forget(steps) => steps.into_iter().for_each(|step| self.head.dedup_records.remove(step)),
             ShareChange::RetiredNote(_) | ShareChange::RetiredReset => {}
         }
     }
@@ -158,7 +158,7 @@ impl StateMachine {
                 self.rows.set_labelled(key, value);
             }
             Piece::DedupRecord(StepId { run, .. }, _) | Piece::Discarded(run, _) if head.is_over(run) => {}
-            Piece::DedupRecord(step, dedup) => drop(head.dedup_records.insert(step, dedup)),
+            Piece::DedupRecord(step, dedup) => head.dedup_records.insert(step, &dedup),
             Piece::Discarded(run, attempts) => *head.discarded.entry(run).or_default() |= attempts,
             Piece::NeverCalled(intent) => head.note_never_called(intent),
             Piece::Age { age, given_retention } => {

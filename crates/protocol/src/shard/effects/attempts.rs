@@ -75,13 +75,13 @@ fn carry(chain: &mut Handoff, attempts: CallAttempts) {
 /// For a copy of a step that has been done.
 pub fn repeat_attempts(chain: &mut Handoff, head: &Head) {
     if let Some(attempts) = second_record(chain.step(), head) {
-        carry(chain, attempts.clone());
+        carry(chain, attempts);
     }
 }
 
-fn second_record(step: StepId, head: &Head) -> Option<&CallAttempts> {
+fn second_record(step: StepId, head: &Head) -> Option<CallAttempts> {
     let second = head.dedup_records.get(&StepId { position: step.position | SECOND_RECORD, ..step })?;
-    if let DedupRecord::Attempts(attempts) = second { Some(attempts) } else { None }
+    if let DedupRecord::Attempts(attempts) = second { Some(*attempts) } else { None }
 }
 
 /// The intent of a try in place replaces the record of the refusal before it, so this goes with it.

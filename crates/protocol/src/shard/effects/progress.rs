@@ -23,7 +23,7 @@ const PROGRESS_RECORD: u32 = 1 << 30;
 /// failover, and neither a wrong clock nor a stop of the whole cluster can use the deadline up.
 const LONGEST_GAP: Micros = 5 * SECOND;
 
-fn record_of(step: StepId, head: &Head) -> Option<&DedupRecord> {
+fn record_of(step: StepId, head: &Head) -> Option<DedupRecord> {
     head.dedup_records.get(&StepId { position: step.position | PROGRESS_RECORD, ..step })
 }
 
@@ -32,7 +32,7 @@ impl Call {
     pub(super) fn inherit(&mut self, head: &Head, env: &Environment) {
         let (attempts, failing) = match record_of(self.chain.step(), head) {
             // The tries in place share a position, so the record may be an earlier try's.
-            Some(&DedupRecord::Calling { attempts, failing }) if !self.chain.retries_in_place() => (attempts, failing),
+            Some(DedupRecord::Calling { attempts, failing }) if !self.chain.retries_in_place() => (attempts, failing),
             _ => (1, None),
         };
         let spent = failing.map_or(0, |(spent, at)| spent + env.wall_time().saturating_sub(at).min(LONGEST_GAP));

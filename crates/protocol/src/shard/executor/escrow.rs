@@ -8,13 +8,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 
-use super::{
-    transaction::Transaction,
-    versions::{escrow_amount, written_key},
-};
+use super::transaction::Transaction;
 use crate::{
     row_key::Kind,
-    state_machine::{Items, Taken, Write},
+    state_machine::{Change, Items, Taken},
 };
 
 /// An undecided action, and how much of the stock it takes or returns.
@@ -165,16 +162,17 @@ impl Transaction<'_> {
         held
     }
 
-    pub(super) fn add(&mut self, key: Bytes, is_own: bool, amount: i64) {
+    pub(super) fn add(&mut self, key: &[u8], is_own: bool, amount: i64) {
         if amount != 0 {
-            self.footprint.writes.push(if is_own { Write::AddOwn { key, amount } } else { Write::Add { key, amount } });
+            self.footprint.writes.writer().add(key, is_own, amount);
+            self.written += key.len();
         }
     }
 
-    pub(super) fn mark(&mut self, key: Bytes, is_own: bool, items: Items, taken: bool) {
+    pub(super) fn mark(&mut self, key: &[u8], is_own: bool, items: &[u32], taken: bool) {
         if !items.is_empty() {
-            let write = if is_own { Write::MarkOwn { key, items, taken } } else { Write::Mark { key, items, taken } };
-            self.footprint.writes.push(write);
+            self.footprint.writes.writer().mark(key, is_own, items, taken);
+            self.written += key.len() + size_of_val(items);
         }
     }
 
@@ -204,17 +202,14 @@ impl Transaction<'_> {
     }
 
     fn own_change(&self, key: &Bytes) -> i128 {
-        let own = self.footprint.writes.iter().filter(|write| written_key(write) == Some(&key[..]));
-        own.map(|write| i128::from(escrow_amount(write))).sum()
+        self.own_changes(key).map(|change| i128::from(change.escrow_amount())).sum()
     }
 
     fn own_marks(&self, sought: &Bytes) -> OwnMarks {
         let mut marks = OwnMarks::new();
-        for write in &self.footprint.writes {
-            if let Write::Mark { key, items, taken } | Write::MarkOwn { key, items, taken } = write
-                && key == sought
-            {
-                marks.extend(items.iter().map(|&item| (item, *taken)));
+        for change in self.own_changes(sought) {
+            if let Change::Mark { items, taken } = change {
+                marks.extend(items.decode().into_iter().map(|item| (item, taken)));
             }
         }
         marks

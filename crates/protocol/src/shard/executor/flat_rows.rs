@@ -6,7 +6,7 @@
 
 use bytes::Bytes;
 
-use super::{transaction::Transaction, versions::written_key};
+use super::transaction::Transaction;
 use crate::{
     row_key::{Kind, flat_part},
     state_machine::Label,
@@ -16,12 +16,15 @@ impl Transaction<'_> {
     /// The key of the flat row that this nested key stands for, if there is one.
     pub(super) fn flat_row_of(&mut self, key: &Bytes, kind: Kind) -> Option<Bytes> {
         let (flat, slot) = flat_part(key)?;
-        let label = match (self.writers(flat).and_then(|writers| writers.writes.last()), kind) {
+        let tail = &self.state_machine.head.undecided;
+        let newest = match kind {
+            Kind::Table => self.versions.of_row(flat, tail).map(|row| row.newest),
+            Kind::Counter | Kind::Pool => self.writers(flat).and_then(|writers| Some(writers.writes.back()?.number)),
+        };
+        let label = match (newest, kind) {
             (Some(newest), _) => {
-                let action = self.state_machine.head.undecided[newest.number].view();
-                let is_own =
-                    action.writes().any(|(write, _)| write.is_to_own_row() && written_key(&write) == Some(flat));
-                Some(Label { slot: action.slot, is_own })
+                let action = tail.at(newest).view();
+                Some(Label { slot: action.slot, is_own: action.parts.rows().any(|row| row.is_own && row.key == flat) })
             }
             (None, Kind::Pool) => self.state_machine.rows.label_of_pool(flat, self.store),
             (None, Kind::Table | Kind::Counter) => self.state_machine.rows.label(flat, self.store),

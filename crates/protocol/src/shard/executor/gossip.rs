@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::{Executor, verdicts::ripe_age};
+use super::{Executor, verdicts::question_age};
 use crate::{Message, Micros, SECOND, ShardId, context::Context, speculation::Tag, state_machine::Undecided};
 
 /// How many actions' tags one round of questions draws on.
@@ -23,7 +23,7 @@ impl Executor {
 
         // Only of those that a sweep has left: a thread that has a listener of its own seldom needs to ask.
         // Listeners take turns by chance, so that one that is down or ill-informed holds nothing up.
-        let (ripe, count) = (older_than(ripe_age(context)), older_than(ripe_age(context)).count());
+        let (ripe, count) = (older_than(question_age(context)), older_than(question_age(context)).count());
         let mut questions = BTreeMap::<ShardId, BTreeSet<ShardId>>::new();
         if let Some(listener) = ripe.clone().nth(context.random.usize(..=count / 2)).and_then(listener_of) {
             questions.entry(listener).or_default().extend(ripe.step_by(count.div_ceil(SAMPLE)).flat_map(shards_of));
@@ -43,10 +43,10 @@ impl Executor {
     }
 }
 
-fn listener_of(action: &Undecided) -> Option<ShardId> {
+fn listener_of(action: Undecided) -> Option<ShardId> {
     action.view().origin.map(|origin| origin.listener)
 }
 
-fn shards_of(action: &Undecided) -> Vec<ShardId> {
-    action.tag().points().iter().map(|point| point.shard).collect()
+fn shards_of(action: Undecided) -> Vec<ShardId> {
+    action.points().map(|point| point.shard).collect()
 }

@@ -47,7 +47,7 @@ impl LargeResults {
                 results.note(step, *handler, outcome);
             }
         };
-        head.dedup_records.iter().for_each(|(&step, dedup)| note(step, dedup));
+        head.dedup_records.iter().for_each(|(step, dedup)| note(step, &dedup));
         for record in head.undecided.iter().map(|(_, action)| action.record()) {
             for write in &record.writes {
                 if let (Write::Remember { position, dedup }, Some(origin)) = (write, record.origin) {
@@ -60,6 +60,9 @@ impl LargeResults {
 
     pub fn note(&mut self, step: StepId, handler: HandlerId, outcome: &Outcome) {
         let bytes = size_of(outcome);
+        if bytes <= SMALL_RESULT_BYTES && self.expected.is_empty() && self.sizes.is_empty() {
+            return;
+        }
         let expected = bytes.max(self.expected.remove(&handler).unwrap_or(0) * 7 / 8);
         self.expected.extend((expected > SMALL_RESULT_BYTES).then_some((handler, expected)));
         self.count(step, bytes);

@@ -5,7 +5,7 @@
 //! - [`unknown_reads`] holds back the outcomes of handlers that could not say what they had read.
 //! - [`flat_rows`] finds the rows that were written before their table was nested.
 //! - [`large_results`] puts off those that it has no memory for, and [`queries`] reads for clients, within [`held_answers`].
-//! - [`open_entry`] gathers what is logged, and [`timeline`] times some of it for operators.
+//! - [`open_entry`] says when to seal what is logged, and [`timeline`] times some of it for operators.
 //! - [`waiting`] is this shard's barrier, [`parked`] bounds the steps at it, and [`notices`] opens those of other shards.
 //! - [`verdicts`] settles and discards, going by [`gossip`].
 //!
@@ -34,7 +34,6 @@ mod waiting;
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use smallvec::smallvec;
 
 use self::{
     cold_reads::ColdReads, large_results::LargeResults, open_entry::OpenEntry, parked::Parked, remote::RemoteSteps,
@@ -51,9 +50,8 @@ use crate::{
     context::{Context, Environment},
     log::EntryId,
     message::{ActionCount, IntentId},
-    packer::Packer,
     speculation::{Barrier, Tag},
-    state_machine::{Head, Item, Record, StateMachine, Write},
+    state_machine::{Head, Header, Item, PartBuffer, PartWriter, Record, StateMachine},
 };
 
 pub struct Executor {
@@ -61,9 +59,8 @@ pub struct Executor {
     incarnation: Incarnation,
     state_machine: StateMachine,
     open: OpenEntry,
-    /// Kept for its capacity.
-    scratch: Vec<u8>,
-    held: Packer,
+    /// For the next step's writes. Kept for its capacity.
+    spare_parts: PartBuffer,
     versions: Versions,
     barrier: Barrier<Then>,
     parked: Parked,
@@ -84,16 +81,14 @@ pub struct Executor {
 impl Executor {
     /// The state machine must reflect the whole log, which must end in a committed entry of this incarnation.
     pub fn new(state_machine: StateMachine, context: &mut Context) -> Executor {
-        let (last, mut versions) = (state_machine.head.last, Versions::default());
-        state_machine.head.undecided.iter().for_each(|(number, action)| versions.insert(number, action));
+        let (last, versions) = (state_machine.head.last, Versions::of(&state_machine.head.undecided));
         let mut executor = Executor {
             shard: state_machine.shard,
             incarnation: last.term,
             large_results: LargeResults::new(&state_machine.head, context.result_bytes.clone()),
             state_machine,
             open: OpenEntry::default(),
-            scratch: vec![],
-            held: Packer::default(),
+            spare_parts: PartBuffer::default(),
             versions,
             barrier: Barrier::default(),
             parked: Parked::default(),
@@ -146,7 +141,7 @@ impl Executor {
     }
 
     pub fn is_entry_full(&self) -> bool {
-        self.open.is_full()
+        self.open.is_full(self.head().undecided.open_bytes())
     }
 
     /// The point of the open entry. Its index is reserved: the entry is sealed before anything else is proposed.
@@ -168,7 +163,7 @@ impl Executor {
         if let Item::LowWatermark(watermark) = &item {
             self.large_results.forget(watermark);
         }
-        self.open.append(&item, context.now);
+        self.write_item(&item, context.now);
         self.state_machine.apply(item, self.point(), &mut context.for_applying()).expect("this leader wrote it");
     }
 
@@ -177,30 +172,46 @@ impl Executor {
         intents.retain(|intent| !self.head().never_called.contains(intent));
         if !intents.is_empty() {
             intents.iter().for_each(|&intent| self.state_machine.head.note_never_called(intent));
-            self.open.append(&Item::NeverCalled(intents), env.now);
+            self.write_item(&Item::NeverCalled(intents), env.now);
             self.open.hurry(env.now);
         }
     }
 
+    /// For an item that the caller applies itself.
+    fn write_item(&mut self, item: &Item, now: Micros) {
+        self.open.note_item(now);
+        self.state_machine.head.undecided.write_item(item);
+    }
+
     /// Logs an action, and gives its number.
-    pub fn act(&mut self, mut record: Record, action: impl FnOnce() -> Action, context: &mut Context) -> u64 {
-        let (point, number) = (self.fresh_point(context), self.state_machine.head.next_number);
-        record.tag.retain(|other| !other.shares_incarnation_with(&point));
-        self.timeline.acted(number, point.index, &record, context);
-        self.scratch.clear();
-        record.append_to(&mut self.scratch);
-        self.open.append(&Item::Action(&self.scratch), context.now);
-        self.state_machine.hold(self.held.copy(&self.scratch), point, context.now);
-        self.versions.insert(number, &self.state_machine.head.undecided[number]);
+    pub fn act(&mut self, record: Record, action: impl FnOnce() -> Action, context: &mut Context) -> u64 {
+        self.act_in_place(record.header(), |parts| record.writes.iter().for_each(|it| parts.write(it)), action, context)
+    }
+
+    /// Like [`act`](Self::act), for an action whose `parts` are written straight into the open entry.
+    #[inline]
+    pub fn act_in_place(
+        &mut self,
+        header: Header,
+        parts: impl FnOnce(&mut PartWriter),
+        action: impl FnOnce() -> Action,
+        context: &mut Context,
+    ) -> u64 {
+        let (point, number) = (self.fresh_point(context), self.head().next_number);
+        self.open.note_item(context.now);
+        self.state_machine.write_action(header, parts, point, context.now);
+        let tail = &self.state_machine.head.undecided;
+        self.versions.insert(number, tail);
+        header.origin.into_iter().for_each(|origin| self.timeline.acted(origin.run, number, tail, context));
         context.trace(|| Trace::Acted { point, number, action: Box::new(action()) });
         number
     }
 
     /// Writes a row that depends on nothing, for the coordinator.
     pub fn note(&mut self, key: Bytes, value: Bytes, context: &mut Context) {
-        let after = self.versions.writers(&key).and_then(|writers| Some(writers.writes.last()?.number));
-        let writes = smallvec![Write::Set { key, value: Some(value) }];
-        self.act(Record { after: after.into_iter().collect(), writes, ..Record::default() }, || Action::Note, context);
+        let after = self.versions.of_row(&key, &self.head().undecided).map(|row| row.newest);
+        let header = Header { tag: &Tag::default(), after: after.as_slice(), origin: None, slot: 0 };
+        self.act_in_place(header, |parts| parts.set(&key, false, Some(&value)), || Action::Note, context);
     }
 
     /// Whether someone waits for the open entry.
@@ -216,12 +227,14 @@ impl Executor {
     pub fn seal(&mut self) -> (EntryId, Bytes) {
         let entry = EntryId { term: self.incarnation, index: self.point().index };
         self.state_machine.close_entry(entry);
-        (entry, self.open.seal(entry.index))
+        self.open.seal(entry.index);
+        (entry, self.state_machine.head.undecided.seal())
     }
 
     pub fn tick(&mut self, now: Micros) {
         self.timeline.tick();
         self.open.tick(now);
+        self.state_machine.head.dedup_records.release_old_entries(now);
     }
 
     /// The head as a checkpoint would save it once the open entry is sealed, since it reflects that entry already.

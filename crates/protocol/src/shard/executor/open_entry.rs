@@ -1,13 +1,11 @@
-//! The log entry that a leader is filling.
+//! When to seal the log entry that a leader is filling. Its bytes are in the log's tail.
 //!
 //! A disk starts a flush only every so often, so proposing each action alone would save nothing sooner. Actions
 //! gather here until a flush can start, and share one entry, one point and one round of messages.
 
 use std::collections::VecDeque;
 
-use bytes::Bytes;
-
-use crate::{MILLISECOND, Micros, codec, state_machine::Item};
+use crate::{MILLISECOND, Micros};
 
 /// Verdicts and low watermarks ride with the next action, unless none comes for this long.
 const LONGEST_RIDE: Micros = 400 * MILLISECOND;
@@ -18,7 +16,6 @@ const FULL_BYTES: usize = 256 << 10;
 
 #[derive(Default)]
 pub struct OpenEntry {
-    items: Vec<u8>,
     opened: Option<Micros>,
     /// Since when someone has been waiting for this entry.
     awaited: Option<Micros>,
@@ -27,9 +24,8 @@ pub struct OpenEntry {
 }
 
 impl OpenEntry {
-    pub fn append(&mut self, item: &Item, now: Micros) {
+    pub fn note_item(&mut self, now: Micros) {
         self.opened.get_or_insert(now);
-        codec::append(item, &mut self.items);
     }
 
     pub fn hurry(&mut self, now: Micros) {
@@ -47,20 +43,17 @@ impl OpenEntry {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.items.is_empty() && !self.is_urgent()
+        self.opened.is_none() && !self.is_urgent()
     }
 
     /// Whether more work should wait for the next entry. It never waits behind one that nobody is going to seal.
-    pub fn is_full(&self) -> bool {
-        self.is_urgent() && self.items.len() >= FULL_BYTES
+    pub fn is_full(&self, bytes: usize) -> bool {
+        self.is_urgent() && bytes >= FULL_BYTES
     }
 
-    pub fn seal(&mut self, index: u64) -> Bytes {
+    pub fn seal(&mut self, index: u64) {
         self.opened = None;
         self.unsaved.extend(self.awaited.take().map(|since| (index, since)));
-        let items = Bytes::copy_from_slice(&self.items);
-        self.items.clear();
-        items
     }
 
     pub fn committed(&mut self, index: u64) {

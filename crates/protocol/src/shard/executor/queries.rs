@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 
-use super::{Executor, Job, Then, remote::Subject, versions::written_key};
+use super::{Executor, Job, Then, remote::Subject};
 use crate::{
     Failure, HandlerId, Response, Scan, ShardRequest, Slot, Trace, Unavailable,
     context::Context,
@@ -73,8 +73,7 @@ impl Executor {
     fn undecided_in(&self, table: &str) -> Tag {
         let (prefix, mut tag) = (row_key::flat(table, Kind::Table, ""), Tag::default());
         for action in self.state_machine.head.undecided.values() {
-            if action.view().writes().any(|(write, _)| written_key(&write).is_some_and(|key| key.starts_with(&prefix)))
-            {
+            if action.view().parts.rows().any(|row| row.key.starts_with(&prefix)) {
                 tag.merge(&action.tag());
             }
         }

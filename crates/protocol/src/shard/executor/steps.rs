@@ -19,7 +19,7 @@ use crate::{
         queue::MOST_WAITING,
     },
     speculation::Tag,
-    state_machine::{DedupRecord, Record, Write},
+    state_machine::{DedupRecord, Header, PartWriter, Undecided},
     workers::Runner,
 };
 
@@ -52,18 +52,21 @@ impl Executor {
     /// A step comes twice only after trouble, so an undecided record of it may well be an orphan. Gives what must be
     /// decided to find out.
     pub fn doubt_about_step(&self, step: StepId) -> Option<Tag> {
-        self.versions.dedup(step).map(|number| self.state_machine.head.undecided[number].full_tag())
+        self.undecided_record_of(step).map(Undecided::full_tag)
     }
 
     /// Whether a handler or an effect has left a dedup record at this position, settled or not.
     pub fn has_run(&self, step: StepId) -> bool {
-        let is_of_a_step = |dedup: &DedupRecord| !matches!(dedup, DedupRecord::Joined { .. });
-        let undecided = self.versions.dedup(step).map(|number| self.head().undecided[number].record().writes);
-        self.head().dedup_records.get(&step).is_some_and(is_of_a_step)
-            || undecided
-                .iter()
-                .flatten()
-                .any(|write| matches!(write, Write::Remember { dedup, .. } if is_of_a_step(dedup)))
+        let is_of_a_step = |(_, record)| DedupRecord::joined_key_in(record).is_none();
+        self.head().dedup_records.get(&step).is_some_and(|record| !matches!(record, DedupRecord::Joined { .. }))
+            || self
+                .undecided_record_of(step)
+                .is_some_and(|action| action.view().parts.dedup_records().any(is_of_a_step))
+    }
+
+    fn undecided_record_of(&self, step: StepId) -> Option<Undecided<'_>> {
+        let tail = &self.head().undecided;
+        self.versions.dedup(step, tail).map(|number| tail.at(number))
     }
 
     /// For a step that has not run before. Only a built-in handler is `given` anything beside its input.
@@ -123,7 +126,7 @@ impl Executor {
         code: impl FnOnce(&mut dyn Access, &Environment) -> Result<Outcome, Withheld>,
     ) -> (Outcome, Footprint) {
         let mut transaction = Transaction::new(&mut self.state_machine, &self.versions, context);
-        transaction.has_waited = has_waited;
+        (transaction.has_waited, transaction.footprint.writes) = (has_waited, std::mem::take(&mut self.spare_parts));
         let env = transaction.env;
         let mut withheld: Option<Withheld> = None;
         let run = |access: &mut dyn Access| {
@@ -139,7 +142,7 @@ impl Executor {
         } else {
             run(&mut transaction)
         };
-        let mut footprint = transaction.footprint;
+        let Transaction { mut footprint, written, .. } = transaction;
         if let Some(Withheld { why, consequence }) = withheld {
             let mut footprint = Footprint::of_refusal(input, &outcome, context);
             footprint.is_put_off = consequence != Consequence::Fails;
@@ -150,7 +153,7 @@ impl Executor {
             }
             return (outcome, footprint);
         }
-        let written: usize = footprint.writes.iter().map(Write::size).sum();
+
         let returned = outcome.as_ref().map_or(0, |output| output.len());
         let checked = match &footprint.refusal {
             Some(Refusal { why, .. }) => Err(Failure::defect(format!("`{}` {why}", context.catalog.name_of(handler)))),
@@ -186,18 +189,20 @@ impl Executor {
         chain.trail.tag.merge(&inherited);
 
         self.large_results.note(step, handler, &outcome);
-        let dedup = DedupRecord::Done { handler, outcome: outcome.clone() };
-        if !(crate::mutant("forget-refusals") && outcome.is_err()) {
-            writes.push(Write::Remember { position: step.position, dedup });
-        }
-        let (tag, slot) = (chain.trail.tag.clone(), next_hop(chain).slot);
-        let used = if crate::mutant("settle-out-of-order") { Default::default() } else { used };
-        let record = Record { tag, after: used, origin: Some(origin(&chain.trail)), writes, slot };
-        self.act(
-            record,
-            || Action::Step { step, handler, slot, transcript: transcript.expect("it was made for the trace") },
-            context,
-        );
+        let (after, slot) = (if crate::mutant("settle-out-of-order") { &[] } else { &used[..] }, next_hop(chain).slot);
+        let header = Header { tag: &chain.trail.tag, after, origin: Some(origin(&chain.trail)), slot };
+        let parts = |parts: &mut PartWriter| {
+            parts.copy(writes.parts());
+            if !(crate::mutant("forget-refusals") && outcome.is_err()) {
+                let outcome = outcome.as_deref().map(serde_bytes::Bytes::new).map_err(Failure::clone);
+                parts.dedup_record(step.position, &DedupRecord::Done { handler, outcome });
+            }
+        };
+        let traced =
+            || Action::Step { step, handler, slot, transcript: transcript.expect("it was made for the trace") };
+        self.act_in_place(header, parts, traced, context);
+        writes.clear();
+        self.spare_parts = writes;
         chain.trail.tag.add(self.point());
         self.announce(self.point().index, chain.trail.listener, context);
         if outcome.as_ref().is_err_and(Failure::is_provisional) {

@@ -10,10 +10,10 @@ use std::collections::{BTreeMap, VecDeque};
 use bytes::Bytes;
 
 use crate::{
-    Beat, BeatKind, Failure, HandlerId, Response, RunId, SentStep, Settings, TimelineOf,
+    Beat, BeatKind, Failure, HandlerId, Response, RunId, SentStep, Settings, TimelineOf, codec,
     context::{Context, Environment},
     message::Hop,
-    state_machine::{DedupRecord, Record, Start, Write},
+    state_machine::{DedupRecord, Part, Parts, Start, Tail, Undecided, Write},
 };
 
 /// Runs whose serial is a multiple of this are timed.
@@ -98,18 +98,24 @@ impl Timeline {
         self.spent = self.spent.saturating_sub(1);
     }
 
-    pub(super) fn acted(&mut self, number: u64, index: u64, record: &Record, env: &Environment) {
-        let Some(run) = record.origin.map(|origin| origin.run).filter(|&run| is_timed(run)) else { return };
-        if let [Write::Remember { dedup: DedupRecord::Calling { .. }, .. }] = record.writes[..] {
-            return;
-        } else if self.entries.len() == MOST_BEATS {
-            self.entries.pop_front();
+    #[inline]
+    pub(super) fn acted(&mut self, run: RunId, number: u64, tail: &Tail, env: &Environment) {
+        if is_timed(run) {
+            self.add_beat(run, number, tail.at(number), env);
         }
-        let started = match record.writes.first() {
+    }
+
+    fn add_beat(&mut self, run: RunId, number: u64, action: Undecided, env: &Environment) {
+        let (parts, index) = (action.view().parts, action.point.index);
+        let started = match parts.into_iter().next().and_then(run_change_in) {
             Some(Write::Start(start)) => Some((start.workflow(), start.id().into())),
             _ => None,
         };
-        let (kind, ran) = (kind_of(record), env.wall_time());
+        let Some(kind) = kind_of(parts, started.is_some()) else { return };
+        if self.entries.len() == MOST_BEATS {
+            self.entries.pop_front();
+        }
+        let ran = env.wall_time();
         let beat =
             Beat { run: self.original_of(run), kind, ran, flushed: None, durable: None, passed: None, discarded: None };
         self.entries.push_back(Entry { number, index, started, beat, sent: vec![], returned: None });
@@ -229,27 +235,31 @@ impl Timeline {
     }
 }
 
-fn kind_of(record: &Record) -> BeatKind {
-    match (record.writes.first(), record.writes.last()) {
-        (_, Some(&Write::Remember { position, dedup: DedupRecord::Intent { handler, .. } })) => {
-            BeatKind::Intent { position, handler }
-        }
-        (_, Some(&Write::Remember { position, dedup: DedupRecord::Done { handler, outcome: Err(ref failure) } }))
-            if *failure == Failure::recalled() =>
-        {
-            BeatKind::Recalled { position, handler }
-        }
-        (
-            _,
-            Some(&Write::Remember {
-                position,
-                dedup: DedupRecord::Done { handler, .. } | DedupRecord::Joined { handler, .. },
-            }),
-        ) => BeatKind::Step { position, handler },
-        (_, Some(Write::End(_))) => BeatKind::End,
-        (Some(Write::Start(_)), _) => BeatKind::Start,
-        _ => BeatKind::Advance,
+fn run_change_in(part: Part<'_>) -> Option<Write<&[u8]>> {
+    if let Part::RunChange(mut encoded) = part { codec::take(&mut encoded).ok() } else { None }
+}
+
+/// `None` for an action that only counts a call's attempts.
+fn kind_of(parts: Parts, is_start: bool) -> Option<BeatKind> {
+    let last = parts.last();
+    if let Some(Part::DedupRecord { position, mut encoded }) = last {
+        return match codec::take::<DedupRecord<&[u8]>>(&mut encoded).ok()? {
+            DedupRecord::Intent { handler, .. } => Some(BeatKind::Intent { position, handler }),
+            DedupRecord::Done { handler, outcome: Err(failure) } if failure == Failure::recalled() => {
+                Some(BeatKind::Recalled { position, handler })
+            }
+            DedupRecord::Done { handler, .. } | DedupRecord::Joined { handler, .. } => {
+                Some(BeatKind::Step { position, handler })
+            }
+            DedupRecord::Attempts(_) => Some(BeatKind::Advance),
+            DedupRecord::Calling { .. } => None,
+        };
     }
+    Some(match last.and_then(run_change_in) {
+        Some(Write::End(_)) => BeatKind::End,
+        _ if is_start => BeatKind::Start,
+        _ => BeatKind::Advance,
+    })
 }
 
 #[cfg(test)]

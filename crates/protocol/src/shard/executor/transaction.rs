@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use smallvec::SmallVec;
 
-use super::versions::{Versions, Writers};
+use super::versions::{RowVersions, Versions, Writers};
 use crate::{
     Outcome, Transcript,
     application::VALUE_BYTES,
@@ -11,7 +11,7 @@ use crate::{
     context::{Context, Environment, StoreReader},
     row_key::{Kind, flat_part},
     speculation::{Fate, Fates, Tag},
-    state_machine::{Items, StateMachine, Write, Writes},
+    state_machine::{Change, Items, PartBuffer, StateMachine},
     visit,
 };
 
@@ -33,7 +33,7 @@ pub enum Risk {
 /// What an action used and made.
 #[derive(Default)]
 pub struct Footprint {
-    pub writes: Writes,
+    pub writes: PartBuffer,
     pub used: SmallVec<[u64; 2]>,
     /// The union of the used actions' tags and points.
     pub tag: Tag,
@@ -73,12 +73,23 @@ pub struct Transaction<'a> {
     pub footprint: Footprint,
     /// Whether an earlier run of this step has waited for all that was stale then.
     pub has_waited: bool,
+    /// About how many bytes of the handler's own it has written.
+    pub written: usize,
 }
 
 impl<'a> Transaction<'a> {
     pub fn new(state_machine: &'a mut StateMachine, versions: &'a Versions, context: &'a mut Context) -> Self {
         let (env, fates, store) = context.for_reading();
-        Transaction { state_machine, versions, env, fates, store, footprint: Footprint::default(), has_waited: false }
+        Transaction {
+            state_machine,
+            versions,
+            env,
+            fates,
+            store,
+            footprint: Footprint::default(),
+            has_waited: false,
+            written: 0,
+        }
     }
 
     pub fn writers(&self, key: &[u8]) -> Option<&'a Writers> {
@@ -93,7 +104,7 @@ impl<'a> Transaction<'a> {
                 visit::note_unsaved_read();
             }
             let tag = if crate::mutant("drop-a-tag-entry") {
-                self.state_machine.head.undecided[number].point.into()
+                self.state_machine.head.undecided.at(number).point.into()
             } else {
                 tag
             };
@@ -108,7 +119,7 @@ impl<'a> Transaction<'a> {
 
     /// Also gives the points that whatever builds on the action depends on.
     fn assess(&self, number: u64) -> (Risk, Tag) {
-        let action = &self.state_machine.head.undecided[number];
+        let action = self.state_machine.head.undecided.at(number);
         let mut tag = action.full_tag();
         let is_old = self.env.now.saturating_sub(action.since) > self.env.settings.speculation_window();
         match self.fates.prune(&mut tag) {
@@ -127,48 +138,50 @@ impl<'a> Transaction<'a> {
         tag
     }
 
-    /// Depends on the key's newest undecided version, and gives the action that wrote it.
-    fn read_version(&mut self, key: &[u8]) -> Option<u64> {
-        let writes = &self.writers(key)?.writes;
-        let newest = writes.last()?.number;
+    /// Depends on the row's newest undecided version, if it has one.
+    fn read_version(&mut self, key: &[u8]) -> Option<&'a RowVersions> {
+        let row = self.versions.of_row(key, &self.state_machine.head.undecided)?;
         // Each version's tag covers those before it, so the newest of the old ones answers for all of them.
         let horizon = self.env.now.saturating_sub(self.env.settings.speculation_window());
-        let old = writes.partition_point(|write| self.state_machine.head.undecided[write.number].since < horizon);
-        if let Some(last_old) = old.checked_sub(1) {
-            self.wait_if_stale(writes[last_old].number);
+        if let Some(last_old) = row.last_earlier_before(horizon, &self.state_machine.head.undecided) {
+            self.wait_if_stale(last_old);
         }
-        self.build_on(newest);
-        Some(newest)
+        self.build_on(row.newest);
+        Some(row)
+    }
+
+    /// What this step has done to the row so far, oldest first.
+    pub(super) fn own_changes(&self, key: &[u8]) -> impl Iterator<Item = Change<'_>> {
+        self.footprint.writes.parts().rows().filter(move |row| row.key == key).map(|row| row.change)
     }
 
     fn read(&mut self, key: &[u8]) -> Option<Bytes> {
-        if let Some(own) = last_set(&self.footprint.writes, key) {
-            return own.clone();
+        if let Some(own) = self.own_changes(key).last() {
+            return value_after(own);
         }
+        let tail = &self.state_machine.head.undecided;
         if crate::mutant("absent-key-depends-on-nothing")
-            && let Some(newest) = self.writers(key).and_then(|it| it.writes.last())
-            && last_set(&self.state_machine.head.undecided[newest.number].record().writes, key) == Some(&None)
+            && let Some(Change::Set(None)) =
+                self.versions.of_row(key, tail).and_then(|row| Some(row.newest_write(tail)?.change))
         {
             return None;
         }
         match self.read_version(key) {
-            Some(writer) => last_set(&self.state_machine.head.undecided[writer].record().writes, key)?.clone(),
+            Some(row) => value_after(row.newest_write(&self.state_machine.head.undecided)?.change),
             None => self.state_machine.rows.get(key, self.store),
         }
     }
 
-    fn write(&mut self, key: Bytes, is_own: bool, value: Option<Bytes>) {
+    fn write(&mut self, key: &[u8], is_own: bool, value: Option<&[u8]>) {
         // A write also depends on its key's undecided versions, which keeps them in one line. It never reads the store.
-        self.read_version(&key);
-        self.footprint.writes.push(if is_own { Write::SetOwn { key, value } } else { Write::Set { key, value } });
+        self.read_version(key);
+        self.footprint.writes.writer().set(key, is_own, value);
+        self.written += key.len() + value.map_or(0, <[u8]>::len);
     }
 }
 
-fn last_set<'a>(writes: &'a [Write], sought: &[u8]) -> Option<&'a Option<Bytes>> {
-    writes.iter().rev().find_map(|write| match write {
-        Write::Set { key, value } | Write::SetOwn { key, value } if key == sought => Some(value),
-        _ => None,
-    })
+fn value_after(change: Change) -> Option<Bytes> {
+    if let Change::Set(value) = change { value.map(Bytes::copy_from_slice) } else { None }
 }
 
 impl Access for Transaction<'_> {
@@ -184,24 +197,24 @@ impl Access for Transaction<'_> {
         if value.is_none()
             && let Some(flat) = self.flat_row_of(&key, Kind::Table)
         {
-            self.write(flat, false, None);
+            self.write(&flat, false, None);
         }
         let is_own = flat_part(&key).is_none();
-        self.write(key, is_own, value);
+        self.write(&key, is_own, value.as_deref());
     }
 
     fn take(&mut self, key: Bytes, amount: i64, limit: i64) -> bool {
         let (key, is_own) = self.escrow_row(key, Kind::Counter);
         let fits = self.fits(&key, amount.into(), limit.into());
         if fits {
-            self.add(key, is_own, amount);
+            self.add(&key, is_own, amount);
         }
         fits
     }
 
     fn give_back(&mut self, key: Bytes, amount: i64) {
         let (key, is_own) = self.escrow_row(key, Kind::Counter);
-        self.add(key, is_own, -amount);
+        self.add(&key, is_own, -amount);
     }
 
     fn used(&mut self, key: &Bytes) -> i64 {
@@ -218,7 +231,7 @@ impl Access for Transaction<'_> {
         // So many are more than a step may write. It fails for that all the same, without the search for billions.
         let count = count.min(TOO_MANY_ITEMS);
         let items = self.find_free(&key, count, capacity)?;
-        self.mark(key, is_own, items.iter().copied().collect(), true);
+        self.mark(&key, is_own, &items, true);
         Some(items)
     }
 
@@ -229,7 +242,7 @@ impl Access for Transaction<'_> {
         let is_repeated = sorted.windows(2).any(|pair| pair[0] == pair[1]);
         let all_free = !is_repeated && self.are_free(&key, &sorted);
         if all_free {
-            self.mark(key, is_own, items.into(), true);
+            self.mark(&key, is_own, items, true);
         }
         all_free
     }
@@ -237,7 +250,7 @@ impl Access for Transaction<'_> {
     fn put_back(&mut self, key: Bytes, items: &[u32]) {
         let (key, is_own) = self.escrow_row(key, Kind::Pool);
         let held = self.held_among(&key, items);
-        self.mark(key, is_own, held, false);
+        self.mark(&key, is_own, &held, false);
     }
 
     fn taken(&mut self, key: &Bytes) -> u64 {

@@ -3,7 +3,7 @@
 //! A handler can read only the rows of its key. So such an outcome rests, at most, on the unsaved writes to that key's slot, and
 //! waits for them.
 
-use super::{Executor, Then, versions::written_key};
+use super::{Executor, Then};
 use crate::{
     Slot,
     context::Context,
@@ -18,7 +18,7 @@ impl Executor {
         let mut tag = Tag::default();
         for action in self.head().undecided.values() {
             let record = action.view();
-            if record.slot == slot && record.writes().any(|(write, _)| written_key(&write).is_some()) {
+            if record.slot == slot && record.parts.rows().next().is_some() {
                 tag.merge(&action.full_tag());
             }
         }

@@ -2,15 +2,20 @@
 //!
 //! Rollback is nothing more than this. Tags are transitive, so every dependent of a lost point holds that point
 //! itself, and each shard decides alone.
+//!
+//! A sweep settles from the oldest action onward, and stops at the first whose fate is still on its way. So it looks at most
+//! actions once, however long fates take to arrive. It steps over only those that are overdue.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeSet, BinaryHeap};
 
-use super::Executor;
+use smallvec::SmallVec;
+
+use super::{Executor, versions::Versions};
 use crate::{
-    Event, MILLISECOND, Micros, Point, RunId, RuntimeVersion, Trace,
+    Event, MILLISECOND, Micros, Point, RunId, Trace,
     context::{Context, Environment},
-    speculation::Fate,
-    state_machine::{Aging, Item, Record, Undecided, Write},
+    speculation::{Fate, Fates},
+    state_machine::{Aging, Item, Record, RowWrite, Undecided},
 };
 
 /// Nobody waits for these verdicts, so they are gathered: by time when the shard is quiet, by count when it is busy.
@@ -20,10 +25,14 @@ const SWEEP_ACTIONS: u64 = 32;
 const SWEEP_BYTES: usize = 256 << 10;
 const QUESTION_INTERVAL: Micros = 15 * MILLISECOND;
 
-/// Young actions are left for later: most runs are then over before their steps settle, and those steps need never be
-/// remembered.
-pub(super) fn ripe_age(env: &Environment) -> Micros {
+/// How long an action's fate is hoped for before a listener is asked.
+pub(super) fn question_age(env: &Environment) -> Micros {
     2 * env.settings.flush + 20 * MILLISECOND
+}
+
+/// By this age a question has been asked and answered, after a commit and a notice.
+fn overdue_age(env: &Environment) -> Micros {
+    question_age(env) + QUESTION_INTERVAL + 3 * env.round_trip
 }
 
 #[derive(Default)]
@@ -31,6 +40,8 @@ pub struct Sweeps {
     due_at: Micros,
     due_at_number: u64,
     next_question: Micros,
+    /// The actions to settle next, in order. Kept for its capacity.
+    due: Vec<u64>,
 }
 
 impl Sweeps {
@@ -42,6 +53,10 @@ impl Sweeps {
     fn to_keep_up(&self, next_number: u64) -> usize {
         2 * next_number.saturating_sub(self.due_at_number) as usize
     }
+}
+
+fn is_durable(action: Undecided, fates: &Fates) -> bool {
+    fates.of_point(action.point) == Fate::Durable && action.points().all(|point| fates.of_point(point) == Fate::Durable)
 }
 
 impl Executor {
@@ -60,44 +75,48 @@ impl Executor {
     }
 
     pub fn sweep_and_ask(&mut self, context: &mut Context) {
-        let ripe = context.now.saturating_sub(ripe_age(context));
-        let most = self.sweeps.most_to_settle(self.state_machine.head.next_number);
-        let candidates = self.state_machine.head.undecided.iter().take_while(|(_, action)| action.since <= ripe);
-        candidates.clone().take(most).for_each(|(_, action)| action.prefetch());
-        let is_durable = |action: &Undecided| context.fates.of(&action.full_tag()) == Fate::Durable;
-        let (least, mut settled, mut bytes) = (self.sweeps.to_keep_up(self.head().next_number), vec![], 0);
-        let is_behind = candidates.filter(|(_, action)| is_durable(action)).any(|(number, action)| {
-            settled.push(number);
-            bytes += action.size();
-            settled.len() == most || (bytes >= SWEEP_BYTES && settled.len() >= least)
-        });
-        self.settle(settled, context);
+        let (next_number, overdue) = (self.head().next_number, context.now.saturating_sub(overdue_age(context)));
+        let (least, most) = (self.sweeps.to_keep_up(next_number), self.sweeps.most_to_settle(next_number));
+        let (due, mut bytes, mut stepped_over, mut is_behind) = (&mut self.sweeps.due, 0, 0, false);
+        for (number, action) in self.state_machine.head.undecided.iter() {
+            if is_durable(action, &context.fates) {
+                action.prefetch();
+                due.push(number);
+                bytes += action.size();
+                is_behind = due.len() == most || (bytes >= SWEEP_BYTES && due.len() >= least);
+            } else if action.since <= overdue {
+                stepped_over += 1;
+            } else {
+                break;
+            }
+            if is_behind {
+                break;
+            }
+        }
+        self.settle_due(context);
         if context.now >= self.sweeps.next_question {
             self.sweeps.next_question = context.now + QUESTION_INTERVAL;
             self.ask_about_undecided(context);
         }
         // While another shard is down, actions pile up here, and looking at them all must not become the main work.
-        let actions =
-            if is_behind { 0 } else { SWEEP_ACTIONS.max(self.state_machine.head.undecided.len() as u64 / 32) };
-        self.sweeps.due_at = context.now + SWEEP_INTERVAL;
-        self.sweeps.due_at_number = self.state_machine.head.next_number + actions;
+        let actions = if is_behind { 0 } else { SWEEP_ACTIONS.max(stepped_over / 32) };
+        (self.sweeps.due_at, self.sweeps.due_at_number) = (context.now + SWEEP_INTERVAL, next_number + actions);
     }
 
     /// Decides every action that can be decided. `on_discard` gets the record of each orphan, and the point that it
     /// lost.
     pub fn decide(&mut self, on_discard: impl FnMut(&Record, Point, &mut Context), context: &mut Context) {
-        let (mut settled, mut orphans) = (vec![], vec![]);
+        let (mut orphans, fates) = (Vec::<(u64, Point)>::new(), &context.fates);
         for (number, action) in self.state_machine.head.undecided.iter() {
-            match context.fates.of(&action.tag()) {
-                Fate::Durable if context.fates.of_point(action.point) == Fate::Durable => settled.push(number),
-                Fate::Lost(lost) => orphans.push((number, lost)),
-                _ if crate::mutant("roll-back-everything-after") => {
-                    orphans.extend(orphans.last().map(|&(_, lost)| (number, lost)))
-                }
-                _ => {}
+            if is_durable(action, fates) {
+                self.sweeps.due.push(number);
+            } else if let Some(lost) = action.points().find(|&point| fates.of_point(point).is_lost()) {
+                orphans.push((number, lost));
+            } else if crate::mutant("roll-back-everything-after") {
+                orphans.extend(orphans.last().map(|&(_, lost)| (number, lost)));
             }
         }
-        self.settle(settled, context);
+        self.settle_due(context);
         // An override can give up a point that was known durable. What was built on it since has then settled, and has
         // taken the orphan with it.
         orphans.retain(|&(number, _)| self.state_machine.head.undecided.contains(number));
@@ -108,37 +127,61 @@ impl Executor {
 
     /// For an action of this run that the barrier has just released.
     pub fn settle_released(&mut self, run: RunId, number: u64, context: &mut Context) {
-        self.settle(vec![number], context);
+        if self.head().undecided.contains(number) {
+            self.sweeps.due.push(number);
+            self.settle_due(context);
+        }
         self.timeline.passed_barrier(run, number, context);
     }
 
-    /// Settles these actions, if they are not yet, after all that they built on.
+    /// Adds to the actions that are due all that they built on.
     ///
     /// A point is dropped from a tag once *someone* knows it durable, so an action can look settled here while one that
     /// it built on does not. That one is settled too, and its writes must land first.
-    fn settle(&mut self, numbers: Vec<u64>, context: &mut Context) {
-        let (mut next, mut due) = (VecDeque::from(numbers), Vec::with_capacity(16));
-        while let Some(number) = next.pop_front() {
-            if let Some(action) = self.state_machine.head.undecided.remove(number) {
-                next.extend(action.view().after);
-                due.push((number, action));
+    fn add_dependencies(&mut self) {
+        let (due, tail) = (&mut self.sweeps.due, &self.state_machine.head.undecided);
+        let listed = due.len();
+        let missing = |number, due: &[u64]| {
+            let is_missing = |earlier: &u64| tail.contains(*earlier) && due.binary_search(earlier).is_err();
+            tail.at(number).after().filter(is_missing).collect::<SmallVec<[u64; 4]>>()
+        };
+        let mut next: BinaryHeap<u64> = due.iter().flat_map(|&number| missing(number, due)).collect();
+        // An action builds only on earlier ones, so the copies of a number leave the heap together.
+        while let Some(number) = next.pop() {
+            if due[listed..].last() != Some(&number) {
+                next.extend(missing(number, &due[..listed]));
+                due.push(number);
             }
         }
-        if !due.is_empty() && self.age > self.head().aging.age + Aging::MOST_LAG {
+        if due.len() > listed {
+            due.sort_unstable();
+        }
+    }
+
+    /// Logs one verdict for each stretch of the tail in which all actions settle.
+    fn settle_due(&mut self, context: &mut Context) {
+        if self.sweeps.due.is_empty() {
+            return;
+        }
+        self.add_dependencies();
+        if self.age > self.head().aging.age + Aging::MOST_LAG {
             let aging = Aging { age: self.age, ..self.head().aging.clone() };
             self.log(Item::Aged { aging, expired: vec![] }, context);
         }
-        // An action builds only on earlier ones.
-        due.sort_unstable_by_key(|(number, _)| *number);
-        for &(number, ref action) in &due {
-            let record = action.view();
-            let unindex = |write: &Write<&[u8]>| self.versions.remove(number, record.origin, write);
-            self.state_machine.settle(&record, unindex, &mut context.for_applying()).expect("this leader holds it");
-            context.trace(|| Trace::Settled { point: action.point, number });
+        let mut due = std::mem::take(&mut self.sweeps.due);
+        let mut first = due[0];
+        for (place, &number) in due.iter().enumerate() {
+            context.trace(|| Trace::Settled { point: self.state_machine.head.undecided.at(number).point, number });
+            let release = |row: RowWrite| self.versions.release(number, row);
+            self.state_machine.settle(number, release, &mut context.for_applying()).expect("this leader holds it");
+            let next = due.get(place + 1).copied();
+            if next.is_none() || next != self.head().undecided.first_from(number + 1) {
+                self.write_item(&Item::Settled { first, more: number - first }, context.now);
+                first = next.unwrap_or(first);
+            }
         }
-        if !due.is_empty() {
-            self.open.append(&Item::Settled(due.iter().map(|(number, _)| *number).collect()), context.now);
-        }
+        due.clear();
+        self.sweeps.due = due;
     }
 
     fn discard(
@@ -149,9 +192,8 @@ impl Executor {
     ) {
         let mut slots = BTreeSet::new();
         for &(number, lost) in &orphans {
-            let action = &self.state_machine.head.undecided[number];
+            let action = self.state_machine.head.undecided.at(number);
             let record = action.record();
-            record.writes.iter().for_each(|write| self.versions.remove(number, record.origin, write));
             context.trace(|| Trace::Discarded { point: action.point, number });
             record.origin.into_iter().for_each(|origin| self.timeline.discarded(origin.run, number, context));
             slots.insert(record.slot);
@@ -159,13 +201,11 @@ impl Executor {
         }
         self.remote.note_rollback(&slots, context);
         context.report(Event::RolledBack { shard: self.shard, actions: orphans.len() });
-        if context.layout.runtime_version < RuntimeVersion::V23 {
-            return self.log(Item::Discarded(orphans.into_iter().map(|(number, _)| number).collect()), context);
-        }
         while let Some(&(_, cut)) = orphans.first() {
             let of_cut = orphans.extract_if(.., |(_, lost)| lost.shares_incarnation_with(&cut));
             self.log(Item::DiscardedByCut(of_cut.map(|(number, _)| number).collect()), context);
         }
+        self.versions = Versions::of(&self.head().undecided);
     }
 }
 

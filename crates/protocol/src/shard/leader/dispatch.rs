@@ -65,13 +65,13 @@ impl Leader {
         }
         // The record of a join answers nothing, and may be an orphan's.
         let dedup = executor.head().dedup_records.get(&step).filter(|it| !matches!(it, DedupRecord::Joined { .. }));
-        let dedup = match dedup.and_then(DedupRecord::finalised) {
+        let dedup = match dedup.as_ref().and_then(DedupRecord::finalised) {
             Some(refusal) if !chain.retries_in_place() => return executor.refuse_step(chain, refusal, context),
             Some(_) => None,
             None => dedup,
         };
-        chain.meet_listed_call(dedup);
-        match (dedup.cloned(), context.catalog.kind_of(handler)) {
+        chain.meet_listed_call(dedup.as_ref());
+        match (dedup, context.catalog.kind_of(handler)) {
             (Some(DedupRecord::Done { handler: remembered, outcome }), _) if remembered == handler => {
                 if outcome.is_ok() {
                     report_limited_step(&chain, context);

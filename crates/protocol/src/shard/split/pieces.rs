@@ -55,7 +55,7 @@ pub fn last_pieces(
     pieces.push_back(Piece::Evicted(evicted.map(|(&place, &count)| (place, count)).collect()));
     pieces.extend(head.watermarks.values().cloned().map(Piece::LowWatermark));
     let dedup_records = head.dedup_records.iter().filter(|(step, _)| !left_out.contains(step));
-    pieces.extend(dedup_records.map(|(&step, dedup)| Piece::DedupRecord(step, dedup.clone())));
+    pieces.extend(dedup_records.map(|(step, dedup)| Piece::DedupRecord(step, dedup)));
     pieces.extend(head.never_called.iter().copied().map(Piece::NeverCalled));
     pieces.extend(head.discarded.iter().map(|(&run, &attempts)| Piece::Discarded(run, attempts)));
 

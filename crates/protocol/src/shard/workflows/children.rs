@@ -430,8 +430,7 @@ fn has_joined(asker: &Asker, sought: &Bytes, head: &Head) -> bool {
 
 /// That run may ask for the ending again, so no new one may take its place.
 fn is_joined_by_another(asker: &Asker, sought: &Bytes, head: &Head) -> bool {
-    let is_join = |dedup: &DedupRecord| matches!(dedup, DedupRecord::Joined { key, .. } if key == sought);
-    head.dedup_records.iter().any(|(step, dedup)| step.run != asker.step.run && is_join(dedup))
+    head.dedup_records.joins().any(|(step, key)| step.run != asker.step.run && key == sought)
         || head.resident.subscribers_of(sought).iter().any(|it| it.step.run != asker.original.run)
 }
 

@@ -19,7 +19,7 @@ use crate::{
     message::LeaderMessage,
     shard::executor::Executor,
     state_machine::{
-        Aging, DedupRecord, EndedRun, Eviction, Head, Holder, INDEX, Item, Start, StateMachine, Write, key_after,
+        Aging, DedupRecord, EndedRun, Eviction, Head, Holder, INDEX, Item, Start, StateMachine, key_after,
     },
 };
 
@@ -287,14 +287,8 @@ fn spare_children_of_live_runs(
 
 /// The workflows that live runs have joined, or that evicted runs may wait for.
 fn joined_keys(head: &Head) -> BTreeSet<&[u8]> {
-    let settled = head.dedup_records.values().filter_map(|dedup| match dedup {
-        DedupRecord::Joined { key, .. } => Some(&key[..]),
-        _ => None,
-    });
-    let writes = head.undecided.values().flat_map(|action| action.view().writes());
-    let undecided = writes.filter_map(|(write, _)| match write {
-        Write::Remember { dedup: DedupRecord::Joined { key, .. }, .. } => Some(key),
-        _ => None,
-    });
+    let settled = head.dedup_records.joins().map(|(_, key)| key);
+    let records = head.undecided.values().flat_map(|action| action.view().parts.dedup_records());
+    let undecided = records.filter_map(|(_, record)| DedupRecord::joined_key_in(record));
     settled.chain(undecided).chain(head.resident.subscribers.keys().map(|key| &key[..])).collect()
 }

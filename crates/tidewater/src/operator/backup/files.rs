@@ -16,7 +16,7 @@ use tidewater_protocol::{Capture, Part, RuntimeVersion, ShardId, codec};
 use super::{layers::Layers, location::Location};
 use crate::{Error, cluster::Topology};
 
-const FORMAT: u32 = 13;
+const FORMAT: u32 = 14;
 /// A backup from this format on is read as it is.
 const OLDEST_FORMAT: u32 = 12;
 pub const MANIFEST: &str = "manifest.json";

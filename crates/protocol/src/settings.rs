@@ -110,7 +110,7 @@ impl Settings {
         6 * self.ping_interval()
     }
 
-    /// Past this age, unsaved work is waited for instead of built upon.
+    /// Past this age, unsaved work is waited for instead of built upon, if the network adds nothing.
     pub(crate) fn speculation_window(&self) -> Micros {
         (3 * self.flush).max(self.flush + 17 * MILLISECOND)
     }

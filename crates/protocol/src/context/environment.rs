@@ -79,6 +79,11 @@ impl Environment {
         self.now < self.busy_until
     }
 
+    /// Past this age, unsaved work is waited for instead of built upon. A commit takes one round trip, and learning of it another.
+    pub fn speculation_window(&self) -> Micros {
+        self.settings.speculation_window() + 2 * self.round_trip
+    }
+
     pub fn wall_time(&self) -> WallTime {
         self.now.wrapping_add(self.wall_offset)
     }

@@ -37,7 +37,7 @@ use bytes::Bytes;
 
 use self::{
     cold_reads::ColdReads, large_results::LargeResults, open_entry::OpenEntry, parked::Parked, remote::RemoteSteps,
-    timeline::Timeline, verdicts::Sweeps, versions::Versions,
+    timeline::Timeline, unknown_reads::Scope, verdicts::Sweeps, versions::Versions,
 };
 pub use self::{
     large_results::{ResultBytes, SMALL_RESULT_BYTES},
@@ -46,7 +46,7 @@ pub use self::{
     waiting::Then,
 };
 use crate::{
-    Action, Incarnation, Micros, NodeId, Point, ShardId, Slot, Slots, Trace, codec,
+    Action, Incarnation, Micros, NodeId, Point, ShardId, Slots, Trace, codec,
     context::{Context, Environment},
     log::EntryId,
     message::{ActionCount, IntentId},
@@ -64,8 +64,8 @@ pub struct Executor {
     versions: Versions,
     barrier: Barrier<Then>,
     parked: Parked,
-    /// The slots whose steps wait until these writes are decided.
-    fences: BTreeMap<Slot, Tag>,
+    /// The scopes whose steps wait until these writes are decided.
+    fences: BTreeMap<Scope, Tag>,
     cold_reads: ColdReads,
     remote: RemoteSteps,
     large_results: LargeResults,
@@ -134,9 +134,8 @@ impl Executor {
     /// A leader whose log or store has fallen behind slows its own callers, rather than taint everyone after it.
     /// The time that a commit takes to travel is no lag.
     pub fn has_room(&self, env: &Environment) -> bool {
-        let lag = env.settings.speculation_window().max(env.settings.flush + 3 * env.round_trip / 2);
         !self.is_entry_full()
-            && self.open.unsaved_for(env.now) <= lag
+            && self.open.unsaved_for(env.now) <= env.speculation_window()
             && self.state_machine.rows.changes() <= 8 * env.settings.checkpoint_rows
     }
 

@@ -69,8 +69,15 @@ impl Executor {
         self.versions.dedup(step, tail).map(|number| tail.at(number))
     }
 
-    /// For a step that has not run before. Only a built-in handler is `given` anything beside its input.
-    pub fn run_handler(&mut self, mut chain: Box<Handoff>, given: &Bytes, context: &mut Context) {
+    /// For a step that has not run before. Only a built-in handler is `given` anything beside its input. If the chain's next
+    /// step is on this shard too, it is given back for that.
+    #[must_use]
+    pub fn run_handler(
+        &mut self,
+        mut chain: Box<Handoff>,
+        given: &Bytes,
+        context: &mut Context,
+    ) -> Option<Box<Handoff>> {
         match self.execute(Job::step(&chain), (&chain.input, given), context) {
             (_, Footprint { task: Some(task), .. }) => self.await_worker(task, Then::Step(chain), context),
             (_, Footprint { cold_key: Some(key), .. }) => self.fetch(key, Then::Step(chain), context),
@@ -84,9 +91,16 @@ impl Executor {
             (outcome, _) if !self.has_memory_for(&chain, size_of(&outcome), context) => {}
             (outcome, footprint) => {
                 let outcome = self.log_step(&mut chain, outcome, footprint, context);
-                self.hand_on(chain, outcome, context);
+                let resends = chain.resends;
+                match self.advance(chain, outcome, context) {
+                    (to, LeaderMessage::Chain(chain)) if to == self.shard && context.settings.speculate => {
+                        return Some(chain);
+                    }
+                    (to, message) => self.pass_on(to, message, resends, context),
+                }
             }
         }
+        None
     }
 
     /// Runs a handler on its input and, for an effect, the outside's answer. Its action is not logged yet.
@@ -102,7 +116,7 @@ impl Executor {
         let Job { handler, key, slot, subject, .. } = job;
         let call = StepCall { site: (self.shard, handler), step: subject.step(), key, slot, input, answer };
         let needs_saved_rows = context.code.needs_saved_rows(call, context);
-        let fence = self.fence_of(slot, needs_saved_rows, &context.fates);
+        let fence = self.fence_of(&job, needs_saved_rows, context);
         if let Some(tag) = fence.filter(|_| needs_saved_rows || subject.step().is_some()) {
             let failure =
                 Failure::retryable("this input has cost a node a restart, so it waits for its rows to be saved");
@@ -220,7 +234,14 @@ impl Executor {
         self.hand_on(chain, outcome, context);
     }
 
-    pub fn hand_on(&mut self, mut chain: Box<Handoff>, outcome: Outcome, context: &mut Context) {
+    pub fn hand_on(&mut self, chain: Box<Handoff>, outcome: Outcome, context: &mut Context) {
+        let resends = chain.resends;
+        let (to, message) = self.advance(chain, outcome, context);
+        self.pass_on(to, message, resends, context);
+    }
+
+    /// Moves the chain past a step, and says where it goes next.
+    fn advance(&self, mut chain: Box<Handoff>, outcome: Outcome, context: &Context) -> (ShardId, LeaderMessage) {
         let hop = chain.ahead.pop().expect("a chain on its way has a step ahead");
         chain.keys.drop_first();
         (chain.trail.previous, chain.trail.action_count) = (self.shard, self.action_count());
@@ -229,8 +250,7 @@ impl Executor {
         if context.catalog.is_effect(hop.handler) {
             chain.trail.listener = listener(&chain.ahead, chain.trail.run.home, context);
         }
-        let resends = chain.resends;
-        let (to, message) = match (outcome, chain.ahead.last()) {
+        match (outcome, chain.ahead.last()) {
             (Ok(output), Some(&next)) => {
                 chain.bytes_handed_on = chain.bytes_handed_on.saturating_add(output.len() as u32);
                 chain.input = output;
@@ -242,8 +262,7 @@ impl Executor {
                 let result = ChainResult { succeeded, bytes_handed_on, last: hop.handler, outcome };
                 (chain.trail.run.home, LeaderMessage::Return(Box::new(Return { trail: chain.trail, result })))
             }
-        };
-        self.pass_on(to, message, resends, context);
+        }
     }
 
     /// The heart of speculation: the result leaves before its action is saved.

@@ -121,7 +121,7 @@ impl<'a> Transaction<'a> {
     fn assess(&self, number: u64) -> (Risk, Tag) {
         let action = self.state_machine.head.undecided.at(number);
         let mut tag = action.full_tag();
-        let is_old = self.env.now.saturating_sub(action.since) > self.env.settings.speculation_window();
+        let is_old = self.env.now.saturating_sub(action.since) > self.env.speculation_window();
         match self.fates.prune(&mut tag) {
             Fate::Durable => (Risk::None, tag),
             _ if is_old || tag.points().len() > LARGEST_TAG => (Risk::Stale, tag),
@@ -142,7 +142,7 @@ impl<'a> Transaction<'a> {
     fn read_version(&mut self, key: &[u8]) -> Option<&'a RowVersions> {
         let row = self.versions.of_row(key, &self.state_machine.head.undecided)?;
         // Each version's tag covers those before it, so the newest of the old ones answers for all of them.
-        let horizon = self.env.now.saturating_sub(self.env.settings.speculation_window());
+        let horizon = self.env.now.saturating_sub(self.env.speculation_window());
         if let Some(last_old) = row.last_earlier_before(horizon, &self.state_machine.head.undecided) {
             self.wait_if_stale(last_old);
         }

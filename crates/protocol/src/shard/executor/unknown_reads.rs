@@ -1,24 +1,32 @@
 //! Outcomes and reports of handlers whose reads are not all known: one that passed a limit in a worker, hung, or crashed its node.
 //!
-//! A handler can read only the rows of its key. So such an outcome rests, at most, on the unsaved writes to that key's slot, and
-//! waits for them.
+//! A handler can read only the rows of its key. So such an outcome rests, at most, on its service's unsaved writes to that key's
+//! slot, and waits for them.
 
-use super::{Executor, Then};
+use super::{Executor, Job, Then};
 use crate::{
-    Slot,
-    context::Context,
+    HandlerId, Slot,
+    context::{Context, Environment},
     message::Handoff,
+    row_key::Prefix,
     shard::workflows::refusal_message,
     speculation::{Fate, Fates, Tag},
 };
 
+/// The keys of one service that have one slot. Services that share a shard share its slots, but none of their rows.
+pub type Scope = (Prefix, Slot);
+
+pub fn scope_of(handler: HandlerId, slot: Slot, env: &Environment) -> Scope {
+    (env.catalog.row_prefix(handler), slot)
+}
+
 impl Executor {
-    /// All that the slot's rows rest on, and that is not known to be durable.
-    pub(super) fn unsaved_in(&self, slot: Slot, fates: &Fates) -> Tag {
+    /// All that the scope's rows rest on, and that is not known to be durable.
+    pub(super) fn unsaved_in(&self, (prefix, slot): Scope, fates: &Fates) -> Tag {
         let mut tag = Tag::default();
         for action in self.head().undecided.values() {
             let record = action.view();
-            if record.slot == slot && record.parts.rows().next().is_some() {
+            if record.slot == slot && record.parts.rows().any(|row| Prefix::of_row(row.key) == prefix) {
                 tag.merge(&action.full_tag());
             }
         }
@@ -26,14 +34,18 @@ impl Executor {
         tag
     }
 
-    /// What a handler must wait for before it runs on this slot. While one `needs_saved_rows`, the slot's other steps wait
-    /// behind it, or a busy key would never have all its rows saved.
-    pub(super) fn fence_of(&mut self, slot: Slot, needs_saved_rows: bool, fates: &Fates) -> Option<Tag> {
-        if needs_saved_rows {
-            self.fences.insert(slot, self.unsaved_in(slot, fates));
+    /// What a handler must wait for before it runs. While one `needs_saved_rows`, the other steps of its scope wait behind it,
+    /// or a busy key would never have all its rows saved.
+    pub(super) fn fence_of(&mut self, job: &Job, needs_saved_rows: bool, context: &Context) -> Option<Tag> {
+        if !needs_saved_rows && self.fences.is_empty() {
+            return None;
         }
-        self.fences.retain(|_, unsaved| fates.of(unsaved) == Fate::Undecided);
-        self.fences.get(&slot).cloned()
+        let scope = scope_of(job.handler, job.slot, context);
+        if needs_saved_rows {
+            self.fences.insert(scope, self.unsaved_in(scope, &context.fates));
+        }
+        self.fences.retain(|_, unsaved| context.fates.of(unsaved) == Fate::Undecided);
+        self.fences.get(&scope).cloned()
     }
 
     /// Tells the home why its step is getting nowhere, once the step's input and what it has `read` are durable.

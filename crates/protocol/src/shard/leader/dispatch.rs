@@ -1,5 +1,7 @@
 //! Which part of the shard takes a step, a client's request, or a wait that has ended.
 
+use bytes::Bytes;
+
 use super::Leader;
 use crate::{
     Envelope, HandlerId, Response, ShardRequest, StartInput, Until,
@@ -38,35 +40,55 @@ impl Leader {
         }
     }
 
-    /// Carries out a step at most once.
+    /// Carries out the chain's next step, and those that follow it on this shard for as long as there is room.
     pub(super) fn run_step(&mut self, mut chain: Box<Handoff>, context: &mut Context) {
+        while let Some(to_run) = self.route_step(chain, context) {
+            let given = self.given_to(&to_run, context);
+            let Some(next) = self.executor.run_handler(to_run, &given, context) else { return };
+            if !self.takes_work(context) || context.store.has_failed() {
+                return context.send_to_leader(self.executor.shard(), LeaderMessage::Chain(next));
+            }
+            chain = next;
+            chain.arrived = context.now;
+            context.tallies.hear(chain.trail.previous, chain.trail.action_count);
+        }
+    }
+
+    /// Sees to it that a step is carried out at most once. Gives the chain back if a plain handler must now run.
+    fn route_step(&mut self, mut chain: Box<Handoff>, context: &mut Context) -> Option<Box<Handoff>> {
         let Leader { executor, workflows, effects, watermarks, split, .. } = self;
         let (step, handler) = (chain.step(), next_hop(&chain).handler);
         if let Fate::Lost(lost) = context.fates.prune(&mut chain.trail.tag) {
-            return match chain.done {
+            match chain.done {
                 // The workflow itself is the orphan. A rewind would only have it send the same again: it needs the cut.
                 0 => context.tell_descriptor(context.leader_of(step.run.home), lost.shard),
                 _ => workflows.refuse_orphan(&chain.trail, lost, context),
-            };
+            }
+            return None;
         }
         if !split.is_open_for(next_hop(&chain).slot) {
-            return split.divert_step(chain, executor, context);
+            split.divert_step(chain, executor, context);
+            return None;
         }
         context.watermarks.note(chain.watermark);
         watermarks.note_step_of(step.run);
         if executor.head().is_over(step.run) {
-            return;
+            return None;
         }
         chain.trail.discarded |= executor.head().discarded.get(&step.run).unwrap_or(&0);
         chain.trail.kin.iter().for_each(|kin| executor.timeline.note_original(step.run, kin.original));
 
         if let Some(doubt) = executor.doubt_about_step(step) {
-            return executor.park(chain, doubt, context);
+            executor.park(chain, doubt, context);
+            return None;
         }
         // The record of a join answers nothing, and may be an orphan's.
         let dedup = executor.head().dedup_records.get(&step).filter(|it| !matches!(it, DedupRecord::Joined { .. }));
         let dedup = match dedup.as_ref().and_then(DedupRecord::finalised) {
-            Some(refusal) if !chain.retries_in_place() => return executor.refuse_step(chain, refusal, context),
+            Some(refusal) if !chain.retries_in_place() => {
+                executor.refuse_step(chain, refusal, context);
+                return None;
+            }
             Some(_) => None,
             None => dedup,
         };
@@ -98,23 +120,27 @@ impl Leader {
             (None, Some(StepKind::Handler)) if handler == Envelope::STEP => {
                 workflows.take_message(chain, executor, context)
             }
-            (None, Some(StepKind::Handler)) => {
-                let given = (handler == QUEUE_STEP).then(|| {
-                    let limit = context.catalog.limit_of_queue(chain.keys.first());
-                    let waiters = chain.trail.kin.as_ref().map(|kin| kin.waiters.clone()).unwrap_or_default();
-                    codec::encode(&Conditions { limit, now: workflows.age(context), waiters })
-                });
-                let given = given.or_else(|| {
-                    ScheduleClock::STEPS.contains(&handler).then(|| {
-                        let (now, restored_at) =
-                            (context.wall_time(), context.unbegun_at.or(context.settings.restored_at));
-                        let keeps_leaps = context.layout.runtime_version >= crate::RuntimeVersion::V23;
-                        codec::encode(&ScheduleClock { now, age: workflows.age(context), restored_at, keeps_leaps })
-                    })
-                });
-                executor.run_handler(chain, &given.unwrap_or_default(), context);
-            }
+            (None, Some(StepKind::Handler)) => return Some(chain),
         }
+        None
+    }
+
+    /// What a built-in handler is given beside its input.
+    fn given_to(&self, chain: &Handoff, context: &Context) -> Bytes {
+        let (handler, workflows) = (next_hop(chain).handler, &self.workflows);
+        let given = (handler == QUEUE_STEP).then(|| {
+            let limit = context.catalog.limit_of_queue(chain.keys.first());
+            let waiters = chain.trail.kin.as_ref().map(|kin| kin.waiters.clone()).unwrap_or_default();
+            codec::encode(&Conditions { limit, now: workflows.age(context), waiters })
+        });
+        let given = given.or_else(|| {
+            ScheduleClock::STEPS.contains(&handler).then(|| {
+                let (now, restored_at) = (context.wall_time(), context.unbegun_at.or(context.settings.restored_at));
+                let keeps_leaps = context.layout.runtime_version >= crate::RuntimeVersion::V23;
+                codec::encode(&ScheduleClock { now, age: workflows.age(context), restored_at, keeps_leaps })
+            })
+        });
+        given.unwrap_or_default()
     }
 
     pub(super) fn answer(&mut self, client: ClientId, request: ShardRequest, context: &mut Context) {

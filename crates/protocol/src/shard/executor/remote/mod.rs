@@ -30,7 +30,7 @@ use self::{
     lines::Line,
     rollback::Barred,
 };
-use super::{Executor, Footprint, Job, Then};
+use super::{Executor, Footprint, Job, Then, unknown_reads::scope_of};
 use crate::{
     HandlerId, MILLISECOND, Micros, Outcome, Response, SECOND, Slot, StepId, Unavailable,
     context::Context,
@@ -328,7 +328,8 @@ impl Executor {
         } else if let Some(why) =
             self.remote.numbers.get(&subject).and_then(|it| self.remote.tasks[it].obstacle.clone())
         {
-            self.report_refusal(chain, why, self.unsaved_in(next_hop(chain).slot, &context.fates), context);
+            let scope = scope_of(next_hop(chain).handler, next_hop(chain).slot, context);
+            self.report_refusal(chain, why, self.unsaved_in(scope, &context.fates), context);
         }
     }
 

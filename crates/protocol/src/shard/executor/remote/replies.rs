@@ -58,7 +58,8 @@ impl Executor {
         if !keeps_writes || check_cost(cost_of(uses.iter())).is_err() {
             uses.clear();
         }
-        let may_have_read = Some(self.unsaved_in(self.remote.tasks[&number].slot, &context.fates));
+        let task = &self.remote.tasks[&number];
+        let may_have_read = Some(self.unsaved_in((task.key.prefix, task.slot), &context.fates));
         self.remote.task(number).stage = Stage::Returned(Returned { may_have_read, ..Returned::new(uses, verdict) });
         self.remote.ready.push_back(number);
     }

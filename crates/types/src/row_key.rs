@@ -15,11 +15,15 @@ use std::{fmt, ops::Range};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use crate::{HandlerId, Slot};
 
 /// The longest name or key. The store has a limit of its own, and must never be the one to find it.
 pub const KEY_BYTES: usize = 1024;
+
+/// A stored key, on the stack unless it is long.
+pub type RowKey = SmallVec<[u8; 128]>;
 
 /// No UTF-8 has this byte, so it ends a name, and sorts after every step key.
 const NESTING: u8 = 0xff;
@@ -69,11 +73,21 @@ impl Prefix {
 
     /// The row that the key names is flat however its table is declared, so that builds that differ in that can take turns.
     pub fn row(self, table: &str, kind: Kind, name: &str, slot: Slot, key: &str) -> Bytes {
-        if name == key || crate::mutant("nested-rows-forget-their-key") {
-            return self.flat(table, kind, name);
+        Bytes::copy_from_slice(&self.inline_row(table, kind, name, slot, key))
+    }
+
+    /// Like [`row`](Self::row), with no allocation for a key of the usual length.
+    #[inline]
+    pub fn inline_row(self, table: &str, kind: Kind, name: &str, slot: Slot, key: &str) -> RowKey {
+        let mut row = RowKey::from_slice(self.as_bytes());
+        row.extend_from_slice(table.as_bytes());
+        row.push(kind as u8);
+        row.extend_from_slice(name.as_bytes());
+        if name != key && !crate::mutant("nested-rows-forget-their-key") {
+            row.extend_from_slice(&[NESTING, slot]);
+            row.extend_from_slice(key.as_bytes());
         }
-        let (table, name) = (table.as_bytes(), name.as_bytes());
-        [self.as_bytes(), table, &[kind as u8], name, &[NESTING, slot], key.as_bytes()].concat().into()
+        row
     }
 
     pub fn flat(self, table: &str, kind: Kind, name: &str) -> Bytes {

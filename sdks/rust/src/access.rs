@@ -49,15 +49,15 @@ pub trait Access {
     fn has_workers(&self) -> bool {
         true
     }
-    fn get(&mut self, key: &Bytes) -> Option<Bytes>;
-    fn set(&mut self, key: Bytes, value: Option<Bytes>);
-    fn take(&mut self, key: Bytes, amount: i64, limit: i64) -> bool;
-    fn give_back(&mut self, key: Bytes, amount: i64);
-    fn used(&mut self, key: &Bytes) -> i64;
-    fn take_any(&mut self, key: Bytes, count: usize, capacity: u32) -> Option<Vec<u32>>;
-    fn take_these(&mut self, key: Bytes, items: &[u32]) -> bool;
-    fn put_back(&mut self, key: Bytes, items: &[u32]);
-    fn taken(&mut self, key: &Bytes) -> u64;
+    fn get(&mut self, key: &[u8]) -> Option<Bytes>;
+    fn set(&mut self, key: &[u8], value: Option<&[u8]>);
+    fn take(&mut self, key: &[u8], amount: i64, limit: i64) -> bool;
+    fn give_back(&mut self, key: &[u8], amount: i64);
+    fn used(&mut self, key: &[u8]) -> i64;
+    fn take_any(&mut self, key: &[u8], count: usize, capacity: u32) -> Option<Vec<u32>>;
+    fn take_these(&mut self, key: &[u8], items: &[u32]) -> bool;
+    fn put_back(&mut self, key: &[u8], items: &[u32]);
+    fn taken(&mut self, key: &[u8]) -> u64;
     /// Notes that this run of the handler must count for nothing.
     fn refuse(&mut self, refusal: Refusal);
 }

@@ -19,7 +19,7 @@ pub struct RowDefaults {
 }
 
 impl RowDefaults {
-    pub(super) fn filled(&self, row: &Bytes) -> Option<Bytes> {
+    pub(super) fn filled(&self, row: &[u8]) -> Option<Bytes> {
         self.filled.get(row).cloned()
     }
 
@@ -27,7 +27,7 @@ impl RowDefaults {
         self.filled.insert(row, value);
     }
 
-    pub(super) fn note_write(&mut self, row: &Bytes, value_bytes: usize) {
+    pub(super) fn note_write(&mut self, row: &[u8], value_bytes: usize) {
         self.filled.remove(row);
         self.written_bytes += row.len() + value_bytes;
     }
@@ -37,7 +37,7 @@ impl RowDefaults {
         while let Some((row, value)) = self.filled.pop_first() {
             bytes += row.len() + value.len() + BYTES_PER_ROW;
             if bytes <= MOST_BYTES {
-                access.set(row, Some(value));
+                access.set(&row, Some(&value));
             }
         }
     }

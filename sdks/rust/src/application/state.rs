@@ -12,7 +12,7 @@ use crate::{
     RowName, Scan, Slot, StepId,
     access::{Access, Refusal},
     door,
-    row_key::{self, KEY_BYTES, Kind, Prefix},
+    row_key::{self, KEY_BYTES, Kind, Prefix, RowKey},
     value,
 };
 
@@ -123,7 +123,7 @@ impl<'a> State<'a> {
         match value::decode_row(&bytes) {
             Ok((value, filled)) => {
                 if let Some(filled) = filled {
-                    self.defaults.note_filled(row, filled);
+                    self.defaults.note_filled(Bytes::copy_from_slice(&row), filled);
                 }
                 Some(value)
             }
@@ -137,27 +137,27 @@ impl<'a> State<'a> {
         let bytes = value::encode(value).unwrap_or_else(|error| panic!("cannot write to `{}`: {error}", table.name()));
         let row = self.row(table.declared, name);
         self.defaults.note_write(&row, bytes.len());
-        self.access.set(row, Some(bytes));
+        self.access.set(&row, Some(&bytes));
     }
 
     /// Removes a row, if there is one.
     pub fn delete<V: Value>(&mut self, table: &Table<V>, name: &str) {
         let row = self.row(table.declared, name);
         self.defaults.note_write(&row, 0);
-        self.access.set(row, None);
+        self.access.set(&row, None);
     }
 
     /// Adds `amount` to what is in use, unless that would pass `limit`.
     #[must_use]
     pub fn take(&mut self, counter: &Counter, name: &str, amount: u64, limit: u64) -> bool {
         let (row, limit) = (self.row(counter.0, name), i64::try_from(limit).unwrap_or(i64::MAX));
-        i64::try_from(amount).is_ok_and(|amount| self.access.take(row, amount, limit))
+        i64::try_from(amount).is_ok_and(|amount| self.access.take(&row, amount, limit))
     }
 
     /// Subtracts `amount` from what is in use, which may go below zero.
     pub fn give_back(&mut self, counter: &Counter, name: &str, amount: u64) {
         let row = self.row(counter.0, name);
-        self.access.give_back(row, i64::try_from(amount).expect("an amount fits 63 bits"));
+        self.access.give_back(&row, i64::try_from(amount).expect("an amount fits 63 bits"));
     }
 
     /// The exact amount in use. This depends on every unsettled take, so it suits queries best.
@@ -170,20 +170,20 @@ impl<'a> State<'a> {
     #[must_use]
     pub fn take_any(&mut self, pool: &Pool, name: &str, count: usize, capacity: u32) -> Option<Vec<u32>> {
         let row = self.row(pool.0, name);
-        self.access.take_any(row, count, capacity)
+        self.access.take_any(&row, count, capacity)
     }
 
     /// Takes exactly these items, all or none.
     #[must_use]
     pub fn take_these(&mut self, pool: &Pool, name: &str, items: &[u32]) -> bool {
         let row = self.row(pool.0, name);
-        self.access.take_these(row, items)
+        self.access.take_these(&row, items)
     }
 
     /// Frees those of the items that are taken.
     pub fn put_back(&mut self, pool: &Pool, name: &str, items: &[u32]) {
         let row = self.row(pool.0, name);
-        self.access.put_back(row, items);
+        self.access.put_back(&row, items);
     }
 
     /// How many items are taken. This depends on every unsettled take, so it suits queries best.
@@ -200,12 +200,12 @@ impl<'a> State<'a> {
         match door::pass_on::<std::convert::Infallible>(failure) {}
     }
 
-    fn row(&mut self, Declared { table, kind, is_nested }: Declared, name: &str) -> Bytes {
+    fn row(&mut self, Declared { table, kind, is_nested }: Declared, name: &str) -> RowKey {
         let key = self.key;
         row_key::check(table, name, key).unwrap_or_else(|why| panic!("{why}"));
         let key = if crate::mutant("any-key-may-name-a-row") && !is_nested { name } else { key };
         if is_nested || name == key {
-            self.prefix.row(table, kind, name, self.slot, key)
+            self.prefix.inline_row(table, kind, name, self.slot, key)
         } else {
             let why = format!(
                 "was sent to the key `{key}`, and uses the row `{name}` of `{table}`, which is another key's. If keys share \

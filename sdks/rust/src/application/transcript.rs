@@ -87,59 +87,65 @@ struct Recorder<'a> {
     uses: Vec<(Bytes, Use)>,
 }
 
+impl Recorder<'_> {
+    fn note(&mut self, key: &[u8], used: Use) {
+        self.uses.push((Bytes::copy_from_slice(key), used));
+    }
+}
+
 impl Access for Recorder<'_> {
     fn has_workers(&self) -> bool {
         self.access.has_workers()
     }
 
-    fn get(&mut self, key: &Bytes) -> Option<Bytes> {
+    fn get(&mut self, key: &[u8]) -> Option<Bytes> {
         let value = self.access.get(key);
-        self.uses.push((key.clone(), Use::Get(value.clone())));
+        self.note(key, Use::Get(value.clone()));
         value
     }
 
-    fn set(&mut self, key: Bytes, value: Option<Bytes>) {
-        self.access.set(key.clone(), value.clone());
-        self.uses.push((key, Use::Set(value)));
+    fn set(&mut self, key: &[u8], value: Option<&[u8]>) {
+        self.access.set(key, value);
+        self.note(key, Use::Set(value.map(Bytes::copy_from_slice)));
     }
 
-    fn take(&mut self, key: Bytes, amount: i64, limit: i64) -> bool {
-        let granted = self.access.take(key.clone(), amount, limit);
-        self.uses.push((key, Use::Take { amount, limit, granted }));
+    fn take(&mut self, key: &[u8], amount: i64, limit: i64) -> bool {
+        let granted = self.access.take(key, amount, limit);
+        self.note(key, Use::Take { amount, limit, granted });
         granted
     }
 
-    fn give_back(&mut self, key: Bytes, amount: i64) {
-        self.access.give_back(key.clone(), amount);
-        self.uses.push((key, Use::GiveBack(amount)));
+    fn give_back(&mut self, key: &[u8], amount: i64) {
+        self.access.give_back(key, amount);
+        self.note(key, Use::GiveBack(amount));
     }
 
-    fn used(&mut self, key: &Bytes) -> i64 {
+    fn used(&mut self, key: &[u8]) -> i64 {
         let used = self.access.used(key);
-        self.uses.push((key.clone(), Use::Used(used)));
+        self.note(key, Use::Used(used));
         used
     }
 
-    fn take_any(&mut self, key: Bytes, count: usize, capacity: u32) -> Option<Vec<u32>> {
-        let granted = self.access.take_any(key.clone(), count, capacity);
-        self.uses.push((key, Use::TakeAny { count, capacity, granted: granted.clone() }));
+    fn take_any(&mut self, key: &[u8], count: usize, capacity: u32) -> Option<Vec<u32>> {
+        let granted = self.access.take_any(key, count, capacity);
+        self.note(key, Use::TakeAny { count, capacity, granted: granted.clone() });
         granted
     }
 
-    fn take_these(&mut self, key: Bytes, items: &[u32]) -> bool {
-        let granted = self.access.take_these(key.clone(), items);
-        self.uses.push((key, Use::TakeThese { items: items.into(), granted }));
+    fn take_these(&mut self, key: &[u8], items: &[u32]) -> bool {
+        let granted = self.access.take_these(key, items);
+        self.note(key, Use::TakeThese { items: items.into(), granted });
         granted
     }
 
-    fn put_back(&mut self, key: Bytes, items: &[u32]) {
-        self.access.put_back(key.clone(), items);
-        self.uses.push((key, Use::PutBack(items.into())));
+    fn put_back(&mut self, key: &[u8], items: &[u32]) {
+        self.access.put_back(key, items);
+        self.note(key, Use::PutBack(items.into()));
     }
 
-    fn taken(&mut self, key: &Bytes) -> u64 {
+    fn taken(&mut self, key: &[u8]) -> u64 {
         let taken = self.access.taken(key);
-        self.uses.push((key.clone(), Use::Taken(taken)));
+        self.note(key, Use::Taken(taken));
         taken
     }
 

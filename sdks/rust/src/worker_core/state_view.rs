@@ -210,55 +210,60 @@ impl Access for Pass<'_, '_> {
         true
     }
 
-    fn get(&mut self, key: &Bytes) -> Option<Bytes> {
+    fn get(&mut self, key: &[u8]) -> Option<Bytes> {
         if let Some((_, Use::Set(own))) = self.view.written.iter().rfind(|(row, _)| row == key) {
             return own.clone();
         } else if let Some(found) = self.view.read.get(key) {
             return found.clone();
         }
         let Some(found) = self.view.known.rows.get(key).cloned() else {
-            self.ask((key.clone(), Use::Get(None)));
+            self.ask((Bytes::copy_from_slice(key), Use::Get(None)));
             return self.view.read[key].clone();
         };
-        self.view.unsent.push((key.clone(), Use::Get(None)));
-        self.view.read.insert(key.clone(), found.clone());
+        self.view.unsent.push((Bytes::copy_from_slice(key), Use::Get(None)));
+        self.view.read.insert(Bytes::copy_from_slice(key), found.clone());
         found
     }
 
-    fn set(&mut self, key: Bytes, value: Option<Bytes>) {
-        self.view.written.push((key, Use::Set(value)));
+    fn set(&mut self, key: &[u8], value: Option<&[u8]>) {
+        self.view.written.push((Bytes::copy_from_slice(key), Use::Set(value.map(Bytes::copy_from_slice))));
     }
 
-    fn take(&mut self, key: Bytes, amount: i64, limit: i64) -> bool {
-        matches!(self.use_stock(key, Use::Take { amount, limit, granted: false }), Use::Take { granted: true, .. })
+    fn take(&mut self, key: &[u8], amount: i64, limit: i64) -> bool {
+        matches!(
+            self.use_stock(Bytes::copy_from_slice(key), Use::Take { amount, limit, granted: false }),
+            Use::Take { granted: true, .. }
+        )
     }
 
-    fn give_back(&mut self, key: Bytes, amount: i64) {
-        self.use_stock(key, Use::GiveBack(amount));
+    fn give_back(&mut self, key: &[u8], amount: i64) {
+        self.use_stock(Bytes::copy_from_slice(key), Use::GiveBack(amount));
     }
 
-    fn used(&mut self, key: &Bytes) -> i64 {
-        let Use::Used(used) = self.use_stock(key.clone(), Use::Used(0)) else { unreachable!() };
+    fn used(&mut self, key: &[u8]) -> i64 {
+        let Use::Used(used) = self.use_stock(Bytes::copy_from_slice(key), Use::Used(0)) else { unreachable!() };
         used
     }
 
-    fn take_any(&mut self, key: Bytes, count: usize, capacity: u32) -> Option<Vec<u32>> {
+    fn take_any(&mut self, key: &[u8], count: usize, capacity: u32) -> Option<Vec<u32>> {
         let question = (count <= capacity as usize).then_some(Use::TakeAny { count, capacity, granted: None })?;
-        let Use::TakeAny { granted, .. } = self.use_stock(key, question) else { unreachable!() };
+        let Use::TakeAny { granted, .. } = self.use_stock(Bytes::copy_from_slice(key), question) else {
+            unreachable!()
+        };
         granted
     }
 
-    fn take_these(&mut self, key: Bytes, items: &[u32]) -> bool {
+    fn take_these(&mut self, key: &[u8], items: &[u32]) -> bool {
         let question = Use::TakeThese { items: items.into(), granted: false };
-        matches!(self.use_stock(key, question), Use::TakeThese { granted: true, .. })
+        matches!(self.use_stock(Bytes::copy_from_slice(key), question), Use::TakeThese { granted: true, .. })
     }
 
-    fn put_back(&mut self, key: Bytes, items: &[u32]) {
-        self.use_stock(key, Use::PutBack(items.into()));
+    fn put_back(&mut self, key: &[u8], items: &[u32]) {
+        self.use_stock(Bytes::copy_from_slice(key), Use::PutBack(items.into()));
     }
 
-    fn taken(&mut self, key: &Bytes) -> u64 {
-        let Use::Taken(taken) = self.use_stock(key.clone(), Use::Taken(0)) else { unreachable!() };
+    fn taken(&mut self, key: &[u8]) -> u64 {
+        let Use::Taken(taken) = self.use_stock(Bytes::copy_from_slice(key), Use::Taken(0)) else { unreachable!() };
         taken
     }
 

@@ -6,8 +6,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bytes::Bytes;
-
 use super::transaction::Transaction;
 use crate::{
     row_key::Kind,
@@ -21,7 +19,7 @@ type Share = (u64, i128);
 type OwnMarks = BTreeMap<u32, bool>;
 
 impl Transaction<'_> {
-    pub(super) fn fits(&mut self, key: &Bytes, amount: i128, limit: i128) -> bool {
+    pub(super) fn fits(&mut self, key: &[u8], amount: i128, limit: i128) -> bool {
         let room = limit - self.state_machine.rows.counter(key, self.store) - self.own_change(key) - amount;
         let Some(writers) = self.writers(key) else { return room >= 0 };
         let fits = room - writers.takes + writers.returns >= 0;
@@ -42,7 +40,7 @@ impl Transaction<'_> {
     }
 
     /// What all undecided actions, and this one, add to the settled amount.
-    pub(super) fn exact_change(&mut self, key: &Bytes) -> i128 {
+    pub(super) fn exact_change(&mut self, key: &[u8]) -> i128 {
         let Some(writers) = self.writers(key) else { return self.own_change(key) };
         let wait_for = self.footprint.wait_for.clone();
         writers.writes.iter().for_each(|write| self.build_on(write.number));
@@ -54,7 +52,7 @@ impl Transaction<'_> {
     }
 
     /// The lowest free items. Those that undecided actions have returned are a last resort.
-    pub(super) fn find_free(&mut self, key: &Bytes, count: usize, capacity: u32) -> Option<Vec<u32>> {
+    pub(super) fn find_free(&mut self, key: &[u8], count: usize, capacity: u32) -> Option<Vec<u32>> {
         let own = self.own_marks(key);
         let is_own = |item: u32| own.contains_key(&item);
         let touched = self.writers(key).and_then(|writers| writers.items.as_deref());
@@ -88,7 +86,7 @@ impl Transaction<'_> {
     /// The lowest free items that no undecided action has marked. `skip` gives the end of a run of items to leave out.
     fn lowest_untouched(
         &mut self,
-        key: &Bytes,
+        key: &[u8],
         count: usize,
         capacity: u32,
         skip: impl Fn(u64) -> Option<u64>,
@@ -110,24 +108,18 @@ impl Transaction<'_> {
     }
 
     /// Items to offer a worker, which it could take without depending on any action. This takes none.
-    pub(super) fn untouched_items(
-        &mut self,
-        key: &Bytes,
-        count: usize,
-        capacity: u32,
-        but: Option<&Taken>,
-    ) -> Vec<u32> {
-        let (key, _) = self.escrow_row(key.clone(), Kind::Pool);
-        self.lowest_untouched(&key, count, capacity, |item| but?.get(item).map(|range| range.end))
+    pub(super) fn untouched_items(&mut self, key: &[u8], count: usize, capacity: u32, but: Option<&Taken>) -> Vec<u32> {
+        let (key, _) = self.escrow_row(key, Kind::Pool);
+        self.lowest_untouched(key, count, capacity, |item| but?.get(item).map(|range| range.end))
     }
 
     /// What the key's own counter comes to if every undecided action survives. This depends on none of them.
-    pub(super) fn likely_total(&mut self, key: &Bytes) -> i64 {
+    pub(super) fn likely_total(&mut self, key: &[u8]) -> i64 {
         let change = self.writers(key).map_or(0, |writers| writers.takes - writers.returns);
         (self.state_machine.rows.counter(key, self.store) + change).clamp(i64::MIN.into(), i64::MAX.into()) as i64
     }
 
-    pub(super) fn are_free(&mut self, key: &Bytes, sorted: &[u32]) -> bool {
+    pub(super) fn are_free(&mut self, key: &[u8], sorted: &[u32]) -> bool {
         let own = self.own_marks(key);
         let marks = self.writers(key).and_then(|it| it.items.as_ref()).map(|it| it.last_marks_of(sorted));
         let (mut takers, mut returners, mut unmarked) = (vec![], vec![], Items::new());
@@ -151,7 +143,7 @@ impl Transaction<'_> {
         false
     }
 
-    pub(super) fn held_among(&mut self, key: &Bytes, items: &[u32]) -> Items {
+    pub(super) fn held_among(&mut self, key: &[u8], items: &[u32]) -> Items {
         let (own, mut held, mut met) = (self.own_marks(key), Items::new(), BTreeSet::new());
         for &item in items {
             self.last_marker(key, item).into_iter().for_each(|(number, _)| self.build_on(number));
@@ -190,22 +182,22 @@ impl Transaction<'_> {
     }
 
     /// As things stand if every undecided action survives.
-    fn is_taken(&mut self, key: &Bytes, item: u32, own: &OwnMarks) -> bool {
+    fn is_taken(&mut self, key: &[u8], item: u32, own: &OwnMarks) -> bool {
         own.get(&item)
             .copied()
             .or(self.last_marker(key, item).map(|(_, taken)| taken))
             .unwrap_or_else(|| self.state_machine.rows.pool(key, self.store).contains(item.into()))
     }
 
-    fn last_marker(&self, key: &Bytes, item: u32) -> Option<(u64, bool)> {
+    fn last_marker(&self, key: &[u8], item: u32) -> Option<(u64, bool)> {
         self.writers(key)?.items.as_ref()?.last_mark(item)
     }
 
-    fn own_change(&self, key: &Bytes) -> i128 {
+    fn own_change(&self, key: &[u8]) -> i128 {
         self.own_changes(key).map(|change| i128::from(change.escrow_amount())).sum()
     }
 
-    fn own_marks(&self, sought: &Bytes) -> OwnMarks {
+    fn own_marks(&self, sought: &[u8]) -> OwnMarks {
         let mut marks = OwnMarks::new();
         for change in self.own_changes(sought) {
             if let Change::Mark { items, taken } = change {

@@ -4,8 +4,6 @@
 //! and deleted with that row. A counter or a pool goes on in its flat row, since takes could not be moved without
 //! depending on one another. A flat row that is labelled as its own key's is never one of these.
 
-use bytes::Bytes;
-
 use super::transaction::Transaction;
 use crate::{
     row_key::{Kind, flat_part},
@@ -14,7 +12,7 @@ use crate::{
 
 impl Transaction<'_> {
     /// The key of the flat row that this nested key stands for, if there is one.
-    pub(super) fn flat_row_of(&mut self, key: &Bytes, kind: Kind) -> Option<Bytes> {
+    pub(super) fn flat_row_of<'k>(&mut self, key: &'k [u8], kind: Kind) -> Option<&'k [u8]> {
         let (flat, slot) = flat_part(key)?;
         let tail = &self.state_machine.head.undecided;
         let newest = match kind {
@@ -29,14 +27,14 @@ impl Transaction<'_> {
             (None, Kind::Pool) => self.state_machine.rows.label_of_pool(flat, self.store),
             (None, Kind::Table | Kind::Counter) => self.state_machine.rows.label(flat, self.store),
         };
-        (label == Some(Label { slot, is_own: false })).then(|| key.slice(..flat.len()))
+        (label == Some(Label { slot, is_own: false })).then_some(flat)
     }
 
     /// Where a counter or a pool is kept, and whether it is the one that the step's key names.
-    pub(super) fn escrow_row(&mut self, key: Bytes, kind: Kind) -> (Bytes, bool) {
-        match flat_part(&key) {
+    pub(super) fn escrow_row<'k>(&mut self, key: &'k [u8], kind: Kind) -> (&'k [u8], bool) {
+        match flat_part(key) {
             None => (key, true),
-            Some(_) => (self.flat_row_of(&key, kind).unwrap_or(key), false),
+            Some(_) => (self.flat_row_of(key, kind).unwrap_or(key), false),
         }
     }
 }

@@ -189,72 +189,72 @@ impl Access for Transaction<'_> {
         !self.env.layout.manifests.is_empty()
     }
 
-    fn get(&mut self, key: &Bytes) -> Option<Bytes> {
-        self.read(key).or_else(|| self.flat_row_of(key, Kind::Table).and_then(|flat| self.read(&flat)))
+    fn get(&mut self, key: &[u8]) -> Option<Bytes> {
+        self.read(key).or_else(|| self.flat_row_of(key, Kind::Table).and_then(|flat| self.read(flat)))
     }
 
-    fn set(&mut self, key: Bytes, value: Option<Bytes>) {
+    fn set(&mut self, key: &[u8], value: Option<&[u8]>) {
         if value.is_none()
-            && let Some(flat) = self.flat_row_of(&key, Kind::Table)
+            && let Some(flat) = self.flat_row_of(key, Kind::Table)
         {
-            self.write(&flat, false, None);
+            self.write(flat, false, None);
         }
-        let is_own = flat_part(&key).is_none();
-        self.write(&key, is_own, value.as_deref());
+        let is_own = flat_part(key).is_none();
+        self.write(key, is_own, value);
     }
 
-    fn take(&mut self, key: Bytes, amount: i64, limit: i64) -> bool {
+    fn take(&mut self, key: &[u8], amount: i64, limit: i64) -> bool {
         let (key, is_own) = self.escrow_row(key, Kind::Counter);
-        let fits = self.fits(&key, amount.into(), limit.into());
+        let fits = self.fits(key, amount.into(), limit.into());
         if fits {
-            self.add(&key, is_own, amount);
+            self.add(key, is_own, amount);
         }
         fits
     }
 
-    fn give_back(&mut self, key: Bytes, amount: i64) {
+    fn give_back(&mut self, key: &[u8], amount: i64) {
         let (key, is_own) = self.escrow_row(key, Kind::Counter);
-        self.add(&key, is_own, -amount);
+        self.add(key, is_own, -amount);
     }
 
-    fn used(&mut self, key: &Bytes) -> i64 {
-        let (key, _) = &self.escrow_row(key.clone(), Kind::Counter);
+    fn used(&mut self, key: &[u8]) -> i64 {
+        let (key, _) = self.escrow_row(key, Kind::Counter);
         let used = self.state_machine.rows.counter(key, self.store) + self.exact_change(key);
         used.clamp(i64::MIN.into(), i64::MAX.into()) as i64
     }
 
-    fn take_any(&mut self, key: Bytes, count: usize, capacity: u32) -> Option<Vec<u32>> {
+    fn take_any(&mut self, key: &[u8], count: usize, capacity: u32) -> Option<Vec<u32>> {
         let (key, is_own) = self.escrow_row(key, Kind::Pool);
         if count > capacity as usize {
             return None;
         }
         // So many are more than a step may write. It fails for that all the same, without the search for billions.
         let count = count.min(TOO_MANY_ITEMS);
-        let items = self.find_free(&key, count, capacity)?;
-        self.mark(&key, is_own, &items, true);
+        let items = self.find_free(key, count, capacity)?;
+        self.mark(key, is_own, &items, true);
         Some(items)
     }
 
-    fn take_these(&mut self, key: Bytes, items: &[u32]) -> bool {
+    fn take_these(&mut self, key: &[u8], items: &[u32]) -> bool {
         let (key, is_own) = self.escrow_row(key, Kind::Pool);
         let mut sorted = Items::from_slice(items);
         sorted.sort_unstable();
         let is_repeated = sorted.windows(2).any(|pair| pair[0] == pair[1]);
-        let all_free = !is_repeated && self.are_free(&key, &sorted);
+        let all_free = !is_repeated && self.are_free(key, &sorted);
         if all_free {
-            self.mark(&key, is_own, items, true);
+            self.mark(key, is_own, items, true);
         }
         all_free
     }
 
-    fn put_back(&mut self, key: Bytes, items: &[u32]) {
+    fn put_back(&mut self, key: &[u8], items: &[u32]) {
         let (key, is_own) = self.escrow_row(key, Kind::Pool);
-        let held = self.held_among(&key, items);
-        self.mark(&key, is_own, &held, false);
+        let held = self.held_among(key, items);
+        self.mark(key, is_own, &held, false);
     }
 
-    fn taken(&mut self, key: &Bytes) -> u64 {
-        let (key, _) = &self.escrow_row(key.clone(), Kind::Pool);
+    fn taken(&mut self, key: &[u8]) -> u64 {
+        let (key, _) = self.escrow_row(key, Kind::Pool);
         let settled: u64 =
             self.state_machine.rows.pool(key, self.store).iter().map(|range| range.end - range.start).sum();
         (i128::from(settled) + self.exact_change(key)) as u64

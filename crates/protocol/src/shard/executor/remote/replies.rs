@@ -152,9 +152,9 @@ fn answer(
 ) -> Result<Use, Failure> {
     match &mut question {
         Use::Get(found) => *found = state.get(row),
-        Use::Take { amount, limit, granted } => *granted = state.take(row.clone(), *amount, *limit),
+        Use::Take { amount, limit, granted } => *granted = state.take(row, *amount, *limit),
         Use::Used(total) => *total = state.used(row),
-        Use::TakeThese { items, granted } => *granted = state.take_these(row.clone(), items),
+        Use::TakeThese { items, granted } => *granted = state.take_these(row, items),
         Use::Taken(count) => *count = state.taken(row),
         Use::TakeAny { count, capacity, granted } => {
             // The worker has dropped its offer, and keeps only what it has taken.
@@ -167,8 +167,8 @@ fn answer(
             let fits = check_size("what the step writes and returns", *count * size_of::<u32>());
             let unoffered = fits.is_ok().then(|| offers.find_unoffered(row, *count, *capacity, state));
             *granted = unoffered
-                .filter(|items| items.len() == *count && state.take_these(row.clone(), items))
-                .or_else(|| state.take_any(row.clone(), *count, *capacity));
+                .filter(|items| items.len() == *count && state.take_these(row, items))
+                .or_else(|| state.take_any(row, *count, *capacity));
             if let Some(items) = granted {
                 fits?;
                 offers.add(offer, row, items.clone());

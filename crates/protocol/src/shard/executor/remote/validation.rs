@@ -67,22 +67,21 @@ pub fn holds((row, used): &RowUse, state: &mut dyn Access) -> bool {
     match *used {
         Use::Get(ref found) => return state.get(row) == *found || crate::mutant("workers-reads-are-not-validated"),
         Use::Take { amount, limit, granted } => {
-            return state.take(row.clone(), amount, limit) == granted
-                || crate::mutant("workers-takes-are-not-validated");
+            return state.take(row, amount, limit) == granted || crate::mutant("workers-takes-are-not-validated");
         }
         Use::Used(total) => return state.used(row) == total || crate::mutant("workers-totals-are-not-validated"),
         // Any free items are a right answer, so they need not be those that linked code would get.
         Use::TakeAny { granted: Some(ref items), .. } => {
-            return state.take_these(row.clone(), items) || crate::mutant("offered-items-are-not-validated");
+            return state.take_these(row, items) || crate::mutant("offered-items-are-not-validated");
         }
         Use::TakeAny { count, capacity, granted: None } => {
-            return state.take_any(row.clone(), count, capacity).is_none();
+            return state.take_any(row, count, capacity).is_none();
         }
-        Use::TakeThese { ref items, granted } => return state.take_these(row.clone(), items) == granted,
+        Use::TakeThese { ref items, granted } => return state.take_these(row, items) == granted,
         Use::Taken(count) => return state.taken(row) == count,
-        Use::Set(ref value) => state.set(row.clone(), value.clone()),
-        Use::GiveBack(amount) => state.give_back(row.clone(), amount),
-        Use::PutBack(ref items) => state.put_back(row.clone(), items),
+        Use::Set(ref value) => state.set(row, value.as_deref()),
+        Use::GiveBack(amount) => state.give_back(row, amount),
+        Use::PutBack(ref items) => state.put_back(row, items),
     }
     true
 }

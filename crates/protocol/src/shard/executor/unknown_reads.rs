@@ -9,7 +9,7 @@ use crate::{
     context::{Context, Environment},
     message::Handoff,
     row_key::Prefix,
-    shard::workflows::refusal_message,
+    shard::refusals::refusal_message,
     speculation::{Fate, Fates, Tag},
 };
 

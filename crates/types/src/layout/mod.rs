@@ -20,8 +20,8 @@ pub use client_tokens::ClientToken;
 pub use growth::Growth;
 pub use runtime_version::RuntimeVersion;
 use serde::{Deserialize, Serialize};
-pub use sharing::{Instance, SharedShards};
-pub use slots::{Depth, Slot, Slots, grown_shard_number, shard_number};
+pub use sharing::{Instance, SHARED, SharedShards};
+pub use slots::{Depth, Slot, Slots, grown_shard_number, shard_number, shared_instance_number};
 pub use soundness::check_file_name;
 pub use v1::LayoutV1;
 pub use zones::{Redundancy, ReplicaCounts};
@@ -114,7 +114,7 @@ pub struct ServiceLayout {
 /// One shard, and where its replicas start out.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShardLayout {
-    /// Such as `seat-hold/4`, or `shared-4` if services share it.
+    /// Such as `seat-hold/4`, or `shared/4` if services share it.
     pub name: String,
     /// An index into [`Layout::services`]. All shared shards name the first service that shares: see [`Layout::services_in`].
     pub service: usize,
@@ -275,7 +275,8 @@ impl Layout {
         &self.shards[usize::from(shard.0)]
     }
 
-    /// The service of which this is a shard. For one that may be shared, ask [`services_in`](Self::services_in).
+    /// The service of which this is a shard. A shared shard gives the first service that shares, which may have nothing in
+    /// it: ask [`services_in`](Self::services_in).
     pub fn service_of(&self, shard: ShardId) -> &ServiceLayout {
         &self.services[self.shard(shard).service]
     }

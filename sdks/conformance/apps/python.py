@@ -60,7 +60,8 @@ Person = NewPerson if BUILD == "new" else OldPerson
 
 store, late = Service("store"), Service("late")
 totals, late_totals = store.value("totals", int), late.value("totals", int)
-rows, ratios, people = store.table("rows"), store.value("ratios", float), store.value("people", Person)
+rows = store.table("rows", unchecked=True)
+ratios, people = store.value("ratios", float), store.value("people", Person)
 rooms, seats = store.counter("rooms"), store.pool("seats")
 
 
@@ -155,7 +156,7 @@ async def act(state, operation):
 store.handler(act)
 
 bank = Service("bank")
-receipts = bank.value("receipts")
+receipts = bank.value("receipts", unchecked=True)
 
 
 def request(*message):

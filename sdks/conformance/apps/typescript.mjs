@@ -66,7 +66,8 @@ const Person = z.object({
 
 const [store, late] = [service("store"), service("late")];
 const [totals, lateTotals] = [store.value("totals"), late.value("totals")];
-const [rows, ratios, people] = [store.table("rows"), store.value("ratios"), store.value("people", Person)];
+const rows = store.table("rows", { unchecked: true });
+const [ratios, people] = [store.value("ratios"), store.value("people", Person)];
 const [rooms, seats] = [store.counter("rooms"), store.pool("seats")];
 
 async function addTo(state, row, amount) {
@@ -114,7 +115,7 @@ store.handler(
 );
 
 const bank = service("bank");
-const receipts = bank.value("receipts");
+const receipts = bank.value("receipts", { unchecked: true });
 const send = async (name, { idempotencyKey, signal }) =>
   accepted(await request(["send", name, idempotencyKey], signal));
 const charge = {

@@ -21,7 +21,7 @@ class Profile:
 shop = Service("shop")
 balances = shop.value("balance", int)
 profile = shop.value("profile", Profile)
-notes = shop.table("notes")
+notes = shop.table("notes", unchecked=True)
 rooms = shop.counter("rooms")
 nights = shop.counter("nights")
 seats = shop.pool("seats")

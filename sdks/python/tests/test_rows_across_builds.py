@@ -26,23 +26,19 @@ class CartModel(pydantic.BaseModel):
 
 
 @pytest.mark.parametrize("kind", [Cart, CartModel])
-@pytest.mark.parametrize(
-    ("ids", "expected"),
-    [([0, 1, 2], [{"id": 0}, {"id": 1, "tax": None}, {"id": 2}]), ([5, 2], [{"id": 5, "tax": None}, {"id": 2}])],
-)
-async def test_a_rewritten_row_keeps_the_null_fields_that_its_type_lacks(kind, ids, expected):
+async def test_a_row_is_rewritten_without_the_null_fields_that_its_type_lacks(kind):
     service = Service("s")
     row = service.value("row", kind)
 
     @service.handler
     async def change(state):
         await state.get(row)
-        state.set(row, kind(items=list(map(Item, ids)), note="gift"))
+        state.set(row, kind(items=[Item(2), Item(5)], note="gift"))
 
     stored = {"fee": None, "note": None, "items": [{"id": 1, "tax": None}, {"id": 2}]}
     async with connected(service) as link:
         _, uses, _ = await link.ask(1, ["step", "s/change", "k", "1.1.1/0", {"rows": {"row": [stored]}}, None])
-    assert uses[-1][-1] == {"fee": None, "note": "gift", "items": expected}
+    assert uses[-1][-1] == {"note": "gift", "items": [{"id": 2}, {"id": 5}]}
 
 
 def test_no_two_readings_share_the_inside_of_a_default():

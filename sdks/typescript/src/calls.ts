@@ -3,7 +3,6 @@
 import { AsyncResource } from "node:async_hooks";
 
 import type { Connection } from "./connection.js";
-import { withoutUnknownNulls } from "./copied-nulls.js";
 import { Abandoned, defect, Failure, type Logger, messageOf, report, shorten, toWire } from "./failure.js";
 import { type Json, wholeKey } from "./json.js";
 import { atRest } from "./rest.js";
@@ -142,7 +141,7 @@ async function countWhile<T>(wait: PromiseLike<T>, counts: Map<string, number>, 
 }
 
 async function replyOf(definition: Definition, code: () => unknown, logger: Logger): Promise<unknown[]> {
-  const { name, answer, code: record } = definition;
+  const { name, answer } = definition;
   let value: unknown;
   try {
     value = await new AsyncResource("call").runInAsyncScope(code);
@@ -150,9 +149,7 @@ async function replyOf(definition: Definition, code: () => unknown, logger: Logg
     return error instanceof Failure ? ["failed", [], toWire(error)] : ["unclear", report(logger, name, error)];
   }
   try {
-    const written = write(answer, value);
-    // With no `record`, the answer may go to a schema that needs those nulls.
-    return ["answer", record ? withoutUnknownNulls(answer, written) : written];
+    return ["answer", write(answer, value)];
   } catch (error) {
     return ["failed", [], defect(`cannot write the answer of \`${name}\`: ${messageOf(error)}`)];
   }

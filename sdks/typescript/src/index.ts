@@ -21,6 +21,7 @@ export type {
   Idempotent,
   Limit,
   Limiter,
+  RowOptions,
   Schemas,
   Service,
   Signal,

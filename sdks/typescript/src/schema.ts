@@ -7,6 +7,7 @@ import { removeComputedDefaults } from "./computed-defaults.js";
 import { canBeKept, gapsIn, partAt, type Path, unshared, withDatesAsText, withParts } from "./gaps.js";
 import { isAlike, keptDifferences } from "./instances.js";
 import { BadValue, copy, hasUndefined, type Json, UNDEFINED } from "./json.js";
+import { NULL_DEFAULT_RULE, nullableGap } from "./null-defaults.js";
 
 interface Issue {
   readonly message: string;
@@ -31,8 +32,11 @@ const TIME = /^\d{4}-\d\d-\d\d([T ][\d:.,]+ ?([A-Z]{1,5}|[+-]\d\d(:?\d\d)?)?)?$/
 /** The part of Standard Schema that is used here. Zod, Valibot and ArkType all fit. It must validate synchronously. */
 export interface Schema<T> {
   readonly "~standard": {
+    readonly vendor?: string;
     readonly validate: (value: unknown) => Validated<T> | Promise<Validated<T>>;
-    readonly jsonSchema?: { readonly input: (options: typeof DESCRIBING) => object };
+    readonly jsonSchema?: {
+      readonly input: (options: { target: "draft-2020-12"; libraryOptions: Record<string, unknown> }) => object;
+    };
   };
 }
 
@@ -107,7 +111,10 @@ export function validate<T>(schema: Schema<T> | undefined, value: Json): T {
 /** The result may share parts with `value`. */
 export function read<T>(schema: Schema<T> | undefined, value: Json): T {
   const result = validate(schema, value);
-  if (schema) compare(value, result, "", retiredFields.get(schema), false);
+  if (!schema) return result;
+  compare(value, result, "", retiredFields.get(schema), false);
+  const gap = nullableGap(schema, value, result);
+  if (gap) throw located(new LossyValue(`the field ${NULL_DEFAULT_RULE}`), gap);
   return result;
 }
 
@@ -187,15 +194,6 @@ export function stabilized(schema: Schema<unknown> | undefined, value: Json, rea
   return kept.length ? fill(kept)[0] : value;
 }
 
-/** Likewise for a row, which must not gain a field that its schema computes from the clock whatever is stored. */
-export function stabilizedRow(schema: Schema<unknown> | undefined, row: Json, reading: unknown): Json {
-  const filled = stabilized(schema, row, reading);
-  if (!schema || filled === row) return row;
-  const other = readingAtAnotherTime(schema, filled);
-  const isKept = gapsIn(row, filled).every((path) => isDeepStrictEqual(partAt(reading, path), partAt(other, path)));
-  return isKept ? filled : row;
-}
-
 /** The filled-in parts of a reading that would differ the next time, and that a journal can keep. */
 export function keptChanges(schema: Schema<unknown> | undefined, value: Json, reading: unknown): Path[] {
   const second = schema ? secondReading(schema, value, reading) : reading;
@@ -206,7 +204,7 @@ export function keptChanges(schema: Schema<unknown> | undefined, value: Json, re
 }
 
 /**
- * Each attempt of an effect reads its input anew, so a default that could be the name of its call must not change.
+ * Refuses a value that the schema would fill in differently at the next reading: a row, or an effect's input.
  * With `fillsTimes`, a default may be a time.
  */
 export function readStable<T>(schema: Schema<T> | undefined, value: Json, { fillsTimes = false } = {}): T {
@@ -221,7 +219,7 @@ export function readStable<T>(schema: Schema<T> | undefined, value: Json, { fill
   });
   // If it makes no difference what is sent there, those parts are no defaults, but the work of a transform.
   if (readAlikeAtOnce(schema, value, withParts(value, names, () => [[true]]) as Json)) return first;
-  throw new LossyValue("a field is missing whose default would differ at each reading, so its sender must fill it in");
+  throw located(new LossyValue("it is missing, and its default would differ at each reading"), names[0] ?? []);
 }
 
 function readAlikeAtOnce(schema: Schema<unknown>, one: Json, other: Json): boolean {
@@ -293,6 +291,11 @@ function removeUnstableDefaults(one: unknown, other: unknown): void {
     if (twin?.cannotBeKept) (description.required ??= []).push(name);
   }
   for (const [key, part] of Object.entries(one)) removeUnstableDefaults(part, Reflect.get(other, key));
+}
+
+/** Gives nothing if the schema cannot describe itself. */
+export function bareDescription(schema: Schema<unknown>): object | undefined {
+  return unlessItThrows(() => schema["~standard"].jsonSchema?.input(DESCRIBING));
 }
 
 /** A schema that cannot describe itself allows anything at the ingress, and is still checked in the worker. */

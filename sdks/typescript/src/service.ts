@@ -2,10 +2,12 @@
 
 import type { Flow } from "./flow.js";
 import { checkedText } from "./json.js";
-import { describe, type Schema } from "./schema.js";
+import { checkNullDefaults } from "./null-defaults.js";
+import { bareDescription, describe, type Schema } from "./schema.js";
 import { SIGNAL_CHECK, SignalCheck } from "./signal-check.js";
 import { checkedCode, checkedOutside, checkResult, type Code } from "./signatures.js";
 import { Counter, Pool, Row, type State, type Table } from "./state.js";
+import { ADVICE, declaresNoFields } from "./untyped-rows.js";
 
 type Awaitable<T> = T | PromiseLike<T>;
 
@@ -13,6 +15,11 @@ type Awaitable<T> = T | PromiseLike<T>;
 export interface Schemas<In, Out> {
   input?: Schema<In> | undefined;
   output?: Schema<Out> | undefined;
+}
+
+export interface RowOptions {
+  /** Lets a row that declares no fields hold objects. Code that rewrites one must keep the fields that it does not know. */
+  unchecked?: boolean;
 }
 
 interface Declared<In, Out> {
@@ -207,6 +214,8 @@ export class Service {
   readonly #names: Elsewhere;
   readonly #shards: number | null;
   readonly #state = new Set<string>();
+  /** What is checked once all is declared. */
+  readonly #checks: (() => void)[] = [];
   readonly #limits = new Map<string, object>();
   readonly #signalCheck = new SignalCheck();
 
@@ -217,14 +226,18 @@ export class Service {
   }
 
   /** One row for each key. */
-  value<T = unknown>(name: string, schema?: Schema<T>): Row<T> {
-    return new Row(this.name, this.#claim(name), null, schema);
+  value<T = unknown>(name: string, schema?: Schema<T>, options?: RowOptions): Row<T>;
+  value<T = unknown>(name: string, options: RowOptions): Row<T>;
+  value<T>(name: string, second?: Schema<T> | RowOptions, third?: RowOptions): Row<T> {
+    return this.#rows(name, second, third)(null);
   }
 
   /** Any number of named rows for each key. */
-  table<T = unknown>(name: string, schema?: Schema<T>): Table<T> {
-    this.#claim(name);
-    return { at: (row) => new Row(this.name, name, checkedText(row), schema) };
+  table<T = unknown>(name: string, schema?: Schema<T>, options?: RowOptions): Table<T>;
+  table<T = unknown>(name: string, options: RowOptions): Table<T>;
+  table<T>(name: string, second?: Schema<T> | RowOptions, third?: RowOptions): Table<T> {
+    const rowAt = this.#rows(name, second, third);
+    return { at: (row) => rowAt(checkedText(row)) };
   }
 
   /** A stock of things that are all alike, for each key. */
@@ -279,6 +292,7 @@ export class Service {
     checkOptions(name, options, ["input", "output", "limit", "expose", "signals", "views"]);
     const code = checkedCode(name, third ?? second, 2);
     const workflow = { ...this.#names.workflow(name, options), takesNoInput: code.length < 2 && !options.input };
+    for (const it of options.signals ?? []) checkNullDefaults(it.name, it.schema);
     const signals = Object.fromEntries((options.signals ?? []).map((it) => [it.name, describe(it.schema)]));
     const views = options.views?.map((it) => [it.name, describe(it.schema)] as const);
     const settings = { exposed: Boolean(options.expose), signals, ...(views && { views: Object.fromEntries(views) }) };
@@ -310,6 +324,11 @@ export class Service {
 
   /** @internal */
   describe(): object {
+    for (const check of this.#checks) check();
+    for (const { name, input, output, answer, code } of this.definitions.values()) {
+      // With no `record`, an effect's answer is its output.
+      for (const schema of [input, output, code ? undefined : answer]) checkNullDefaults(name, schema);
+    }
     const section = (sought: Definition["section"]): object =>
       Object.fromEntries(
         [...this.definitions.values()]
@@ -361,6 +380,21 @@ export class Service {
     const name = fullName.slice(this.name.length + 1);
     if (this.definitions.has(fullName) || this.#limits.has(name)) throw new Error(`\`${fullName}\` is declared twice`);
     if (limit !== undefined) this.#limits.set(name, describeLimit(limit));
+  }
+
+  #rows<T>(name: string, second: Schema<T> | RowOptions = {}, third: RowOptions = {}): (row: string | null) => Row<T> {
+    const [schema, options] = "~standard" in second ? [second, third] : [undefined, { ...second, ...third }];
+    checkOptions(this.#claim(name), options, ["unchecked"]);
+    // Describing a schema calls its defaults, and it may name another that is declared further down.
+    const description = (): object | undefined => (schema ? bareDescription(schema) : {});
+    let known: boolean | undefined;
+    const takesObjects = (): boolean => (known ??= Boolean(options.unchecked) || !declaresNoFields(description()));
+    this.#checks.push(() => {
+      checkNullDefaults(name, schema);
+      if (!takesObjects() && Reflect.get(description() ?? {}, "type") === "object")
+        throw new TypeError(`\`${name}\` declares no fields, and cannot hold an object. ${ADVICE}`);
+    });
+    return (row) => new Row(this.name, name, row, schema, takesObjects);
   }
 
   #claim(name: string): string {

@@ -1,9 +1,10 @@
 /** The handler by which an ingress asks whether a signal can be read, before it acknowledges that signal. */
 
+import { isDeepStrictEqual } from "node:util";
+
 import { shorten } from "./failure.js";
 import { BadValue, copy, type Json } from "./json.js";
 import { LossyValue, read, type Schema } from "./schema.js";
-import { textOf } from "./unknown-nulls.js";
 
 export const SIGNAL_CHECK = "tidewater.check-signal";
 
@@ -24,7 +25,7 @@ export class SignalCheck {
   /** Says why the value cannot be read, unless it can or may be meant for another build. */
   answer([workflow, signal, inForce, value]: [string, string, Json, Json]): string | null {
     const [schema, description] = this.#signals.get(`${workflow}/${signal}`) ?? [];
-    if (!schema || textOf(copy(description)) !== textOf(inForce)) return null;
+    if (!schema || !isDeepStrictEqual(copy(description), copy(inForce))) return null;
     try {
       read(schema, value);
       return null;

@@ -1,16 +1,13 @@
 /** A handler's view of its key's state. It answers from hints, and notes each use for the node to validate. */
 
-import { Origins } from "./copied-nulls.js";
 import { Abandoned, defect, messageOf, shorten, type WireFailure } from "./failure.js";
-import { checkedText, copy, type Integer, type Json, narrowed, stringify, UNDEFINED, wholeKey } from "./json.js";
-import { LossyValue, read, type Schema, stabilizedRow, write } from "./schema.js";
+import { BadValue, checkedText, copy, type Integer, type Json, narrowed, wholeKey } from "./json.js";
+import { LossyValue, read, readStable, type Schema, write } from "./schema.js";
 import type { Handler } from "./task.js";
+import { ADVICE, hasObject } from "./untyped-rows.js";
 
 const LARGEST_AMOUNT = 2n ** 63n - 1n;
 const LARGEST_ITEM = 2 ** 32 - 1;
-/** Half of what a step may write and return. A default must not make a step fail. */
-const MOST_BYTES_WITH_DEFAULTS = 512 << 10;
-const BYTES_PER_ROW = 128;
 
 /** A row as on the wire: `[value]`, or `[]` if there is none. */
 type Found = [Json] | [];
@@ -43,6 +40,8 @@ export class Row<in out T> extends Part {
     name: string,
     row: string | null,
     readonly schema: Schema<T> | undefined,
+    /** @internal */
+    readonly takesObjects: () => boolean,
   ) {
     super(service, name, row);
   }
@@ -83,8 +82,6 @@ export interface WireHints {
 export interface Hints {
   sent: WireHints;
   left: Map<string, Found> | undefined;
-  /** The null fields of the steps' inputs that no build has. */
-  strayNulls: string[] | undefined;
 }
 
 function hinted<T>(part: Part, hints: Record<string, T> | undefined): T | undefined {
@@ -146,9 +143,6 @@ export class State {
   readonly #send: (message: unknown) => void;
   #read: Map<string, Found> | undefined;
   #written: Map<string, Found> | undefined;
-  /** The rows for which a default was read that differs each time, with that default. */
-  #filled: Map<string, { part: Part; value: Json }> | undefined;
-  #origins: Origins | undefined;
   #changes: Map<string, Integer> | undefined;
   #answers: { resolve(value: Json): void; reject(error: Error): void }[] | undefined;
   #lastAnswer: Promise<Json> | undefined;
@@ -198,15 +192,7 @@ export class State {
         (this.#read ??= new Map()).set(own.id, found);
       }
       if (!found.length) return undefined;
-      // The code may have written the row while the node was being asked for it.
-      const isOutdated = (this.#written?.get(own.id) ?? found) !== found;
-      const stored = copy(isOutdated ? found[0] : (this.#filled?.get(own.id)?.value ?? found[0]));
-      const reading = this.#decode("a row", own.name, row.schema, stored, true);
-      if (row.schema) (this.#origins ??= new Origins()).note(own.id, row.schema, found[0], reading);
-      if (isOutdated) return reading;
-      const filled = stabilizedRow(row.schema, stored, reading);
-      if (filled !== stored) (this.#filled ??= new Map()).set(own.id, { part: own, value: copy(filled, UNDEFINED) });
-      return reading;
+      return this.#decode("a row", own.name, row.schema, copy(found[0]), true);
     });
   }
 
@@ -217,22 +203,19 @@ export class State {
       return;
     }
     const own = this.#own(row);
-    let written = write(row.schema, value);
-    const found = this.#written?.get(own.id) ?? this.#read?.get(own.id);
-    try {
-      if (row.schema)
-        written = (this.#origins ??= new Origins()).restore(own.id, row.schema, found?.[0], value, written);
-    } catch (error) {
-      this.verdict ??= ["unfit", shorten(`cannot rewrite a row of \`${own.name}\`: ${messageOf(error)}`)];
-      throw error;
+    const written = write(row.schema, value);
+    if (hasObject(written) && !row.takesObjects()) {
+      const why = `\`${own.name}\` declares no fields, and cannot hold an object. ${ADVICE}`;
+      this.verdict ??= ["unfit", why];
+      throw new BadValue(why);
     }
-    this.#write(own, written);
+    (this.#written ??= new Map()).set(own.id, [written]);
+    this.uses.push(["set", own.name, own.row, written]);
   }
 
   /** Removes a row, if there is one. */
   delete<T>(row: Row<T>): void {
     const own = this.#own(row);
-    this.#filled?.delete(own.id);
     (this.#written ??= new Map()).set(own.id, []);
     this.uses.push(["delete", own.name, own.row]);
   }
@@ -314,29 +297,17 @@ export class State {
 
   /** @internal */
   decode<T>(what: string, owner: string, schema: Schema<T> | undefined, value: Json): T {
-    const reading = this.#decode(what, owner, schema, value, false);
-    if (schema) (this.#origins ??= new Origins()).note(null, schema, value, reading, this.#hints.strayNulls);
-    return reading;
+    return this.#decode(what, owner, schema, value, false);
   }
 
   #decode<T>(what: string, owner: string, schema: Schema<T> | undefined, value: Json, isStored: boolean): T {
     try {
-      return read(schema, value);
+      return isStored ? readStable(schema, value) : read(schema, value);
     } catch (error) {
       const why = shorten(`cannot read ${what} of \`${owner}\`: ${messageOf(error)}`);
       // Some build has written a stored value, and so can read it.
       this.verdict ??= isStored || error instanceof LossyValue ? ["unfit", why] : ["failed", defect(why)];
       throw error;
-    }
-  }
-
-  /** @internal Writes the defaults that the code has read, so that the next step reads the same. */
-  storeDefaults(outcome: unknown): void {
-    if (!this.#filled || this.stepId === null) return;
-    let room = MOST_BYTES_WITH_DEFAULTS - Buffer.byteLength(stringify([outcome, ...(this.#written ?? [])]));
-    for (const { part, value } of this.#filled.values()) {
-      room -= Buffer.byteLength(stringify([this.#key, part.id, value])) + BYTES_PER_ROW;
-      if (room >= 0) this.#write(part, value);
     }
   }
 
@@ -372,12 +343,6 @@ export class State {
     this.#changes?.forEach((change, name) => {
       if (Object.hasOwn(counters, name)) counters[name] = add(counters[name] ?? 0, change);
     });
-  }
-
-  #write(row: Part, value: Json): void {
-    this.#filled?.delete(row.id);
-    (this.#written ??= new Map()).set(row.id, [value]);
-    this.uses.push(["set", row.name, row.row, value]);
   }
 
   #counted<T>(read: () => Promise<T>): Promise<T> {

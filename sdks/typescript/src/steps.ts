@@ -23,11 +23,7 @@ export class Line {
   constructor(connection: Connection, key: string, hints: WireHints, steps: WireStep[]) {
     this.#connection = connection;
     this.#key = key;
-    this.#hints = {
-      sent: hints,
-      left: undefined,
-      strayNulls: hints.rows?.[".stray-nulls"]?.[0] as string[] | undefined,
-    };
+    this.#hints = { sent: hints, left: undefined };
     this.#steps = steps;
   }
 
@@ -81,7 +77,6 @@ export class Line {
         reply = ["failed", defect(`\`${name}\` did not await one of its reads or takes of the state`)];
       }
       const [kind, outcome] = (reply = state.verdict ?? reply);
-      if (hasWrites) state.storeDefaults(outcome);
       state.close(false);
       this.#running = undefined;
       if (this.#steps.length) state.leave(reply[0] === "failed" ? reply[1].keep_writes === true : kind === "done");

@@ -37,36 +37,3 @@ for (const [what, field] of Object.entries(fields)) {
     }
   });
 }
-
-/** Gives the tickets that one handler reads from a row, and what it writes. */
-async function readTwice(t, step, padding = 0, schema = z.object({ ticket })) {
-  const it = service("s");
-  const row = it.value("row", schema);
-  it.handler("h", async (state) => [(await state.get(row)).ticket, (await state.get(row)).ticket, " ".repeat(padding)]);
-  const link = await connected(t, it);
-  const [, uses, [first, second]] = await link.ask(1, [
-    "step",
-    "s/h",
-    "k",
-    step,
-    { rows: { row: [{ fee: null }] } },
-    null,
-  ]);
-  assert.equal(first, second);
-  return [first, uses.filter(([kind]) => kind === "set")];
-}
-
-test("a step stores the changing default that it has read for a row", LIMIT, async (t) => {
-  const [ticket, writes] = await readTwice(t, "1.1.1/0");
-  assert.deepEqual(writes, [["set", "row", null, { fee: null, ticket }]]);
-});
-
-test("no default is stored by a query or by a step that is near its limit", LIMIT, async (t) => {
-  assert.deepEqual((await readTwice(t, null))[1], []);
-  assert.deepEqual((await readTwice(t, "1.1.1/0", 2 ** 20 - 100))[1], []);
-});
-
-test("a field that a row's schema computes from the clock is not stored", LIMIT, async (t) => {
-  const schema = z.object({}).transform(() => ({ ticket: Date.now() >= performance.timeOrigin - 1e9 }));
-  assert.deepEqual((await readTwice(t, "1.1.1/0", 0, schema))[1], []);
-});

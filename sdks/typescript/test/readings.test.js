@@ -89,14 +89,14 @@ test("no two readings share the inside of a default", () => {
   assert.deepEqual(read(Customer, {}), { wallet: { cards: [] } });
 });
 
-test("a rewritten row keeps the null fields that its schema lacks", LIMIT, async (t) => {
+test("a row is rewritten without the null fields that its schema lacks", LIMIT, async (t) => {
   const it = service("s");
   const row = it.value("row", z.object({ note: z.string().nullish(), items: z.array(z.object({ id: z.int() })) }));
   it.handler("h", async (state) => state.set(row, { items: [{ id: 0 }, ...(await state.get(row)).items] }));
   const items = [{ id: 1, tax: null }, { id: 2 }];
   const hints = { rows: { row: [{ fee: null, note: null, items }] } };
   const [, uses] = await (await connected(t, it)).ask(1, ["step", "s/h", "k", "1.1.1/0", hints, null]);
-  assert.deepEqual(uses.at(-1).at(-1), { fee: null, items: [{ id: 0 }, ...items] });
+  assert.deepEqual(uses.at(-1).at(-1), { items: [{ id: 0 }, { id: 1 }, { id: 2 }] });
 });
 
 test("a default that its schema transforms is transformed once, beside one that is journaled", LIMIT, async (t) => {

@@ -52,7 +52,7 @@ test("a long integer is found beside millions of escapes", () => {
 
 async function stepOf(t, handler, hints = {}) {
   const it = service("s");
-  const row = it.value("row");
+  const row = it.value("row", { unchecked: true });
   it.handler("h", (state) => handler(state, row));
   const link = await connected(t, it);
   link.send(0, ["line", "k", hints, [1, 2].map((id) => [id, "s/h", `1.1.${id}/0`, null])]);
@@ -64,7 +64,7 @@ test("a row that is set to undefined is removed", LIMIT, async (t) => {
   assert.deepEqual(await link.next(1), ["done", [["delete", "row", null]], null]);
 });
 
-test("a handler with no schema removes a field by leaving it out", LIMIT, async (t) => {
+test("a handler removes a field of an unchecked row by leaving it out", LIMIT, async (t) => {
   const clear = async (state, row) => state.set(row, { count: (await state.get(row)).count });
   const link = await stepOf(t, clear, { rows: { row: [{ count: 1, note: "gift" }] } });
   assert.deepEqual((await link.next(1))[1].at(-1), ["set", "row", null, { count: 1 }]);

@@ -8,7 +8,7 @@ from pydantic import BaseModel
 from tidewater import Flow, Service, State
 
 shop = Service("shop", shards=1)
-profile, before = shop.value("profile", dict), shop.value("before", dict)
+profile, before = shop.value("profile", dict[str, str | None]), shop.value("before", dict[str, str | None])
 
 
 class Change(BaseModel):

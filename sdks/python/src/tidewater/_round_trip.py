@@ -29,7 +29,7 @@ def read_stable(codec: Codec, value: Json, *, fills_times: bool = False) -> obje
             raise LossyValue(f"`{name}` is missing, and its default would differ at each reading")
     if not unfilled and first != (second := codec.read(value)) and codec.write(first, 0) != codec.write(second, 0):
         try:
-            _compare(first, second, "is another value at each reading, so its sender must fill it in")
+            _compare(first, second, "is missing, and its default would differ at each reading")
         except BadValue as error:
             raise LossyValue(str(error)) from error
     return first

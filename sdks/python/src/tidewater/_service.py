@@ -12,9 +12,11 @@ from datetime import timedelta
 from typing import TYPE_CHECKING, Any, Generic, Protocol, TypeAlias, TypeVar, overload
 
 from ._json import BadValue, Codec, Json, agree_in, taking_whole_floats, whole_key
+from ._null_defaults import check_null_defaults
 from ._parameters import arity_of, check_first, hints_of, takes_call
 from ._signal_check import SIGNAL_CHECK, checker, needs_check
 from ._state import Counter, Pool, Row, State, Table
+from ._untyped_rows import ADVICE, declares_no_fields
 from ._values import checked_hint, codec_of, later_codec_of
 
 if TYPE_CHECKING:
@@ -241,6 +243,7 @@ class Definition:
         if self.call:
             self.answer = codec_of(hints_of(self.call.function)[1], writes_unset=True)
         entry = {"input": self.declared._input.schema, "output": self.declared._output.schema, **self.settings}
+        check_null_defaults(*self.declared._types(), *(signal._type for signal in self.signals))
         if self.section == "workflows":
             entry["signals"] = {signal.name: signal._codec.schema for signal in self.signals}
         if self.views:
@@ -309,6 +312,7 @@ class Service:
         self.name = checked_name(name)
         self._shards = shards
         self._state: set[str] = set()
+        self._row_checks: list[Callable[[], None]] = []
         self._definitions: dict[str, Definition] = {}
         self._limits: dict[str, Limit] = {}
         self._checked_signals: dict[tuple[str, str], Callable[[], Codec]] = {}
@@ -319,20 +323,20 @@ class Service:
         return Elsewhere(name)
 
     @overload
-    def value(self, name: str, type: type[T]) -> Row[T]: ...
+    def value(self, name: str, type: type[T], *, unchecked: bool = ...) -> Row[T]: ...
     @overload
-    def value(self, name: str, type: object = Any) -> Row[Any]: ...
-    def value(self, name: str, type: object = Any) -> Row[Any]:
-        """One row for each key."""
-        return Row(self.name, self._claim(name), None, later_codec_of(type))
+    def value(self, name: str, type: object = Any, *, unchecked: bool = ...) -> Row[Any]: ...
+    def value(self, name: str, type: object = Any, *, unchecked: bool = False) -> Row[Any]:
+        """One row for each key. If its type declares no fields, it can hold an object only with `unchecked`."""
+        return Row(self.name, name, None, self._claim_rows(name, type, unchecked), unchecked)
 
     @overload
-    def table(self, name: str, type: type[T]) -> Table[T]: ...
+    def table(self, name: str, type: type[T], *, unchecked: bool = ...) -> Table[T]: ...
     @overload
-    def table(self, name: str, type: object = Any) -> Table[Any]: ...
-    def table(self, name: str, type: object = Any) -> Table[Any]:
+    def table(self, name: str, type: object = Any, *, unchecked: bool = ...) -> Table[Any]: ...
+    def table(self, name: str, type: object = Any, *, unchecked: bool = False) -> Table[Any]:
         """Any number of named rows for each key."""
-        return Table(self.name, self._claim(name), later_codec_of(type))
+        return Table(self.name, name, self._claim_rows(name, type, unchecked), unchecked)
 
     def counter(self, name: str) -> Counter:
         """A stock of things that are all alike, for each key."""
@@ -614,7 +618,22 @@ class Service:
         self._state.add(name)
         return name
 
+    def _claim_rows(self, name: str, hint: object, is_unchecked: bool) -> Callable[[], Codec]:
+        codec = later_codec_of(hint)
+
+        def check() -> None:
+            schema = codec().schema
+            check_null_defaults(hint)
+            if schema.get("type") == "object" and declares_no_fields(schema) and not is_unchecked:
+                raise TypeError(f"`{name}` declares no fields, and cannot hold an object. {ADVICE}")
+
+        self._claim(name)
+        self._row_checks.append(check)
+        return codec
+
     def _describe(self) -> Json:
+        for check in self._row_checks:
+            check()
         manifest: Json = {"shards": self._shards, "handlers": {}, "effects": {}, "workflows": {}}
         for name, definition in self._definitions.items():
             manifest[definition.section][name.partition("/")[2]] = definition.describe()

@@ -5,14 +5,15 @@ import functools
 from collections import deque
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, replace
-from typing import Any, Generic, Self, TypeVar
+from typing import Any, Generic, Self, TypeAlias, TypeVar
 
-from ._copied_nulls import Origins, RowName
 from ._failure import defect, shorten, to_wire
 from ._json import BadValue, Codec, Json, LossyValue, text, whole_key
-from ._row_defaults import read_row, those_that_fit
+from ._round_trip import read_stable
+from ._untyped_rows import ADVICE, declares_no_fields, has_object
 
 T = TypeVar("T")
+RowName: TypeAlias = tuple[str, str | None]
 
 _LARGEST_AMOUNT = 2**63 - 1
 _LARGEST_ITEM = 2**32 - 1
@@ -27,6 +28,7 @@ class Row(Generic[T]):
     name: str
     row: str | None
     _get_codec: Callable[[], Codec]
+    _is_unchecked: bool
 
     @property
     def codec(self) -> Codec:
@@ -40,9 +42,10 @@ class Table(Generic[T]):
     service: str
     name: str
     _get_codec: Callable[[], Codec]
+    _is_unchecked: bool
 
     def __getitem__(self, row: str) -> Row[T]:
-        return Row(self.service, self.name, text(row), self._get_codec)
+        return Row(self.service, self.name, text(row), self._get_codec, self._is_unchecked)
 
 
 @dataclass(frozen=True, slots=True)
@@ -72,14 +75,13 @@ _Part = TypeVar("_Part", Row[Any], Counter, Pool)
 class Hints:
     """What is known of one key's state: from the node, and from earlier steps of the same line."""
 
-    __slots__ = ("counters", "left", "pools", "rows", "stray_nulls")
+    __slots__ = ("counters", "left", "pools", "rows")
 
     def __init__(self, wire: Json) -> None:
         self.rows: dict[str, Json] = wire.get("rows") or {}
         self.counters: dict[str, int] = wire.get("counters") or {}
         self.pools: dict[str, list[int]] = wire.get("pools") or {}
         self.left: dict[RowName, Json] = {}
-        self.stray_nulls: list[str] = self.rows.get(".stray-nulls", [[]])[0]
 
     def clear(self) -> None:
         self.rows, self.counters, self.pools, self.left = {}, {}, {}, {}
@@ -112,12 +114,10 @@ class State:
     __slots__ = (
         "_answers",
         "_changes",
-        "_filled",
         "_hints",
         "_id",
         "_is_open",
         "_key",
-        "_origins",
         "_read",
         "_send",
         "_service",
@@ -141,9 +141,6 @@ class State:
         # A row is `[value]` or `[]`, as on the wire.
         self._read: dict[RowName, Json] = {}
         self._written: dict[RowName, Json] = {}
-        # The rows for which a default was read that differs each time, with that default.
-        self._filled: dict[RowName, Json] = {}
-        self._origins = Origins()
         self._changes: dict[str, int] = {}
         self._answers: deque[asyncio.Future[Json]] | None = None
         # The reply that a row which cannot be read forces, even if the code catches the exception.
@@ -182,30 +179,21 @@ class State:
         if not found:
             return None
         try:
-            if not row.codec.may_vary or name in self._written:
-                reading, filled = row.codec.read(found[0]), None
-            else:
-                reading, filled = read_row(row.codec, (self._filled.get(name) or found)[0])
+            reading = read_stable(row.codec, found[0]) if row.codec.may_vary else row.codec.read(found[0])
         except BadValue as error:
             # Some build has written the row, and so can read it.
             self._wait(f"cannot read a row of `{row.name}`: {error}")
             raise
-        if filled:
-            self._filled[name] = filled
-        self._origins.note(name, row.codec, found[0], reading)
-        return reading  # type: ignore[no-any-return]
+        return reading  # type: ignore[return-value]
 
     def set(self, row: Row[T], value: T) -> None:
         """Writes a copy of the value."""
         row = self._own(row)
-        name, written = (row.name, row.row), row.codec.write(value, 0)
-        found = self._written.get(name, self._read.get(name))
-        try:
-            written = self._origins.restore(name, row.codec, found[0] if found else None, value, written)
-        except LossyValue as error:
-            self._wait(f"cannot rewrite a row of `{row.name}`: {error}")
-            raise
-        self._written[name] = [written]
+        written = row.codec.write(value, 0)
+        if has_object(written) and not row._is_unchecked and declares_no_fields(row.codec.schema):
+            self._wait(why := f"`{row.name}` declares no fields, and cannot hold an object. {ADVICE}")
+            raise BadValue(why)
+        self._written[row.name, row.row] = [written]
         self._uses.append(("set", row.name, row.row, written))
 
     def delete(self, row: Row[Any]) -> None:
@@ -308,24 +296,14 @@ class State:
     def _wait(self, why: str) -> None:
         self._verdict = self._verdict or ("unfit", shorten(why))
 
-    def _store_defaults(self, outcome: Json) -> None:
-        if not self._filled or self.step_id is None:
-            return
-        unwritten = {name: row for name, row in self._filled.items() if name not in self._written}
-        for name in those_that_fit(unwritten, self._key, [outcome, *self._written.items()]):
-            self._written[name] = unwritten[name]
-            self._uses.append(("set", *name, *unwritten[name]))
-
     def _decode(self, what: str, codec: Codec, value: Json) -> Any:
         try:
-            reading = codec.read(value)
+            return codec.read(value)
         except BadValue as error:
             why = shorten(f"cannot read {what}: {error}")
             waits = isinstance(error, LossyValue)
             self._verdict = self._verdict or (("unfit", why) if waits else ("failed", to_wire(defect(why))))
             raise
-        self._origins.note(None, codec, value, reading, self._hints.stray_nulls)
-        return reading
 
     def _ask(self, *question: Json) -> asyncio.Future[Json]:
         self._send(self._id, ("read", self._uses, question))

@@ -85,16 +85,13 @@ class Line:
                 if not state._is_open:
                     return
                 reply = state._verdict or _reply_to(error, name, definition.settings.get("reads_outside", False))
-            has_writes = reply[0] == "done" or (reply[0] == "failed" and "keep_writes" in reply[1])
-            if has_writes:
+            if reply[0] == "done" or (reply[0] == "failed" and "keep_writes" in reply[1]):
                 await _let_own_tasks_rest(state, connection.worker._ready_steps)
             if not state._is_open:
                 return
             if state._unawaited and reply[0] != "again":
                 reply = "failed", to_wire(defect(f"`{name}` did not await one of its reads or takes of the state"))
             kind, outcome = state._verdict or reply
-            if has_writes:
-                state._store_defaults(outcome)
             state._close()
             self._state = self._task = None
             if self._steps:

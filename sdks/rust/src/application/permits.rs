@@ -37,7 +37,7 @@ use crate::{Catalog, ChainResult, HandlerId, catalog::Limits, codec, value::Read
 const LONGEST_KEY: usize = 512;
 
 /// A patch of the runtime's own. A journal without it has given such a permit back at once.
-const PERMITS_OUTLAST_STEPS: &str = "tidewater: permits outlast their steps";
+pub(super) const PERMITS_OUTLAST_STEPS: &str = "tidewater: permits outlast their steps";
 
 #[derive(Default)]
 pub(super) struct Permits {

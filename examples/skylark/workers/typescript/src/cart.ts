@@ -6,7 +6,7 @@ import type { Checkout } from "./order.js";
 import { recordName } from "./records.js";
 
 export const cart = service("cart");
-const records = cart.table<{ traveler: string }>("records");
+const records = cart.table<{ traveler: string }>("records", { unchecked: true });
 
 cart.handler("record", (state, checkout: Checkout): Checkout => {
   state.set(records.at(recordName(state, checkout.id)), { traveler: checkout.order.traveler });

@@ -6,7 +6,7 @@ import type { Booking, Paid } from "./order.js";
 import { bookingCode, recordName } from "./records.js";
 
 export const confirmation = service("confirmation");
-const records = confirmation.table<{ booking: string }>("records");
+const records = confirmation.table<{ booking: string }>("records", { unchecked: true });
 
 confirmation.handler("confirm", (state, { seats, amount }: Paid): Booking => {
   const code = bookingCode(state);

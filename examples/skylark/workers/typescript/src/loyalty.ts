@@ -9,7 +9,7 @@ const OPENING_BALANCE = 1000;
 
 export const loyalty = service("loyalty");
 const spent = loyalty.counter("spent");
-const records = loyalty.table<{ traveler: string; points: number }>("records");
+const records = loyalty.table<{ traveler: string; points: number }>("records", { unchecked: true });
 
 loyalty.handler("spend", async (state, trip: Trip): Promise<Trip> => {
   const { traveler, points } = trip;

@@ -16,7 +16,7 @@ type Answer = { ToCharge: ChargeStatus } | { ToResolve: ChargeStatus };
 
 export function paymentThrough(gateway: Gateway): Service {
   const payment = service("payment");
-  const records = payment.table<{ amount: Cents; status: ChargeStatus }>("records");
+  const records = payment.table<{ amount: Cents; status: ChargeStatus }>("records", { unchecked: true });
 
   payment.atMostOnce<Charge, Answer, Paid>("charge", {
     smallResults: true,

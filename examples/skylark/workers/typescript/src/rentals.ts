@@ -15,11 +15,11 @@ type Hold = (state: State, checkout: string) => Promise<bigint>;
 
 /** Declares what the two services have in common: a priced stock of things that are all alike. */
 function declareStock(owner: Service, refusals: { unknown: string; allHeld: string }): Hold {
-  const stock = owner.value<Stock>("stock");
+  const stock = owner.value<Stock>("stock", { unchecked: true });
   const held = owner.counter("held");
-  const records = owner.table<Record<string, string>>("records");
+  const records = owner.table<Record<string, string>>("records", { unchecked: true });
   // A change that was given up may still arrive after later ones. So each takes a turn, and is dropped if overtaken.
-  const turns = owner.value<{ given: number; used: number }>("turns");
+  const turns = owner.value<{ given: number; used: number }>("turns", { unchecked: true });
 
   owner.handler("take-turn", async (state): Promise<number> => {
     const { given = 0, used = 0 } = (await state.get(turns)) ?? {};

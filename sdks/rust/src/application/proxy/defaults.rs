@@ -1,4 +1,4 @@
-//! Comparing a replayed input with the journal's, when its type has gained fields since.
+//! Comparing a replayed or repeated input with the first, when its type has gained fields since.
 //!
 //! A new build writes such a field's default. The node has no types for a worker's code, but the schemas in its manifest give the defaults.
 
@@ -13,7 +13,7 @@ type Schema = Map<String, Value>;
 const MOST_SCHEMAS: usize = 256;
 
 impl Names<'_> {
-    pub(super) fn is_same_input(&self, code: HandlerId, journaled: &[u8], replayed: &[u8]) -> bool {
+    pub fn is_same_input(&self, code: HandlerId, journaled: &[u8], replayed: &[u8]) -> bool {
         is_same_value(journaled, replayed)
             || self.input_schema(code).is_some_and(|schema| has_gained_only_defaults(schema, journaled, replayed))
     }

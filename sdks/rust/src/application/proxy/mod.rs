@@ -255,13 +255,18 @@ impl<'a> Proxy<'a> {
         }
         self.give_up_losers_first(decision);
         let mut given_back = BTreeMap::new();
-        for command in &decision.commands {
+        let mut has_dropped_a_permit = false;
+        for (place, command) in decision.commands.iter().enumerate() {
             match command {
                 Command::Ask(flags, wait) => self.begin(*flags, wait),
                 Command::Undo { hop, key, input } => {
                     self.flow.name_undo(waits::target(*hop, key, InputType::Step), input.clone());
                 }
                 Command::Drop(number) => {
+                    if !has_dropped_a_permit && self.waits.holds_permit(*number) {
+                        has_dropped_a_permit = true;
+                        self.give_up_work_before_permits(&decision.commands[place..]);
+                    }
                     self.give_up(*number);
                     given_back.extend(self.signals_given.remove(number));
                 }
@@ -295,6 +300,15 @@ impl<'a> Proxy<'a> {
         let first_ask = decision.commands.iter().position(|command| matches!(command, Command::Ask(..)));
         for number in dropped_by(&decision.commands[first_ask.unwrap_or(decision.commands.len())..]) {
             if self.undoable.contains(&number) && self.flow.follows_v23() {
+                self.give_up(number);
+            }
+        }
+    }
+
+    /// A permit is kept only for work that has been given up before it, and a worker may list its drops in any order.
+    fn give_up_work_before_permits(&mut self, commands: &[Command]) {
+        for number in dropped_by(commands) {
+            if self.waits.is_open_step_or_child(number) && self.flow.patched(super::permits::PERMITS_OUTLAST_STEPS) {
                 self.give_up(number);
             }
         }

@@ -52,6 +52,7 @@ struct Open {
     work: Work,
     side: Branch,
     waker: Waker,
+    is_step_or_child: bool,
 }
 
 struct Enqueue(u32, Queue);
@@ -68,7 +69,8 @@ impl Waits {
         let side = Branch::default().fork(number.into(), Relation::Joined, branch::Work::Single);
         let waker = Arc::new(Enqueue(number, self.woken.clone())).into();
         let work = work_of(wait, flow.clone(), || self.permits.entry(number).or_default().clone());
-        self.open.insert(number, Open { work, side, waker });
+        let is_step_or_child = matches!(wait, Wait::Chain(_) | Wait::Child { .. });
+        self.open.insert(number, Open { work, side, waker, is_step_or_child });
         self.poll(number, flow);
     }
 
@@ -80,7 +82,7 @@ impl Waits {
     }
 
     fn poll(&mut self, number: u32, flow: &Flow) {
-        let Some(Open { work, side, waker }) = self.open.get_mut(&number) else { return };
+        let Some(Open { work, side, waker, .. }) = self.open.get_mut(&number) else { return };
         if let Poll::Ready(outcome) = flow.within(side, || work.as_mut().poll(&mut Context::from_waker(waker))) {
             self.open.remove(&number);
             let inbox = &flow.exchange().inbox;
@@ -92,6 +94,14 @@ impl Waits {
     /// If the command is a chain that is still open, [`end`](Self::end) leaves its effects standing.
     pub fn keep_effects(&self, number: u32, flow: &Flow) {
         self.open.get(&number).into_iter().for_each(|open| open.side.outlive(flow.round()));
+    }
+
+    pub fn holds_permit(&self, number: u32) -> bool {
+        self.permits.get(&number).is_some_and(|place| place.borrow().is_some())
+    }
+
+    pub fn is_open_step_or_child(&self, number: u32) -> bool {
+        self.open.get(&number).is_some_and(|open| open.is_step_or_child)
     }
 
     /// Drops the command's future, or its result, or its permit.

@@ -11,7 +11,8 @@ use serde::{Deserialize, Serialize};
 use tidewater_node::{Counters, Handle};
 use tidewater_protocol::{
     Failure, Handler, HandlerId, Itinerary, Layout, Leftovers, NotOverridden, Recovery, Request, Response, RowName,
-    RunOrder, ShardId, ShardRequest, ShardStatus, Signal, Table, Unavailable, Until, Value, View, Workflow, value,
+    RunOrder, ShardId, ShardRequest, ShardStatus, Signal, Table, Unavailable, Until, Value, View, Workflow,
+    application::proxy::Names, value,
 };
 
 use crate::telemetry::Tracer;
@@ -229,8 +230,22 @@ impl Client {
 
     /// For a sender that has no type for the signal.
     pub(crate) async fn deliver_json_signal(&self, signal: Request) -> Result<Delivery, ClientError> {
-        let is_same =
-            |first: &[u8], sent: Option<&[u8]>| Ok(sent.is_some_and(|sent| value::is_same_value(first, sent)));
+        let named = match &signal {
+            Request::Shard(_, request @ ShardRequest::Order { workflow, .. })
+                if let Some(RunOrder::Signal { name, .. } | RunOrder::SignalWithStart { name, .. }) =
+                    request.run_order() =>
+            {
+                Some((*workflow, name.clone()))
+            }
+            _ => None,
+        };
+        let is_same = |first: &[u8], sent: Option<&[u8]>| {
+            let (catalog, shape) = (self.node.catalog(), self.node.shape());
+            let names = Names { catalog: &catalog, layout: &shape.layout };
+            Ok(named
+                .zip(sent)
+                .is_some_and(|((workflow, name), sent)| names.is_same_signal(workflow, &name, first, sent)))
+        };
         self.deliver_signal_with(signal, is_same).await
     }
 

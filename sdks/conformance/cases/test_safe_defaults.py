@@ -2,7 +2,7 @@
 
 import pytest
 
-from harness.scripts import SIGNAL, add, chain, send, seq
+from harness.scripts import SIGNAL, add, call, chain, send, seq
 from harness.waiting import eventually
 
 
@@ -50,3 +50,17 @@ def test_a_new_draw_pauses_a_run_that_has_used_a_later_one(app):
     run.paused_for("had drawn 1 random")
     app.deploy("old")
     run.output()
+
+
+@pytest.mark.parametrize("outer", ["permit", "timeout"])
+def test_a_permit_lasts_until_a_step_that_timed_out_under_it_is_over(app, key, other, outer):
+    slow = call("bank/send-for-ever", key, key)
+    nested = {"permit": ["permit", key, ["race", slow, SIGNAL]], "timeout": ["race", ["permit", key, slow], SIGNAL]}
+    first = app.start(seq(nested[outer], ["label", "status", "gave up"], SIGNAL))
+    app.outside.wait_for("send", key)
+    first.signal()
+    eventually(first.shown, lambda shown: "gave up" in str(shown))
+    second = app.start(["permit", key, add(other)]).waiting_for("its turn")
+    assert app.run(["timeout", 500, ["permit", key, add(other)]]) == "timed out"
+    app.outside.answer("send", key, "sent")
+    assert second.output() == 1

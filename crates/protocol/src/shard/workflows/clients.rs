@@ -5,7 +5,7 @@ use bytes::Bytes;
 use super::{Clients, Workflows, large_endings::stored_for, progress::Progress, trials::Trials};
 use crate::{
     HandlerId, Micros, Response, RunId, ShardId, ShardRequest, StartInput, Unavailable, Until,
-    application::KEY_BYTES,
+    application::{KEY_BYTES, proxy::Names},
     backup::Terms,
     code_host::Site,
     context::{Context, Environment},
@@ -17,7 +17,7 @@ use crate::{
     },
     speculation::Tag,
     state_machine::{Doubt, EndedRun, Start, Stored},
-    value::{BodyDigest, is_same_value},
+    value::BodyDigest,
 };
 
 /// Of clients that wait for one run.
@@ -229,7 +229,7 @@ fn is_retry(
 /// `None` if this build cannot tell.
 pub(super) fn is_same_input(workflow: Site, [left, right]: [&[u8]; 2], env: &Environment) -> Option<bool> {
     if env.catalog.is_remote(workflow.1) {
-        return Some(is_same_value(left, right));
+        return Some(Names { catalog: &env.catalog, layout: &env.layout }.is_same_start(workflow.1, left, right));
     }
     env.code.is_same_input(workflow, [left, right], env)
 }

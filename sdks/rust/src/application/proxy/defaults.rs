@@ -13,9 +13,23 @@ type Schema = Map<String, Value>;
 const MOST_SCHEMAS: usize = 256;
 
 impl Names<'_> {
-    pub fn is_same_input(&self, code: HandlerId, journaled: &[u8], replayed: &[u8]) -> bool {
+    pub(super) fn is_same_input(&self, code: HandlerId, journaled: &[u8], replayed: &[u8]) -> bool {
         is_same_value(journaled, replayed)
             || self.input_schema(code).is_some_and(|schema| has_gained_only_defaults(schema, journaled, replayed))
+    }
+
+    /// Whether a start repeats another. Either may come from the build that has more fields.
+    pub fn is_same_start(&self, workflow: HandlerId, first: &[u8], sent: &[u8]) -> bool {
+        is_same_but_for_defaults(self.input_schema(workflow), first, sent)
+    }
+
+    /// The same, for a signal.
+    pub fn is_same_signal(&self, workflow: HandlerId, signal: &str, first: &[u8], sent: &[u8]) -> bool {
+        let full_name = self.catalog.name_of(workflow);
+        let schema = full_name.split_once('/').and_then(|(service, name)| {
+            self.layout.manifests.get(service)?.current().workflows.get(name)?.signals.get(signal)
+        });
+        is_same_but_for_defaults(schema, first, sent)
     }
 
     fn input_schema(&self, code: HandlerId) -> Option<&Schema> {
@@ -26,6 +40,11 @@ impl Names<'_> {
             manifest.handlers.get(name).map(|it| &it.input).or(manifest.effects.get(name).map(|it| &it.input));
         of_step.or(manifest.workflows.get(name).map(|it| &it.input))
     }
+}
+
+fn is_same_but_for_defaults(schema: Option<&Schema>, one: &[u8], other: &[u8]) -> bool {
+    is_same_value(one, other)
+        || schema.is_some_and(|it| has_gained_only_defaults(it, one, other) || has_gained_only_defaults(it, other, one))
 }
 
 fn has_gained_only_defaults(schema: &Schema, journaled: &[u8], replayed: &[u8]) -> bool {

@@ -85,10 +85,6 @@ impl DedupRecords {
         self.encoded(*step).map(decode)
     }
 
-    pub fn contains_key(&self, step: &StepId) -> bool {
-        self.encoded(*step).is_some()
-    }
-
     fn encoded(&self, step: StepId) -> Option<&[u8]> {
         let (first, offset) = Group::of(step.run);
         let queued = self.queues.get(&first.home).and_then(|queue| {

@@ -9,7 +9,6 @@ use crate::{
     CallKey, Failure, codec,
     message::Handoff,
     shard::{chain::next_hop, executor::Executor},
-    state_machine::DedupRecord,
 };
 
 impl Handoff {
@@ -20,7 +19,7 @@ impl Handoff {
 
     fn refusal_in_place(&self, executor: &Executor) -> Option<Failure> {
         let dedup = self.retries_in_place().then(|| executor.head().dedup_records.get(&self.step()));
-        dedup.flatten().and_then(DedupRecord::finalised)
+        dedup.flatten()?.finalised()
     }
 
     /// The key that the next step takes over, if it has no intent yet.

@@ -16,6 +16,7 @@ the [first](promise-check-1.md), [second](promise-check-2.md), [third](promise-c
 | [data-path](data-path.md) | What the rebuilt stages share |
 | [shared-shards](shared-shards.md) | Services share shards, so that a node leads one Raft group for each busy thread |
 | [one-stop](one-stop.md) | Why this release links with no earlier one, and what a step's owner is |
+| [safe-defaults](safe-defaults.md) | Warnings for those who write applications that became defaults |
 | [safe-operation](safe-operation.md) | Warnings for operators that became defaults |
 
 ## Speculation

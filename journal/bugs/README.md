@@ -9,7 +9,6 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 |---|---|
 | Lost data | [Six losses in which every live process sees just what it sees in a harmless history](histories-that-look-alike.md) |
 | Lost data | [A row of folder format 13 is shared by the keys of its slot](old-row-is-shared.md) |
-| Lost data | [A TypeScript handler with no schema drops a newer build's field](schemaless-handler-drops-field.md) |
 | Wrong answer | [A limit is passed by uses that its queue cannot see](limits-miss-unseen-uses.md) |
 | Wrong answer | [A list without inputs or identities cannot tell two calls apart](lists-that-say-too-little.md) |
 | Wrong answer | [A restored cluster that begins under a fast clock stops its schedules](restore-under-fast-clock.md) |
@@ -40,7 +39,6 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Lost data | [A copy of a running machine, or one resumed from a snapshot, voted with forgotten state](copied-machine-votes.md) |
 | Lost data | [A try that a client had given up undid a later change of a schedule](late-try-undoes-schedule-change.md) |
 | Lost data | [Two WALs that had lost their last flushes, or were old copies, passed for sound](log-tail-lost.md) |
-| Lost data | [An older worker erased a null, which came back as the field's default](null-comes-back-as-default.md) |
 | Lost data | [After a move back to a former address, the host in between voted again](old-host-after-a-move-back.md) |
 | Lost data | [A replaced host voted again, beside an emptied peer or behind NAT](ousted-host-votes-again.md) |
 | Lost data | [An older build rounded a widened number](widened-number-is-rounded.md) |
@@ -92,6 +90,8 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 
 | kind | bug |
 |---|---|
+| Lost data | [A TypeScript handler with no schema drops a newer build's field](schemaless-handler-drops-field.md) |
+| Lost data | [An older worker erased a null, which came back as the field's default](null-comes-back-as-default.md) |
 | Lost data | [An upgrade let a forgotten line shorten the retention](appended-line-cuts-retention.md) |
 | Lost data | [Acknowledged signals ended a workflow that continues after each](backlog-ends-endless-run.md) |
 | Lost data | [Damage to one backup spoiled those built on it](backups-share-damage.md) |

@@ -25,8 +25,9 @@ function showsFields(schema: Schema<unknown>): boolean {
 function readingOf(schema: Schema<unknown>, value: unknown): unknown {
   try {
     const result = schema["~standard"].validate(value);
-    if (result instanceof Promise) result.catch(() => undefined);
-    return "value" in result && !result.issues ? result.value : undefined;
+    if (!(result instanceof Promise)) return result.issues ? undefined : result.value;
+    result.catch(() => undefined);
+    return undefined;
   } catch {
     return undefined;
   }

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""K11. Build 2 fills `note` in a row. A TypeScript worker of build 1 writes the row anew from the fields that it knows. The control's row has a schema.
+"""K11. Build 2 fills `note` in a row. A TypeScript worker of build 1 writes the row anew from the fields that it knows. That row has no schema in build 1, but does in the control.
 
-With --on-purpose, the same programs start in the same order, but build 1 is the next deploy, whose author wants the note gone.
+With --on-purpose, the row says that it is unchecked, and build 1 is the next deploy, whose author wants the note gone.
 """
 import sys
 
@@ -11,7 +11,7 @@ import worker_lab as lab
 CODE = """
 const shop = service("shop");
 const Order = z.object({ count: z.number(), ...(BUILD === "2" && { note: z.string().optional() }) });
-const order = CONTROL ? shop.value("order", Order) : shop.value("order");
+const order = CONTROL ? shop.value("order", Order) : shop.value("order", UNTYPED);
 const fill = shop.handler("fill", (state) => { state.set(order, { count: 1, ...(BUILD === "2" && { note: "gift" }) }); });
 const add = shop.handler("add", async (state) => {
   const { count, note } = await state.get(order);
@@ -21,7 +21,7 @@ const get = shop.handler("get", (state) => state.get(order));
 for (const [name, step] of Object.entries({ write: fill, more: add, read: get }))
   shop.workflow(name, { expose: true }, (flow) => flow.call(step, { key: "k" }));
 await serve(shop);
-"""
+""".replace("UNTYPED", "{ unchecked: true }" if "--on-purpose" in sys.argv else 'BUILD === "2" ? Order : undefined')
 
 
 def case(it):

@@ -1,8 +1,12 @@
 """An older worker erases a confirmed `None` in a newer field, which then reads as that field's default.
 
-The field is `monthly_fee: int | None = 5`, and a run waives the fee. The control waives it with 0.
+The field is `monthly_fee: int | None = 5`, and a run waives the fee. Such a build must be refused, and one with the default
+`None` must keep the waiver. The control waives it with 0.
 """
 
+import os
+import subprocess
+import sys
 from dataclasses import dataclass
 
 import lab
@@ -15,7 +19,7 @@ WAIVED = 0 if lab.CONTROL else None
 class Account:
     balance: int = 0
     if not lab.flag("old-build"):
-        monthly_fee: int | None = 5
+        monthly_fee: int | None = 5 if lab.flag("five") else None
 
 
 bank = Service("bank", shards=1)
@@ -43,6 +47,9 @@ async def order(flow: Flow) -> None:
 
 
 def case(it):
+    said = subprocess.run([sys.executable, __file__, "--worker", "--five"], env={**os.environ, "TIDEWATER_CLUSTER": str(it.folder)}, capture_output=True, text=True, timeout=90).stderr
+    if "`Account.monthly_fee` may be None" not in said:
+        return False, "a refusal of the default 5", said
     it.client.run(order, id="waive")
     assert it.client.query(look, key="ada") == Account(0, WAIVED)
     it.restart_worker("--old-build")

@@ -1,6 +1,7 @@
 """What 6fd6bd7e accepted can never be read again, if it lacks a field whose `default_factory` is random or a clock.
 
-By default it is a row from before the field was added. With --signal it is an acknowledged signal that is still unread.
+By default it is a row from before the field was added: its step must wait, say why, and go on once the default is constant.
+With --signal it is an acknowledged signal that is still unread.
 With --schedule it is a schedule's input. The control's default is constant.
 """
 
@@ -16,7 +17,7 @@ from tidewater import Flow, Service, Signal, State
 class Account:
     balance: int
     if not lab.flag("first-build"):
-        touched_at: float = field(default_factory=float if lab.CONTROL else time.time)
+        touched_at: float = field(default_factory=float if lab.CONTROL or lab.flag("constant") else time.time)
 
 
 bank = Service("bank", shards=1)
@@ -75,7 +76,9 @@ def case(it):
         assert it.client.run(deposit, "a", id="a2") == 200
         it.restart_worker()
         it.client.start(deposit, "b", id="b2")
-        status = it.settle(deposit, "b2", 10)
+        lab.until(lambda: lab.CONTROL or "`touched_at` is missing" in it.http.get("/v1/runs").text, "the reason", 90)
+        it.restart_worker("--constant")
+        status = it.settle(deposit, "b2", 90)
     return status.output == 200, "200, as with 6fd6bd7e's SDK", status
 
 

@@ -1,12 +1,12 @@
 """A TypeScript handler begins to read a row, replaces or removes it, and returns what it has read.
 
-The row is older than a field with a random default. The write must stand. The control awaits the read first.
+The row is older than a field with a default. The write must stand. The control awaits the read first.
 """
 
 import lab
 
 CODE = """
-const Voucher = z.object({ worth: z.int(), ...(process.env.NEW && { code: z.string().default(() => crypto.randomUUID()) }) });
+const Voucher = z.object({ worth: z.int(), ...(process.env.NEW && { code: z.string().default("none") }) });
 const vouchers = shop.table("vouchers", Voucher);
 const names = ["spent", "removed"];
 const issue = shop.handler("issue", (state) => names.forEach((name) => state.set(vouchers.at(name), { worth: 100 })));

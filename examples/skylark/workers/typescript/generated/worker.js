@@ -6,65 +6,67 @@ import { parseArgs } from "node:util";
 // ../../../../sdks/typescript/src/calls.ts
 import { AsyncResource } from "node:async_hooks";
 
-// ../../../../sdks/typescript/src/gaps.ts
-import { isDeepStrictEqual } from "node:util";
-import { deserialize, serialize } from "node:v8";
-function isPlain(value) {
-  if (typeof value !== "object" || value === null) return false;
-  return Array.isArray(value) || Object.getPrototypeOf(value) === Object.prototype;
-}
-function shallowCopy(value) {
-  return Array.isArray(value) ? [...value] : { ...value };
-}
-function gapsIn(before, after) {
-  if (before === after || after === void 0 || after === null) return [];
-  if (before === void 0 || before === null) return [[]];
-  if (typeof before !== "object" || typeof after !== "object") return [];
-  return Object.entries(after).flatMap(
-    ([key, item]) => gapsIn(before[key], item).map((path) => [key, ...path])
-  );
-}
-function partAt(value, path) {
-  return path.reduce((part, key) => Reflect.get(Object(part), key), value);
-}
-function withParts(value, paths, partFor, copyOf = (it) => isPlain(it) ? shallowCopy(it) : void 0, depth = 0) {
-  const own = paths.find((path) => path.length === depth);
-  if (own) return partFor(own);
-  const made = paths.length ? copyOf(value) : void 0;
-  if (!made) return value;
-  const groups = new Map(paths.map((path) => [path[depth] ?? "", []]));
-  for (const path of paths) groups.get(path[depth] ?? "")?.push(path);
-  for (const [key, inner] of groups) {
-    Reflect.set(made, key, withParts(Reflect.get(made, key), inner, partFor, copyOf, depth + 1));
+// ../../../../sdks/typescript/src/failure.ts
+import { inspect } from "node:util";
+var Failure = class extends Error {
+  name = "Failure";
+  kind;
+  keepWrites;
+  newKey;
+  /** Whether some of the work may have been done all the same. */
+  inDoubt = false;
+  constructor(reason, options2 = {}) {
+    super(reason, options2);
+    this.kind = options2.retryable ? "retryable" : "terminal";
+    this.keepWrites = options2.keepWrites ?? false;
+    this.newKey = options2.newKey ?? false;
   }
-  return Object.isFrozen(value) ? Object.freeze(made) : made;
+  get reason() {
+    return this.message;
+  }
+};
+var Cancelled = class extends Failure {
+  name = "Cancelled";
+};
+var TimedOut = class extends Failure {
+  name = "TimedOut";
+};
+var Abandoned = class extends Error {
+  name = "Abandoned";
+};
+function shorten(reason) {
+  return reason.slice(0, 4096).toWellFormed();
 }
-function canBeKept(part) {
+function defect(reason) {
+  return { kind: "defect", reason: shorten(reason) };
+}
+function fromWire({ kind, reason, in_doubt: inDoubt = false }) {
+  return Object.assign(new (kind === "cancelled" ? Cancelled : Failure)(reason), { kind, inDoubt });
+}
+function toWire(failure) {
+  const wire = { kind: failure.kind, reason: shorten(failure.reason) };
+  if (failure.inDoubt) wire.in_doubt = true;
+  if (failure.keepWrites) wire.keep_writes = true;
+  if (failure.newKey) wire.new_key = true;
+  return wire;
+}
+function failureIn(error) {
+  if (error instanceof AggregateError) {
+    const failures = error.errors.map(failureIn);
+    return failures.includes(void 0) ? void 0 : failures[0];
+  }
+  return error instanceof Failure ? error : void 0;
+}
+function messageOf(error) {
+  return error instanceof Error ? error.message : inspect(error);
+}
+function report(logger, name, error) {
   try {
-    return isDeepStrictEqual(deserialize(serialize(part)), part);
+    logger.error(`\`${name}\` threw ${inspect(error)}`);
+    return shorten(`\`${name}\` threw ${error instanceof Error ? `${error.name}: ` : ""}${messageOf(error)}`);
   } catch {
-    return false;
+    return `\`${name}\` threw something that cannot be shown`;
   }
-}
-function withDatesAsText(value) {
-  if (value instanceof Date) return value.toJSON();
-  const fields = isPlain(value) ? Object.keys(value).map((key) => [key]) : [];
-  return withParts(value, fields, (path) => withDatesAsText(partAt(value, path)));
-}
-function deepCopy(value, copies = /* @__PURE__ */ new Map()) {
-  if (!isPlain(value)) return value;
-  if (copies.has(value)) return copies.get(value);
-  const made = shallowCopy(value);
-  copies.set(value, made);
-  for (const [key, item] of Object.entries(made)) Reflect.set(made, key, deepCopy(item, copies));
-  return Object.isFrozen(value) ? Object.freeze(made) : made;
-}
-function unshared(value, reading, readAgain) {
-  const objects = gapsIn(value, reading).filter((path) => isPlain(partAt(reading, path)));
-  if (!objects.length) return reading;
-  const again = readAgain();
-  const defaults = objects.filter((path) => partAt(reading, path) !== partAt(again, path));
-  return withParts(reading, defaults, (path) => deepCopy(partAt(reading, path)));
 }
 
 // ../../../../sdks/typescript/src/json.ts
@@ -212,6 +214,23 @@ function copyObject(object, nothing, depth) {
   return made;
 }
 
+// ../../../../sdks/typescript/src/rest.ts
+var waiting = [];
+function atRest(callback) {
+  if (waiting.push(callback) > 1) return;
+  queueMicrotask(() => {
+    const callbacks = waiting;
+    waiting = [];
+    process.nextTick(() => {
+      for (const callback2 of callbacks) callback2();
+    });
+  });
+}
+var queueNatively = queueMicrotask;
+function afterTurns(turns, callback) {
+  queueNatively(turns === 0 ? callback : afterTurns.bind(void 0, turns - 1, callback));
+}
+
 // ../../../../sdks/typescript/src/schema.ts
 import { isDeepStrictEqual as isDeepStrictEqual3 } from "node:util";
 
@@ -301,6 +320,67 @@ function removeComputedDefaults(schema) {
   }
 }
 
+// ../../../../sdks/typescript/src/gaps.ts
+import { isDeepStrictEqual } from "node:util";
+import { deserialize, serialize } from "node:v8";
+function isPlain(value) {
+  if (typeof value !== "object" || value === null) return false;
+  return Array.isArray(value) || Object.getPrototypeOf(value) === Object.prototype;
+}
+function shallowCopy(value) {
+  return Array.isArray(value) ? [...value] : { ...value };
+}
+function gapsIn(before, after) {
+  if (before === after || after === void 0 || after === null) return [];
+  if (before === void 0 || before === null) return [[]];
+  if (typeof before !== "object" || typeof after !== "object") return [];
+  return Object.entries(after).flatMap(
+    ([key, item]) => gapsIn(before[key], item).map((path) => [key, ...path])
+  );
+}
+function partAt(value, path) {
+  return path.reduce((part, key) => Reflect.get(Object(part), key), value);
+}
+function withParts(value, paths, partFor, copyOf = (it) => isPlain(it) ? shallowCopy(it) : void 0, depth = 0) {
+  const own = paths.find((path) => path.length === depth);
+  if (own) return partFor(own);
+  const made = paths.length ? copyOf(value) : void 0;
+  if (!made) return value;
+  const groups = new Map(paths.map((path) => [path[depth] ?? "", []]));
+  for (const path of paths) groups.get(path[depth] ?? "")?.push(path);
+  for (const [key, inner] of groups) {
+    Reflect.set(made, key, withParts(Reflect.get(made, key), inner, partFor, copyOf, depth + 1));
+  }
+  return Object.isFrozen(value) ? Object.freeze(made) : made;
+}
+function canBeKept(part) {
+  try {
+    return isDeepStrictEqual(deserialize(serialize(part)), part);
+  } catch {
+    return false;
+  }
+}
+function withDatesAsText(value) {
+  if (value instanceof Date) return value.toJSON();
+  const fields = isPlain(value) ? Object.keys(value).map((key) => [key]) : [];
+  return withParts(value, fields, (path) => withDatesAsText(partAt(value, path)));
+}
+function deepCopy(value, copies = /* @__PURE__ */ new Map()) {
+  if (!isPlain(value)) return value;
+  if (copies.has(value)) return copies.get(value);
+  const made = shallowCopy(value);
+  copies.set(value, made);
+  for (const [key, item] of Object.entries(made)) Reflect.set(made, key, deepCopy(item, copies));
+  return Object.isFrozen(value) ? Object.freeze(made) : made;
+}
+function unshared(value, reading, readAgain) {
+  const objects = gapsIn(value, reading).filter((path) => isPlain(partAt(reading, path)));
+  if (!objects.length) return reading;
+  const again = readAgain();
+  const defaults = objects.filter((path) => partAt(reading, path) !== partAt(again, path));
+  return withParts(reading, defaults, (path) => deepCopy(partAt(reading, path)));
+}
+
 // ../../../../sdks/typescript/src/instances.ts
 import { isDeepStrictEqual as isDeepStrictEqual2 } from "node:util";
 var HIDDEN_STATE = /#[\w$]|(?<!Object\.assign)\(\s*this\s*,|\[native code\]/;
@@ -345,6 +425,41 @@ function isAlike(one, other, seen = /* @__PURE__ */ new Set()) {
   if (seen.has(one)) return true;
   seen.add(one);
   return Object.entries(one).every(([key, field]) => isAlike(field, Reflect.get(other, key), seen));
+}
+
+// ../../../../sdks/typescript/src/null-defaults.ts
+var NULL_DEFAULT_RULE = "may be null, so its default must be null: a build that lacks the field leaves a null out. Keep the default or the null, but not both";
+function showsFields(schema) {
+  return schema["~standard"].vendor === "zod" && Boolean(schema["~standard"].jsonSchema);
+}
+function readingOf(schema, value) {
+  try {
+    const result = schema["~standard"].validate(value);
+    if (!(result instanceof Promise)) return result.issues ? void 0 : result.value;
+    result.catch(() => void 0);
+    return void 0;
+  } catch {
+    return void 0;
+  }
+}
+function checkNullDefaults(owner, schema) {
+  if (!schema || !showsFields(schema)) return;
+  const fields = [];
+  const override = ({ zodSchema }) => fields.push(...Object.entries(zodSchema._zod.def.shape ?? {}));
+  try {
+    const libraryOptions = { unrepresentable: "any", override };
+    schema["~standard"].jsonSchema?.input({ target: "draft-2020-12", libraryOptions });
+  } catch {
+  }
+  const [name] = fields.find(([, it]) => readingOf(it, null) === null && (readingOf(it, void 0) ?? null) !== null) ?? [];
+  if (name !== void 0) throw new TypeError(`\`${name}\`, a field in \`${owner}\`, ${NULL_DEFAULT_RULE}`);
+}
+function nullableGap(schema, value, reading) {
+  if (showsFields(schema)) return void 0;
+  const gaps = gapsIn(value, reading).filter((path) => path.length && partAt(value, path) === void 0);
+  const distinct = new Map(gaps.map((path) => [path.join(".").replaceAll(/\d+\./g, ""), path]));
+  const withNull = (path) => withParts(value, [path], () => null);
+  return [...distinct.values()].find((path) => partAt(readingOf(schema, withNull(path)), path) === null);
 }
 
 // ../../../../sdks/typescript/src/schema.ts
@@ -401,7 +516,10 @@ function validate(schema, value) {
 }
 function read(schema, value) {
   const result = validate(schema, value);
-  if (schema) compare(value, result, "", retiredFields.get(schema), false);
+  if (!schema) return result;
+  compare(value, result, "", retiredFields.get(schema), false);
+  const gap = nullableGap(schema, value, result);
+  if (gap) throw located(new LossyValue(`the field ${NULL_DEFAULT_RULE}`), gap);
   return result;
 }
 function write(schema, value) {
@@ -415,9 +533,9 @@ function write(schema, value) {
     return checked(written2);
   } catch (error) {
     const missed = Array.from(attempt(schema, written2).issues ?? [], pathOf).filter((it) => isUndefinedAt(value, it));
-    const withNulls2 = withParts(written2, missed, () => null);
-    if (!missed.length || attempt(schema, withNulls2).issues) throw error;
-    return checked(withNulls2);
+    const withNulls = withParts(written2, missed, () => null);
+    if (!missed.length || attempt(schema, withNulls).issues) throw error;
+    return checked(withNulls);
   }
 }
 function isUndefinedAt(value, path) {
@@ -463,13 +581,6 @@ function stabilized(schema, value, reading) {
   const kept = changing.filter((path) => isKeptBy(partReading, path));
   return kept.length ? fill(kept)[0] : value;
 }
-function stabilizedRow(schema, row, reading) {
-  const filled = stabilized(schema, row, reading);
-  if (!schema || filled === row) return row;
-  const other = readingAtAnotherTime(schema, filled);
-  const isKept = gapsIn(row, filled).every((path) => isDeepStrictEqual3(partAt(reading, path), partAt(other, path)));
-  return isKept ? filled : row;
-}
 function keptChanges(schema, value, reading) {
   const second = schema ? secondReading(schema, value, reading) : reading;
   if (second === reading) return [];
@@ -488,7 +599,7 @@ function readStable(schema, value, { fillsTimes = false } = {}) {
     return !isAlike(part, partAt(second, path)) && !(fillsTimes && isTime(part));
   });
   if (readAlikeAtOnce(schema, value, withParts(value, names, () => [[true]]))) return first;
-  throw new LossyValue("a field is missing whose default would differ at each reading, so its sender must fill it in");
+  throw located(new LossyValue("it is missing, and its default would differ at each reading"), names[0] ?? []);
 }
 function readAlikeAtOnce(schema, one, other) {
   try {
@@ -538,6 +649,9 @@ function removeUnstableDefaults(one, other) {
   }
   for (const [key, part] of Object.entries(one)) removeUnstableDefaults(part, Reflect.get(other, key));
 }
+function bareDescription(schema) {
+  return unlessItThrows(() => schema["~standard"].jsonSchema?.input(DESCRIBING));
+}
 function describe(schema) {
   try {
     const described = (options2 = DESCRIBING) => schema?.["~standard"].jsonSchema?.input(options2) ?? {};
@@ -552,303 +666,6 @@ function describe(schema) {
   } catch {
     return {};
   }
-}
-
-// ../../../../sdks/typescript/src/unknown-nulls.ts
-import { isDeepStrictEqual as isDeepStrictEqual4 } from "node:util";
-function isObject(value) {
-  return typeof value === "object" && value !== null && value !== UNDEFINED && !Array.isArray(value);
-}
-function hasNullField(value) {
-  if (Array.isArray(value)) return value.some(hasNullField);
-  return isObject(value) && Object.values(value).some((item) => item === null || hasNullField(item));
-}
-function unknownNulls(stored, known) {
-  return Object.keys(stored).filter((key) => stored[key] === null && !Object.hasOwn(known, key));
-}
-function shapesIn(stored, known, path) {
-  if (Array.isArray(stored) && Array.isArray(known)) return known.flatMap((it, at) => shapesIn(stored[at], it, path));
-  if (!isObject(stored) || !isObject(known)) return [];
-  const fields = Object.keys(known);
-  const inner = fields.flatMap((key) => shapesIn(stored[key], known[key], `${path}.${key}`));
-  return [{ path, fields, unknownNulls: unknownNulls(stored, known), object: stored }, ...inner];
-}
-function mayBecome(one, other) {
-  const [few, many] = one.fields.length < other.fields.length ? [one, other] : [other, one];
-  const isAlike2 = few.fields.every((key) => many.fields.includes(key));
-  return one.path === other.path || isAlike2 && !few.fields.length === !many.fields.length;
-}
-function textOf(value) {
-  if (Array.isArray(value)) return `[${value.map(textOf).join()}]`;
-  if (!isObject(value)) return stringify(value);
-  const fields = Object.entries(value).map(([key, item]) => `${stringify(key)}:${textOf(item)}`);
-  return `{${fields.sort().join()}}`;
-}
-function originsOf(stored, known, written2) {
-  const [before, after] = [known.map(textOf), written2.map(textOf)];
-  const places = new Map(before.map((text) => [text, []]));
-  before.forEach((text, place) => places.get(text)?.push(place));
-  const byValue = after.map((text) => places.get(text)?.shift());
-  if (written2.length !== known.length || !byValue.includes(void 0)) return byValue;
-  const changed = [...after.keys()].filter((place) => after[place] !== before[place]);
-  const displaced = new Set(changed.map((place) => before[place]));
-  const hasMoved = changed.some((place) => displaced.has(after[place]));
-  const nulls = changed.map((place) => {
-    const shapes = shapesIn(stored[place], known[place], "");
-    return stringify([...new Set(shapes.flatMap((it) => it.unknownNulls.map((key) => `${it.path}.${key}`)))].sort());
-  });
-  return hasMoved || new Set(nulls).size > 1 ? byValue : [...after.keys()];
-}
-var Rewrite = class {
-  constructor(traced = /* @__PURE__ */ new Set()) {
-    this.traced = traced;
-  }
-  traced;
-  #gone = [];
-  #new = [];
-  get unpaired() {
-    return this.#new.map((it) => it.object);
-  }
-  get doubtful() {
-    return this.#gone.filter((old) => old.unknownNulls.length && this.#new.some((it) => mayBecome(old, it)));
-  }
-  restore(stored, known, written2, path) {
-    if (isObject(stored) && isObject(known) && isObject(written2)) {
-      const restored = (key) => this.restore(stored[key], known[key], written2[key], `${path}.${key}`);
-      for (const key of Object.keys(known)) if (!Object.hasOwn(written2, key)) restored(key);
-      const own = Object.keys(written2).map((key) => [key, restored(key)]);
-      return Object.fromEntries([...unknownNulls(stored, known).map((key) => [key, null]), ...own]);
-    }
-    if (Array.isArray(stored) && Array.isArray(known) && Array.isArray(written2)) {
-      const origins = originsOf(stored, known, written2);
-      const kept = new Set(origins);
-      for (const place of known.keys()) if (!kept.has(place)) this.restore(stored[place], known[place], null, path);
-      return origins.map((origin = -1, place) => this.restore(stored[origin], known[origin], written2[place], path));
-    }
-    for (const shape of shapesIn(stored, known, path)) if (!this.traced.has(shape.object)) this.#gone.push(shape);
-    for (const shape of shapesIn(written2, written2, path)) if (!this.traced.has(shape.object)) this.#new.push(shape);
-    return written2;
-  }
-};
-function lacks(schema, whole, object, key) {
-  object[key] = 0;
-  try {
-    read(schema, copy(whole));
-    return false;
-  } catch (error) {
-    return error instanceof LossyValue;
-  } finally {
-    object[key] = null;
-  }
-}
-function knownOf(schema, stored) {
-  try {
-    return copy(withDatesAsText(validate(schema, copy(stored))), UNDEFINED);
-  } catch {
-    return void 0;
-  }
-}
-function readsAlike(schema, one, other) {
-  try {
-    return isDeepStrictEqual4(validate(schema, copy(one)), validate(schema, copy(other)));
-  } catch {
-    return false;
-  }
-}
-function unpairedObjects(schema, stored, written2) {
-  const rewrite = new Rewrite();
-  rewrite.restore(stored, stored && knownOf(schema, stored), written2, "");
-  return rewrite.unpaired;
-}
-function withUnknownNulls(schema, stored, written2, traced) {
-  if (!hasNullField(stored)) return written2;
-  const [known, rewrite] = [knownOf(schema, stored), new Rewrite(traced)];
-  if (known === void 0 || isDeepStrictEqual4(known, stored)) return written2;
-  const restored = rewrite.restore(stored, known, written2, "");
-  const holders = /* @__PURE__ */ new Map();
-  for (const { path, object, unknownNulls: unknownNulls2 } of rewrite.doubtful) {
-    for (const key of unknownNulls2) holders.set(`${path}.${key}`.slice(1), [object, key]);
-  }
-  for (const [name, [object, key]] of holders) {
-    if (!lacks(schema, stored, object, key)) continue;
-    throw new LossyValue(`the schema lacks \`${name}\`, which is null in a part that may have been moved`);
-  }
-  return readsAlike(schema, restored, written2) ? restored : written2;
-}
-
-// ../../../../sdks/typescript/src/copied-nulls.ts
-var MOST_TRIED_NULLS = 64;
-function objectsIn(value, written2, beside) {
-  const inner = (key, item, other) => objectsIn(Reflect.get(Object(value), key), item, other);
-  if (Array.isArray(written2) && Array.isArray(beside) && written2.length === beside.length) {
-    return written2.flatMap((item, place) => inner(place, item, beside[place]));
-  }
-  if (!isObject(written2) || !isObject(beside)) return [];
-  return [[value, written2, beside], ...Object.keys(written2).flatMap((key) => inner(key, written2[key], beside[key]))];
-}
-function withNulls(value, nulls) {
-  if (Array.isArray(value)) return value.map((item) => withNulls(item, nulls));
-  if (!isObject(value)) return value;
-  const own = Object.entries(value).map(([key, item]) => [key, withNulls(item, nulls)]);
-  return Object.fromEntries([...(nulls.get(value) ?? []).map((key) => [key, null]), ...own]);
-}
-function withoutUnknownNulls(schema, written2) {
-  if (!schema || !hasNullField(written2)) return written2;
-  const shorter = copy(written2, UNDEFINED);
-  for (const [, known, object] of objectsIn(null, knownOf(schema, written2), shorter)) {
-    for (const key of unknownNulls(object, known)) Reflect.deleteProperty(object, key);
-  }
-  return readsAlike(schema, shorter, written2) ? shorter : written2;
-}
-var Origins = class {
-  #byIdentity = /* @__PURE__ */ new Map();
-  #byValue = /* @__PURE__ */ new Map();
-  /** `strays` names the nulls that no build has. */
-  note(row, schema, whole, reading, strays = []) {
-    if (!hasNullField(whole)) return;
-    let objects;
-    try {
-      objects = objectsIn(reading, copy(withDatesAsText(reading), UNDEFINED), whole);
-    } catch {
-      return;
-    }
-    if (!objects.some(([, known, stored]) => unknownNulls(stored, known).length)) return;
-    const verdicts = /* @__PURE__ */ new Map();
-    for (const [part, known, stored] of objects) {
-      const isLacked = (key) => {
-        const kind = JSON.stringify([key, Object.keys(known)]);
-        if (!verdicts.has(kind)) verdicts.set(kind, lacks(schema, whole, stored, key));
-        return verdicts.get(kind) === true;
-      };
-      const nulls = unknownNulls(stored, known).filter((key) => !strays.includes(key));
-      const [origin, text] = [{ row, whole, stored, nulls, isLacked }, textOf(known)];
-      this.#byIdentity.set(part, origin);
-      if (!origin.nulls.length || !Object.keys(known).length) continue;
-      if (!this.#byValue.get(text)?.push(origin)) this.#byValue.set(text, [origin]);
-    }
-  }
-  /** `written` is the JSON of `value`. Throws `LossyValue` if there is no telling whether an object has such a null. */
-  restore(row, schema, stored, value, written2) {
-    if (!this.#byIdentity.size) return withUnknownNulls(schema, stored, written2);
-    const [nulls, own] = [/* @__PURE__ */ new Map(), /* @__PURE__ */ new Set()];
-    for (const [part, object] of objectsIn(value, written2, written2)) {
-      const origin = this.#byIdentity.get(part);
-      if (!origin) continue;
-      if (origin.whole === stored) own.add(object).add(origin.stored);
-      nulls.set(object, own.has(object) ? origin.nulls : origin.nulls.filter(origin.isLacked));
-    }
-    for (const object of unpairedObjects(schema, stored, written2)) {
-      const given = nulls.has(object) ? [] : this.#nullsOfEquals(row, object);
-      if (given.length) nulls.set(object, given);
-    }
-    const restored = withUnknownNulls(schema, stored, written2, /* @__PURE__ */ new Set([...own, ...nulls.keys()]));
-    for (const [, object, kept2] of objectsIn(null, written2, restored)) {
-      if (!own.has(object)) nulls.set(object, [...nulls.get(object) ?? [], ...unknownNulls(kept2, object)]);
-    }
-    const copied = withNulls(written2, nulls);
-    if (readsAlike(schema, copied, written2)) return copied;
-    const [names, kept] = [[...new Set([...nulls.values()].flat())], /* @__PURE__ */ new Set()];
-    const keeping = () => withNulls(written2, new Map(Array.from(nulls, ([object, keys]) => [object, keys.filter((it) => kept.has(it))])));
-    const misread = names.filter((key, place) => {
-      if (place >= MOST_TRIED_NULLS) return true;
-      kept.add(key);
-      return !readsAlike(schema, keeping(), written2) && kept.delete(key);
-    });
-    for (const [, object, other] of objectsIn(null, written2, restored)) {
-      if (unknownNulls(other, object).some((key) => misread.includes(key))) return restored;
-    }
-    return keeping();
-  }
-  #nullsOfEquals(row, written2) {
-    const equals = this.#byValue.get(textOf(written2))?.filter((it) => it.row !== row) ?? [];
-    for (const it of equals) {
-      const key = it.row && it.nulls.find(it.isLacked);
-      if (!key) continue;
-      throw new LossyValue(`the schema of \`${it.row}\` lacks \`${key}\`, which is null in what may have been copied`);
-    }
-    const given = equals.filter((it) => it.row === null).map((it) => it.nulls.filter(it.isLacked));
-    return given[0]?.filter((key) => given.every((it) => it.includes(key))) ?? [];
-  }
-};
-
-// ../../../../sdks/typescript/src/failure.ts
-import { inspect } from "node:util";
-var Failure = class extends Error {
-  name = "Failure";
-  kind;
-  keepWrites;
-  newKey;
-  /** Whether some of the work may have been done all the same. */
-  inDoubt = false;
-  constructor(reason, options2 = {}) {
-    super(reason, options2);
-    this.kind = options2.retryable ? "retryable" : "terminal";
-    this.keepWrites = options2.keepWrites ?? false;
-    this.newKey = options2.newKey ?? false;
-  }
-  get reason() {
-    return this.message;
-  }
-};
-var Cancelled = class extends Failure {
-  name = "Cancelled";
-};
-var TimedOut = class extends Failure {
-  name = "TimedOut";
-};
-var Abandoned = class extends Error {
-  name = "Abandoned";
-};
-function shorten(reason) {
-  return reason.slice(0, 4096).toWellFormed();
-}
-function defect(reason) {
-  return { kind: "defect", reason: shorten(reason) };
-}
-function fromWire({ kind, reason, in_doubt: inDoubt = false }) {
-  return Object.assign(new (kind === "cancelled" ? Cancelled : Failure)(reason), { kind, inDoubt });
-}
-function toWire(failure) {
-  const wire = { kind: failure.kind, reason: shorten(failure.reason) };
-  if (failure.inDoubt) wire.in_doubt = true;
-  if (failure.keepWrites) wire.keep_writes = true;
-  if (failure.newKey) wire.new_key = true;
-  return wire;
-}
-function failureIn(error) {
-  if (error instanceof AggregateError) {
-    const failures = error.errors.map(failureIn);
-    return failures.includes(void 0) ? void 0 : failures[0];
-  }
-  return error instanceof Failure ? error : void 0;
-}
-function messageOf(error) {
-  return error instanceof Error ? error.message : inspect(error);
-}
-function report(logger, name, error) {
-  try {
-    logger.error(`\`${name}\` threw ${inspect(error)}`);
-    return shorten(`\`${name}\` threw ${error instanceof Error ? `${error.name}: ` : ""}${messageOf(error)}`);
-  } catch {
-    return `\`${name}\` threw something that cannot be shown`;
-  }
-}
-
-// ../../../../sdks/typescript/src/rest.ts
-var waiting = [];
-function atRest(callback) {
-  if (waiting.push(callback) > 1) return;
-  queueMicrotask(() => {
-    const callbacks = waiting;
-    waiting = [];
-    process.nextTick(() => {
-      for (const callback2 of callbacks) callback2();
-    });
-  });
-}
-var queueNatively = queueMicrotask;
-function afterTurns(turns, callback) {
-  queueNatively(turns === 0 ? callback : afterTurns.bind(void 0, turns - 1, callback));
 }
 
 // ../../../../sdks/typescript/src/calls.ts
@@ -956,7 +773,7 @@ async function countWhile(wait, counts, name) {
   }
 }
 async function replyOf(definition, code, logger) {
-  const { name, answer, code: record } = definition;
+  const { name, answer } = definition;
   let value;
   try {
     value = await new AsyncResource("call").runInAsyncScope(code);
@@ -964,8 +781,7 @@ async function replyOf(definition, code, logger) {
     return error instanceof Failure ? ["failed", [], toWire(error)] : ["unclear", report(logger, name, error)];
   }
   try {
-    const written2 = write(answer, value);
-    return ["answer", record ? withoutUnknownNulls(answer, written2) : written2];
+    return ["answer", write(answer, value)];
   } catch (error) {
     return ["failed", [], defect(`cannot write the answer of \`${name}\`: ${messageOf(error)}`)];
   }
@@ -1019,6 +835,7 @@ function hostAndPort(address) {
 }
 
 // ../../../../sdks/typescript/src/signal-check.ts
+import { isDeepStrictEqual as isDeepStrictEqual4 } from "node:util";
 var SIGNAL_CHECK = "tidewater.check-signal";
 var JUDGED_BY_SCHEMA = ["null", "boolean", "integer", "number"];
 var SignalCheck = class {
@@ -1033,7 +850,7 @@ var SignalCheck = class {
   /** Says why the value cannot be read, unless it can or may be meant for another build. */
   answer([workflow, signal2, inForce, value]) {
     const [schema, description] = this.#signals.get(`${workflow}/${signal2}`) ?? [];
-    if (!schema || textOf(copy(description)) !== textOf(inForce)) return null;
+    if (!schema || !isDeepStrictEqual4(copy(description), copy(inForce))) return null;
     try {
       read(schema, value);
       return null;
@@ -1090,11 +907,23 @@ function checkResult(name, schema) {
     throw new TypeError(`the result of \`${name}\` has a ${type}, which JSON cannot hold. Use a string or an array`);
 }
 
+// ../../../../sdks/typescript/src/untyped-rows.ts
+var ADVICE = "Give it a schema with fields, or `{ unchecked: true }` if the code keeps the fields that it does not know";
+var CONSTRAINTS = ["type", "enum", "const", "anyOf", "oneOf", "allOf", "$ref"];
+function declaresNoFields(description) {
+  if (typeof description !== "object" || description === null) return description === true;
+  if ("properties" in description) return false;
+  if (!CONSTRAINTS.some((it) => it in description)) return true;
+  const { items, additionalProperties, anyOf, prefixItems } = description;
+  return [items, additionalProperties, anyOf, prefixItems].flat().some(declaresNoFields);
+}
+function hasObject(value) {
+  return Array.isArray(value) ? value.some(hasObject) : typeof value === "object" && value !== null && value !== UNDEFINED;
+}
+
 // ../../../../sdks/typescript/src/state.ts
 var LARGEST_AMOUNT = 2n ** 63n - 1n;
 var LARGEST_ITEM = 2 ** 32 - 1;
-var MOST_BYTES_WITH_DEFAULTS = 512 << 10;
-var BYTES_PER_ROW = 128;
 var Part = class {
   constructor(service2, name, row) {
     this.service = service2;
@@ -1113,11 +942,13 @@ var Part = class {
   }
 };
 var Row = class extends Part {
-  constructor(service2, name, row, schema) {
+  constructor(service2, name, row, schema, takesObjects) {
     super(service2, name, row);
     this.schema = schema;
+    this.takesObjects = takesObjects;
   }
   schema;
+  takesObjects;
 };
 var Counter = class _Counter extends Part {
   kind = "counter";
@@ -1180,9 +1011,6 @@ var State = class {
   #send;
   #read;
   #written;
-  /** The rows for which a default was read that differs each time, with that default. */
-  #filled;
-  #origins;
   #changes;
   #answers;
   #lastAnswer;
@@ -1226,14 +1054,7 @@ var State = class {
         (this.#read ??= /* @__PURE__ */ new Map()).set(own.id, found);
       }
       if (!found.length) return void 0;
-      const isOutdated = (this.#written?.get(own.id) ?? found) !== found;
-      const stored = copy(isOutdated ? found[0] : this.#filled?.get(own.id)?.value ?? found[0]);
-      const reading = this.#decode("a row", own.name, row.schema, stored, true);
-      if (row.schema) (this.#origins ??= new Origins()).note(own.id, row.schema, found[0], reading);
-      if (isOutdated) return reading;
-      const filled = stabilizedRow(row.schema, stored, reading);
-      if (filled !== stored) (this.#filled ??= /* @__PURE__ */ new Map()).set(own.id, { part: own, value: copy(filled, UNDEFINED) });
-      return reading;
+      return this.#decode("a row", own.name, row.schema, copy(found[0]), true);
     });
   }
   /** Writes a copy of the value. `undefined` removes the row, and so is what `get` then gives. */
@@ -1243,21 +1064,18 @@ var State = class {
       return;
     }
     const own = this.#own(row);
-    let written2 = write(row.schema, value);
-    const found = this.#written?.get(own.id) ?? this.#read?.get(own.id);
-    try {
-      if (row.schema)
-        written2 = (this.#origins ??= new Origins()).restore(own.id, row.schema, found?.[0], value, written2);
-    } catch (error) {
-      this.verdict ??= ["unfit", shorten(`cannot rewrite a row of \`${own.name}\`: ${messageOf(error)}`)];
-      throw error;
+    const written2 = write(row.schema, value);
+    if (hasObject(written2) && !row.takesObjects()) {
+      const why = `\`${own.name}\` declares no fields, and cannot hold an object. ${ADVICE}`;
+      this.verdict ??= ["unfit", why];
+      throw new BadValue(why);
     }
-    this.#write(own, written2);
+    (this.#written ??= /* @__PURE__ */ new Map()).set(own.id, [written2]);
+    this.uses.push(["set", own.name, own.row, written2]);
   }
   /** Removes a row, if there is one. */
   delete(row) {
     const own = this.#own(row);
-    this.#filled?.delete(own.id);
     (this.#written ??= /* @__PURE__ */ new Map()).set(own.id, []);
     this.uses.push(["delete", own.name, own.row]);
   }
@@ -1331,26 +1149,15 @@ var State = class {
   }
   /** @internal */
   decode(what, owner, schema, value) {
-    const reading = this.#decode(what, owner, schema, value, false);
-    if (schema) (this.#origins ??= new Origins()).note(null, schema, value, reading, this.#hints.strayNulls);
-    return reading;
+    return this.#decode(what, owner, schema, value, false);
   }
   #decode(what, owner, schema, value, isStored) {
     try {
-      return read(schema, value);
+      return isStored ? readStable(schema, value) : read(schema, value);
     } catch (error) {
       const why = shorten(`cannot read ${what} of \`${owner}\`: ${messageOf(error)}`);
       this.verdict ??= isStored || error instanceof LossyValue ? ["unfit", why] : ["failed", defect(why)];
       throw error;
-    }
-  }
-  /** @internal Writes the defaults that the code has read, so that the next step reads the same. */
-  storeDefaults(outcome) {
-    if (!this.#filled || this.stepId === null) return;
-    let room = MOST_BYTES_WITH_DEFAULTS - Buffer.byteLength(stringify([outcome, ...this.#written ?? []]));
-    for (const { part, value } of this.#filled.values()) {
-      room -= Buffer.byteLength(stringify([this.#key, part.id, value])) + BYTES_PER_ROW;
-      if (room >= 0) this.#write(part, value);
     }
   }
   /** @internal The last read that the node has yet to answer. */
@@ -1382,11 +1189,6 @@ var State = class {
     this.#changes?.forEach((change, name) => {
       if (Object.hasOwn(counters, name)) counters[name] = add(counters[name] ?? 0, change);
     });
-  }
-  #write(row, value) {
-    this.#filled?.delete(row.id);
-    (this.#written ??= /* @__PURE__ */ new Map()).set(row.id, [value]);
-    this.uses.push(["set", row.name, row.row, value]);
   }
   #counted(read2) {
     return new Watched(read2(), this);
@@ -1470,6 +1272,8 @@ var Service = class {
   #names;
   #shards;
   #state = /* @__PURE__ */ new Set();
+  /** What is checked once all is declared. */
+  #checks = [];
   #limits = /* @__PURE__ */ new Map();
   #signalCheck = new SignalCheck();
   constructor(name, shards) {
@@ -1477,14 +1281,12 @@ var Service = class {
     this.#shards = positive("shards", shards);
     this.name = name;
   }
-  /** One row for each key. */
-  value(name, schema) {
-    return new Row(this.name, this.#claim(name), null, schema);
+  value(name, second, third) {
+    return this.#rows(name, second, third)(null);
   }
-  /** Any number of named rows for each key. */
-  table(name, schema) {
-    this.#claim(name);
-    return { at: (row) => new Row(this.name, name, checkedText(row), schema) };
+  table(name, second, third) {
+    const rowAt = this.#rows(name, second, third);
+    return { at: (row) => rowAt(checkedText(row)) };
   }
   /** A stock of things that are all alike, for each key. */
   counter(name) {
@@ -1520,6 +1322,7 @@ var Service = class {
     checkOptions(name, options2, ["input", "output", "limit", "expose", "signals", "views"]);
     const code = checkedCode(name, third ?? second, 2);
     const workflow = { ...this.#names.workflow(name, options2), takesNoInput: code.length < 2 && !options2.input };
+    for (const it of options2.signals ?? []) checkNullDefaults(it.name, it.schema);
     const signals = Object.fromEntries((options2.signals ?? []).map((it) => [it.name, describe(it.schema)]));
     const views = options2.views?.map((it) => [it.name, describe(it.schema)]);
     const settings = { exposed: Boolean(options2.expose), signals, ...views && { views: Object.fromEntries(views) } };
@@ -1548,6 +1351,10 @@ var Service = class {
   }
   /** @internal */
   describe() {
+    for (const check of this.#checks) check();
+    for (const { name, input, output, answer, code } of this.definitions.values()) {
+      for (const schema of [input, output, code ? void 0 : answer]) checkNullDefaults(name, schema);
+    }
     const section = (sought) => Object.fromEntries(
       [...this.definitions.values()].filter((it) => it.section === sought).map((it) => [
         it.name.slice(this.name.length + 1),
@@ -1588,6 +1395,19 @@ var Service = class {
     const name = fullName.slice(this.name.length + 1);
     if (this.definitions.has(fullName) || this.#limits.has(name)) throw new Error(`\`${fullName}\` is declared twice`);
     if (limit !== void 0) this.#limits.set(name, describeLimit(limit));
+  }
+  #rows(name, second = {}, third = {}) {
+    const [schema, options2] = "~standard" in second ? [second, third] : [void 0, { ...second, ...third }];
+    checkOptions(this.#claim(name), options2, ["unchecked"]);
+    const description = () => schema ? bareDescription(schema) : {};
+    let known;
+    const takesObjects = () => known ??= Boolean(options2.unchecked) || !declaresNoFields(description());
+    this.#checks.push(() => {
+      checkNullDefaults(name, schema);
+      if (!takesObjects() && Reflect.get(description() ?? {}, "type") === "object")
+        throw new TypeError(`\`${name}\` declares no fields, and cannot hold an object. ${ADVICE}`);
+    });
+    return (row) => new Row(this.name, name, row, schema, takesObjects);
   }
   #claim(name) {
     if (this.#state.has(checkedName(name))) throw new Error(`\`${this.name}\` already has state named \`${name}\``);
@@ -2951,11 +2771,7 @@ var Line = class {
   constructor(connection, key, hints, steps) {
     this.#connection = connection;
     this.#key = key;
-    this.#hints = {
-      sent: hints,
-      left: void 0,
-      strayNulls: hints.rows?.[".stray-nulls"]?.[0]
-    };
+    this.#hints = { sent: hints, left: void 0 };
     this.#steps = steps;
   }
   hear(id, value) {
@@ -3004,7 +2820,6 @@ var Line = class {
         reply = ["failed", defect(`\`${name}\` did not await one of its reads or takes of the state`)];
       }
       const [kind, outcome] = reply = state.verdict ?? reply;
-      if (hasWrites) state.storeDefaults(outcome);
       state.close(false);
       this.#running = void 0;
       if (this.#steps.length) state.leave(reply[0] === "failed" ? reply[1].keep_writes === true : kind === "done");
@@ -3032,7 +2847,7 @@ var SILENT_SECONDS = 10;
 function expect(isWellFormed, what) {
   if (!isWellFormed) throw new TypeError(`${JSON.stringify(what)} is not a message of this form, here`);
 }
-function isObject2(value) {
+function isObject(value) {
   return typeof value === "object" && value !== null && !Array.isArray(value);
 }
 function isStep(step) {
@@ -3159,11 +2974,11 @@ var Connection = class {
     if (kind === "ping" && first !== void 0) {
       this.send(0, ["pong", first]);
     } else if (kind === "line") {
-      expect(this.isWelcome && isObject2(second) && Array.isArray(third) && third.every(isStep), kind);
+      expect(this.isWelcome && isObject(second) && Array.isArray(third) && third.every(isStep), kind);
       const steps = third.filter(([id]) => this.#admit(id));
       this.#runLine(first, second, steps);
     } else if (kind === "welcome") {
-      expect(!this.isWelcome && isObject2(first) && VERSIONS.includes(first.version), kind);
+      expect(!this.isWelcome && isObject(first) && VERSIONS.includes(first.version), kind);
       this.isWelcome = true;
       this.send(0, ["manifest", this.#owner.manifest]);
     } else if (kind === "endpoints") {
@@ -3219,7 +3034,7 @@ var Connection = class {
     const [kind, name] = message;
     if (kind === "step") {
       const [, , key, step, hints, ...values2] = message;
-      expect(typeof name === "string" && isObject2(hints) && message.length >= 6 && message.length <= 7, kind);
+      expect(typeof name === "string" && isObject(hints) && message.length >= 6 && message.length <= 7, kind);
       this.#runLine(key, hints, [[id, name, step, ...values2]]);
     } else if (kind === "activate") {
       expect(isActivation(name), kind);
@@ -3608,7 +3423,7 @@ function recordName(state, checkout = "") {
 
 // src/cart.ts
 var cart = service("cart");
-var records = cart.table("records");
+var records = cart.table("records", { unchecked: true });
 cart.handler("record", (state, checkout) => {
   state.set(records.at(recordName(state, checkout.id)), { traveler: checkout.order.traveler });
   return checkout;
@@ -3616,7 +3431,7 @@ cart.handler("record", (state, checkout) => {
 
 // src/confirmation.ts
 var confirmation = service("confirmation");
-var records2 = confirmation.table("records");
+var records2 = confirmation.table("records", { unchecked: true });
 confirmation.handler("confirm", (state, { seats, amount }) => {
   const code = bookingCode(state);
   state.set(records2.at(recordName(state)), { booking: code });
@@ -3806,7 +3621,7 @@ function toJson({ amount, ...rest }) {
 var OPENING_BALANCE = 1e3;
 var loyalty = service("loyalty");
 var spent = loyalty.counter("spent");
-var records3 = loyalty.table("records");
+var records3 = loyalty.table("records", { unchecked: true });
 loyalty.handler("spend", async (state, trip) => {
   const { traveler, points } = trip;
   if (points > 0) {
@@ -3829,7 +3644,7 @@ loyalty.handler("balance", { query: true }, async (state) => OPENING_BALANCE - N
 // src/payment.ts
 function paymentThrough(gateway2) {
   const payment = service("payment");
-  const records4 = payment.table("records");
+  const records4 = payment.table("records", { unchecked: true });
   payment.atMostOnce("charge", {
     smallResults: true,
     call: async (charge, call) => ({ ToCharge: await gateway2.charge(charge, call) }),
@@ -3853,10 +3668,10 @@ function paymentThrough(gateway2) {
 
 // src/rentals.ts
 function declareStock(owner, refusals) {
-  const stock = owner.value("stock");
+  const stock = owner.value("stock", { unchecked: true });
   const held = owner.counter("held");
-  const records4 = owner.table("records");
-  const turns = owner.value("turns");
+  const records4 = owner.table("records", { unchecked: true });
+  const turns = owner.value("turns", { unchecked: true });
   owner.handler("take-turn", async (state) => {
     const { given = 0, used = 0 } = await state.get(turns) ?? {};
     state.set(turns, { given: given + 1, used });

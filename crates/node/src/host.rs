@@ -38,6 +38,7 @@ use crate::{
         cores::{self, Cores},
         mailbox::Mailboxes,
         poller::{self, Poller},
+        sending::Sending,
         shards::Wiring,
     },
     watchdog::{self, NewPosts, Note, Restart},
@@ -286,7 +287,7 @@ impl Host {
         &self.handle.0.mailboxes
     }
 
-    pub(crate) fn wiring(&self, thread: ThreadId, posts: &NewPosts) -> Wiring {
+    pub(crate) fn wiring(&self, thread: ThreadId, posts: &NewPosts, sending: Sending) -> Wiring {
         let (mailboxes, jobs) = (self.mailboxes().clone(), self.async_side.jobs());
         Wiring {
             node: self.config.id,
@@ -295,6 +296,7 @@ impl Host {
             boot_id: self.boot_id(),
             mailboxes,
             jobs,
+            sending,
             clock: self.clock,
             posts: posts.clone(),
         }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{Layout, Message, NodeId, Request, ShardId, message::Notice};
+use crate::{Layout, Message, NodeId, Request, ShardId, message::{Addressee, Notice}};
 
 /// What each kind of replica is expected to cost its thread.
 const HOME_LOAD: usize = 10;
@@ -88,9 +88,16 @@ impl Router {
         self.shards.get(usize::from(shard.0)).filter(|(_, is_led)| *is_led).map_or(ThreadId::MAIN, |it| it.0)
     }
 
+    pub fn thread_at(&self, addressee: Addressee) -> ThreadId {
+        match addressee {
+            Addressee::Shard(shard) => self.thread_of(shard),
+            // It may be that of an earlier process with more threads. The boot id then tells.
+            Addressee::Thread(thread) => ThreadId(thread.0 % self.threads),
+        }
+    }
+
     pub(crate) fn route(&self, message: Message, mut deliver: impl FnMut(ThreadId, Message)) {
-        // It may be that of an earlier process with more threads. The boot id then tells.
-        let named = |thread: ThreadId| ThreadId(thread.0 % self.threads);
+        let named = |thread| self.thread_at(Addressee::Thread(thread));
         let thread = match &message {
             _ if self.threads == 1 => ThreadId::MAIN,
             Message::ForLeader { shard, .. }

@@ -67,12 +67,36 @@ pub struct Counters {
     pub clock_ahead: Option<i64>,
 }
 
+/// What one thread has sent.
+#[derive(Default)]
+pub(crate) struct Sent([AtomicU64; 5]);
+
+impl Sent {
+    /// Only for that thread.
+    pub fn take_from(&self, counters: &mut Counters) {
+        for (total, count) in self.0.iter().zip(counters.of_sending()) {
+            total.store(total.load(Relaxed) + std::mem::take(count), Relaxed);
+        }
+    }
+
+    fn add_to(&self, counters: &mut Counters) {
+        self.0.iter().zip(counters.of_sending()).for_each(|(total, count)| *count += total.load(Relaxed));
+    }
+}
+
 impl Counters {
+    fn of_sending(&mut self) -> [&mut u64; 5] {
+        let Counters { messages_sent, messages_dropped, bytes_sent, tag_bytes_sent, writes, .. } = self;
+        [messages_sent, messages_dropped, bytes_sent, tag_bytes_sent, writes]
+    }
+
     /// A copy, with what each thread and the operating system count filled in.
     pub(crate) fn snapshot(&self, Shared { mailboxes: threads, refusals, .. }: &Shared) -> Counters {
         const MEMORY_UNIT: u64 = if cfg!(target_os = "macos") { 1 } else { 1024 };
         let Ok(usage) = getrusage(UsageWho::RUSAGE_SELF) else { return self.clone() };
         let sum = |count: fn(&Progress) -> &AtomicU64| threads.iter().map(|it| count(&it.progress).load(Relaxed)).sum();
+        let mut own = self.clone();
+        threads.iter().for_each(|it| it.progress.sent.add_to(&mut own));
         Counters {
             turns: sum(|thread| &thread.turns),
             requests: sum(|thread| &thread.requests),
@@ -83,7 +107,7 @@ impl Counters {
             peak_memory_bytes: usage.max_rss() as u64 * MEMORY_UNIT,
             answers: Answers::so_far(),
             refused: refusals.so_far(Instant::now()),
-            ..self.clone()
+            ..own
         }
     }
 }

@@ -69,7 +69,7 @@ struct MachineSeals<AddressOf> {
 /// Without TLS a machine has no key of its own, and can link as any node anyway.
 pub fn seals_for(
     key: &ClusterKey,
-    address_of: impl Fn(NodeId) -> Option<HostName> + 'static,
+    address_of: impl Fn(NodeId) -> Option<HostName> + Send + 'static,
 ) -> Option<Box<dyn Signatures>> {
     let (tls, cluster_key) = (key.tls.clone()?, blake3::keyed_hash(&key.secret, key.cluster.as_bytes()));
     Some(Box::new(MachineSeals { tls, cluster_key: cluster_key.into(), address_of, known: FxHashMap::default() }))
@@ -95,7 +95,7 @@ impl<AddressOf: Fn(NodeId) -> Option<HostName>> MachineSeals<AddressOf> {
     }
 }
 
-impl<AddressOf: Fn(NodeId) -> Option<HostName>> Signatures for MachineSeals<AddressOf> {
+impl<AddressOf: Fn(NodeId) -> Option<HostName> + Send> Signatures for MachineSeals<AddressOf> {
     fn seal(&self, ends: (NodeId, NodeId), content: &[u8]) -> Bytes {
         let Signet { signer, chain, .. } = &*self.tls.current().signet;
         let signature = signer.sign(&self.text(ends, content)).expect("the system supplies randomness").into();

@@ -9,15 +9,15 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use tidewater_protocol::{Class, Input, NodeId, Output, Request, ThreadId, Unavailable, workers::RequestCounts};
+use tidewater_protocol::{Input, NodeId, Output, Request, ThreadId, Unavailable, workers::RequestCounts};
 use tidewater_storage::Wake;
 use tokio::sync::Notify;
 
 use crate::{
     Topology,
     driver::Fault,
-    metrics::counter_poll::Tally,
-    net::workers::sockets::Accepted,
+    metrics::{counter_poll::Tally, counters::Sent},
+    net::{links::sorting::Frames, workers::sockets::Accepted},
     runtime::{async_side::Reply, reply},
 };
 
@@ -29,13 +29,21 @@ const ROOM_FOR_MESSAGES: usize = 16 * ROOM_FOR_REQUESTS;
 pub enum Envelope {
     Request(Request, Reply),
     Input(Input),
+    /// Work from another node, which this thread decodes.
+    Frames(Frames),
     Worker(Box<Accepted>),
     ForMain(ForMain),
 }
 
+impl Envelope {
+    fn count(&self) -> usize {
+        if let Envelope::Frames(frames) = self { frames.count() } else { 1 }
+    }
+}
+
 /// What only the main thread can see to.
 pub enum ForMain {
-    /// Of another thread, for the links or the disk.
+    /// Of another thread, mostly for the disk.
     Output(Output),
     Failed(Fault),
     CounterPoll(reply::Sender<Tally>),
@@ -49,6 +57,8 @@ pub enum ForMain {
 pub struct Mail {
     pressing: VecDeque<Envelope>,
     work: VecDeque<Envelope>,
+    /// The requests and messages in `work`.
+    work_count: usize,
 }
 
 impl Mail {
@@ -57,7 +67,14 @@ impl Mail {
     }
 
     pub fn next(&mut self, has_time_for_work: impl FnOnce() -> bool) -> Option<Envelope> {
-        self.pressing.pop_front().or_else(|| self.work.pop_front_if(|_| has_time_for_work()))
+        let work = || self.work.pop_front_if(|_| has_time_for_work()).inspect(|it| self.work_count -= it.count());
+        self.pressing.pop_front().or_else(work)
+    }
+
+    /// For those that the turn has had no time for.
+    pub fn put_back(&mut self, frames: Frames) {
+        self.work_count += frames.count();
+        self.work.push_front(Envelope::Frames(frames));
     }
 
     /// Only messages are ever dropped for lack of room: all else is bounded by what the thread itself has asked for.
@@ -65,13 +82,17 @@ impl Mail {
         let (is_work, is_message) = match &envelope {
             Envelope::Request(..) => (true, false),
             Envelope::Input(input) => (input.is_work(), matches!(input, Input::Message { .. })),
-            Envelope::ForMain(ForMain::Output(Output::Send { message, .. })) => (message.class() == Class::Work, true),
+            Envelope::Frames(_) => (true, true),
+            Envelope::ForMain(ForMain::Output(Output::Send { .. })) => (false, true),
             Envelope::ForMain(_) | Envelope::Worker(_) => (false, false),
         };
-        let queue = if is_work { &mut self.work } else { &mut self.pressing };
-        if !is_message || queue.len() < ROOM_FOR_MESSAGES {
-            queue.push_back(envelope);
+        let queued = if is_work { self.work_count } else { self.pressing.len() };
+        if is_message && queued >= ROOM_FOR_MESSAGES {
+            return;
+        } else if is_work {
+            self.work_count += envelope.count();
         }
+        if is_work { &mut self.work } else { &mut self.pressing }.push_back(envelope);
     }
 }
 
@@ -95,6 +116,7 @@ pub struct Progress {
     pub turns: AtomicU64,
     pub requests: AtomicU64,
     pub outside_calls: AtomicU64,
+    pub sent: Sent,
     pub worker_requests: Mutex<RequestCounts>,
     pub has_handed_over: AtomicBool,
     pub has_no_replica: AtomicBool,
@@ -164,10 +186,12 @@ impl Mailbox {
         if is_alive {
             let waiting = &mut contents.mail;
             own.into_iter().for_each(|envelope| waiting.add(envelope));
-            for (taken, waiting) in [(&mut mail.pressing, &mut waiting.pressing), (&mut mail.work, &mut waiting.work)] {
-                if taken.is_empty() {
-                    std::mem::swap(taken, waiting);
-                }
+            if mail.pressing.is_empty() {
+                std::mem::swap(&mut mail.pressing, &mut waiting.pressing);
+            }
+            if mail.work.is_empty() {
+                std::mem::swap(&mut mail.work, &mut waiting.work);
+                mail.work_count = std::mem::take(&mut waiting.work_count);
             }
             self.is_filled.store(!waiting.is_empty(), Relaxed);
         }
@@ -179,7 +203,7 @@ impl Mailbox {
         let contents = self.contents.lock();
         if contents.boot_id.is_none() {
             return Err(Unavailable::NodeDown);
-        } else if contents.mail.work.len() >= ROOM_FOR_REQUESTS {
+        } else if contents.mail.work_count >= ROOM_FOR_REQUESTS {
             return Err(Unavailable::Overloaded);
         }
         self.push(contents, [envelope]);

@@ -12,5 +12,6 @@ pub mod mailbox;
 pub mod poller;
 pub mod reply;
 pub mod resting;
+pub mod sending;
 pub mod shards;
 pub mod utilization;

@@ -10,14 +10,14 @@ use std::{
 use mio::Registry;
 use rustc_hash::FxHashMap;
 use tidewater_protocol::{
-    Input, LONGEST_TURN, Micros, NodeId, Output, Request, Response, ShardThread, Store, StoreError, ThreadBoot,
+    Input, LONGEST_TURN, Message, Micros, NodeId, Output, Request, Response, ShardThread, Store, StoreError, ThreadBoot,
     ThreadId, Unavailable, visit::Doorway,
 };
 
 use crate::{
     Handle,
     driver::Fault,
-    net::workers::sockets::Sockets,
+    net::{frames::Frame, links::sorting::Frames, workers::sockets::Sockets},
     runtime::{
         affinity,
         applying::Applying,
@@ -27,6 +27,7 @@ use crate::{
         mailbox::{Envelope, ForMain, Mail, Mailbox, Mailboxes},
         poller::{Poller, Ready},
         resting::Rests,
+        sending::Sending,
         utilization::Utilization,
     },
     watchdog::{NewPosts, Post},
@@ -49,6 +50,7 @@ pub struct Wiring {
     pub boot_id: u64,
     pub mailboxes: Mailboxes,
     pub jobs: Jobs,
+    pub sending: Sending,
     pub clock: Clock,
     pub posts: NewPosts,
 }
@@ -153,9 +155,8 @@ impl Shards {
             ready.clear();
             while self.read_mail().is_some() {}
             let due = self.poll(&mut for_main)?;
-            let outputs = for_main.drain(..).map(|output| Envelope::ForMain(ForMain::Output(output)));
-            self.outgoing[ThreadId::MAIN.index()].extend(outputs);
-            let due = due.min(self.send_envelopes());
+            for_main.drain(..).for_each(|output| self.outgoing[ThreadId::MAIN.index()].push(for_main_thread(output)));
+            let due = due.min(self.send_envelopes()).min(self.write_links());
             rests.has_polling_worker = self.workers.has_poller();
             rests.until(if self.has_mail() { 0 } else { due }, clock, |longest| {
                 if !self.workers.is_empty() {
@@ -192,7 +193,19 @@ impl Shards {
         self.wiring.jobs.hand_over(self.turn.began).min(self.applying.hand_over(self.turn.began))
     }
 
+    /// Ends a turn. Says when to call it again at the latest.
+    pub fn write_links(&mut self) -> Micros {
+        let Wiring { thread, boot_id, ref mailboxes, ref mut sending, .. } = self.wiring;
+        let report = |output| mailboxes.of(ThreadId::MAIN).post(boot_id, [for_main_thread(output)]);
+        sending.write(self.turn.began, &mailboxes.of(thread).progress, report)
+    }
+
+    pub fn sending(&mut self) -> &mut Sending {
+        &mut self.wiring.sending
+    }
+
     pub fn tell_if_busy(&mut self, rests: &Rests) {
+        self.wiring.sending.usual_turn = rests.usual_turn();
         if self.utilization.is_found_busy(self.turn.began, rests.spun) {
             self.outgoing.iter_mut().for_each(|thread| thread.push(Envelope::Input(Input::Busy)));
         }
@@ -226,10 +239,30 @@ impl Shards {
                     self.is_leaving |= matches!(input, Input::Leave);
                     self.protocol.handle(self.turn.began, input);
                 }
+                Envelope::Frames(frames) => self.read_frames(frames)?,
                 Envelope::Worker(accepted) => {
                     self.workers.add(*accepted).into_iter().for_each(|it| self.protocol.handle(self.turn.began, it));
                 }
                 Envelope::ForMain(envelope) => return Some(envelope),
+            }
+        }
+    }
+
+    /// `None` if the turn has no time for all of them.
+    fn read_frames(&mut self, mut frames: Frames) -> Option<()> {
+        let Wiring { thread, ref handle, clock, .. } = self.wiring;
+        loop {
+            match frames.take() {
+                Some(Frame::Work(_, message)) if message.addressee().map(|it| handle.0.router.thread_at(it)) == Some(thread) => {
+                    self.protocol.handle(self.turn.began, Input::Message { from: frames.from, message })
+                }
+                _ => tracing::debug!(peer = frames.from.0, "dropped a frame that cannot be read"),
+            }
+            if frames.count() == 0 {
+                return Some(());
+            } else if !self.turn.has_time_for_work(clock) {
+                self.mail.put_back(frames);
+                return None;
             }
         }
     }
@@ -243,10 +276,10 @@ impl Shards {
         self.protocol.handle(now, Input::Request { ticket, request });
     }
 
-    /// Lets the protocol run, and says when it must again. What needs the links or the disk goes to `for_main`.
+    /// Lets the protocol run, and says when it must again. What needs the disk goes to `for_main`.
     pub fn poll(&mut self, for_main: &mut Vec<Output>) -> Result<Micros, StoreError> {
         let due = self.protocol.poll(self.wiring.clock.now(), &mut self.outputs)?;
-        let Wiring { node, thread, boot_id, ref handle, ref mailboxes, ref mut jobs, .. } = self.wiring;
+        let Wiring { node, thread, boot_id, ref handle, ref mailboxes, ref mut jobs, ref mut sending, .. } = self.wiring;
         let held = self.protocol.held_shards();
         if self.listed_replicas.replace(held.len()) != Some(held.len()) {
             handle.0.workers.set_own(node, thread, held);
@@ -265,6 +298,9 @@ impl Shards {
         }
         for output in self.outputs.drain(..) {
             match output {
+                // The main thread must first save that the cluster has been founded.
+                Output::Send { message: Message::StatusReply(_), .. } => for_main.push(output),
+                Output::Send { to, message } => sending.send(self.turn.began, to, message),
                 Output::Local { thread, input } => self.outgoing[thread.index()].push(Envelope::Input(input)),
                 Output::CallOutside { ticket, call } => {
                     progress.outside_calls.fetch_add(1, Relaxed);
@@ -282,4 +318,8 @@ impl Shards {
         }
         Ok(due)
     }
+}
+
+fn for_main_thread(output: Output) -> Envelope {
+    Envelope::ForMain(ForMain::Output(output))
 }

@@ -49,7 +49,7 @@ enum Content {
 }
 
 /// A host's means of proving where a message began. The two ends are its origin and its receiver.
-pub trait Signatures {
+pub trait Signatures: Send {
     /// The origin is this node.
     fn seal(&self, ends: (NodeId, NodeId), content: &[u8]) -> Bytes;
     /// The origin may not exist.
@@ -102,6 +102,11 @@ impl Detours {
     /// All nodes must have them, or none.
     pub fn sealed_with(self, seals: Option<Box<dyn Signatures>>) -> Detours {
         Detours { seals, ..self }
+    }
+
+    /// Whether [`steer`](Self::steer) may do anything but give the message back.
+    pub fn may_steer(message: &Message) -> bool {
+        may_go_round(message)
     }
 
     /// Gives the link on which to send the message, and what to send there, unless it is to be among the outputs.
@@ -233,6 +238,8 @@ impl Detours {
 
     /// Each race tries another, of those on a third machine to which this node's own link is in order.
     fn choose_relay(&self, to: NodeId, probe: Probe, layout: &Layout) -> Option<NodeId> {
+        // The thread that sends may have heard of a growth first.
+        layout.has_node(to).then_some(())?;
         let machine = |node| layout.node(node).machine;
         let is_fit = |&relay: &NodeId| {
             ![machine(self.id), machine(to)].contains(&machine(relay))

@@ -112,6 +112,13 @@ pub enum Message {
     Space(SpaceMessage),
 }
 
+/// Whom a piece of [work](crate::Class::Work) is for. A host that sends this ahead can leave the decoding to that thread.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Addressee {
+    Shard(ShardId),
+    Thread(ThreadId),
+}
+
 /// About the free space on a node's disk.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum SpaceMessage {
@@ -360,6 +367,15 @@ impl Message {
     /// that was logged at least one hop later, and no work in the cluster waits for a response.
     pub fn has_slack(&self) -> bool {
         matches!(self, Message::Durable(_) | Message::Response { .. })
+    }
+
+    /// `None` unless it is work for one of the receiver's threads.
+    pub fn addressee(&self) -> Option<Addressee> {
+        match self {
+            Message::ForLeader { shard, .. } if self.class() == crate::Class::Work => Some(Addressee::Shard(*shard)),
+            Message::Response { client, .. } => Some(Addressee::Thread(client.thread)),
+            _ => None,
+        }
     }
 
     /// The tag that travels with it, if one does.

@@ -13,7 +13,7 @@ const WIDEST_GAP_FOR_EACH_LINK: Micros = 150;
 /// A longer wait is a stall, which fewer writes would not have prevented.
 const LONGEST_SAMPLE: Micros = 20 * MILLISECOND;
 /// A link that has not been probed for this long carries next to nothing.
-const FORGOTTEN_AFTER: Micros = SECOND;
+pub const FORGOTTEN_AFTER: Micros = SECOND;
 
 #[derive(Default)]
 pub struct Congestion {

@@ -27,16 +27,33 @@ pub fn append(value: &impl Serialize, bytes: &mut Vec<u8>) -> bool {
 
 /// Takes the first frame off `bytes`, if all of it is there.
 pub fn take<T: DeserializeOwned>(bytes: &mut &[u8]) -> Result<Option<T>, Broken> {
-    let Some((header, rest)) = bytes.split_first_chunk() else { return Ok(None) };
+    split_off(bytes)?.map(|frame| decode(content_of(frame))).transpose()
+}
+
+/// Like [`take`], but gives the frame as it is, with its header.
+pub fn split_off<'a>(bytes: &mut &'a [u8]) -> Result<Option<&'a [u8]>, Broken> {
+    let Some(header) = bytes.first_chunk() else { return Ok(None) };
     let length = u32::from_le_bytes(*header) as usize;
     if *header == GOODBYE {
         return Err(Broken::Idle);
     } else if length > MAX_MESSAGE_BYTES {
         return Err(Broken::Garbled);
     }
-    let Some((frame, rest)) = rest.split_at_checked(length) else { return Ok(None) };
-    *bytes = rest;
-    codec::decode(frame).map(Some).map_err(|_| Broken::Garbled)
+    Ok(bytes.split_off(..HEADER_BYTES + length))
+}
+
+pub fn content_of(frame: &[u8]) -> &[u8] {
+    &frame[HEADER_BYTES..]
+}
+
+pub fn decode<T: DeserializeOwned>(content: &[u8]) -> Result<T, Broken> {
+    codec::decode(content).map_err(|_| Broken::Garbled)
+}
+
+/// How many more bytes the frame that begins with these needs, at least.
+pub fn bytes_lacking(start: &[u8]) -> usize {
+    let length = start.first_chunk().map_or(0, |header| u32::from_le_bytes(*header) as usize);
+    (HEADER_BYTES + length).saturating_sub(start.len())
 }
 
 /// Whether [`take`] needs no more bytes than these.

@@ -1,13 +1,16 @@
 //! One TCP connection between two nodes that have proved who they are, and the bytes that wait on either side of it.
 
-use std::io::{self, ErrorKind, Read, Write};
+use std::{
+    io::{self, ErrorKind, Read},
+    net::TcpStream,
+    os::fd::AsRawFd,
+    sync::{Arc, atomic::Ordering::SeqCst},
+};
 
-use bytes::{Buf, BytesMut};
-use mio::{Interest, Registry, Token, net::TcpStream};
-use serde::de::DeserializeOwned;
+use mio::{Interest, Registry, Token, unix::SourceFd};
 use tidewater_protocol::{Micros, NodeId, SECOND};
 
-use super::{Broken, frame, session::Session, stamps::Told};
+use super::{Broken, frame, session::Session, stamps::Told, wire::Wire};
 use crate::{Counters, cluster::generation::Claim, runtime::poller::Ready};
 
 /// For connecting and the handshake together, and for the answer to a goodbye.
@@ -17,8 +20,7 @@ pub const IDLE_AFTER: Micros = 60 * SECOND;
 pub const KEPT_BUFFER_BYTES: usize = 1 << 20;
 
 pub struct Link {
-    stream: TcpStream,
-    session: Option<Box<Session>>,
+    pub wire: Arc<Wire>,
     /// This end has said goodbye, and still takes what the peer sent before it heard.
     is_closing: bool,
     pub peer: NodeId,
@@ -37,21 +39,16 @@ pub struct Link {
     pub is_owed_stamp: bool,
     /// Its other end may have been put back in time, so its frames are dropped.
     pub is_muted: bool,
-    /// When it last carried a frame, or this end said goodbye.
-    active_at: Micros,
     /// The start of a frame whose end has not come yet.
     partial: Vec<u8>,
-    /// What the socket has not taken yet. With TLS, it is encrypted already.
-    unsent: BytesMut,
     readable: bool,
     ended: bool,
 }
 
 impl Link {
-    pub fn new(stream: std::net::TcpStream, session: Option<Box<Session>>, peer: NodeId, partial: Vec<u8>) -> Link {
+    pub fn new(stream: TcpStream, session: Option<Box<Session>>, peer: NodeId, partial: Vec<u8>) -> Link {
         Link {
-            stream: TcpStream::from_std(stream),
-            session,
+            wire: Arc::new(Wire::new(stream, session)),
             is_closing: false,
             peer,
             was_dialled: false,
@@ -64,9 +61,7 @@ impl Link {
             has_read_stamp: false,
             is_owed_stamp: false,
             is_muted: false,
-            active_at: 0,
             partial,
-            unsent: BytesMut::new(),
             readable: false,
             ended: false,
         }
@@ -74,8 +69,8 @@ impl Link {
 
     /// From now on `registry` reports on it, beginning with whatever is ready already.
     pub fn register(&mut self, now: Micros, registry: &Registry, token: Token) -> io::Result<()> {
-        self.active_at = now;
-        registry.register(&mut self.stream, token, Interest::READABLE | Interest::WRITABLE)
+        self.wire.active_at.store(now, SeqCst);
+        registry.register(&mut SourceFd(&self.wire.stream.as_raw_fd()), token, Interest::READABLE | Interest::WRITABLE)
     }
 
     pub fn is_open(&self) -> bool {
@@ -89,24 +84,19 @@ impl Link {
 
     #[cfg(test)]
     pub fn unsent_bytes(&self) -> usize {
-        self.unsent.len()
+        self.wire.unsent_bytes()
     }
 
     /// The kernel goes by the real time too, and ends a link whose peer has taken nothing for two seconds.
     #[cfg(test)]
     pub fn stop_the_clock(&self) {
         #[cfg(target_os = "linux")]
-        socket2::SockRef::from(&self.stream).set_tcp_user_timeout(None).unwrap();
-    }
-
-    /// Whether the socket has refused some of the last write, and will report when it has room.
-    pub fn is_full(&self) -> bool {
-        !self.unsent.is_empty()
+        socket2::SockRef::from(&self.wire.stream).set_tcp_user_timeout(None).unwrap();
     }
 
     /// When an open link becomes idle, or a closing one is given up.
     pub fn deadline(&self) -> Micros {
-        self.active_at + if self.is_open() { IDLE_AFTER } else { TIMEOUT }
+        self.wire.active_at.load(SeqCst) + if self.is_open() { IDLE_AFTER } else { TIMEOUT }
     }
 
     pub fn note(&mut self, ready: Ready) {
@@ -114,17 +104,17 @@ impl Link {
         self.readable |= ready.readable || ready.ended;
     }
 
-    /// Reads once, and hands over each whole frame.
-    pub fn read<T: DeserializeOwned>(
+    /// Reads once. `digest` is given the bytes, and takes the whole frames off them.
+    pub fn read(
         &mut self,
         now: Micros,
         scratch: &mut [u8],
         counters: &mut Counters,
-        deliver: impl FnMut(NodeId, T),
+        mut digest: impl FnMut(&mut &[u8]) -> Result<(), Broken>,
     ) -> Result<(), Broken> {
         counters.reads += 1;
-        let count = match self.stream.read(scratch) {
-            Ok(0) => return Err(Broken::Closed),
+        let count = match (&self.wire.stream).read(scratch) {
+            Ok(0) => return self.wire.check().and(Err(Broken::Closed)),
             Ok(count) => count,
             Err(error) if error.kind() == ErrorKind::WouldBlock => 0,
             Err(error) => return Err(error.into()),
@@ -133,86 +123,39 @@ impl Link {
         // A short read has emptied the socket, so a second would be wasted: unless the end is still to be seen.
         self.readable = count == scratch.len() || (self.ended && count > 0);
 
-        let mut partial = std::mem::take(&mut self.partial);
-        if partial.is_empty() && self.session.is_none() {
-            partial.extend_from_slice(self.digest(now, &scratch[..count], deliver)?);
-        } else {
-            self.take_in(&scratch[..count], &mut partial)?;
-            let left = self.digest(now, &partial, deliver)?.len();
-            partial.drain(..partial.len() - left);
+        // Without TLS, only a frame that spans two reads is copied.
+        let mut received = &scratch[..count];
+        while !received.is_empty() && (self.wire.is_encrypted || !self.partial.is_empty()) {
+            let wanted = if self.wire.is_encrypted { count } else { frame::bytes_lacking(&self.partial) };
+            let piece;
+            (piece, received) = received.split_at(wanted.min(received.len()));
+            self.wire.take_in(piece, &mut self.partial)?;
+            let mut rest = &self.partial[..];
+            digest(&mut rest)?;
+            self.partial.drain(..self.partial.len() - rest.len());
         }
-        if !partial.is_empty() || partial.capacity() <= KEPT_BUFFER_BYTES {
-            self.partial = partial;
-        }
-        Ok(())
-    }
-
-    fn take_in(&mut self, received: &[u8], plain: &mut Vec<u8>) -> Result<(), Broken> {
-        let Some(session) = &mut self.session else {
-            plain.extend_from_slice(received);
-            return Ok(());
-        };
-        let waiting = self.unsent.len();
-        let decrypted = session.decrypt(received, plain, &mut self.unsent);
-        let written = if self.unsent.len() > waiting { self.write_unsent() } else { Ok(()) };
-        decrypted.and(written)
-    }
-
-    /// Returns the bytes that must wait for more.
-    fn digest<'a, T: DeserializeOwned>(
-        &mut self,
-        now: Micros,
-        mut bytes: &'a [u8],
-        mut deliver: impl FnMut(NodeId, T),
-    ) -> Result<&'a [u8], Broken> {
-        while let Some(value) = frame::take(&mut bytes)? {
-            deliver(self.peer, value);
+        digest(&mut received)?;
+        self.partial.extend_from_slice(received);
+        if self.partial.is_empty() && self.partial.capacity() > KEPT_BUFFER_BYTES {
+            self.partial = vec![];
         }
         if self.is_open() {
-            self.active_at = now;
+            self.wire.active_at.fetch_max(now, SeqCst);
         }
-        Ok(bytes)
+        Ok(())
     }
 
-    /// Writes whole frames, keeping what the socket does not take.
+    /// Writes whole frames, ahead of any that wait for the peer.
     pub fn write(&mut self, now: Micros, frames: &[u8]) -> Result<(), Broken> {
-        self.active_at = now;
-        if let Some(session) = &mut self.session {
-            let is_socket_full = !self.unsent.is_empty();
-            session.encrypt(frames, &mut self.unsent);
-            return if is_socket_full { Ok(()) } else { self.write_unsent() };
-        }
-        let written = if self.unsent.is_empty() { write_some(&mut self.stream, frames)? } else { 0 };
-        self.unsent.extend_from_slice(&frames[written..]);
-        Ok(())
+        if self.wire.write(now, [frames]) { Ok(()) } else { self.wire.check() }
     }
 
     pub fn write_unsent(&mut self) -> Result<(), Broken> {
-        if !self.unsent.is_empty() {
-            let written = write_some(&mut self.stream, &self.unsent)?;
-            self.unsent.advance(written);
-            if self.unsent.is_empty() {
-                self.unsent = BytesMut::new();
-            }
-        }
-        Ok(())
+        if self.wire.write_unsent() { Ok(()) } else { self.wire.check() }
     }
 
     pub fn say_goodbye(&mut self, now: Micros) -> Result<(), Broken> {
         self.is_closing = true;
         self.write(now, &frame::GOODBYE)
     }
-}
-
-/// Writes until all is written or the socket is full, since only a full socket reports when it has room again.
-fn write_some(stream: &mut TcpStream, bytes: &[u8]) -> io::Result<usize> {
-    let mut written = 0;
-    while written < bytes.len() {
-        match stream.write(&bytes[written..]) {
-            Ok(count) => written += count,
-            Err(error) if error.kind() == ErrorKind::WouldBlock => break,
-            Err(error) => return Err(error),
-        }
-    }
-    Ok(written)
 }

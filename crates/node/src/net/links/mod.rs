@@ -2,8 +2,12 @@
 //!
 //! A link is dialled when there is first something to send, carries both directions, and is closed when idle. So a
 //! node's connections follow whom it works with, not the size of the cluster.
+//!
+//! The main thread opens, reads and closes links. Every thread writes to them, through its [`outlet`], and decodes the
+//! work that [`sorting`] has dealt it.
 
 mod broken;
+mod channel;
 mod congestion;
 pub mod expulsion;
 pub mod frame;
@@ -11,14 +15,18 @@ pub mod handshake;
 mod link;
 mod opening;
 mod outbox;
+pub mod outlet;
 mod peer;
 pub mod probe;
 mod reception;
 pub mod screening;
 pub mod session;
+pub mod sorting;
 pub mod stamps;
 #[cfg(test)]
 mod tests;
+mod wire;
+mod writing;
 
 use std::{
     collections::BTreeSet,
@@ -28,19 +36,19 @@ use std::{
 };
 
 use broken::Broken;
+use channel::Channel;
 use handshake::{Identity, LayoutVersion, Refusal};
-use link::{KEPT_BUFFER_BYTES, Link};
+use link::Link;
 use mio::{Registry, Token};
 use opening::Opened;
+use outlet::Channels;
 use peer::Peer;
 use reception::{Arrival, Reception};
 use screening::Screen;
 use serde::{Serialize, de::DeserializeOwned};
 use slab::Slab;
-use tidewater_protocol::{
-    Class, Micros, NodeId, SECOND, codec,
-    message::{BACKLOG_BYTES, MAX_MESSAGE_BYTES},
-};
+use sorting::{Frames, Sort};
+use tidewater_protocol::{Micros, NodeId, SECOND, ThreadId};
 use tidewater_storage::Wake;
 
 use crate::{
@@ -58,6 +66,8 @@ type LinkId = usize;
 #[derive(Debug, PartialEq)]
 pub enum Heard<T> {
     From(NodeId, T),
+    /// These are for that thread to decode.
+    For(ThreadId, Frames),
     /// The first frame of a node that a later growth has added. Its link is not kept.
     Herald(T),
     /// The link with this peer was reset or refused.
@@ -95,22 +105,29 @@ pub struct Links<T> {
     reception: Reception<T>,
     links: Slab<Link>,
     peers: Vec<Peer>,
+    channels: Arc<Channels>,
+    sort: Sort,
     /// How many peers are being dialled.
     dials: usize,
     dials_held_until: Micros,
-    /// The peers whose outbox holds something, the longest waiting first.
+    /// The peers whose frames this thread must see to, the longest waiting first.
     to_write: Vec<NodeId>,
     to_read: Vec<LinkId>,
     heard: Vec<Heard<T>>,
     scratch: Vec<u8>,
-    /// Of one write.
-    frames: Vec<u8>,
     next_sweep: Micros,
     next_warning: Micros,
 }
 
+/// The other threads may outlive the links, and must not keep their sockets open.
+impl<T> Drop for Links<T> {
+    fn drop(&mut self) {
+        self.peers.iter().for_each(|peer| peer.channel.detach());
+    }
+}
+
 impl<T: Serialize + DeserializeOwned + Send + 'static> Links<T> {
-    /// `wake` is called when the lobby has news of a link, and must lead to a [`Links::read`].
+    /// `wake` must lead to a [`Links::read`] and a [`Links::write`].
     pub fn new(
         node: NodeId,
         key: ClusterKey,
@@ -130,12 +147,14 @@ impl<T: Serialize + DeserializeOwned + Send + 'static> Links<T> {
             expulsions: Default::default(),
         };
         let source = listener.local_addr()?.ip();
-        let reception = Reception::new(listener, &identity, wake)?;
+        let reception = Reception::new(listener, &identity, wake.clone())?;
         reception.expect(&identity);
-        Ok(Links {
+        let mut links = Links {
             preface: vec![],
             tenancies_preface: vec![],
-            peers: identity.addresses.iter().map(|_| Peer::default()).collect(),
+            peers: vec![],
+            channels: Arc::new(Channels::new(wake)),
+            sort: Box::new(|_| None),
             identity,
             source,
             registry,
@@ -148,10 +167,27 @@ impl<T: Serialize + DeserializeOwned + Send + 'static> Links<T> {
             to_read: vec![],
             heard: vec![],
             scratch: vec![0; READ_BYTES],
-            frames: vec![],
             next_sweep: Micros::MAX,
             next_warning: 0,
-        })
+        };
+        links.add_peers();
+        Ok(links)
+    }
+
+    fn add_peers(&mut self) {
+        let mut channels = self.channels.all.lock();
+        for &address in self.identity.addresses.iter().skip(self.peers.len()) {
+            let channel = channels.push_mut(Arc::new(Channel::new(address)));
+            self.peers.push(Peer::new(channel.clone()));
+        }
+    }
+
+    pub fn channels(&self) -> Arc<Channels> {
+        self.channels.clone()
+    }
+
+    pub fn sort_with(&mut self, sort: Sort) {
+        self.sort = sort;
     }
 
     pub fn accept_workers(&self, port: WorkerPort) -> io::Result<()> {
@@ -177,7 +213,8 @@ impl<T: Serialize + DeserializeOwned + Send + 'static> Links<T> {
     /// From now on, a peer that is not known to have this shape is sent `preface` ahead of anything else.
     pub fn grow(&mut self, shape: &Topology, preface: &T) {
         self.identity.addresses = shape.places.iter().map(|place| place.listen).collect();
-        self.peers.resize_with(self.identity.addresses.len(), Peer::default);
+        self.add_peers();
+        self.hold_channels();
         self.identity.layout_version = LayoutVersion::of(&shape.layout);
         self.learn_names(&shape.places);
         self.preface.clear();
@@ -191,6 +228,7 @@ impl<T: Serialize + DeserializeOwned + Send + 'static> Links<T> {
         self.tenancies_preface.clear();
         assert!(frame::append(preface, &mut self.tenancies_preface), "a claim for every node fits a frame");
         self.links.iter_mut().for_each(|(_, link)| link.has_told_tenancies = false);
+        self.hold_channels();
         let identity = self.identity.clone();
         self.refuse(now, |link| {
             let refusal = identity.refusal_of_host(link.peer, link.claim);
@@ -223,14 +261,6 @@ impl<T: Serialize + DeserializeOwned + Send + 'static> Links<T> {
         refused.into_iter().for_each(|(id, why)| self.close(now, id, why.into()));
     }
 
-    /// Sends a value only so that the prefaces go ahead of it. The log says nothing if the peer cannot be dialled.
-    pub fn knock(&mut self, to: NodeId, value: &T, counters: &mut Counters) {
-        if self.peers[usize::from(to.0)].outbox.is_empty() {
-            self.send(to, value, counters);
-            self.peers[usize::from(to.0)].is_knocked_at = true;
-        }
-    }
-
     /// Serves the sockets that are ready, and fills the empty `heard` with what came of it.
     pub fn read(&mut self, now: Micros, ready: &[Ready], counters: &mut Counters, heard: &mut Vec<Heard<T>>) {
         for &ready in ready {
@@ -246,126 +276,6 @@ impl<T: Serialize + DeserializeOwned + Send + 'static> Links<T> {
             self.sweep(now);
         }
         std::mem::swap(&mut self.heard, heard);
-    }
-
-    /// Queues an urgent value until the next [`Links::write`].
-    pub fn send(&mut self, to: NodeId, value: &T, counters: &mut Counters) {
-        self.send_by(0, Class::Urgent, to, value, counters);
-    }
-
-    pub fn note_round_trip(&mut self, now: Micros, to: NodeId, took: Micros) {
-        self.peers[usize::from(to.0)].congestion.note_round_trip(now, took);
-    }
-
-    /// The lull that work should be given, so that a [congested](congestion) network is sent fewer packets.
-    pub fn gap_to(&self, now: Micros, to: NodeId) -> Micros {
-        self.peers.get(usize::from(to.0)).map_or(0, |peer| peer.congestion.gap(now, self.links.len()))
-    }
-
-    /// Queues a value until something else is written to this peer, or else until `lull` after the last write.
-    pub fn send_by(&mut self, lull: Micros, class: Class, to: NodeId, value: &T, counters: &mut Counters) {
-        let Some(peer) = self.peers.get_mut(usize::from(to.0)) else { return };
-        let (was_empty, queued) = (peer.outbox.is_empty(), peer.outbox.bytes(class));
-        let address = || self.identity.address_of(to);
-        peer.is_knocked_at = false;
-        if queued >= BACKLOG_BYTES {
-            if !std::mem::replace(&mut peer.is_backlogged, true) {
-                tracing::warn!(peer = %address(), "dropping messages, since {BACKLOG_BYTES} bytes already wait for this peer");
-            }
-            counters.messages_dropped += 1;
-            return;
-        } else if !peer.outbox.add(class, value) {
-            let bytes = codec::size(value);
-            tracing::error!(peer = %address(), bytes, "dropped a message of over {MAX_MESSAGE_BYTES} bytes; please report this bug");
-            counters.messages_dropped += 1;
-            return;
-        }
-        peer.is_backlogged &= !was_empty;
-        counters.messages_sent += 1;
-        counters.bytes_sent += (peer.outbox.bytes(class) - queued) as u64;
-        let deadline = peer.last_write + lull;
-        peer.write_by = if was_empty { deadline } else { peer.write_by.min(deadline) };
-        if was_empty && !self.to_write.contains(&to) {
-            self.to_write.push(to);
-        }
-    }
-
-    /// Writes a value to every peer that has an open link, for a thread other than the one that serves them. It dials
-    /// nobody, and leaves the time of each last write as that thread told it.
-    pub fn tell_all_now(&mut self, now: Micros, value: &T) {
-        let uncounted = &mut Counters::default();
-        // While that thread reads nothing, a busy peer fills its link, gives it up, and dials again.
-        while let Some(opened) = self.reception.next_caller() {
-            // A refusal goes unlogged, since the log may be what has stuck.
-            self.add(now, opened, uncounted).ok();
-        }
-        for place in 0..self.peers.len() {
-            let (node, peer) = (NodeId(place as u16), &self.peers[place]);
-            if let Some(now) = peer.sending_on.map(|_| peer.last_write) {
-                self.send(node, value, uncounted);
-                self.write_peer(now, node, uncounted);
-            }
-        }
-    }
-
-    /// Writes what is queued for each peer, as far as its link has room, and says when to read and write again at the latest.
-    pub fn write(&mut self, now: Micros, counters: &mut Counters) -> Micros {
-        let mut to_write = std::mem::take(&mut self.to_write);
-        to_write.retain(|&node| self.write_peer(now, node, counters));
-        self.to_write = to_write;
-        counters.open_links = (self.links.len() + self.dials) as u64;
-        if !self.heard.is_empty() || !self.to_read.is_empty() {
-            return now;
-        }
-        let waiting = self.to_write.iter().map(|node| &self.peers[usize::from(node.0)]);
-        let due = |peer: &Peer| match peer.write_by > now {
-            true => Some(peer.write_by),
-            false => (peer.sending_on.is_none() && !peer.is_dialling).then_some(peer.next_dial),
-        };
-        waiting.filter_map(due).fold(self.next_sweep, Micros::min)
-    }
-
-    /// Says whether the peer's outbox still waits, for its time, for a link or for room in it.
-    fn write_peer(&mut self, now: Micros, node: NodeId, counters: &mut Counters) -> bool {
-        let peer = &mut self.peers[usize::from(node.0)];
-        if peer.outbox.is_empty() {
-            return false;
-        } else if now < peer.write_by {
-            return true;
-        }
-        let Some(id) = peer.sending_on else {
-            if !peer.is_dialling && now >= peer.next_dial {
-                self.dial(now, node);
-            }
-            return true;
-        };
-        peer.last_write = now;
-        let link = &mut self.links[id];
-        // What a link has been given can no longer be passed, so it is given little at a time.
-        while !link.is_full() && !peer.outbox.is_empty() {
-            if link.layout_version < self.identity.layout_version.number() {
-                link.layout_version = self.identity.layout_version.number();
-                self.frames.extend_from_slice(&self.preface);
-            }
-            if !std::mem::replace(&mut link.has_told_tenancies, true) {
-                self.frames.extend_from_slice(&self.tenancies_preface);
-            }
-            if let Some(screen) = self.screen.as_mut().filter(|it| it.stamps.is_due(now, link.told))
-                && self.identity.tenancies.is_version_23
-            {
-                screen.stamp(now, link, &mut self.frames);
-            }
-            peer.outbox.take_write(&mut self.frames);
-            counters.writes += 1;
-            let written = link.write(now, &self.frames);
-            self.frames.clear();
-            self.frames.shrink_to(KEPT_BUFFER_BYTES);
-            if let Err(why) = written {
-                self.close(now, id, why);
-                return false;
-            }
-        }
-        !peer.outbox.is_empty()
     }
 
     fn note(&mut self, now: Micros, id: LinkId, ready: Ready) {
@@ -385,9 +295,10 @@ impl<T: Serialize + DeserializeOwned + Send + 'static> Links<T> {
     fn read_link(&mut self, now: Micros, id: LinkId, counters: &mut Counters) -> bool {
         let Some(link) = self.links.get_mut(id).filter(|link| link.is_readable()) else { return false };
         let heard_before = self.heard.len();
-        let deliver = |from, value| self.heard.push(Heard::From(from, value));
-        let read = link.read(now, &mut self.scratch, counters, deliver);
-        counters.messages_received += (self.heard.len() - heard_before) as u64;
+        let (peer, mut received) = (link.peer, 0);
+        let digest = |bytes: &mut &[u8]| sorting::sort_frames(peer, bytes, &self.sort, &mut self.heard, &mut received);
+        let read = link.read(now, &mut self.scratch, counters, digest);
+        counters.messages_received += received;
         self.screen_heard(id, heard_before);
         match read {
             Ok(()) => self.answer_stamp(now, id),
@@ -425,7 +336,7 @@ impl<T: Serialize + DeserializeOwned + Send + 'static> Links<T> {
         self.identity.name_of(node).into_iter().for_each(Name::refresh);
         self.report_if_old_build(node, &why);
         let (peer, address) = (&mut self.peers[usize::from(node.0)], self.identity.address_of(node));
-        let is_needed = !peer.is_knocked_at;
+        let is_needed = !peer.channel.is_knocked_at();
         if peer.sending_on.is_none() {
             peer.failed(now, &why);
             self.heard.extend(why.suggests_death().then_some(Heard::Lost(node)));

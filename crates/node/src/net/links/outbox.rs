@@ -10,6 +10,9 @@ use super::frame;
 /// What one write takes of the log's frames, and of work's, give or take a frame.
 const SHARE_BYTES: usize = 128 << 10;
 
+/// The bytes of one write: the pings with all that is urgent, a share of the log, and a share of work.
+pub type Pieces = [Vec<u8>; 3];
+
 /// By class.
 #[derive(Default)]
 pub struct Outbox([Queue; 4]);
@@ -45,25 +48,28 @@ impl Outbox {
         fits
     }
 
-    /// Appends the pings, all that is urgent, and a share of each other class.
-    pub fn take_write(&mut self, frames: &mut Vec<u8>) {
+    /// The shares are not copied: they change places with the second and third piece, which must be empty.
+    pub fn take_write(&mut self, [first, log_share, work_share]: &mut Pieces) {
         let [pings, urgent, log, work] = &mut self.0;
-        while pings.take_share(frames) {}
-        while urgent.take_share(frames) {}
-        log.take_share(frames);
-        work.take_share(frames);
+        pings.take_all(first);
+        urgent.take_all(first);
+        log.take_share(log_share);
+        work.take_share(work_share);
     }
 }
 
 impl Queue {
-    /// Says whether there may be more.
-    fn take_share(&mut self, frames: &mut Vec<u8>) -> bool {
-        let Some(piece) = self.full.pop_front() else {
-            frames.append(&mut self.last);
-            return false;
-        };
-        self.full_bytes -= piece.len();
-        frames.extend_from_slice(&piece);
-        true
+    fn take_all(&mut self, frames: &mut Vec<u8>) {
+        self.full.drain(..).for_each(|piece| frames.extend_from_slice(&piece));
+        self.full_bytes = 0;
+        frames.append(&mut self.last);
+    }
+
+    fn take_share(&mut self, empty: &mut Vec<u8>) {
+        match self.full.pop_front() {
+            Some(piece) => (self.full_bytes, *empty) = (self.full_bytes - piece.len(), piece),
+            None if self.last.is_empty() => {}
+            None => std::mem::swap(&mut self.last, empty),
+        }
     }
 }

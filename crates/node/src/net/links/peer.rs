@@ -1,8 +1,10 @@
 //! What this node keeps for each other node: what it has to say, the link to say it on, and when to dial next.
 
+use std::sync::Arc;
+
 use tidewater_protocol::{MILLISECOND, Micros, SECOND};
 
-use super::{Broken, LinkId, congestion::Congestion, outbox::Outbox};
+use super::{Broken, LinkId, channel::Channel, congestion::Congestion};
 
 const FIRST_BACKOFF: Micros = 5 * MILLISECOND;
 const LONGEST_BACKOFF: Micros = 200 * MILLISECOND;
@@ -11,16 +13,9 @@ const BACKOFF_AFTER_REFUSAL: Micros = SECOND;
 /// Two links that open within this of each other were probably dialled from both ends at once.
 const CROSSING: Micros = SECOND;
 
-#[derive(Default)]
 pub struct Peer {
-    pub outbox: Outbox,
-    pub last_write: Micros,
-    pub write_by: Micros,
+    pub channel: Arc<Channel>,
     pub congestion: Congestion,
-    /// Messages have been dropped since its backlog was last empty, and the log has said so.
-    pub is_backlogged: bool,
-    /// All that waits is a knock, so the peer may well be switched off for good.
-    pub is_knocked_at: bool,
     /// It was refused as a possible former host, and has not been dialled since.
     pub has_called_in_vain: bool,
     /// The open link that frames go out on.
@@ -34,12 +29,18 @@ pub struct Peer {
 }
 
 impl Peer {
+    pub fn new(channel: Arc<Channel>) -> Peer {
+        let (congestion, has_called_in_vain, sending_on, is_dialling, next_dial, backoff, keep_until) = Default::default();
+        Peer { channel, congestion, has_called_in_vain, sending_on, is_dialling, next_dial, backoff, keep_until }
+    }
+
     /// The newest link wins, because a peer dials only when it has lost its last. When dials cross, both ends keep the
     /// one that the lower node made, so that acknowledgements ride on replies. The other is left to fall idle.
     pub fn opened(&mut self, now: Micros, link: LinkId, dialled_by_lower: bool) {
         (self.next_dial, self.backoff) = (0, 0);
         if dialled_by_lower || self.sending_on.is_none() || now >= self.keep_until {
             self.sending_on = Some(link);
+            self.channel.detach();
             self.keep_until = if dialled_by_lower { now + CROSSING } else { 0 };
         }
     }
@@ -47,6 +48,9 @@ impl Peer {
     /// Says whether the peer was being reached through this link, and no other.
     pub fn closed(&mut self, now: Micros, link: LinkId, why: &Broken) -> bool {
         let mattered = self.sending_on.take_if(|sending_on| *sending_on == link).is_some();
+        if mattered {
+            self.channel.detach();
+        }
         if mattered && !matches!(why, Broken::Idle) {
             self.failed(now, why);
         }
@@ -55,7 +59,7 @@ impl Peer {
 
     /// Drops what was waiting. The protocol sends again whatever still matters.
     pub fn failed(&mut self, now: Micros, why: &Broken) {
-        self.outbox = Outbox::default();
+        self.channel.drop_frames();
         self.backoff = match why {
             Broken::Refused(_) | Broken::Garbled => BACKOFF_AFTER_REFUSAL,
             _ => (2 * self.backoff).clamp(FIRST_BACKOFF, LONGEST_BACKOFF),

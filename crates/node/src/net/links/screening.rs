@@ -26,6 +26,7 @@ impl<T: Serialize + DeserializeOwned + Send + 'static> Links<T> {
     pub fn screen_with(&mut self, screen: Screen<T>) {
         self.heard.push(Heard::Boots { known: screen.stamps.boots(), is_superseded: false });
         self.screen = Some(screen);
+        self.hold_channels();
     }
 
     /// The node dials nobody until then, unless a peer dials it.
@@ -36,8 +37,9 @@ impl<T: Serialize + DeserializeOwned + Send + 'static> Links<T> {
     /// Judges what this link has added to `heard`, from index `first` on.
     pub(super) fn screen_heard(&mut self, id: LinkId, first: usize) {
         let (link, Some(screen)) = (&mut self.links[id], &mut self.screen) else { return };
+        let news_before = screen.stamps.news();
         let is_dropped = |heard: &mut Heard<T>| {
-            let Heard::From(_, frame) = heard else { return false };
+            let Heard::From(_, frame) = heard else { return matches!(heard, Heard::For(..)) && link.is_muted };
             let Some(stamp) = (screen.stamp_in)(frame) else { return link.is_muted };
             let news = screen.stamps.news();
             let writer = screen.stamps.read(link.peer, &stamp);
@@ -53,6 +55,9 @@ impl<T: Serialize + DeserializeOwned + Send + 'static> Links<T> {
             !has_news
         };
         self.heard.extract_if(first.., is_dropped).for_each(drop);
+        if screen.stamps.news() > news_before || screen.stamps.is_superseded() {
+            self.hold_channels();
+        }
     }
 
     /// Tells a superseded process so on its own link, since all else may go to its successor.

@@ -104,8 +104,9 @@ impl Stamps {
         self.is_superseded
     }
 
-    pub fn is_due(&self, now: Micros, told: Option<Told>) -> bool {
-        told.is_none_or(|told| told.news < self.news || now >= told.at + STAMP_EVERY)
+    /// When the next stamp is due on a link that has been told this, unless there is more news by then.
+    pub fn due(&self, told: Option<Told>) -> Micros {
+        told.filter(|told| told.news >= self.news).map_or(0, |told| told.at + STAMP_EVERY)
     }
 
     pub fn write(&mut self, now: Micros, to: NodeId, told: &mut Option<Told>) -> Stamp {

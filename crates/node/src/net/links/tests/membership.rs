@@ -20,7 +20,7 @@ fn grow_by(end: &mut End, new_machines: &[&str]) {
 #[track_caller]
 fn assert_refused<const N: usize>(ends: &mut [End; N], dialler: usize, to: NodeId) {
     ends[dialler].say(to, "let me in");
-    run_until(ends, |ends| ends[dialler].links.peers[usize::from(to.0)].outbox.is_empty());
+    run_until(ends, |ends| ends[dialler].links.peers[usize::from(to.0)].channel.is_empty());
     assert_eq!(ends[dialler].counters.writes, 0, "it got a link");
 }
 

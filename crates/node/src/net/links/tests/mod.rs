@@ -15,7 +15,7 @@ use std::{
 
 use bytes::Bytes;
 
-use tidewater_protocol::{Growth, Layout, MILLISECOND};
+use tidewater_protocol::{Class, Growth, Layout, MILLISECOND, message::BACKLOG_BYTES};
 
 use super::{link::IDLE_AFTER, *};
 use crate::{Place, runtime::poller::Poller};
@@ -150,7 +150,7 @@ fn a_peer_that_stops_reading_costs_bounded_memory() {
     }
     assert!(ann.counters.messages_dropped > 0);
     let in_links: usize = ann.links.links.iter().map(|(_, link)| link.unsent_bytes()).sum();
-    assert!(ann.links.peers[1].outbox.bytes(Class::Urgent) + in_links < BACKLOG_BYTES + (2 << 20));
+    assert!(ann.links.peers[1].channel.bytes(Class::Urgent) + in_links < BACKLOG_BYTES + (2 << 20));
 }
 
 #[test]
@@ -347,6 +347,6 @@ fn nodes_that_have_grown_in_different_ways_refuse_each_other() {
     grow(&mut ends[0], "d");
     grow(&mut ends[1], "e");
     ends[0].say(BOB, "hello");
-    run_until(&mut ends, |[ann, _]| ann.links.peers[1].outbox.is_empty());
+    run_until(&mut ends, |[ann, _]| ann.links.peers[1].channel.is_empty());
     assert_eq!((ends[0].counters.writes, &ends[1].heard), (0, &vec![]));
 }

@@ -116,10 +116,13 @@ impl Router {
             Message::Gossip(_) | Message::Inspect { .. } => {
                 return self.threads().for_each(|thread| deliver(thread, message.clone()));
             }
-            Message::RaftBatch(batch) => {
-                let threads = batch.parts().fold(0, |threads, part| threads | self.thread_of(part.shard).bit());
-                let concerned = self.threads().filter(|thread| threads & thread.bit() != 0);
-                return concerned.for_each(|thread| deliver(thread, message.clone()));
+            Message::RaftBatch(_) => {
+                let Message::RaftBatch(mut batch) = message else { unreachable!("it has just been matched") };
+                while let Some(thread) = batch.parts.first().map(|part| self.thread_of(part.shard)) {
+                    let own = batch.extract(|shard| self.thread_of(shard) == thread);
+                    own.into_iter().for_each(|own| deliver(thread, Message::RaftBatch(own)));
+                }
+                return;
             }
             Message::Durable(notices) => return self.divide(notices, deliver),
         };

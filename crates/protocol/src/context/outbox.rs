@@ -2,11 +2,9 @@
 
 use std::collections::VecDeque;
 
-use bytes::Bytes;
-
 use super::Environment;
 use crate::{
-    Input, Layout, Message, Micros, NodeId, Output, codec,
+    Input, Layout, Message, Micros, NodeId, Output,
     message::{BatchPart, Notice, RaftBatch},
     speculation::Fates,
 };
@@ -27,20 +25,21 @@ struct OpenBatch {
     to: NodeId,
     has_entries: bool,
     may_wait: bool,
-    parts: Vec<u8>,
+    parts: Vec<BatchPart>,
+    /// About as many as they will be encoded in.
+    bytes: usize,
 }
 
 /// A link lets nothing pass a message that it has begun, so a batch ends at about this size.
 const FULL_BATCH_BYTES: usize = 32 << 10;
+const PART_HEADER_BYTES: usize = 12;
 
 impl OpenBatch {
     fn close(&mut self) -> Option<Output> {
-        let parts = match self.parts.len() {
-            0 => return None,
-            FULL_BATCH_BYTES.. => std::mem::take(&mut self.parts).into(),
-            _ => Bytes::copy_from_slice(&self.parts),
-        };
-        self.parts.clear();
+        if std::mem::take(&mut self.bytes) == 0 {
+            return None;
+        }
+        let parts = self.parts.drain(..).collect();
         let (has_entries, may_wait) = (self.has_entries, std::mem::replace(&mut self.may_wait, true));
         Some(Output::Send { to: self.to, message: Message::RaftBatch(RaftBatch { has_entries, may_wait, parts }) })
     }
@@ -97,11 +96,12 @@ impl Outbox {
         let has_entries = part.entry.is_some();
         let batch = match self.batches.iter().position(|it| (it.to, it.has_entries) == (to, has_entries)) {
             Some(place) => &mut self.batches[place],
-            None => self.batches.push_mut(OpenBatch { to, has_entries, may_wait: true, parts: vec![] }),
+            None => self.batches.push_mut(OpenBatch { to, has_entries, may_wait: true, parts: vec![], bytes: 0 }),
         };
-        codec::append(&part, &mut batch.parts);
+        batch.bytes += PART_HEADER_BYTES + part.entry.as_ref().map_or(0, |entry| entry.items.len());
         batch.may_wait &= part.may_wait;
-        if batch.parts.len() >= FULL_BATCH_BYTES {
+        batch.parts.push(part);
+        if batch.bytes >= FULL_BATCH_BYTES {
             self.outputs.extend(batch.close());
         }
     }

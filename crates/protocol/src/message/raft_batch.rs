@@ -1,14 +1,15 @@
 //! All of one turn's plain appends for a peer, or all of its acknowledgements, as one message.
 //!
 //! With a hundred replicas on a node, nearly every action is an entry of its own, and each entry takes four messages.
-//! Passed through the host's queues one by one, they cost more than Raft itself.
+//! Passed through the host's queues one by one, they cost more than Raft itself. A part shares its entry's bytes with the
+//! log, so an entry is copied once to be sent, and once when it is received.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{Message, RaftKind, RaftMessage, ReplicaMessage};
 use crate::{
-    ShardId, codec,
+    ShardId,
     log::{Entry, EntryId, Payload},
 };
 
@@ -17,48 +18,44 @@ pub struct RaftBatch {
     pub(crate) has_entries: bool,
     /// Whether every part may.
     pub(crate) may_wait: bool,
-    /// Encoded one after another.
-    pub(crate) parts: Bytes,
+    pub(crate) parts: Vec<BatchPart>,
 }
 
 /// The append of one entry that follows another of its term, or else an acknowledgement.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct BatchPart<'a> {
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BatchPart {
     pub shard: ShardId,
     /// The entry that is appended or acknowledged, with the sender's term.
     pub id: EntryId,
     /// As in [`RaftMessage`].
     pub may_wait: bool,
-    #[serde(borrow)]
-    pub entry: Option<BatchedEntry<'a>>,
+    pub entry: Option<BatchedEntry>,
 }
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct BatchedEntry<'a> {
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BatchedEntry {
     /// How far the entry is beyond the leader's commit index.
     pub beyond_commit: u64,
-    #[serde(serialize_with = "as_bytes")]
-    pub items: &'a [u8],
-}
-
-fn as_bytes<S: serde::Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
-    serializer.serialize_bytes(bytes)
+    pub items: Bytes,
 }
 
 impl RaftBatch {
-    /// Up to the first that cannot be decoded.
-    pub(crate) fn parts(&self) -> impl Iterator<Item = BatchPart<'_>> {
-        codec::decode_all(&self.parts).map_while(Result::ok)
+    /// The parts that `is_wanted`, if there are any, as a batch of their own.
+    pub(crate) fn extract(&mut self, mut is_wanted: impl FnMut(ShardId) -> bool) -> Option<RaftBatch> {
+        let parts: Vec<_> = self.parts.extract_if(.., |part| is_wanted(part.shard)).collect();
+        (!parts.is_empty()).then_some(RaftBatch { parts, ..*self })
     }
 
     /// The messages that it stands for. A host may deliver any of them in its place.
     pub fn messages(&self) -> impl Iterator<Item = Message> {
-        self.parts()
+        self.parts
+            .iter()
+            .cloned()
             .map(|part| Message::ForReplica { shard: part.shard, message: ReplicaMessage::Raft(part.message()) })
     }
 }
 
-impl BatchPart<'_> {
+impl BatchPart {
     /// Numbers that make no sense wrap around, and the message then does not fit any layout.
     #[inline]
     pub fn message(self) -> RaftMessage {
@@ -70,7 +67,7 @@ impl BatchPart<'_> {
             };
         };
         RaftMessage {
-            entries: vec![Entry { id, payload: Payload::Items(Bytes::copy_from_slice(items)) }],
+            entries: vec![Entry { id, payload: Payload::Items(items) }],
             commit: EntryId { term: 0, index: index.wrapping_sub(beyond_commit) },
             may_wait,
             ..RaftMessage::new(RaftKind::Append, term, EntryId { term, index: index.wrapping_sub(1) })
@@ -87,7 +84,7 @@ mod tests {
     fn a_batched_append_whose_numbers_make_no_sense_fits_no_layout() {
         let layout = Layout::plan(&["a", "b", "c"].map(String::from), &[]).unwrap();
         let fits = |term, index, beyond_commit| {
-            let entry = Some(BatchedEntry { beyond_commit, items: b"items" });
+            let entry = Some(BatchedEntry { beyond_commit, items: "items".into() });
             let part = BatchPart { shard: ShardId::COORDINATOR, id: EntryId { term, index }, may_wait: false, entry };
             part.message().fits(&layout)
         };

@@ -20,7 +20,7 @@ impl ShardThread {
                 self.receive_for_replica(from, shard, message);
                 self.spread_cuts();
             }
-            Message::RaftBatch(batch) => self.receive_batch(from, &batch),
+            Message::RaftBatch(batch) => self.receive_batch(from, batch),
             Message::Durable(notices) => notices.into_iter().for_each(|it| context.fates.learn_durable(it.point)),
             Message::PullNotices { asker, shards, .. } => {
                 let points = shards.into_iter().filter_map(|shard| context.fates.frontier(shard));
@@ -114,16 +114,11 @@ impl ShardThread {
         }
     }
 
-    /// Each thread that has any of its shards is given the whole batch.
-    fn receive_batch(&mut self, from: NodeId, batch: &RaftBatch) {
-        for part in batch.parts() {
-            let context = &self.context;
-            if context.layout.has_shard(part.shard)
-                && context.is_here(context.id, part.shard)
-                && let message = part.message()
-                && message.fits(&context.layout)
-            {
-                self.receive_for_replica(from, part.shard, ReplicaMessage::Raft(message));
+    fn receive_batch(&mut self, from: NodeId, batch: RaftBatch) {
+        for part in batch.parts {
+            let (context, shard, message) = (&self.context, part.shard, part.message());
+            if context.layout.has_shard(shard) && context.is_here(context.id, shard) && message.fits(&context.layout) {
+                self.receive_for_replica(from, shard, ReplicaMessage::Raft(message));
                 self.spread_cuts();
                 self.drop_damaged_replicas();
             }

@@ -13,7 +13,9 @@ use crate::{Micros, Output, Settings, ShardId, ThreadId, codec, log::DiskRecord,
 
 /// While its own disk stalls, a leader goes on with its followers alone, until this much waits for that disk.
 const MOST_WAITING_BYTES: usize = 64 << 20;
-const KEPT_BUFFER_BYTES: usize = 128 << 10;
+/// A flush of up to this size is copied out of the queue's buffer, and a larger one takes the buffer with it.
+const MOST_COPIED_BYTES: usize = 8 << 10;
+const MOST_RESERVED_BYTES: usize = 1 << 20;
 
 /// One thread's way into the queue that it shares with the others.
 pub struct LogWriter {
@@ -201,10 +203,14 @@ impl FlushQueue {
             }
             self.in_flight.push_back(InFlight { started: now, began_alone, writers });
             (self.last_start, self.next_number, self.is_urgent) = (now, self.next_number + 1, false);
-            // Records are appended one by one, and in a fresh buffer each would wait for a cache miss.
-            let bytes = match self.waiting.capacity() <= KEPT_BUFFER_BYTES {
+            // Small records are appended one by one, and in a fresh buffer each would wait for a cache miss.
+            let length = self.waiting.len();
+            let bytes = match length.max(self.waiting.capacity() / 4) <= MOST_COPIED_BYTES {
                 true => self.waiting.drain(..).as_slice().to_vec(),
-                false => std::mem::replace(&mut self.waiting, Vec::with_capacity(KEPT_BUFFER_BYTES / 2)),
+                false => {
+                    let room = (length + length / 2).next_power_of_two().min(MOST_RESERVED_BYTES);
+                    std::mem::replace(&mut self.waiting, Vec::with_capacity(room))
+                }
             };
             Output::Flush { number: self.next_number - 1, bytes }
         })

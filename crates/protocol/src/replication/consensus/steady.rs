@@ -91,11 +91,11 @@ impl Consensus {
     }
 
     /// For an [`AfterFlush::Append`].
-    pub fn append_of(&self, index: u64, may_wait: bool) -> BatchPart<'_> {
+    pub fn append_of(&self, index: u64, may_wait: bool) -> BatchPart {
         let Entry { id, payload: Payload::Items(items) } = self.log().entry(index) else {
             unreachable!("the library proposes changes of members")
         };
-        let entry = Some(BatchedEntry { beyond_commit: index - self.commit(), items });
+        let entry = Some(BatchedEntry { beyond_commit: index - self.commit(), items: items.clone() });
         BatchPart { shard: self.shard, id: *id, may_wait, entry }
     }
 

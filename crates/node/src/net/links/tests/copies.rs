@@ -93,7 +93,7 @@ fn news_of_a_later_boot_reaches_the_earlier_through_a_peer_that_never_heard_the_
     bob.read(CAT, &cat.write(1, BOB, &mut told));
     ann.read(BOB, &booted(BOB, 200).write(1, ANN, &mut None));
     cat.read(ANN, &ann.write(1, CAT, &mut None));
-    assert!(cat.is_due(1, told));
+    assert!(cat.due(told) <= 1);
     bob.read(CAT, &cat.write(1, BOB, &mut told));
     assert!(bob.is_superseded());
 }

@@ -181,6 +181,11 @@ impl Shards {
         self.outgoing[thread.index()].push(Envelope::Input(input));
     }
 
+    /// Likewise.
+    pub fn deliver_frames(&mut self, thread: ThreadId, frames: Frames) {
+        self.outgoing[thread.index()].push(Envelope::Frames(frames));
+    }
+
     /// Says when to call it again at the latest.
     pub fn send_envelopes(&mut self) -> Micros {
         for (thread, envelopes) in (0..).map(ThreadId).zip(&mut self.outgoing) {

@@ -41,8 +41,7 @@ pub use self::{
 use self::{log::Log, stopwatch::Stopwatch, will::Testator};
 use crate::{
     Handle,
-    driver::Frame,
-    net::links::Links,
+    net::{frames::Frame, links::Links},
     runtime::{
         calls::{Calls, Findings},
         clock::Clock,

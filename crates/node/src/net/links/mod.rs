@@ -9,7 +9,6 @@
 mod broken;
 mod channel;
 mod congestion;
-pub mod expulsion;
 pub mod frame;
 pub mod handshake;
 mod link;
@@ -88,8 +87,6 @@ pub enum Heard<T> {
     Unconfirmed(NodeId),
     /// A peer that got no link says that these nodes are decommissioned, this one among them.
     Decommissioned(BTreeSet<NodeId>),
-    /// A decommissioned node runs a build that cannot be told so. Its layout is known once it has proved itself.
-    OldBuild(NodeId, Option<expulsion::LayoutId>),
 }
 
 pub struct Links<T> {
@@ -144,7 +141,6 @@ impl<T: Serialize + DeserializeOwned + Send + 'static> Links<T> {
             layout_version: LayoutVersion::default(),
             tenancies: Generations::default(),
             confirmed: Default::default(),
-            expulsions: Default::default(),
         };
         let source = listener.local_addr()?.ip();
         let reception = Reception::new(listener, &identity, wake.clone())?;
@@ -334,7 +330,6 @@ impl<T: Serialize + DeserializeOwned + Send + 'static> Links<T> {
 
     fn dial_failed(&mut self, now: Micros, node: NodeId, why: Broken) {
         self.identity.name_of(node).into_iter().for_each(Name::refresh);
-        self.report_if_old_build(node, &why);
         let (peer, address) = (&mut self.peers[usize::from(node.0)], self.identity.address_of(node));
         let is_needed = !peer.channel.is_knocked_at();
         if peer.sending_on.is_none() {

@@ -46,7 +46,11 @@ pub fn frame(message: Message) -> Vec<u8> {
 /// Decodes frames of every kind, up to the first bad one.
 pub fn messages(mut bytes: &[u8]) -> Vec<Message> {
     let frames = std::iter::from_fn(|| frame::take(&mut bytes).ok().flatten());
-    frames.filter_map(|frame| if let Frame::Message(message) | Frame::Work(_, message) = frame { Some(message) } else { None }).collect()
+    frames
+        .filter_map(
+            |frame| if let Frame::Message(message) | Frame::Work(_, message) = frame { Some(message) } else { None },
+        )
+        .collect()
 }
 
 pub fn node_that_is_down(shape: Topology) -> Handle {

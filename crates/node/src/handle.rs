@@ -12,8 +12,8 @@ use std::{
 
 use parking_lot::Mutex;
 use tidewater_protocol::{
-    Layout, NodeId, Offence, Quarantine, Request, Response, Router, RunOrder, ShardId, ShardRequest,
-    StartDigest, ThreadId, Unavailable,
+    Layout, NodeId, Offence, Quarantine, Request, Response, Router, RunOrder, ShardId, ShardRequest, StartDigest,
+    ThreadId, Unavailable,
     visit::{Doorway, Errand},
 };
 use tokio::sync::oneshot;

@@ -4,8 +4,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Aim, Beat, Failure, HealthFault, Incarnation, Incident, Leftovers, Loss, Micros, NodeId, NotOverridden,
-    Outcome, RowName, SentStep, ShardId, WallTime,
+    Aim, Beat, Failure, HealthFault, Incarnation, Incident, Leftovers, Loss, Micros, NodeId, NotOverridden, Outcome,
+    RowName, SentStep, ShardId, WallTime,
     history::{Activity, Labels, Position, RunHistory, Standing},
 };
 

@@ -5,7 +5,10 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{Layout, Message, NodeId, Request, ShardId, message::{Addressee, Notice}};
+use crate::{
+    Layout, Message, NodeId, Request, ShardId,
+    message::{Addressee, Notice},
+};
 
 /// What each kind of replica is expected to cost its thread.
 const HOME_LOAD: usize = 10;

@@ -11,8 +11,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_node::{Counters, Handle, look_for_a_hang_up};
 use tidewater_protocol::{
     Failure, Handler, HandlerId, Itinerary, Layout, Leftovers, NotOverridden, Recovery, Request, Response, RowName,
-    RunOrder, ShardId, ShardRequest, ShardStatus, Signal, Table, Unavailable, Until, Value, View,
-    Workflow, value,
+    RunOrder, ShardId, ShardRequest, ShardStatus, Signal, Table, Unavailable, Until, Value, View, Workflow, value,
 };
 
 use crate::telemetry::Tracer;

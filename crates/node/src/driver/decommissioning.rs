@@ -64,7 +64,6 @@ impl Driver<'_> {
 
     /// Whether the peer is decommissioned, and has not shown that it knows.
     pub(super) fn may_hold_a_false_history(&self, peer: NodeId) -> bool {
-        self.decommissioned().contains(&peer)
-            && self.peers_heard.get(&peer) != Some(&true)
+        self.decommissioned().contains(&peer) && self.peers_heard.get(&peer) != Some(&true)
     }
 }

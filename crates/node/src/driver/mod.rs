@@ -14,7 +14,9 @@ mod superseding;
 use std::{collections::BTreeMap, io, sync::Arc};
 
 use parking_lot::Mutex;
-use tidewater_protocol::{Boot, Detours, Event, Input, Message, Micros, Node, NodeId, Output, Recovered, StoreError, ThreadId};
+use tidewater_protocol::{
+    Boot, Detours, Event, Input, Message, Micros, Node, NodeId, Output, Recovered, StoreError, ThreadId,
+};
 use tidewater_storage::{Disk, DiskError};
 
 pub use self::leaving::Departure;
@@ -175,20 +177,10 @@ impl<'host> Driver<'host> {
         let mut parts = host.handle.0.router.threads().zip(parts);
         let (main, part) = parts.next().expect("a node has a main thread");
         for (thread, part) in parts {
-            Shards::spawn(
-                part,
-                [disk.reader(), disk.reader()],
-                wiring(thread),
-                Rests::new(cores.polls_above()),
-            )?;
+            Shards::spawn(part, [disk.reader(), disk.reader()], wiring(thread), Rests::new(cores.polls_above()))?;
         }
         Ok(Driver {
-            shards: Shards::start(
-                part,
-                [disk.reader(), disk.reader()],
-                wiring(main),
-                host.poller.registry()?,
-            )?,
+            shards: Shards::start(part, [disk.reader(), disk.reader()], wiring(main), host.poller.registry()?)?,
             detours,
             knocking: Knocking::new(host.config.id, host.clock.now()),
             host,
@@ -289,14 +281,19 @@ impl<'host> Driver<'host> {
             }
             match heard {
                 Heard::From(sender, _) | Heard::For(_, Frames { from: sender, .. }) if estranged.contains(&sender) => {}
-                Heard::From(sender, Frame::Message(_) | Frame::Work(..)) | Heard::For(_, Frames { from: sender, .. })
+                Heard::From(sender, Frame::Message(_) | Frame::Work(..))
+                | Heard::For(_, Frames { from: sender, .. })
                     if self.may_hold_a_false_history(sender) =>
                 {
                     self.links.lock().knock(sender, &Frame::Hello, &mut self.host.counters)
                 }
                 Heard::For(thread, frames) => self.shards.deliver_frames(thread, frames),
-                Heard::From(sender, Frame::Message(parcel @ Message::Parcel(_))) => self.take_parcel(now, sender, parcel)?,
-                Heard::From(from, Frame::Message(message) | Frame::Work(_, message)) => self.take_message(now, from, message)?,
+                Heard::From(sender, Frame::Message(parcel @ Message::Parcel(_))) => {
+                    self.take_parcel(now, sender, parcel)?
+                }
+                Heard::From(from, Frame::Message(message) | Frame::Work(_, message)) => {
+                    self.take_message(now, from, message)?
+                }
                 Heard::Ousted { why, was_dialled } => self.take_ousting(now, why, was_dialled)?,
                 Heard::Unconfirmed(peer) => self.links.lock().knock(peer, &Frame::Hello, &mut self.host.counters),
                 Heard::Gone(peer) => self.give(now, Input::Gone(peer)),

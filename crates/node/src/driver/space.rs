@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use tidewater_protocol::{Input, Message, Micros, NodeId, Output, SECOND, message::SpaceMessage};
 use tidewater_storage::Space;
 
-use super::{Driver, Frame};
+use super::Driver;
 
 const LOOK_EVERY: Micros = SECOND / 2;
 /// Listing every table costs far more than asking for the free space.

@@ -111,8 +111,7 @@ impl<AddressOf: Fn(NodeId) -> Option<HostName> + Send> Signatures for MachineSea
 mod tests {
     use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, IsCa, KeyPair};
     use tidewater_protocol::{
-        Detours, Input, Layout, Message, Output, ServicePlan, Settings, ShardId,
-        message::ReplicaMessage,
+        Detours, Input, Layout, Message, Output, ServicePlan, Settings, ShardId, message::ReplicaMessage,
     };
 
     use super::*;

@@ -10,8 +10,8 @@ use std::{
 use mio::Registry;
 use rustc_hash::FxHashMap;
 use tidewater_protocol::{
-    Input, LONGEST_TURN, Message, Micros, NodeId, Output, Request, Response, ShardThread, Store, StoreError, ThreadBoot,
-    ThreadId, Unavailable, visit::Doorway,
+    Input, LONGEST_TURN, Message, Micros, NodeId, Output, Request, Response, ShardThread, Store, StoreError,
+    ThreadBoot, ThreadId, Unavailable, visit::Doorway,
 };
 
 use crate::{
@@ -258,7 +258,9 @@ impl Shards {
         let Wiring { thread, ref handle, clock, .. } = self.wiring;
         loop {
             match frames.take() {
-                Some(Frame::Work(_, message)) if message.addressee().map(|it| handle.0.router.thread_at(it)) == Some(thread) => {
+                Some(Frame::Work(_, message))
+                    if message.addressee().map(|it| handle.0.router.thread_at(it)) == Some(thread) =>
+                {
                     self.protocol.handle(self.turn.began, Input::Message { from: frames.from, message })
                 }
                 _ => tracing::debug!(peer = frames.from.0, "dropped a frame that cannot be read"),
@@ -284,7 +286,8 @@ impl Shards {
     /// Lets the protocol run, and says when it must again. What needs the disk goes to `for_main`.
     pub fn poll(&mut self, for_main: &mut Vec<Output>) -> Result<Micros, StoreError> {
         let due = self.protocol.poll(self.wiring.clock.now(), &mut self.outputs)?;
-        let Wiring { node, thread, boot_id, ref handle, ref mailboxes, ref mut jobs, ref mut sending, .. } = self.wiring;
+        let Wiring { node, thread, boot_id, ref handle, ref mailboxes, ref mut jobs, ref mut sending, .. } =
+            self.wiring;
         let held = self.protocol.held_shards();
         if self.listed_replicas.replace(held.len()) != Some(held.len()) {
             handle.0.workers.set_own(node, thread, held);

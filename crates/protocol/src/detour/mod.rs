@@ -19,10 +19,7 @@ use self::{
     bundle::Bundle,
     route::{Probe, Route, Via},
 };
-use crate::{
-    Class, Event, Input, Layout, Message, Micros, NodeId, Output, Settings, codec,
-    message::ReplicaMessage,
-};
+use crate::{Class, Event, Input, Layout, Message, Micros, NodeId, Output, Settings, codec, message::ReplicaMessage};
 
 /// What the [`Detours`] of two nodes send each other, directly or through one relay.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -56,11 +53,7 @@ pub trait Signatures: Send {
 impl Parcel {
     /// Probes pass work, so that they time the link and not its queue.
     pub(crate) fn class(&self) -> Class {
-        if let Content::Message(class, _) | Content::Bundle(class, ..) = self.content {
-            class
-        } else {
-            Class::Urgent
-        }
+        if let Content::Message(class, _) | Content::Bundle(class, ..) = self.content { class } else { Class::Urgent }
     }
 }
 
@@ -125,7 +118,9 @@ impl Detours {
                 Bundle::add(&mut self.bundles, (to, relay), &message);
                 None
             }
-            Some(relay) => Some((relay, self.wrap(to, Content::Message(message.class(), codec::encode(&message)), false))),
+            Some(relay) => {
+                Some((relay, self.wrap(to, Content::Message(message.class(), codec::encode(&message)), false)))
+            }
         }
     }
 

@@ -108,7 +108,12 @@ impl Replica {
     pub(super) fn acknowledge(&mut self, acknowledgement: Acknowledgement, context: &mut Context) {
         let Acknowledgement { leader, term, index, may_wait } = acknowledgement;
         let part = BatchPart { shard: self.shard, id: EntryId { term, index }, may_wait, entry: None };
-        if self.recovery.acknowledgements().let_go((leader, self.shard), &part.clone().message(), &self.consensus, context) {
+        if self.recovery.acknowledgements().let_go(
+            (leader, self.shard),
+            &part.clone().message(),
+            &self.consensus,
+            context,
+        ) {
             self.send_in_batch(leader, part, context);
         }
     }

@@ -10,9 +10,7 @@
 use std::collections::BTreeMap;
 
 use super::Replica;
-use crate::{
-    HealthFault, Micros, NodeId, ShardId, context::Context, log::EntryId, message::ReplicaMessage,
-};
+use crate::{HealthFault, Micros, NodeId, ShardId, context::Context, log::EntryId, message::ReplicaMessage};
 
 #[derive(Default)]
 pub struct Stops {
@@ -75,8 +73,7 @@ impl Replica {
 
     /// The coordinator makes no calls.
     fn needs_withdrawals_on_two_disks(&self) -> bool {
-        self.consensus.members().skippable() > 0
-            && self.shard != ShardId::COORDINATOR
+        self.consensus.members().skippable() > 0 && self.shard != ShardId::COORDINATOR
     }
 
     /// The leader whose word this follower needs before it stops.

@@ -209,10 +209,7 @@ impl Execution {
         let super::flow::Exchange { history: Some(history), permits, .. } = &mut *self.flow.exchange() else {
             return false;
         };
-        if history.new_limit.is_none()
-            && history.is_unbegun()
-            && !permits.is_in_use()
-        {
+        if history.new_limit.is_none() && history.is_unbegun() && !permits.is_in_use() {
             history.new_limit = catalog.limits().and_then(|limits| limits.get(&workflow)).map(|it| it.0.clone());
         }
         history.new_limit.is_some()
@@ -351,8 +348,7 @@ impl Execution {
         self.future = None;
         let (outcome, exchange) = (ending?, self.flow.exchange());
         let has_ended = exchange.next_input.is_none();
-        Ok(has_ended
-            .then(|| outcome.map_err(|failure| exchange.with_leftovers(failure, catalog))))
+        Ok(has_ended.then(|| outcome.map_err(|failure| exchange.with_leftovers(failure, catalog))))
     }
 
     /// Whether the code has called `continue_as`, and has since seen all of its steps come back.

@@ -32,10 +32,7 @@ use super::{
     route::{InputType, Route, Target},
     undo_inputs::UndoInputs,
 };
-use crate::{
-    ChainResult, HandlerId, Hop, Hops, Keys, Labels, Layout, ShardId, codec, door::Guarded,
-    value::Reader,
-};
+use crate::{ChainResult, HandlerId, Hop, Hops, Keys, Labels, Layout, ShardId, codec, door::Guarded, value::Reader};
 
 /// What a workflow does its steps through.
 ///
@@ -171,8 +168,7 @@ impl Command {
 
 impl Flow {
     pub(super) fn new(workflow: HandlerId, id: &str, home: ShardId, layout: Option<Arc<Layout>>) -> Flow {
-        let shared =
-            Rc::new(Shared { workflow, id: id.into(), home, layout, exchange: RefCell::default() });
+        let shared = Rc::new(Shared { workflow, id: id.into(), home, layout, exchange: RefCell::default() });
         Flow { shared, is_shielded: false, is_accounted_for: false }
     }
 

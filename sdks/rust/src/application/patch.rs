@@ -117,8 +117,7 @@ impl Flow {
     /// ask only where the two versions would differ.
     pub(super) fn follows_v23(&self) -> bool {
         let has_new_worker = self.exchange().patches.has_new_worker;
-        self.patched(RULES_OF_V23)
-            || (has_new_worker && self.patched(RULES_OF_NEW_WORKER))
+        self.patched(RULES_OF_V23) || (has_new_worker && self.patched(RULES_OF_NEW_WORKER))
     }
 
     /// Whether to hold back the undos that would take the next positions, since they would reverse a twin too.
@@ -127,8 +126,7 @@ impl Flow {
     /// whichever other rules it follows.
     pub(super) fn spares_twins(&self) -> bool {
         let Exchange { patches, next_position, .. } = &mut *self.exchange();
-        if patches.spares_twins_from.is_none() && !patches.is_replaying
-        {
+        if patches.spares_twins_from.is_none() && !patches.is_replaying {
             patches.spares_twins_from = Some(*next_position);
             patches.add_fresh(Occurrence::Patched {
                 name: format!("{TWINS_ARE_SPARED_FROM}{next_position}"),

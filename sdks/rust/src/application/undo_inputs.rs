@@ -57,9 +57,7 @@ impl Flow {
         // The step may have left under an earlier build, which never got to name its undo.
         let of_chain = undo_inputs.of_chains.get(&undo.owner().1).filter(|(given, _)| *given == input);
         let input = of_chain.map_or(input, |(_, first)| first.clone());
-        if !patches.is_replaying()
-            && undo_inputs.bytes + input.len() <= JOURNALED_BYTES
-        {
+        if !patches.is_replaying() && undo_inputs.bytes + input.len() <= JOURNALED_BYTES {
             undo_inputs.bytes += input.len();
             patches.add_fresh(Occurrence::UndoNamed { digest, input: input.clone() });
         }

@@ -118,7 +118,10 @@ impl Default for LayoutVersion {
 impl LayoutVersion {
     pub fn of(layout: &Layout) -> LayoutVersion {
         let grown = layout.ancestors.iter().copied().chain([layout.digest()]).skip(1);
-        LayoutVersion { digests: [0].into_iter().chain(grown).collect(), runtime_version: layout.runtime_version.in_force() }
+        LayoutVersion {
+            digests: [0].into_iter().chain(grown).collect(),
+            runtime_version: layout.runtime_version.in_force(),
+        }
     }
 
     pub fn number(&self) -> u32 {

@@ -30,7 +30,8 @@ pub struct Peer {
 
 impl Peer {
     pub fn new(channel: Arc<Channel>) -> Peer {
-        let (congestion, has_called_in_vain, sending_on, is_dialling, next_dial, backoff, keep_until) = Default::default();
+        let (congestion, has_called_in_vain, sending_on, is_dialling, next_dial, backoff, keep_until) =
+            Default::default();
         Peer { channel, congestion, has_called_in_vain, sending_on, is_dialling, next_dial, backoff, keep_until }
     }
 

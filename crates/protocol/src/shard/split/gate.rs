@@ -53,7 +53,8 @@ impl Split {
                 executor.state_machine().slots(&context.layout).contains(slot)
             }
             ShardRequest::Start { workflow, .. } => {
-                self.is_open_for(slot) && !self.holds_back(Hop { handler: workflow, shard: self.shard, slot, service: Default::default() })
+                self.is_open_for(slot)
+                    && !self.holds_back(Hop { handler: workflow, shard: self.shard, slot, service: Default::default() })
             }
             _ => self.is_open_for(slot),
         };

@@ -372,9 +372,7 @@ impl Split {
 /// A listing that sets a fence after the release is told of the child, and sets it there too.
 fn tell_of_release(child: ShardId, executor: &mut Executor, context: &mut Context) {
     let message = match executor.head().resident.earliest_stamp {
-        time if time > 0 => {
-            SplitMessage::ReleasedAfterFence(time)
-        }
+        time if time > 0 => SplitMessage::ReleasedAfterFence(time),
         _ => SplitMessage::Released,
     };
     tell_once_saved(child, message, executor, context);

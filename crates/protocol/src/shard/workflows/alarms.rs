@@ -24,8 +24,7 @@ pub(super) fn is_stale(workflow: HandlerId, alarm: WallTime, env: &Environment) 
 
 /// Whether a schedule's timer has read a later time than the wall clock now does. Its row may have times to open again.
 fn has_clock_gone_back(workflow: HandlerId, execution: &Execution, env: &Environment) -> bool {
-    workflow == TIMER.id
-        && execution.last_time() > env.wall_time().saturating_add(SECOND)
+    workflow == TIMER.id && execution.last_time() > env.wall_time().saturating_add(SECOND)
 }
 
 impl Workflows {

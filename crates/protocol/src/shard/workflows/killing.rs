@@ -12,8 +12,7 @@ use smallvec::smallvec;
 
 use super::{Workflows, children::Asker, kill_report::Steps, phase::Phase, progress::Progress};
 use crate::{
-    Failure, HandlerId, Micros, RunId, ShardId, ShardRequest, SignalId, Slot, StartInput, StepId,
-    Until,
+    Failure, HandlerId, Micros, RunId, ShardId, ShardRequest, SignalId, Slot, StartInput, StepId, Until,
     application::FORFEIT,
     context::{Context, Environment},
     history::Line,
@@ -243,8 +242,8 @@ impl Workflows {
                 let trail =
                     Trail { terms: run.start.terms.clone(), kin: Kin::of_plain_step(id, run.original), ..trail };
                 // A recall reaches no rows, so it needs no service.
-let hop = Hop { handler: step.handler, shard, slot, service: Default::default() };
-let hop = (smallvec![hop], Keys::single(key));
+                let hop = Hop { handler: step.handler, shard, slot, service: Default::default() };
+                let hop = (smallvec![hop], Keys::single(key));
                 let chain = Handoff::new(trail, hop, run.start.key.clone(), watermark);
                 let recall = Recall { chain: Box::new(chain), has_key: step.address.is_some() };
                 context.send_to_leader(shard, LeaderMessage::Recall(recall));

@@ -30,9 +30,7 @@ pub struct Parts {
 
 /// For a chain whose next step has a settled success.
 pub fn report_limited_step(chain: &Handoff, context: &mut Context) {
-    if chain.ahead.len() > 1
-        && context.catalog.limit_on(next_hop(chain).handler).is_some()
-    {
+    if chain.ahead.len() > 1 && context.catalog.limit_on(next_hop(chain).handler).is_some() {
         context.send_to_leader(chain.trail.run.home, LeaderMessage::StepOver(chain.step()));
     }
 }

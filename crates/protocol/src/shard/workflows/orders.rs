@@ -7,8 +7,7 @@ use super::{
     BYTES_OF_A_PLACE, Workflows, large_endings::stored_for, listing::describe_ended, phase::Phase, progress::Progress,
 };
 use crate::{
-    Aim, BUILT_IN_SERVICE, Failure, HandlerId, Micros, Response, RunId, RunOrder, SECOND, ShardRequest,
-    Unavailable,
+    Aim, BUILT_IN_SERVICE, Failure, HandlerId, Micros, Response, RunId, RunOrder, SECOND, ShardRequest, Unavailable,
     application::Execution,
     application::{KEY_BYTES, Occurrence},
     context::{Context, Environment},

@@ -222,8 +222,7 @@ impl Workflows {
             let mut leftovers = progress.leftovers(outcome.is_ok(), &context.catalog);
             leftovers.notes.push_str(if leftovers.notes.is_empty() { listed.trim_start() } else { &listed });
             let leftovers = leftovers.boxed();
-            let has_marks =
-                outcome.is_ok() && start.parent.is_some();
+            let has_marks = outcome.is_ok() && start.parent.is_some();
             let marks = progress.phase.execution().filter(|_| has_marks).map(Execution::standing_marks);
             let ending = Ending { ended_at, outcome, rollbacks: discarded.count_ones(), leftovers, marks };
             writes.extend(ending.appendix().map(Write::Leftovers));

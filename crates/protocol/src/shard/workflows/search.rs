@@ -67,8 +67,7 @@ impl Workflows {
             // The page waits until this is durable.
             self.stamp_from(self.stamp(context).max(fence + 1), executor, context);
         }
-        let is_behind =
-            fence.unwrap_or(0).max(search.since) >= horizon;
+        let is_behind = fence.unwrap_or(0).max(search.since) >= horizon;
         let mut tag = Tag::from(executor.fresh_point(context));
         let response = match self.page(&search, &mut tag, executor.state_machine(), context) {
             Ok(Response::Runs { runs, next, children }) if is_behind => {

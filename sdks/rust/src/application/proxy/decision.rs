@@ -10,8 +10,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::{
-    BUILT_IN_SERVICE, Catalog, Envelope, Failure, HandlerId, Hop, Hops, Keys, Labels, Layout, Purpose, Retry,
-    frames,
+    BUILT_IN_SERVICE, Catalog, Envelope, Failure, HandlerId, Hop, Hops, Keys, Labels, Layout, Purpose, Retry, frames,
     step_keys::{KeysBuilder, carried_part},
 };
 

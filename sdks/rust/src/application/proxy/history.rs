@@ -209,8 +209,7 @@ impl History {
         }
         self.check_ending(&commands, asked)?;
         self.check_succession(&commands)?;
-        let changes =
-            shown.changes(self.decided.iter().map(|(_, decision)| &**decision), &commands);
+        let changes = shown.changes(self.decided.iter().map(|(_, decision)| &**decision), &commands);
         let (removals, changes): (Vec<_>, Vec<_>) =
             changes.into_iter().partition(|it| matches!(it, Command::Unlabel(_)));
         let first = removals.len();
@@ -370,7 +369,8 @@ impl History {
             for command in &decision.commands {
                 number += u32::from(matches!(command, Command::Ask(..)));
                 let Command::Ask(_, Wait::Chain(steps)) = command else { continue };
-                let owners: Vec<_> = steps.hops.iter().map(|hop| (hop.shard, hop.service)).zip(steps.keys.iter()).collect();
+                let owners: Vec<_> =
+                    steps.hops.iter().map(|hop| (hop.shard, hop.service)).zip(steps.keys.iter()).collect();
                 if given_up.contains(&number) {
                     candidates.extend(steps.undos.iter().map(|&(step, _)| (number, turn, owners[step as usize])));
                 } else if !dropped.contains(&number) && number <= self.asked {

@@ -270,9 +270,7 @@ impl<'a> Proxy<'a> {
                 Command::Patch { name, .. } if let Some((receipt, number)) = Receipt::in_patch(name) => {
                     self.take_receipt(receipt, number);
                 }
-                Command::Patch { name, .. }
-                    if let Some(name) = name.strip_prefix(UNSENT) =>
-                {
+                Command::Patch { name, .. } if let Some(name) = name.strip_prefix(UNSENT) => {
                     self.flow.exchange().note_unsent(name);
                 }
                 Command::Patch { name, .. } => self.lists_lost_signals |= name == LOST_SIGNALS_ARE_LISTED,

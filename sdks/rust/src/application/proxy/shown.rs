@@ -35,11 +35,7 @@ impl Shown {
     }
 
     /// What differs from the journal's last values, and is not set again by the `fresh` commands. Removals come first.
-    pub fn changes<'a>(
-        mut self,
-        decided: impl Iterator<Item = &'a Decision>,
-        fresh: &[Command],
-    ) -> Vec<Command> {
+    pub fn changes<'a>(mut self, decided: impl Iterator<Item = &'a Decision>, fresh: &[Command]) -> Vec<Command> {
         if self.last.is_empty() {
             return vec![];
         }

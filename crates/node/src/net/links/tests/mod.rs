@@ -6,6 +6,7 @@ mod hosts;
 mod membership;
 mod probes;
 mod strangers;
+mod threads;
 
 use std::{
     io::{Read, Write},
@@ -15,7 +16,7 @@ use std::{
 
 use bytes::Bytes;
 
-use tidewater_protocol::{Class, Growth, Layout, MILLISECOND, message::BACKLOG_BYTES};
+use tidewater_protocol::{Class, Growth, Layout, MILLISECOND, codec, message::BACKLOG_BYTES};
 
 use super::{link::IDLE_AFTER, *};
 use crate::{Place, runtime::poller::Poller};

@@ -2,7 +2,7 @@
 
 use tidewater_protocol::{MILLISECOND, SECOND, Until};
 use tidewater_simulator::{
-    Conditions, Ticket,
+    Ticket,
     generated::{self, WORKFLOW},
 };
 

@@ -118,6 +118,8 @@ pub struct Progress {
     pub outside_calls: AtomicU64,
     pub sent: Sent,
     pub worker_requests: Mutex<RequestCounts>,
+    /// The thread has lately worked for over half of its time.
+    pub is_mostly_at_work: AtomicBool,
     pub has_handed_over: AtomicBool,
     pub has_no_replica: AtomicBool,
     /// The watchdog has seen no turn end for a while.

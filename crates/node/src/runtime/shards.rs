@@ -211,6 +211,7 @@ impl Shards {
 
     pub fn tell_if_busy(&mut self, rests: &Rests) {
         self.wiring.sending.usual_turn = rests.usual_turn();
+        self.mailbox().progress.is_mostly_at_work.store(!rests.is_mostly_idle(), Relaxed);
         if self.utilization.is_found_busy(self.turn.began, rests.spun) {
             self.outgoing.iter_mut().for_each(|thread| thread.push(Envelope::Input(Input::Busy)));
         }

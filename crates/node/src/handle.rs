@@ -177,13 +177,21 @@ impl Handle {
         let Some(load) = self.0.requests.take_request(&request, token) else {
             return Response::Unavailable(Unavailable::Overloaded);
         };
-        let ((reply, response), thread) = (Reply::new(load, token), self.0.router.thread_for(&request));
+        let ((reply, response), thread) = (Reply::new(load, token), self.thread_for(&request));
         let request = match (request, token) {
             (Request::Shard(shard, request), Some(token)) => Request::WithToken { token, shard, request },
             (request, _) => request,
         };
         let answer = self.exchange(thread, Envelope::Request(request, reply), response).await;
         answer.map_or_else(Response::Unavailable, |(response, _)| response)
+    }
+
+    /// The main thread passes on requests for other nodes, since no slow code holds it up, for as long as it has the time.
+    fn thread_for(&self, request: &Request) -> ThreadId {
+        match request {
+            Request::Shard(shard, _) if self.0.mailboxes.needs_main_thread_relief() => self.0.router.thread_of(*shard),
+            _ => self.0.router.thread_for(request),
+        }
     }
 
     /// It uses no timer, since an application's own threads may have none.

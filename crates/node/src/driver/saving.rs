@@ -90,6 +90,7 @@ impl Driver<'_> {
                 // Every commit waits for the compression, so a busy node pays for it only if its disk needs that.
                 let is_busy = self.host.mailboxes().iter().any(|it| it.progress.is_mostly_at_work.load(Relaxed));
                 self.disk.set_compression(!is_busy || self.node.is_disk_congested(now));
+                self.disk.spare_host(self.host.mailboxes().needs_main_thread_relief());
                 self.disk.flush(number, bytes);
             }
             Output::TrimLog { before } => self.disk.trim_log(before),

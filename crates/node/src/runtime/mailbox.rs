@@ -151,6 +151,12 @@ impl Mailboxes {
         self.0.iter()
     }
 
+    /// Whether the main thread has no shards and is busy all the same. Others then take all the work that they can.
+    pub fn needs_main_thread_relief(&self) -> bool {
+        let Progress { is_mostly_at_work, is_stalled, .. } = &self.of(ThreadId::MAIN).progress;
+        self.0.len() > 2 && is_mostly_at_work.load(Relaxed) && !is_stalled.load(Relaxed)
+    }
+
     /// Drops the envelopes that an earlier boot left, and ends its threads. Clients see [`Unavailable::NodeDown`].
     pub fn open_for(&self, boot_id: Option<u64>) {
         for mailbox in self.iter() {

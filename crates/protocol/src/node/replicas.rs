@@ -29,6 +29,20 @@ struct Slot {
     has_waiters: bool,
 }
 
+impl Slot {
+    /// Says so once, and the caller must then list it.
+    fn has_new_chores(&mut self) -> bool {
+        !self.has_chores && self.replica.has_chores() && !std::mem::replace(&mut self.has_chores, true)
+    }
+
+    /// Likewise.
+    fn has_new_waiters(&mut self) -> bool {
+        !self.has_waiters
+            && self.replica.leader().is_some_and(|leader| leader.has_waiters())
+            && !std::mem::replace(&mut self.has_waiters, true)
+    }
+}
+
 #[derive(Default)]
 pub struct Replicas {
     /// By shard.
@@ -129,11 +143,7 @@ impl Replicas {
     /// Only an active leader can have begun to wait.
     fn note_waiters(&mut self) {
         for &shard in &self.active {
-            let slot = slot(&mut self.slots, shard);
-            if !slot.has_waiters && slot.replica.leader().is_some_and(|leader| leader.has_waiters()) {
-                slot.has_waiters = true;
-                self.waiting.push(shard);
-            }
+            self.waiting.extend(slot(&mut self.slots, shard).has_new_waiters().then_some(shard));
         }
     }
 
@@ -205,25 +215,21 @@ impl Replicas {
     }
 
     fn note_chores(&mut self, shard: ShardId) {
-        let slot = slot(&mut self.slots, shard);
-        if !slot.has_chores && slot.replica.has_chores() {
-            slot.has_chores = true;
-            self.chores.push_back(shard);
-        }
+        self.chores.extend(slot(&mut self.slots, shard).has_new_chores().then_some(shard));
     }
 
     /// Ends a turn, and says when the next is due.
     pub fn deadline(&mut self) -> Micros {
-        (0..self.active.len()).for_each(|place| self.note_chores(self.active[place]));
-        self.note_waiters();
-        let mut earliest = if self.chores.is_empty() { Micros::MAX } else { 0 };
+        let mut earliest = Micros::MAX;
         self.active.retain(|&shard| {
             let slot = slot(&mut self.slots, shard);
+            self.chores.extend(slot.has_new_chores().then_some(shard));
+            self.waiting.extend(slot.has_new_waiters().then_some(shard));
             let deadline = slot.replica.deadline();
             (earliest, slot.is_active) = (earliest.min(deadline), deadline < Micros::MAX);
             slot.is_active
         });
-        earliest
+        if self.chores.is_empty() { earliest } else { 0 }
     }
 
     pub fn slices(&self) -> usize {

@@ -23,10 +23,12 @@ use std::{
     time::{Duration, Instant},
 };
 
+use xxhash_rust::xxh3::xxh3_64;
+
 use crate::{
     error::Fault,
     log::Mark,
-    sealed_file::{self, seal},
+    sealed_file,
     system::{FileSystem, create_subfolder, file_system_of, sync_folder},
 };
 
@@ -87,7 +89,7 @@ impl WitnessFolder {
 
     pub fn last_ended(&self, mark: Mark) -> Option<u64> {
         let text = fs::read_to_string(self.file_for(mark)).ok()?;
-        text.lines().next()?.parse().ok().filter(|&flush| text == text_for(flush))
+        text.lines().next()?.parse().ok().filter(|&flush| text.as_bytes() == text_for(flush))
     }
 
     pub fn open(&self, mark: Mark) -> io::Result<Witness> {
@@ -157,11 +159,34 @@ fn keep_writing(file: &File, ended: &AtomicU64, woken: &Receiver<()>) {
 }
 
 fn write(file: &File, flush: u64) {
-    _ = file.write_all_at(text_for(flush).as_bytes(), 0);
+    _ = file.write_all_at(&text_for(flush), 0);
 }
 
-/// Its length never changes, so that it is overwritten in place.
-fn text_for(flush: u64) -> String {
-    let line = format!("{flush:020}\n");
-    format!("{line}{}", seal(line.as_bytes()))
+/// A [sealed](sealed_file) line of 20 digits. Its length never changes, so that it is overwritten in place.
+///
+/// It is made at every flush, and on a node that wakes with cold caches `format!` took longer than the write.
+fn text_for(flush: u64) -> [u8; 38] {
+    let mut text = [b'\n'; 38];
+    write_digits::<10>(flush, &mut text[..20]);
+    write_digits::<16>(xxh3_64(&text[..21]), &mut text[21..37]);
+    text
+}
+
+fn write_digits<const BASE: u64>(mut number: u64, digits: &mut [u8]) {
+    for digit in digits.iter_mut().rev() {
+        (*digit, number) = (b"0123456789abcdef"[(number % BASE) as usize], number / BASE);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_witness_is_a_sealed_line_with_the_number_of_the_flush() {
+        for flush in [0, 9, 1_234_567_890, u64::MAX] {
+            let line = format!("{flush:020}\n");
+            assert_eq!(text_for(flush), format!("{line}{}", sealed_file::seal(line.as_bytes())).as_bytes());
+        }
+    }
 }

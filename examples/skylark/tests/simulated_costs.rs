@@ -9,6 +9,7 @@ use std::{
     alloc::{GlobalAlloc, Layout as Size, System},
     cell::Cell,
     env, fs,
+    num::NonZeroUsize,
     sync::Arc,
 };
 
@@ -31,16 +32,16 @@ const SLACK: f64 = 1.02;
 const RATE: u64 = 10_000;
 const SPAN: Micros = SECOND;
 const ITEMS: u64 = 100;
-/// The shards of each service, and the machines.
-const CLUSTERS: [(usize, usize); 2] = [(4, 3), (40, 12)];
+/// Each machine leads one shard, which has an instance of every service.
+const SHARDS: [usize; 2] = [4, 40];
 
 #[test]
 fn a_checkout_costs_no_more_than_its_ceilings() {
     let mut ceilings = read_ceilings();
     let rewriting = env::var("TIDEWATER_CEILINGS").ok();
     let mut excesses = vec![];
-    for (shards, machines) in CLUSTERS {
-        for (name, count) in Trial::new(shards, machines).run() {
+    for shards in SHARDS {
+        for (name, count) in Trial::new(shards).run() {
             let name = format!("{name} at {shards} shards");
             if !ceilings.iter().any(|(listed, _)| *listed == name) {
                 ceilings.push((name.clone(), 0.0));
@@ -63,7 +64,7 @@ fn a_checkout_costs_no_more_than_its_ceilings() {
 
 #[test]
 fn a_checkouts_costs_are_the_same_every_time() {
-    let [first, second] = [(); 2].map(|()| std::thread::spawn(|| Trial::new(4, 3).run()).join().unwrap());
+    let [first, second] = [(); 2].map(|()| std::thread::spawn(|| Trial::new(4).run()).join().unwrap());
     for ((name, first), (_, second)) in first.into_iter().zip(second) {
         // The process allocates a few things only once, for whichever thread comes first.
         let leeway = if name == "allocations" { 0.01 } else { 0.0 };
@@ -91,10 +92,12 @@ struct Trial {
 }
 
 impl Trial {
-    fn new(shards: usize, machines: usize) -> Trial {
-        let machines: Vec<_> = (0..machines).map(|number| format!("m{number}")).collect();
+    fn new(shards: usize) -> Trial {
+        let machines: Vec<_> = (0..shards).map(|number| format!("m{number}")).collect();
         let services: Vec<_> = skylark::layout::plan(2).into_iter().map(|it| ServicePlan { shards, ..it }).collect();
-        let layout = Arc::new(Layout::plan(&machines, &services).unwrap());
+        let layout =
+            Arc::new(Layout::plan(&machines, &services).unwrap().with_shared_shards(NonZeroUsize::MIN, |_| false));
+        assert_eq!(layout.shards.len(), 1 + shards, "the coordinator, and the shared shards");
         let mut cluster = Cluster::start_untraced(Blueprint {
             seed: 1,
             layout: layout.clone(),

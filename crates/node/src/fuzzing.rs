@@ -3,18 +3,14 @@
 use std::{convert::Infallible, error::Error};
 
 use bytes::Bytes;
-use hyper::{
-    Request, Response,
-    body::{Body, Incoming},
-    service::Service,
-};
+use hyper::{Request, Response, body::Body, service::Service};
 use tidewater_protocol::{Message, NodeId};
 use tokio::io::{AsyncRead, AsyncWrite};
 
 use crate::{
     ClusterKey, Handle, Topology,
     driver::Frame,
-    ingress::{budget::Budget, connection},
+    ingress::{Incoming, budget::Budget, connection},
     net::links::{
         frame,
         handshake::{Handshake, Identity},

@@ -12,11 +12,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use hyper::{
-    HeaderMap, Request, Response,
-    body::{Body, Incoming},
-    service::Service,
-};
+use hyper::{HeaderMap, Request, Response, body::Body, service::Service};
 use tidewater_protocol::{Layout, NodeId, Recovered, RuntimeVersion, ThreadId, codec};
 use tidewater_storage::{Disk, DiskConfig, OpenError, Wake};
 
@@ -28,12 +24,13 @@ use crate::{
         Driver, Fault,
         space::{self, Gauge},
     },
-    ingress::{Door, Ingress},
+    ingress::{Door, Incoming, Ingress},
     injected_faults, memory,
     net::{open_files::Files, socket},
     runtime::{
         affinity,
         async_side::AsyncSide,
+        calls::Origin,
         clock::{self, Clock},
         cores::{self, Cores},
         mailbox::Mailboxes,
@@ -134,7 +131,7 @@ impl Host {
             kept_port,
             clock: handle.0.clock,
             handle,
-            async_side: AsyncSide::start(cores.async_threads, memory, config.application.code(), &files)?,
+            async_side: AsyncSide::start(cores.async_threads, memory, &config.application, &files)?,
             files,
             cores,
             memory,
@@ -287,7 +284,8 @@ impl Host {
     }
 
     pub(crate) fn wiring(&self, thread: ThreadId, posts: &NewPosts) -> Wiring {
-        let (mailboxes, jobs) = (self.mailboxes().clone(), self.async_side.jobs());
+        let mailboxes = self.mailboxes().clone();
+        let jobs = self.async_side.jobs(Origin { mailboxes: mailboxes.clone(), thread, boot_id: self.boot_id() });
         Wiring {
             node: self.config.id,
             handle: self.handle.clone(),

@@ -37,7 +37,7 @@ pub use driver::Departure;
 pub use handle::Handle;
 pub use host::{Host, StartError};
 pub use ingress::{
-    is_authenticated, note_body_pending,
+    Incoming, is_authenticated, note_body_pending,
     requester::{lacks_clients_aim, may_use_encoded, on_behalf_of, with_clients_aim},
     vouch_for,
 };
@@ -58,4 +58,4 @@ pub use net::{
     },
 };
 pub use overload::crowd::is_facing_a_crowd;
-pub use runtime::{async_side::look_for_a_hang_up, clock::wall_time};
+pub use runtime::{async_side::look_for_a_hang_up, calls::spawn_blocking, clock::wall_time};

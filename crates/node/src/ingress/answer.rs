@@ -10,11 +10,14 @@ use std::{
 use bytes::{Buf, Bytes};
 use hyper::{
     Response, StatusCode,
-    body::{Body, Frame, Incoming, SizeHint},
+    body::{Body, Frame, SizeHint},
     header::{CONTENT_TYPE, HeaderValue, RETRY_AFTER},
 };
 
-use super::budget::Charge;
+use super::{
+    Incoming,
+    budget::{BYTES_OF_A_REQUEST, Charge},
+};
 
 const REFUSAL: &[u8] =
     br#"{"title":"Service Unavailable","status":503,"detail":"this node has no memory for more open requests"}"#;
@@ -24,8 +27,9 @@ const BYTES_OF_A_STREAM: usize = 1 << 10;
 
 pub struct Answer<B> {
     content: Content<B>,
-    request: Charge,
-    _unsent: Charge,
+    /// The last piece takes it over, if that is small.
+    request: Option<Charge>,
+    _unsent: Option<Charge>,
 }
 
 enum Content<B> {
@@ -33,9 +37,10 @@ enum Content<B> {
     Refusal(&'static [u8]),
 }
 
+#[derive(Default)]
 pub struct Piece {
     bytes: Bytes,
-    _charge: Charge,
+    _charge: Option<Charge>,
 }
 
 impl<B: Body> Answer<B> {
@@ -44,8 +49,8 @@ impl<B: Body> Answer<B> {
         if !request.has_room_for_answer(bytes) {
             return Answer::no_room(request);
         }
-        let _unsent = request.another(bytes);
-        response.map(|body| Answer { content: Content::Given(body), request, _unsent })
+        let _unsent = (!is_small(bytes)).then(|| request.another(bytes));
+        response.map(|body| Answer { content: Content::Given(body), request: Some(request), _unsent })
     }
 
     /// The body is read first. Left unread it resets the connection, and the client might never learn why.
@@ -56,8 +61,8 @@ impl<B: Body> Answer<B> {
     }
 
     fn no_room(request: Charge) -> Response<Answer<B>> {
-        let _unsent = request.another(0);
-        let mut response = Response::new(Answer { content: Content::Refusal(REFUSAL), request, _unsent });
+        let answer = Answer { content: Content::Refusal(REFUSAL), request: Some(request), _unsent: None };
+        let mut response = Response::new(answer);
         *response.status_mut() = StatusCode::SERVICE_UNAVAILABLE;
         response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("application/problem+json"));
         response.headers_mut().insert(RETRY_AFTER, HeaderValue::from_static("2"));
@@ -75,7 +80,13 @@ impl<B: Body<Data = Bytes> + Unpin> Body for Answer<B> {
             Content::Refusal([]) => None,
             Content::Refusal(text) => Some(Ok(Frame::data(Bytes::from_static(std::mem::take(text))))),
         };
-        let piece = |bytes: Bytes| Piece { _charge: self.request.another(bytes.len() + BYTES_OF_A_STREAM), bytes };
+        let piece = |bytes: Bytes| {
+            let _charge = match is_small(bytes.len()) && self.is_end_stream() {
+                true => self.request.take(),
+                false => self.request.as_ref().map(|request| request.another(bytes.len() + BYTES_OF_A_STREAM)),
+            };
+            Piece { bytes, _charge }
+        };
         Poll::Ready(frame.map(|frame| Ok(frame?.map_data(piece))))
     }
 
@@ -92,6 +103,11 @@ impl<B: Body<Data = Bytes> + Unpin> Body for Answer<B> {
             Content::Refusal(text) => SizeHint::with_exact(text.len() as u64),
         }
     }
+}
+
+/// Whether the charge for a request covers an answer of this size in its place.
+fn is_small(bytes: usize) -> bool {
+    bytes <= BYTES_OF_A_REQUEST - BYTES_OF_A_STREAM
 }
 
 impl Buf for Piece {

@@ -21,11 +21,12 @@ use parking_lot::Mutex;
 use slab::Slab;
 use tokio::sync::Notify;
 
+use super::cork::CORK_BYTES;
 use crate::memory::shares::{Share, Shares};
 
 const BYTES_OF_A_CONNECTION: usize = 16 << 10;
 /// Its task, its future and its stream.
-const BYTES_OF_A_REQUEST: usize = 8 << 10;
+pub const BYTES_OF_A_REQUEST: usize = 8 << 10;
 /// What a node's routers and a route's own future hold for it besides.
 const BYTES_OF_A_ROUTE: usize = 4 << 10;
 /// What a stream leaves behind in HTTP/2's tables, which never shrink.
@@ -158,7 +159,7 @@ impl Books {
         // There is no telling which of the bytes that came since the oldest open request are bodies. Each may be copied.
         let oldest = self.open_since.first_key_value().map_or(self.read, |(&since, _)| since);
         let bodies = (self.read - oldest).min(self.bodies * STREAM_WINDOW);
-        let clogged = self.read_before_clog.map_or(0, |before| (self.read - before) * GROWTH_WHEN_CLOGGED);
+        let clogged = self.read_before_clog.map_or(0, |before| CORK_BYTES + (self.read - before) * GROWTH_WHEN_CLOGGED);
         let idle = BYTES_OF_A_CONNECTION + self.spare_slots * BYTES_OF_A_SPARE_SLOT;
         idle + self.charges + 2 * (self.buffered + bodies) + clogged.min(MOST_WHEN_CLOGGED)
     }

@@ -5,37 +5,23 @@ use std::{convert::Infallible, error::Error, future::poll_fn, pin::pin, sync::Ar
 use bytes::Bytes;
 use futures_util::{FutureExt, future::Either};
 use hyper::{
-    Request, Response,
-    body::{Body, Incoming},
-    rt::Executor,
+    Request, Response, Version,
+    body::Body,
+    server::conn::http1,
     service::{Service, service_fn},
 };
-use hyper_util::{rt::TokioIo, server::conn::auto::Builder};
+use hyper_util::rt::TokioIo;
 use tokio::io::{AsyncRead, AsyncWrite};
 
 use super::{
+    Incoming,
     answer::Answer,
-    budget::{Budget, MOST_BUFFERED, STREAM_WINDOW},
+    budget::{Budget, MOST_BUFFERED},
     guest::Guest,
     half_close::HalfClose,
+    http2, preface,
     watchdog::Watchdog,
 };
-
-const STREAMS_PER_CONNECTION: u32 = 8_192;
-const HEADER_BYTES: u32 = 32 << 10;
-
-/// Spawns a connection's streams.
-#[derive(Clone)]
-struct Streams(Option<Arc<Guest>>);
-
-impl<Stream: Future<Output = ()> + Send + 'static> Executor<Stream> for Streams {
-    fn execute(&self, stream: Stream) {
-        match &self.0 {
-            Some(guest) => guest.spawn(stream),
-            None => drop(tokio::spawn(stream)),
-        }
-    }
-}
 
 /// Serves until the client leaves, errs, or makes no progress. After `closing`, it only finishes what it has begun.
 pub async fn serve<S, B>(
@@ -48,13 +34,12 @@ pub async fn serve<S, B>(
     S: Service<Request<Incoming>, Response = Response<B>, Error = Infallible, Future: Send> + Send + 'static,
     B: Body<Data = Bytes, Error: Into<Box<dyn Error + Send + Sync>>> + Unpin + Send + 'static,
 {
-    let (builder, watchdog) = (builder(Streams(guest.clone())), Arc::new(Watchdog::default()));
-    let account = budget.open_account();
+    let (watchdog, account) = (Arc::new(Watchdog::default()), budget.open_account());
     let half_close = guest.as_ref().map(|guest| HalfClose::new(guest.line.clone()));
-    let stream = TokioIo::new(watchdog.watch(stream, account.clone(), half_close));
-    let (counting, examiner, payer) = (watchdog.clone(), guest.clone(), account.clone());
+    let stream = watchdog.watch(stream, account.clone(), half_close);
     let is_proved = || guest.as_deref().is_none_or(Guest::is_proved);
-    let service = service_fn(move |mut request: Request<Incoming>| {
+    let (counting, examiner, payer) = (watchdog.clone(), guest.clone(), account.clone());
+    let answer = move |mut request: Request<Incoming>| {
         if let Some(token) = examiner.as_ref().and_then(|guest| guest.examine(&mut request)) {
             payer.note_token(token);
         }
@@ -63,9 +48,10 @@ pub async fn serve<S, B>(
         let has_room = stranger.is_some() || payer.has_room(!request.body().is_end_stream());
         let charge = payer.charge_for(&request);
         if !has_room {
-            return Either::Left(Answer::refusal(request.into_body(), charge).map(Ok::<_, Infallible>));
+            // Boxed, so that other requests do not carry the room for it.
+            return Either::Left(Box::pin(Answer::refusal(request.into_body(), charge)).map(Ok::<_, Infallible>));
         }
-        let line = examiner.as_ref().map(|guest| guest.line.clone());
+        let line = examiner.as_ref().filter(|_| request.version() < Version::HTTP_2).map(|guest| guest.line.clone());
         line.iter().for_each(|line| line.note_request(request.version()));
         Either::Right(service.call(request).map(move |response| {
             line.inspect(|line| line.note_answer());
@@ -73,23 +59,25 @@ pub async fn serve<S, B>(
             drop(unanswered);
             response.map(|response| Answer::given(response, charge))
         }))
-    });
+    };
     let serving = async {
-        let mut connection = pin!(builder.serve_connection(stream, service));
-        // It needs no waker, since the answer that changes it wakes the connection.
-        let overstayed =
-            poll_fn(|_| match guest.as_deref().is_some_and(Guest::should_reconnect) || account.should_reconnect() {
-                true => Poll::Ready(()),
-                false => Poll::Pending,
-            });
-        tokio::select! {
+        let mut closing = pin!(closing);
+        let (is_http2, stream) = tokio::select! {
             biased;
-            () = closing => {}
-            ended = &mut connection => return ended,
-            () = overstayed => {}
+            () = &mut closing => return Ok(()),
+            read = preface::read(stream) => read?,
+        };
+        guest.iter().for_each(|guest| guest.note_protocol(is_http2));
+        // It is polled after the connection, and needs no waker, since the answer that changes it wakes the connection.
+        let closing = poll_fn(|context| {
+            let has_overstayed = guest.as_deref().is_some_and(Guest::should_reconnect) || account.should_reconnect();
+            if has_overstayed { Poll::Ready(()) } else { closing.as_mut().poll(context) }
+        });
+        // Each is boxed, so that a connection carries the room for one alone.
+        match is_http2 {
+            true => Box::pin(http2::serve(stream, guest.as_ref(), answer, closing)).await,
+            false => Ok(Box::pin(serve_http1(stream, answer, closing)).await?),
         }
-        connection.as_mut().graceful_shutdown();
-        connection.await
     };
     let mut serving = pin!(serving);
     let turns = poll_fn(|context| {
@@ -107,16 +95,23 @@ pub async fn serve<S, B>(
     }
 }
 
-fn builder(streams: Streams) -> Builder<Streams> {
-    let mut builder = Builder::new(streams);
-    builder.http1().max_buf_size(MOST_BUFFERED);
-    builder
-        .http2()
-        .max_concurrent_streams(STREAMS_PER_CONNECTION)
-        // A client whose requests all time out at once resets them all. That is no reason to hang up on it.
-        .max_pending_accept_reset_streams(STREAMS_PER_CONNECTION as usize)
-        .max_header_list_size(HEADER_BYTES)
-        .initial_stream_window_size(STREAM_WINDOW as u32)
-        .initial_connection_window_size(16 << 20);
-    builder
+async fn serve_http1<Answering, B>(
+    stream: impl AsyncRead + AsyncWrite + Unpin,
+    answer: impl Fn(Request<Incoming>) -> Answering,
+    closing: impl Future<Output = ()>,
+) -> hyper::Result<()>
+where
+    Answering: Future<Output = Result<Response<B>, Infallible>>,
+    B: Body<Error: Into<Box<dyn Error + Send + Sync>>> + 'static,
+{
+    let service = service_fn(move |request: Request<hyper::body::Incoming>| answer(request.map(Incoming::from)));
+    let connection = http1::Builder::new().max_buf_size(MOST_BUFFERED).serve_connection(TokioIo::new(stream), service);
+    let mut connection = pin!(connection);
+    tokio::select! {
+        biased;
+        ended = &mut connection => return ended,
+        () = closing => {}
+    }
+    connection.as_mut().graceful_shutdown();
+    connection.await
 }

@@ -1,6 +1,6 @@
 //! A client's connection on its way from the lobby to a thread that serves HTTP.
 //!
-//! Only hyper can find a token among the bytes, so hyper serves the connection from the start. At the first request with
+//! Only HTTP's parser can find a token among the bytes, so it serves the connection from the start. At the first request with
 //! a valid token, or that its route vouches for, the connection's future, its streams' futures and its socket all move,
 //! with their state as it is.
 
@@ -135,9 +135,8 @@ impl Guest {
         }
     }
 
-    fn note_write(&self, first: u8) {
-        // Every answer in HTTP/1.1 begins with the protocol's name.
-        if self.line.is_http2.set(first != b'H').is_ok() {
+    pub fn note_protocol(&self, is_http2: bool) {
+        if self.line.is_http2.set(is_http2).is_ok() {
             self.count(0);
         }
     }
@@ -157,12 +156,6 @@ pub struct Rationed<Stream> {
 impl<Stream: Unpin> Rationed<Stream> {
     pub fn new(stream: Stream, socket: fn(&mut Stream) -> &mut TcpStream, guest: Arc<Guest>) -> Rationed<Stream> {
         Rationed { stream, socket, line: guest.line.clone(), reader: guest.reader.clone(), guest: Some(guest) }
-    }
-
-    fn note_write<'a>(&self, mut bytes: impl Iterator<Item = &'a u8>) {
-        if let Some((guest, &first)) = self.guest.as_ref().zip(bytes.next()) {
-            guest.note_write(first);
-        }
     }
 
     fn stream(&mut self) -> io::Result<Pin<&mut Stream>> {
@@ -219,7 +212,6 @@ impl<Stream: AsyncRead + Unpin> AsyncRead for Rationed<Stream> {
 
 impl<Stream: AsyncWrite + Unpin> AsyncWrite for Rationed<Stream> {
     fn poll_write(mut self: Pin<&mut Self>, context: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
-        self.note_write(bytes.iter());
         self.stream()?.poll_write(context, bytes)
     }
 
@@ -228,7 +220,6 @@ impl<Stream: AsyncWrite + Unpin> AsyncWrite for Rationed<Stream> {
         context: &mut Context,
         all: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
-        self.note_write(all.iter().flat_map(|slice| slice.iter()));
         self.stream()?.poll_write_vectored(context, all)
     }
 

@@ -47,8 +47,7 @@ tokio::task_local! {
 /// What the routes of one connection share with its socket.
 #[derive(Default)]
 pub struct Line {
-    /// Read off the first byte that hyper writes, since a stranger chooses those that it reads. HTTP/2 sends its settings
-    /// before it takes in a frame. Until then, and in HTTP/1.1, there is one request at a time, which a place bounds.
+    /// Known once the preface has been read. Until then, and in HTTP/1.1, there is one request at a time, which a place bounds.
     pub(super) is_http2: OnceLock<bool>,
     pub(super) end: StreamEnd,
     reads: Mutex<Reads>,

@@ -3,12 +3,16 @@
 mod accept_queue;
 mod answer;
 mod arrivals;
+mod body;
 pub mod budget;
 pub mod connection;
+mod cork;
 mod guest;
 mod half_close;
+mod http2;
 pub mod line;
 mod ping;
+mod preface;
 mod probe;
 mod read_queue;
 pub mod requester;
@@ -26,16 +30,13 @@ use std::{
 
 use accept_queue::{AcceptQueue, Sample};
 use arrivals::{Arrival, Arrivals};
+pub use body::Incoming;
 use budget::Budget;
 use bytes::Bytes;
 pub use guest::{Credentials, is_authenticated, vouch_for};
 use guest::{Guest, Rationed};
 pub use half_close::note_body_pending;
-use hyper::{
-    Request, Response,
-    body::{Body, Incoming},
-    service::Service,
-};
+use hyper::{Request, Response, body::Body, service::Service};
 use read_queue::ReadQueue;
 use tokio::{
     net::{TcpListener, TcpStream},

@@ -1,8 +1,8 @@
 //! Asking a client of HTTP/2 whether it still wants its requests.
 //!
 //! Its reset or its close may wait on its own machine: behind a socket that was full, or behind a request that had to be sent
-//! again. The answer to a PING comes after all that. hyper lets a server send none, so it is written between hyper's frames,
-//! and its payload is looked for in what hyper reads.
+//! again. The answer to a PING comes after all that. `h2` allows one at a time, and does not say when it has left. So it is
+//! written between `h2`'s frames, and its payload is looked for in what `h2` reads.
 
 use std::{
     io::{self, ErrorKind},
@@ -66,7 +66,7 @@ impl Pings {
             ping.window == payload_for(ping.last_question)
         });
         ping.is_answered = last.is_some();
-        // hyper would log a warning for an answer that it has not asked for.
+        // `h2` would log a warning for an answer that it has not asked for.
         if let Some([0, 0, 8, kind @ PING, 1, 0, 0, 0, 0, ..]) =
             last.and_then(|last| bytes[..=last].last_chunk_mut::<17>())
         {

@@ -1,7 +1,8 @@
 //! Sharing out the process's open files, so that the disk and the links always find some.
 //!
 //! A client's connection and an outside call each count for one, and wait for their turn. That is only a guess about an
-//! outside, which may keep a pool, or leak. So each also waits while the files that are really open near the limit.
+//! outside, which may keep a pool, or leak. So each also waits while the files that are really open near the limit. Far from it,
+//! one look at the descriptors serves many calls.
 
 use std::{
     fs, io,
@@ -17,6 +18,10 @@ use tidewater_protocol::{Catalog, HandlerId};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(20);
+/// A look that finds under half of the files in use serves calls for this long, and for this part of the limit. So each of
+/// them could leak ninety files before those that are kept back were touched.
+const PLENTY_LASTS: Duration = Duration::from_millis(100);
+const PLENTY_LASTS_FOR_PART: usize = 256;
 
 pub struct Files {
     limit: usize,
@@ -28,7 +33,15 @@ pub struct Files {
     counted: Mutex<Option<(Instant, usize)>>,
     /// For the few calls that go on near the limit.
     last_places: Arc<Semaphore>,
+    /// When half of the files were last found free, and how many more calls may rely on that.
+    plenty: Mutex<(Instant, usize)>,
     warned: Once,
+}
+
+/// A call counts for one file, among its effect's and among all, until this is dropped.
+pub struct CallPermit {
+    _own: Option<OwnedSemaphorePermit>,
+    _shared: OwnedSemaphorePermit,
 }
 
 impl Files {
@@ -42,6 +55,7 @@ impl Files {
             by_effect,
             counted: Mutex::default(),
             last_places: places(limit / 64),
+            plenty: Mutex::new((Instant::now(), 0)),
             warned: Once::new(),
         })
     }
@@ -57,13 +71,29 @@ impl Files {
         place
     }
 
+    /// `None` if the call must wait for [`call_permit`](Self::call_permit).
+    pub fn try_call_permit(&self, effect: HandlerId) -> Option<CallPermit> {
+        let _own = self.by_effect.get(&effect).map(|places| places.clone().try_acquire_owned()).transpose().ok()?;
+        Some(CallPermit { _own, _shared: self.shared.clone().try_acquire_owned().ok()? })
+    }
+
     /// It comes in the end, since every call has a time limit.
-    pub async fn turn_to_call(&self, effect: HandlerId) -> impl Sized + use<> {
-        let own = match self.by_effect.get(&effect) {
+    pub async fn call_permit(&self, effect: HandlerId) -> CallPermit {
+        let _own = match self.by_effect.get(&effect) {
             Some(places) => Some(take(places).await),
             None => None,
         };
-        (own, take(&self.shared).await)
+        CallPermit { _own, _shared: take(&self.shared).await }
+    }
+
+    /// Whether one more call may begin without [`room_for_call`](Self::room_for_call). It seldom takes a system call.
+    pub fn has_plenty(&self, now: Instant) -> bool {
+        let (found, calls) = &mut *self.plenty.lock();
+        if *calls == 0 || now.saturating_duration_since(*found) > PLENTY_LASTS {
+            let is_half_free = is_next_below(self.limit / 2) && are_unused_from(self.limit / 2);
+            (*found, *calls) = (now, if is_half_free { self.limit.div_ceil(PLENTY_LASTS_FOR_PART) } else { 0 });
+        }
+        calls.checked_sub(1).map(|fewer| *calls = fewer).is_some()
     }
 
     /// It may never come, if an outside leaks files. But they may as well be idle connections, which a call would use
@@ -88,12 +118,9 @@ impl Files {
     /// A new file gets the lowest number that is free. If higher ones are in use, that may be a lone gap, and only a
     /// count tells. Counting is dear, so a refusal stands for a while.
     fn are_below(&self, most: usize) -> bool {
-        if !io::stderr().as_fd().try_clone_to_owned().is_ok_and(|next| (next.as_raw_fd() as usize) < most) {
+        if !is_next_below(most) {
             return false;
-        }
-        let high = most.max(self.limit / 8 * 7).try_into().unwrap_or(i32::MAX);
-        // SAFETY: it only asks whether a descriptor is open.
-        if (high..high.saturating_add(4)).all(|number| unsafe { fcntl(number, F_GETFD) } == -1) {
+        } else if are_unused_from(most.max(self.limit / 8 * 7)) {
             return true;
         }
         let mut counted = self.counted.lock();
@@ -117,6 +144,17 @@ impl Files {
             tokio::time::sleep(LOOK_AGAIN_AFTER).await;
         }
     }
+}
+
+fn is_next_below(number: usize) -> bool {
+    io::stderr().as_fd().try_clone_to_owned().is_ok_and(|next| (next.as_raw_fd() as usize) < number)
+}
+
+/// Tries a few descriptors, from this number on.
+fn are_unused_from(number: usize) -> bool {
+    let first = number.try_into().unwrap_or(i32::MAX);
+    // SAFETY: it only asks whether a descriptor is open.
+    (first..first.saturating_add(4)).all(|number| unsafe { fcntl(number, F_GETFD) } == -1)
 }
 
 async fn take(places: &Arc<Semaphore>) -> OwnedSemaphorePermit {

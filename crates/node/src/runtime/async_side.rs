@@ -4,7 +4,7 @@
 
 use std::{cell::Cell, future::pending, io, sync::Arc, thread, time::Duration};
 
-use tidewater_protocol::{LinkedCode, MILLISECOND, Micros, OutsideCall, Response, Unavailable};
+use tidewater_protocol::{Application, MILLISECOND, Micros, OutsideCall, Response, Unavailable};
 use tokio::{
     runtime,
     sync::{mpsc, oneshot},
@@ -18,7 +18,7 @@ use crate::{
     net::open_files::Files,
     overload::crowd,
     runtime::{
-        calls::{Calls, OwedAnswer},
+        calls::{Calls, Origin},
         coalescing::Coalescing,
         cores, reply,
     },
@@ -90,7 +90,8 @@ pub struct Jobs {
     side: AsyncSide,
     batches: Vec<Responses>,
     wakes: Coalescing,
-    calls: Vec<(OwedAnswer, OutsideCall)>,
+    origin: Arc<Origin>,
+    calls: Vec<(u64, OutsideCall)>,
 }
 
 /// It runs for as long as the process. The threads for its blocking tasks have its name too.
@@ -110,7 +111,12 @@ pub fn start_thread(kind: &str, number: usize) -> io::Result<runtime::Handle> {
 impl AsyncSide {
     /// One of the `threads` is for calls. It has to be one more if there is only one, or a call that blocked would take
     /// the ingress with it.
-    pub fn start(threads: usize, memory: usize, code: &Arc<LinkedCode>, files: &Arc<Files>) -> io::Result<AsyncSide> {
+    pub fn start(
+        threads: usize,
+        memory: usize,
+        application: &Arc<Application>,
+        files: &Arc<Files>,
+    ) -> io::Result<AsyncSide> {
         let start = |number| {
             let (runtime, (batches, arriving)) = (start_thread("async", number)?, mpsc::unbounded_channel());
             runtime.spawn(respond(arriving));
@@ -118,7 +124,7 @@ impl AsyncSide {
         };
         let for_http = (threads - 1).max(1);
         let runtimes = (0..for_http).map(start).collect::<io::Result<_>>()?;
-        let calls = Calls::start(for_http, code.clone(), files.clone())?;
+        let calls = Calls::start(for_http, application.clone(), files.clone())?;
         Ok(AsyncSide { runtimes, answers: Transit::of_answers(memory), calls })
     }
 
@@ -126,9 +132,9 @@ impl AsyncSide {
         self.runtimes.iter().map(|(runtime, _)| runtime.clone()).collect()
     }
 
-    pub fn jobs(&self) -> Jobs {
+    pub fn jobs(&self, origin: Origin) -> Jobs {
         let batches = self.runtimes.iter().map(|_| vec![]).collect();
-        Jobs { side: self.clone(), batches, wakes: Coalescing::default(), calls: vec![] }
+        Jobs { side: self.clone(), batches, wakes: Coalescing::default(), origin: Arc::new(origin), calls: vec![] }
     }
 }
 
@@ -144,14 +150,14 @@ impl Jobs {
         self.wakes.note_job();
     }
 
-    pub fn call_outside(&mut self, owed: OwedAnswer, call: OutsideCall) {
-        self.calls.push((owed, call));
+    pub fn call_outside(&mut self, ticket: u64, call: OutsideCall) {
+        self.calls.push((ticket, call));
     }
 
     /// Says when to call it again at the latest.
     pub fn hand_over(&mut self, now: Micros) -> Micros {
         if !self.calls.is_empty() {
-            self.side.calls.begin(self.calls.drain(..));
+            self.side.calls.begin(&self.origin, self.calls.drain(..));
         }
         if self.wakes.should_wake(now, RESPONSE_INTERVAL) {
             for (batch, (_, queue)) in self.batches.iter_mut().zip(&*self.side.runtimes).filter(|it| !it.0.is_empty()) {
@@ -171,15 +177,16 @@ async fn respond(mut batches: mpsc::UnboundedReceiver<Responses>) {
 #[cfg(test)]
 mod tests {
     use bytes::Bytes;
+    use tidewater_protocol::ThreadId;
 
     use super::*;
+    use crate::runtime::mailbox::Mailboxes;
 
     #[test]
     fn large_answers_that_their_routes_have_yet_to_take_leave_room_only_for_small_ones() {
-        let application = tidewater_protocol::Application::new();
-        let mut jobs = AsyncSide::start(1, 64 << 20, application.code(), &Files::new(1_024, application.catalog()))
-            .unwrap()
-            .jobs();
+        let application = Arc::new(Application::new());
+        let side = AsyncSide::start(1, 64 << 20, &application, &Files::new(1_024, application.catalog())).unwrap();
+        let mut jobs = side.jobs(Origin { mailboxes: Mailboxes::new(1), thread: ThreadId::MAIN, boot_id: 0 });
         let mut answer = |bytes| {
             let (reply, waiting) = Reply::new(Load::default(), None);
             jobs.respond(reply, Response::Answer(Ok(Bytes::from(vec![0; bytes]))));

@@ -22,7 +22,6 @@ use crate::{
         affinity,
         applying::Applying,
         async_side::{Jobs, Reply},
-        calls::OwedAnswer,
         clock::Clock,
         mailbox::{Envelope, ForMain, Mail, Mailbox, Mailboxes},
         poller::{Poller, Ready},
@@ -246,7 +245,7 @@ impl Shards {
     /// Lets the protocol run, and says when it must again. What needs the links or the disk goes to `for_main`.
     pub fn poll(&mut self, for_main: &mut Vec<Output>) -> Result<Micros, StoreError> {
         let due = self.protocol.poll(self.wiring.clock.now(), &mut self.outputs)?;
-        let Wiring { node, thread, boot_id, ref handle, ref mailboxes, ref mut jobs, .. } = self.wiring;
+        let Wiring { node, thread, ref handle, ref mailboxes, ref mut jobs, .. } = self.wiring;
         let held = self.protocol.held_shards();
         if self.listed_replicas.replace(held.len()) != Some(held.len()) {
             handle.0.workers.set_own(node, thread, held);
@@ -268,7 +267,7 @@ impl Shards {
                 Output::Local { thread, input } => self.outgoing[thread.index()].push(Envelope::Input(input)),
                 Output::CallOutside { ticket, call } => {
                     progress.outside_calls.fetch_add(1, Relaxed);
-                    jobs.call_outside(OwedAnswer::new(mailboxes.clone(), thread, boot_id, ticket), call);
+                    jobs.call_outside(ticket, call);
                 }
                 Output::Respond { ticket, response } => {
                     if let Some(reply) = self.replies.remove(&ticket) {

@@ -25,7 +25,8 @@ use bytes::{Buf, Bytes};
 use flate2::bufread::MultiGzDecoder;
 use futures_util::{Stream, TryFutureExt, stream};
 use http_body_util::{BodyExt, Limited, StreamBody, combinators::BoxBody};
-use hyper::body::{Body, Frame, Incoming, SizeHint};
+use hyper::body::{Body, Frame, SizeHint};
+use tidewater_node::Incoming;
 
 use super::{Problem, Request, Response, StatusCode, deadline::Deadline};
 
@@ -87,7 +88,7 @@ impl Body for RequestBody {
         if frame.is_pending() {
             tidewater_node::note_body_pending();
         }
-        frame.map_err(Into::into)
+        frame
     }
 
     fn is_end_stream(&self) -> bool {

@@ -7,11 +7,10 @@ use std::{convert::Infallible, sync::Arc};
 use futures_util::{FutureExt, future::BoxFuture};
 use hyper::{
     Version,
-    body::Incoming,
     header::{CONNECTION, CONTENT_ENCODING, HeaderValue, ORIGIN},
     service::{Service, service_fn},
 };
-use tidewater_node::{Handle, on_behalf_of};
+use tidewater_node::{Handle, Incoming, on_behalf_of};
 use tower::{Layer, ServiceExt};
 
 use super::{

@@ -6,7 +6,7 @@ use std::{
 };
 
 use axum::http::{HeaderMap, StatusCode, header};
-use subtle::ConstantTimeEq;
+use constant_time_eq::constant_time_eq;
 use tidewater_node::{Handle, wall_time};
 use tidewater_protocol::{ClientToken, Layout, RuntimeVersion};
 use tokio::{sync::Mutex, time::timeout};
@@ -146,7 +146,7 @@ impl Token {
     /// Compares in constant time.
     fn caller_if(&self, headers: &HeaderMap, will_do: impl Fn(&str) -> bool) -> Result<Caller, Problem> {
         let token = bearer_in(headers).ok_or_else(invalid)?;
-        if token.ct_eq(self.operator.as_bytes()).into() {
+        if constant_time_eq(token, self.operator.as_bytes()) {
             return Ok(Caller::Operator);
         }
         if self.is_ahead(headers) {
@@ -169,12 +169,12 @@ impl Token {
 
     /// `None` for the shared token, unless that has been revoked.
     fn stored<'a>(&self, token: &[u8], layout: Option<&'a Layout>) -> Result<Option<&'a ClientToken>, Problem> {
-        if token.ct_eq(self.client.as_bytes()).into() {
+        if constant_time_eq(token, self.client.as_bytes()) {
             return Ok(layout.and_then(|layout| layout.client_tokens.get(&ClientToken::SHARED)));
         }
         let (layout, id) = layout.zip(id_in(token)).ok_or_else(invalid)?;
         let is_it =
-            |stored: &&ClientToken| stored.digest.as_bytes().ct_eq(blake3::hash(token).to_hex().as_bytes()).into();
+            |stored: &&ClientToken| constant_time_eq(stored.digest.as_bytes(), blake3::hash(token).to_hex().as_bytes());
         layout.client_tokens.get(&id).filter(is_it).map(Some).ok_or_else(invalid)
     }
 }

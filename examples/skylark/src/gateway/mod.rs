@@ -1,7 +1,6 @@
 //! The payment gateway: what is said to it, the client that says it, and a fake one.
 
 mod client;
-mod connections;
 pub mod fake;
 mod several;
 mod url;

@@ -2,8 +2,8 @@
 
 use std::future::poll_fn;
 
+use crate::Incoming;
 use http_body_util::BodyExt;
-use hyper::body::Incoming;
 use tokio::time::Instant;
 
 use super::*;

@@ -3,7 +3,7 @@
 use rustc_hash::FxHashMap;
 
 use crate::{
-    Micros, Output, Response, RunOrder, RuntimeVersion, SECOND, ShardId, ShardRequest, Unavailable,
+    Micros, Output, Response, RunOrder, SECOND, ShardId, ShardRequest, Unavailable,
     context::Context,
     message::{ClientId, LeaderMessage},
     resend_budget::ResendBudget,
@@ -139,10 +139,14 @@ impl Pending {
             {
                 None
             }
-            (paused @ Response::Answer(Err(_)), ShardRequest::Order { order: RunOrder::Resume, .. }) => Some(paused),
+            (paused @ Response::Answer(Err(_)), request) if request.run_order() == Some(&RunOrder::Resume) => {
+                Some(paused)
+            }
             (Response::NotFound | Response::Answer(Err(_)), ShardRequest::Order { aim: Some(_), .. }) => Some(unknown),
             // The run that it met was rolled back.
-            (Response::NotFound, ShardRequest::Order { order: RunOrder::SignalWithStart { .. }, .. }) => Some(unknown),
+            (Response::NotFound, request) if matches!(request.run_order(), Some(RunOrder::SignalWithStart { .. })) => {
+                Some(unknown)
+            }
             (Response::PassingConflict, _) => Some(if self.copies == 1 { Response::Conflict } else { unknown }),
             (response, _) => Some(response),
         }
@@ -157,7 +161,7 @@ impl Pending {
         }
         let client = ClientId { node: context.id, thread: context.thread, boot: context.boot, ticket };
         let request = self.request.clone();
-        let message = match self.token.filter(|_| context.layout.runtime_version >= RuntimeVersion::V23) {
+        let message = match self.token {
             Some(token) => LeaderMessage::RequestWithToken { client, request, token },
             None => LeaderMessage::Request { client, request },
         };

@@ -44,7 +44,7 @@ pub enum ShardRequest {
     Look { workflow: HandlerId, id: String, until: Until },
     /// Answers `Done` once the order is durable, or else `Ended`, `NotFound`, `SignalIdTaken`, or an `Answer` that refuses it.
     /// A client leaves the `aim` out.
-    Order { workflow: HandlerId, id: String, order: RunOrder, aim: Option<Aim> },
+    Order { workflow: HandlerId, id: String, order: Box<RunOrder>, aim: Option<Aim> },
     /// Answers `Runs`, without their histories.
     List(Box<Search>),
     /// Answers `Timeline` or `SentSteps`.
@@ -75,7 +75,7 @@ pub enum ShardRequest {
     Activity,
     /// For the coordinator. Answers `Incidents`.
     Incidents,
-    /// A `Drain` or a `Decommission` that acts only if no other has come since it fetched its aim. From runtime version 23.
+    /// A `Drain` or a `Decommission` that acts only if no other has come since it fetched its aim.
     AimedDrain { nodes: Vec<NodeId>, change: DrainChange, aim: Option<Aim> },
 }
 
@@ -113,6 +113,16 @@ impl Request {
 }
 
 impl ShardRequest {
+    /// An order as a client sends it, with no aim.
+    pub fn order(workflow: HandlerId, id: String, order: RunOrder) -> ShardRequest {
+        ShardRequest::Order { workflow, id, order: Box::new(order), aim: None }
+    }
+
+    /// What it asks of a run, if it is an order.
+    pub fn run_order(&self) -> Option<&RunOrder> {
+        if let ShardRequest::Order { order, .. } = self { Some(order) } else { None }
+    }
+
     /// Whether it takes an aim, and has not been given this one.
     pub fn lacks_aim(&self, given: Aim) -> bool {
         matches!(self, ShardRequest::Order { aim, .. } | ShardRequest::AimedDrain { aim, .. } if *aim != Some(given))
@@ -225,7 +235,7 @@ pub enum RunOrder {
     },
     /// Touches no run. Once it has answered `Done`, no ingress aims such an order for this id if its client's request is
     /// older. The ingress fills in the `age` of that request. It is also put off if an older one has passed with a later
-    /// `turn`. From runtime version 23.
+    /// `turn`.
     Supersede { age: Micros, turn: Option<u64> },
 }
 

@@ -155,8 +155,16 @@ impl Layout {
 
     /// What the keys of the service's rows begin with. It is empty for a service with shards of its own, and for the built-in one.
     pub fn row_prefix(&self, service: &str) -> Prefix {
-        let index = self.services.iter().position(|it| it.name == service && it.shares_shards());
-        index.and_then(Prefix::of_service).unwrap_or_default()
+        self.place_if_sharing(service).and_then(Prefix::of_service).unwrap_or_default()
+    }
+
+    /// What tells the service's steps from those of others in the same shard.
+    pub fn service_tag(&self, service: &str) -> crate::ServiceTag {
+        crate::ServiceTag(self.place_if_sharing(service).map_or(0, |place| place as u8))
+    }
+
+    fn place_if_sharing(&self, service: &str) -> Option<usize> {
+        self.services.iter().position(|it| it.name == service && it.shares_shards())
     }
 
     /// The service's instances, in the order of their numbers. Those can have gaps until all shared shards have split alike.

@@ -10,6 +10,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use futures_util::FutureExt;
 use parking_lot::Mutex;
 use tidewater_protocol::{
     Layout, NodeId, Offence, Quarantine, Request, Response, Router, RunOrder, ShardId, ShardRequest, StartDigest,
@@ -29,7 +30,7 @@ use crate::{
     runtime::{
         async_side::{Reply, look_for_a_hang_up},
         clock::Clock,
-        mailbox::{Envelope, ForMain, Mailboxes},
+        mailbox::{Envelope, ForMain, Mailbox, Mailboxes},
         reply,
     },
     watchdog::RoutePost,
@@ -172,31 +173,31 @@ impl Handle {
         service.and_then(|service| layout.shard_of(&service.name, id)).unwrap_or(root)
     }
 
-    async fn pass_on(&self, request: Request) -> Response {
+    /// It sends at once, so that the future does not carry the request.
+    fn pass_on(&self, request: Request) -> impl Future<Output = Response> {
         let token = requester::token();
-        let Some(load) = self.0.requests.take_request(&request, token) else {
-            return Response::Unavailable(Unavailable::Overloaded);
-        };
-        let ((reply, response), thread) = (Reply::new(load, token), self.0.router.thread_for(&request));
-        let request = match (request, token) {
-            (Request::Shard(shard, request), Some(token)) => Request::WithToken { token, shard, request },
-            (request, _) => request,
-        };
-        let answer = self.exchange(thread, Envelope::Request(request, reply), response).await;
-        answer.map_or_else(Response::Unavailable, |(response, _)| response)
+        let waiting = self.0.requests.take_request(&request, token).ok_or(Unavailable::Overloaded).and_then(|load| {
+            let ((reply, response), thread) = (Reply::new(load, token), self.0.router.thread_for(&request));
+            let request = match (request, token) {
+                (Request::Shard(shard, request), Some(token)) => Request::WithToken { token, shard, request },
+                (request, _) => request,
+            };
+            Ok((self.post(thread, Envelope::Request(request, reply))?, response))
+        });
+        self.wait(waiting).map(|answer| answer.map_or_else(Response::Unavailable, |(response, _)| response))
+    }
+
+    /// Gives the mailbox that took it, which is the main thread's if that thread is stalled.
+    fn post(&self, thread: ThreadId, envelope: Envelope) -> Result<&Mailbox, Unavailable> {
+        let mailboxes = [thread, ThreadId::MAIN].map(|thread| self.0.mailboxes.of(thread));
+        let mailbox = mailboxes.into_iter().find(|it| !it.progress.is_stalled.load(Relaxed));
+        let mailbox = mailbox.ok_or(Unavailable::NodeDown)?;
+        mailbox.ask(envelope).map(|()| mailbox)
     }
 
     /// It uses no timer, since an application's own threads may have none.
-    async fn exchange<T>(
-        &self,
-        thread: ThreadId,
-        envelope: Envelope,
-        mut answer: oneshot::Receiver<T>,
-    ) -> Result<T, Unavailable> {
-        let mailboxes = [thread, ThreadId::MAIN].map(|thread| self.0.mailboxes.of(thread));
-        let mailbox = mailboxes.into_iter().find(|it| !it.progress.is_stalled.load(Relaxed));
-        let (mailbox, asked) = (mailbox.ok_or(Unavailable::NodeDown)?, Instant::now());
-        mailbox.ask(envelope)?;
+    async fn wait<T>(&self, posted: Result<(&Mailbox, oneshot::Receiver<T>), Unavailable>) -> Result<T, Unavailable> {
+        let ((mailbox, mut answer), asked) = (posted?, Instant::now());
         loop {
             tokio::select! {
                 biased;
@@ -294,7 +295,8 @@ impl Handle {
 
     async fn ask<T>(&self, envelope: impl FnOnce(reply::Sender<T>) -> ForMain) -> Result<T, Unavailable> {
         let (reply, answer) = reply::channel();
-        self.exchange(ThreadId::MAIN, Envelope::ForMain(envelope(reply)), answer).await
+        let posted = self.post(ThreadId::MAIN, Envelope::ForMain(envelope(reply)));
+        self.wait(posted.map(|mailbox| (mailbox, answer))).await
     }
 }
 
@@ -305,7 +307,6 @@ fn told_to_the_route(refusal: Response) -> Response {
 
 #[cfg(test)]
 mod tests {
-    use futures_util::FutureExt;
     use tidewater_protocol::{ServicePlan, Until, Workflow};
 
     use super::*;

@@ -6,6 +6,7 @@ use std::{
 };
 
 use axum::body::Bytes;
+use futures_util::FutureExt;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use tidewater_node::{Counters, Handle};
@@ -97,18 +98,20 @@ impl Client {
     ) -> impl Future<Output = Result<Progress<Output>, ClientError>> + Send + use<'_, Input, Output> {
         let request = workflow.try_start(self.layout(), id, input, until);
         let names = (workflow.service(), workflow.name());
-        async move { progress(self.send_start(names, request.map_err(ClientError::Refused)?).await?) }
+        let request = request.map_err(ClientError::Refused);
+        async move { progress(self.send_start(names, request?).await?) }
     }
 
-    pub(crate) async fn send_start(
+    /// It is no `async fn`, whose future would hold the request once more.
+    pub(crate) fn send_start(
         &self,
         (service, name): (&str, &str),
         request: Request,
-    ) -> Result<Response, ClientError> {
+    ) -> impl Future<Output = Result<Response, ClientError>> + use<'_> {
         match self.tracer.as_ref().and_then(Tracer::sample) {
             // Boxed, so that the few that are traced do not make every request's future larger.
-            Some(trace) => Box::pin(trace.start(self, format!("{service}/{name}"), request)).await,
-            None => self.ask(request).await,
+            Some(trace) => Box::pin(trace.start(self, format!("{service}/{name}"), request)).left_future(),
+            None => self.ask(request).right_future(),
         }
     }
 
@@ -324,11 +327,11 @@ impl Client {
         self.ask(Request::Shard(ShardId::COORDINATOR, request)).await
     }
 
-    pub(crate) async fn ask(&self, request: Request) -> Result<Response, ClientError> {
-        match self.node.request(request).await {
+    pub(crate) fn ask(&self, request: Request) -> impl Future<Output = Result<Response, ClientError>> {
+        self.node.request(request).map(|response| match response {
             Response::Unavailable(why) => Err(why.into()),
             response => Ok(response),
-        }
+        })
     }
 }
 

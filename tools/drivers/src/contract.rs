@@ -3,7 +3,9 @@
 
 use std::fmt;
 
+use compact_str::CompactString;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 pub const STARTING_POINTS: u32 = 1000;
 
@@ -51,8 +53,8 @@ impl Role {
 
     /// Splits a name such as `seat-hold/4`.
     pub fn of_shard(shard: &str) -> Option<(Role, usize)> {
-        let (name, number) = shard.split_once('/')?;
-        Some((Role::ALL.into_iter().find(|role| role.name() == name)?, number.parse().ok()?))
+        let slash = shard.bytes().rposition(|byte| byte == b'/')?;
+        Some((Role::ALL.into_iter().find(|role| role.name() == &shard[..slash])?, shard[slash + 1..].parse().ok()?))
     }
 }
 
@@ -111,7 +113,7 @@ pub struct Reply {
     pub booking: Option<String>,
     pub reason: Option<Reason>,
     #[serde(default)]
-    pub shards: Vec<String>,
+    pub shards: SmallVec<[CompactString; Role::ALL.len()]>,
     #[serde(default)]
     pub rollbacks: u32,
 }

@@ -2,7 +2,7 @@
 
 use std::{
     future::poll_fn,
-    pin::{Pin, pin},
+    pin::Pin,
     sync::atomic::{AtomicU64, Ordering::Relaxed},
     task::{Context, Poll},
 };
@@ -20,29 +20,43 @@ use super::{Body, Problem, Request, Response, Routes, StatusCode, clients_aim};
 /// A client may send it again and again.
 static LAST_LOGGED: AtomicU64 = AtomicU64::new(0);
 
-pub async fn answer(routes: &impl Routes, node: &Handle, request: Request, token: Option<u32>) -> Response {
-    let errand = errand_of(&request, token);
-    if let Some(offence) = node.offence_on(errand) {
-        if LAST_LOGGED.swap(errand.subject, Relaxed) != errand.subject {
-            tracing::warn!(method = %request.method(), path = request.uri().path(), "refused, as its route {offence}");
-        }
-        let detail = format!("on a request like this, its route {offence}, so a node had to restart");
-        return Problem::new(StatusCode::SERVICE_UNAVAILABLE, detail).into_response();
+/// The errand of a request, unless a route has lately cost a node its process on one like it.
+pub fn admit(node: &Handle, request: &Request, token: Option<u32>) -> Result<Errand, Problem> {
+    let errand = errand_of(request, token);
+    let Some(offence) = node.offence_on(errand) else { return Ok(errand) };
+    if LAST_LOGGED.swap(errand.subject, Relaxed) != errand.subject {
+        tracing::warn!(method = %request.method(), path = request.uri().path(), "refused, as its route {offence}");
     }
-    let mut answering = pin!(Guarded::new(async {
+    let detail = format!("on a request like this, its route {offence}, so a node had to restart");
+    Err(Problem::new(StatusCode::SERVICE_UNAVAILABLE, detail))
+}
+
+/// The route's future, of which nothing has run yet. It may be kilobytes, so pin it where it is made.
+pub fn route(routes: &impl Routes, request: Request) -> Guarded<impl Future<Output = Response>> {
+    Guarded::new(async move {
         match clients_aim::sent_with(&request) {
             Some(aim) => Box::pin(clients_aim::demand(aim, routes.answer(request))).await,
             None => routes.answer(request).await,
         }
-    }));
-    let visit = poll_fn(|context| {
+    })
+}
+
+/// Runs a [`route`] where the watchdog can see it.
+pub fn watch(
+    mut route: Pin<&mut Guarded<impl Future<Output = Response>>>,
+    node: &Handle,
+    errand: Errand,
+) -> impl Future<Output = Response> {
+    let watch = move |body| Body::new(Watched { body, node: node.clone(), errand });
+    poll_fn(move |context| {
         let _visit = node.visit(errand);
-        answering.as_mut().poll(context)
-    });
-    let watch = |response: Response| response.map(|body| Body::new(Watched { body, node: node.clone(), errand }));
-    visit.await.map(watch).unwrap_or_else(|panic| {
-        let detail = format!("the route {panic}; what it had asked of the cluster may have been done");
-        Problem::new(StatusCode::INTERNAL_SERVER_ERROR, detail).into_response()
+        route.as_mut().poll(context).map(|answered| match answered {
+            Ok(response) => response.map(watch),
+            Err(panic) => {
+                let detail = format!("the route {panic}; what it had asked of the cluster may have been done");
+                Problem::new(StatusCode::INTERNAL_SERVER_ERROR, detail).into_response()
+            }
+        })
     })
 }
 
@@ -77,10 +91,11 @@ fn errand_of(request: &Request, token: Option<u32>) -> Errand {
     let target = request.uri().path_and_query().map_or("", |target| target.as_str());
     let header = |name| request.headers().get(name).map_or(&[][..], |value| value.as_bytes());
     let method = request.method().as_str().as_bytes();
-    let body_bytes = str::from_utf8(header(CONTENT_LENGTH)).ok().and_then(|it| it.parse().ok()).unwrap_or(0);
+    let length = header(CONTENT_LENGTH);
+    let body_bytes = str::from_utf8(length).ok().and_then(|it| it.parse().ok()).unwrap_or(0);
     let (token, (names, segments)) = (token.map_or(u64::MAX, u64::from).to_le_bytes(), route_of(request.uri().path()));
     Errand::of_request(
-        &[method, target.as_bytes(), header(CONTENT_LENGTH), header(AUTHORIZATION)],
+        &[method, target.as_bytes(), length, header(AUTHORIZATION)],
         &[&token, method, names.as_bytes(), &segments.to_le_bytes()],
         body_bytes,
     )
@@ -92,10 +107,16 @@ fn errand_of(request: &Request, token: Option<u32>) -> Errand {
 /// a version, and never to include the last, which is the likeliest to be an id.
 fn route_of(path: &str) -> (&str, usize) {
     let is_generated = path.starts_with("/v1/workflows/") || path.starts_with("/v1/queries/");
-    let is_prefix = |it: &&str| *it == "api" || it.strip_prefix('v').is_some_and(|it| it.parse::<u8>().is_ok());
-    let names = if is_generated { 4 } else { path.split('/').skip(1).take_while(is_prefix).count() + 1 };
-    let names_end = path.match_indices('/').take(names + 1).last().map_or(0, |(end, _)| end);
-    (&path[..names_end], path.matches('/').count())
+    let is_prefix = |it: &[u8]| matches!(it, b"api" | [b'v', b'0'..=b'9'] | [b'v', b'0'..=b'9', b'0'..=b'9']);
+    let (mut names_end, mut segments, mut are_names_over) = (0, 0, false);
+    for (slash, _) in path.bytes().enumerate().filter(|&(_, byte)| byte == b'/') {
+        if segments > 0 && !are_names_over {
+            let name = &path.as_bytes()[names_end + 1..slash];
+            (names_end, are_names_over) = (slash, if is_generated { segments == 4 } else { !is_prefix(name) });
+        }
+        segments += 1;
+    }
+    (&path[..names_end], segments)
 }
 
 #[cfg(test)]

@@ -2,8 +2,9 @@
 //!
 //! Each layer is entered only by a request that needs it, and is boxed, so that it makes no other request's future larger.
 
-use std::{convert::Infallible, sync::Arc};
+use std::{convert::Infallible, future::ready, pin::pin, sync::Arc};
 
+use axum::response::IntoResponse;
 use futures_util::{FutureExt, future::BoxFuture};
 use hyper::{
     Version,
@@ -19,7 +20,7 @@ use super::{
 };
 use crate::{
     Client,
-    telemetry::{self, Tracer},
+    telemetry::{self, TraceHeaders, Tracer},
 };
 
 type Answering = BoxFuture<'static, Result<Response, Infallible>>;
@@ -96,38 +97,69 @@ impl<R: Routes> Server<R> {
         })
     }
 
-    /// The future is boxed, since it is some kilobytes, and is moved several times before it runs.
+    /// The future is boxed, since it is large, and is moved several times before it runs.
     fn route(self: Arc<Self>, mut request: Request) -> Answering {
+        if !self.token.is_ahead(request.headers()) && !self.token.seems_expired(request.headers()) {
+            return self.dispatch(request);
+        }
         Box::pin(async move {
             if self.token.is_ahead(request.headers()) {
-                Box::pin(self.token.learn_or_void(request.headers_mut())).await;
+                self.token.learn_or_void(request.headers_mut()).await;
             }
             if self.token.seems_expired(request.headers()) {
-                Box::pin(self.token.compare_clocks()).await;
+                self.token.compare_clocks().await;
             }
-            let accepted = compression::accepted_by(&request);
-            let is_http1 = request.version() < Version::HTTP_2;
-            let mut response = if operator::owns(request.uri().path()) {
-                match clients_aim::sent_with(&request) {
-                    Some(aim) => {
-                        Box::pin(on_behalf_of(None, clients_aim::demand(aim, self.operator.answer(request)))).await
-                    }
-                    None => on_behalf_of(None, self.operator.answer(request)).await,
-                }
-            } else {
-                let token = self.token.id_of(request.headers());
-                let answer = |request| guarded::answer(&self.application, &self.node, request, token);
-                let revocable = token.filter(|&id| id != OPERATORS_ID);
-                on_behalf_of(revocable, telemetry::observe(request, self.is_traced, answer)).await
-            };
-            // A connection that the node closes by itself, once it is idle, may have its next request on the way.
-            if is_http1 && self.node.is_leaving() {
-                response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
-            }
-            match accepted.filter(|_| compression::is_worthwhile(&response)) {
-                Some(accepted) => Ok(Box::pin(compression::compress(response, accepted)).await),
-                None => Ok(response),
-            }
+            self.dispatch(request).await
         })
+    }
+
+    fn dispatch(self: Arc<Self>, request: Request) -> Answering {
+        let finish = Finish { accepted: compression::accepted_by(&request), version: request.version() };
+        if operator::owns(request.uri().path()) {
+            return Box::pin(async move {
+                let answering = match clients_aim::sent_with(&request) {
+                    Some(aim) => clients_aim::demand(aim, self.operator.answer(request)).left_future(),
+                    None => self.operator.answer(request).right_future(),
+                };
+                finish.apply(on_behalf_of(None, answering).await, &self.node).await
+            });
+        }
+        Box::pin(async move {
+            let token = self.token.id_of(request.headers());
+            let caller = if self.is_traced { TraceHeaders::of(request.headers()) } else { None };
+            let response = match guarded::admit(&self.node, &request, token) {
+                Ok(errand) => {
+                    // The layers around the route hold only a pointer to it, and so copy nothing.
+                    let route = pin!(guarded::route(&self.application, request));
+                    let observed = telemetry::observe(caller, guarded::watch(route, &self.node, errand));
+                    on_behalf_of(token.filter(|&id| id != OPERATORS_ID), observed).await
+                }
+                Err(refusal) => telemetry::observe(None, ready(refusal.into_response())).await,
+            };
+            finish.apply(response, &self.node).await
+        })
+    }
+}
+
+/// What is kept of a request, for the last changes to its response.
+struct Finish {
+    accepted: Option<HeaderValue>,
+    version: Version,
+}
+
+impl Finish {
+    fn apply(
+        self,
+        mut response: Response,
+        node: &Handle,
+    ) -> impl Future<Output = Result<Response, Infallible>> + use<> {
+        // A connection that the node closes by itself, once it is idle, may have its next request on the way.
+        if self.version < Version::HTTP_2 && node.is_leaving() {
+            response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+        }
+        match self.accepted.filter(|_| compression::is_worthwhile(&response)) {
+            Some(accepted) => Box::pin(compression::compress(response, accepted)).map(Ok).left_future(),
+            None => ready(Ok(response)).right_future(),
+        }
     }
 }

@@ -8,12 +8,13 @@ mod tracer;
 
 use std::time::Instant;
 
+use futures_util::FutureExt;
 pub use logs::start_logging;
 use tidewater_node::Answers;
 pub use tracer::Tracer;
 
-use self::sampling::TraceHeaders;
-use crate::http::{Request, Response};
+pub use self::sampling::TraceHeaders;
+use crate::http::Response;
 
 tokio::task_local! {
     /// It reaches `Client::start` this way so that an application's routes need not pass it on.
@@ -21,14 +22,12 @@ tokio::task_local! {
 }
 
 /// Wraps each request to the application's routes. It is on the hot path.
-pub async fn observe<F: Future<Output = Response>>(
-    request: Request,
-    is_traced: bool,
-    answer: impl FnOnce(Request) -> F,
-) -> Response {
+pub fn observe(
+    caller: Option<TraceHeaders>,
+    answering: impl Future<Output = Response>,
+) -> impl Future<Output = Response> {
     let began = Instant::now();
-    let caller = if is_traced { TraceHeaders::of(request.headers()) } else { None };
-    let response = CALLER.scope(caller, answer(request)).await;
-    Answers::record(response.status().as_u16(), began.elapsed());
-    response
+    CALLER
+        .scope(caller, answering)
+        .inspect(move |response| Answers::record(response.status().as_u16(), began.elapsed()))
 }

@@ -1,7 +1,9 @@
 //! JSON bodies, in and out.
 
-use std::time::Duration;
+use std::{future::poll_fn, pin::Pin, task::Poll, time::Duration};
 
+use axum::BoxError;
+use bytes::Bytes;
 use futures_util::TryStreamExt;
 use http_body_util::{BodyExt, LengthLimitError, Limited};
 use hyper::{
@@ -17,21 +19,44 @@ const READ_TIME: Duration = Duration::from_secs(30);
 const DISCARD_TIME: Duration = Duration::from_secs(1);
 
 pub async fn read<T: DeserializeOwned>(body: &mut RequestBody) -> Result<T, Problem> {
-    parse(&read_bytes(body).await?)
-}
-
-async fn read_bytes(body: &mut RequestBody) -> Result<Vec<u8>, Problem> {
-    let too_large = || Problem::new(StatusCode::PAYLOAD_TOO_LARGE, "a body is at most 64 KiB");
     if body.size_hint().lower() > MOST_BYTES as u64 {
         return Err(too_large());
     }
+    // Most bodies have come with their heads, in one piece, and so need neither a timer nor a copy.
+    let first = poll_fn(|context| Poll::Ready(Pin::new(&mut *body).poll_frame(context))).await;
+    let first = match first {
+        Poll::Ready(Some(frame)) => frame.map_err(unreadable)?.into_data().unwrap_or_default(),
+        Poll::Ready(None) => return parse(b""),
+        Poll::Pending => Bytes::new(),
+    };
+    match MOST_BYTES.checked_sub(first.len()).ok_or_else(too_large)? {
+        _ if body.is_end_stream() => parse(&first),
+        most => {
+            let beginning = first.to_vec();
+            drop(first);
+            parse(&[beginning, Box::pin(read_rest(body, most)).await?].concat())
+        }
+    }
+}
+
+async fn read_rest(body: &mut RequestBody, most_bytes: usize) -> Result<Vec<u8>, Problem> {
     // Copied as they come, since a piece of one byte can keep a whole buffer of the connection.
-    let pieces = Limited::new(body, MOST_BYTES).into_data_stream();
+    let pieces = Limited::new(body, most_bytes).into_data_stream();
     match timeout(READ_TIME, pieces.map_ok(|piece| piece.to_vec()).try_concat()).await {
-        Ok(Ok(whole)) => Ok(whole),
-        Ok(Err(error)) if error.is::<LengthLimitError>() => Err(too_large()),
-        Ok(Err(error)) => Err(Problem::bad_request(format!("the body broke off: {error}"))),
+        Ok(rest) => rest.map_err(unreadable),
         Err(_) => Err(Problem::new(StatusCode::REQUEST_TIMEOUT, "the body took too long to arrive")),
+    }
+}
+
+fn too_large() -> Problem {
+    Problem::new(StatusCode::PAYLOAD_TOO_LARGE, "a body is at most 64 KiB")
+}
+
+fn unreadable(error: BoxError) -> Problem {
+    if error.is::<LengthLimitError>() {
+        too_large()
+    } else {
+        Problem::bad_request(format!("the body broke off: {error}"))
     }
 }
 

@@ -1,6 +1,6 @@
 //! `/v1/checkouts/{id}`.
 
-use hyper::HeaderMap;
+use hyper::{HeaderMap, header::HeaderName};
 use serde_json::json;
 use tidewater::{
     Client, ClientError, Layout, Progress, Until,
@@ -14,10 +14,12 @@ use crate::{
     workflows::checkout::{CHECKOUT, Ending},
 };
 
-pub async fn put(client: &Client, id: Id, headers: &HeaderMap, body: &mut RequestBody) -> Reply {
-    let order = validate::order(body::read(body).await?)?;
-    let until = if prefers_async(headers) { Until::Accepted } else { Until::Ended };
-    let progress = client.start(&CHECKOUT, &id, &order, until).await.map_err(|error| match error {
+const PREFER: HeaderName = HeaderName::from_static("prefer");
+
+pub async fn put(client: &Client, id: Id, until: Until, body: &mut RequestBody) -> Reply {
+    let request = body::read(body).await?;
+    let starting = client.start(&CHECKOUT, &id, &validate::order(request)?, until);
+    let progress = starting.await.map_err(|error| match error {
         ClientError::Conflict => Problem::new(StatusCode::CONFLICT, "this id has another order; pick a new id"),
         other => other.into(),
     })?;
@@ -32,10 +34,10 @@ pub async fn get(client: &Client, id: Id) -> Reply {
 }
 
 /// `Prefer` may come more than once, each time with a list of preferences that may have parameters (RFC 7240).
-fn prefers_async(headers: &HeaderMap) -> bool {
-    let lists = headers.get_all("prefer").into_iter().filter_map(|list| list.to_str().ok());
+pub fn wait_asked_for(headers: &HeaderMap) -> Until {
+    let lists = headers.get_all(PREFER).into_iter().filter_map(|list| list.to_str().ok());
     let mut names = lists.flat_map(|list| list.split(',')).filter_map(|preference| preference.split(';').next());
-    names.any(|name| name.trim().eq_ignore_ascii_case("respond-async"))
+    if names.any(|name| name.trim().eq_ignore_ascii_case("respond-async")) { Until::Accepted } else { Until::Ended }
 }
 
 fn reply(status: StatusCode, layout: &Layout, id: Id, progress: Progress<Ending>) -> Response {

@@ -14,9 +14,15 @@ use hyper::{
     header::{ALLOW, HeaderValue},
     http::request::Parts,
 };
-use tidewater::http::{Ingress, Problem, Request, RequestBody, Response, Routes, StatusCode};
+use tidewater::{
+    Client,
+    http::{Ingress, Problem, Request, RequestBody, Response, Routes, StatusCode},
+};
 
-use crate::workflows::{checkout::CHECKOUT, inventory::Kind};
+use crate::{
+    wire::Id,
+    workflows::{checkout::CHECKOUT, inventory::Kind},
+};
 
 type Reply = Result<Response, Problem>;
 
@@ -33,17 +39,30 @@ enum Collection {
 impl Routes for Api {
     async fn answer(&self, request: Request) -> Response {
         let (head, mut body) = request.into_parts();
-        let response = self.route(&head, &mut body).await.unwrap_or_else(Problem::into_response);
+        let client = &self.0.client;
+        let reply = match self.find(&head) {
+            Ok((Collection::Checkouts, id)) if head.method == Method::PUT => {
+                let until = checkouts::wait_asked_for(&head.headers);
+                // The head keeps a buffer of the connection, and would have left the cache by the checkout's end.
+                drop(head);
+                checkouts::put(client, id, until, &mut body).await
+            }
+            // Boxed, so that they do not make every checkout's future as large as theirs.
+            Ok((collection, id)) => Box::pin(answer_other(client, (collection, id), head, &mut body)).await,
+            Err(refusal) => Err(refusal),
+        };
+        let response = reply.unwrap_or_else(Problem::into_response);
         if response.status().is_client_error() {
-            body::discard(body).await;
+            Box::pin(body::discard(body)).await;
         }
         response
     }
 }
 
 impl Api {
-    async fn route(&self, head: &Parts, body: &mut RequestBody) -> Reply {
-        let Ingress { client, token, .. } = &self.0;
+    /// What the request is about, if its token allows that.
+    fn find(&self, head: &Parts) -> Result<(Collection, Id), Problem> {
+        let token = &self.0.token;
         let no_route = || Problem::not_found("there is no such route; docs/skylark.md lists them");
         let path = head.uri.path().strip_prefix("/v1/").ok_or_else(no_route)?;
         let found = Collection::split(path);
@@ -55,20 +74,24 @@ impl Api {
         if collection.is_operators(&head.method) {
             caller.demand_operator()?;
         }
-        let id = validate::path_id(id)?;
-        // All but the first are boxed, so that they do not make every checkout's future as large as theirs.
-        match (&head.method, collection) {
-            (&Method::PUT, Collection::Checkouts) => checkouts::put(client, id, &head.headers, body).await,
-            (&Method::GET, Collection::Checkouts) => Box::pin(checkouts::get(client, id)).await,
-            (&Method::PUT, Collection::Stock(kind)) => {
-                Box::pin(inventory::put(client, kind, id, &head.headers, body)).await
-            }
-            (&Method::GET, Collection::Stock(kind)) => Box::pin(inventory::get(client, kind, id)).await,
-            (&Method::GET, Collection::Travelers) => Box::pin(inventory::get_traveler(client, id)).await,
-            (&Method::GET, Collection::Records) => Box::pin(records::get(client, &id)).await,
-            (_, Collection::Checkouts | Collection::Stock(_)) => Ok(only("GET, PUT")),
-            (_, Collection::Travelers | Collection::Records) => Ok(only("GET")),
-        }
+        Ok((collection, validate::path_id(id)?))
+    }
+}
+
+async fn answer_other(
+    client: &Client,
+    (collection, id): (Collection, Id),
+    head: Parts,
+    body: &mut RequestBody,
+) -> Reply {
+    match (head.method, collection) {
+        (Method::GET, Collection::Checkouts) => checkouts::get(client, id).await,
+        (Method::PUT, Collection::Stock(kind)) => Box::pin(inventory::put(client, kind, id, &head.headers, body)).await,
+        (Method::GET, Collection::Stock(kind)) => inventory::get(client, kind, id).await,
+        (Method::GET, Collection::Travelers) => inventory::get_traveler(client, id).await,
+        (Method::GET, Collection::Records) => Box::pin(records::get(client, &id)).await,
+        (_, Collection::Checkouts | Collection::Stock(_)) => Ok(only("GET, PUT")),
+        (_, Collection::Travelers | Collection::Records) => Ok(only("GET")),
     }
 }
 

@@ -16,12 +16,14 @@ const MOST_PRICE: Cents = 1_000_000_000_000_000_000;
 const _: () = assert!(MOST_PRICE.checked_mul(MOST_SEATS + 2).is_some());
 
 pub fn path_id(segment: &str) -> Result<Id, Problem> {
-    id("the id in the path", percent_decode_str(segment).decode_utf8_lossy().into())
+    let decoded = if segment.contains('%') { percent_decode_str(segment).decode_utf8_lossy() } else { segment.into() };
+    id("the id in the path", decoded.into())
 }
 
 fn id(what: &str, id: Id) -> Result<Id, Problem> {
-    let allowed = |byte: u8| byte.is_ascii_alphanumeric() || matches!(byte, b'.' | b'_' | b'-');
-    if (1..=64).contains(&id.len()) && id.bytes().all(allowed) {
+    // It has no branch for each byte, which the processor would guess wrongly in an id of letters and digits.
+    let is_allowed = |byte: u8| byte.is_ascii_alphanumeric() | (byte == b'.') | (byte == b'_') | (byte == b'-');
+    if (1..=64).contains(&id.len()) && id.bytes().fold(true, |are_allowed, byte| are_allowed & is_allowed(byte)) {
         Ok(id)
     } else {
         Err(Problem::bad_request(format!("{what} must be 1 to 64 characters of A-Z, a-z, 0-9, `.`, `_` and `-`")))

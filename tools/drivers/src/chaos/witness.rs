@@ -100,7 +100,7 @@ impl Witness {
         if let (Some(number), Got::Checkout(Reply { status: Status::Confirmed, shards, .. })) = (ask.checkout(), &got) {
             let mut served = self.served.lock();
             for shard in shards {
-                let latest = served.entry(shard.clone()).or_default();
+                let latest = served.entry(shard.to_string()).or_default();
                 *latest = number.max(*latest);
             }
         }

@@ -122,7 +122,11 @@ impl Ledger {
 
     /// Takes a reply that gives an outcome, whether the first for this checkout or a repeat.
     pub fn enter(&self, number: usize, reply: &Reply) {
-        let (name, order) = (self.name(number), self.order(number));
+        self.enter_for(number, (&self.name(number), &self.order(number)), reply);
+    }
+
+    /// Like [`enter`](Self::enter), for a caller that has the checkout's name and order at hand.
+    pub fn enter_for(&self, number: usize, (name, order): (&str, &Order), reply: &Reply) {
         let ending = Ending {
             failure: reply.reason,
             rewound: reply.rollbacks > 0,
@@ -130,9 +134,9 @@ impl Ledger {
             booking: Digest::of(&reply.booking),
         };
         let require = |holds, rule| self.findings.require(holds, rule, || format!("{name}: {order:?} got {reply:?}"));
-        require(reply.id == name && self.answers_order(reply, &order), Rule::RightAnswer);
-        require(self.names_shards(reply, &order, ending), Rule::RightShards);
-        require(self.is_possible(ending.failure, &order), Rule::JustifiedFailure);
+        require(reply.id == name && self.answers_order(reply, order), Rule::RightAnswer);
+        require(self.names_shards(reply, order, ending), Rule::RightShards);
+        require(self.is_possible(ending.failure, order), Rule::JustifiedFailure);
 
         let mut entry = self.endings[number].lock();
         let first = entry.get_or_insert(ending);
@@ -185,7 +189,8 @@ impl Ledger {
                 Role::Car => holds(order.car),
             }
         };
-        let mut named: Vec<_> = reply.shards.iter().map(|shard| Role::of_shard(shard)).collect();
+        let mut named: smallvec::SmallVec<[_; Role::ALL.len()]> =
+            reply.shards.iter().map(|shard| Role::of_shard(shard)).collect();
         named.sort_unstable();
         let rightly_named = named.into_iter().map(|shard| shard.filter(|&(role, number)| is_owner(role, number)));
         let reached = Role::ALL.into_iter().filter(|&role| ending.reached(role));

@@ -52,7 +52,12 @@ impl Connections {
         request: Request<()>,
         body: Bytes,
     ) -> Result<(Response<RecvStream>, Lease), NoAnswer> {
-        let Connection { sender, streams, .. } = self.with_room(address).await?;
+        let open = self.0.lock().with_room();
+        let Connection { sender, streams, .. } = match open {
+            Ok(Some(connection)) => connection,
+            // Boxed, so that the many requests which find a connection do not carry the room for a dial.
+            _ => Box::pin(self.with_room(address)).await?,
+        };
         let (response, mut stream) = sender.ready().await?.send_request(request, body.is_empty())?;
         if !body.is_empty() {
             // A server may answer and close the stream before the body is sent. The response then tells which it was.

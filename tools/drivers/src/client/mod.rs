@@ -14,7 +14,10 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use h2::RecvStream;
-use http::{HeaderValue, Method, Request, Response, StatusCode, Uri, header, request::Builder};
+use http::{
+    HeaderValue, Method, Request, Response, StatusCode, Uri, header,
+    uri::{PathAndQuery, Scheme},
+};
 use serde::de::DeserializeOwned;
 use tidewater::ClusterInfo;
 
@@ -35,7 +38,7 @@ pub const TIMEOUT: Duration = Duration::from_secs(20);
 #[derive(Clone, Debug)]
 pub struct Call {
     method: Method,
-    path: String,
+    path: PathAndQuery,
     body: Bytes,
     /// One more header, as a name and a value.
     extra: Option<(&'static str, &'static str)>,
@@ -44,7 +47,8 @@ pub struct Call {
 
 impl Call {
     pub fn get(path: impl Into<String>) -> Call {
-        Call { method: Method::GET, path: path.into(), body: Bytes::new(), extra: None, timeout: TIMEOUT }
+        let path = path.into().try_into().expect("paths are made of ids");
+        Call { method: Method::GET, path, body: Bytes::new(), extra: None, timeout: TIMEOUT }
     }
 
     pub fn put(path: impl Into<String>, body: impl Into<Bytes>) -> Call {
@@ -85,7 +89,9 @@ impl Answer {
     pub fn json<T: DeserializeOwned>(&self) -> Result<T> {
         let text = || String::from_utf8_lossy(&self.body);
         ensure!(self.status.is_success(), "the answer was {}: {}", self.status, text());
-        serde_json::from_slice(&self.body).with_context(|| format!("the answer does not fit the contract: {}", text()))
+        // Checked whole, UTF-8 costs far less than string by string.
+        let parse = || anyhow::Ok(serde_json::from_str(str::from_utf8(&self.body)?)?);
+        parse().with_context(|| format!("the answer does not fit the contract: {}", text()))
     }
 }
 
@@ -267,27 +273,32 @@ impl Client {
 
     async fn open(&self, ingress: usize, call: Call) -> Result<(Answer, Body), NoAnswer> {
         let Ingress { address, http2, .. } = &self.ingresses[ingress];
-        let (head, scheme) = (self.head(&call), if address.https.is_some() { "https" } else { "http" });
-        let uri = Uri::builder().scheme(scheme).authority(address.authority.clone()).path_and_query(call.path);
-        let request = head.uri(uri.build().expect("paths are made of ids")).body(()).expect("the parts are valid");
+        let mut uri = http::uri::Parts::default();
+        uri.scheme = Some(if address.https.is_some() { Scheme::HTTPS } else { Scheme::HTTP });
+        (uri.authority, uri.path_and_query) = (Some(address.authority.clone()), Some(call.path.clone()));
+        let request = self.head(&call, uri.try_into().expect("it has every part"));
         let (response, lease) = http2.send(address, request, call.body).await?;
         Ok((Answer::new(&response, vec![]), Body { stream: response.into_body(), _lease: lease }))
     }
 
     async fn send_over_http1(&self, ingress: usize, call: Call) -> Result<Answer, NoAnswer> {
         let Ingress { address, http1, .. } = &self.ingresses[ingress];
-        let head = self.head(&call).uri(call.path).header(header::HOST, address.authority.as_str());
-        let response = http1.send(address, head.body(call.body.into()).expect("the parts are valid")).await?;
+        let mut request = self.head(&call, call.path.clone().into());
+        request.headers_mut().insert(header::HOST, address.authority.as_str().parse().expect("it was part of a URL"));
+        let response = http1.send(address, request.map(|()| call.body.into())).await?;
         Ok(Answer::new(&response, response.body().to_vec()))
     }
 
-    fn head(&self, call: &Call) -> Builder {
-        let mut head =
-            Request::builder().method(&call.method).header(header::AUTHORIZATION, self.authorization.clone());
+    fn head(&self, call: &Call, uri: Uri) -> Request<()> {
+        let mut request = Request::new(());
+        (*request.method_mut(), *request.uri_mut()) = (call.method.clone(), uri);
+        let headers = request.headers_mut();
+        headers.insert(header::AUTHORIZATION, self.authorization.clone());
         if !call.body.is_empty() {
-            head = head.header(header::CONTENT_TYPE, HeaderValue::from_static("application/json"));
+            headers.insert(header::CONTENT_TYPE, HeaderValue::from_static("application/json"));
         }
-        call.extra.into_iter().fold(head, |head, (name, value)| head.header(name, value))
+        call.extra.into_iter().for_each(|(name, value)| drop(headers.insert(name, HeaderValue::from_static(value))));
+        request
     }
 }
 

@@ -64,9 +64,9 @@ impl FollowUps {
 
     /// `start` is that of the run.
     pub async fn send(&self, follow_up: FollowUp, number: usize, ledger: &Ledger, client: &Client, start: Instant) {
-        let (workload, name) = (&ledger.workload, ledger.name(number));
+        let (workload, name, order) = (&ledger.workload, ledger.name(number), ledger.order(number));
         let call = match follow_up {
-            FollowUp::RetryEarly | FollowUp::RetryLate => checkout_call(ledger, number, &name),
+            FollowUp::RetryEarly | FollowUp::RetryLate => checkout_call(ledger, &name, &order),
             FollowUp::ReadStock(Ask::Item(item)) => Call::get(workload.inventory[item].path()),
             FollowUp::ReadStock(Ask::Traveler(traveler)) => Call::get(workload.traveler_path(traveler)),
             FollowUp::ReadOutcome | FollowUp::ReadStock(_) => Call::get(format!("/v1/checkouts/{name}")),
@@ -78,7 +78,7 @@ impl FollowUps {
         match (follow_up, answer) {
             (_, None) => {}
             (FollowUp::ReadStock(of), Some(answer)) => self.keep_read(of, sent, start.elapsed(), &answer, ledger),
-            (_, Some(answer)) => _ = enter_answer(ledger, number, &answer),
+            (_, Some(answer)) => _ = enter_answer(ledger, number, (&name, &order), &answer),
         }
     }
 

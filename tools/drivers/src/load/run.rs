@@ -309,8 +309,9 @@ impl<'a> Run<'a> {
         let ledger = &self.traffic.ledger;
         let unanswered = stream::iter((0..ledger.checkouts()).filter(|&number| ledger.ending(number).is_none()));
         let resend = async |number| {
-            let answer = self.client.insist(checkout_call(ledger, number, &ledger.name(number))).await?;
-            enter_answer(ledger, number, &answer);
+            let (name, order) = (ledger.name(number), ledger.order(number));
+            let answer = self.client.insist(checkout_call(ledger, &name, &order)).await?;
+            enter_answer(ledger, number, (&name, &order), &answer);
             Ok(())
         };
         // A checkout takes about a fiftieth of a second, so this keeps the cluster about as busy as it was.

@@ -1,6 +1,7 @@
 //! The threads that send. Each has its own runtime, timer and connections, and takes every Nth checkout.
 
 use std::{
+    pin::pin,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -9,6 +10,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+use futures_util::future::join;
 use parking_lot::Mutex;
 use tokio::{
     sync::Semaphore,
@@ -26,6 +28,7 @@ use super::{
 use crate::{
     check::{Ledger, Rule},
     client::{Answer, Call, Client},
+    workload::Order,
 };
 
 /// Past this, a thread counts a checkout as unanswered instead of sending it.
@@ -114,6 +117,16 @@ impl Drop for Senders {
     }
 }
 
+/// One that is ready to be sent, with what its answer is checked against.
+struct Checkout {
+    number: usize,
+    name: String,
+    order: Order,
+    /// The first to try.
+    ingress: usize,
+    call: Call,
+}
+
 struct Sender {
     traffic: Arc<Traffic>,
     client: Client,
@@ -131,7 +144,7 @@ impl Sender {
                 return Ok(());
             }
             let due = self.start + self.traffic.timetable.due(number);
-            let (ingress, call) = self.prepare(number);
+            let checkout = self.prepare(number);
             if Instant::now() < due {
                 pacer.wait_until(due + self.gathering_time(number)).await?;
             }
@@ -144,7 +157,7 @@ impl Sender {
             };
             let sender = self.clone();
             tokio::spawn(async move {
-                sender.check_out(number, ingress, call, due).await;
+                sender.check_out(checkout, due).await;
                 drop(place);
             });
         }
@@ -167,8 +180,7 @@ impl Sender {
             }
             let number = self.traffic.timetable.schedule(due - self.start);
             let number = number.context("the clients sent more checkouts than --rate has room for; raise it")?;
-            let (ingress, call) = self.prepare(number);
-            self.check_out(number, ingress, call, due).await;
+            self.check_out(self.prepare(number), due).await;
             if !matches!(self.traffic.timetable.reception(number), Reception::Answered(_)) {
                 tokio::time::sleep(LEAST_PERIOD.saturating_sub(due.elapsed())).await;
             }
@@ -181,34 +193,34 @@ impl Sender {
         if is_busy { GATHERING_TIME } else { Duration::ZERO }
     }
 
-    async fn check_out(&self, number: usize, ingress: usize, call: Call, due: Instant) {
-        let Traffic { timetable, ledger, follow_ups, .. } = &*self.traffic;
+    async fn check_out(&self, checkout: Checkout, due: Instant) {
+        let (Traffic { timetable, ledger, follow_ups, .. }, number) = (&*self.traffic, checkout.number);
         let follow_up = follow_ups.draw(ledger, number);
-        // Boxed, so that the checkouts without one do not carry the room for it.
-        let follow = |follow_up| Box::pin(follow_ups.send(follow_up, number, ledger, &self.client, self.start));
-        let first = async {
-            let answer = self.keep_trying(number, ingress, call, due).await;
-            self.receive(number, answer, due.elapsed());
-        };
-        let second = async {
-            if follow_up == Some(FollowUp::RetryEarly) {
+        let follow = |follow_up| follow_ups.send(follow_up, number, ledger, &self.client, self.start);
+        let first = pin!(async {
+            let answer = self.keep_trying(number, checkout.ingress, &checkout.call, due).await;
+            self.receive(&checkout, answer, due.elapsed());
+        });
+        // The follow-ups are boxed, so that the checkouts without one do not carry the room for it.
+        if follow_up == Some(FollowUp::RetryEarly) {
+            let second = async {
                 tokio::time::sleep(RETRY_AFTER).await;
                 follow(FollowUp::RetryEarly).await;
-            }
-        };
-        tokio::join!(first, second);
-        let was_answered = matches!(timetable.reception(number), Reception::Answered(_));
-        if let Some(later) = follow_up.filter(|&follow_up| was_answered && follow_up != FollowUp::RetryEarly) {
-            follow(later).await;
+            };
+            return Box::pin(join(first, second)).await.0;
+        }
+        first.await;
+        if let Some(later) = follow_up.filter(|_| matches!(timetable.reception(number), Reception::Answered(_))) {
+            Box::pin(follow(later)).await;
         }
     }
 
     /// Gives what the last attempt got. Each retry goes to an ingress picked at random.
-    async fn keep_trying(&self, number: usize, mut ingress: usize, call: Call, due: Instant) -> Option<Answer> {
+    async fn keep_trying(&self, number: usize, mut ingress: usize, call: &Call, due: Instant) -> Option<Answer> {
         let Traffic { timetable, retries, refusals, .. } = &*self.traffic;
         let (mut sent, mut attempts) = (due, 1);
         loop {
-            let answer = self.send(number, ingress, call.clone().within(retries.timeout)).await;
+            let answer = self.send(number, ingress, call).await;
             let is_refused = answer.as_ref().is_some_and(Answer::is_retryable);
             match is_refused {
                 true => refusals.lock().add(Some(sent.elapsed())),
@@ -225,7 +237,7 @@ impl Sender {
     }
 
     /// Like any client, it goes on to the next ingress when one is closed. The detour counts towards its latency.
-    async fn send(&self, number: usize, first: usize, call: Call) -> Option<Answer> {
+    async fn send(&self, number: usize, first: usize, call: &Call) -> Option<Answer> {
         for ingress in (first..self.client.ingresses()).chain(0..first) {
             self.traffic.timetable.set_ingress(number, ingress);
             match self.client.send(ingress, call.clone()).await {
@@ -236,22 +248,20 @@ impl Sender {
         None
     }
 
-    fn prepare(&self, number: usize) -> (usize, Call) {
-        let Traffic { ledger, routes, traced, .. } = &*self.traffic;
-        let name = ledger.name(number);
+    fn prepare(&self, number: usize) -> Checkout {
+        let Traffic { ledger, routes, traced, retries, .. } = &*self.traffic;
+        let (name, order) = (ledger.name(number), ledger.order(number));
         let leader = routes.as_ref().and_then(|routes| routes.ingress(&name));
-        let call = checkout_call(ledger, number, &name);
-        (
-            leader.unwrap_or_else(|| fastrand::usize(..self.client.ingresses())),
-            if *traced { call.traced() } else { call },
-        )
+        let ingress = leader.unwrap_or_else(|| fastrand::usize(..self.client.ingresses()));
+        let call = checkout_call(ledger, &name, &order).within(retries.timeout);
+        Checkout { number, name, order, ingress, call: if *traced { call.traced() } else { call } }
     }
 
-    fn receive(&self, number: usize, answer: Option<Answer>, latency: Duration) {
-        let Traffic { timetable, ledger, routes, .. } = &*self.traffic;
+    fn receive(&self, Checkout { number, name, order, .. }: &Checkout, answer: Option<Answer>, latency: Duration) {
+        let (Traffic { timetable, ledger, routes, .. }, number) = (&*self.traffic, *number);
         let reception = match answer {
             Some(answer) if answer.is_retryable() => Reception::Refused,
-            Some(answer) if enter_answer(ledger, number, &answer) => Reception::Answered(latency),
+            Some(answer) if enter_answer(ledger, number, (name, order), &answer) => Reception::Answered(latency),
             _ => Reception::Unanswered,
         };
         timetable.set_reception(number, reception);
@@ -261,16 +271,16 @@ impl Sender {
     }
 }
 
-pub fn checkout_call(ledger: &Ledger, number: usize, name: &str) -> Call {
-    Call::put(format!("/v1/checkouts/{name}"), ledger.workload.body(&ledger.order(number)))
+pub fn checkout_call(ledger: &Ledger, name: &str, order: &Order) -> Call {
+    Call::put(["/v1/checkouts/", name].concat(), ledger.workload.body(order))
 }
 
 /// False, and a finding, unless the answer gives an outcome.
-pub fn enter_answer(ledger: &Ledger, number: usize, answer: &Answer) -> bool {
+pub fn enter_answer(ledger: &Ledger, number: usize, (name, order): (&str, &Order), answer: &Answer) -> bool {
     let reply = answer.json();
     match &reply {
-        Ok(reply) => ledger.enter(number, reply),
-        Err(error) => ledger.findings.add(Rule::OnlyRetryableErrors, format!("{}: {error:#}", ledger.name(number))),
+        Ok(reply) => ledger.enter_for(number, (name, order), reply),
+        Err(error) => ledger.findings.add(Rule::OnlyRetryableErrors, format!("{name}: {error:#}")),
     }
     reply.is_ok()
 }

@@ -25,9 +25,18 @@ impl Workload {
     /// The salt is the first that sends the charge to this part's own gateway, so that one clock times both ends.
     pub fn checkout_name(&self, id: CheckoutId) -> String {
         let (run, CheckoutId { part, number }) = (&self.recipe.run, id);
-        let name = |salt: u32| match self.prefix(id) {
-            Some(prefix) => format!("{prefix:08x}.{run}-{part}-{number}-{salt}"),
-            None => format!("{run}-{part}-{number}-{salt}"),
+        let name = |salt: u32| {
+            let mut name = String::with_capacity(run.len() + 32);
+            if let Some(prefix) = self.prefix(id) {
+                let digits = (0..8).rev().filter_map(|place| char::from_digit(prefix >> (4 * place) & 15, 16));
+                name.extend(digits.chain(['.']));
+            }
+            name.push_str(run);
+            for number in [part.into(), number as u64, salt.into()] {
+                name.push('-');
+                name.push_str(itoa::Buffer::new().format(number));
+            }
+            name
         };
         (0..)
             .map(name)

@@ -87,7 +87,7 @@ impl Workload {
     }
 
     pub fn traveler_name(&self, traveler: u32) -> String {
-        format!("{}-t{traveler}", self.recipe.run)
+        [&self.recipe.run, "-t", itoa::Buffer::new().format(traveler)].concat()
     }
 
     pub fn traveler_path(&self, traveler: u32) -> String {
@@ -100,7 +100,7 @@ impl Workload {
             Card::Fraudulent => "fraud-",
             Card::Declined => "decline-",
         };
-        format!("{prefix}{}-c{}", self.recipe.run, order.traveler)
+        [prefix, &self.recipe.run, "-c", itoa::Buffer::new().format(order.traveler)].concat()
     }
 
     fn plain_order(&self, id: CheckoutId, random: &mut Random) -> Order {

@@ -97,6 +97,8 @@ impl Workload {
             car: order.car.map(name),
             points: (order.points > 0).then_some(order.points),
         };
-        serde_json::to_vec(&body).expect("an order is plain data")
+        let mut json = Vec::with_capacity(256);
+        serde_json::to_writer(&mut json, &body).expect("an order is plain data");
+        json
     }
 }

@@ -11,6 +11,7 @@ use axum::{
     response::{IntoResponse, Response},
     routing::{get, post, put},
 };
+use futures_util::FutureExt;
 use percent_encoding::percent_decode_str;
 use serde_json::value::RawValue;
 use tidewater_protocol::{
@@ -222,12 +223,12 @@ impl<R: Routes> WithWorkers<R> {
 }
 
 impl<R: Routes> Routes for WithWorkers<R> {
-    async fn answer(&self, request: Request) -> Response {
+    fn answer(&self, request: Request) -> impl Future<Output = Response> + Send {
         // Boxed, so that they make no future of the application's larger.
         match self.owner_of(request.uri().path()) {
-            Owner::Application => self.application.answer(request).await,
-            Owner::Workers => Box::pin(self.router.answer(request)).await,
-            Owner::Unknown => Box::pin(self.answer_unknown(request)).await,
+            Owner::Application => self.application.answer(request).left_future(),
+            Owner::Workers => self.router.answer(request).boxed().right_future(),
+            Owner::Unknown => self.answer_unknown(request).boxed().right_future(),
         }
     }
 }

@@ -1,6 +1,7 @@
 //! A stand-in for a payment gateway. It logs every call and removes no duplicates, so a second charge shows.
 
 mod book;
+mod connection;
 mod faults;
 mod log;
 mod server;

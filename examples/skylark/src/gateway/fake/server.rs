@@ -1,30 +1,25 @@
-//! The fake gateway's HTTP.
+//! The fake gateway's routes.
 
 use std::{io, net::SocketAddr, sync::Arc, time::Duration};
 
-use bytes::Bytes;
-use http_body_util::{BodyExt, Full, Limited};
-use hyper::{
-    Method, Request, Response, StatusCode,
-    body::Incoming,
-    header::{CONTENT_TYPE, HeaderValue},
-    server::conn::http1,
-    service::service_fn,
-};
-use hyper_util::rt::TokioIo;
+use http::StatusCode;
 use percent_encoding::percent_decode_str;
-use tokio::net::{TcpListener, TcpSocket};
+use tokio::{
+    net::{TcpListener, TcpSocket, TcpStream},
+    runtime,
+};
 
-use super::{Call, CallKind, FakeGateway, Fault};
+use super::{
+    Call, CallKind, FakeGateway, Fault,
+    connection::{Connection, Request},
+};
 use crate::{
     gateway::{Charge, ChargeStatus},
     wire::Id,
 };
 
-const BODY_BYTES: usize = 64 << 10;
-
-/// An error makes hyper drop the connection.
-type Reply = io::Result<Response<Full<Bytes>>>;
+/// A status and its JSON. `None` leaves the caller waiting, and an error drops the connection.
+type Reply = io::Result<Option<(StatusCode, &'static str)>>;
 
 /// Binds with a long backlog, because a burst of checkouts opens many connections at once.
 pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
@@ -37,46 +32,51 @@ pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
 impl FakeGateway {
     /// Answers calls until this future is dropped.
     pub async fn serve(self: Arc<Self>, listener: TcpListener) {
-        loop {
-            let Ok((stream, _)) = listener.accept().await else {
+        self.serve_on(listener, &[runtime::Handle::current()]).await;
+    }
+
+    /// Like [`serve`](Self::serve), and deals the connections out to these runtimes.
+    pub async fn serve_on(self: Arc<Self>, listener: TcpListener, runtimes: &[runtime::Handle]) {
+        for runtime in runtimes.iter().cycle() {
+            match listener.accept().await.and_then(|(stream, _)| stream.into_std()) {
+                Ok(stream) => drop(runtime.spawn(self.clone().serve_connection(stream))),
                 // Most likely out of file descriptors, which passes as connections close.
-                tokio::time::sleep(Duration::from_millis(10)).await;
-                continue;
-            };
-            let gateway = self.clone();
-            tokio::spawn(async move {
-                stream.set_nodelay(true).ok();
-                let service = service_fn(|request| gateway.route(request));
-                http1::Builder::new()
-                    .auto_date_header(false)
-                    .writev(false)
-                    .serve_connection(TokioIo::new(stream), service)
-                    .await
-                    .ok()
-            });
+                Err(_) => tokio::time::sleep(Duration::from_millis(10)).await,
+            }
         }
     }
 
-    async fn route(&self, request: Request<Incoming>) -> Reply {
-        let (head, body) = request.into_parts();
-        let body = Limited::new(body, BODY_BYTES).collect().await.map_err(io::Error::other)?.to_bytes();
-        let path = head.uri.path();
+    /// Answers calls until the caller closes the connection, or a fault drops it.
+    async fn serve_connection(self: Arc<Self>, stream: std::net::TcpStream) -> io::Result<()> {
+        let mut connection = Connection::new(TcpStream::from_std(stream)?)?;
+        while let Some(request) = connection.next_request().await? {
+            match self.route(request).await? {
+                Some((status, json)) => connection.reply(status, json).await?,
+                None => return connection.wait_for_end().await,
+            }
+        }
+        Ok(())
+    }
+
+    async fn route(&self, Request { method, path, body }: Request<'_>) -> Reply {
         let resolved = path.strip_prefix("/charges/").and_then(|rest| rest.strip_suffix("/resolve"));
         let resolved = resolved.map(|id| percent_decode_str(id).decode_utf8_lossy());
-        match (head.method, path, resolved.as_deref()) {
-            (Method::POST, "/charges", _) => match serde_json::from_slice::<Charge>(&body) {
-                Ok(charge) => {
-                    answer(self.receive(CallKind::Charge, charge.checkout.clone(), Some(charge)).await?, None).await
-                }
-                Err(_) => answer(self.receive(CallKind::Malformed, Id::default(), None).await?, None).await,
-            },
-            (Method::POST, _, Some(checkout)) => {
+        match (method, path, resolved.as_deref()) {
+            ("POST", "/charges", _) => {
+                let charge = serde_json::from_slice::<Charge>(body).ok();
+                let (kind, checkout) = match &charge {
+                    Some(charge) => (CallKind::Charge, charge.checkout.clone()),
+                    None => (CallKind::Malformed, Id::default()),
+                };
+                answer(self.receive(kind, checkout, charge).await?, None).await
+            }
+            ("POST", _, Some(checkout)) => {
                 let call = self.receive(CallKind::Resolve, checkout.into(), None).await?;
                 let is_same =
-                    serde_json::from_slice(&body).ok().map(|meant| self.book(checkout).lock().has_taken(&meant));
+                    serde_json::from_slice(body).ok().map(|meant| self.book(checkout).lock().has_taken(&meant));
                 answer(call, is_same).await
             }
-            (Method::PUT, "/faults", _) => match serde_json::from_slice(&body) {
+            ("PUT", "/faults", _) => match serde_json::from_slice(body) {
                 Ok(rules) => {
                     self.set_faults(rules);
                     reply(StatusCode::OK, "{}")
@@ -96,7 +96,7 @@ async fn answer(call: Call, is_same: Option<bool>) -> Reply {
             return reply(StatusCode::INTERNAL_SERVER_ERROR, r#"{"error":"told to fail"}"#);
         }
         Some(Fault::DropBefore | Fault::DropAfter) => return Err(io::ErrorKind::ConnectionAborted.into()),
-        Some(Fault::Silent) => std::future::pending().await,
+        Some(Fault::Silent) => return Ok(None),
     }
     match (call.answer, call.kind) {
         (Some(ChargeStatus::Approved), _) if is_same == Some(true) => {
@@ -120,8 +120,5 @@ async fn answer(call: Call, is_same: Option<bool>) -> Reply {
 }
 
 fn reply(status: StatusCode, json: &'static str) -> Reply {
-    let mut response = Response::new(Full::from(json));
-    *response.status_mut() = status;
-    response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("application/json"));
-    Ok(response)
+    Ok(Some((status, json)))
 }

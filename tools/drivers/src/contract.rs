@@ -5,7 +5,6 @@ use std::fmt;
 
 use compact_str::CompactString;
 use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
 
 pub const STARTING_POINTS: u32 = 1000;
 
@@ -113,7 +112,7 @@ pub struct Reply {
     pub booking: Option<String>,
     pub reason: Option<Reason>,
     #[serde(default)]
-    pub shards: SmallVec<[CompactString; Role::ALL.len()]>,
+    pub shards: Vec<CompactString>,
     #[serde(default)]
     pub rollbacks: u32,
 }

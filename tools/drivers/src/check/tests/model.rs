@@ -55,8 +55,9 @@ impl Model {
         let (id, amount) = (name.clone(), order.amount(&self.workload.inventory));
         let (status, seats_given, booking) = (Status::Running, vec![], None);
         let running =
-            Reply { id, status, seats: seats_given, amount: None, booking, reason: None, shards: <_>::default(), rollbacks: 0 };
-        let mut reply = Reply { status: Status::Failed, reason, shards: shards.map(Into::into).collect(), ..running.clone() };
+            Reply { id, status, seats: seats_given, amount: None, booking, reason: None, shards: vec![], rollbacks: 0 };
+        let mut reply =
+            Reply { status: Status::Failed, reason, shards: shards.map(Into::into).collect(), ..running.clone() };
         if reason.is_none() {
             let booking = Some(format!("B{number}"));
             reply = Reply { status: Status::Confirmed, seats: seats.clone(), amount: Some(amount), booking, ..reply };

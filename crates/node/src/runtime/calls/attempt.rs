@@ -43,6 +43,8 @@ pub struct Attempt {
     arrived: Instant,
     permit: Option<CallPermit>,
     blocking: Blocking,
+    /// Set when the attempt is first found late: the blocking work that it had then.
+    overdue: Option<Blocking>,
 }
 
 enum Stage {
@@ -54,7 +56,7 @@ enum Stage {
 
 impl Attempt {
     pub fn new(call: OutsideCall, arrived: Instant) -> Attempt {
-        Attempt { stage: Stage::New(call), arrived, permit: None, blocking: None }
+        Attempt { stage: Stage::New(call), arrived, permit: None, blocking: None, overdue: None }
     }
 
     /// Sets the `deadline` before any of the application's code runs. The time limit counts from the attempt's permit, so that a
@@ -108,13 +110,21 @@ impl Attempt {
         })
     }
 
+    /// For an attempt that is late: whether blocking work from before its deadline is still running. Later work does not count,
+    /// or a call could put its end off for ever.
+    pub fn has_overdue_work(&mut self) -> bool {
+        self.overdue.get_or_insert_with(|| self.blocking.take()).as_ref().is_some_and(|running| !running.is_closed())
+    }
+
     /// Drops the call's code. Gives a wait for its blocking work, if any is still running, and that then holds its permit.
     pub fn end(&mut self) -> Option<impl Future<Output = ()> + Send + use<>> {
         self.stage = Stage::Over;
         let permit = self.permit.take();
-        let running = self.blocking.take().filter(|running| !running.is_closed())?;
-        Some(async move {
-            running.closed().await;
+        let running = [self.overdue.take().flatten(), self.blocking.take()];
+        running.iter().flatten().any(|running| !running.is_closed()).then_some(async move {
+            for running in running.into_iter().flatten() {
+                running.closed().await;
+            }
             drop(permit);
         })
     }

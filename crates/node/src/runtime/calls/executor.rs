@@ -206,9 +206,10 @@ impl Executor {
         let answer =
             match attempt.poll((&self.application, &self.files), &call.deadline, &mut Context::from_waker(&waker)) {
                 Poll::Ready(answer) => answer,
-                // The poll may have blocked for so long that the call was answered without it.
-                Poll::Pending if is_late(Instant::now()) => Ok(Err(Unclear::after(call.time_limit))),
-                Poll::Pending => return Poll::Pending,
+                Poll::Pending if !is_late(Instant::now()) => return Poll::Pending,
+                // It could not be answered yet anyway, and its work may still succeed.
+                Poll::Pending if self.is_limited(call.effect) && attempt.has_overdue_work() => return Poll::Pending,
+                Poll::Pending => Ok(Err(Unclear::after(call.time_limit))),
             };
         match attempt.end() {
             Some(blocking_work) if self.is_limited(call.effect) => {

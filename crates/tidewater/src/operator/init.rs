@@ -162,6 +162,7 @@ fn order_in(
 }
 
 fn judge(report: &ClusterReport, plan: &Plan, has_ordered: &mut bool) -> Result<Progress, Error> {
+    let report = &report.clone().by_shard();
     let coordinator = report.shards.first().ok_or_else(|| Error::Unreachable("its report has no shards".into()))?;
     if let Some(why) = &coordinator.halted {
         return Err(Error::Refused(format!(

@@ -6,7 +6,7 @@ In each, the guide had a warning and the default was unsafe. This page says what
 
 ## Only the cluster gives verdicts
 
-A proxy's own 404 or 429 was reported as "nothing has changed", and the run then charged. Every answer of an ingress now has the header `Tidewater-Answer`, and a client takes any other for a lost try.
+A proxy's own 404 or 429 was reported as "nothing has changed", and the run then charged. An ingress now marks its answers to the SDKs with the header `Tidewater-Answer`, and a client takes any other for a lost try.
 A refusal also speaks only of its own try. After one that may have acted, only a conflict or a refusal that voids the request's aim is final, and anything else is `Unavailable`.
 
 Telling the cluster's answers by the shape of their bodies was rejected: API gateways write JSON errors too, and a proxy's own 200 would still pass. The price is that a new client cannot use an old cluster.
@@ -52,7 +52,7 @@ Joining a workflow that another run has started needs asking for. A journal that
 
 ## What is left
 
-- A Rust worker's call that hands work to a thread of its own ends at its time limit, though that thread runs on.
+- A thread that a call starts by other means than a Python pool or `tidewater::spawn_blocking` is not counted.
 - In Python, a built-in function that was stored before the worker's first run, as by `default_factory=time.time`, is the real one.
 - A child that the code gives a random id still [charges again after a restore](bugs/random-child-id.md).
 - Rust cannot see a field's default when a type is declared. Its guide demands that a new `Option` default to `None`, and nothing checks that.

@@ -58,4 +58,9 @@ pub use net::{
     },
 };
 pub use overload::crowd::is_facing_a_crowd;
-pub use runtime::{async_side::look_for_a_hang_up, calls::spawn_blocking, clock::wall_time, cores::busy_threads};
+pub use runtime::{
+    async_side::look_for_a_hang_up,
+    calls::{BlockingWork, spawn_blocking},
+    clock::wall_time,
+    cores::busy_threads,
+};

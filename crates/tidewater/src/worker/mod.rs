@@ -2,6 +2,7 @@
 
 mod access;
 mod dialling;
+mod overdue;
 mod polling;
 mod serving;
 mod watchdog;

@@ -20,6 +20,7 @@ use tokio::{
 
 use super::{
     dialling::{Dialled, Dialler},
+    overdue,
     polling::Polling,
 };
 use crate::Error;
@@ -164,8 +165,9 @@ impl Worker {
                 report(job.unclear("its connection had closed"));
             }
             WorkerEvent::Call(job) => {
-                let timer = sleep(job.time_limit);
-                tokio::spawn(async move { report(job.run(timer).await) });
+                let (limit, overdue, tell) = (sleep(job.time_limit), job.overdue(), report.clone());
+                let call = overdue::until_ended(limit, move || tell(overdue()), |timer| job.run(timer));
+                tokio::spawn(async move { report(call.await) });
             }
             WorkerEvent::Step(job) => _ = spawn_blocking(move || job.run(report)),
             WorkerEvent::Endpoints(endpoints) => {

@@ -26,6 +26,8 @@ pub struct CallJob {
     pub id: u32,
     code: Arc<LinkedCode>,
     call: OutsideCall,
+    /// Whether the node must wait for code that runs on past the time limit.
+    is_awaited: bool,
 }
 
 impl CallJob {
@@ -36,9 +38,19 @@ impl CallJob {
         Progress { connection: self.connection, id: self.id, frame, job: JobState::Call }
     }
 
+    /// Makes the report that the call's code runs on past its time limit, for a host that still has to give the final one.
+    pub fn overdue(&self) -> impl Fn() -> Progress + use<> {
+        let &CallJob { time_limit, connection, id, is_awaited, .. } = self;
+        move || {
+            let (mut frame, why) = (vec![], format!("{}, and its code is still running", Unclear::after(time_limit)));
+            write_reply(&mut frame, id, &ToNode::Overdue { why: why.as_str().into(), is_awaited });
+            Progress { connection, id, frame, job: JobState::Overdue }
+        }
+    }
+
     /// The call is dropped, and is unclear, if `timer` ends first. That should be after the time limit.
     pub async fn run(self, timer: impl Future) -> Progress {
-        let CallJob { time_limit, connection, id, code, call } = self;
+        let CallJob { time_limit, connection, id, code, call, .. } = self;
         let answer = match select(pin!(code.call_outside(call)), pin!(timer)).await {
             Either::Left((Ok(answer), _)) => answer.map_err(|unclear| unclear.to_string()),
             Either::Left((Err(panic), _)) => Err(panic.to_string()),
@@ -92,6 +104,10 @@ impl Connection {
             _ if kind == OutsideKind::Call && (is_at_risk || queue.is_long()) => return self.send(id, &ToNode::Busy),
             _ => {}
         }
+        // `resolve` closes an at-most-once call safely while that still runs. But the end of its step would free its permit.
+        let is_awaited = kind == OutsideKind::Resolve
+            || wanted == StepKind::Idempotent
+            || shared.application.catalog().limit_on(effect).is_some();
         // A worker is told neither the step nor the shard. Only the node's own key and watchdog go by them.
         let (shard, time_limit) = (ShardId::COORDINATOR, Duration::from_millis(time_limit_ms));
         let call = OutsideCall {
@@ -106,7 +122,7 @@ impl Connection {
             time_limit,
             begin_within: None,
         };
-        let job = CallJob { time_limit, connection: self.number, id, code: code.clone(), call };
+        let job = CallJob { time_limit, connection: self.number, id, code: code.clone(), call, is_awaited };
         self.open.insert(id, Open::Call);
         shared.calls_under_way += 1;
         shared.events.push_back(WorkerEvent::Call(job));

@@ -97,13 +97,15 @@ pub enum Closing {
 pub struct Progress {
     connection: u64,
     id: u32,
-    /// A `read`, or the final reply.
+    /// A `read`, an `overdue`, or the final reply.
     frame: Vec<u8>,
     job: JobState,
 }
 
 enum JobState {
     Call,
+    /// A call whose code runs on past its time limit.
+    Overdue,
     /// A step that is blocked in its `read` still has its attempt.
     Step {
         serial: u64,
@@ -270,6 +272,7 @@ impl WorkerCore {
                 connection.open.remove(&id);
                 connection.output.extend(frame);
             }
+            (Some(connection), JobState::Overdue) => connection.output.extend(frame),
             (Some(connection), JobState::Step { serial, attempt }) => {
                 connection.hear_from_job((id, serial), &frame, attempt, &mut self.shared);
             }

@@ -2,8 +2,9 @@
 
 use std::{
     cell::RefCell,
+    future::poll_fn,
     mem,
-    pin::Pin,
+    pin::{Pin, pin},
     sync::{Arc, OnceLock},
     task::{Context, Poll, ready},
     time::Instant,
@@ -36,6 +37,31 @@ pub fn spawn_blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'stat
         let _running = running;
         work()
     })
+}
+
+/// The closures that one call in a worker has given to [`spawn_blocking`].
+#[derive(Default)]
+pub struct BlockingWork(watch::Sender<()>);
+
+impl BlockingWork {
+    pub async fn watch<T>(&self, call: impl Future<Output = T>) -> T {
+        let mut call = pin!(call);
+        poll_fn(|context| {
+            BLOCKING.set(Some(Some(self.0.clone())));
+            let progress = call.as_mut().poll(context);
+            BLOCKING.set(None);
+            progress
+        })
+        .await
+    }
+
+    pub fn is_running(&self) -> bool {
+        !self.0.is_closed()
+    }
+
+    pub async fn ended(&self) {
+        self.0.closed().await;
+    }
 }
 
 pub struct Attempt {

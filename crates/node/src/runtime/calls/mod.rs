@@ -15,7 +15,7 @@ mod threads;
 
 use std::{io, sync::Arc, time::Instant};
 
-pub use attempt::spawn_blocking;
+pub use attempt::{BlockingWork, spawn_blocking};
 use parking_lot::Mutex;
 pub use threads::THREAD_NAME;
 use tidewater_protocol::{

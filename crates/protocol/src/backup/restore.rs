@@ -269,7 +269,9 @@ impl ShardRestoration<'_> {
         let mut ended: EndedRun = codec::take(&mut label)?;
         ended.listed = Some(ended.listed.map(Terms::or_bare).unwrap_or_default());
         ended.listed.iter_mut().for_each(|listed| listed.add(terms));
-        Ok(Some([&Ending::stamped_from(&codec::encode(&ended), age), label].concat().into()))
+        let mut row = vec![];
+        Ending::append_stamped(&codec::encode(&ended), age, &mut row);
+        Ok(Some([&row, label].concat().into()))
     }
 
     fn doubt_evicted_run(&mut self, row: &[u8]) -> Result<Bytes, RestoreError> {
@@ -356,7 +358,7 @@ fn doubt_run(start: &mut Start, next: StepId, listed: &Listed, legacies: &Legaci
 }
 
 fn doubt_live_runs(head: &mut Head, listed: &Listed, legacies: &Legacies) {
-    let mut asked: BTreeMap<RunId, u32> = head.runs.iter().map(|(&id, run)| (id, run.step_digest.steps)).collect();
+    let mut asked: BTreeMap<RunId, u32> = head.runs.iter().map(|(id, run)| (id, run.step_digest.steps)).collect();
     for Record { origin, writes, .. } in head.undecided.values().map(|action| action.record()) {
         for (write, origin) in writes.iter().zip(origin.iter().cycle()) {
             if let Write::Asked(digest) = write {
@@ -371,7 +373,11 @@ fn doubt_live_runs(head: &mut Head, listed: &Listed, legacies: &Legacies) {
     };
     // The cluster went on after its backup, and may have made those calls under later intents.
     head.never_called.clear();
-    head.runs.iter_mut().for_each(|(&id, run)| doubt(id, &mut run.start));
+    for id in head.runs.ids() {
+        let mut run = head.runs.get(&id).expect("it was just listed");
+        doubt(id, &mut run.start);
+        head.runs.insert(id, run);
+    }
     head.undecided.rewrite(|record| {
         match (record.writes.first_mut(), record.origin) {
             (Some(Write::Start(start)), Some(origin)) => doubt(origin.run, start),

@@ -114,7 +114,7 @@ impl<'a> Survey<'a> {
     }
 
     fn note_head(&mut self, shard: ShardId, head: Head) {
-        for (&id, run) in &head.runs {
+        for (id, run) in head.runs.iter() {
             self.ended_ids.remove(&run.start.key);
             let original = head.original_of(id);
             if !self.seeks(original) {

@@ -283,7 +283,7 @@ impl StateMachine {
 
     fn evict(&mut self, id: RunId, sleep: Sleep, context: &ApplyContext) -> Result<(), Nonsense> {
         let original = self.head.original_of(id);
-        let mut saved = self.head.remove_run(id).ok_or(Nonsense::NoRun)?;
+        let mut saved = self.head.remove_run(id).ok_or(Nonsense::NoRun)?.decode();
         let (key, slot) = (saved.start.key.clone(), self.label_of_key(&saved.start.key, context)?);
         let long = if saved.journal.len() > INLINE_JOURNAL_BYTES { std::mem::take(&mut saved.journal) } else { vec![] };
         let pieces = long.chunks(JOURNAL_PIECE_BYTES);

@@ -6,6 +6,7 @@
 //!
 //! - [`record`] is what the log holds. An [`action`] stays in the log's [`tail`] until its verdict, which [`settling`] carries out.
 //! - [`dedup`] records are kept until their runs are over. A checkpoint holds those, and a [`saved_tail`].
+//! - [`saved_runs`] are a home's runs that have not ended.
 //! - [`old_formats`] converts the actions of earlier releases.
 //! - [`rows`] holds what has settled.
 //! - A [`LowWatermark`] says which runs are over, and a [`step_digest`] which steps a run has asked for.
@@ -25,6 +26,7 @@ mod old_formats;
 mod record;
 mod rows;
 pub(crate) mod run_index;
+mod saved_runs;
 mod saved_tail;
 mod settling;
 mod share;
@@ -45,6 +47,8 @@ pub use record::{
 };
 pub use rows::{Label, Rows, Taken, Walk, is_needed_by, key_after, labelled};
 pub use run_index::{Candidates, INDEX, each_index_row};
+use saved_runs::EncodedRun;
+pub use saved_runs::{SavedRun, SavedRuns};
 use serde::{Deserialize, Serialize};
 pub use share::{Attempt, Piece, Share, ShareChange};
 pub use step_digest::StepDigest;
@@ -106,7 +110,7 @@ pub struct Head {
     /// For each run, one bit for each attempt of which work was discarded here.
     pub discarded: BTreeMap<RunId, u64>,
     /// This shard's own runs, as far as they are settled, except for those that are evicted.
-    pub runs: BTreeMap<RunId, SavedRun>,
+    pub runs: SavedRuns,
     /// Those that were abandoned, until every shard has heard.
     pub killed: BTreeSet<RunId>,
     pub aging: Aging,
@@ -121,26 +125,6 @@ pub enum Presence {
     Member,
     Retired(EntryId),
     Revived(EntryId),
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct SavedRun {
-    pub start: Start,
-    /// Encoded, since most are never read.
-    #[serde(with = "serde_bytes")]
-    journal: Vec<u8>,
-    pub step_digest: StepDigest,
-}
-
-impl SavedRun {
-    /// Chains, results and occurrences, in the order in which the workflow sent and saw them.
-    pub fn journal(&self) -> impl Iterator<Item = Write> {
-        codec::decode_all(&self.journal).map(|line| line.expect(action::AS_ENCODED))
-    }
-
-    pub fn journal_bytes(&self) -> usize {
-        self.journal.len()
-    }
 }
 
 impl Head {
@@ -161,7 +145,7 @@ impl Head {
             never_called: BTreeSet::new(),
             watermarks: BTreeMap::new(),
             discarded: BTreeMap::new(),
-            runs: BTreeMap::new(),
+            runs: SavedRuns::default(),
             killed: BTreeSet::new(),
             aging: Aging::default(),
             share: Share::default(),
@@ -179,10 +163,10 @@ impl Head {
         }
     }
 
-    fn remove_run(&mut self, run: RunId) -> Option<SavedRun> {
+    fn remove_run(&mut self, run: RunId) -> Option<EncodedRun> {
         self.discarded.remove(&run);
         self.resident.originals.remove(&run);
-        self.runs.remove(&run)
+        self.runs.remove(run)
     }
 
     /// The id that a run of this head was started under.
@@ -250,7 +234,9 @@ impl StateMachine {
             Item::OldAction(old) => {
                 self.apply(Item::Action(&old_formats::convert_action(old, point)?), point, context)?
             }
-            Item::OldSettled(numbers) => numbers.into_iter().try_for_each(|it| self.settle(it, |_| {}, context))?,
+            Item::OldSettled(numbers) => {
+                numbers.into_iter().try_for_each(|it| self.settle(it, &mut Bytes::new(), |_| {}, context))?
+            }
             Item::Discarded(numbers) => self.discard(numbers, false)?,
             Item::DiscardedByCut(numbers) => self.discard(numbers, true)?,
             Item::LowWatermark(watermark) => self.raise_watermark(watermark),

@@ -225,6 +225,12 @@ pub enum GivenInput<B = Bytes> {
 }
 
 impl Write {
+    /// The encoded [`Start`] in an encoded [`Write::Start`]. `None` for any other write.
+    pub(super) fn start_in(encoded: &[u8]) -> Option<&[u8]> {
+        const START: u8 = 4;
+        encoded.strip_prefix(&[START])
+    }
+
     /// Whether a workflow's code runs after being given it.
     pub fn wakes_code(&self) -> bool {
         match self {
@@ -393,14 +399,11 @@ impl Ending {
         Ok(self)
     }
 
-    /// The encoded ending, with a stamp no earlier than this age.
-    pub fn stamped_from(encoded: &[u8], age: Micros) -> Vec<u8> {
-        let mut rest = encoded;
-        let stamp: u32 = codec::take(&mut rest).unwrap_or_default();
-        let mut stamped = Vec::with_capacity(encoded.len() + 4);
-        codec::append(&stamp.max(age.div_ceil(SECOND) as u32), &mut stamped);
-        stamped.extend_from_slice(rest);
-        stamped
+    /// Appends the encoded ending, with a stamp no earlier than this age.
+    pub fn append_stamped(mut encoded: &[u8], age: Micros, row: &mut Vec<u8>) {
+        let stamp: u32 = codec::take(&mut encoded).unwrap_or_default();
+        codec::append(&stamp.max(age.div_ceil(SECOND) as u32), row);
+        row.extend_from_slice(encoded);
     }
 
     /// What a restore leaves in an ending's place for an id that is in doubt. It begins with a stamp, so that it moves and
@@ -454,16 +457,5 @@ impl EndedRun {
     pub fn size(&self) -> usize {
         let leftovers = self.ending.leftovers.as_ref().map_or(0, |it| it.size());
         self.input.len() + self.ending.outcome.as_ref().map_or(0, Bytes::len) + leftovers + self.history.len()
-    }
-
-    /// From the encoded ending, and the start that the log has already, so that no input is logged twice. The history
-    /// is to be appended, and there is room for a short one.
-    pub fn row(ending: &[u8], start: &Start, leftovers: &[u8]) -> Vec<u8> {
-        let rest = (&start.input, start.body, start.parent, &start.parent_key, start.is_listed.then_some(&start.terms));
-        let mut row = Vec::with_capacity(ending.len() + codec::size(&rest) + leftovers.len() + 160);
-        row.extend_from_slice(ending);
-        codec::append(&rest, &mut row);
-        codec::append(serde_bytes::Bytes::new(leftovers), &mut row);
-        row
     }
 }

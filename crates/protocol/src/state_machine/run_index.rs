@@ -24,7 +24,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use super::{Rows, Start, rows::is_in};
 use crate::{
     HandlerId, Micros, ShardId, Slot, Slots, StoreError, StoredEntry, WallTime, codec,
-    history::{Labels, Position, Search, Standing, Summary},
+    history::{Labels, Line, Position, Search, Standing, Summary},
     store_reader::StoreReader,
 };
 
@@ -132,14 +132,23 @@ impl Seeker {
 }
 
 /// Gives the key of each of the index's rows for the run with this key.
-pub fn each_index_row(key: &[u8], (standing, run): (Standing, &Summary), mut take: impl FnMut(&[u8])) {
+pub fn each_index_row(key: &[u8], (standing, run): (Standing, &Summary), take: impl FnMut(&[u8])) {
+    each_row(key, (standing, run.time(standing.has_ended())), run.labels.iter(), take);
+}
+
+fn each_row<'a>(
+    key: &[u8],
+    (standing, time): (Standing, WallTime),
+    labels: impl Iterator<Item = (&'a str, &'a str)>,
+    mut take: impl FnMut(&[u8]),
+) {
     let kind = KINDS.iter().position(|&kind| kind == standing).expect("only such runs are rows") as u8;
     let (workflow, id) = key[Start::KEYS.len()..].split_at(KIND_AT - WORKFLOW_AT);
     let mut row = SmallVec::<[u8; 96]>::new();
-    for part in [INDEX, &[0; 8], workflow, &[kind], &(!run.time(standing.has_ended())).to_be_bytes(), id] {
+    for part in [INDEX, &[0; 8], workflow, &[kind], &(!time).to_be_bytes(), id] {
         row.extend_from_slice(part);
     }
-    for hash in run.labels.iter().map(hash_of).chain([0]) {
+    for hash in labels.map(hash_of).chain([0]) {
         row[INDEX.len()..WORKFLOW_AT].copy_from_slice(&hash.to_be_bytes());
         take(&row);
     }
@@ -151,6 +160,33 @@ impl Rows {
         codec::with_small(&stamp.unwrap_or(0), |value| {
             each_index_row(key, (standing, run), |row| self.set(row, stamp.and(Some(value)), slot));
         });
+    }
+
+    /// Writes the index's rows for a run that has ended, as its history's [`Summary`] would give them, but with no copy of a
+    /// label. Says whether it could: a history with no time is of format 13.
+    pub(super) fn index_ending(
+        &mut self,
+        key: &[u8],
+        (standing, history): (Standing, &[u8]),
+        stamp: u32,
+        slot: Slot,
+    ) -> bool {
+        let (mut latest, mut labels) = (None, SmallVec::<[(&str, &str); 8]>::new());
+        for line in Line::all_in(history) {
+            match line {
+                Line::Started(time) | Line::Time(time) => latest = Some(time),
+                Line::Label(name, value) => {
+                    labels.retain(|(earlier, _)| *earlier != name);
+                    labels.push((name, value));
+                }
+                _ => {}
+            }
+        }
+        let Some(time) = latest else { return false };
+        codec::with_small(&stamp, |value| {
+            each_row(key, (standing, time), labels.iter().copied(), |row| self.set(row, Some(value), slot));
+        });
+        true
     }
 
     /// About the first `most` runs of each list whose kind is wanted.

@@ -5,13 +5,15 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 
 use super::{
-    Aging, ApplyContext, EndedRun, Ending, Label, Nonsense, Origin, SavedRun, Start, StateMachine, StepDigest, Write,
+    Aging, ApplyContext, EncodedRun, Ending, Label, Nonsense, Origin, Start, StateMachine, Write,
     action::{ActionView, Change, Part, RowWrite},
 };
 use crate::{
     Failure, RunId, StepId, codec,
-    history::{Standing, Summary, append_lines_of},
+    history::{Standing, append_lines_of},
 };
+
+const SHORT_HISTORY_BYTES: usize = 160;
 
 impl StateMachine {
     /// Settles the undecided actions from `first`, which must be one, up to `end`.
@@ -19,24 +21,27 @@ impl StateMachine {
         if end > self.head.next_number {
             return Err(Nonsense::StrayVerdict);
         }
-        let mut next = Some(first);
+        let (mut next, mut entry) = (Some(first), Bytes::new());
         while let Some(number) = next {
-            self.settle(number, |_| {}, context)?;
             next = self.head.undecided.first_from(number + 1).filter(|&next| next < end);
+            next.into_iter().for_each(|next| self.head.undecided.at(next).prefetch());
+            self.settle(number, &mut entry, |_| {}, context)?;
         }
         Ok(())
     }
 
-    /// `on_escrow` is shown each change of a counter or a pool.
+    /// `on_escrow` is shown each change of a counter or a pool. `entry` may be any bytes: the caller keeps it from one action to
+    /// the next, so that an entry is taken from the tail once for all its actions.
     #[inline]
     pub fn settle(
         &mut self,
         number: u64,
+        entry: &mut Bytes,
         mut on_escrow: impl FnMut(RowWrite),
         context: &mut ApplyContext,
     ) -> Result<(), Nonsense> {
-        let bytes = self.head.undecided.remove(number).ok_or(Nonsense::StrayVerdict)?;
-        let ActionView { origin, slot, mut parts } = ActionView::of(&bytes)?;
+        let range = self.head.undecided.remove(number, entry).ok_or(Nonsense::StrayVerdict)?;
+        let ActionView { origin, slot, mut parts } = ActionView::of(&entry[range])?;
         let run = || origin.map(|origin| origin.run).ok_or(Nonsense::NoRun);
         let mut leftovers: &[u8] = &[];
         while let Some(part) = parts.try_next()? {
@@ -56,11 +61,15 @@ impl StateMachine {
                 }
                 Part::DedupRecord { .. } if self.head.is_over(run()?) => {}
                 Part::DedupRecord { position, encoded } => {
-                    self.head.dedup_records.push(StepId { run: run()?, position }, bytes.slice_ref(encoded));
+                    self.head.dedup_records.push(StepId { run: run()?, position }, entry, encoded);
                 }
                 // A line after the end would be a leader's mistake, but once committed it must not stop every replica.
                 Part::JournalLine(line) => {
-                    self.head.runs.get_mut(&run()?).into_iter().for_each(|run| run.journal.extend_from_slice(line));
+                    self.head.runs.get_mut(run()?).into_iter().for_each(|run| run.journal.extend_from_slice(line));
+                }
+                Part::RunChange(encoded) if let Some(start) = Write::start_in(encoded) => {
+                    Start::try_id_in(codec::take(&mut &*start)?).ok_or(Nonsense::BadKey)?;
+                    self.head.runs.begin(run()?, start, parts.size());
                 }
                 Part::RunChange(encoded) => self.change_run(run()?, encoded, &mut leftovers, context)?,
             }
@@ -77,16 +86,11 @@ impl StateMachine {
         context: &mut ApplyContext,
     ) -> Result<(), Nonsense> {
         match codec::take::<Write<&[u8]>>(&mut &*encoded)? {
-            Write::Start(start) => {
-                Start::try_id_in(&start.key).ok_or(Nonsense::BadKey)?;
-                let saved = SavedRun { start: *start, journal: vec![], step_digest: StepDigest::default() };
-                self.head.runs.insert(run, saved);
-            }
             Write::Inherit(inheritance) => {
                 self.retire_predecessor(inheritance.lineage, context);
-                self.head.runs.get_mut(&run).ok_or(Nonsense::NoRun)?.journal.extend_from_slice(encoded);
+                self.head.runs.get_mut(run).ok_or(Nonsense::NoRun)?.journal.extend_from_slice(encoded);
             }
-            Write::Asked(digest) => self.head.runs.get_mut(&run).into_iter().for_each(|run| run.step_digest = digest),
+            Write::Asked(digest) => self.head.runs.get_mut(run).into_iter().for_each(|run| run.step_digest = digest),
             Write::Leftovers(appendix) => *leftovers = appendix,
             Write::End(ending) => {
                 if let Some(ended) = self.head.remove_run(run) {
@@ -100,37 +104,38 @@ impl StateMachine {
 
     fn store_ending(
         &mut self,
-        SavedRun { start, journal, .. }: &SavedRun,
+        run: &EncodedRun,
         ending: &[u8],
         leftovers: &[u8],
         context: &ApplyContext,
     ) -> Result<(), Nonsense> {
+        let (key, mut row) =
+            (run.key()?, Vec::with_capacity(ending.len() + run.start_bytes() + leftovers.len() + SHORT_HISTORY_BYTES));
+        let slot = self.label_of_key(key, context)?;
         // Nobody could see the ending until now, however long ago it was logged.
-        let ending = Ending::stamped_from(ending, self.head.aging.age.saturating_add(Aging::MOST_UNLOGGED));
-        let (mut row, slot) = (EndedRun::row(&ending, start, leftovers), self.label_for(start.id(), context.layout));
+        Ending::append_stamped(ending, self.head.aging.age.saturating_add(Aging::MOST_UNLOGGED), &mut row);
+        run.append_kept_part(&mut row)?;
+        codec::append(serde_bytes::Bytes::new(leftovers), &mut row);
         let history_at = row.len();
-        for write in codec::decode_all::<Write<&[u8]>>(journal) {
+        for write in codec::decode_all::<Write<&[u8]>>(&run.journal) {
             append_lines_of(&write?, &mut row);
         }
-        let summary = Summary::of(&row[history_at..]);
-        if summary.latest.is_some() {
-            let (stamp, outcome): (u32, Result<&[u8], Failure>) = codec::take(&mut &ending[..])?;
-            self.rows.index(&start.key, (Standing::of_end(outcome.as_ref().err()), &summary), Some(stamp), slot);
-        } else {
+        let (stamp, outcome): (u32, Result<&[u8], Failure>) = codec::take(&mut &row[..])?;
+        if !self.rows.index_ending(key, (Standing::of_end(outcome.as_ref().err()), &row[history_at..]), stamp, slot) {
             // The end was logged in format 13, which left the run's last result out.
             row.truncate(history_at);
             self.head.resident.index.note_unindexed_ending();
         }
-        self.rows.set(&start.key, Some(&row), slot);
+        self.rows.set(key, Some(&row), slot);
         Ok(())
     }
 
     /// One cut is one rollback of a run, however many of its attempts lose work by it.
     pub(super) fn discard(&mut self, numbers: Vec<u64>, is_one_cut: bool) -> Result<(), Nonsense> {
-        let mut counted = BTreeSet::new();
+        let (mut counted, mut entry) = (BTreeSet::new(), Bytes::new());
         for number in numbers {
-            let bytes: Bytes = self.head.undecided.remove(number).ok_or(Nonsense::StrayVerdict)?;
-            if let Some(origin) = ActionView::of(&bytes)?.origin
+            let range = self.head.undecided.remove(number, &mut entry).ok_or(Nonsense::StrayVerdict)?;
+            if let Some(origin) = ActionView::of(&entry[range])?.origin
                 && !self.head.is_over(origin.run)
             {
                 let (attempts, bit) =

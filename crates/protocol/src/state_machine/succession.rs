@@ -85,7 +85,7 @@ impl StateMachine {
         let slot = self.slots(context.layout).anchor();
         let stamp = self.head.aging.age.saturating_add(Aging::MOST_UNLOGGED).div_ceil(SECOND) as u32;
         let mut signals = Signals::default();
-        predecessor.journal().for_each(|line| signals.note(&line));
+        predecessor.decode().journal().for_each(|line| signals.note(&line));
         for ((name, id), signal) in signals.0 {
             let row = codec::encode(&(stamp, NO_OUTCOME, signal));
             self.rows.set(&lineage.key_of_signal(&name, &id), Some(&row), slot);

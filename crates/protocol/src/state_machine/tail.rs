@@ -4,7 +4,10 @@
 //! An action that stays undecided while many after it are decided is an exception: it is copied out, so that it keeps neither
 //! its entry nor the cursor.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    ops::Range,
+};
 
 use bytes::Bytes;
 
@@ -236,33 +239,33 @@ impl Tail {
         items
     }
 
-    /// For an action that has got its verdict. Gives its bytes, which are still its entry's.
+    /// For an action that has got its verdict. Makes `entry` the bytes that hold it, unless it is already, and says where.
     #[inline]
-    pub(super) fn remove(&mut self, number: u64) -> Option<Bytes> {
+    pub(super) fn remove(&mut self, number: u64, entry: &mut Bytes) -> Option<Range<usize>> {
         let Some(offset) = number.checked_sub(self.cursor) else {
-            return self.exceptions.remove(&number).map(|exception| exception.bytes);
+            *entry = self.exceptions.remove(&number)?.bytes;
+            return Some(0..entry.len());
         };
-        let bytes = self.vacate(offset as usize)?;
+        let place = *self.places.get(offset as usize).filter(|place| !place.is_decided)?;
+        match &self.entries[self.entry_of(&place)].items {
+            Some(items) if std::ptr::eq(&items[..], &entry[..]) => {}
+            Some(items) => *entry = items.clone(),
+            None => *entry = Bytes::copy_from_slice(&self.open),
+        }
+        self.vacate(offset as usize);
         self.advance();
-        Some(bytes)
+        Some(place.start as usize..(place.start + place.length) as usize)
     }
 
     #[inline]
-    fn vacate(&mut self, offset: usize) -> Option<Bytes> {
-        let place = self.places.get_mut(offset).filter(|place| !place.is_decided)?;
-        place.is_decided = true;
-        let (place, range) = (*place, place.start as usize..(place.start + place.length) as usize);
-        let entry = self.entry_of(&place);
+    fn vacate(&mut self, offset: usize) {
+        self.places[offset].is_decided = true;
+        let entry = self.entry_of(&self.places[offset]);
         let HeldEntry { items, undecided, .. } = &mut self.entries[entry];
-        let bytes = match items {
-            Some(items) => items.slice(range),
-            None => Bytes::copy_from_slice(&self.open[range]),
-        };
         (*undecided, self.undecided_places) = (*undecided - 1, self.undecided_places - 1);
         if *undecided == 0 {
             *items = Some(Bytes::new());
         }
-        Some(bytes)
     }
 
     /// Moves the cursor past decided actions, and past undecided ones too if most places are of decided ones.
@@ -312,7 +315,11 @@ mod tests {
     use super::*;
     use crate::state_machine::action::tests::POINT;
 
-    /// Has the leader write each action's number as its slot and row, and the follower hold its sealed entries.
+    fn take(tail: &mut Tail, number: u64) -> Option<Vec<u8>> {
+        let mut entry = Bytes::new();
+        tail.remove(number, &mut entry).map(|range| entry[range].to_vec())
+    }
+
     #[test]
     fn leader_and_follower_agree_with_a_plain_map_and_keep_no_entry_for_an_action_that_stays() {
         let (mut leader, mut follower, mut plain) = (Tail::default(), Tail::default(), BTreeMap::new());
@@ -332,7 +339,7 @@ mod tests {
             }
             for (number, (_, bytes)) in plain.extract_if(.., |number, _| number % 500 != 3 && dice.u8(..4) == 0) {
                 for tail in [&mut leader, &mut follower] {
-                    assert_eq!((tail.remove(number), tail.remove(number)), (Some(bytes.clone().into()), None));
+                    assert_eq!((take(tail, number), take(tail, number)), (Some(bytes.clone()), None));
                 }
             }
             let sought = dice.u64(..=next);
@@ -344,6 +351,6 @@ mod tests {
                 assert!(tail.places.len() < 2 * FEW_PLACES && tail.entries.len() < FEW_PLACES);
             }
         }
-        assert_eq!(leader.remove(3), Some(plain[&3].1.clone().into()));
+        assert_eq!(take(&mut leader, 3), Some(plain[&3].1.clone()));
     }
 }

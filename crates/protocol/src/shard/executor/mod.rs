@@ -31,7 +31,7 @@ mod verdicts;
 mod versions;
 mod waiting;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 
@@ -70,7 +70,7 @@ pub struct Executor {
     remote: RemoteSteps,
     large_results: LargeResults,
     /// Who is owed a notice when which index commits.
-    watchers: BTreeSet<(u64, NodeId, ShardId)>,
+    watchers: Vec<(u64, NodeId, ShardId)>,
     sweeps: Sweeps,
     /// The shard's age at the last tick. It stays zero on a shard that keeps no endings.
     pub age: Micros,
@@ -95,7 +95,7 @@ impl Executor {
             fences: BTreeMap::new(),
             cold_reads: ColdReads::default(),
             remote: RemoteSteps::default(),
-            watchers: BTreeSet::new(),
+            watchers: vec![],
             sweeps: Sweeps::default(),
             age: 0,
             timeline: Timeline::default(),

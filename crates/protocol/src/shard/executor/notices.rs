@@ -10,7 +10,10 @@ impl Executor {
     pub fn announce(&mut self, index: u64, listener: ShardId, context: &Context) {
         let node = context.leader_of(listener);
         if !context.is_here(node, listener) && context.settings.speculate {
-            self.watchers.insert((index, node, listener));
+            let mut of_entry = self.watchers.iter().rev().take_while(|(other, ..)| *other == index);
+            if !of_entry.any(|&watcher| watcher == (index, node, listener)) {
+                self.watchers.push((index, node, listener));
+            }
         }
     }
 
@@ -23,7 +26,7 @@ impl Executor {
         self.open.committed(index);
         self.timeline.committed(index, context);
         context.fates.learn_durable(point);
-        let owed = self.watchers.extract_if(..(index + 1, NodeId(0), ShardId(0)), |_| true);
+        let owed = self.watchers.extract_if(.., |(awaited, ..)| *awaited <= index);
         let mut owed: SmallVec<[_; 8]> = owed.map(|(_, node, listener)| (node, listener)).collect();
         owed.sort_unstable();
         owed.dedup();
@@ -35,8 +38,11 @@ impl Executor {
             context.tell_descriptor(from, self.shard);
         } else if context.fates.of_point(point) == Fate::Durable {
             context.notify(from, Notice { point: context.fates.frontier(self.shard).unwrap_or(point), listener });
-        } else if point.incarnation == self.incarnation && point.index <= self.point().index {
-            self.watchers.insert((point.index, from, listener));
+        } else if point.incarnation == self.incarnation
+            && point.index <= self.point().index
+            && !self.watchers.contains(&(point.index, from, listener))
+        {
+            self.watchers.push((point.index, from, listener));
         }
     }
 }

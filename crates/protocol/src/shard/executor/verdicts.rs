@@ -8,7 +8,7 @@
 
 use std::collections::{BTreeSet, BinaryHeap};
 
-use smallvec::SmallVec;
+use bytes::Bytes;
 
 use super::{Executor, versions::Versions};
 use crate::{
@@ -141,15 +141,13 @@ impl Executor {
     fn add_dependencies(&mut self) {
         let (due, tail) = (&mut self.sweeps.due, &self.state_machine.head.undecided);
         let listed = due.len();
-        let missing = |number, due: &[u64]| {
-            let is_missing = |earlier: &u64| tail.contains(*earlier) && due.binary_search(earlier).is_err();
-            tail.at(number).after().filter(is_missing).collect::<SmallVec<[u64; 4]>>()
-        };
-        let mut next: BinaryHeap<u64> = due.iter().flat_map(|&number| missing(number, due)).collect();
+        let is_missing = |number: &u64, due: &[u64]| tail.contains(*number) && due.binary_search(number).is_err();
+        let mut next = BinaryHeap::new();
+        due.iter().for_each(|&number| next.extend(tail.at(number).after().filter(|it| is_missing(it, due))));
         // An action builds only on earlier ones, so the copies of a number leave the heap together.
         while let Some(number) = next.pop() {
             if due[listed..].last() != Some(&number) {
-                next.extend(missing(number, &due[..listed]));
+                next.extend(tail.at(number).after().filter(|it| is_missing(it, &due[..listed])));
                 due.push(number);
             }
         }
@@ -169,11 +167,13 @@ impl Executor {
             self.log(Item::Aged { aging, expired: vec![] }, context);
         }
         let mut due = std::mem::take(&mut self.sweeps.due);
-        let mut first = due[0];
+        let (mut first, mut entry) = (due[0], Bytes::new());
         for (place, &number) in due.iter().enumerate() {
             context.trace(|| Trace::Settled { point: self.state_machine.head.undecided.at(number).point, number });
             let release = |row: RowWrite| self.versions.release(number, row);
-            self.state_machine.settle(number, release, &mut context.for_applying()).expect("this leader holds it");
+            self.state_machine
+                .settle(number, &mut entry, release, &mut context.for_applying())
+                .expect("this leader holds it");
             let next = due.get(place + 1).copied();
             if next.is_none() || next != self.head().undecided.first_from(number + 1) {
                 self.write_item(&Item::Settled { first, more: number - first }, context.now);

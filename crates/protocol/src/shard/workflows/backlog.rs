@@ -36,7 +36,7 @@ fn undecided_actions(head: &Head, wanted: impl Fn(RunId) -> bool) -> BTreeMap<Ru
 
 /// Those of the `actions` that have settled since they were listed are in the saved part.
 fn journal(head: &Head, id: RunId, actions: &[u64]) -> Vec<Line> {
-    head.runs.get(&id).into_iter().flat_map(settled_lines).chain(undecided_lines(head, actions)).collect()
+    head.runs.get(&id).iter().flat_map(settled_lines).chain(undecided_lines(head, actions)).collect()
 }
 
 pub fn settled_lines(run: &SavedRun) -> impl Iterator<Item = Line> {
@@ -61,7 +61,7 @@ impl Workflows {
     ) {
         let head = executor.head();
         let mut runs = undecided_actions(head, &wanted);
-        head.runs.keys().filter(|&&id| wanted(id)).for_each(|&id| _ = runs.entry(id).or_default());
+        head.runs.ids().into_iter().filter(|&id| wanted(id)).for_each(|id| _ = runs.entry(id).or_default());
         // Every run must be listed before any sends a chain, because chains carry the low watermark.
         runs.iter().for_each(|(&id, actions)| self.list(id, actions, head, context));
         for (id, actions) in runs {
@@ -77,8 +77,8 @@ impl Workflows {
 
     /// Makes the run live, with nothing loaded.
     pub(super) fn list(&mut self, id: RunId, actions: &[u64], head: &Head, context: &Context) {
-        let (start, first_action) = match (head.runs.get(&id), undecided_lines(head, actions).next()) {
-            (Some(saved), _) => (saved.start.clone(), None),
+        let (start, first_action) = match (head.runs.start_of(id), undecided_lines(head, actions).next()) {
+            (Some(start), _) => (start, None),
             (None, Some((Write::Start(start), _))) => (*start, Some(actions[0])),
             _ => unreachable!("a start settles first"),
         };
@@ -89,7 +89,7 @@ impl Workflows {
             self.evictions.note(id, &run);
             run
         });
-        self.room.gather(&mut run.gathered, head.runs.get(&id).map_or(0, |saved| saved.journal_bytes()));
+        self.room.gather(&mut run.gathered, head.runs.journal_bytes_of(id));
         run.note_discarded(*head.discarded.get(&id).unwrap_or(&0));
         (run.first_action, run.attempt) = (first_action, run.attempt.saturating_add(1));
         run.progress = Progress::default();

@@ -191,7 +191,7 @@ impl Workflows {
         let id = executor.timeline.choose_new_id(self.next_run(), evicted.original);
         self.next_serial = id.serial + 1;
         log(Eviction::Reload { key: key.clone(), as_run: id }, executor, context);
-        executor.head().runs.get(&id)?;
+        executor.head().runs.contains_key(&id).then_some(())?;
         context.trace(|| Trace::Reloaded { run: id, original: evicted.original });
         evicted
             .sleep

@@ -4,11 +4,14 @@
 //! put in a queue for its run's home. A low watermark drops the front of that queue. The records of a run that lasts, or that has
 //! very many steps here, are copied to a tree, so that they keep no entry and no lookup is long.
 
+mod entries;
+
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use self::entries::{KeptEntries, Offset};
 use super::{DedupRecord, LowWatermark, action::AS_ENCODED};
 use crate::{Micros, RunId, SECOND, ShardId, StepId, codec};
 
@@ -22,6 +25,7 @@ const MOST_SPARE_GROUPS: usize = 8;
 #[derive(Debug, Default)]
 pub struct DedupRecords {
     queues: BTreeMap<ShardId, VecDeque<Group>>,
+    entries: KeptEntries,
     /// A record in a queue is newer than one of the same step here.
     lasting: BTreeMap<StepId, Bytes>,
     next_look: Micros,
@@ -40,30 +44,31 @@ struct Group {
 #[derive(Debug)]
 struct Queued {
     /// Of its run, after the group's first.
-    offset: u8,
+    serial: u8,
     position: u32,
-    encoded: Bytes,
+    at: Offset,
 }
 
 impl Queued {
     fn step(&self, first: RunId) -> StepId {
-        StepId { run: RunId { serial: first.serial + u64::from(self.offset), ..first }, position: self.position }
+        StepId { run: RunId { serial: first.serial + u64::from(self.serial), ..first }, position: self.position }
     }
 }
 
 impl Group {
-    /// The first run of this one's group, and this one's offset.
+    /// The first run of this one's group, and how far this one is after it.
     fn of(run: RunId) -> (RunId, u8) {
         let offset = run.serial % GROUP_RUNS;
         (RunId { serial: run.serial - offset, ..run }, offset as u8)
     }
 
-    fn iter(&self) -> impl Iterator<Item = (StepId, &[u8])> {
-        self.records.iter().map(|record| (record.step(self.first), &record.encoded[..]))
+    fn iter(&self) -> impl Iterator<Item = (StepId, Offset)> {
+        self.records.iter().map(|record| (record.step(self.first), record.at))
     }
 
-    fn copy_to(&self, lasting: &mut BTreeMap<StepId, Bytes>) {
-        lasting.extend(self.iter().map(|(step, encoded)| (step, Bytes::copy_from_slice(encoded))));
+    /// The group must then be dropped.
+    fn move_to(&self, lasting: &mut BTreeMap<StepId, Bytes>, entries: &mut KeptEntries) {
+        lasting.extend(self.iter().map(|(step, at)| (step, entries.take(at))));
     }
 }
 
@@ -90,12 +95,12 @@ impl DedupRecords {
     }
 
     fn encoded(&self, step: StepId) -> Option<&[u8]> {
-        let (first, offset) = Group::of(step.run);
+        let (first, serial) = Group::of(step.run);
         let queued = self.queues.get(&first.home).and_then(|queue| {
             let records = &queue[search(queue, first).ok()?].records;
-            records.iter().rfind(|record| (record.offset, record.position) == (offset, step.position))
+            records.iter().rfind(|record| (record.serial, record.position) == (serial, step.position))
         });
-        queued.map(|record| &record.encoded).or_else(|| self.lasting.get(&step)).map(|encoded| &encoded[..])
+        queued.map(|record| self.entries.get(record.at)).or_else(|| self.lasting.get(&step).map(|encoded| &encoded[..]))
     }
 
     /// It may count records that newer ones have replaced.
@@ -106,7 +111,8 @@ impl DedupRecords {
     /// With those that have been replaced, each before its replacement.
     fn all_versions(&self) -> impl Iterator<Item = (StepId, &[u8])> {
         let lasting = self.lasting.iter().map(|(&step, encoded)| (step, &encoded[..]));
-        lasting.chain(self.queues.values().flatten().flat_map(Group::iter))
+        let queued = self.queues.values().flatten().flat_map(Group::iter);
+        lasting.chain(queued.map(|(step, at)| (step, self.entries.get(at))))
     }
 
     fn sorted(&self) -> BTreeMap<StepId, &[u8]> {
@@ -134,17 +140,17 @@ impl DedupRecords {
         steps.map(|step| step.run).filter(|run| run.home == home).min()
     }
 
-    /// `encoded` may be a part of an entry.
+    /// The `encoded` record is a part of the `entry`.
     #[inline]
-    pub(super) fn push(&mut self, step: StepId, encoded: Bytes) {
-        let ((first, offset), queue) = (Group::of(step.run), self.queues.entry(step.run.home).or_default());
+    pub(super) fn push(&mut self, step: StepId, entry: &Bytes, encoded: &[u8]) {
+        let ((first, serial), queue) = (Group::of(step.run), self.queues.entry(step.run.home).or_default());
         let place = search(queue, first).unwrap_or_else(|place| {
             queue.insert(place, Group { first, records: self.spare.pop().unwrap_or_default(), was_seen: false });
             place
         });
-        queue[place].records.push(Queued { offset, position: step.position, encoded });
+        queue[place].records.push(Queued { serial, position: step.position, at: self.entries.keep(entry, encoded) });
         if queue[place].records.len() == MOST_GROUP_RECORDS {
-            queue.remove(place).into_iter().for_each(|group| group.copy_to(&mut self.lasting));
+            queue.remove(place).into_iter().for_each(|group| group.move_to(&mut self.lasting, &mut self.entries));
         }
     }
 
@@ -159,7 +165,9 @@ impl DedupRecords {
             && let Ok(place) = search(queue, Group::of(step.run).0)
         {
             let Group { first, records, .. } = &mut queue[place];
-            records.retain(|record| record.step(*first) != step);
+            records
+                .extract_if(.., |record| record.step(*first) == step)
+                .for_each(|record| self.entries.release(record.at));
             if records.is_empty() {
                 queue.remove(place);
             }
@@ -168,7 +176,7 @@ impl DedupRecords {
 
     /// Drops the records of the runs that are over.
     pub(super) fn forget(&mut self, watermark: &LowWatermark) {
-        let DedupRecords { queues, lasting, spare, .. } = self;
+        let DedupRecords { queues, entries, lasting, spare, .. } = self;
         let first_step = |run| StepId { run, position: 0 };
         let steps = first_step(RunId::first(watermark.below.home))..first_step(watermark.below);
         lasting.extract_if(steps, |step, _| watermark.passes(step.run)).for_each(drop);
@@ -177,8 +185,10 @@ impl DedupRecords {
         while let Some(Group { first, records, .. }) = queue.front_mut().filter(|group| group.first < watermark.below) {
             records.retain(|record| {
                 let step = record.step(*first);
-                if step.run < watermark.below && !watermark.passes(step.run) {
-                    lasting.insert(step, Bytes::copy_from_slice(&record.encoded));
+                if watermark.passes(step.run) {
+                    entries.release(record.at);
+                } else if step.run < watermark.below {
+                    lasting.insert(step, entries.take(record.at));
                 }
                 step.run >= watermark.below
             });
@@ -197,7 +207,10 @@ impl DedupRecords {
         }
         self.next_look = now + LOOK_INTERVAL;
         for queue in self.queues.values_mut() {
-            queue.iter().filter(|group| group.was_seen).for_each(|group| group.copy_to(&mut self.lasting));
+            queue
+                .iter()
+                .filter(|group| group.was_seen)
+                .for_each(|group| group.move_to(&mut self.lasting, &mut self.entries));
             queue.retain_mut(|group| !std::mem::replace(&mut group.was_seen, true));
         }
     }
@@ -251,11 +264,16 @@ mod tests {
                     plain.remove(&step);
                 }
                 70..90 => records.insert(step, plain.entry(step).insert_entry(record).get()),
-                _ => records.push(step, codec::encode(plain.entry(step).insert_entry(record).get())),
+                _ => {
+                    // The entry has the record twice, and the second copy replaces the first.
+                    let entry = codec::encode(&[plain.entry(step).insert_entry(record).get(); 2]);
+                    entry.chunks(entry.len() / 2).for_each(|encoded| records.push(step, &entry, encoded));
+                }
             }
             records.release_old_entries(turn * 400);
             assert_eq!(codec::encode(&records.get(&step)), codec::encode(&plain.get(&step)));
             if turn % 50 == 0 {
+                assert_eq!(records.entries.records(), records.count() - records.lasting.len());
                 assert_eq!(codec::encode(&records), codec::encode(&plain));
                 let joins = plain.iter().filter(|(_, record)| matches!(record, DedupRecord::Joined { .. }));
                 assert!(BTreeMap::from_iter(records.joins()).into_keys().eq(joins.map(|(&step, _)| step)));

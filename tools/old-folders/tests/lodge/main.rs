@@ -1,7 +1,12 @@
 //! This build opens each folder that a release has written, and finishes its runs with no outside call repeated.
 
+#![allow(clippy::duplicate_mod, reason = "the same tests open the folders of each release")]
+
 mod audit;
 mod guests;
+#[path = "release.rs"]
+mod release_499d1cdc;
+#[path = "release.rs"]
 mod release_6fd6bd7e;
 
 use guests::Outcomes;
@@ -158,7 +163,7 @@ fn restore_and_finish(archive: &str) {
         format!("{}\n", json!({"id": call.guest, "effect": effect, "input": {"amount": call.amount}, "key": call.key}))
     };
     std::fs::write(site.path("list"), site.outside().calls().into_iter().map(line).collect::<String>()).unwrap();
-    site.run("restore --from backup --dir cluster --in-doubt desk/stay=list");
+    site.run("restore --from backup --dir cluster --in-doubt desk/stay=list --trust-missing-identities");
     let (mut runs, outcomes) = finish_restored(&site);
     // The first is cancelled here, where it slept in the lost cluster. The second's charge never arrived there.
     runs.retain(|id, _| !["nap-late", "unsent-charge-late"].contains(&id.as_str()));

@@ -5,7 +5,10 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{Layout, Message, NodeId, Request, ShardId, message::Notice};
+use crate::{
+    Layout, Message, NodeId, Request, ShardId,
+    message::{Addressee, Notice},
+};
 
 /// What each kind of replica is expected to cost its thread.
 const HOME_LOAD: usize = 10;
@@ -94,9 +97,16 @@ impl Router {
         self.shards.get(usize::from(shard.0)).filter(|(_, is_led)| *is_led).map_or(ThreadId::MAIN, |it| it.0)
     }
 
+    pub fn thread_at(&self, addressee: Addressee) -> ThreadId {
+        match addressee {
+            Addressee::Shard(shard) => self.thread_of(shard),
+            // It may be that of an earlier process with more threads. The boot id then tells.
+            Addressee::Thread(thread) => ThreadId(thread.0 % self.threads),
+        }
+    }
+
     pub(crate) fn route(&self, message: Message, mut deliver: impl FnMut(ThreadId, Message)) {
-        // It may be that of an earlier process with more threads. The boot id then tells.
-        let named = |thread: ThreadId| ThreadId(thread.0 % self.threads);
+        let named = |thread| self.thread_at(Addressee::Thread(thread));
         let thread = match &message {
             _ if self.threads == 1 => ThreadId::MAIN,
             Message::ForLeader { shard, .. }
@@ -115,10 +125,13 @@ impl Router {
             Message::Gossip(_) | Message::Inspect { .. } => {
                 return self.threads().for_each(|thread| deliver(thread, message.clone()));
             }
-            Message::RaftBatch(batch) => {
-                let threads = batch.parts().fold(0, |threads, part| threads | self.thread_of(part.shard).bit());
-                let concerned = self.threads().filter(|thread| threads & thread.bit() != 0);
-                return concerned.for_each(|thread| deliver(thread, message.clone()));
+            Message::RaftBatch(_) => {
+                let Message::RaftBatch(mut batch) = message else { unreachable!("it has just been matched") };
+                while let Some(thread) = batch.parts.first().map(|part| self.thread_of(part.shard)) {
+                    let own = batch.extract(|shard| self.thread_of(shard) == thread);
+                    own.into_iter().for_each(|own| deliver(thread, Message::RaftBatch(own)));
+                }
+                return;
             }
             Message::Durable(notices) => return self.divide(notices, deliver),
         };

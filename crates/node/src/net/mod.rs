@@ -1,6 +1,7 @@
 //! Sockets, TLS, the links between nodes, and workers' connections.
 
 pub mod expiry;
+pub mod frames;
 pub mod links;
 pub mod names;
 pub mod open_files;

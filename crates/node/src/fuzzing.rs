@@ -9,8 +9,8 @@ use tokio::io::{AsyncRead, AsyncWrite};
 
 use crate::{
     ClusterKey, Handle, Topology,
-    driver::Frame,
     ingress::{Incoming, budget::Budget, connection},
+    net::frames::Frame,
     net::links::{
         frame,
         handshake::{Handshake, Identity},
@@ -35,14 +35,18 @@ pub fn greet(mut bytes: &[u8]) {
 
 pub fn frame(message: Message) -> Vec<u8> {
     let mut bytes = vec![];
-    assert!(frame::append(&Frame::Message(message), &mut bytes));
+    assert!(frame::append(&Frame::of(message), &mut bytes));
     bytes
 }
 
 /// Decodes frames of every kind, up to the first bad one.
 pub fn messages(mut bytes: &[u8]) -> Vec<Message> {
     let frames = std::iter::from_fn(|| frame::take(&mut bytes).ok().flatten());
-    frames.filter_map(|frame| if let Frame::Message(message) = frame { Some(message) } else { None }).collect()
+    frames
+        .filter_map(
+            |frame| if let Frame::Message(message) | Frame::Work(_, message) = frame { Some(message) } else { None },
+        )
+        .collect()
 }
 
 pub fn node_that_is_down(shape: Topology) -> Handle {

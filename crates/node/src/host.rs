@@ -35,6 +35,7 @@ use crate::{
         cores::{self, Cores},
         mailbox::Mailboxes,
         poller::{self, Poller},
+        sending::Sending,
         shards::Wiring,
     },
     watchdog::{self, NewPosts, Note, Restart},
@@ -283,7 +284,7 @@ impl Host {
         &self.handle.0.mailboxes
     }
 
-    pub(crate) fn wiring(&self, thread: ThreadId, posts: &NewPosts) -> Wiring {
+    pub(crate) fn wiring(&self, thread: ThreadId, posts: &NewPosts, sending: Sending) -> Wiring {
         let mailboxes = self.mailboxes().clone();
         let jobs = self.async_side.jobs(Origin { mailboxes: mailboxes.clone(), thread, boot_id: self.boot_id() });
         Wiring {
@@ -293,6 +294,7 @@ impl Host {
             boot_id: self.boot_id(),
             mailboxes,
             jobs,
+            sending,
             clock: self.clock,
             posts: posts.clone(),
         }

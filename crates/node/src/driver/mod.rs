@@ -14,60 +14,32 @@ mod superseding;
 use std::{collections::BTreeMap, io, sync::Arc};
 
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use tidewater_protocol::{
-    Boot, Class, Detours, Event, Input, Message, Micros, Node, NodeId, Output, Recovered, StoreError, ThreadId, codec,
-    message::{LONGEST_WAIT, Verdicts},
+    Boot, Detours, Event, Input, Message, Micros, Node, NodeId, Output, Recovered, StoreError, ThreadId,
 };
 use tidewater_storage::{Disk, DiskError};
 
 pub use self::leaving::Departure;
 use self::{holdings::Subscriptions, knocking::Knocking, leaving::Leaving, saving::UntilSaved, space::ShortNodes};
 use crate::{
-    Counters, Host, StartError, Topology,
-    cluster::generation::HostNews,
-    injected_faults::DelayLine,
+    Counters, Host, StartError,
     memory::{
         malloc_trim::MallocTrim,
         warming::{Warming, keep_memory_small, keep_memory_warm},
     },
     metrics::{counter_poll::CounterPoll, events},
     net::{
-        links::{Heard, Links, stamps::Stamp},
+        frames::Frame,
+        links::{Heard, Links, outlet::Outlet, sorting::Frames},
         signatures::seals_for,
-        workers::{directory::Holdings, handshake::WorkerPort, token::WorkerKey},
+        workers::{handshake::WorkerPort, token::WorkerKey},
     },
-    runtime::{clock, mailbox::ForMain, poller::Ready, resting::Rests, shards::Shards},
+    runtime::{clock, mailbox::ForMain, poller::Ready, resting::Rests, sending::Sending, shards::Shards},
     watchdog::{NewPosts, Watchdog, Wills},
 };
 
 /// How soon the protocol hears that the wall clock has been set.
 const WALL_CLOCK_INTERVAL: Micros = 1_000_000;
-
-/// All that travels between nodes.
-#[derive(Serialize, Deserialize)]
-pub enum Frame {
-    Message(Message),
-    AskCounters,
-    Topology(Box<Topology>),
-    /// Says nothing, but brings the shape with it if the peer lacks that.
-    Hello,
-    Restart {
-        started: u64,
-    },
-    /// What holds if the sender's process ends now.
-    Will(Option<Verdicts>),
-    AskHoldings,
-    Holdings(Holdings),
-    Hosts(Box<HostNews>),
-    /// With the version of the sender's saved layout.
-    Counters {
-        counters: Box<Counters>,
-        wall_time: u64,
-        saved_layout: u32,
-    },
-    Stamp(Box<Stamp>),
-}
 
 #[derive(Debug, thiserror::Error)]
 pub enum Fault {
@@ -100,9 +72,8 @@ pub struct Driver<'host> {
     host: &'host mut Host,
     /// The watchdog needs them too, so they are never held while the application's code runs.
     links: Arc<Mutex<Links<Frame>>>,
-    detours: Detours,
+    detours: Arc<Mutex<Detours>>,
     wills: Wills,
-    delayed: DelayLine<Message>,
     /// By the version of the layout in which each began.
     polls: BTreeMap<u32, CounterPoll>,
     until_saved: UntilSaved,
@@ -174,6 +145,12 @@ impl<'host> Driver<'host> {
             files: host.files.clone(),
         })?;
 
+        let (router, channels) = (host.handle.0.router.clone(), links.channels());
+        links.sort_with(Box::new(move |encoded| Frame::addressee_in(encoded).map(|it| router.thread_at(it))));
+        let handle = host.handle.clone();
+        let seals = seals_for(&config.key, move |node| Some(handle.shape().places.get(usize::from(node.0))?.host()));
+        let detours = Arc::new(Mutex::new(Detours::new(config.id, &config.settings).sealed_with(seals)));
+
         let (links, posts) = (Arc::new(Mutex::new(links)), NewPosts::default());
         let watchdog = Watchdog {
             node: config.id,
@@ -193,34 +170,25 @@ impl<'host> Driver<'host> {
 
         host.mailboxes().open_for(Some(host.boot_id()));
         host.mailboxes().of(ThreadId::MAIN).wake_with(host.boot_id(), host.waker());
+        let wiring = |thread| {
+            let outlet = Outlet::new(channels.clone(), thread == ThreadId::MAIN);
+            host.wiring(thread, &posts, Sending::new(outlet, detours.clone(), host.handle.clone()))
+        };
         let mut parts = host.handle.0.router.threads().zip(parts);
         let (main, part) = parts.next().expect("a node has a main thread");
         for (thread, part) in parts {
-            Shards::spawn(
-                part,
-                [disk.reader(), disk.reader()],
-                host.wiring(thread, &posts),
-                Rests::new(cores.polls_above()),
-            )?;
+            Shards::spawn(part, [disk.reader(), disk.reader()], wiring(thread), Rests::new(cores.polling()))?;
         }
-        let handle = host.handle.clone();
-        let seals = seals_for(&config.key, move |node| Some(handle.shape().places.get(usize::from(node.0))?.host()));
         Ok(Driver {
-            shards: Shards::start(
-                part,
-                [disk.reader(), disk.reader()],
-                host.wiring(main, &posts),
-                host.poller.registry()?,
-            )?,
-            detours: Detours::new(host.config.id, &host.config.settings).sealed_with(seals),
+            shards: Shards::start(part, [disk.reader(), disk.reader()], wiring(main), host.poller.registry()?)?,
+            detours,
             knocking: Knocking::new(host.config.id, host.clock.now()),
             host,
             links,
             wills: Wills::default(),
-            delayed: DelayLine::new(),
             polls: BTreeMap::new(),
             until_saved: UntilSaved::default(),
-            rests: Rests::new(cores.polls_above()),
+            rests: Rests::new(cores.polling()),
             warming: Warming::default(),
             logged_bytes: 0,
             thrift: MallocTrim::default(),
@@ -279,18 +247,12 @@ impl<'host> Driver<'host> {
         let mut outputs = std::mem::take(&mut self.outputs);
         outputs.drain(..).try_for_each(|output| self.carry_out(now, output))?;
         self.outputs = outputs;
-        let detours_due = self.detours.poll(self.host.handle.placement(), now);
-        while let Some(output) = self.detours.next_output() {
-            self.carry_out(now, output)?;
-        }
         self.exchange_holdings(now);
         let knock_due = self.knock_if_due(now);
 
-        while let Some((to, message)) = self.delayed.take_due(now) {
-            self.links.lock().send_by(0, message.class(), to, &Frame::Message(message), &mut self.host.counters);
-        }
-        let links_due = self.links.lock().write(now, &mut self.host.counters).min(self.delayed.next_due());
-        Ok(self.finish_polls(now).min(shards_due).min(links_due).min(knock_due).min(detours_due))
+        let sending_due = self.shards.write_links();
+        let links_due = self.links.lock().write(now, &mut self.host.counters);
+        Ok(self.finish_polls(now).min(shards_due).min(sending_due).min(links_due).min(knock_due))
     }
 
     fn give(&mut self, now: Micros, input: Input) {
@@ -318,28 +280,19 @@ impl<'host> Driver<'host> {
                 estranged.push(*sender);
             }
             match heard {
-                Heard::From(sender, _) if estranged.contains(&sender) => {}
-                Heard::From(sender, Frame::Message(_)) if self.may_hold_a_false_history(sender) => {
+                Heard::From(sender, _) | Heard::For(_, Frames { from: sender, .. }) if estranged.contains(&sender) => {}
+                Heard::From(sender, Frame::Message(_) | Frame::Work(..))
+                | Heard::For(_, Frames { from: sender, .. })
+                    if self.may_hold_a_false_history(sender) =>
+                {
                     self.links.lock().knock(sender, &Frame::Hello, &mut self.host.counters)
                 }
-                Heard::From(sender, Frame::Message(message)) => {
-                    let mut first = self.detours.receive(sender, message, now);
-                    while let Some(input) = first.take().or_else(|| self.detours.next_input()) {
-                        if let Input::Message { from, message: Message::Space(message) } = input {
-                            self.take_space_message(from, message);
-                            continue;
-                        } else if let Input::Message { message, .. } = &input {
-                            self.note_founding_by(now, message)?;
-                            if self.is_too_early_for(message, now) {
-                                continue;
-                            }
-                        } else if let Input::Echo { from, took } = input
-                            && from == sender
-                        {
-                            self.links.lock().note_round_trip(now, from, took);
-                        }
-                        self.give(now, input);
-                    }
+                Heard::For(thread, frames) => self.shards.deliver_frames(thread, frames),
+                Heard::From(sender, Frame::Message(parcel @ Message::Parcel(_))) => {
+                    self.take_parcel(now, sender, parcel)?
+                }
+                Heard::From(from, Frame::Message(message) | Frame::Work(_, message)) => {
+                    self.take_message(now, from, message)?
                 }
                 Heard::Ousted { why, was_dialled } => self.take_ousting(now, why, was_dialled)?,
                 Heard::Unconfirmed(peer) => self.links.lock().knock(peer, &Frame::Hello, &mut self.host.counters),
@@ -370,6 +323,34 @@ impl<'host> Driver<'host> {
         Ok(())
     }
 
+    fn take_parcel(&mut self, now: Micros, sender: NodeId, parcel: Message) -> Result<(), Fault> {
+        self.shards.sending().stir_detours();
+        let mut next = self.detours.lock().receive(sender, parcel, now);
+        while let Some(input) = next {
+            if let Input::Echo { from, took } = input
+                && from == sender
+            {
+                self.links.lock().note_round_trip(now, from, took);
+            }
+            match input {
+                Input::Message { from, message } => self.take_message(now, from, message)?,
+                input => self.give(now, input),
+            }
+            next = self.detours.lock().next_input();
+        }
+        Ok(())
+    }
+
+    fn take_message(&mut self, now: Micros, from: NodeId, message: Message) -> Result<(), Fault> {
+        self.note_founding_by(now, &message)?;
+        match message {
+            Message::Space(message) => self.take_space_message(from, message),
+            message if self.is_too_early_for(&message, now) => {}
+            message => self.give(now, Input::Message { from, message }),
+        }
+        Ok(())
+    }
+
     fn read_mail(&mut self, now: Micros) -> Result<(), Fault> {
         self.shards.collect_mail();
         self.shards.read_workers(&self.ready);
@@ -395,7 +376,7 @@ impl<'host> Driver<'host> {
     }
 
     fn counters(&self) -> Counters {
-        let (detours, set_aside) = (self.detours.count() as u64, self.disk.set_aside());
+        let (detours, set_aside) = (self.detours.lock().count() as u64, self.disk.set_aside());
         let Host { config, handle, .. } = &*self.host;
         let catalog = handle.catalog();
         let is_remote = |service: &str| catalog.is_remote_service(service);
@@ -416,18 +397,7 @@ impl<'host> Driver<'host> {
         }
         let Host { handle, counters, .. } = &mut *self.host;
         match output {
-            Output::Send { to, message } => {
-                counters.tag_bytes_sent += message.tag().map_or(0, codec::size) as u64;
-                let Some((to, message)) = self.detours.steer(to, message, handle.placement(), now) else {
-                    return Ok(());
-                };
-                let mut links = self.links.lock();
-                let lull = lull_for(&message, links.gap_to(now, to), self.rests.usual_turn());
-                match self.delayed.is_in_use() {
-                    true => self.delayed.hold(now, to, message),
-                    false => links.send_by(lull, message.class(), to, &Frame::Message(message), counters),
-                }
-            }
+            Output::Send { to, message } => self.shards.sending().send(now, to, message),
             Output::Flush { .. } | Output::TrimLog { .. } | Output::Fetch { .. } | Output::Store { .. } => {
                 self.give_to_disk(now, output)
             }
@@ -446,23 +416,6 @@ impl<'host> Driver<'host> {
         }
         Ok(())
     }
-}
-
-/// How long after its link's last write a message goes at the latest. Probes ignore the `gap`, or they would measure it.
-fn lull_for(message: &Message, gap: Micros, usual_turn: Micros) -> Micros {
-    match message {
-        _ if message.may_wait() => LONGEST_WAIT,
-        _ if message.has_slack() => slack_for(usual_turn).max(gap),
-        _ if message.class() == Class::Work => gap,
-        _ => 0,
-    }
-}
-
-/// How long a message with slack may wait for a write. Writes are much of a busy turn, so the longer the turns are, the
-/// more the chains gain from fewer of them. While turns are short, waiting gains nothing.
-fn slack_for(usual_turn: Micros) -> Micros {
-    const SHORT_TURN: Micros = 150;
-    (4 * usual_turn.saturating_sub(SHORT_TURN)).min(LONGEST_WAIT)
 }
 
 impl Drop for Driver<'_> {

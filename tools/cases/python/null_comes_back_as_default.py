@@ -47,7 +47,8 @@ async def order(flow: Flow) -> None:
 
 
 def case(it):
-    said = subprocess.run([sys.executable, __file__, "--worker", "--five"], env={**os.environ, "TIDEWATER_CLUSTER": str(it.folder)}, capture_output=True, text=True, timeout=90).stderr
+    command, env = [sys.executable, __file__, "--worker", "--five"], {**os.environ, "TIDEWATER_CLUSTER": str(it.folder)}
+    said = subprocess.run(command, env=env, capture_output=True, text=True, timeout=90, check=False).stderr
     if "`Account.monthly_fee` may be None" not in said:
         return False, "a refusal of the default 5", said
     it.client.run(order, id="waive")

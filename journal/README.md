@@ -162,6 +162,8 @@ the [first](promise-check-1.md), [second](promise-check-2.md), [third](promise-c
 |---|---|
 | [ownership](ownership.md) | Who owns a shard's state, and showing that a refactor changed nothing |
 | [test-tiers](test-tiers.md) | Quick and slow tests, CI side by side, and building outside the checkout |
+| [checks](checks.md) | Deliberate bugs as switches, the check before a merge, the order of CI, and fixed versions |
+| [counts](counts.md) | Counting what a checkout costs, in the simulator and under callgrind |
 | [simulation](simulation.md) | The simulator, and what it found |
 | [model-checks](model-checks.md) | Exhaustive searches of two small models |
 | [independent-check](independent-check.md) | Every promise, checked from outside |

@@ -17,3 +17,8 @@ Archived ports would clash between copies, and with other tests. Each copy keeps
 Network namespaces would have changed nothing in the folder, but not every host allows them.
 
 A folder is stamped with the new format as it opens, before any record is written, so that the release refuses it and never meets a variant that it does not know.
+
+## Runs in workers
+
+The archives of `499d1cdc` take 2.4 MB, and have linked Rust only. For workers, `tools/upgrade` has each release's own programs and SDKs write the runs anew, in all three languages, and then stops, kills or backs up the cluster.
+Those runs were not archived. They race timers of an hour and follow schedules, so an archive would be another test each time that it is opened later. The test of refusing an older node needs the release's build anyway.

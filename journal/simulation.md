@@ -65,7 +65,7 @@ With the budget widened again, 30,000 generated seeds passed.
 
 ## Can the checkers fail?
 
-Each break is a patch in `crates/simulator/mutations`. A sweep of 2,000 seeds stops at about its tenth failure.
+Each break was a patch then, and is now [a switch](checks.md#deliberate-bugs-as-switches). A sweep of 2,000 seeds stops at about its tenth failure.
 
 | break | first failing seed | failing seeds | promises broken | failing scenarios |
 |---|---|---|---|---|
@@ -117,7 +117,7 @@ Each break is a patch in `crates/simulator/mutations`. A sweep of 2,000 seeds st
 | trust-before-catching-up | 1628 | 2 of 2000+2000 | 8 | 1 |
 
 All 47 were caught (one has since gone with [receipts](receipts.md)), 12 of them by scenarios alone. The two counts of seeds are for one build and for mixed builds.
-CI checks only that the patches still apply (`run --check`), and not that they compile.
+CI checked only that the patches still applied, and not that they compiled.
 
 The first round showed three gaps, since closed:
 

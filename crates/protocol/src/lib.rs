@@ -57,7 +57,7 @@ mod trace;
 pub mod workers;
 
 pub use backup::*;
-pub use changed_rows::ChangedRows;
+pub use changed_rows::{ChangedRow, ChangedRows, Family};
 pub use coordinator::{Absence, AbsenceCause, Incident, Stall};
 pub use detour::{Detours, Signatures};
 pub use event::*;

@@ -206,7 +206,7 @@ impl Restoration {
             with_rows: BTreeSet::new(),
             head: vec![],
             age: None,
-            unsaved: ChangedRows::default(),
+            unsaved: BTreeMap::new(),
         }
     }
 }
@@ -225,7 +225,7 @@ pub struct ShardRestoration<'a> {
     head: Vec<u8>,
     /// The head's, once it has been needed.
     age: Option<Micros>,
-    unsaved: ChangedRows,
+    unsaved: BTreeMap<Bytes, Option<Bytes>>,
 }
 
 impl ShardRestoration<'_> {
@@ -233,10 +233,10 @@ impl ShardRestoration<'_> {
     pub fn take(&mut self, part: &[u8]) -> Result<Vec<StoreChange>, RestoreError> {
         match codec::decode(part)? {
             Part::Head(bytes) => self.head.extend_from_slice(&bytes),
-            Part::Unsaved(rows) => rows.iter().for_each(|(key, value)| self.unsaved.insert(key, value.as_deref())),
+            Part::Unsaved(rows) => self.unsaved.extend(rows),
             Part::Stored(mut rows) => {
                 for (key, row) in &mut rows {
-                    if self.unsaved.get(key).is_none()
+                    if !self.unsaved.contains_key(key)
                         && let Some(renewed) = self.meet(key, row)?
                     {
                         *row = renewed;
@@ -283,9 +283,10 @@ impl ShardRestoration<'_> {
 
     fn finish(&mut self) -> Result<Vec<StoreChange>, RestoreError> {
         let mut head: Head = codec::decode(&self.head)?;
-        let mut rows = std::mem::take(&mut self.unsaved);
-        for (key, row) in rows.clone().iter().filter_map(|(key, row)| Some((key, row?))) {
-            self.meet(key, row)?.into_iter().for_each(|renewed| rows.insert(key, Some(&renewed)));
+        let mut rows = ChangedRows::default();
+        for (key, row) in std::mem::take(&mut self.unsaved) {
+            let renewed = row.as_ref().map(|row| self.meet(&key, row)).transpose()?.flatten();
+            rows.insert(&key, renewed.or(row).as_deref());
         }
         for (key, (slot, terms)) in self.in_doubt.iter().filter(|(key, _)| !self.with_rows.contains(*key)) {
             rows.insert(key, Some(&labelled(&Ending::doubt(head.aging.age, terms), *slot)));

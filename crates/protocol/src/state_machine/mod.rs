@@ -362,7 +362,7 @@ impl StateMachine {
             row.truncate(history_at);
             self.head.resident.index.note_unindexed_ending();
         }
-        self.rows.set(&start.key, Some(&row), slot);
+        self.rows.set_parts(&start.key, &[&row], slot);
         Ok(())
     }
 

@@ -196,11 +196,8 @@ impl Rows {
             }
         }
 
-        let unsaved = self.all_unsaved().filter(|(row, value)| {
-            row.starts_with(&prefix)
-                && value.is_some_and(|it| is_in(slots, it))
-                && is_recent(row)
-                && is_of_wanted_kind(row)
+        let unsaved = self.all_unsaved(&prefix, |(row, value)| {
+            value.is_some_and(|it| is_in(slots, it)) && is_recent(row) && is_of_wanted_kind(row)
         });
         let is_after = |place: &Place| match &search.after {
             Some(after) if place.0 == after.time => position_of(*place) > *after,
@@ -226,7 +223,7 @@ impl Rows {
             workflows.push(workflow);
             next = [&Start::key(workflow, "")[..], &[u8::MAX]].concat();
         }
-        for workflow in self.all_unsaved().filter_map(|(key, _)| workflow_in(key)) {
+        for workflow in self.unsaved_keys(Start::KEYS).filter_map(workflow_in) {
             workflows.extend((!workflows.contains(&workflow)).then_some(workflow));
         }
         workflows

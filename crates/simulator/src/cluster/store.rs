@@ -176,12 +176,14 @@ impl MemoryStore {
 }
 
 fn change(rows: &mut Rows, changed: &ChangedRows) {
-    for (key, value) in changed.iter() {
+    let mut changed_last = BTreeMap::new();
+    changed_last.extend(changed.iter());
+    for (&key, &value) in &changed_last {
         if value.is_some() || rows.contains_key(key) {
             rows.insert(Bytes::copy_from_slice(key), value.map(Bytes::copy_from_slice));
         }
     }
-    let has_deleted = changed.iter().any(|(_, value)| value.is_none());
+    let has_deleted = changed_last.values().any(Option::is_none);
     if has_deleted && 4 * rows.values().flatten().count() < rows.len() {
         rows.retain(|_, value| value.is_some());
     }

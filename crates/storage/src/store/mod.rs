@@ -16,6 +16,7 @@ mod reader;
 mod run;
 mod shard;
 mod snapshot;
+mod sort;
 mod staging;
 mod table;
 mod waste;

@@ -8,14 +8,14 @@ use std::{
 };
 
 use bytes::Bytes;
-use tidewater_protocol::{ChangedRows, ShardId, prefetch};
+use tidewater_protocol::{ChangedRows, ShardId};
 
 use super::{
-    block::Entry,
     memory::TableMemory,
     merge::{self, Merge},
     run::{Run, RunWriter},
     snapshot::{MANIFEST, Snapshot},
+    sort::sorted,
     table::{Purpose, TableFolder},
     waste::{Waste, live_bytes},
 };
@@ -32,8 +32,6 @@ const MOST_RUNS: usize = 96;
 const MOST_MERGES: usize = 3;
 const LEAST_REST: Duration = Duration::from_secs(2);
 
-/// Sorted rows lie all over memory, so each is fetched this many rows before its turn.
-const ROWS_AHEAD: usize = 12;
 /// In a folder that was set aside: the entries that follow its head.
 const LOG: &str = "log";
 
@@ -214,26 +212,6 @@ impl Drop for ShardStore {
     fn drop(&mut self) {
         self.cancel_merges();
     }
-}
-
-/// The rows in key order. Each carries its key's first bytes, so that few comparisons follow a pointer.
-pub fn sorted(rows: &ChangedRows) -> impl Iterator<Item = Entry<'_>> {
-    let prefix = |key: &[u8]| {
-        let mut padded = [0; 16];
-        let length = key.len().min(padded.len());
-        padded[..length].copy_from_slice(&key[..length]);
-        u128::from_be_bytes(padded)
-    };
-    let mut sorted: Vec<_> = rows.iter().map(|(key, value)| (prefix(key), key, value)).collect();
-    sorted.sort_unstable_by_key(|&(prefix, key, _)| (prefix, key));
-    (0..sorted.len()).map(move |place| {
-        if let Some(&(_, key, value)) = sorted.get(place + ROWS_AHEAD) {
-            prefetch(key);
-            prefetch(value.unwrap_or_default());
-        }
-        let (_, key, value) = sorted[place];
-        Entry { key, value }
-    })
 }
 
 #[cfg(test)]

@@ -8,7 +8,7 @@ use tidewater_protocol::{ChangedRows, Row};
 use super::{
     block::Entry,
     run::{Run, RunWriter},
-    shard::sorted,
+    sort::sorted,
     table::{Purpose, TableFolder},
 };
 use crate::error::Fault;

@@ -1,45 +1,128 @@
-//! Rows that were read lately. It outlasts checkpoints, because a store read costs as much as a whole step.
+//! Rows that were read lately, with their current values. It outlasts checkpoints, because a read of the store costs as much
+//! as a whole step.
+//!
+//! It has two generations, so that making room never drops the hot rows all at once. Writes go through it, but only those
+//! of the families that it holds rows of.
 
-use crate::{ChangedRows, store_reader::StoreReader};
+use crate::{
+    changed_rows::{Family, KeyHash, Offset, Packed, RowIndex},
+    store_reader::StoreReader,
+};
 
 const GENERATION_BYTES: usize = 4 << 20;
+/// How many keys are remembered as having been found absent once.
+const ABSENT_KEYS: usize = 1_024;
 
-/// Two generations, so that making room never drops the hot rows all at once.
 #[derive(Default)]
 pub struct Cache {
-    young: ChangedRows,
-    old: ChangedRows,
+    young: Generation,
+    /// A key that the young generation has is out of date here.
+    old: Generation,
+    /// The admission filter of TinyLFU, for absent rows. Most are asked for once, just before they are written.
+    absent_once: Vec<Option<KeyHash>>,
+}
+
+#[derive(Default)]
+struct Generation {
+    rows: Packed,
+    index: RowIndex,
+    /// A Bloom filter with one bit for each family.
+    families: [u64; 4],
+}
+
+fn bit_of(family: Family) -> (usize, u64) {
+    (family.hash as usize / 64 % 4, 1 << (family.hash % 64))
+}
+
+impl Generation {
+    #[inline]
+    fn may_have(&self, family: Family) -> bool {
+        let (word, bit) = bit_of(family);
+        self.families[word] & bit != 0
+    }
+
+    #[inline]
+    fn find(&self, family: Family, key: &[u8], hash: KeyHash) -> Option<Offset> {
+        self.may_have(family).then(|| self.index.find(&self.rows, key, hash))?
+    }
+
+    fn add(&mut self, family: Family, key: &[u8], value: Option<&[&[u8]]>) {
+        let (word, bit) = bit_of(family);
+        self.families[word] |= bit;
+        self.rows.push(key, value);
+        self.index.catch_up(&self.rows);
+    }
+
+    fn replace(&mut self, offset: Offset, family: Family, key: &[u8], value: Option<&[&[u8]]>) {
+        let length = value.map(|parts| parts.iter().map(|part| part.len()).sum::<usize>());
+        match self.rows.value_mut(offset).filter(|old| Some(old.len()) == length).zip(value) {
+            Some((mut old, parts)) => {
+                for part in parts {
+                    old.split_off_mut(..part.len()).expect("the lengths agree").copy_from_slice(part);
+                }
+            }
+            None => self.add(family, key, value),
+        }
+    }
 }
 
 impl Cache {
-    pub fn read<T>(&mut self, key: &[u8], reader: impl FnOnce(Option<&[u8]>) -> T) -> Option<T> {
-        if let Some(value) = self.young.get(key) {
-            return Some(reader(value));
-        }
-        let value = self.old.get(key)?;
-        self.young.insert(key, value);
-        Some(reader(value))
+    /// Where [`value_at`](Self::value_at) finds the row, until the cache is next changed.
+    #[inline]
+    pub fn find(&mut self, family: Family, key: &[u8], hash: KeyHash) -> Option<Offset> {
+        self.young.find(family, key, hash).or_else(|| {
+            let (_, value) = self.old.rows.row_at(self.old.find(family, key, hash)?);
+            self.young.add(family, key, value.as_ref().map(std::slice::from_ref));
+            self.young.find(family, key, hash)
+        })
     }
 
-    pub fn insert(&mut self, key: &[u8], value: Option<&[u8]>, store: &mut StoreReader) {
-        if self.young.bytes() >= GENERATION_BYTES {
-            let fresh = ChangedRows::with_capacity(self.young.len());
+    #[inline]
+    pub fn value_at(&self, offset: Offset) -> Option<&[u8]> {
+        self.young.rows.row_at(offset).1
+    }
+
+    /// For a key that it lacks.
+    pub fn insert(
+        &mut self,
+        (family, key, hash): (Family, &[u8], KeyHash),
+        value: Option<&[u8]>,
+        store: &mut StoreReader,
+    ) -> Offset {
+        if self.young.rows.bytes() >= GENERATION_BYTES {
+            let fresh = Generation { index: self.young.index.successor(), ..Generation::default() };
             store.evict(std::mem::replace(&mut self.old, std::mem::replace(&mut self.young, fresh)));
         }
-        self.young.insert(key, value);
+        self.young.add(family, key, value.as_ref().map(std::slice::from_ref));
+        self.young.find(family, key, hash).expect("it was just added")
     }
 
-    /// Every change of a row must pass through here.
-    pub fn update(&mut self, key: &[u8], value: Option<[&[u8]; 2]>) {
-        for generation in [&mut self.young, &mut self.old] {
-            if generation.get(key).is_some() {
-                return generation.insert_parts(key, value);
+    /// Notes that a row was found absent, and says whether it had been before.
+    pub fn was_absent_before(&mut self, hash: KeyHash) -> bool {
+        self.absent_once.resize(ABSENT_KEYS, None);
+        self.absent_once[hash.widened() as usize % ABSENT_KEYS].replace(hash) == Some(hash)
+    }
+
+    /// Every change of a row must pass through here, or through [`replace`](Self::replace).
+    #[inline]
+    pub fn update(&mut self, family: Family, key: &[u8], value: Option<&[&[u8]]>) {
+        if self.young.may_have(family) || self.old.may_have(family) {
+            let hash = KeyHash::of(key);
+            for generation in [&mut self.young, &mut self.old] {
+                if let Some(offset) = generation.find(family, key, hash) {
+                    return generation.replace(offset, family, key, value);
+                }
             }
         }
     }
 
+    /// Changes the row that was just found or inserted.
+    pub fn replace(&mut self, offset: Offset, family: Family, key: &[u8], value: &[&[u8]]) {
+        self.young.replace(offset, family, key, Some(value));
+    }
+
     /// Changes of length leave their old bytes behind, and reads that all hit would never make room.
     pub fn is_bloated(&self) -> bool {
-        self.young.bytes() + self.old.bytes() > 4 * GENERATION_BYTES
+        self.young.rows.bytes() + self.old.rows.bytes() > 4 * GENERATION_BYTES
     }
 }

@@ -8,9 +8,9 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use rustc_hash::FxHashSet;
 
-use super::{DecodedPool, Rows, key_after};
+use super::{Rows, key_after};
 use crate::{
-    Slot, Slots, codec,
+    Slot, Slots,
     row_key::flat_name,
     state_machine::{is_holder_row, is_past_signal},
     store_reader::StoreReader,
@@ -132,7 +132,7 @@ impl Walk {
 impl Rows {
     /// That of a table's or a counter's row, if there is one.
     pub fn label(&mut self, key: &[u8], store: &mut StoreReader) -> Option<Label> {
-        self.read(key, store, |_, label| label)
+        self.read(key, store).map(|(_, label)| label)
     }
 
     /// Whether these slots have one of the runtime's own rows with this key. One that a split has left behind does not count.
@@ -140,36 +140,27 @@ impl Rows {
         self.labelled_once(key, store).is_some_and(|row| is_in(slots, &row))
     }
 
-    pub fn label_of_pool(&mut self, key: &[u8], store: &mut StoreReader) -> Option<Label> {
-        self.pool_entry(key, store).label
-    }
-
     /// Meets every row that exists now and is not deleted meanwhile.
     pub fn walk(&self) -> Walk {
-        let unsaved = self.all_unsaved().map(|(key, _)| Bytes::copy_from_slice(key));
-        Walk { keys: unsaved.chain(self.changed_pools.iter().cloned()).collect(), next_stored: Some(vec![]) }
+        let unsaved = self.all_unsaved(&[], |_| true).map(|(key, _)| Bytes::copy_from_slice(key));
+        Walk { keys: unsaved.chain(self.pools.changed_keys().iter().cloned()).collect(), next_stored: Some(vec![]) }
     }
 
     fn newer_than_stored(&self, key: &[u8]) -> Option<Option<Bytes>> {
-        match self.pools.get(key) {
-            Some(DecodedPool { taken, label: Some(label), has_changed: true }) => {
-                Some(Some(labelled(&codec::encode(taken), *label)))
-            }
-            _ => self.unsaved(key),
-        }
+        self.pools.changed_row(key).map(Some).or_else(|| self.unsaved(key))
     }
 
-    /// All that the store may lack, oldest first, with their labels.
+    /// All that the store may lack, with their labels. If a key comes twice, the later row is the newer.
     pub fn copy_unsaved(&self) -> Vec<(Bytes, Option<Bytes>)> {
-        let changes = self.all_unsaved().map(|(key, value)| (Bytes::copy_from_slice(key), super::owned(value)));
-        let pools = self.changed_pools.iter().filter_map(|key| Some((key.clone(), self.newer_than_stored(key)?)));
-        changes.chain(pools).collect()
+        let copy = |(key, value)| (Bytes::copy_from_slice(key), super::owned(value));
+        let pool = |key: &Bytes| Some((key.clone(), self.newer_than_stored(key)?));
+        self.all_unsaved(&[], |_| true).map(copy).chain(self.pools.changed_keys().iter().filter_map(pool)).collect()
     }
 
     /// For a row that is copied from another shard, or purged.
     pub fn set_labelled(&mut self, key: Bytes, value: Option<Bytes>) {
-        self.pools.remove(&key);
-        self.change(&key, value.as_deref().map(|value| [value, &[]]));
+        self.pools.forget(&key);
+        self.change(&key, value.as_deref().as_ref().map(std::slice::from_ref));
     }
 
     /// Starts or stops noting which keys these slots change.
@@ -177,6 +168,7 @@ impl Rows {
         self.watch = slots.map(|slots| Watch { slots, changed: FxHashSet::default(), bytes: 0, own_bytes: 0 });
     }
 
+    #[inline]
     pub(super) fn note_change(&mut self, key: &[u8], bytes: usize, slot: Slot) {
         let Some(watch) = &mut self.watch else { return };
         watch.bytes += key.len() + bytes;

@@ -1,53 +1,51 @@
 //! A shard's settled rows: the store, under the changes that have not reached it yet.
+//!
+//! A write is copied once, into the [`unsaved`] rows, which become a file. A read asks the [`cache`], then those, then the
+//! store. [`pools`] stay decoded, [`labels`] say where a row goes in a split, and [`pages`] list rows in order.
 
 mod cache;
 mod labels;
 mod pages;
+mod pools;
 mod taken;
+mod unsaved;
 
 use std::sync::Arc;
 
 use bytes::Bytes;
-use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 
 use self::{
     cache::Cache,
     labels::{Watch, unlabelled},
+    pools::Pools,
+    unsaved::Unsaved,
 };
 pub use self::{
     labels::{Label, Walk, is_in, is_needed_by, labelled},
     taken::Taken,
 };
-use crate::{ChangedRows, ShardId, codec, store_reader::StoreReader};
-
-const DECODED_POOLS: usize = 50_000;
+use crate::{
+    ShardId,
+    changed_rows::{ChangedRow, ChangedRows, Family, KeyHash, Offset},
+    codec,
+    store_reader::StoreReader,
+};
 
 /// Towards a checkpoint, this many bytes of change count as a row.
 const ROW_BYTES: usize = 128;
 
-struct DecodedPool {
-    taken: Taken,
-    /// `None` if it has no row yet.
-    label: Option<Label>,
-    /// Since the last checkpoint.
-    has_changed: bool,
-}
-
 pub struct Rows {
     shard: ShardId,
-    changed: ChangedRows,
-    /// Changes of the checkpoint under way.
-    frozen: Option<Arc<ChangedRows>>,
+    unsaved: Unsaved,
     cache: Cache,
-    pools: FxHashMap<Bytes, DecodedPool>,
-    changed_pools: Vec<Bytes>,
+    pools: Pools,
     watch: Option<Watch>,
 }
 
 impl Rows {
     pub fn new(shard: ShardId) -> Rows {
-        let (changed, frozen, cache, pools, changed_pools, watch) = Default::default();
-        Rows { shard, changed, frozen, cache, pools, changed_pools, watch }
+        Rows { shard, unsaved: Unsaved::default(), cache: Cache::default(), pools: Pools::default(), watch: None }
     }
 
     pub(super) fn shard(&self) -> ShardId {
@@ -56,12 +54,21 @@ impl Rows {
 
     /// With its label, if it has changed since the last checkpoint that is in the store.
     pub fn unsaved(&self, key: &[u8]) -> Option<Option<Bytes>> {
-        self.changed.get(key).or_else(|| self.frozen.as_ref()?.get(key)).map(owned)
+        self.unsaved.get(key).map(owned)
     }
 
-    /// Older first.
-    pub(super) fn all_unsaved(&self) -> impl Iterator<Item = (&[u8], Option<&[u8]>)> {
-        self.frozen.iter().flat_map(|frozen| frozen.iter()).chain(self.changed.iter())
+    /// The newest change of each key that has this prefix, that `is_wanted`, and that the store may lack.
+    pub(super) fn all_unsaved<'a>(
+        &'a self,
+        prefix: &[u8],
+        is_wanted: impl Fn(&ChangedRow) -> bool,
+    ) -> impl Iterator<Item = ChangedRow<'a>> {
+        self.unsaved.with_prefix(prefix).filter(is_wanted).filter(|(key, _)| self.unsaved.is_newest(key))
+    }
+
+    /// The keys with this prefix that have changed since the store's last checkpoint. A key may come several times.
+    pub(super) fn unsaved_keys<'a>(&'a self, prefix: &[u8]) -> impl Iterator<Item = &'a [u8]> {
+        self.unsaved.with_prefix(prefix).map(|(key, _)| key)
     }
 
     /// For one of the runtime's own rows, which is unlikely to be read again.
@@ -79,116 +86,127 @@ impl Rows {
         self.unsaved(key).unwrap_or_else(|| store.get(self.shard, key)).filter(is_present)
     }
 
+    /// A table's row.
+    pub fn value(&mut self, key: &[u8], store: &mut StoreReader) -> Option<&[u8]> {
+        self.read(key, store).map(|(value, _)| value)
+    }
+
     pub fn get(&mut self, key: &[u8], store: &mut StoreReader) -> Option<Bytes> {
-        self.read(key, store, |value, _| Bytes::copy_from_slice(value))
+        owned(self.value(key, store))
+    }
+
+    fn read(&mut self, key: &[u8], store: &mut StoreReader) -> Option<(&[u8], Label)> {
+        let (family, hash) = (Family::of(key), KeyHash::of(key));
+        if let Some(cached) = self.cache.find(family, key, hash) {
+            return Label::split(self.cache.value_at(cached)?);
+        } else if let Some((_, row)) = self.unsaved.find(family, key, hash) {
+            return Label::split(row?);
+        }
+        let row = store.get(self.shard, key);
+        if row.is_none() && !self.cache.was_absent_before(hash) {
+            return None;
+        }
+        let cached = self.cache.insert((family, key, hash), row.as_deref(), store);
+        Label::split(self.cache.value_at(cached)?)
     }
 
     /// Says whether the row can now be read without waiting for the disk.
     pub fn try_to_load(&mut self, key: &[u8], is_pool: bool, store: &mut StoreReader) -> bool {
         if is_pool {
-            return self.pools.contains_key(key) || self.try_get_once(key, store).is_some();
-        } else if self.cache.read(key, |_| ()).is_some() {
+            return self.pools.has(key) || self.try_get_once(key, store).is_some();
+        }
+        let (family, hash) = (Family::of(key), KeyHash::of(key));
+        if self.cache.find(family, key, hash).is_some() || self.unsaved.find(family, key, hash).is_some() {
             return true;
         }
-        let row = self.unsaved(key).or_else(|| store.try_get(self.shard, key));
-        row.map(|row| self.cache.insert(key, row.filter(is_present).as_deref(), store)).is_some()
+        store
+            .try_get(self.shard, key)
+            .map(|row| self.cache.insert((family, key, hash), row.as_deref(), store))
+            .is_some()
     }
 
-    fn read<T>(&mut self, key: &[u8], store: &mut StoreReader, reader: impl Fn(&[u8], Label) -> T) -> Option<T> {
-        let read = |labelled: Option<&[u8]>| Label::split(labelled?).map(|(value, label)| reader(value, label));
-        self.cache.read(key, read).unwrap_or_else(|| {
-            let value = self.labelled_once(key, store);
-            self.cache.insert(key, value.as_deref(), store);
-            read(value.as_deref())
-        })
-    }
-
-    fn change(&mut self, key: &[u8], labelled: Option<[&[u8]; 2]>) {
-        self.cache.update(key, labelled);
-        self.changed.insert_parts(key, labelled);
+    #[inline]
+    fn change(&mut self, key: &[u8], labelled: Option<&[&[u8]]>) {
+        let family = Family::of(key);
+        self.cache.update(family, key, labelled);
+        self.unsaved.changed.append(family, key, labelled);
     }
 
     pub fn set(&mut self, key: &[u8], value: Option<&[u8]>, label: impl Into<Label>) {
         let label = label.into();
         self.note_change(key, value.map_or(0, <[u8]>::len), label.slot);
-        label.with_bytes(|label| self.change(key, value.map(|value| [value, label])));
+        match value {
+            Some(value) => label.with_bytes(|label| self.change(key, Some(&[value, label]))),
+            None => self.change(key, None),
+        }
+    }
+
+    /// The value is the parts, joined.
+    pub fn set_parts(&mut self, key: &[u8], parts: &[&[u8]], label: impl Into<Label>) {
+        let label = label.into();
+        self.note_change(key, parts.iter().map(|part| part.len()).sum(), label.slot);
+        label.with_bytes(|label| {
+            let labelled: SmallVec<[&[u8]; 8]> = parts.iter().copied().chain([label]).collect();
+            self.change(key, Some(&labelled));
+        });
+    }
+
+    /// A counter is read whenever it is changed, so it is always cached.
+    fn cached_counter(&mut self, family: Family, key: &[u8], store: &mut StoreReader) -> (Offset, i128) {
+        let hash = KeyHash::of(key);
+        let cached = self.cache.find(family, key, hash).unwrap_or_else(|| match self.unsaved.find(family, key, hash) {
+            Some((_, row)) => self.cache.insert((family, key, hash), row, store),
+            None => self.cache.insert((family, key, hash), store.get(self.shard, key).as_deref(), store),
+        });
+        let row = self.cache.value_at(cached).and_then(Label::split);
+        (cached, row.and_then(|(sum, _)| store.decoded(self.shard, codec::decode(sum))).unwrap_or(0))
     }
 
     pub fn counter(&mut self, key: &[u8], store: &mut StoreReader) -> i128 {
-        self.read(key, store, |sum, _| codec::decode(sum)).and_then(|sum| store.decoded(self.shard, sum)).unwrap_or(0)
+        self.cached_counter(Family::of(key), key, store).1
     }
 
     pub fn add(&mut self, key: &[u8], amount: i64, label: Label, store: &mut StoreReader) {
-        let sum = self.counter(key, store).saturating_add(amount.into());
-        codec::with_small(&sum, |sum| self.set(key, Some(sum), label)).expect("a number is small");
-    }
-
-    fn pool_entry(&mut self, key: &[u8], store: &mut StoreReader) -> &mut DecodedPool {
-        if !self.pools.contains_key(key) {
-            let row = self.labelled_once(key, store);
-            let (value, label) = row.as_deref().and_then(Label::split).unzip();
-            let taken = value.and_then(|value| store.decoded(self.shard, codec::decode(value))).unwrap_or_default();
-            self.pools.insert(Bytes::copy_from_slice(key), DecodedPool { taken, label, has_changed: false });
-        }
-        self.pools.get_mut(key).expect("it was just loaded")
-    }
-
-    pub fn pool(&mut self, key: &[u8], store: &mut StoreReader) -> &Taken {
-        &self.pool_entry(key, store).taken
-    }
-
-    pub fn mark(&mut self, key: &[u8], items: &[u32], taken: bool, label: Label, store: &mut StoreReader) {
-        self.note_change(key, size_of_val(items), label.slot);
-        let DecodedPool { taken: pool, label: last_label, has_changed } = self.pool_entry(key, store);
-        let is_first_change = !std::mem::replace(has_changed, true);
-        *last_label = Some(label);
-        pool.mark(items, taken);
-        self.changed_pools.extend(is_first_change.then(|| Bytes::copy_from_slice(key)));
+        let family = Family::of(key);
+        let (cached, sum) = self.cached_counter(family, key, store);
+        let write = |sum: &[u8]| {
+            self.note_change(key, sum.len(), label.slot);
+            label.with_bytes(|label| {
+                self.cache.replace(cached, family, key, &[sum, label]);
+                self.unsaved.changed.append(family, key, Some(&[sum, label]));
+            });
+        };
+        codec::with_small(&sum.saturating_add(amount.into()), write).expect("a number is small");
     }
 
     pub fn changes(&self) -> usize {
-        self.changed.len().max(self.changed.bytes() / ROW_BYTES) + self.changed_pools.len()
+        let changed = &self.unsaved.changed;
+        changed.len().max(changed.bytes() / ROW_BYTES) + self.pools.changed_keys().len()
     }
 
     pub fn is_frozen(&self) -> bool {
-        self.frozen.is_some()
+        self.unsaved.is_frozen()
     }
 
     /// Sets the changes so far aside for a checkpoint. They stay readable until [`thaw`](Self::thaw).
     pub fn freeze(&mut self, store: &mut StoreReader) -> Arc<ChangedRows> {
-        assert!(self.frozen.is_none(), "one checkpoint at a time");
-        let mut encoded = vec![];
-        for key in self.changed_pools.drain(..) {
-            if let Some(DecodedPool { taken, label: Some(label), has_changed }) = self.pools.get_mut(&key)
-                && std::mem::take(has_changed)
-            {
-                encoded.clear();
-                codec::append(taken, &mut encoded);
-                label.with_bytes(|label| self.changed.insert_parts(&key, Some([&encoded, label])));
-            }
-        }
-        if self.pools.len() > DECODED_POOLS {
-            store.evict(std::mem::take(&mut self.pools));
-        }
+        self.encode_pools(store);
         if self.cache.is_bloated() {
             store.evict(std::mem::take(&mut self.cache));
         }
-        // Sized for as many again, because growing a large index stalls the node.
-        let fresh = ChangedRows::with_capacity(self.changed.len());
-        self.frozen.insert(Arc::new(std::mem::replace(&mut self.changed, fresh))).clone()
+        self.unsaved.freeze()
     }
 
     /// The frozen changes are in the store now, or are about to be forgotten with the rest.
     #[must_use = "it is large, and should be freed away from this thread"]
     pub fn thaw(&mut self) -> impl Send + use<> {
-        self.frozen.take()
+        self.unsaved.take_frozen()
     }
 
     /// Goes back to the last checkpoint.
     #[must_use = "it is large, and should be freed away from this thread"]
     pub fn forget_changes(&mut self) -> impl Send + use<> {
-        self.changed_pools.clear();
-        (std::mem::take(&mut self.changed), std::mem::take(&mut self.pools), std::mem::take(&mut self.cache))
+        (self.unsaved.take_changed(), std::mem::take(&mut self.pools), std::mem::take(&mut self.cache))
     }
 }
 

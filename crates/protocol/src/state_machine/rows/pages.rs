@@ -126,8 +126,8 @@ impl Rows {
             rows.insert(key, value);
         }
         let last = rows.last_key_value().filter(|_| size >= limit).map(|(key, _)| key.clone());
-        for (key, value) in self.all_unsaved() {
-            if key.starts_with(prefix) && key >= &first[..] && last.as_ref().is_none_or(|last| key <= last) {
+        for (key, value) in self.unsaved.with_prefix(prefix) {
+            if key >= &first[..] && last.as_ref().is_none_or(|last| key <= last) {
                 rows.insert(Bytes::copy_from_slice(key), owned(value));
             }
         }

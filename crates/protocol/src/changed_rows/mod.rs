@@ -1,0 +1,180 @@
+//! The rows that have changed since a checkpoint: the memtable of the store's log-structured merge tree.
+//!
+//! Every row passes through one of these on three replicas, and few are read before they reach a file. So a write only
+//! appends the row to the buffer of its [`Family`]. An [`Indexes`] is built for the families that are read, when they are.
+
+mod family;
+mod index;
+mod packed;
+
+use std::cell::RefCell;
+
+use hashbrown::HashTable;
+
+pub use self::{family::Family, packed::ChangedRow};
+pub(crate) use self::{
+    index::{KeyHash, RowIndex},
+    packed::{Offset, Packed},
+};
+
+/// Any further families share the buffer of the keys that have none.
+const MOST_FAMILIES: usize = 1_024;
+
+/// A value of `None` deletes its row. Keys are never empty, and at most a few KiB. A key may be there several times.
+#[derive(Clone, Debug, Default)]
+pub struct ChangedRows {
+    buffers: Vec<Buffer>,
+    /// Numbers in `buffers`, by the hash of the name.
+    directory: HashTable<(u64, usize)>,
+    rows: usize,
+    bytes: usize,
+}
+
+#[derive(Clone, Debug)]
+struct Buffer {
+    name: Box<[u8]>,
+    rows: Packed,
+}
+
+impl ChangedRows {
+    /// Including those that later changes have replaced.
+    pub fn len(&self) -> usize {
+        self.rows
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.rows == 0
+    }
+
+    /// Including those that later changes have replaced.
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub fn insert(&mut self, key: &[u8], value: Option<&[u8]>) {
+        self.append(Family::of(key), key, value.as_ref().map(std::slice::from_ref));
+    }
+
+    /// The value is its parts, joined.
+    #[inline]
+    pub(crate) fn append(&mut self, family: Family, key: &[u8], value: Option<&[&[u8]]>) {
+        let number = self.number_of(family).unwrap_or_else(|| self.add_buffer(family));
+        self.bytes += self.buffers[number].rows.push(key, value);
+        self.rows += 1;
+    }
+
+    /// The only buffer that may have the family's rows.
+    #[inline]
+    fn number_of(&self, family: Family) -> Option<usize> {
+        let find = |Family { name, hash }| self.directory.find(hash, |&(_, it)| *self.buffers[it].name == *name);
+        let shared = || (self.buffers.len() >= MOST_FAMILIES).then(|| find(Family::of(&[])))?;
+        find(family).or_else(shared).map(|&(_, number)| number)
+    }
+
+    #[cold]
+    fn add_buffer(&mut self, family: Family) -> usize {
+        let Family { name, hash } = if self.buffers.len() < MOST_FAMILIES { family } else { Family::of(&[]) };
+        self.directory.insert_unique(hash, (hash, self.buffers.len()), |&(hash, _)| hash);
+        self.buffers.push(Buffer { name: name.into(), rows: Packed::default() });
+        self.buffers.len() - 1
+    }
+
+    /// Each key's changes come oldest first.
+    pub fn iter(&self) -> impl Iterator<Item = ChangedRow<'_>> {
+        self.with_prefix(&[])
+    }
+
+    /// Like [`iter`](Self::iter), and reads no other family's rows.
+    pub(crate) fn with_prefix<'a>(&'a self, prefix: &[u8]) -> impl Iterator<Item = ChangedRow<'a>> {
+        let may_have = move |buffer: &&Buffer| buffer.name.starts_with(prefix) || prefix.starts_with(&buffer.name);
+        let rows = self.buffers.iter().filter(may_have).flat_map(|buffer| buffer.rows.iter());
+        rows.map(|(_, row)| row).filter(move |(key, _)| key.starts_with(prefix))
+    }
+
+    /// All changes, in groups that can be sorted apart: every key of a group is below those of the next. Within a group,
+    /// each key's changes come oldest first.
+    pub fn groups(&self) -> impl Iterator<Item = Vec<ChangedRow<'_>>> {
+        let mut buffers = Vec::from_iter(&self.buffers);
+        buffers.sort_unstable_by_key(|buffer| &buffer.name);
+        let has_unnamed = buffers.first().is_some_and(|first| first.name.is_empty());
+        let together = if has_unnamed { buffers.len() } else { 1 };
+        (0..buffers.len()).step_by(together).map(move |first| {
+            let group = &buffers[first..first + together];
+            let mut rows = Vec::with_capacity(group.iter().map(|buffer| buffer.rows.rows()).sum());
+            group.iter().for_each(|buffer| rows.extend(buffer.rows.iter().map(|(_, row)| row)));
+            rows
+        })
+    }
+}
+
+impl<Key: AsRef<[u8]>, Value: AsRef<[u8]>> FromIterator<(Key, Option<Value>)> for ChangedRows {
+    fn from_iter<Rows: IntoIterator<Item = (Key, Option<Value>)>>(rows: Rows) -> ChangedRows {
+        let mut changed = ChangedRows::default();
+        rows.into_iter().for_each(|(key, value)| changed.insert(key.as_ref(), value.as_ref().map(Value::as_ref)));
+        changed
+    }
+}
+
+/// Finds keys in one [`ChangedRows`]. It is apart from them, so that it can grow while a checkpoint's thread reads the rows.
+#[derive(Default)]
+pub(crate) struct Indexes(RefCell<Vec<RowIndex>>);
+
+impl Indexes {
+    /// The key's newest change. It must be given the same rows each time, though they may have grown.
+    #[inline]
+    pub fn find<'a>(&self, rows: &'a ChangedRows, family: Family, key: &[u8], hash: KeyHash) -> Option<ChangedRow<'a>> {
+        let (number, mut indexes) = (rows.number_of(family)?, self.0.borrow_mut());
+        if indexes.len() <= number {
+            indexes.resize_with(number + 1, RowIndex::default);
+        }
+        let (index, rows) = (&mut indexes[number], &rows.buffers[number].rows);
+        index.catch_up(rows);
+        index.find(rows, key, hash).map(|offset| rows.row_at(offset))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use super::*;
+
+    /// Writes and reads random rows of so many tables, and checks them against a plain map.
+    fn check_against_a_map(tables: usize, separator: &str) {
+        let (mut rows, indexes, mut plain) = (ChangedRows::default(), Indexes::default(), BTreeMap::new());
+        let mut random = fastrand::Rng::with_seed(1);
+        for turn in 0..20_000 {
+            let key = format!("{}{separator}{}", random.usize(..tables), random.usize(..5_000 / tables)).into_bytes();
+            let length = if turn % 1_000 == 0 { 120 << 10 } else { random.usize(..40) };
+            let value = (random.u8(..5) > 0).then(|| vec![turn as u8; length]);
+            if random.bool() {
+                let found = indexes.find(&rows, Family::of(&key), &key, KeyHash::of(&key));
+                assert_eq!(found.map(|(_, value)| value), plain.get(&key).map(Option::<Vec<u8>>::as_deref));
+            }
+            rows.insert(&key, value.as_deref());
+            plain.insert(key, value);
+        }
+        let newest = |rows: Vec<ChangedRow>| {
+            let mut newest = BTreeMap::new();
+            newest.extend(rows.into_iter().map(|(key, value)| (key.to_vec(), value.map(<[u8]>::to_vec))));
+            newest
+        };
+        assert_eq!(newest(rows.iter().collect()), plain);
+        assert!(rows.groups().flat_map(newest).eq(plain.clone()));
+        for prefix in ["1", "1\0", "1\x001"].map(str::as_bytes) {
+            let expected = plain.clone().into_iter().filter(|(key, _)| key.starts_with(prefix));
+            assert!(newest(rows.with_prefix(prefix).collect()).into_iter().eq(expected));
+        }
+    }
+
+    #[test]
+    fn it_agrees_with_a_plain_map_through_overwrites_deletes_and_rows_larger_than_a_block() {
+        check_against_a_map(12, "\0");
+    }
+
+    #[test]
+    fn keys_without_a_family_and_families_beyond_the_limit_are_found_and_sorted_like_any_other() {
+        check_against_a_map(12, "/");
+        check_against_a_map(MOST_FAMILIES + 200, "\0");
+    }
+}

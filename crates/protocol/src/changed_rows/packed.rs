@@ -1,0 +1,101 @@
+//! Rows packed end to end in a few large blocks, in the order of their writing.
+
+/// Under the size from which the allocator gives each block pages of its own.
+const BLOCK_BYTES: usize = 60 << 10;
+/// Blocks start small, since most shards of a large cluster change little.
+const LEAST_BLOCK_BYTES: usize = 512;
+/// Stands in place of a deleted row's length.
+const DELETED: u32 = u32::MAX;
+const HEADER_BYTES: usize = 8;
+
+/// A key, and its value unless the row was deleted.
+pub type ChangedRow<'a> = (&'a [u8], Option<&'a [u8]>);
+
+#[derive(Clone, Debug, Default)]
+pub struct Packed {
+    /// Each row is the lengths of its key and value, then its key and value.
+    blocks: Vec<Vec<u8>>,
+    rows: usize,
+    bytes: usize,
+}
+
+/// Where a row begins, or where the next one may.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Offset {
+    block: u32,
+    byte: u32,
+}
+
+impl Packed {
+    pub fn rows(&self) -> usize {
+        self.rows
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// The value is its parts, joined. Gives the bytes that the row takes.
+    #[inline]
+    pub fn push(&mut self, key: &[u8], value: Option<&[&[u8]]>) -> usize {
+        let length = value.map(|parts| parts.iter().map(|part| part.len()).sum::<usize>());
+        let size = HEADER_BYTES + key.len() + length.unwrap_or(0);
+        let block = match self.blocks.last_mut() {
+            Some(block) if block.capacity() - block.len() >= size => block,
+            _ => self.add_block(size),
+        };
+        let header = key.len() as u64 | u64::from(length.map_or(DELETED, |length| length as u32)) << 32;
+        block.extend_from_slice(&header.to_le_bytes());
+        block.extend_from_slice(key);
+        value.unwrap_or_default().iter().for_each(|part| block.extend_from_slice(part));
+        crate::prefetch(block.spare_capacity_mut());
+        self.rows += 1;
+        self.bytes += size;
+        size
+    }
+
+    #[cold]
+    fn add_block(&mut self, least: usize) -> &mut Vec<u8> {
+        self.blocks.push_mut(Vec::with_capacity(self.bytes.clamp(LEAST_BLOCK_BYTES, BLOCK_BYTES).max(least)))
+    }
+
+    #[inline]
+    pub fn row_at(&self, offset: Offset) -> ChangedRow<'_> {
+        split_row(&self.blocks[offset.block as usize][offset.byte as usize..]).0
+    }
+
+    /// `None` for a deleted row.
+    pub fn value_mut(&mut self, offset: Offset) -> Option<&mut [u8]> {
+        let (key, value) = self.row_at(offset);
+        let (start, length) = (offset.byte as usize + HEADER_BYTES + key.len(), value?.len());
+        Some(&mut self.blocks[offset.block as usize][start..start + length])
+    }
+
+    /// The first row from `next` on, and where it begins. Moves `next` past it.
+    #[inline]
+    pub fn take(&self, next: &mut Offset) -> Option<(Offset, ChangedRow<'_>)> {
+        let mut rest = &self.blocks.get(next.block as usize)?[next.byte as usize..];
+        if rest.is_empty() {
+            rest = self.blocks.get(next.block as usize + 1)?;
+            *next = Offset { block: next.block + 1, byte: 0 };
+        }
+        let (offset, (row, size)) = (*next, split_row(rest));
+        next.byte += size as u32;
+        Some((offset, row))
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (Offset, ChangedRow<'_>)> {
+        let mut next = Offset::default();
+        std::iter::from_fn(move || self.take(&mut next))
+    }
+}
+
+/// The row at the start of these bytes, and its size.
+#[inline]
+fn split_row(bytes: &[u8]) -> (ChangedRow<'_>, usize) {
+    let (header, rest) = bytes.split_first_chunk::<HEADER_BYTES>().expect("rows are whole");
+    let header = u64::from_le_bytes(*header);
+    let ((key, rest), length) = (rest.split_at(header as u32 as usize), (header >> 32) as u32);
+    let value = (length != DELETED).then(|| &rest[..length as usize]);
+    ((key, value), HEADER_BYTES + key.len() + value.map_or(0, <[u8]>::len))
+}

@@ -1,0 +1,56 @@
+//! The changes that the store lacks: those since the last checkpoint began, over those of the checkpoint under way.
+
+use std::sync::Arc;
+
+use crate::changed_rows::{ChangedRow, ChangedRows, Family, Indexes, KeyHash};
+
+#[derive(Default)]
+pub struct Unsaved {
+    pub changed: ChangedRows,
+    indexes: Indexes,
+    frozen: Option<(Arc<ChangedRows>, Indexes)>,
+}
+
+impl Unsaved {
+    /// The key's newest change.
+    #[inline]
+    pub fn find(&self, family: Family, key: &[u8], hash: KeyHash) -> Option<ChangedRow<'_>> {
+        self.indexes.find(&self.changed, family, key, hash).or_else(|| {
+            let (frozen, indexes) = self.frozen.as_ref()?;
+            indexes.find(frozen, family, key, hash)
+        })
+    }
+
+    pub fn get(&self, key: &[u8]) -> Option<Option<&[u8]>> {
+        self.find(Family::of(key), key, KeyHash::of(key)).map(|(_, value)| value)
+    }
+
+    /// All changes of the keys with this prefix. Each key's come oldest first.
+    pub fn with_prefix<'a>(&'a self, prefix: &[u8]) -> impl Iterator<Item = ChangedRow<'a>> {
+        let frozen = self.frozen.iter().flat_map(|(frozen, _)| frozen.with_prefix(prefix));
+        frozen.chain(self.changed.with_prefix(prefix))
+    }
+
+    /// Takes the key of a change that [`with_prefix`](Self::with_prefix) gave, and not a copy of it.
+    pub fn is_newest(&self, key: &[u8]) -> bool {
+        self.find(Family::of(key), key, KeyHash::of(key)).is_some_and(|(newest, _)| std::ptr::eq(newest, key))
+    }
+
+    pub fn is_frozen(&self) -> bool {
+        self.frozen.is_some()
+    }
+
+    pub fn freeze(&mut self) -> Arc<ChangedRows> {
+        assert!(self.frozen.is_none(), "one checkpoint at a time");
+        let (changed, indexes) = self.take_changed();
+        self.frozen.insert((Arc::new(changed), indexes)).0.clone()
+    }
+
+    pub fn take_frozen(&mut self) -> impl Send + use<> {
+        self.frozen.take()
+    }
+
+    pub fn take_changed(&mut self) -> (ChangedRows, Indexes) {
+        (std::mem::take(&mut self.changed), std::mem::take(&mut self.indexes))
+    }
+}

@@ -12,8 +12,8 @@ use std::{
 
 use parking_lot::Mutex;
 use tidewater_protocol::{
-    Layout, NodeId, Offence, Quarantine, Request, Response, Router, RunOrder, RuntimeVersion, ShardId, ShardRequest,
-    StartDigest, ThreadId, Unavailable,
+    Layout, NodeId, Offence, Quarantine, Request, Response, Router, RunOrder, ShardId, ShardRequest, StartDigest,
+    ThreadId, Unavailable,
     visit::{Doorway, Errand},
 };
 use tokio::sync::oneshot;
@@ -104,9 +104,7 @@ impl Handle {
     /// Answers in bounded time.
     pub async fn request(&self, request: Request) -> Response {
         let request = match request {
-            Request::Shard(ShardId::COORDINATOR, request)
-                if self.shape().layout.runtime_version >= RuntimeVersion::V23 =>
-            {
+            Request::Shard(ShardId::COORDINATOR, request) => {
                 Request::Shard(ShardId::COORDINATOR, request.with_need_of_aim())
             }
             request => request,
@@ -150,7 +148,9 @@ impl Handle {
             if since_refusal.is_some_and(|since| aimed - arrived > since + AGE_MARGIN) {
                 break;
             }
-            if let Request::Shard(_, ShardRequest::Order { order: RunOrder::Supersede { age, .. }, .. }) = &mut order {
+            if let Request::Shard(_, ShardRequest::Order { order, .. }) = &mut order
+                && let RunOrder::Supersede { age, .. } = &mut **order
+            {
                 *age = arrived.elapsed().as_micros() as u64;
             }
             order = order.aimed(aim);

@@ -8,11 +8,10 @@ use std::{
 use axum::body::Bytes;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
-use tidewater_node::{Counters, Handle, look_for_a_hang_up};
+use tidewater_node::{Counters, Handle};
 use tidewater_protocol::{
     Failure, Handler, HandlerId, Itinerary, Layout, Leftovers, NotOverridden, Recovery, Request, Response, RowName,
-    RunOrder, RuntimeVersion, ShardId, ShardRequest, ShardStatus, Signal, Table, Unavailable, Until, Value, View,
-    Workflow, value,
+    RunOrder, ShardId, ShardRequest, ShardStatus, Signal, Table, Unavailable, Until, Value, View, Workflow, value,
 };
 
 use crate::telemetry::Tracer;
@@ -203,18 +202,17 @@ impl Client {
         is_same: impl FnOnce(&[u8], Option<&[u8]>) -> Result<bool, Unavailable>,
     ) -> Result<Delivery, ClientError> {
         let sent = match &signal {
-            Request::Shard(
-                _,
-                ShardRequest::Order {
-                    order: RunOrder::Signal { value, .. } | RunOrder::SignalWithStart { value, .. },
-                    ..
-                },
-            ) => Some(value.clone()),
+            Request::Shard(_, request)
+                if let Some(RunOrder::Signal { value, .. } | RunOrder::SignalWithStart { value, .. }) =
+                    request.run_order() =>
+            {
+                Some(value.clone())
+            }
             _ => None,
         };
         let tracer = self.tracer.as_ref();
         let response = if let Request::Shard(_, ShardRequest::Order { workflow, order, .. }) = &signal
-            && matches!(order, RunOrder::SignalWithStart { .. })
+            && matches!(**order, RunOrder::SignalWithStart { .. })
             && let Some(trace) = tracer.and_then(Tracer::sample)
         {
             let name = self.node.catalog().name_of(*workflow).to_string();
@@ -258,11 +256,7 @@ impl Client {
         name: &str,
         turn: Option<u64>,
     ) -> Result<(), ClientError> {
-        if self.layout().runtime_version >= RuntimeVersion::V23 {
-            self.deliver(workflow.order(self.layout(), name, RunOrder::Supersede { age: 0, turn })).await?;
-        } else {
-            look_for_a_hang_up().await;
-        }
+        self.deliver(workflow.order(self.layout(), name, RunOrder::Supersede { age: 0, turn })).await?;
         Ok(())
     }
 
@@ -284,9 +278,12 @@ impl Client {
 
     /// Reads a table from every shard of a service. Panics if the cluster has no such service.
     pub fn scan<V: Value>(&self, service: &str, table: &Table<V>) -> Scan<V> {
-        let service = self.layout().service(service).unwrap_or_else(|| panic!("no service is named `{service}`"));
-        let itinerary = Itinerary::from_roots(&service.shards[..service.roots]);
-        Scan { client: self.clone(), table: table.scan_after(None), itinerary, values: PhantomData }
+        let found = self.layout().service(service).unwrap_or_else(|| panic!("no service is named `{service}`"));
+        self.scan_from(&found.shards[..found.roots], table.scan_after(None).in_service(service, self.layout()))
+    }
+
+    pub(crate) fn scan_from<V: Value>(&self, roots: &[ShardId], table: tidewater_protocol::Scan) -> Scan<V> {
+        Scan { client: self.clone(), table, itinerary: Itinerary::from_roots(roots), values: PhantomData }
     }
 
     /// The state of every shard, as its replicas tell it. It needs no coordinator.

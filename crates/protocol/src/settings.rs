@@ -24,6 +24,9 @@ pub struct Settings {
     pub checkpoint_interval: Micros,
     /// Changed rows that bring a checkpoint forward.
     pub checkpoint_rows: usize,
+    /// On a node with few replicas, each waits for its share of this many instead, up to eight times as long. Larger
+    /// checkpoints are merged fewer times.
+    pub node_checkpoint_rows: usize,
     /// Bytes of log that a leader keeps for a lagging follower, before leaving it to a snapshot.
     pub retained_log_bytes: usize,
     /// Bytes of log or snapshot in one catch-up message. A page of a scan is half as long.
@@ -61,6 +64,7 @@ impl Default for Settings {
             replace_after: 30 * SECOND,
             checkpoint_interval: 5 * SECOND,
             checkpoint_rows: 16_000,
+            node_checkpoint_rows: 512_000,
             retained_log_bytes: 128 << 20,
             chunk_bytes: 512 << 10,
             live_runs: 50_000,

@@ -20,16 +20,10 @@ impl Family<'_> {
     /// Given only the start of a key, this has that key's name or the empty one.
     #[inline]
     pub fn of(key: &[u8]) -> Family<'_> {
-        let through_kind = |skipped: usize| {
-            key[skipped..].iter().position(|&byte| byte <= Kind::Pool as u8).map_or(0, |kind| skipped + kind + 1)
-        };
         let length = match key {
             [0, ..] => 1,
             [1, _, ..] => 2,
-            [first, ..] if first.is_ascii_graphic() => through_kind(1),
-            // The prefix of a service in a shard that it shares.
-            [_, _, ..] => through_kind(2),
-            _ => 0,
+            _ => key.iter().skip(1).position(|&byte| byte <= Kind::Pool as u8).map_or(0, |before| before + 2),
         };
         let mut hasher = FxHasher::default();
         hasher.write(&key[..length]);

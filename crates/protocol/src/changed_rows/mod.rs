@@ -27,6 +27,7 @@ pub struct ChangedRows {
     /// Numbers in `buffers`, by the hash of the name.
     directory: HashTable<(u64, usize)>,
     rows: usize,
+    deletions: usize,
     bytes: usize,
 }
 
@@ -51,6 +52,11 @@ impl ChangedRows {
         self.bytes
     }
 
+    /// Including those that later changes have replaced.
+    pub fn deletions(&self) -> usize {
+        self.deletions
+    }
+
     pub fn insert(&mut self, key: &[u8], value: Option<&[u8]>) {
         self.append(Family::of(key), key, value.as_ref().map(std::slice::from_ref));
     }
@@ -61,6 +67,7 @@ impl ChangedRows {
         let number = self.number_of(family).unwrap_or_else(|| self.add_buffer(family));
         self.bytes += self.buffers[number].rows.push(key, value);
         self.rows += 1;
+        self.deletions += usize::from(value.is_none());
     }
 
     /// The only buffer that may have the family's rows.

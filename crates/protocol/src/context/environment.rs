@@ -45,6 +45,17 @@ pub struct Environment {
 }
 
 impl Environment {
+    /// The changed rows at which a replica begins a checkpoint.
+    pub fn checkpoint_rows(&self) -> usize {
+        let least = self.settings.checkpoint_rows;
+        (self.settings.node_checkpoint_rows / self.replicas.max(1)).clamp(least, least.saturating_mul(8))
+    }
+
+    /// The changed rows at which a leader takes no more work until its last checkpoint is saved.
+    pub fn most_changed_rows(&self) -> usize {
+        self.checkpoint_rows() + 7 * self.settings.checkpoint_rows
+    }
+
     pub(super) fn new(now: Micros, boot: Boot, thread: ThreadId, quarantine: Arc<Quarantine>) -> Environment {
         let Boot { id, layout, router, catalog, code, settings, cores, memory, seed } = boot;
         let (wall_offset, has_time_to_spare, is_leaving) = Default::default();

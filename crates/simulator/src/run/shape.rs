@@ -60,6 +60,7 @@ fn draw_settings(dice: &mut Dice) -> Settings {
         replace_after: dice.pick(&[SECOND / 2, SECOND, 2 * SECOND, 30 * SECOND]),
         checkpoint_interval: dice.magnitude(20 * MILLISECOND..=5 * SECOND),
         checkpoint_rows: dice.magnitude(2..=1000) as usize,
+        node_checkpoint_rows: 0,
         retained_log_bytes: dice.magnitude(256..=1 << 20) as usize,
         chunk_bytes: dice.magnitude(512..=64 << 10) as usize,
         suspend_after: dice.pick(&[50, 200, 500, 5_000]) * MILLISECOND,

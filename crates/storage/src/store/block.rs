@@ -22,18 +22,113 @@ impl Entry<'_> {
         self.key.len() + self.value.map_or(0, <[u8]>::len)
     }
 
-    /// The `previous` key is empty at the start of a block.
-    pub fn append_to(&self, block: &mut Vec<u8>, previous: &[u8]) {
-        let shared = shared_bytes(previous, self.key);
-        let lengths = (shared, self.key.len() - shared, self.value.map_or(0, |value| value.len() + 1));
-        block.extend_from_slice(postcard::to_slice(&lengths, &mut [0; 30]).expect("three varints fit"));
-        block.extend_from_slice(&self.key[shared..]);
+    /// So many bytes of the key are `shared` with the one before. At the start of a block, none is.
+    #[inline]
+    pub fn append_to(&self, block: &mut Vec<u8>, shared: usize) {
+        let (rest, value) = (&self.key[shared..], self.value.map_or(0, |value| value.len() + 1));
+        if shared | rest.len() | value < 0x80 {
+            block.extend_from_slice(&[shared as u8, rest.len() as u8, value as u8]);
+        } else {
+            let lengths = [shared, rest.len(), value];
+            block.extend_from_slice(postcard::to_slice(&lengths, &mut [0; 30]).expect("three varints fit"));
+        }
+        block.extend_from_slice(rest);
         block.extend_from_slice(self.value.unwrap_or_default());
     }
 }
 
+#[inline]
 pub fn shared_bytes(first: &[u8], second: &[u8]) -> usize {
-    first.iter().zip(second).take_while(|(first, second)| first == second).count()
+    let mut shared = 0;
+    for (first, second) in first.as_chunks().0.iter().zip(second.as_chunks().0) {
+        let difference = u64::from_le_bytes(*first) ^ u64::from_le_bytes(*second);
+        if difference != 0 {
+            return shared + difference.trailing_zeros() as usize / 8;
+        }
+        shared += 8;
+    }
+    shared + first[shared..].iter().zip(&second[shared..]).take_while(|(first, second)| first == second).count()
+}
+
+/// The first bytes of a key, padded with zeros. If two keys differ in these, they compare as these do.
+#[inline]
+pub fn abbreviated<const BYTES: usize>(key: &[u8]) -> [u8; BYTES] {
+    key.first_chunk().copied().unwrap_or_else(|| {
+        let mut padded = [0; BYTES];
+        padded[..key.len()].copy_from_slice(key);
+        padded
+    })
+}
+
+/// An entry as it lies in its block.
+struct Stored<'a> {
+    shared: usize,
+    rest_of_key: &'a [u8],
+    value: Range<usize>,
+    is_deletion: bool,
+}
+
+impl Stored<'_> {
+    #[inline]
+    fn at(block: &[u8], start: usize) -> Result<Stored<'_>, Fault> {
+        let (lengths, after) = match &block[start..] {
+            [shared, rest, value, after @ ..] if shared | rest | value < 0x80 => {
+                ([*shared, *rest, *value].map(u32::from), after)
+            }
+            long => postcard::take_from_bytes::<[u32; 3]>(long)?,
+        };
+        let [shared, rest, value] = lengths.map(|length| length as usize);
+        let start = block.len() - after.len() + rest;
+        let end = start + value.saturating_sub(1);
+        if end > block.len() {
+            return Err(misfit());
+        }
+        Ok(Stored { shared, rest_of_key: &after[..rest], value: start..end, is_deletion: value == 0 })
+    }
+}
+
+#[cold]
+fn misfit() -> Fault {
+    Fault::Damage("an entry does not fit in its block".into())
+}
+
+/// The entry that a lookup has found, with its block.
+pub struct Found {
+    block: Vec<u8>,
+    value: Option<Range<usize>>,
+}
+
+impl Found {
+    /// Puts no key together: an entry that shares more with the one before than the sought key does is still below that.
+    pub fn in_block(block: Vec<u8>, key: &[u8]) -> Result<Option<Found>, Fault> {
+        let (mut next, mut matched) = (0, 0);
+        while next < block.len() {
+            let Stored { shared, rest_of_key, value, is_deletion } = Stored::at(&block, next)?;
+            next = value.end;
+            if shared < matched {
+                break;
+            } else if shared == matched {
+                let more = shared_bytes(rest_of_key, &key[matched..]);
+                matched += more;
+                match (rest_of_key.get(more), key.get(matched)) {
+                    (None, None) => return Ok(Some(Found { block, value: (!is_deletion).then_some(value) })),
+                    (stored, sought) if stored > sought => break,
+                    _ => {}
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    /// Looks for another key in the same block.
+    pub fn nearby(self, key: &[u8]) -> Result<Option<Found>, Fault> {
+        Found::in_block(self.block, key)
+    }
+
+    /// `None` for a deletion.
+    pub fn value(&self) -> Option<&[u8]> {
+        self.value.clone().map(|value| &self.block[value])
+    }
 }
 
 /// A position in a block. It starts before the first entry.
@@ -47,50 +142,42 @@ pub struct BlockCursor {
 }
 
 impl BlockCursor {
-    pub fn new(block: Vec<u8>) -> BlockCursor {
-        BlockCursor { block, key: Vec::with_capacity(128), ..BlockCursor::default() }
+    pub fn enter(&mut self, block: Vec<u8>) {
+        (self.block, self.value) = (block, 0..0);
+        self.key.clear();
     }
 
+    #[inline]
     pub fn key(&self) -> &[u8] {
         &self.key
     }
 
+    #[inline]
     pub fn entry(&self) -> Entry<'_> {
         Entry { key: &self.key, value: (!self.is_deletion).then(|| &self.block[self.value.clone()]) }
     }
 
     /// Says whether there was another entry to move to.
+    #[inline]
     pub fn advance(&mut self) -> Result<bool, Fault> {
         if self.value.end == self.block.len() {
             return Ok(false);
         }
-        let (lengths, rest) = postcard::take_from_bytes::<[u32; 3]>(&self.block[self.value.end..])?;
-        let [shared, unshared, value] = lengths.map(|length| length as usize);
-        let start = self.block.len() - rest.len() + unshared;
-        let end = start + value.saturating_sub(1);
-        if shared > self.key.len() || end > self.block.len() {
-            return Err(Fault::Damage("an entry does not fit in its block".into()));
+        let Stored { shared, rest_of_key, value, is_deletion } = Stored::at(&self.block, self.value.end)?;
+        if shared > self.key.len() {
+            return Err(misfit());
         }
         self.key.truncate(shared);
-        self.key.extend_from_slice(&rest[..unshared]);
-        (self.value, self.is_deletion) = (start..end, value == 0);
+        self.key.extend_from_slice(rest_of_key);
+        (self.value, self.is_deletion) = (value, is_deletion);
         Ok(true)
     }
+}
 
-    /// Moves to the entry with this key.
-    pub fn find(mut self, key: &[u8]) -> Result<Option<BlockCursor>, Fault> {
-        while self.advance()? {
-            if self.key() >= key {
-                return Ok(Some(self).filter(|found| found.key() == key));
-            }
-        }
-        Ok(None)
-    }
-
-    /// Moves to a random entry. A large one is as much likelier as it is larger.
-    pub fn pick(mut self, random: &mut fastrand::Rng) -> Result<BlockCursor, Fault> {
-        let byte = random.usize(..self.block.len());
-        while self.value.end <= byte && self.advance()? {}
-        Ok(self)
-    }
+/// The key of a random entry. A large entry is as much likelier as it is larger.
+pub fn pick_key(block: Vec<u8>, random: &mut fastrand::Rng) -> Result<Vec<u8>, Fault> {
+    let byte = random.usize(..block.len());
+    let mut cursor = BlockCursor { block, ..BlockCursor::default() };
+    while cursor.value.end <= byte && cursor.advance()? {}
+    Ok(cursor.key)
 }

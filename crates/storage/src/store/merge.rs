@@ -14,6 +14,7 @@ use std::{
 use parking_lot::{FairMutex, FairMutexGuard};
 
 use super::{
+    deletions::Deletions,
     overlay::Overlay,
     run::{Run, RunWriter},
     table::{Purpose, STEP_BYTES, TableFolder},
@@ -89,7 +90,10 @@ impl Merge {
     ) -> io::Result<Merge> {
         let (older, runs) = (runs[..inputs.start].to_vec(), runs[inputs.clone()].to_vec());
         let core = usize::from(folder.shard.0) % TURNS.len();
-        let is_large = runs.iter().map(|run| run.entry_bytes()).sum::<u64>() >= LARGE_MERGE_BYTES;
+        let total = |measure: fn(&Run) -> u64| runs.iter().map(|run| measure(run)).sum::<u64>();
+        let deletions = Deletions::over(older, total(Run::deletions), total(Run::entries));
+        let purpose = if runs.iter().all(|run| run.is_checkpoint) { Purpose::Interim } else { Purpose::Lasting };
+        let is_large = total(Run::entry_bytes) >= LARGE_MERGE_BYTES;
         let (turns, permit) = (&TURNS[core], &PERMITS[core][usize::from(is_large)]);
         let flags = Arc::new(Flags::default());
         let shared = flags.clone();
@@ -100,7 +104,7 @@ impl Merge {
             let _permit = shared.wait_for(permit);
             let has_room = || Space::of(&folder.path).unwrap_or_default().usable_bytes() > 0;
             let may_go_on = || !shared.is_cancelled.load(Ordering::Relaxed) && has_room();
-            let merged = merge(&runs, RunWriter::new(folder.clone(), Purpose::Lasting, older), turns, may_go_on);
+            let merged = merge(&runs, RunWriter::new(folder.clone(), purpose, deletions), turns, may_go_on);
             shared.has_ended.store(true, Ordering::Release);
             on_end();
             merged

@@ -6,6 +6,7 @@
 mod block;
 mod cleaner;
 mod copies;
+mod deletions;
 mod fetchers;
 mod inspection;
 mod jobs;
@@ -14,6 +15,7 @@ mod merge;
 mod overlay;
 mod reader;
 mod run;
+mod screen;
 mod shard;
 mod snapshot;
 mod sort;

@@ -3,14 +3,13 @@
 use std::{fs, io, path::Path, sync::Arc};
 
 use itertools::Itertools;
-use smallvec::SmallVec;
-use tidewater_protocol::prefetch;
 
 use super::{
-    block::{BlockCursor, Entry},
+    block::{Entry, Found},
+    deletions::Deletions,
     memory::Claim,
     overlay::Blocks,
-    table::{Probe, Purpose, Table, TableFolder, TableName, TableWriter, flatten},
+    table::{FilterSlot, Probe, Purpose, Table, TableFolder, TableName, TableWriter, flatten},
 };
 use crate::{
     error::Fault,
@@ -18,19 +17,19 @@ use crate::{
 };
 
 /// Freeing a larger file could hold up the disk.
-const MOST_TABLE_ENTRIES: usize = 500_000;
-const MOST_TABLE_BYTES: usize = 64 << 20;
-/// Fewer deletions than this in one run are not worth keeping the filters of the runs beneath in memory for.
-const FEW_DELETIONS: usize = 2_000;
+const MOST_TABLE_ENTRIES: u64 = 500_000;
+const MOST_TABLE_BYTES: u64 = 64 << 20;
 
 pub struct Run {
     tables: Vec<Table>,
     entries: u64,
+    /// Not known of a run from before the start.
+    pub is_checkpoint: bool,
 }
 
 impl Run {
     fn new(tables: Vec<Table>) -> Run {
-        Run { entries: tables.iter().map(|table| table.summary.entries).sum(), tables }
+        Run { entries: tables.iter().map(|table| table.summary.entries).sum(), tables, is_checkpoint: false }
     }
 
     pub fn open(folder: &TableFolder, names: &[TableName]) -> Result<Run, Fault> {
@@ -66,8 +65,28 @@ impl Run {
         self.tables.iter().map(|table| table.summary.deletions).sum()
     }
 
-    fn table_for(&self, key: &[u8]) -> Option<&Table> {
-        self.tables.get(self.first_table_reaching(key)).filter(|table| *table.summary.first_key <= *key)
+    fn get(&self, probe: Probe) -> Result<Option<Found>, Fault> {
+        match self.tables.get(self.first_table_reaching(probe.key)) {
+            Some(table) if *table.summary.first_key <= *probe.key => {
+                table.get(probe.claiming_at_most(Claim::of_run(self.entries)))
+            }
+            _ => Ok(None),
+        }
+    }
+
+    /// The filter of each section that could have keys with this prefix, and the key at which the section begins. There are
+    /// none if a table is of format 13.
+    pub fn sections_with(&self, prefix: &[u8]) -> Vec<(&[u8], &Arc<FilterSlot>)> {
+        let is_reached = |start: &[u8]| start <= prefix || start.starts_with(prefix);
+        let first = self.first_table_reaching(prefix).min(self.tables.len().saturating_sub(1));
+        let later = self.tables.iter().skip(first + 1).take_while(|table| is_reached(&table.summary.first_key));
+        let mut found = vec![];
+        for table in self.tables.get(first).into_iter().chain(later) {
+            let Some(mut sections) = table.sections_from(prefix) else { return vec![] };
+            found.extend(sections.next());
+            found.extend(sections.take_while(|(start, _)| is_reached(start)));
+        }
+        found
     }
 
     /// The first block may also have entries below the key `first`.
@@ -94,87 +113,55 @@ impl Run {
     }
 }
 
-/// The newest entry for a key, given the runs oldest first.
-pub fn newest_entry(runs: &[Arc<Run>], probe: Probe) -> Result<Option<BlockCursor>, Fault> {
-    // Each run's filter costs a cache miss, so all their lines are asked for before the first is tested.
-    let mut candidates = SmallVec::<[_; 48]>::new();
-    for run in runs.iter().rev() {
-        let Some(table) = run.table_for(probe.key) else { continue };
-        let line = table.resident_filter_line(probe).inspect(|line| prefetch(&line.0));
-        candidates.push((table, line, Claim::of_run(run.entries)));
-    }
-    let mut passed = candidates.iter().filter(|(_, line, _)| line.is_none_or(|line| probe.may_be_in(line)));
-    passed.find_map(|&(table, _, claim)| table.get(probe.claiming_at_most(claim)).transpose()).transpose()
+/// The first entry for a key in these runs.
+pub fn newest_entry<'a>(
+    mut newest_first: impl Iterator<Item = &'a Arc<Run>>,
+    probe: Probe,
+) -> Result<Option<Found>, Fault> {
+    newest_first.find_map(|run| run.get(probe).transpose()).transpose()
 }
 
-/// Writes a run that will lie on top of some older ones.
+/// Writes a run, in as many tables as it takes.
 pub struct RunWriter {
     folder: Arc<TableFolder>,
     purpose: Purpose,
-    /// `None` if they are not all written yet.
-    older: Option<Vec<Arc<Run>>>,
+    pub deletions: Deletions,
     tables: Vec<Table>,
-    open: Option<OpenTable>,
-    deletions: usize,
-    /// What the last deletion hid. Rows often expire in key order, so the next may be in the same block.
-    last_hidden: Option<BlockCursor>,
-    /// Of the older rows that its deletions hide.
-    pub deleted_bytes: u64,
-}
-
-struct OpenTable {
-    writer: TableWriter,
-    entries: usize,
-    bytes: usize,
+    open: Option<TableWriter>,
 }
 
 impl RunWriter {
-    pub fn new(folder: Arc<TableFolder>, purpose: Purpose, older: Vec<Arc<Run>>) -> RunWriter {
-        let older = Some(older);
-        RunWriter {
-            folder,
-            purpose,
-            older,
-            tables: Vec::new(),
-            open: None,
-            deletions: 0,
-            last_hidden: None,
-            deleted_bytes: 0,
-        }
+    pub fn new(folder: Arc<TableFolder>, purpose: Purpose, deletions: Deletions) -> RunWriter {
+        RunWriter { folder, purpose, deletions, tables: Vec::new(), open: None }
     }
 
-    pub fn keeping_deletions(folder: Arc<TableFolder>) -> RunWriter {
-        RunWriter { older: None, ..RunWriter::new(folder, Purpose::Lasting, Vec::new()) }
-    }
-
+    #[inline]
     pub fn write(&mut self, entry: Entry) -> Result<(), Fault> {
         self.add(entry)?;
         self.write_if_due()
     }
 
-    /// Keys must ascend. A deletion with nothing beneath it to hide is left out.
+    /// Keys must ascend.
+    #[inline]
     pub fn add(&mut self, entry: Entry) -> Result<(), Fault> {
-        if entry.value.is_none() && !self.hides_a_row(entry.key)? {
+        if entry.value.is_none() && !self.deletions.is_kept(entry.key)? {
             return Ok(());
         }
-        let table = match &mut self.open {
+        match &mut self.open {
             Some(table) => table,
-            none => none.insert(OpenTable {
-                writer: TableWriter::create(&self.folder, self.purpose)?,
-                entries: 0,
-                bytes: 0,
-            }),
-        };
-        table.entries += 1;
-        table.bytes += entry.bytes();
-        table.writer.add(entry)
+            none => none.insert(TableWriter::create(&self.folder, self.purpose)?),
+        }
+        .add(entry)
     }
 
     /// Sends what has been added to the disk, once there is enough of it.
+    #[inline]
     pub fn write_if_due(&mut self) -> Result<(), Fault> {
         match &mut self.open {
-            Some(table) if table.entries >= MOST_TABLE_ENTRIES || table.bytes >= MOST_TABLE_BYTES => self.close_table(),
-            Some(table) => table.writer.write_if_due(),
+            Some(it) if it.entries() >= MOST_TABLE_ENTRIES || it.entry_bytes() >= MOST_TABLE_BYTES => {
+                self.close_table()
+            }
+            Some(table) => table.write_if_due(),
             None => Ok(()),
         }
     }
@@ -185,28 +172,13 @@ impl RunWriter {
         if !self.tables.is_empty() {
             sync_folder(&self.folder.path)?;
         }
-        Ok(Run::new(self.tables))
+        Ok(Run { is_checkpoint: self.purpose == Purpose::Checkpoint, ..Run::new(self.tables) })
     }
 
     fn close_table(&mut self) -> Result<(), Fault> {
         if let Some(table) = self.open.take() {
-            self.tables.push(table.writer.finish(&self.folder)?);
+            self.tables.push(table.finish(&self.folder)?);
         }
         Ok(())
-    }
-
-    fn hides_a_row(&mut self, key: &[u8]) -> Result<bool, Fault> {
-        let Some(older) = &self.older else { return Ok(true) };
-        self.deletions += 1;
-        let claim = if self.deletions < FEW_DELETIONS { Claim::None } else { Claim::Always };
-        // A run in between may have deleted the nearby row already. A second deletion is harmless.
-        let nearby = self.last_hidden.take().map_or(Ok(None), |last| last.find(key))?;
-        self.last_hidden = match nearby.filter(|nearby| nearby.entry().value.is_some()) {
-            None => newest_entry(older, Probe::new(key).claiming_at_most(claim))?,
-            nearby => nearby,
-        };
-        let row = self.last_hidden.as_ref().map(BlockCursor::entry).filter(|entry| entry.value.is_some());
-        self.deleted_bytes += row.map_or(0, |row| row.bytes() as u64);
-        Ok(row.is_some())
     }
 }

@@ -11,6 +11,7 @@ use bytes::Bytes;
 use tidewater_protocol::{ChangedRows, ShardId};
 
 use super::{
+    deletions::Deletions,
     memory::TableMemory,
     merge::{self, Merge},
     run::{Run, RunWriter},
@@ -161,9 +162,10 @@ impl ShardStore {
 
     pub fn checkpoint(&mut self, rows: &ChangedRows, head: Bytes) -> Result<(), Fault> {
         let mut runs = self.snapshot.runs.clone();
-        let mut writer = RunWriter::new(self.folder.clone(), Purpose::Checkpoint, runs.clone());
+        let deletions = Deletions::over(runs.clone(), rows.deletions() as u64, rows.len() as u64);
+        let mut writer = RunWriter::new(self.folder.clone(), Purpose::Checkpoint, deletions);
         sorted(rows).try_for_each(|entry| writer.write(entry))?;
-        self.waste.note_change(rows.bytes() as u64 + writer.deleted_bytes);
+        self.waste.note_change(rows.bytes() as u64 + writer.deletions.hidden_bytes);
         runs.push(Arc::new(writer.finish()?));
         self.commit(Some(head), runs, Vec::new())?;
         self.forget_put_back()
@@ -199,7 +201,7 @@ impl ShardStore {
 
     fn commit(&mut self, head: Option<Bytes>, mut runs: Vec<Arc<Run>>, replaced: Vec<Arc<Run>>) -> Result<(), Fault> {
         runs.retain(|run| !run.is_empty());
-        let snapshot = Snapshot { head, runs };
+        let snapshot = Snapshot::new(head, runs);
         snapshot.save(self.folder.shard, &self.folder.path)?;
         self.snapshot = Arc::new(snapshot);
         replaced.iter().try_for_each(|run| run.remove_files())?;

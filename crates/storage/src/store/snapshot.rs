@@ -10,17 +10,19 @@ use tidewater_protocol::{ShardId, StoredEntry};
 use super::{
     overlay::Overlay,
     run::{Run, newest_entry},
+    screen::Screens,
     table::{Probe, TableFolder, TableName},
 };
 use crate::{error::Fault, sealed_file, system::numbered_entries};
 
 pub const MANIFEST: &str = "manifest";
 
-#[derive(Clone, Default)]
+#[derive(Default)]
 pub struct Snapshot {
     pub head: Option<Bytes>,
     /// Oldest first. A newer run's entry hides an older one's.
     pub runs: Vec<Arc<Run>>,
+    screens: Screens,
 }
 
 #[derive(Deserialize)]
@@ -32,6 +34,10 @@ struct Manifest {
 }
 
 impl Snapshot {
+    pub fn new(head: Option<Bytes>, runs: Vec<Arc<Run>>) -> Snapshot {
+        Snapshot { head, runs, screens: Screens::default() }
+    }
+
     pub fn bytes(&self) -> u64 {
         self.runs.iter().map(|run| run.bytes()).sum()
     }
@@ -51,7 +57,7 @@ impl Snapshot {
                 fs::remove_file(folder.path_of(id))?;
             }
         }
-        Ok(Snapshot { head: manifest.head, runs })
+        Ok(Snapshot::new(manifest.head, runs))
     }
 
     /// The one step that changes what a restart finds, so rows and head change together.
@@ -72,7 +78,8 @@ impl Snapshot {
 
     /// Gives a copy, so that a value that is kept does not keep its whole block.
     pub fn find(&self, probe: Probe) -> Result<Option<Bytes>, Fault> {
-        Ok(newest_entry(&self.runs, probe)?.and_then(|found| found.entry().value.map(Bytes::copy_from_slice)))
+        let found = newest_entry(self.screens.pass(&self.runs, probe), probe)?;
+        Ok(found.and_then(|found| found.value().map(Bytes::copy_from_slice)))
     }
 
     pub fn entries_from(

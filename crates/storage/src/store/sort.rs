@@ -4,7 +4,7 @@
 
 use tidewater_protocol::{ChangedRow, ChangedRows, prefetch};
 
-use super::block::{Entry, shared_bytes};
+use super::block::{Entry, abbreviated, shared_bytes};
 
 const DIGIT_BYTES: usize = 11;
 /// Each row is fetched this many rows before its turn.
@@ -58,12 +58,7 @@ fn sort_by_digit(items: &mut [Item], rows: &[ChangedRow], agreed: usize) -> usiz
     let common = common.map_or(0, <[u8]>::len);
     for item in items.iter_mut() {
         let rest = &rest_of(*item)[common..];
-        let bytes = rest.first_chunk().copied().unwrap_or_else(|| {
-            let mut padded = [0; 16];
-            padded[..rest.len()].copy_from_slice(rest);
-            padded
-        });
-        let (digit, length) = (Item::from_be_bytes(bytes) >> 40, rest.len().min(DIGIT_BYTES + 1));
+        let (digit, length) = (Item::from_be_bytes(abbreviated(rest)) >> 40, rest.len().min(DIGIT_BYTES + 1));
         *item = digit << 40 | (length as Item) << 32 | Item::from(*item as u32);
     }
     items.sort_unstable();

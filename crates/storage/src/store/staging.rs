@@ -7,6 +7,7 @@ use tidewater_protocol::{ChangedRows, Row};
 
 use super::{
     block::Entry,
+    deletions::Deletions,
     run::{Run, RunWriter},
     sort::sorted,
     table::{Purpose, TableFolder},
@@ -27,7 +28,7 @@ pub struct Staging {
 
 impl Staging {
     pub fn new(folder: Arc<TableFolder>) -> Staging {
-        let writer = RunWriter::new(folder.clone(), Purpose::Lasting, Vec::new());
+        let writer = RunWriter::new(folder.clone(), Purpose::Lasting, Deletions::all_kept());
         Staging { folder, writer, last_key: Bytes::new(), amended: Vec::new(), amendments: ChangedRows::default() }
     }
 
@@ -46,7 +47,7 @@ impl Staging {
     }
 
     fn write_amendments(&mut self) -> Result<(), Fault> {
-        let mut writer = RunWriter::keeping_deletions(self.folder.clone());
+        let mut writer = RunWriter::new(self.folder.clone(), Purpose::Lasting, Deletions::all_kept());
         sorted(&std::mem::take(&mut self.amendments)).try_for_each(|entry| writer.write(entry))?;
         self.amended.push(writer.finish()?);
         Ok(())

@@ -69,8 +69,8 @@ fn is_dead(runs: &[Arc<Run>], mut byte: u64, random: &mut fastrand::Rng) -> Resu
         for table in run.tables() {
             if byte < table.bytes {
                 let Some(picked) = table.pick(random)? else { return Ok(false) };
-                let probe = Probe::new(picked.key()).claiming_at_most(Claim::None);
-                return Ok(newest_entry(&runs[place + 1..], probe)?.is_some());
+                let probe = Probe::new(&picked).claiming_at_most(Claim::None);
+                return Ok(newest_entry(runs[place + 1..].iter().rev(), probe)?.is_some());
             }
             byte -= table.bytes;
         }

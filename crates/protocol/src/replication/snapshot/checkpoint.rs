@@ -126,7 +126,7 @@ impl Checkpoints {
         let most = (context.most_log_bytes / 2).max(self.given.len() / 2);
         let is_log_long = logged.saturating_sub(self.logged) > most;
         let is_due =
-            context.now >= self.due || is_log_long || state_machine.rows.changes() >= context.settings.checkpoint_rows;
+            context.now >= self.due || is_log_long || state_machine.rows.changes() >= context.checkpoint_rows();
         if is_due
             && state_machine.head.last.index > self.given_index
             && !state_machine.rows.is_frozen()

@@ -142,7 +142,7 @@ impl Executor {
         let lag = env.settings.speculation_window().max(env.settings.flush + 3 * env.round_trip / 2);
         !self.is_entry_full()
             && self.open.unsaved_for(env.now) <= lag
-            && self.state_machine.rows.changes() <= 8 * env.settings.checkpoint_rows
+            && self.state_machine.rows.changes() <= env.most_changed_rows()
     }
 
     pub fn is_entry_full(&self) -> bool {

@@ -1,7 +1,6 @@
 //! Reading checked pieces of a table's file.
 
 use std::{
-    cell::RefCell,
     fs::File,
     io::ErrorKind,
     ops::Range,
@@ -9,14 +8,11 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use zstd::{bulk::Decompressor, zstd_safe::get_frame_content_size};
-
-use super::format::{CHECKSUM_BYTES, PLAIN, Tail, ZSTD, checksum};
+use super::{
+    compression::unpack,
+    format::{CHECKSUM_BYTES, Tail, checksum},
+};
 use crate::{error::Fault, reading::read_saved};
-
-thread_local! {
-    static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
-}
 
 /// How far a read may go.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -65,16 +61,8 @@ impl TableFile {
     }
 
     /// The entries of a block that has been checked.
-    pub fn unpack(&self, block: &[u8]) -> Result<Vec<u8>, Fault> {
-        let unknown = || Fault::Damage(format!("{} has a block of an unknown kind", self.path.display()));
-        match block {
-            [entries @ .., PLAIN] => Ok(entries.to_vec()),
-            [frame @ .., ZSTD] => {
-                let length = get_frame_content_size(frame).ok().flatten().ok_or_else(unknown)?;
-                Ok(DECOMPRESSOR.with_borrow_mut(|decompressor| decompressor.decompress(frame, length as usize))?)
-            }
-            _ => Err(unknown()),
-        }
+    pub fn unpack(&self, block: Vec<u8>) -> Result<Vec<u8>, Fault> {
+        unpack(block).ok_or_else(|| Fault::Damage(format!("{} has a block of an unknown kind", self.path.display())))
     }
 }
 

@@ -3,7 +3,7 @@
 //! ```text
 //! table     sections, contents, the length of the contents in four bytes, MAGIC
 //! section   blocks, index, pages of the filter
-//! block     its entries, plain or as one zstd frame, and a byte that says which
+//! block     its entries, plain or compressed, and a byte that says how
 //! ```
 //!
 //! The contents and the indexes are in postcard. Each block, index and page ends in a checksum, as do the contents.
@@ -15,8 +15,6 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub const MAGIC: [u8; 8] = *b"tidetab1";
 pub const CHECKSUM_BYTES: usize = 8;
-pub const PLAIN: u8 = 0;
-pub const ZSTD: u8 = 1;
 
 const TAIL_BYTES: u64 = 4096;
 
@@ -87,13 +85,16 @@ impl Fences {
         self.ends.push(self.keys.len() as u32);
     }
 
+    pub fn get(&self, part: usize) -> &[u8] {
+        &self.keys[part.checked_sub(1).map_or(0, |before| self.ends[before] as usize)..self.ends[part] as usize]
+    }
+
     /// The only part that could hold this key.
     pub fn part_for(&self, key: &[u8]) -> usize {
         let (mut low, mut high) = (0, self.len());
         while high - low > 1 {
             let middle = low.midpoint(high);
-            let fence = &self.keys[self.ends[middle - 1] as usize..self.ends[middle] as usize];
-            if fence <= key { low = middle } else { high = middle }
+            if self.get(middle) <= key { low = middle } else { high = middle }
         }
         low
     }

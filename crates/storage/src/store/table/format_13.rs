@@ -11,7 +11,7 @@ use super::format::Summary;
 use crate::{
     error::Fault,
     store::{
-        block::{BlockCursor, Entry},
+        block::{Entry, Found},
         overlay::Blocks,
     },
 };
@@ -42,9 +42,9 @@ impl OldTable {
         Ok((OldTable(table), summary))
     }
 
-    pub fn get(&self, key: &[u8]) -> Result<Option<BlockCursor>, Fault> {
+    pub fn get(&self, key: &[u8]) -> Result<Option<Found>, Fault> {
         let found = self.0.get(key, SeqNo::MAX, standard_bloom::Builder::get_hash(key));
-        found.transpose().map_or(Ok(None), |found| BlockCursor::new(block_of(found)?).find(key))
+        found.transpose().map_or(Ok(None), |found| Found::in_block(block_of(found)?, key))
     }
 
     pub fn blocks_from(&self, first: &[u8]) -> Blocks {
@@ -73,7 +73,7 @@ impl OldTable {
 /// A block with this one entry.
 fn block_of(read: lsm_tree::Result<InternalValue>) -> Result<Vec<u8>, Fault> {
     let (InternalValue { key, value }, mut block) = (read.map_err(Fault::of_read)?, Vec::with_capacity(256));
-    Entry { key: &key.user_key, value: (!key.is_tombstone()).then_some(&value) }.append_to(&mut block, &[]);
+    Entry { key: &key.user_key, value: (!key.is_tombstone()).then_some(&value) }.append_to(&mut block, 0);
     Ok(block)
 }
 
@@ -98,7 +98,7 @@ mod tests {
         writer.finish().unwrap();
 
         let (table, summary) = OldTable::open(path.clone(), 1).unwrap();
-        let length = |key: &str| table.get(key.as_bytes()).unwrap().map(|found| found.entry().value.map(<[u8]>::len));
+        let length = |key: &str| table.get(key.as_bytes()).unwrap().map(|found| found.value().map(<[u8]>::len));
         assert_eq!(["a", "b", "c", "d"].map(length), [Some(Some(5)), Some(None), Some(Some(0)), None]);
         for (blocks, first) in [(table.all_blocks().unwrap(), 0), (table.blocks_from(b"b"), 1)] {
             let mut overlay = Overlay::new([blocks].into_iter(), &[]).unwrap();

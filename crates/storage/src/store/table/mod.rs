@@ -1,6 +1,7 @@
 //! One immutable sorted file: checksummed blocks of entries, with indexes and Bloom filters. [`format`] has its layout,
 //! and `journal/tables.md` says why it is our own.
 
+mod compression;
 mod file;
 mod filter;
 mod format;
@@ -28,11 +29,11 @@ use self::{
 };
 pub use self::{
     filter::Line,
-    reader::flatten,
+    reader::{FilterSlot, flatten},
     writer::{Purpose, STEP_BYTES, TableWriter},
 };
 use super::{
-    block::BlockCursor,
+    block::Found,
     memory::{Claim, TableMemory},
     overlay::Blocks,
 };
@@ -58,6 +59,12 @@ impl<'a> Probe<'a> {
         Probe { source: Source::PageCache, ..self }
     }
 
+    #[inline]
+    pub fn line_in(self, filter: &[Line]) -> &Line {
+        &filter[self.hash.line_among(filter.len())]
+    }
+
+    #[inline]
     pub fn may_be_in(self, line: &Line) -> bool {
         self.hash.may_be_in(&line.0)
     }
@@ -128,15 +135,17 @@ impl Table {
         Ok(Table { name, path, bytes: tail.length, summary, format })
     }
 
-    /// The line of the filter that a lookup would test, if that is in memory.
-    pub fn resident_filter_line(&self, probe: Probe) -> Option<&Line> {
-        match &self.format {
-            Format::Current(reader) => reader.resident_filter_line(probe),
-            Format::Old(_) => None,
-        }
+    /// The sections from the one that could hold this key, each as the key at which it begins and its filter. `None` for
+    /// a table of format 13.
+    pub fn sections_from<'a>(
+        &'a self,
+        first: &[u8],
+    ) -> Option<impl Iterator<Item = (&'a [u8], &'a Arc<FilterSlot>)> + use<'a>> {
+        let Format::Current(reader) = &self.format else { return None };
+        Some(reader.sections_from(first).map(|(fence, filter)| (fence.max(&self.summary.first_key[..]), filter)))
     }
 
-    pub fn get(&self, probe: Probe) -> Result<Option<BlockCursor>, Fault> {
+    pub fn get(&self, probe: Probe) -> Result<Option<Found>, Fault> {
         match &self.format {
             Format::Current(reader) => reader.get(probe),
             Format::Old(table) => table.get(probe.key),
@@ -167,8 +176,8 @@ impl Table {
         }
     }
 
-    /// A random entry, weighted by the bytes that each takes. A table of format 13 cannot give one.
-    pub fn pick(&self, random: &mut fastrand::Rng) -> Result<Option<BlockCursor>, Fault> {
+    /// The key of a random entry, weighted by the bytes that each takes. A table of format 13 cannot give one.
+    pub fn pick(&self, random: &mut fastrand::Rng) -> Result<Option<Vec<u8>>, Fault> {
         match &self.format {
             Format::Current(reader) => reader.pick(random.u64(..self.bytes), random).map(Some),
             Format::Old(_) => Ok(None),
@@ -211,13 +220,15 @@ mod tests {
     #[test]
     #[cfg_attr(not(feature = "slow"), ignore = "slow")]
     fn a_table_of_several_sections_agrees_with_a_map_whether_or_not_it_is_compressed_or_resident() {
-        for (purpose, claim) in [(Purpose::Checkpoint, Claim::None), (Purpose::Lasting, Claim::Always)] {
+        for (purpose, claim) in
+            [(Purpose::Checkpoint, Claim::None), (Purpose::Interim, Claim::None), (Purpose::Lasting, Claim::Always)]
+        {
             let (place, mut random) = (tempfile::tempdir().unwrap(), fastrand::Rng::with_seed(1));
             let rows = random_rows(100_000, &mut random);
             let (_, table) = write(&rows, purpose, &place);
             for key in rows.keys().step_by(137).cloned().chain((0..500).map(|_| random_key(&mut random))) {
                 let found = table.get(Probe::new(&key).claiming_at_most(claim)).unwrap();
-                assert_eq!(found.as_ref().map(|it| it.entry().value), rows.get(&key).map(Option::as_deref));
+                assert_eq!(found.as_ref().map(Found::value), rows.get(&key).map(Option::as_deref));
                 let mut scan = Overlay::new([table.blocks_from(&key)].into_iter(), &key).unwrap();
                 assert_eq!(scan.next().unwrap().map(|it| it.key), rows.range(key..).next().map(|(key, _)| &key[..]));
             }
@@ -251,7 +262,7 @@ mod tests {
         let (folder, table) = write(&rows, Purpose::Checkpoint, &place);
         assert_eq!(folder.memory.resident_bytes(), 0);
         assert!(table.get(Probe::new(&[0; 4])).unwrap().is_some());
-        assert!((12_000..16_000).contains(&folder.memory.resident_bytes()));
+        assert!((16_000..20_000).contains(&folder.memory.resident_bytes()));
         drop(table);
         assert_eq!(folder.memory.resident_bytes(), 0);
     }

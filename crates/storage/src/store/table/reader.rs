@@ -16,13 +16,16 @@ use super::{
 use crate::{
     error::Fault,
     store::{
-        block::BlockCursor,
+        block::{Found, pick_key},
         memory::{Claim, Resident, TableMemory},
         overlay::Blocks,
     },
 };
 
 const PAGE_BYTES: usize = PAGE_LINES * LINE_BYTES + CHECKSUM_BYTES;
+
+/// Holds a section's filter from its first lookup, if there is room.
+pub type FilterSlot = OnceLock<Resident<Vec<Line>>>;
 
 pub struct TableReader {
     pub file: TableFile,
@@ -33,29 +36,30 @@ pub struct TableReader {
 
 struct OpenSection {
     stored: Section,
-    filter: OnceLock<Resident<Vec<Line>>>,
+    filter: Arc<FilterSlot>,
     index: OnceLock<Resident<Box<Index>>>,
 }
 
 impl TableReader {
     pub fn new(file: TableFile, fences: Fences, sections: Vec<Section>, memory: Arc<TableMemory>) -> TableReader {
-        let open = |stored| OpenSection { stored, filter: OnceLock::new(), index: OnceLock::new() };
+        let open = |stored| OpenSection { stored, filter: Arc::default(), index: OnceLock::new() };
         TableReader { file, fences, sections: sections.into_iter().map(open).collect(), memory }
     }
 
-    pub fn get(&self, probe: Probe) -> Result<Option<BlockCursor>, Fault> {
+    pub fn get(&self, probe: Probe) -> Result<Option<Found>, Fault> {
         let section = &self.sections[self.fences.part_for(probe.key)];
         if !self.passes_filter(section, probe)? {
             return Ok(None);
         }
         let index = self.index(section, probe.claim, probe.source)?;
-        BlockCursor::new(read_block(&self.file, &index, index.fences.part_for(probe.key), probe.source)?)
-            .find(probe.key)
+        Found::in_block(read_block(&self.file, &index, index.fences.part_for(probe.key), probe.source)?, probe.key)
     }
 
-    pub fn resident_filter_line(&self, probe: Probe) -> Option<&Line> {
-        let filter = self.sections[self.fences.part_for(probe.key)].filter.get()?;
-        Some(&filter[probe.hash.line_among(filter.len())])
+    pub fn sections_from<'a>(
+        &'a self,
+        first: &[u8],
+    ) -> impl Iterator<Item = (&'a [u8], &'a Arc<FilterSlot>)> + use<'a> {
+        (self.fences.part_for(first)..self.sections.len()).map(|it| (self.fences.get(it), &self.sections[it].filter))
     }
 
     fn passes_filter(&self, section: &OpenSection, Probe { hash, claim, source, .. }: Probe) -> Result<bool, Fault> {
@@ -132,13 +136,13 @@ impl TableReader {
         Ok(())
     }
 
-    /// A random entry of the section that has this byte of the file, weighted by the bytes that each takes.
-    pub fn pick(&self, byte: u64, random: &mut fastrand::Rng) -> Result<BlockCursor, Fault> {
+    /// The key of a random entry of the section that has this byte of the file, weighted by the bytes that each takes.
+    pub fn pick(&self, byte: u64, random: &mut fastrand::Rng) -> Result<Vec<u8>, Fault> {
         let section = self.sections.partition_point(|it| it.stored.index.end <= byte).min(self.sections.len() - 1);
         let index = self.index(&self.sections[section], Claim::None, Source::Disk)?;
         let byte = random.u64(index.offsets[0]..index.offsets[index.blocks()]);
         let block = index.offsets.partition_point(|&offset| offset <= byte) - 1;
-        BlockCursor::new(read_block(&self.file, &index, block, Source::Disk)?).pick(random)
+        pick_key(read_block(&self.file, &index, block, Source::Disk)?, random)
     }
 }
 
@@ -147,7 +151,7 @@ fn read_index(file: &TableFile, section: &Section, source: Source) -> Result<Ind
 }
 
 fn read_block(file: &TableFile, index: &Index, block: usize, source: Source) -> Result<Vec<u8>, Fault> {
-    file.unpack(&file.read_piece(index.extent(block), source)?)
+    file.unpack(file.read_piece(index.extent(block), source)?)
 }
 
 pub fn flatten<Part: Iterator<Item = Result<Vec<u8>, Fault>> + 'static>(

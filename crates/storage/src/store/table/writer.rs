@@ -1,13 +1,16 @@
-//! Writing a table. Adding an entry touches no file, so the caller chooses when to wait for the disk.
+//! Writing a table. An entry is encoded straight into the buffer that goes to the file.
+//!
+//! Adding an entry touches no file, so the caller chooses when to wait for the disk.
 
 use std::{fs::File, io::Write, mem::take, time::Instant};
 
-use zstd::bulk::Compressor;
+use tidewater_protocol::Family;
 
 use super::{
     Table, TableFolder, TableName,
+    compression::{PLAIN, Packer},
     filter::{self, KeyHash, PAGE_LINES},
-    format::{Contents, Index, MAGIC, PLAIN, Section, Tail, ZSTD, checksum},
+    format::{Contents, Index, MAGIC, Section, Tail, checksum},
 };
 use crate::{
     error::Fault,
@@ -24,30 +27,34 @@ const BLOCK_ENTRIES: usize = 256;
 const TINY_BLOCK_ENTRIES: usize = 64;
 const TINY_BLOCK_BYTES: usize = 1 << 10;
 const SECTION_BLOCKS: usize = 128;
-const ZSTD_LEVEL: i32 = 1;
+/// A section of at least so many entries ends with its family, so that a lookup keeps no other family's filter in memory.
+const LEAST_SECTION_ENTRIES: usize = 256;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Purpose {
     /// The log waits for it, and a merge will soon replace it. So it is not compressed, and the syncs of its steps take
     /// at most half of its time, however slow they are.
     Checkpoint,
-    /// The result of a merge or an install.
+    /// The result of merging checkpoints. Under load it is merged again within minutes, so it is compressed lightly.
+    Interim,
+    /// The result of any other merge, or of an install.
     Lasting,
 }
 
 pub struct TableWriter {
     id: u64,
     output: Output,
-    compressor: Option<Compressor<'static>>,
+    packer: Packer,
     /// For a checkpoint: the time before which it goes on without a sync.
     next_sync: Option<Instant>,
     contents: Contents,
     /// Of the open section.
     index: Index,
     hashes: Vec<KeyHash>,
-    /// The open block's entries.
-    block: Vec<u8>,
+    /// In the open block, which is the output's open piece.
     block_entries: usize,
+    /// The length of the name of the last key's family.
+    family_bytes: usize,
 }
 
 impl TableWriter {
@@ -55,128 +62,169 @@ impl TableWriter {
         let id = folder.new_id();
         Ok(TableWriter {
             id,
-            output: Output { file: File::create_new(folder.path_of(id))?, written: 0, unwritten: vec![], checksum: 0 },
-            compressor: (purpose == Purpose::Lasting).then(|| Compressor::new(ZSTD_LEVEL)).transpose()?,
+            output: Output::new(File::create_new(folder.path_of(id))?),
+            packer: Packer::new(purpose)?,
             next_sync: (purpose == Purpose::Checkpoint).then(Instant::now),
             contents: Contents::default(),
             index: Index::default(),
             hashes: Vec::new(),
-            block: Vec::new(),
             block_entries: 0,
+            family_bytes: 0,
         })
     }
 
+    pub fn entries(&self) -> u64 {
+        self.contents.summary.entries
+    }
+
+    pub fn entry_bytes(&self) -> u64 {
+        self.contents.summary.entry_bytes
+    }
+
     /// Keys must ascend.
+    #[inline]
     pub fn add(&mut self, entry: Entry) -> Result<(), Fault> {
-        let Contents { summary, fences, .. } = &mut self.contents;
-        if summary.entries == 0 {
-            summary.first_key = entry.key.to_vec();
+        let shared = shared_bytes(&self.contents.summary.last_key, entry.key);
+        if shared < self.family_bytes && self.hashes.len() >= LEAST_SECTION_ENTRIES {
+            self.close_section()?;
         }
-        if self.block.is_empty() {
-            let fence = &entry.key[..=shared_bytes(&summary.last_key, entry.key)];
-            if self.hashes.is_empty() {
-                fences.push(fence);
-            }
-            self.index.fences.push(fence);
-            summary.last_key.clear();
+        if shared < self.family_bytes || self.block_entries == 0 {
+            self.family_bytes = Family::of(entry.key).name.len();
         }
-        entry.append_to(&mut self.block, &summary.last_key);
+        if self.block_entries == 0 {
+            self.open_block(entry.key, shared);
+        }
+        entry.append_to(&mut self.output.unwritten, if self.block_entries == 0 { 0 } else { shared });
+        self.hashes.push(KeyHash::of(entry.key));
+        self.block_entries += 1;
+
+        let summary = &mut self.contents.summary;
         entry.key.clone_into(&mut summary.last_key);
         summary.entries += 1;
         summary.entry_bytes += entry.bytes() as u64;
         summary.deletions += u64::from(entry.value.is_none());
-        self.hashes.push(KeyHash::of(entry.key));
-        self.block_entries += 1;
-        if self.block.len() >= BLOCK_BYTES
-            || self.block_entries == BLOCK_ENTRIES
-            || (self.block_entries == TINY_BLOCK_ENTRIES && self.block.len() < TINY_BLOCK_BYTES)
-        {
+
+        let bytes = self.output.open_piece().len();
+        let is_tiny = self.block_entries == TINY_BLOCK_ENTRIES && bytes < TINY_BLOCK_BYTES;
+        if bytes >= BLOCK_BYTES || self.block_entries == BLOCK_ENTRIES || is_tiny {
             self.close_block()?;
-        }
-        if self.index.offsets.len() == SECTION_BLOCKS {
-            self.close_section()?;
+            if self.index.blocks() == SECTION_BLOCKS {
+                self.close_section()?;
+            }
         }
         Ok(())
     }
 
-    fn close_block(&mut self) -> Result<(), Fault> {
-        let compressor = self.compressor.as_mut().filter(|_| self.block.len() >= TINY_BLOCK_BYTES);
-        let frame = compressor.map(|compressor| compressor.compress(&self.block)).transpose()?;
-        self.index.offsets.push(self.output.length());
-        match frame.filter(|frame| frame.len() < self.block.len()) {
-            Some(frame) => self.output.add_piece(&[&frame, &[ZSTD]]),
-            None => self.output.add_piece(&[&self.block, &[PLAIN]]),
+    /// Its first key has `shared` bytes in common with the key before.
+    fn open_block(&mut self, key: &[u8], shared: usize) {
+        let Contents { summary, fences, .. } = &mut self.contents;
+        if summary.entries == 0 {
+            summary.first_key = key.to_vec();
         }
-        self.block.clear();
+        if self.hashes.is_empty() {
+            fences.push(&key[..=shared]);
+        }
+        self.index.fences.push(&key[..=shared]);
+        self.index.offsets.push(self.output.closed_length());
+    }
+
+    fn close_block(&mut self) -> Result<(), Fault> {
+        let entries = self.output.open_piece();
+        let packed = if entries.len() < TINY_BLOCK_BYTES { None } else { self.packer.pack(entries)? };
+        packed.inspect(|(packed, _)| self.output.replace_open_piece(packed));
+        self.output.close_piece(&[packed.map_or(PLAIN, |(_, kind)| kind)]);
         self.block_entries = 0;
         Ok(())
     }
 
+    #[cold]
     fn close_section(&mut self) -> Result<(), Fault> {
-        let (start, filter) = (self.output.length(), filter::build(&self.hashes));
+        if self.block_entries > 0 {
+            self.close_block()?;
+        }
+        let (start, filter) = (self.output.closed_length(), filter::build(&self.hashes));
         self.hashes.clear();
         self.index.offsets.push(start);
-        self.output.add_piece(&[&postcard::to_stdvec(&take(&mut self.index))?]);
-        self.contents.sections.push(Section { index: start..self.output.length(), filter_lines: filter.len() });
-        filter.chunks(PAGE_LINES).for_each(|page| self.output.add_piece(&[page.as_flattened()]));
+        self.output.close_piece(&postcard::to_stdvec(&take(&mut self.index))?);
+        self.contents.sections.push(Section { index: start..self.output.closed_length(), filter_lines: filter.len() });
+        filter.chunks(PAGE_LINES).for_each(|page| self.output.close_piece(page.as_flattened()));
         Ok(())
     }
 
+    #[inline]
     pub fn write_if_due(&mut self) -> Result<(), Fault> {
-        if self.output.unwritten.len() >= STEP_BYTES {
-            self.output.write()?;
-            let began = Instant::now();
-            if self.next_sync.is_none_or(|next| began >= next) {
-                self.output.sync()?;
-                self.next_sync = self.next_sync.map(|_| Instant::now() + began.elapsed());
-            }
+        if self.output.closed >= STEP_BYTES { self.write_step() } else { Ok(()) }
+    }
+
+    fn write_step(&mut self) -> Result<(), Fault> {
+        self.output.write()?;
+        let began = Instant::now();
+        if self.next_sync.is_none_or(|next| began >= next) {
+            self.output.sync()?;
+            self.next_sync = self.next_sync.map(|_| Instant::now() + began.elapsed());
         }
         Ok(())
     }
 
     /// Syncs the file, but not its folder. The table must have an entry.
     pub fn finish(mut self, folder: &TableFolder) -> Result<Table, Fault> {
-        if !self.block.is_empty() {
-            self.close_block()?;
-        }
         if !self.hashes.is_empty() {
             self.close_section()?;
         }
         let (output, contents) = (&mut self.output, self.contents);
-        let start = output.length();
-        output.add_piece(&[&postcard::to_stdvec(&Contents { checksum: output.checksum, ..contents })?]);
-        output.unwritten.extend(((output.length() - start) as u32).to_le_bytes().into_iter().chain(MAGIC));
+        let start = output.closed_length();
+        output.close_piece(&postcard::to_stdvec(&Contents { checksum: output.checksum, ..contents })?);
+        output.unwritten.extend(((output.closed_length() - start) as u32).to_le_bytes().into_iter().chain(MAGIC));
+        output.closed = output.unwritten.len();
         output.write()?;
         output.sync()?;
         Table::open(folder, TableName { id: self.id, fingerprint: Tail::read(&output.file)?.fingerprint() })
     }
 }
 
+/// A file that is written as checksummed pieces.
 struct Output {
     file: File,
     written: u64,
     unwritten: Vec<u8>,
+    /// Where the open piece begins in `unwritten`.
+    closed: usize,
     /// Of all the pieces so far.
     checksum: u64,
 }
 
 impl Output {
-    fn length(&self) -> u64 {
-        self.written + self.unwritten.len() as u64
+    fn new(file: File) -> Output {
+        Output { file, written: 0, unwritten: vec![], closed: 0, checksum: 0 }
     }
 
-    fn add_piece(&mut self, parts: &[&[u8]]) {
-        let (offset, start) = (self.length(), self.unwritten.len());
-        parts.iter().for_each(|part| self.unwritten.extend_from_slice(part));
-        let checksum = checksum(&self.unwritten[start..], offset);
+    fn closed_length(&self) -> u64 {
+        self.written + self.closed as u64
+    }
+
+    #[inline]
+    fn open_piece(&self) -> &[u8] {
+        &self.unwritten[self.closed..]
+    }
+
+    fn replace_open_piece(&mut self, content: &[u8]) {
+        self.unwritten.truncate(self.closed);
+        self.unwritten.extend_from_slice(content);
+    }
+
+    fn close_piece(&mut self, last_bytes: &[u8]) {
+        self.unwritten.extend_from_slice(last_bytes);
+        let checksum = checksum(self.open_piece(), self.closed_length());
         self.unwritten.extend(checksum.to_le_bytes());
         self.checksum ^= checksum;
+        self.closed = self.unwritten.len();
     }
 
+    /// Writes the closed pieces.
     fn write(&mut self) -> Result<(), Fault> {
-        self.file.write_all(&self.unwritten).map_err(Fault::Disk)?;
-        self.written = self.length();
-        self.unwritten.clear();
+        self.file.write_all(&self.unwritten[..self.closed]).map_err(Fault::Disk)?;
+        self.written = self.closed_length();
+        self.unwritten.drain(..take(&mut self.closed));
         Ok(())
     }
 

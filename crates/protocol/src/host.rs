@@ -125,8 +125,8 @@ pub enum StoreChange {
     BeginInstall,
     /// Adds rows to the staging area. Keys ascend within a call and from call to call.
     InstallRows(Vec<Row>),
-    /// Changes staged rows, at keys up to the last that was added.
-    AmendInstall(ChangedRows),
+    /// Adds the next pieces of another replica's [`ShardCopy`] to the staging area, which then takes no rows.
+    InstallPieces(Vec<Bytes>),
     /// Replaces the shard's rows with the staged ones, and its head with this.
     FinishInstall { head: Bytes },
     /// Keeps the rows and the head as they are now, with the log that follows them, where no read or restart finds them.
@@ -167,6 +167,11 @@ pub trait Store {
     /// One consistent view of a shard, unaffected by later changes: its head, and its rows from `first` upward.
     fn view(&self, shard: ShardId, first: &[u8]) -> Result<StoreView, StoreError>;
 
+    /// Begins a copy of the shard as it was last saved. `None` if it never was.
+    fn begin_copy(&self, _: ShardId) -> Result<Option<Box<dyn ShardCopy>>, StoreError> {
+        Ok(None)
+    }
+
     /// Room for a copy of the shard to be staged, until the result is dropped. `None` if the copy must wait.
     fn claim_room_for_copy(&self, _: ShardId) -> Option<Box<dyn Send>> {
         Some(Box::new(()))
@@ -181,6 +186,20 @@ pub trait Store {
     fn is_unchecked(&self, _: ShardId) -> bool {
         false
     }
+}
+
+/// A shard's saved state, as pieces from which another replica's store makes the same. Only the store knows what is in them.
+pub trait ShardCopy {
+    /// `None` once the pieces so far add up to the rows that go with the [`head`](Self::head).
+    fn next_piece(&mut self) -> Result<Option<Bytes>, StoreError>;
+
+    /// Adds the checkpoints that have been saved since the copy began or last moved on.
+    fn move_on(&mut self) -> Result<(), StoreError>;
+
+    fn head(&self) -> Bytes;
+
+    /// About how large the pieces are that are still to come.
+    fn unsent_bytes(&self) -> u64;
 }
 
 pub struct StoreView {

@@ -98,6 +98,12 @@ mod tuning {
         rustix::fs::fcntl_setfl(file, flags).is_ok()
     }
 
+    /// Has the system bring these bytes into its cache, and does not wait for them.
+    pub fn read_ahead(file: &File, extent: std::ops::Range<u64>) {
+        let length = std::num::NonZeroU64::new(extent.end - extent.start);
+        let _ = rustix::fs::fadvise(file, extent.start, length, rustix::fs::Advice::WillNeed);
+    }
+
     /// Makes the next read come from the device.
     pub fn forget_cached_pages(file: &File) {
         let _ = rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed);
@@ -119,6 +125,8 @@ mod tuning {
     pub fn bypass_page_cache(_file: &File, _never_blocks: bool) -> bool {
         false
     }
+
+    pub fn read_ahead(_file: &File, _extent: std::ops::Range<u64>) {}
 
     pub fn forget_cached_pages(_file: &File) {}
 }

@@ -129,7 +129,7 @@ pub struct Chunk {
     pub contents: Contents,
 }
 
-/// Part of a checkpoint, as a sequence of fields: each row's key and value, and at last the checkpoint's metadata.
+/// Part of a checkpoint, as a sequence of fields: the pieces of the store's copy, and at last the checkpoint's metadata.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Contents {
     pub(crate) fields: Vec<Bytes>,

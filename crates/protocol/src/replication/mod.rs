@@ -379,8 +379,8 @@ impl Replica {
     pub fn stored(&mut self, context: &mut Context) {
         self.is_preserving = false;
         match self.checkpoints.take_answer() {
-            Some(Stored::Checkpoint { index, rows, .. }) => {
-                self.snapshot_sender.move_on(index, &rows, context);
+            Some(Stored::Checkpoint { .. }) => {
+                self.snapshot_sender.move_on(context);
                 let saved = self.state_machine(context).rows.thaw();
                 context.dispose(saved);
             }

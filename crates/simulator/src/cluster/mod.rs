@@ -21,6 +21,7 @@ mod network;
 mod outputs;
 mod outside;
 mod roster;
+mod shard_copy;
 mod store;
 mod throttle;
 mod work;

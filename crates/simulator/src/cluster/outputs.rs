@@ -46,7 +46,7 @@ impl Occasion {
         Some(match output {
             Output::Flush { .. } => Occasion::Flush,
             Output::Store { change: StoreChange::Checkpoint { .. }, .. } => Occasion::Checkpoint,
-            Output::Store { change: StoreChange::InstallRows(_) | StoreChange::FinishInstall { .. }, .. } => {
+            Output::Store { change: StoreChange::InstallPieces(_) | StoreChange::FinishInstall { .. }, .. } => {
                 Occasion::SnapshotInstall
             }
             Output::TrimLog { .. } => Occasion::Trim,

@@ -8,8 +8,9 @@ use std::{
 };
 
 use bytes::Bytes;
-use tidewater_protocol::{ChangedRows, ShardId, Store, StoreChange, StoreError, StoreView};
+use tidewater_protocol::{ChangedRows, ShardCopy, ShardId, Store, StoreChange, StoreError, StoreView};
 
+use super::shard_copy::{Feeds, row_in};
 use crate::Dice;
 
 /// As in the real store, deleted rows stay in view for a while.
@@ -35,6 +36,7 @@ struct ShardStore {
     saved: Contents,
     staged: Rows,
     waiting: VecDeque<StoreChange>,
+    feeds: Feeds,
 }
 
 /// A handle: the node reads through one clone while the simulator writes through another.
@@ -85,6 +87,7 @@ impl MemoryStore {
         match store.waiting.pop_front().expect("a change was enqueued") {
             StoreChange::Checkpoint { rows: changed, head } => {
                 change(Rc::make_mut(&mut store.visible.rows), &changed);
+                store.feeds.tell(&changed, &head);
                 (store.visible.head, store.visible.log) = (Some(head), None);
             }
             StoreChange::SetAside { log, .. } => {
@@ -97,9 +100,10 @@ impl MemoryStore {
                     store.staged.insert(key, Some(value));
                 }
             }
-            StoreChange::AmendInstall(changed) => change(&mut store.staged, &changed),
+            StoreChange::InstallPieces(pieces) => store.staged.extend(pieces.iter().map(|piece| row_in(piece))),
             StoreChange::FinishInstall { head } => {
                 let rows = Rc::new(std::mem::take(&mut store.staged));
+                store.feeds = Feeds::default();
                 store.visible = Contents { head: Some(head), rows, ..Contents::default() };
             }
         }
@@ -216,6 +220,14 @@ impl Store for MemoryStore {
             Some(Ok((key.clone(), value.clone())))
         });
         Ok(StoreView { head, entries: Box::new(entries) })
+    }
+
+    fn begin_copy(&self, shard: ShardId) -> Result<Option<Box<dyn ShardCopy>>, StoreError> {
+        self.check_health(shard)?;
+        let (mut shards, store) = (self.shards.borrow_mut(), self.clone());
+        let Some(ShardStore { visible, feeds, .. }) = shards.get_mut(&shard) else { return Ok(None) };
+        let check_health = Box::new(move || store.check_health(shard));
+        Ok(visible.head.clone().map(|head| feeds.begin_copy(&visible.rows, head, check_health)))
     }
 
     /// As if the reading after a start were quick, but never got to any damage.

@@ -7,6 +7,7 @@ mod block;
 mod cleaner;
 mod copies;
 mod deletions;
+mod export;
 mod fetchers;
 mod inspection;
 mod jobs;

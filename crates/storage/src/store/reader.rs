@@ -8,9 +8,9 @@ use std::{
 use arc_swap::ArcSwap;
 use bytes::Bytes;
 use rustc_hash::{FxHashMap, FxHashSet};
-use tidewater_protocol::{Input, ShardId, Store, StoreError, StoreView};
+use tidewater_protocol::{Input, ShardCopy, ShardId, Store, StoreError, StoreView};
 
-use super::{copies::Copies, snapshot::Snapshot, table::Probe};
+use super::{copies::Copies, export::Export, snapshot::Snapshot, table::Probe};
 use crate::{
     Wake,
     error::{DiskError, Fault},
@@ -75,6 +75,11 @@ impl Store for Reader {
         Ok(StoreView { head: snapshot.head.clone(), entries })
     }
 
+    fn begin_copy(&self, shard: ShardId) -> Result<Option<Box<dyn ShardCopy>>, StoreError> {
+        let export = self.published.load().get(&shard).and_then(|snapshot| Export::of(snapshot));
+        Ok(export.map(|export| Box::new(OutgoingCopy { shard, export, reader: self.clone() }) as _))
+    }
+
     fn claim_room_for_copy(&self, shard: ShardId) -> Option<Box<dyn Send>> {
         self.copies.claim(shard, self.published.load().get(&shard).map_or(0, |snapshot| snapshot.bytes()))
     }
@@ -85,5 +90,30 @@ impl Store for Reader {
 
     fn is_unchecked(&self, shard: ShardId) -> bool {
         self.unchecked.load().contains(&shard)
+    }
+}
+
+struct OutgoingCopy {
+    shard: ShardId,
+    export: Export,
+    reader: Reader,
+}
+
+impl ShardCopy for OutgoingCopy {
+    fn next_piece(&mut self) -> Result<Option<Bytes>, StoreError> {
+        self.export.next_piece().map_err(|fault| self.reader.report(self.shard, fault))
+    }
+
+    fn move_on(&mut self) -> Result<(), StoreError> {
+        self.export.move_on();
+        Ok(())
+    }
+
+    fn head(&self) -> Bytes {
+        self.export.head.clone()
+    }
+
+    fn unsent_bytes(&self) -> u64 {
+        self.export.unsent_bytes
     }
 }

@@ -28,12 +28,12 @@ pub struct Run {
 }
 
 impl Run {
-    fn new(tables: Vec<Table>) -> Run {
-        Run { entries: tables.iter().map(|table| table.summary.entries).sum(), tables, is_checkpoint: false }
+    pub fn new(tables: Vec<Table>, is_checkpoint: bool) -> Run {
+        Run { entries: tables.iter().map(|table| table.summary.entries).sum(), tables, is_checkpoint }
     }
 
     pub fn open(folder: &TableFolder, names: &[TableName]) -> Result<Run, Fault> {
-        Ok(Run::new(names.iter().map(|name| Table::open(folder, *name)).try_collect()?))
+        Ok(Run::new(names.iter().map(|name| Table::open(folder, *name)).try_collect()?, false))
     }
 
     pub fn tables(&self) -> &[Table] {
@@ -172,7 +172,7 @@ impl RunWriter {
         if !self.tables.is_empty() {
             sync_folder(&self.folder.path)?;
         }
-        Ok(Run { is_checkpoint: self.purpose == Purpose::Checkpoint, ..Run::new(self.tables) })
+        Ok(Run::new(self.tables, self.purpose == Purpose::Checkpoint))
     }
 
     fn close_table(&mut self) -> Result<(), Fault> {

@@ -12,6 +12,7 @@ use tidewater_protocol::{ChangedRows, ShardId};
 
 use super::{
     deletions::Deletions,
+    export::NextCheckpoint,
     memory::TableMemory,
     merge::{self, Merge},
     run::{Run, RunWriter},
@@ -166,14 +167,18 @@ impl ShardStore {
         let mut writer = RunWriter::new(self.folder.clone(), Purpose::Checkpoint, deletions);
         sorted(rows).try_for_each(|entry| writer.write(entry))?;
         self.waste.note_change(rows.bytes() as u64 + writer.deletions.hidden_bytes);
-        runs.push(Arc::new(writer.finish()?));
-        self.commit(Some(head), runs, Vec::new())?;
+        let (run, told) = (Arc::new(writer.finish()?), self.snapshot.next_checkpoint.clone());
+        runs.push(run.clone());
+        let next = NextCheckpoint::default();
+        self.commit(Snapshot::new(Some(head.clone()), runs, next.clone()), Vec::new())?;
+        told.tell(run, head, next);
         self.forget_put_back()
     }
 
     pub fn install(&mut self, runs: Vec<Run>, head: Bytes) -> Result<(), Fault> {
         self.cancel_merges();
-        self.commit(Some(head), runs.into_iter().map(Arc::new).collect(), self.snapshot.runs.clone())?;
+        let runs = runs.into_iter().map(Arc::new).collect();
+        self.commit(Snapshot::new(Some(head), runs, NextCheckpoint::default()), self.snapshot.runs.clone())?;
         self.forget_put_back()
     }
 
@@ -188,7 +193,8 @@ impl ShardStore {
             return Ok(());
         };
         let replaced = runs.splice(inputs, [Arc::new(merged)]).collect();
-        let committed = self.commit(self.snapshot.head.clone(), runs, replaced);
+        let (head, next) = (self.snapshot.head.clone(), self.snapshot.next_checkpoint.clone());
+        let committed = self.commit(Snapshot::new(head, runs, next), replaced);
         let fewer = count - self.snapshot.runs.len();
         self.merges[place..].iter_mut().for_each(|it| it.inputs = it.inputs.start - fewer..it.inputs.end - fewer);
         committed
@@ -199,9 +205,8 @@ impl ShardStore {
         self.merges.drain(..).for_each(|merge| _ = merge.cancel());
     }
 
-    fn commit(&mut self, head: Option<Bytes>, mut runs: Vec<Arc<Run>>, replaced: Vec<Arc<Run>>) -> Result<(), Fault> {
-        runs.retain(|run| !run.is_empty());
-        let snapshot = Snapshot::new(head, runs);
+    fn commit(&mut self, mut snapshot: Snapshot, replaced: Vec<Arc<Run>>) -> Result<(), Fault> {
+        snapshot.runs.retain(|run| !run.is_empty());
         snapshot.save(self.folder.shard, &self.folder.path)?;
         self.snapshot = Arc::new(snapshot);
         replaced.iter().try_for_each(|run| run.remove_files())?;

@@ -8,6 +8,7 @@ use serde::Deserialize;
 use tidewater_protocol::{ShardId, StoredEntry};
 
 use super::{
+    export::NextCheckpoint,
     overlay::Overlay,
     run::{Run, newest_entry},
     screen::Screens,
@@ -22,6 +23,7 @@ pub struct Snapshot {
     pub head: Option<Bytes>,
     /// Oldest first. A newer run's entry hides an older one's.
     pub runs: Vec<Arc<Run>>,
+    pub next_checkpoint: NextCheckpoint,
     screens: Screens,
 }
 
@@ -34,8 +36,8 @@ struct Manifest {
 }
 
 impl Snapshot {
-    pub fn new(head: Option<Bytes>, runs: Vec<Arc<Run>>) -> Snapshot {
-        Snapshot { head, runs, screens: Screens::default() }
+    pub fn new(head: Option<Bytes>, runs: Vec<Arc<Run>>, next_checkpoint: NextCheckpoint) -> Snapshot {
+        Snapshot { head, runs, next_checkpoint, screens: Screens::default() }
     }
 
     pub fn bytes(&self) -> u64 {
@@ -57,7 +59,7 @@ impl Snapshot {
                 fs::remove_file(folder.path_of(id))?;
             }
         }
-        Ok(Snapshot::new(manifest.head, runs))
+        Ok(Snapshot::new(manifest.head, runs, NextCheckpoint::default()))
     }
 
     /// The one step that changes what a restart finds, so rows and head change together.

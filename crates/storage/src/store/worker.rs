@@ -148,12 +148,12 @@ impl Worker {
             _ if self.is_damaged && self.staging.is_none() => {}
             StoreChange::InstallRows(rows) => {
                 let mut staging = self.staging.take().expect(BEGUN);
-                staging.add(rows)?;
+                staging.add_rows(rows)?;
                 self.staging = Some(staging);
             }
-            StoreChange::AmendInstall(changed) => {
+            StoreChange::InstallPieces(pieces) => {
                 let mut staging = self.staging.take().expect(BEGUN);
-                staging.amend(&changed)?;
+                staging.add_pieces(pieces)?;
                 self.staging = Some(staging);
             }
             StoreChange::FinishInstall { head } => {

@@ -1,5 +1,6 @@
 //! Stories about a real data folder, told through the public interface.
 
+mod copies;
 mod cut_short;
 mod flushes;
 mod folder;

@@ -84,23 +84,6 @@ fn an_install_replaces_everything_at_once_and_an_earlier_view_does_not_notice() 
 }
 
 #[test]
-fn the_latest_amendment_to_an_install_wins_even_if_they_fill_several_runs() {
-    let folder = tempdir().unwrap();
-    let mut host = Host::start(folder.path());
-    let amend = |host: &mut Host, rows: &[(&str, Option<&str>)]| {
-        host.change(SHARD, StoreChange::AmendInstall(rows.iter().copied().collect()));
-    };
-    host.change(SHARD, StoreChange::BeginInstall);
-    ["b", "c", "d"].into_iter().for_each(|key| stage(&mut host, key));
-    amend(&mut host, &[("a", Some("added")), ("b", None), ("c", Some(&"large".repeat(7 << 20)))]);
-    stage(&mut host, "e");
-    amend(&mut host, &[("c", Some("changed")), ("e", None)]);
-    host.change(SHARD, StoreChange::FinishInstall { head: bytes("new") });
-    drop(host);
-    assert_eq!(describe(Host::start(folder.path()).view("")), "new: a=added c=changed d=staged");
-}
-
-#[test]
 fn a_restart_forgets_an_unfinished_install() {
     let folder = tempdir().unwrap();
     let mut host = Host::start(folder.path());

@@ -40,7 +40,6 @@ pub enum Stored {
     /// With how many bytes had been logged by then.
     Checkpoint {
         index: u64,
-        rows: Arc<ChangedRows>,
         logged: usize,
     },
     Staging,
@@ -147,7 +146,7 @@ impl Checkpoints {
         let committed = self.uncommitted.take_if(|(last, ..)| may_save(*last));
         if let Some((EntryId { index, .. }, rows, head)) = committed {
             (self.given, self.given_index) = (head.clone(), index);
-            let asked = Stored::Checkpoint { index, rows: rows.clone(), logged: consensus.log().appended_bytes() };
+            let asked = Stored::Checkpoint { index, logged: consensus.log().appended_bytes() };
             self.ask(asked, StoreChange::Checkpoint { rows, head }, context);
         }
     }

@@ -2,11 +2,7 @@
 
 use bytes::Bytes;
 
-use super::{
-    CHUNK_TIME, Checkpoints,
-    chunks::{Joiner, take_amendments},
-    has_stalled,
-};
+use super::{CHUNK_TIME, Checkpoints, chunks::Joiner, has_stalled};
 use crate::{
     Incarnation, Micros, NodeId, ShardId, StoreChange,
     context::Context,
@@ -130,7 +126,7 @@ impl SnapshotReceiver {
         }
     }
 
-    /// Stages the chunk's rows. After the last chunk, gives the checkpoint's metadata.
+    /// Stages the chunk's pieces. After the last chunk, gives the checkpoint's metadata.
     pub fn take_chunk(
         &mut self,
         from: NodeId,
@@ -148,17 +144,10 @@ impl SnapshotReceiver {
         pulling.last_took = pulling.first_asked.take().map_or(0, |asked| context.now - asked);
         pulling.patience = (2 * pulling.last_took).min(2 * CHUNK_TIME).max(context.settings.election_span());
         (pulling.next, pulling.asked, pulling.progressed) = (chunk.number + 1, None, context.now);
-        let (mut rows, head) = pulling.joiner.add(chunk.contents);
-        let Some(amendments) = take_amendments(&mut rows) else {
-            self.pulling = None;
-            return None;
-        };
-        if !rows.is_empty() {
+        let (pieces, head) = pulling.joiner.add(chunk.contents);
+        if !pieces.is_empty() {
             self.has_staged = true;
-            checkpoints.stage(StoreChange::InstallRows(rows), context);
-        }
-        if !amendments.is_empty() {
-            checkpoints.stage(StoreChange::AmendInstall(amendments), context);
+            checkpoints.stage(StoreChange::InstallPieces(pieces), context);
         }
         self.pulling.take_if(|_| head.is_some());
         self.pull_if_ready(checkpoints, context);

@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 
 use super::{CHUNK_TIME, chunks::Splitter, has_stalled};
 use crate::{
-    ChangedRows, Event, Incarnation, Micros, NodeId, ShardId,
+    Event, Incarnation, Micros, NodeId, ShardId,
     context::{Context, Share},
+    log::EntryId,
     message::{Chunk, ReplicaMessage},
     replication::consensus::Consensus,
     state_machine::Head,
@@ -20,6 +21,8 @@ struct Sending {
     splitter: Splitter,
     /// Of the checkpoint that the copy has moved on to.
     index: u64,
+    /// How large the copy was when it began.
+    first_bytes: u64,
     /// Given up with the last chunk.
     share: Option<Share>,
     /// Kept in case it is lost.
@@ -81,14 +84,14 @@ impl SnapshotSender {
     pub fn serve_pull(&mut self, from: NodeId, transfer: u64, number: u64, last_took: Micros, context: &mut Context) {
         let is_known = self.sending.get(&from).is_some_and(|it| it.last_chunk.transfer == transfer);
         if !is_known && number == 0 {
-            let view = context.store.view(self.shard, &[]);
-            let Some((last, _)) = view.head.as_ref().and_then(|head| Head::peek(head).ok()) else { return };
-            let mut splitter = Splitter::new(view);
+            let Some(copy) = context.store.begin_copy(self.shard) else { return };
+            let Ok((EntryId { index, .. }, _)) = Head::peek(&copy.head()) else { return };
+            let (first_bytes, mut splitter) = (copy.unsent_bytes(), Splitter::new(copy));
             let size = Share::least_of(context.settings.chunk_bytes);
             let Some(contents) = context.store.check(splitter.next(size)) else { return };
-            let last_chunk = Chunk { transfer, index: last.index, number, contents };
+            let last_chunk = Chunk { transfer, index, number, contents };
             let share = Some(context.transfers.join());
-            let sending = Sending { splitter, index: last.index, share, last_chunk, size, progressed: context.now };
+            let sending = Sending { splitter, index, first_bytes, share, last_chunk, size, progressed: context.now };
             self.sending.insert(from, sending);
         }
         let Some(sending) = self.sending.get_mut(&from).filter(|it| it.last_chunk.transfer == transfer) else {
@@ -107,20 +110,16 @@ impl SnapshotSender {
     }
 
     /// Moves the copies that are under way on to a checkpoint that has just been saved, so that the log can go.
-    pub fn move_on(&mut self, index: u64, changed: &ChangedRows, context: &mut Context) {
-        let most_unsent = context.settings.retained_log_bytes.max(64 * context.settings.chunk_bytes);
+    pub fn move_on(&mut self, context: &mut Context) {
+        let most_growth = context.settings.retained_log_bytes.max(64 * context.settings.chunk_bytes) as u64;
         self.sending.retain(|&to, sending| {
-            if !sending.splitter.has_more_rows() {
-                return true;
-            } else if sending.splitter.unsent_amendment_bytes() > most_unsent {
+            let Some(copy) = &mut sending.splitter.copy else { return true };
+            if copy.unsent_bytes() > sending.first_bytes + most_growth {
                 context.report(Event::SnapshotOutrun { shard: self.shard, to });
                 return false;
             }
-            let view = context.store.view(self.shard, &sending.splitter.next_key());
-            let is_of_it = view.head.as_ref().is_some_and(|head| Head::peek(head).is_ok_and(|it| it.0.index == index));
-            sending.splitter.move_on(changed, view);
-            sending.index = index;
-            is_of_it
+            let head = context.store.check(copy.move_on()).and_then(|()| Head::peek(&copy.head()).ok());
+            head.map(|(last, _)| sending.index = last.index).is_some()
         });
     }
 }

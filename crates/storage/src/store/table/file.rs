@@ -12,7 +12,7 @@ use super::{
     compression::unpack,
     format::{CHECKSUM_BYTES, Tail, checksum},
 };
-use crate::{error::Fault, reading::read_saved};
+use crate::{error::Fault, reading::read_saved, system::read_ahead};
 
 /// How far a read may go.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -50,6 +50,19 @@ impl TableFile {
         let mut piece = self.read(extent.clone(), source)?;
         piece.truncate(self.check(&piece, extent.start)?.len());
         Ok(piece)
+    }
+
+    /// The pieces between these offsets as they are stored, once each has passed its checksum.
+    pub fn read_pieces(&self, bounds: &[u64]) -> Result<Vec<u8>, Fault> {
+        let bytes = self.read(bounds[0]..bounds[bounds.len() - 1], Source::Disk)?;
+        for &[start, end] in bounds.array_windows() {
+            self.check(&bytes[(start - bounds[0]) as usize..(end - bounds[0]) as usize], start)?;
+        }
+        Ok(bytes)
+    }
+
+    pub fn read_ahead(&self, extent: Range<u64>) {
+        read_ahead(&self.file, extent);
     }
 
     /// The piece that was read at this offset, without its checksum.

@@ -13,7 +13,7 @@ use std::{fs::File, io, ops::Range, os::unix::fs::FileExt};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-pub const MAGIC: [u8; 8] = *b"tidetab1";
+const MAGIC: [u8; 8] = *b"tidetab1";
 pub const CHECKSUM_BYTES: usize = 8;
 
 const TAIL_BYTES: u64 = 4096;
@@ -103,6 +103,14 @@ impl Fences {
 /// The offset counts too, so that a sound piece in the wrong place is damage.
 pub fn checksum(content: &[u8], offset: u64) -> u64 {
     xxh3_64_with_seed(content, offset)
+}
+
+/// What follows contents of this length.
+pub fn trailer(contents: u64) -> [u8; 12] {
+    let mut trailer = [0; 12];
+    trailer[..4].copy_from_slice(&(contents as u32).to_le_bytes());
+    trailer[4..].copy_from_slice(&MAGIC);
+    trailer
 }
 
 /// A file's length and last bytes.

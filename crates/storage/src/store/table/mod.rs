@@ -7,6 +7,7 @@ mod filter;
 mod format;
 mod format_13;
 mod reader;
+mod receiver;
 mod writer;
 
 use std::{
@@ -30,6 +31,7 @@ use self::{
 pub use self::{
     filter::Line,
     reader::{FilterSlot, flatten},
+    receiver::TableReceiver,
     writer::{Purpose, STEP_BYTES, TableWriter},
 };
 use super::{
@@ -100,7 +102,7 @@ impl TableFolder {
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct TableName {
     pub id: u64,
-    fingerprint: u64,
+    pub fingerprint: u64,
 }
 
 pub struct Table {
@@ -166,6 +168,12 @@ impl Table {
             Format::Current(reader) => reader.clone().all_blocks(),
             Format::Old(table) => table.all_blocks(),
         }
+    }
+
+    /// The whole file in stretches of about so many bytes, which have passed their checksums. `None` for format 13.
+    pub fn checked_bytes(&self, stretch: usize) -> Option<Blocks> {
+        let Format::Current(reader) = &self.format else { return None };
+        Some(reader.clone().checked_bytes(self.bytes, stretch as u64))
     }
 
     /// Looks for damage in all of the file, for as long as that `is_wanted`.

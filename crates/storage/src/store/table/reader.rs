@@ -2,6 +2,7 @@
 
 use std::{
     borrow::Cow,
+    iter,
     sync::{Arc, OnceLock},
 };
 
@@ -11,7 +12,7 @@ use super::{
     Probe,
     file::{Source, TableFile},
     filter::{LINE_BYTES, Line, PAGE_LINES},
-    format::{CHECKSUM_BYTES, Fences, Index, Section},
+    format::{CHECKSUM_BYTES, Fences, Index, Section, trailer},
 };
 use crate::{
     error::Fault,
@@ -125,6 +126,35 @@ impl TableReader {
         })))
     }
 
+    /// Takes the file's `length`.
+    pub fn checked_bytes(self: Arc<Self>, length: u64, stretch: u64) -> Blocks {
+        let reader = self.clone();
+        let sections = flatten((0..self.sections.len()).map(move |section| {
+            let (reader, bounds) = (reader.clone(), reader.bounds_of_pieces(section, length)?);
+            let mut first = 0;
+            Ok(iter::from_fn(move || {
+                let count = bounds[first + 1..].partition_point(|&end| end - bounds[first] <= stretch).max(1);
+                let bounds = bounds.get(first..=first + count)?;
+                first += count;
+                Some(reader.file.read_pieces(bounds))
+            }))
+        }));
+        Box::new(sections.chain(iter::once_with(move || {
+            let start = self.sections.last().map_or(0, |last| end_of(&last.stored));
+            let end = length - trailer(0).len() as u64;
+            Ok([self.file.read_pieces(&[start, end])?, trailer(end - start).into()].concat())
+        })))
+    }
+
+    /// Where each piece of a section begins, and then where the last ends. Has the system read the next section meanwhile.
+    fn bounds_of_pieces(&self, section: usize, length: u64) -> Result<Vec<u64>, Fault> {
+        let (stored, next) = (&self.sections[section].stored, self.sections.get(section + 1));
+        self.file.read_ahead(end_of(stored)..next.map_or(length, |next| end_of(&next.stored)));
+        let pages = (stored.index.end..end_of(stored)).step_by(PAGE_BYTES);
+        let blocks = read_index(&self.file, stored, Source::Disk)?.offsets;
+        Ok(blocks.into_iter().chain(pages).chain([end_of(stored)]).collect())
+    }
+
     /// Checks every piece against its checksum, for as long as that `is_wanted`.
     pub fn verify(&self, is_wanted: impl Fn() -> bool) -> Result<(), Fault> {
         for OpenSection { stored, .. } in self.sections.iter().take_while(|_| is_wanted()) {
@@ -144,6 +174,10 @@ impl TableReader {
         let block = index.offsets.partition_point(|&offset| offset <= byte) - 1;
         pick_key(read_block(&self.file, &index, block, Source::Disk)?, random)
     }
+}
+
+fn end_of(Section { index, filter_lines }: &Section) -> u64 {
+    index.end + (filter_lines * LINE_BYTES + filter_lines.div_ceil(PAGE_LINES) * CHECKSUM_BYTES) as u64
 }
 
 fn read_index(file: &TableFile, section: &Section, source: Source) -> Result<Index, Fault> {

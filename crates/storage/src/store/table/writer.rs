@@ -10,7 +10,7 @@ use super::{
     Table, TableFolder, TableName,
     compression::{PLAIN, Packer},
     filter::{self, KeyHash, PAGE_LINES},
-    format::{Contents, Index, MAGIC, Section, Tail, checksum},
+    format::{Contents, Index, Section, Tail, checksum, trailer},
 };
 use crate::{
     error::Fault,
@@ -174,7 +174,7 @@ impl TableWriter {
         let (output, contents) = (&mut self.output, self.contents);
         let start = output.closed_length();
         output.close_piece(&postcard::to_stdvec(&Contents { checksum: output.checksum, ..contents })?);
-        output.unwritten.extend(((output.closed_length() - start) as u32).to_le_bytes().into_iter().chain(MAGIC));
+        output.unwritten.extend(trailer(output.closed_length() - start));
         output.closed = output.unwritten.len();
         output.write()?;
         output.sync()?;

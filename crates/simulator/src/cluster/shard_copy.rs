@@ -1,0 +1,76 @@
+//! A copy of a shard in the simulated store. Each piece is one row, where the real store's is part of a file.
+
+use std::{
+    cell::RefCell,
+    collections::{BTreeMap, VecDeque},
+    rc::{Rc, Weak},
+};
+
+use bytes::Bytes;
+use tidewater_protocol::{ChangedRows, ShardCopy, StoreError, codec};
+
+/// The checkpoints that a copy has yet to move on to, each as its pieces and its head.
+type Feed = RefCell<Vec<(Vec<Bytes>, Bytes)>>;
+
+/// Those of one shard's copies.
+#[derive(Clone, Default)]
+pub(super) struct Feeds(Vec<Weak<Feed>>);
+
+impl Feeds {
+    pub fn tell(&mut self, changed: &ChangedRows, head: &Bytes) {
+        self.0.retain(|feed| feed.strong_count() > 0);
+        for feed in self.0.iter().filter_map(Weak::upgrade) {
+            let mut newest = BTreeMap::new();
+            newest.extend(changed.iter());
+            let copy = Bytes::copy_from_slice;
+            let pieces = newest.into_iter().map(|(key, value)| codec::encode(&(copy(key), value.map(copy))));
+            feed.borrow_mut().push((pieces.collect(), head.clone()));
+        }
+    }
+
+    pub fn begin_copy(
+        &mut self,
+        rows: &BTreeMap<Bytes, Option<Bytes>>,
+        head: Bytes,
+        check_health: Box<dyn Fn() -> Result<(), StoreError>>,
+    ) -> Box<dyn ShardCopy> {
+        let feed = Rc::default();
+        self.0.push(Rc::downgrade(&feed));
+        let pieces = rows.iter().filter(|(_, value)| value.is_some()).map(|row| codec::encode(&row)).collect();
+        Box::new(MemoryCopy { pieces, head, feed, check_health })
+    }
+}
+
+pub(super) fn row_in(piece: &[u8]) -> (Bytes, Option<Bytes>) {
+    codec::decode(piece).expect("a piece arrives as it was sent")
+}
+
+struct MemoryCopy {
+    pieces: VecDeque<Bytes>,
+    head: Bytes,
+    feed: Rc<Feed>,
+    check_health: Box<dyn Fn() -> Result<(), StoreError>>,
+}
+
+impl ShardCopy for MemoryCopy {
+    fn next_piece(&mut self) -> Result<Option<Bytes>, StoreError> {
+        Ok(self.pieces.pop_front())
+    }
+
+    fn move_on(&mut self) -> Result<(), StoreError> {
+        (self.check_health)()?;
+        for (pieces, head) in self.feed.take() {
+            self.pieces.extend(pieces);
+            self.head = head;
+        }
+        Ok(())
+    }
+
+    fn head(&self) -> Bytes {
+        self.head.clone()
+    }
+
+    fn unsent_bytes(&self) -> u64 {
+        self.pieces.iter().map(|piece| piece.len() as u64).sum()
+    }
+}

@@ -6,6 +6,8 @@
 mod block;
 mod cleaner;
 mod copies;
+mod deletions;
+mod export;
 mod fetchers;
 mod inspection;
 mod jobs;
@@ -14,6 +16,7 @@ mod merge;
 mod overlay;
 mod reader;
 mod run;
+mod screen;
 mod shard;
 mod snapshot;
 mod sort;

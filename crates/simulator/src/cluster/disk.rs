@@ -7,7 +7,7 @@ use tidewater_protocol::{
 };
 use tidewater_storage::log::{Geometry, Log, LogFiles, LogWrite, MemoryFiles, write_and_sync};
 
-use super::{BootId, Cluster, Due, store::MemoryStore};
+use super::{BootId, Cluster, Due, shard_copy::is_amendment, store::MemoryStore};
 use crate::{Dice, DiskKind, Observation};
 
 const SOUND: &str = "files in memory do not fail";
@@ -159,7 +159,7 @@ impl Cluster {
     pub(super) fn begin_store_change(&mut self, boot_id: BootId, shard: ShardId, change: StoreChange) {
         if matches!(change, StoreChange::Checkpoint { .. }) {
             self.coverage.mark("checkpoint");
-        } else if matches!(change, StoreChange::AmendInstall(_)) {
+        } else if matches!(&change, StoreChange::InstallPieces(pieces) if pieces.iter().any(|it| is_amendment(it))) {
             self.coverage.mark("snapshot amended");
         }
         let usual = self.dice.within(2..=self.conditions.store_time);

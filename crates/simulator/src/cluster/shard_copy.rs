@@ -23,7 +23,7 @@ impl Feeds {
             let mut newest = BTreeMap::new();
             newest.extend(changed.iter());
             let copy = Bytes::copy_from_slice;
-            let pieces = newest.into_iter().map(|(key, value)| codec::encode(&(copy(key), value.map(copy))));
+            let pieces = newest.into_iter().map(|(key, value)| codec::encode(&(true, copy(key), value.map(copy))));
             feed.borrow_mut().push((pieces.collect(), head.clone()));
         }
     }
@@ -36,13 +36,18 @@ impl Feeds {
     ) -> Box<dyn ShardCopy> {
         let feed = Rc::default();
         self.0.push(Rc::downgrade(&feed));
-        let pieces = rows.iter().filter(|(_, value)| value.is_some()).map(|row| codec::encode(&row)).collect();
-        Box::new(MemoryCopy { pieces, head, feed, check_health })
+        let pieces = rows.iter().filter(|(_, value)| value.is_some()).map(|row| codec::encode(&(false, row)));
+        Box::new(MemoryCopy { pieces: pieces.collect(), head, feed, check_health })
     }
 }
 
 pub(super) fn row_in(piece: &[u8]) -> (Bytes, Option<Bytes>) {
-    codec::decode(piece).expect("a piece arrives as it was sent")
+    codec::decode(&piece[1..]).expect("a piece arrives as it was sent")
+}
+
+/// Whether the piece is of a checkpoint that was saved after its copy began.
+pub(super) fn is_amendment(piece: &[u8]) -> bool {
+    piece[0] != 0
 }
 
 struct MemoryCopy {

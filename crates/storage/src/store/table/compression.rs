@@ -54,7 +54,7 @@ impl Packer {
                 let most = size_of::<u32>() + lz4_flex::block::get_maximum_output_size(entries.len());
                 let (header, rest) = room_in(&mut self.packed, most).split_at_mut(size_of::<u32>());
                 header.copy_from_slice(&(entries.len() as u32).to_le_bytes());
-                (header.len() + lz4_flex::compress_into(entries, rest).map_err(io::Error::other)?, LZ4)
+                (header.len() + lz4_flex::block::compress_into(entries, rest).map_err(io::Error::other)?, LZ4)
             }
             Method::Zstd(compressor) => {
                 let room = room_in(&mut self.packed, compress_bound(entries.len()));
@@ -74,7 +74,7 @@ fn room_in(buffer: &mut Vec<u8>, bytes: usize) -> &mut [u8] {
 pub fn unpack(mut block: Vec<u8>) -> Option<Vec<u8>> {
     match block.pop()? {
         PLAIN => Some(block),
-        LZ4 => lz4_flex::decompress_size_prepended(&block).ok(),
+        LZ4 => lz4_flex::block::decompress_size_prepended(&block).ok(),
         ZSTD => {
             let length = get_frame_content_size(&block).ok()??;
             DECOMPRESSOR.with_borrow_mut(|decompressor| decompressor.decompress(&block, length as usize)).ok()

@@ -53,6 +53,23 @@ impl RowIndex {
         self.indexed_rows = rows.rows();
     }
 
+    /// Changes the key's row where it lies if the new value is as long, and otherwise adds a row.
+    #[inline]
+    pub fn write(&mut self, rows: &mut Packed, key: &[u8], hash: KeyHash, value: Option<&[&[u8]]>) -> Offset {
+        self.catch_up(rows);
+        let is_it = |&(other, at): &(KeyHash, Offset)| other == hash && rows.row_at(at).0 == key;
+        let entry = self.newest.entry(hash.widened(), is_it, |(hash, _)| hash.widened());
+        if let Entry::Occupied(held) = &entry
+            && rows.overwrite(held.get().1, value)
+        {
+            return held.get().1;
+        }
+        let offset = rows.push(key, value);
+        entry.insert((hash, offset));
+        (self.next, self.indexed_rows) = (rows.end(), rows.rows());
+        offset
+    }
+
     /// The key's newest row among those that have been taken in.
     #[inline]
     pub fn find(&self, rows: &Packed, key: &[u8], hash: KeyHash) -> Option<Offset> {

@@ -1,7 +1,7 @@
 //! The rows that have changed since a checkpoint: the memtable of the store's log-structured merge tree.
 //!
 //! Every row passes through one of these on three replicas, and few are read before they reach a file. So a write only
-//! appends the row to the buffer of its [`Family`]. An [`Indexes`] is built for the families that are read, when they are.
+//! appends the row to the buffer of its [`Family`]. Only a family that is read gets an index, from then on.
 
 mod family;
 mod index;
@@ -14,11 +14,13 @@ use hashbrown::HashTable;
 pub use self::{family::Family, packed::ChangedRow};
 pub(crate) use self::{
     index::{KeyHash, RowIndex},
-    packed::{Offset, Packed},
+    packed::{Offset, Packed, length_of},
 };
 
 /// Any further families share the buffer of the keys that have none.
 const MOST_FAMILIES: usize = 1_024;
+/// Indexing a row this large costs little beside copying it, and an overwrite may then take its place.
+const LARGE_VALUE_BYTES: usize = 2 << 10;
 
 /// A value of `None` deletes its row. Keys are never empty, and at most a few KiB. A key may be there several times.
 #[derive(Clone, Debug, Default)]
@@ -58,16 +60,20 @@ impl ChangedRows {
     }
 
     pub fn insert(&mut self, key: &[u8], value: Option<&[u8]>) {
-        self.append(Family::of(key), key, value.as_ref().map(std::slice::from_ref));
+        let value = value.as_ref().map(std::slice::from_ref);
+        self.change_buffer(Family::of(key), value.is_none(), |_, rows| rows.push(key, value));
     }
 
-    /// The value is its parts, joined.
+    /// The change is also given the buffer's number.
     #[inline]
-    pub(crate) fn append(&mut self, family: Family, key: &[u8], value: Option<&[&[u8]]>) {
+    fn change_buffer(&mut self, family: Family, is_deletion: bool, change: impl FnOnce(usize, &mut Packed) -> Offset) {
         let number = self.number_of(family).unwrap_or_else(|| self.add_buffer(family));
-        self.bytes += self.buffers[number].rows.push(key, value);
-        self.rows += 1;
-        self.deletions += usize::from(value.is_none());
+        let buffer = &mut self.buffers[number].rows;
+        let (rows, bytes) = (buffer.rows(), buffer.bytes());
+        change(number, buffer);
+        self.rows += buffer.rows() - rows;
+        self.bytes += buffer.bytes() - bytes;
+        self.deletions += usize::from(is_deletion);
     }
 
     /// The only buffer that may have the family's rows.
@@ -124,20 +130,38 @@ impl<Key: AsRef<[u8]>, Value: AsRef<[u8]>> FromIterator<(Key, Option<Value>)> fo
 
 /// Finds keys in one [`ChangedRows`]. It is apart from them, so that it can grow while a checkpoint's thread reads the rows.
 #[derive(Default)]
-pub(crate) struct Indexes(RefCell<Vec<RowIndex>>);
+pub(crate) struct Indexes(RefCell<Vec<Option<RowIndex>>>);
 
 impl Indexes {
     /// The key's newest change. It must be given the same rows each time, though they may have grown.
     #[inline]
     pub fn find<'a>(&self, rows: &'a ChangedRows, family: Family, key: &[u8], hash: KeyHash) -> Option<ChangedRow<'a>> {
         let (number, mut indexes) = (rows.number_of(family)?, self.0.borrow_mut());
-        if indexes.len() <= number {
-            indexes.resize_with(number + 1, RowIndex::default);
-        }
-        let (index, rows) = (&mut indexes[number], &rows.buffers[number].rows);
+        let (index, rows) = (index_among(&mut indexes, number), &rows.buffers[number].rows);
         index.catch_up(rows);
         index.find(rows, key, hash).map(|offset| rows.row_at(offset))
     }
+
+    /// The value is its parts, joined. In a family that has an index, it may take the place of the key's last value.
+    #[inline]
+    pub fn write(&mut self, rows: &mut ChangedRows, family: Family, key: &[u8], value: Option<&[&[u8]]>) {
+        let indexes = self.0.get_mut();
+        rows.change_buffer(family, value.is_none(), |number, rows| {
+            if indexes.get(number).is_some_and(Option::is_some) || value.map_or(0, length_of) >= LARGE_VALUE_BYTES {
+                index_among(indexes, number).write(rows, key, KeyHash::of(key), value)
+            } else {
+                rows.push(key, value)
+            }
+        });
+    }
+}
+
+#[inline]
+fn index_among(indexes: &mut Vec<Option<RowIndex>>, number: usize) -> &mut RowIndex {
+    if indexes.len() <= number {
+        indexes.resize_with(number + 1, || None);
+    }
+    indexes[number].get_or_insert_default()
 }
 
 #[cfg(test)]
@@ -148,7 +172,7 @@ mod tests {
 
     /// Writes and reads random rows of so many tables, and checks them against a plain map.
     fn check_against_a_map(tables: usize, separator: &str) {
-        let (mut rows, indexes, mut plain) = (ChangedRows::default(), Indexes::default(), BTreeMap::new());
+        let (mut rows, mut indexes, mut plain) = (ChangedRows::default(), Indexes::default(), BTreeMap::new());
         let mut random = fastrand::Rng::with_seed(1);
         for turn in 0..20_000 {
             let key = format!("{}{separator}{}", random.usize(..tables), random.usize(..5_000 / tables)).into_bytes();
@@ -158,7 +182,12 @@ mod tests {
                 let found = indexes.find(&rows, Family::of(&key), &key, KeyHash::of(&key));
                 assert_eq!(found.map(|(_, value)| value), plain.get(&key).map(Option::<Vec<u8>>::as_deref));
             }
-            rows.insert(&key, value.as_deref());
+            if turn % 4 == 0 {
+                rows.insert(&key, value.as_deref());
+            } else {
+                let halves = value.as_ref().map(|value| <[_; 2]>::from(value.split_at(length / 2)));
+                indexes.write(&mut rows, Family::of(&key), &key, halves.as_ref().map(|halves| &halves[..]));
+            }
             plain.insert(key, value);
         }
         let newest = |rows: Vec<ChangedRow>| {
@@ -177,6 +206,18 @@ mod tests {
     #[test]
     fn it_agrees_with_a_plain_map_through_overwrites_deletes_and_rows_larger_than_a_block() {
         check_against_a_map(12, "\0");
+    }
+
+    #[test]
+    fn overwrites_take_no_more_room_if_the_row_is_large_or_its_family_is_read() {
+        let (mut rows, mut indexes) = (ChangedRows::default(), Indexes::default());
+        for turn in 0..100 {
+            for (key, length) in [(&b"large\0a"[..], LARGE_VALUE_BYTES), (b"read\0a", 1)] {
+                indexes.write(&mut rows, Family::of(key), key, Some(&[&vec![turn; length]]));
+            }
+            let found = indexes.find(&rows, Family::of(b"read\0a"), b"read\0a", KeyHash::of(b"read\0a"));
+            assert_eq!((found.unwrap().1, rows.len()), (Some(&[turn][..]), 2));
+        }
     }
 
     #[test]

@@ -35,15 +35,16 @@ impl Packed {
         self.bytes
     }
 
-    /// The value is its parts, joined. Gives the bytes that the row takes.
+    /// The value is its parts, joined. Gives where the row begins.
     #[inline]
-    pub fn push(&mut self, key: &[u8], value: Option<&[&[u8]]>) -> usize {
-        let length = value.map(|parts| parts.iter().map(|part| part.len()).sum::<usize>());
+    pub fn push(&mut self, key: &[u8], value: Option<&[&[u8]]>) -> Offset {
+        let length = value.map(length_of);
         let size = HEADER_BYTES + key.len() + length.unwrap_or(0);
         let block = match self.blocks.last_mut() {
             Some(block) if block.capacity() - block.len() >= size => block,
             _ => self.add_block(size),
         };
+        let byte = block.len() as u32;
         let header = key.len() as u64 | u64::from(length.map_or(DELETED, |length| length as u32)) << 32;
         block.extend_from_slice(&header.to_le_bytes());
         block.extend_from_slice(key);
@@ -51,7 +52,7 @@ impl Packed {
         crate::prefetch(block.spare_capacity_mut());
         self.rows += 1;
         self.bytes += size;
-        size
+        Offset { block: self.blocks.len() as u32 - 1, byte }
     }
 
     #[cold]
@@ -64,11 +65,23 @@ impl Packed {
         split_row(&self.blocks[offset.block as usize][offset.byte as usize..]).0
     }
 
-    /// `None` for a deleted row.
-    pub fn value_mut(&mut self, offset: Offset) -> Option<&mut [u8]> {
-        let (key, value) = self.row_at(offset);
-        let (start, length) = (offset.byte as usize + HEADER_BYTES + key.len(), value?.len());
-        Some(&mut self.blocks[offset.block as usize][start..start + length])
+    /// Says whether it could, which takes a value as long as the row's own.
+    #[inline]
+    pub fn overwrite(&mut self, offset: Offset, value: Option<&[&[u8]]>) -> bool {
+        let (key, old) = self.row_at(offset);
+        let fits = old.map(<[u8]>::len) == value.map(length_of);
+        let start = offset.byte as usize + HEADER_BYTES + key.len();
+        let mut rest = &mut self.blocks[offset.block as usize][start..];
+        for part in value.filter(|_| fits).unwrap_or_default() {
+            rest.split_off_mut(..part.len()).expect("the lengths agree").copy_from_slice(part);
+        }
+        fits
+    }
+
+    /// Where the last row ends.
+    pub fn end(&self) -> Offset {
+        let byte = self.blocks.last().map_or(0, Vec::len) as u32;
+        Offset { block: self.blocks.len().saturating_sub(1) as u32, byte }
     }
 
     /// The first row from `next` on, and where it begins. Moves `next` past it.
@@ -88,6 +101,11 @@ impl Packed {
         let mut next = Offset::default();
         std::iter::from_fn(move || self.take(&mut next))
     }
+}
+
+#[inline]
+pub fn length_of(parts: &[&[u8]]) -> usize {
+    parts.iter().map(|part| part.len()).sum()
 }
 
 /// The row at the start of these bytes, and its size.

@@ -46,22 +46,16 @@ impl Generation {
         self.may_have(family).then(|| self.index.find(&self.rows, key, hash))?
     }
 
-    fn add(&mut self, family: Family, key: &[u8], value: Option<&[&[u8]]>) {
+    fn add(&mut self, family: Family, key: &[u8], hash: KeyHash, value: Option<&[u8]>) -> Offset {
         let (word, bit) = bit_of(family);
         self.families[word] |= bit;
-        self.rows.push(key, value);
-        self.index.catch_up(&self.rows);
+        self.index.write(&mut self.rows, key, hash, value.as_ref().map(std::slice::from_ref))
     }
 
-    fn replace(&mut self, offset: Offset, family: Family, key: &[u8], value: Option<&[&[u8]]>) {
-        let length = value.map(|parts| parts.iter().map(|part| part.len()).sum::<usize>());
-        match self.rows.value_mut(offset).filter(|old| Some(old.len()) == length).zip(value) {
-            Some((mut old, parts)) => {
-                for part in parts {
-                    old.split_off_mut(..part.len()).expect("the lengths agree").copy_from_slice(part);
-                }
-            }
-            None => self.add(family, key, value),
+    #[inline]
+    fn replace(&mut self, offset: Offset, key: &[u8], value: Option<&[&[u8]]>) {
+        if !self.rows.overwrite(offset, value) {
+            self.index.write(&mut self.rows, key, KeyHash::of(key), value);
         }
     }
 }
@@ -72,8 +66,7 @@ impl Cache {
     pub fn find(&mut self, family: Family, key: &[u8], hash: KeyHash) -> Option<Offset> {
         self.young.find(family, key, hash).or_else(|| {
             let (_, value) = self.old.rows.row_at(self.old.find(family, key, hash)?);
-            self.young.add(family, key, value.as_ref().map(std::slice::from_ref));
-            self.young.find(family, key, hash)
+            Some(self.young.add(family, key, hash, value))
         })
     }
 
@@ -93,8 +86,7 @@ impl Cache {
             let fresh = Generation { index: self.young.index.successor(), ..Generation::default() };
             store.evict(std::mem::replace(&mut self.old, std::mem::replace(&mut self.young, fresh)));
         }
-        self.young.add(family, key, value.as_ref().map(std::slice::from_ref));
-        self.young.find(family, key, hash).expect("it was just added")
+        self.young.add(family, key, hash, value)
     }
 
     /// Notes that a row was found absent, and says whether it had been before.
@@ -110,15 +102,15 @@ impl Cache {
             let hash = KeyHash::of(key);
             for generation in [&mut self.young, &mut self.old] {
                 if let Some(offset) = generation.find(family, key, hash) {
-                    return generation.replace(offset, family, key, value);
+                    return generation.replace(offset, key, value);
                 }
             }
         }
     }
 
     /// Changes the row that was just found or inserted.
-    pub fn replace(&mut self, offset: Offset, family: Family, key: &[u8], value: &[&[u8]]) {
-        self.young.replace(offset, family, key, Some(value));
+    pub fn replace(&mut self, offset: Offset, key: &[u8], value: &[&[u8]]) {
+        self.young.replace(offset, key, Some(value));
     }
 
     /// Changes of length leave their old bytes behind, and reads that all hit would never make room.

@@ -129,7 +129,7 @@ impl Rows {
     fn change(&mut self, key: &[u8], labelled: Option<&[&[u8]]>) {
         let family = Family::of(key);
         self.cache.update(family, key, labelled);
-        self.unsaved.changed.append(family, key, labelled);
+        self.unsaved.write(family, key, labelled);
     }
 
     pub fn set(&mut self, key: &[u8], value: Option<&[u8]>, label: impl Into<Label>) {
@@ -172,8 +172,8 @@ impl Rows {
         let write = |sum: &[u8]| {
             self.note_change(key, sum.len(), label.slot);
             label.with_bytes(|label| {
-                self.cache.replace(cached, family, key, &[sum, label]);
-                self.unsaved.changed.append(family, key, Some(&[sum, label]));
+                self.cache.replace(cached, key, &[sum, label]);
+                self.unsaved.write(family, key, Some(&[sum, label]));
             });
         };
         codec::with_small(&sum.saturating_add(amount.into()), write).expect("a number is small");

@@ -80,7 +80,7 @@ impl Rows {
             {
                 encoded.clear();
                 codec::append(taken, &mut encoded);
-                label.with_bytes(|label| self.unsaved.changed.append(Family::of(&key), &key, Some(&[&encoded, label])));
+                label.with_bytes(|label| self.unsaved.write(Family::of(&key), &key, Some(&[&encoded, label])));
             }
         }
         if self.pools.decoded.len() > MOST_DECODED {

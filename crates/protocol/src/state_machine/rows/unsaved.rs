@@ -21,6 +21,11 @@ impl Unsaved {
         })
     }
 
+    #[inline]
+    pub fn write(&mut self, family: Family, key: &[u8], value: Option<&[&[u8]]>) {
+        self.indexes.write(&mut self.changed, family, key, value);
+    }
+
     pub fn get(&self, key: &[u8]) -> Option<Option<&[u8]>> {
         self.find(Family::of(key), key, KeyHash::of(key)).map(|(_, value)| value)
     }

@@ -142,6 +142,14 @@ impl Indexes {
         index.find(rows, key, hash).map(|offset| rows.row_at(offset))
     }
 
+    /// Like [`write`](Self::write), and gives the family an index if it has none.
+    #[inline]
+    pub fn overwrite(&mut self, rows: &mut ChangedRows, family: Family, key: &[u8], value: Option<&[&[u8]]>) {
+        rows.change_buffer(family, value.is_none(), |number, rows| {
+            index_among(self.0.get_mut(), number).write(rows, key, KeyHash::of(key), value)
+        });
+    }
+
     /// The value is its parts, joined. In a family that has an index, it may take the place of the key's last value.
     #[inline]
     pub fn write(&mut self, rows: &mut ChangedRows, family: Family, key: &[u8], value: Option<&[&[u8]]>) {

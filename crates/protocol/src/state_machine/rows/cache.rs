@@ -95,17 +95,15 @@ impl Cache {
         self.absent_once[hash.widened() as usize % ABSENT_KEYS].replace(hash) == Some(hash)
     }
 
-    /// Every change of a row must pass through here, or through [`replace`](Self::replace).
+    /// Every change of a row must pass through here, or through [`replace`](Self::replace). Says whether it has the row.
     #[inline]
-    pub fn update(&mut self, family: Family, key: &[u8], value: Option<&[&[u8]]>) {
-        if self.young.may_have(family) || self.old.may_have(family) {
-            let hash = KeyHash::of(key);
-            for generation in [&mut self.young, &mut self.old] {
-                if let Some(offset) = generation.find(family, key, hash) {
-                    return generation.replace(offset, key, value);
-                }
-            }
-        }
+    pub fn update(&mut self, family: Family, key: &[u8], value: Option<&[&[u8]]>) -> bool {
+        let hash = (self.young.may_have(family) || self.old.may_have(family)).then(|| KeyHash::of(key));
+        hash.is_some_and(|hash| {
+            [&mut self.young, &mut self.old].into_iter().any(|generation| {
+                generation.find(family, key, hash).map(|offset| generation.replace(offset, key, value)).is_some()
+            })
+        })
     }
 
     /// Changes the row that was just found or inserted.

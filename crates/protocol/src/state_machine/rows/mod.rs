@@ -128,8 +128,11 @@ impl Rows {
     #[inline]
     fn change(&mut self, key: &[u8], labelled: Option<&[&[u8]]>) {
         let family = Family::of(key);
-        self.cache.update(family, key, labelled);
-        self.unsaved.write(family, key, labelled);
+        if self.cache.update(family, key, labelled) {
+            self.unsaved.overwrite(family, key, labelled);
+        } else {
+            self.unsaved.write(family, key, labelled);
+        }
     }
 
     pub fn set(&mut self, key: &[u8], value: Option<&[u8]>, label: impl Into<Label>) {
@@ -173,7 +176,7 @@ impl Rows {
             self.note_change(key, sum.len(), label.slot);
             label.with_bytes(|label| {
                 self.cache.replace(cached, key, &[sum, label]);
-                self.unsaved.write(family, key, Some(&[sum, label]));
+                self.unsaved.overwrite(family, key, Some(&[sum, label]));
             });
         };
         codec::with_small(&sum.saturating_add(amount.into()), write).expect("a number is small");

@@ -26,6 +26,12 @@ impl Unsaved {
         self.indexes.write(&mut self.changed, family, key, value);
     }
 
+    /// For a row that is likely to have changed already.
+    #[inline]
+    pub fn overwrite(&mut self, family: Family, key: &[u8], value: Option<&[&[u8]]>) {
+        self.indexes.overwrite(&mut self.changed, family, key, value);
+    }
+
     pub fn get(&self, key: &[u8]) -> Option<Option<&[u8]>> {
         self.find(Family::of(key), key, KeyHash::of(key)).map(|(_, value)| value)
     }

@@ -99,7 +99,13 @@ impl Packed {
 
     pub fn iter(&self) -> impl Iterator<Item = (Offset, ChangedRow<'_>)> {
         let mut next = Offset::default();
-        std::iter::from_fn(move || self.take(&mut next))
+        // Each row's length leads to the next, so a walk through cold rows would wait for one miss at a time.
+        let fetch_block = |offset: Offset| self.blocks[offset.block as usize].chunks(512).for_each(crate::prefetch);
+        std::iter::from_fn(move || self.take(&mut next)).inspect(move |(offset, _)| {
+            if offset.byte == 0 && self.blocks[offset.block as usize].len() <= BLOCK_BYTES {
+                fetch_block(*offset);
+            }
+        })
     }
 }
 

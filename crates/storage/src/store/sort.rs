@@ -16,14 +16,14 @@ type Item = u128;
 /// The last change of each key, in key order.
 pub fn sorted(rows: &ChangedRows) -> impl Iterator<Item = Entry<'_>> {
     rows.groups().flat_map(|rows| {
-        let order = order_of(&rows);
-        (0..order.len()).map(move |turn| {
-            if let Some(&ahead) = order.get(turn + ROWS_AHEAD) {
-                prefetch(rows[ahead as usize].0);
-                prefetch(rows[ahead as usize].1.unwrap_or_default());
+        // In a loop of its own, so that these misses overlap.
+        let rows = Vec::from_iter(order_of(&rows).into_iter().map(|number| rows[number as usize]));
+        (0..rows.len()).map(move |turn| {
+            if let Some(&(key, value)) = rows.get(turn + ROWS_AHEAD) {
+                prefetch(key);
+                prefetch(value.unwrap_or_default());
             }
-            let (key, value) = rows[order[turn] as usize];
-            Entry { key, value }
+            Entry { key: rows[turn].0, value: rows[turn].1 }
         })
     })
 }

@@ -12,11 +12,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use hyper::{
-    HeaderMap, Request, Response,
-    body::{Body, Incoming},
-    service::Service,
-};
+use hyper::{HeaderMap, Request, Response, body::Body, service::Service};
 use tidewater_protocol::{Layout, NodeId, Recovered, RuntimeVersion, ThreadId, codec};
 use tidewater_storage::{Disk, DiskConfig, OpenError, Wake};
 
@@ -28,16 +24,18 @@ use crate::{
         Driver, Fault,
         space::{self, Gauge},
     },
-    ingress::{Door, Ingress},
+    ingress::{Door, Incoming, Ingress},
     injected_faults, memory,
     net::{open_files::Files, socket},
     runtime::{
         affinity,
         async_side::AsyncSide,
+        calls::Origin,
         clock::{self, Clock},
         cores::{self, Cores},
         mailbox::Mailboxes,
         poller::{self, Poller},
+        sending::Sending,
         shards::Wiring,
     },
     watchdog::{self, NewPosts, Note, Restart},
@@ -134,7 +132,7 @@ impl Host {
             kept_port,
             clock: handle.0.clock,
             handle,
-            async_side: AsyncSide::start(cores.async_threads, memory, config.application.code(), &files)?,
+            async_side: AsyncSide::start(cores.async_threads, memory, &config.application, &files)?,
             files,
             cores,
             memory,
@@ -286,8 +284,9 @@ impl Host {
         &self.handle.0.mailboxes
     }
 
-    pub(crate) fn wiring(&self, thread: ThreadId, posts: &NewPosts) -> Wiring {
-        let (mailboxes, jobs) = (self.mailboxes().clone(), self.async_side.jobs());
+    pub(crate) fn wiring(&self, thread: ThreadId, posts: &NewPosts, sending: Sending) -> Wiring {
+        let mailboxes = self.mailboxes().clone();
+        let jobs = self.async_side.jobs(Origin { mailboxes: mailboxes.clone(), thread, boot_id: self.boot_id() });
         Wiring {
             node: self.config.id,
             handle: self.handle.clone(),
@@ -295,6 +294,7 @@ impl Host {
             boot_id: self.boot_id(),
             mailboxes,
             jobs,
+            sending,
             clock: self.clock,
             posts: posts.clone(),
         }

@@ -121,7 +121,7 @@ impl StateMachine {
             row.truncate(history_at);
             self.head.resident.index.note_unindexed_ending();
         }
-        self.rows.set_parts(&start.key, &[&row], slot);
+        self.rows.set(&start.key, Some(&row), slot);
         Ok(())
     }
 

@@ -13,7 +13,6 @@ mod unsaved;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use smallvec::SmallVec;
 
 use self::{
     cache::Cache,
@@ -142,16 +141,6 @@ impl Rows {
             Some(value) => label.with_bytes(|label| self.change(key, Some(&[value, label]))),
             None => self.change(key, None),
         }
-    }
-
-    /// The value is the parts, joined.
-    pub fn set_parts(&mut self, key: &[u8], parts: &[&[u8]], label: impl Into<Label>) {
-        let label = label.into();
-        self.note_change(key, parts.iter().map(|part| part.len()).sum(), label.slot);
-        label.with_bytes(|label| {
-            let labelled: SmallVec<[&[u8]; 8]> = parts.iter().copied().chain([label]).collect();
-            self.change(key, Some(&labelled));
-        });
     }
 
     /// A counter is read whenever it is changed, so it is always cached.

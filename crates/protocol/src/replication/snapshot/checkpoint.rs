@@ -40,7 +40,6 @@ pub enum Stored {
     /// With how many bytes had been logged by then.
     Checkpoint {
         index: u64,
-        rows: Arc<ChangedRows>,
         logged: usize,
     },
     Staging,
@@ -126,7 +125,7 @@ impl Checkpoints {
         let most = (context.most_log_bytes / 2).max(self.given.len() / 2);
         let is_log_long = logged.saturating_sub(self.logged) > most;
         let is_due =
-            context.now >= self.due || is_log_long || state_machine.rows.changes() >= context.settings.checkpoint_rows;
+            context.now >= self.due || is_log_long || state_machine.rows.changes() >= context.checkpoint_rows();
         if is_due
             && state_machine.head.last.index > self.given_index
             && !state_machine.rows.is_frozen()
@@ -147,7 +146,7 @@ impl Checkpoints {
         let committed = self.uncommitted.take_if(|(last, ..)| may_save(*last));
         if let Some((EntryId { index, .. }, rows, head)) = committed {
             (self.given, self.given_index) = (head.clone(), index);
-            let asked = Stored::Checkpoint { index, rows: rows.clone(), logged: consensus.log().appended_bytes() };
+            let asked = Stored::Checkpoint { index, logged: consensus.log().appended_bytes() };
             self.ask(asked, StoreChange::Checkpoint { rows, head }, context);
         }
     }

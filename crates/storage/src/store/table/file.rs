@@ -1,7 +1,6 @@
 //! Reading checked pieces of a table's file.
 
 use std::{
-    cell::RefCell,
     fs::File,
     io::ErrorKind,
     ops::Range,
@@ -9,14 +8,11 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use zstd::{bulk::Decompressor, zstd_safe::get_frame_content_size};
-
-use super::format::{CHECKSUM_BYTES, PLAIN, Tail, ZSTD, checksum};
-use crate::{error::Fault, reading::read_saved};
-
-thread_local! {
-    static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
-}
+use super::{
+    compression::unpack,
+    format::{CHECKSUM_BYTES, Tail, checksum},
+};
+use crate::{error::Fault, reading::read_saved, system::read_ahead};
 
 /// How far a read may go.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -56,6 +52,19 @@ impl TableFile {
         Ok(piece)
     }
 
+    /// The pieces between these offsets as they are stored, once each has passed its checksum.
+    pub fn read_pieces(&self, bounds: &[u64]) -> Result<Vec<u8>, Fault> {
+        let bytes = self.read(bounds[0]..bounds[bounds.len() - 1], Source::Disk)?;
+        for &[start, end] in bounds.array_windows() {
+            self.check(&bytes[(start - bounds[0]) as usize..(end - bounds[0]) as usize], start)?;
+        }
+        Ok(bytes)
+    }
+
+    pub fn read_ahead(&self, extent: Range<u64>) {
+        read_ahead(&self.file, extent);
+    }
+
     /// The piece that was read at this offset, without its checksum.
     pub fn check<'a>(&self, piece: &'a [u8], offset: u64) -> Result<&'a [u8], Fault> {
         match piece.split_last_chunk::<CHECKSUM_BYTES>() {
@@ -65,16 +74,8 @@ impl TableFile {
     }
 
     /// The entries of a block that has been checked.
-    pub fn unpack(&self, block: &[u8]) -> Result<Vec<u8>, Fault> {
-        let unknown = || Fault::Damage(format!("{} has a block of an unknown kind", self.path.display()));
-        match block {
-            [entries @ .., PLAIN] => Ok(entries.to_vec()),
-            [frame @ .., ZSTD] => {
-                let length = get_frame_content_size(frame).ok().flatten().ok_or_else(unknown)?;
-                Ok(DECOMPRESSOR.with_borrow_mut(|decompressor| decompressor.decompress(frame, length as usize))?)
-            }
-            _ => Err(unknown()),
-        }
+    pub fn unpack(&self, block: Vec<u8>) -> Result<Vec<u8>, Fault> {
+        unpack(block).ok_or_else(|| Fault::Damage(format!("{} has a block of an unknown kind", self.path.display())))
     }
 }
 

@@ -62,6 +62,19 @@ async fn a_load_run_fails_if_the_gateway_never_saw_its_charges() {
 }
 
 #[tokio::test]
+async fn a_closed_loop_balances_its_books_and_fails_if_it_has_too_little_room() {
+    let cluster = Cluster::start(&["--shards", "1"]).await;
+    let load = "load --dir . --in-flight 8 --seconds 2 --warm-up 0 --summary";
+    let said = finish(start(cluster.dir(), &format!("{load} --rate 5000 --threads 2 --json report.json")), true);
+    assert!(said.trim_end().ends_with("check=ok"), "{said}");
+    let report = read_json(&cluster.dir().join("report.json"));
+    assert!((1..10_000).contains(&report["counts"]["sent"].as_u64().unwrap()), "{said}");
+
+    let said = finish(start(cluster.dir(), &format!("{load} --rate 1")), false);
+    assert!(said.contains("than --rate has room for"), "{said}");
+}
+
+#[tokio::test]
 async fn stock_sells_out_while_clients_read_and_retry_and_every_answer_is_right() {
     let cluster = Cluster::start(&["--shards", "2"]).await;
     let load = "load --dir . --rate 500 --seconds 3 --sell-out --trouble-share 0 --follow-up-share 1 --summary";

@@ -4,7 +4,7 @@
 
 use std::{cell::Cell, future::pending, io, sync::Arc, thread, time::Duration};
 
-use tidewater_protocol::{Application, MILLISECOND, Micros, OutsideCall, Response, Unavailable, prefetch};
+use tidewater_protocol::{Application, MILLISECOND, Micros, OutsideCall, Response, Unavailable};
 use tokio::{
     runtime,
     sync::{mpsc, oneshot},
@@ -170,12 +170,6 @@ impl Jobs {
 
 async fn respond(mut batches: mpsc::UnboundedReceiver<Responses>) {
     while let Some(responses) = batches.recv().await {
-        // Another core has just written these, and their misses can overlap.
-        for (_, (response, _)) in &responses {
-            if let Response::Ended { outcome: Ok(value), .. } | Response::Answer(Ok(value)) = response {
-                prefetch(&value[..]);
-            }
-        }
         responses.into_iter().for_each(|(reply, answer)| reply.send(answer));
     }
 }

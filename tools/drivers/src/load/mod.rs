@@ -38,17 +38,22 @@ use super::{
     workload::{Mix, Recipe},
 };
 
+const USUAL_RATE: f64 = 1_000.0;
+/// A closed loop sets aside about 40 bytes for each checkout that it may send, so a long one has room for a lower rate.
+const CLOSED_LOOP_RATE: f64 = 300_000.0;
+const CLOSED_LOOP_CHECKOUTS: f64 = 50e6;
+
 #[derive(Debug, clap::Args)]
 pub struct LoadArgs {
     /// The folder of a running cluster, or any folder with a copy of its cluster.json
     #[arg(long)]
     dir: PathBuf,
-    /// Checkouts a second, all parts together
-    #[arg(long, default_value_t = 1000.0, value_parser = options::rate)]
-    #[arg(default_value_if("in_flight", clap::builder::ArgPredicate::IsPresent, "300000"))]
-    rate: f64,
+    /// Checkouts a second, all parts together [default: 1000]
+    #[arg(long, value_parser = options::rate)]
+    rate: Option<f64>,
     /// A closed loop: this many clients each send a checkout as soon as their last has ended, which saturates a
-    /// cluster without overloading it. --rate is then the most that the run has room for, by default 300,000
+    /// cluster without overloading it. --rate is then the most that the run has room for: by default 300,000, and
+    /// 50 million in all
     #[arg(long, value_name = "CLIENTS", conflicts_with_all = ["surge", "bursts", "part"])]
     in_flight: Option<std::num::NonZeroUsize>,
     /// How long to measure
@@ -113,6 +118,10 @@ pub async fn load(args: LoadArgs) -> Result<()> {
     };
     let part = args.part.unwrap_or(Part::WHOLE);
     let own_share = |rate: f64| rate / f64::from(part.of);
+    let usual_rate = match args.in_flight {
+        Some(_) => CLOSED_LOOP_RATE.min(CLOSED_LOOP_CHECKOUTS / (args.warm_up + args.seconds).as_secs_f64()),
+        None => USUAL_RATE,
+    };
     let plan = Plan {
         surges: args.surge.into_iter().map(|surge| Surge { rate: own_share(surge.rate), ..surge }).collect(),
         bursts: args.bursts,
@@ -128,7 +137,7 @@ pub async fn load(args: LoadArgs) -> Result<()> {
         retries: args.retries,
         mix: args.mix,
         part,
-        ..Plan::new(own_share(args.rate), args.seconds)
+        ..Plan::new(own_share(args.rate.unwrap_or(usual_rate)), args.seconds)
     };
     let report = Run::prepare(&target, plan).await?.measure().await?;
     let presented = present(&report, args.json.as_deref());

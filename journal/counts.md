@@ -34,6 +34,7 @@ The simulator has no ingress, links, WAL writer or store, which are nearly half 
 - **We had expected that subtracting an idle span would take out the timers.** It does, but a turn also ends when its time is up. Under callgrind that is after a message or two, so every cost of a batch was paid for each checkout.
 - With the clocks slow from the start, founding the cluster took three minutes of waiting. Slowing them only after the load had begun made the ingress's row vary threefold,
   probably from refusals by a limit that had adapted to the true clock. The tool now fails if a request is refused.
+- With six cores the nodes polled, at 350 to 720 system calls a checkout, so the tool keeps to three. With 600 in flight a later build refused requests, so the default is 300.
 - The generator's closed loop sets memory aside for its rate and its length. With an hour and the default rate that was 42 GB, and one run was killed for it.
 - `libfaketime` was not tried: Rust waits on futexes through `syscall`, with absolute deadlines, which would all have passed.
 - Callgrind counts calls and not their arguments. For bytes copied, a preloaded `memcpy` first runs `repe cmpsb` over its source, and each round counts as an instruction. `rep lodsb` crashed, since valgrind runs it once whatever the count.

@@ -72,7 +72,7 @@ impl Router {
         router
     }
 
-    /// Every message passes the main thread twice, so if there are threads enough it has no shards to make them wait.
+    /// Every message from another node passes the main thread, so if there are threads enough it has no shards to make them wait.
     pub fn threads_with_shards(threads: usize) -> Range<usize> {
         usize::from(threads > 2)..threads
     }

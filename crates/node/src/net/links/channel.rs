@@ -14,8 +14,7 @@ use tidewater_protocol::{
 };
 
 use super::{
-    link::KEPT_BUFFER_BYTES,
-    outbox::{Outbox, Pieces},
+    outbox::{Outbox, Pieces, empty_pieces},
     wire::Wire,
 };
 use crate::Counters;
@@ -132,10 +131,7 @@ impl Channel {
             state.outbox.take_write(&mut pieces);
             counters.writes += 1;
             let is_sound = MutexGuard::unlocked(&mut state, || wire.write(now, pieces.each_ref().map(Vec::as_slice)));
-            for piece in &mut pieces {
-                piece.clear();
-                piece.shrink_to(KEPT_BUFFER_BYTES);
-            }
+            empty_pieces(&mut pieces);
             state.pieces = Some(pieces);
             if !is_sound {
                 state.clear_until = 0;

@@ -17,7 +17,7 @@ use crate::{Counters, cluster::generation::Claim, runtime::poller::Ready};
 pub const TIMEOUT: Micros = 2 * SECOND;
 pub const IDLE_AFTER: Micros = 60 * SECOND;
 /// A buffer that grew past this in a burst is given back once it is empty.
-pub const KEPT_BUFFER_BYTES: usize = 1 << 20;
+const KEPT_BUFFER_BYTES: usize = 1 << 20;
 
 pub struct Link {
     pub wire: Arc<Wire>,

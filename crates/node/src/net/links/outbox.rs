@@ -13,6 +13,13 @@ const SHARE_BYTES: usize = 128 << 10;
 /// The bytes of one write: the pings with all that is urgent, a share of the log, and a share of work.
 pub type Pieces = [Vec<u8>; 3];
 
+/// Each peer has its own, so one that has grown for a large frame is given back.
+pub fn empty_pieces(pieces: &mut Pieces) {
+    for piece in pieces {
+        if piece.capacity() > 2 * SHARE_BYTES { *piece = vec![] } else { piece.clear() }
+    }
+}
+
 /// By class.
 #[derive(Default)]
 pub struct Outbox([Queue; 4]);

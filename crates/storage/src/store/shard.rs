@@ -8,14 +8,16 @@ use std::{
 };
 
 use bytes::Bytes;
-use tidewater_protocol::{ChangedRows, ShardId, prefetch};
+use tidewater_protocol::{ChangedRows, ShardId};
 
 use super::{
-    block::Entry,
+    deletions::Deletions,
+    export::NextCheckpoint,
     memory::TableMemory,
     merge::{self, Merge},
     run::{Run, RunWriter},
     snapshot::{MANIFEST, Snapshot},
+    sort::sorted,
     table::{Purpose, TableFolder},
     waste::{Waste, live_bytes},
 };
@@ -32,8 +34,6 @@ const MOST_RUNS: usize = 96;
 const MOST_MERGES: usize = 3;
 const LEAST_REST: Duration = Duration::from_secs(2);
 
-/// Sorted rows lie all over memory, so each is fetched this many rows before its turn.
-const ROWS_AHEAD: usize = 12;
 /// In a folder that was set aside: the entries that follow its head.
 const LOG: &str = "log";
 
@@ -163,17 +163,22 @@ impl ShardStore {
 
     pub fn checkpoint(&mut self, rows: &ChangedRows, head: Bytes) -> Result<(), Fault> {
         let mut runs = self.snapshot.runs.clone();
-        let mut writer = RunWriter::new(self.folder.clone(), Purpose::Checkpoint, runs.clone());
+        let deletions = Deletions::over(runs.clone(), rows.deletions() as u64, rows.len() as u64);
+        let mut writer = RunWriter::new(self.folder.clone(), Purpose::Checkpoint, deletions);
         sorted(rows).try_for_each(|entry| writer.write(entry))?;
-        self.waste.note_change(rows.bytes() as u64 + writer.deleted_bytes);
-        runs.push(Arc::new(writer.finish()?));
-        self.commit(Some(head), runs, Vec::new())?;
+        self.waste.note_change(rows.bytes() as u64 + writer.deletions.hidden_bytes);
+        let (run, told) = (Arc::new(writer.finish()?), self.snapshot.next_checkpoint.clone());
+        runs.push(run.clone());
+        let next = NextCheckpoint::default();
+        self.commit(Snapshot::new(Some(head.clone()), runs, next.clone()), Vec::new())?;
+        told.tell(run, head, next);
         self.forget_put_back()
     }
 
     pub fn install(&mut self, runs: Vec<Run>, head: Bytes) -> Result<(), Fault> {
         self.cancel_merges();
-        self.commit(Some(head), runs.into_iter().map(Arc::new).collect(), self.snapshot.runs.clone())?;
+        let runs = runs.into_iter().map(Arc::new).collect();
+        self.commit(Snapshot::new(Some(head), runs, NextCheckpoint::default()), self.snapshot.runs.clone())?;
         self.forget_put_back()
     }
 
@@ -188,7 +193,8 @@ impl ShardStore {
             return Ok(());
         };
         let replaced = runs.splice(inputs, [Arc::new(merged)]).collect();
-        let committed = self.commit(self.snapshot.head.clone(), runs, replaced);
+        let (head, next) = (self.snapshot.head.clone(), self.snapshot.next_checkpoint.clone());
+        let committed = self.commit(Snapshot::new(head, runs, next), replaced);
         let fewer = count - self.snapshot.runs.len();
         self.merges[place..].iter_mut().for_each(|it| it.inputs = it.inputs.start - fewer..it.inputs.end - fewer);
         committed
@@ -199,9 +205,8 @@ impl ShardStore {
         self.merges.drain(..).for_each(|merge| _ = merge.cancel());
     }
 
-    fn commit(&mut self, head: Option<Bytes>, mut runs: Vec<Arc<Run>>, replaced: Vec<Arc<Run>>) -> Result<(), Fault> {
-        runs.retain(|run| !run.is_empty());
-        let snapshot = Snapshot { head, runs };
+    fn commit(&mut self, mut snapshot: Snapshot, replaced: Vec<Arc<Run>>) -> Result<(), Fault> {
+        snapshot.runs.retain(|run| !run.is_empty());
         snapshot.save(self.folder.shard, &self.folder.path)?;
         self.snapshot = Arc::new(snapshot);
         replaced.iter().try_for_each(|run| run.remove_files())?;
@@ -214,26 +219,6 @@ impl Drop for ShardStore {
     fn drop(&mut self) {
         self.cancel_merges();
     }
-}
-
-/// The rows in key order. Each carries its key's first bytes, so that few comparisons follow a pointer.
-pub fn sorted(rows: &ChangedRows) -> impl Iterator<Item = Entry<'_>> {
-    let prefix = |key: &[u8]| {
-        let mut padded = [0; 16];
-        let length = key.len().min(padded.len());
-        padded[..length].copy_from_slice(&key[..length]);
-        u128::from_be_bytes(padded)
-    };
-    let mut sorted: Vec<_> = rows.iter().map(|(key, value)| (prefix(key), key, value)).collect();
-    sorted.sort_unstable_by_key(|&(prefix, key, _)| (prefix, key));
-    (0..sorted.len()).map(move |place| {
-        if let Some(&(_, key, value)) = sorted.get(place + ROWS_AHEAD) {
-            prefetch(key);
-            prefetch(value.unwrap_or_default());
-        }
-        let (_, key, value) = sorted[place];
-        Entry { key, value }
-    })
 }
 
 #[cfg(test)]

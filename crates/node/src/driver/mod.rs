@@ -1,5 +1,6 @@
 //! One boot of a node's main thread: the turns that serve the links and the disk, until something fails.
 
+mod compression;
 mod decommissioning;
 mod growing;
 mod holdings;
@@ -20,7 +21,10 @@ use tidewater_protocol::{
 use tidewater_storage::{Disk, DiskError};
 
 pub use self::leaving::Departure;
-use self::{holdings::Subscriptions, knocking::Knocking, leaving::Leaving, saving::UntilSaved, space::ShortNodes};
+use self::{
+    compression::LogRate, holdings::Subscriptions, knocking::Knocking, leaving::Leaving, saving::UntilSaved,
+    space::ShortNodes,
+};
 use crate::{
     Counters, Host, StartError,
     memory::{
@@ -81,6 +85,7 @@ pub struct Driver<'host> {
     warming: Warming,
     /// Before compression and padding, which say nothing of the load.
     logged_bytes: u64,
+    log_rate: LogRate,
     thrift: MallocTrim,
     knocking: Knocking,
     short_nodes: ShortNodes,
@@ -191,6 +196,7 @@ impl<'host> Driver<'host> {
             rests: Rests::new(cores.polling()),
             warming: Warming::default(),
             logged_bytes: 0,
+            log_rate: LogRate::default(),
             thrift: MallocTrim::default(),
             leaving: None,
             short_nodes: ShortNodes::default(),

@@ -3,10 +3,7 @@
 //! A node works with a new layout at once. Until that is saved beside its data, it writes nothing else there, since a
 //! record may name a new shard or node. Nor does it confirm the layout to anyone. To the protocol, the wait is a slow flush.
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    sync::atomic::Ordering::Relaxed,
-};
+use std::collections::{BTreeMap, VecDeque};
 
 use tidewater_protocol::{Micros, NodeId, Output, SECOND};
 
@@ -87,9 +84,8 @@ impl Driver<'_> {
             Output::Flush { number, bytes } => {
                 self.host.counters.flushes += 1;
                 self.logged_bytes += bytes.len() as u64;
-                // Every commit waits for the compression, so a busy node pays for it only if its disk needs that.
-                let is_busy = self.host.mailboxes().iter().any(|it| it.progress.is_mostly_at_work.load(Relaxed));
-                self.disk.set_compression(!is_busy || self.node.is_disk_congested(now));
+                let is_light = self.log_rate.is_low_before(now, bytes.len());
+                self.disk.set_compression(is_light || self.node.is_disk_congested(now));
                 self.disk.spare_host(self.host.mailboxes().needs_main_thread_relief());
                 self.disk.flush(number, bytes);
             }

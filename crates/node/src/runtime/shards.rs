@@ -199,9 +199,9 @@ impl Shards {
 
     /// Ends a turn. Says when to call it again at the latest.
     pub fn write_links(&mut self) -> Micros {
-        let Wiring { thread, boot_id, ref mailboxes, ref mut sending, .. } = self.wiring;
+        let Wiring { thread, boot_id, ref mailboxes, ref mut sending, clock, .. } = self.wiring;
         let report = |output| mailboxes.of(ThreadId::MAIN).post(boot_id, [for_main_thread(output)]);
-        sending.write(self.turn.began, &mailboxes.of(thread).progress, report)
+        sending.write(clock.now(), &mailboxes.of(thread).progress, report)
     }
 
     pub fn sending(&mut self) -> &mut Sending {
@@ -303,11 +303,13 @@ impl Shards {
                 progress.last_calling.store(self.wiring.clock.now(), Relaxed);
             }
         }
+        // Probes carry this time, and must not count the turn as part of their round trip.
+        let now = self.wiring.clock.now();
         for output in self.outputs.drain(..) {
             match output {
                 // The main thread must first save that the cluster has been founded.
                 Output::Send { message: Message::StatusReply(_), .. } => for_main.push(output),
-                Output::Send { to, message } => sending.send(self.turn.began, to, message),
+                Output::Send { to, message } => sending.send(now, to, message),
                 Output::Local { thread, input } => self.outgoing[thread.index()].push(Envelope::Input(input)),
                 Output::CallOutside { ticket, call } => {
                     progress.outside_calls.fetch_add(1, Relaxed);

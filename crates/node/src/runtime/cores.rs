@@ -4,7 +4,7 @@ use std::num::NonZeroUsize;
 
 use tidewater_protocol::{NodeId, Router};
 
-use crate::{Topology, runtime::resting::Polling};
+use crate::Topology;
 
 const MOST_SHARD_THREADS: usize = 16;
 
@@ -26,13 +26,12 @@ impl Cores {
         Cores { shard_threads: shard_threads.unwrap_or(cores.shard_threads), ..cores }
     }
 
-    /// A shard thread never polls for work without a core to itself. On a small share it does only for a worker that polls,
-    /// since HTTP and the store need the time more. `journal/loop.md` has the figures.
-    pub fn polling(self) -> Polling {
+    /// The utilization above which a shard thread polls for work. It never does without a core to itself.
+    pub fn polls_above(self) -> f32 {
         match (self.share > self.shard_threads as f32, self.has_spare) {
-            (false, _) => Polling { above: f32::INFINITY, beside_worker_above: f32::INFINITY },
-            (true, false) => Polling { above: f32::INFINITY, beside_worker_above: 0.15 },
-            (true, true) => Polling { above: 0.35, beside_worker_above: 0.09 },
+            (false, _) => f32::INFINITY,
+            (true, false) => 0.6,
+            (true, true) => 0.35,
         }
     }
 

@@ -12,6 +12,7 @@ use crate::runtime::clock::Clock;
 const SPIN: Micros = 300;
 /// A worker that polls has a core given over to latency, and its replies should not have to wake the thread.
 const SPIN_FOR_WORKERS: Micros = 1_000;
+const EAGERNESS_FOR_WORKERS: f32 = 4.0;
 /// A loop of system calls would slow the thread that shares this core's hardware.
 const YIELD_INTERVAL: Micros = 50;
 const PAUSES_BETWEEN_LOOKS: usize = 30;
@@ -19,16 +20,8 @@ const PAUSES_BETWEEN_LOOKS: usize = 30;
 const LONGEST_SAMPLE: Micros = 4_000;
 const SAMPLES_AVERAGED: f32 = 64.0;
 
-/// The shares of its time for which a thread must work, if it is to poll.
-#[derive(Clone, Copy)]
-pub struct Polling {
-    pub above: f32,
-    /// While it has a worker that polls.
-    pub beside_worker_above: f32,
-}
-
 pub struct Rests {
-    polling: Polling,
+    polls_above: f32,
     /// Moving averages of how long turns and rests last.
     turn: f32,
     rest: f32,
@@ -39,8 +32,8 @@ pub struct Rests {
 }
 
 impl Rests {
-    pub fn new(polling: Polling) -> Rests {
-        Rests { polling, turn: 0.0, rest: 0.0, turn_began: None, spun: 0, has_polling_worker: false }
+    pub fn new(polls_above: f32) -> Rests {
+        Rests { polls_above, turn: 0.0, rest: 0.0, turn_began: None, spun: 0, has_polling_worker: false }
     }
 
     /// Returns when there is work, or at `due`. `wait` waits for work for the given time, and says whether any came.
@@ -83,8 +76,8 @@ impl Rests {
     }
 
     fn is_busy(&self) -> bool {
-        let above = if self.has_polling_worker { self.polling.beside_worker_above } else { self.polling.above };
-        self.turn > above * (self.turn + self.rest)
+        let eagerness = if self.has_polling_worker { EAGERNESS_FOR_WORKERS } else { 1.0 };
+        eagerness * self.turn > self.polls_above * (self.turn + self.rest)
     }
 
     fn note_rest(&mut self, began: Micros, ended: Micros) {
@@ -101,7 +94,7 @@ mod tests {
 
     #[test]
     fn a_thread_polls_only_while_it_is_mostly_at_work_however_short_its_rests_are() {
-        let (mut rests, mut now) = (Rests::new(Polling { above: 0.6, beside_worker_above: 0.15 }), 0);
+        let (mut rests, mut now) = (Rests::new(0.6), 0);
         let mut is_busy_after = |turns, turn, rest| {
             for _ in 0..turns {
                 now += turn + rest;

@@ -16,7 +16,7 @@ static INVOICE: Signal<u32> = Signal::new("invoice");
 async fn billing(flow: Flow, invoices: u32) -> Result<(), Failure> {
     for _ in 0..invoices {
         let invoice = flow.signal(&INVOICE).await?;
-        flow.child(&BILL, &invoice.to_string(), &invoice).await?;
+        flow.joining().child(&BILL, &invoice.to_string(), &invoice).await?;
     }
     flow.continue_as(&BILLING, &invoices).await
 }

@@ -68,22 +68,24 @@ fn a_timer_that_is_shortened_is_set_again_when_its_run_wakes() {
 }
 
 #[test]
-fn a_search_for_paused_runs_sets_it_again_for_good_and_so_does_one_after_the_build_is_taken_back() {
+fn a_shortened_timer_stays_set_through_a_power_cut_and_is_set_again_if_the_build_is_taken_back() {
     for is_taken_back in [false, true] {
         let (mut cluster, began) = change_to(build(trip::<50>));
-        search_for_paused_runs(&mut cluster);
+        go(&mut cluster, 1);
+        cluster.run_for(SECOND);
         stage::cut_power(&mut cluster);
         cluster.run_for(10 * SECOND);
         if is_taken_back {
             replace_workers(&mut cluster, build(trip::<100>), "old");
-            search_for_paused_runs(&mut cluster);
+            go(&mut cluster, 2);
         }
-        ends_at(&mut cluster, began + if is_taken_back { 100 } else { 50 } * SECOND, 0);
+        let (seconds, signals) = if is_taken_back { (100, 2) } else { (50, 1) };
+        ends_at(&mut cluster, began + seconds * SECOND, signals);
     }
 }
 
 #[test]
-fn one_search_sets_the_timers_of_many_runs() {
+fn a_search_for_paused_runs_sets_no_timer() {
     let mut cluster = start(build(trip::<1_000>));
     let starts: Vec<_> =
         (0..200).map(|id| TRIP.start(cluster.layout(), &id.to_string(), &(), Until::Accepted)).collect();
@@ -92,6 +94,8 @@ fn one_search_sets_the_timers_of_many_runs() {
     replace_workers(&mut cluster, build(trip::<5>), "new");
     search_for_paused_runs(&mut cluster);
     cluster.run_for(5 * SECOND);
+    assert_eq!(cluster.search(&Search::ended()).unwrap(), []);
+    cluster.run_for(1_000 * SECOND);
     assert_eq!(cluster.search(&Search::ended()).unwrap().len(), starts.len());
     cluster.come_to_rest().unwrap();
     assert_eq!(check(&mut cluster), []);
@@ -168,4 +172,22 @@ fn each_of_several_builds_may_lengthen_a_timer_that_has_fired() {
     cluster.run_for(110 * SECOND);
     replace_workers(&mut cluster, build(trip::<300>), "newer");
     ends_at(&mut cluster, began + 300 * SECOND, 0);
+}
+
+#[test]
+fn a_run_whose_timer_is_earlier_in_a_replay_by_the_same_build_pauses() {
+    /// It stands for a deadline less the system's clock.
+    static SECONDS_LEFT: AtomicU64 = AtomicU64::new(100);
+    async fn by_the_clock(flow: Flow, (): ()) -> Result<String, Failure> {
+        let listen = async { while flow.signal(&GO).await.is_ok() {} };
+        drop(flow.race(listen, flow.sleep(Duration::from_secs(SECONDS_LEFT.load(Relaxed)))).await);
+        Ok("expired".into())
+    }
+    let mut cluster = start(build(by_the_clock));
+    ADA.start(&mut cluster, &());
+    cluster.run_for(51 * SECOND);
+    SECONDS_LEFT.store(49, Relaxed);
+    replace_workers(&mut cluster, build(by_the_clock), "");
+    go(&mut cluster, 1);
+    assert!(why_paused(&mut cluster).contains("flow.now()"));
 }

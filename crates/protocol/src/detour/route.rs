@@ -148,7 +148,7 @@ impl Route {
     /// Only a link's own relapses count against it. If its relay has lost a race too, the fault is probably in a node.
     fn count_lost_race(&mut self, now: Micros) {
         self.last_lost_race = Some(now);
-        let has_relapsed = self.returned.take().is_some_and(|returned| now - returned < FORGIVEN_AFTER);
+        let has_relapsed = self.returned.take().is_some_and(|returned| now < returned + FORGIVEN_AFTER);
         self.relapses = if has_relapsed { (self.relapses + 1).min(MOST_DOUBLINGS) } else { 0 };
     }
 

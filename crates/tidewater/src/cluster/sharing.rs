@@ -58,8 +58,11 @@ impl Sharing {
         plan.with_shared_shards(self.per_node, |service| names(&self.own_shards, service))
     }
 
-    /// The lines of a cluster file that say the same.
+    /// The lines of a cluster file that say the same. They are comments if no service may share.
     pub fn to_toml(&self) -> String {
+        if self.own_shards.iter().any(|name| name == EVERY_SERVICE) {
+            return format!("# shards_per_node = {}\n# own_shards = []", self.per_node);
+        }
         format!("shards_per_node = {}\nown_shards = {}", self.per_node, toml::Value::from(self.own_shards.clone()))
     }
 }

@@ -48,7 +48,7 @@ FIGURES
 
 - **A failed shard stops every service for its keys.** A checkout has six keys, so one shard of twelve holds up 41% of them. A node's death did that before. What is new is that a halted shard does, and that a rebuild cannot take one service at a time.
 - **A dead node's work falls on one follower,** where 33 groups were dealt to two. `--shards-per-node 2` restores that.
-- **Machines that are added get nothing to lead** unless shards are split too.
+- **Leaders are less even after a growth.** Shards split until each machine has one, so some machines have twice the keys of others until the machines have doubled. More splits even that out.
 - **Services that are added later, which includes all that only workers declare, have shards of their own.** Joining the shared shards needs a rule for a service whose roots have already split.
 - **A home's bound on its runs is one for all workflows in the shard,** so slow workers of one service's *workflows* take places from another's. Steps are not affected.
 - **Placement counts instances, not load.** The hot flight's instance shares its thread with its node's others, as it did before. Since a slot is a byte of the hash, a hot key can get a shard to itself only by eight splits of one shard, and splits go in order.

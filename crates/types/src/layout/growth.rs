@@ -57,6 +57,11 @@ impl Layout {
             }
         }
         let mut grown = grower.layout;
+        let in_use = grown.shared_nodes().filter(|node| !growth.without.contains(node)).count();
+        if !growth.machines.is_empty() && in_use > self.copysets.len() {
+            // A new machine would otherwise have nothing to lead.
+            grown.split_shared_shards(|it| it.shared_shards.shards.len() >= in_use)?;
+        }
         if !self.copysets.is_empty() {
             grown.spread_shared_shards(&growth.without)?;
         }
@@ -190,7 +195,7 @@ impl<'a> Grower<'a> {
         if !(if shares { first } else { has }..=most).contains(&wanted) {
             return Err(LayoutError::CannotGrowTo { service: name.into(), has, most });
         } else if shares {
-            return self.layout.split_shared_shards(service, wanted);
+            return self.layout.split_shared_shards(|it| it.instance_count(&it.services[service]) >= wanted);
         }
         for number in has..wanted {
             let (shard, name) = (self.layout.shards.len(), format!("{name}/{number}"));

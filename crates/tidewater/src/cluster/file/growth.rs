@@ -93,10 +93,14 @@ impl ClusterFile {
                 [self.contents.shards.get_ref()].into_iter().chain(self.first_sections(sections).map(|it| &it.shards));
             counts.filter_map(|counts| counts.get(&service.name)).last().map(|count| *count.get_ref() as usize)
         };
-        // Services that share shards may have more instances than is listed, if the last split was needed by one of them.
-        let is_sharing_explained = layout.services.iter().any(|service| {
-            service.shares_shards() && listed(service) > Some(layout.instance_count_before_last_split(service))
-        });
+        // Services that share shards may have more instances than is listed, if the last split was needed by one of them, or
+        // by a new machine.
+        let is_one_for_each_machine =
+            machines.len() > self.machines().len() && layout.shared_shards.shards.len() <= machines.len();
+        let is_sharing_explained = is_one_for_each_machine
+            || layout.services.iter().any(|service| {
+                service.shares_shards() && listed(service) > Some(layout.instance_count_before_last_split(service))
+            });
         for service in layout.services.iter().filter(|service| !(service.shares_shards() && is_sharing_explained)) {
             let has = layout.instance_count(service);
             if let Some(listed) = listed(service).filter(|&listed| listed != has) {

@@ -277,4 +277,6 @@ fn a_section_that_splits_shared_shards_explains_the_other_instances_that_they_gi
         [Some(0..2), Some(1..2), Some(2..2)]
     );
     assert_eq!([pending("", first), pending(first, &both)], [None, None]);
+    let machine = "[[growth]]\nmachines = [{ name = 'e', host = '10.0.0.5' }]\n";
+    assert_eq!([pending(machine, machine), pending("", machine)], [Some(1..1), None]);
 }

@@ -111,13 +111,11 @@ impl Layout {
         dealt.into_iter().map(|(_, hand)| hand).collect()
     }
 
-    /// Splits shared shards, in the order of their numbers, until the service has so many instances or more. The new shards
-    /// have no nodes yet.
-    pub(super) fn split_shared_shards(&mut self, service: usize, wanted: usize) -> Result<(), LayoutError> {
+    /// Splits shared shards, in the order of their numbers, until there are enough. The new shards have no nodes yet.
+    pub(super) fn split_shared_shards(&mut self, are_enough: impl Fn(&Layout) -> bool) -> Result<(), LayoutError> {
         let SharedShards { shards, roots } = self.shared_shards.clone();
-        let mut count = self.instance_count(&self.services[service]);
         for number in shards.len()..roots << Slot::BITS {
-            if count >= wanted {
+            if are_enough(self) {
                 break;
             }
             let (shard, root) = (ShardId(super::growth::id_after(self.shards.len())?), shards[number % roots]);
@@ -125,7 +123,6 @@ impl Layout {
             self.shards.push(ShardLayout { name, service: first, number, founders: vec![], preferred: vec![] });
             self.shared_shards.shards.push(shard);
             self.services.iter_mut().filter(|it| it.instances.contains(&root)).for_each(|it| it.shards.push(shard));
-            count += self.services[service].instances.iter().filter(|&&it| it == root).count();
         }
         Ok(())
     }

@@ -134,6 +134,19 @@ fn twice_the_machines_and_instances_give_each_node_one_shard_again() {
 }
 
 #[test]
+fn shared_shards_split_so_that_each_new_machine_leads_one_but_not_for_a_replacement() {
+    let before = shared(3, 1, |_| 6);
+    for count in 4..=13 {
+        let grown = before.grown(&Growth { machines: machines(3..count), ..Growth::default() }).unwrap();
+        let leaders = BTreeSet::from_iter(grown.shared_shards.shards.iter().map(|&it| grown.shard(it).preferred[0]));
+        assert_eq!((leaders.len(), grown.shared_shards.shards.len()), (count, count));
+        assert_each_key_is_in_the_shard_of_its_instance(&grown);
+    }
+    let replacing = Growth { machines: machines(3..4), without: [NodeId(0)].into(), ..Growth::default() };
+    assert_eq!(before.grown(&replacing).unwrap().shared_shards, before.shared_shards);
+}
+
+#[test]
 fn a_service_that_is_added_later_has_shards_of_its_own_and_moves_no_shared_one() {
     let before = shared(3, 1, |_| 6);
     let services = vec![ServicePlan { name: "gifts".into(), shards: 4, nodes: 0, beside: Some("orders".into()) }];

@@ -176,7 +176,7 @@ impl Handle {
     fn pass_on(&self, request: Request) -> impl Future<Output = Response> {
         let token = requester::token();
         let waiting = self.0.requests.take_request(&request, token).ok_or(Unavailable::Overloaded).and_then(|load| {
-            let ((reply, response), thread) = (Reply::new(load, token), self.0.router.thread_for(&request));
+            let ((reply, response), thread) = (Reply::new(load, token), self.thread_for(&request));
             let request = match (request, token) {
                 (Request::Shard(shard, request), Some(token)) => Request::WithToken { token, shard, request },
                 (request, _) => request,
@@ -192,6 +192,14 @@ impl Handle {
         let mailbox = mailboxes.into_iter().find(|it| !it.progress.is_stalled.load(Relaxed));
         let mailbox = mailbox.ok_or(Unavailable::NodeDown)?;
         mailbox.ask(envelope).map(|()| mailbox)
+    }
+
+    /// The main thread passes on requests for other nodes, since no slow code holds it up, for as long as it has the time.
+    fn thread_for(&self, request: &Request) -> ThreadId {
+        match request {
+            Request::Shard(shard, _) if self.0.mailboxes.needs_main_thread_relief() => self.0.router.thread_of(*shard),
+            _ => self.0.router.thread_for(request),
+        }
     }
 
     /// It uses no timer, since an application's own threads may have none.

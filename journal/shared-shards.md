@@ -42,7 +42,18 @@ An existing cluster keeps its layout, which is stored. A cluster file shares sha
 
 ## Figures
 
-FIGURES
+One release build without link-time optimisation, run with `--own-shards all` and without it in turn. The nodes had four cores in all, so one shard thread each, and 600 checkouts were kept open for 4 s.
+The host was busy with builds, which is why like runs differ by a tenth and more. Every answer was right. All runs are shown.
+
+| µs of the nodes' CPU for a checkout | shards | each instance a shard | shared |
+|---|---|---|---|
+| 39 instances on 3 nodes | 39, or 3 | 409; 381; 356; 409 | 402; 332; 384; 406 |
+| 400 instances on 12 nodes | 400, or 12 | 1,021; 1,114; 1,037 | **718; 677; 731** |
+
+- **With 400 instances it saves about a third,** mostly on the shard threads (672 to 454 µs in the first pair). Context switches fall from 6.3 to 7.6 a checkout to 4.3 to 4.6.
+- **With 39 it saves nothing clear.** In the one pair that was profiled, the shard threads took 12 µs less, and the followers' applying and the store took 12 more. The cause of that rise is not known.
+- Twelve nodes still cost nearly twice what three do. A checkout changes key seven times, and sharing removes none of those hops.
+- The target's rows, at 30,000 a second on 12, 24 and 80 nodes, were not timed for this change alone.
 
 ## What it costs, and what is left
 

@@ -67,6 +67,23 @@ impl<T> Guarded<T> {
         Guarded { inner: Some(inner) }
     }
 
+    /// A place for a value, which must be [filled](Self::fill) before any other use.
+    #[inline]
+    pub(crate) fn empty() -> Guarded<T> {
+        Guarded { inner: None }
+    }
+
+    #[inline]
+    pub(crate) fn fill(&mut self, inner: T) {
+        self.inner.get_or_insert(inner);
+    }
+
+    /// Hands the value to the application's code.
+    #[inline]
+    pub(crate) fn take(&mut self) -> T {
+        self.inner.take().expect("it has not been dropped")
+    }
+
     pub fn with<R>(&self, code: impl FnOnce(&T) -> R) -> Result<R, Failure> {
         enter(|| code(self.inner.as_ref().expect("it has not been dropped")))
     }
@@ -76,7 +93,9 @@ impl<T> Guarded<T> {
     }
 
     fn discard(self: Pin<&mut Self>) {
-        _ = enter(|| self.project().inner.set(None));
+        if self.inner.is_some() {
+            _ = enter(|| self.project().inner.set(None));
+        }
     }
 }
 

@@ -11,14 +11,16 @@ use crate::value;
 const FILLED: &str = "tidewater.filled";
 
 /// In a cluster that `has_workers`, a fraction may come from a language that has only one kind of float.
+#[inline]
 pub(super) fn decode_sent<T: Value>(
     bytes: &[u8],
     (is_in_worker, has_workers): (bool, bool),
 ) -> Result<T, value::Error> {
-    if is_in_worker {
-        return value::decode(bytes);
+    match (is_in_worker, has_workers) {
+        (true, _) => value::decode(bytes),
+        (false, false) => value::decode_stored(bytes),
+        (false, true) => value::decode_stored(bytes).or_else(|error| value::decode(bytes).map_err(|_| error)),
     }
-    value::decode_stored(bytes).or_else(|error| has_workers.then(|| value::decode(bytes).ok()).flatten().ok_or(error))
 }
 
 impl Flow {

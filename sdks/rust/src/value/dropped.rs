@@ -11,7 +11,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error as _};
 
 use super::{DEEPEST, Value, excerpts::Excerpts, json::Json, read, reads_as, rewrite, writing::with_json};
-use crate::door::{self, Guarded};
+use crate::door;
 
 /// The type of a field that has been removed on purpose. It reads anything, and keeps nothing.
 ///
@@ -76,7 +76,7 @@ fn ignores<T: Value>(text: &[u8], changed: &[u8]) -> serde_json::Result<bool> {
     // A default such as the time makes every reading another value. Only what is written can tell then.
     let judge =
         |copy: &T| Ok(reads_as(text, copy)? || !(reads_as(changed, copy)? || with_json(copy, DEEPEST, is_written)?));
-    Guarded::new(read::<T>(changed)?).with(judge).unwrap_or_else(door::pass_on)
+    read::<T>(changed)?.with(judge).unwrap_or_else(door::pass_on)
 }
 
 /// Names a field of `given`, which is `length` bytes long, that was dropped when the type read it and wrote `kept`.

@@ -9,7 +9,7 @@ use super::{
     DEEPEST, Value,
     dropped::{self, Reading},
     json::{Json, digits_and_exponent, is_float, mix},
-    writing::with_json,
+    writing::Text,
 };
 
 /// The numbers that must keep every digit.
@@ -38,12 +38,17 @@ pub(super) fn is_beyond_integer(error: &serde_json::Error) -> bool {
 
 /// Fails with what was lost when `text` was read as `value`. Otherwise says whether the type writes just what it has read.
 pub(super) fn check<T: Value>(value: &T, text: &[u8], exact: Exact) -> Result<bool, String> {
-    let compare = |kept: &[u8]| match kept == text || unordered_hash(text) == unordered_hash(kept) {
-        true => Ok(true),
-        false if crate::mutant("drop-unknown-fields") => Ok(false),
-        false => compare(text, kept, Reading::of::<T>(), exact).map_or(Ok(false), Err),
-    };
-    with_json(value, DEEPEST, compare).unwrap_or_else(|_| compare(b"null"))
+    let mut kept = Text::new();
+    let kept: &[u8] = if kept.write(value, DEEPEST).is_ok() { &kept } else { b"null" };
+    if kept == text { Ok(true) } else { check_other_text(text, kept, Reading::of::<T>(), exact) }
+}
+
+#[inline(never)]
+fn check_other_text(text: &[u8], kept: &[u8], reading: Reading, exact: Exact) -> Result<bool, String> {
+    if unordered_hash(text) == unordered_hash(kept) {
+        return Ok(true);
+    }
+    compare(text, kept, reading, exact).map_or(Ok(false), Err)
 }
 
 #[cold]

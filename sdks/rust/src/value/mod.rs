@@ -1,6 +1,6 @@
 //! The encoding of an application's values: inputs, outputs, signals and rows.
 //!
-//! A value is JSON text, which `serde_json` writes and reads. Both directions are checked by a round trip: [`encode`]
+//! A value is JSON text, just as `serde_json` writes and reads it. Both directions are checked by a round trip: [`encode`]
 //! refuses a value that does not read back equal, and [`decode`] refuses text that the type would not keep whole.
 //! `docs/values.md` has the rules, and `journal/values.md` the reasons.
 
@@ -9,10 +9,13 @@ mod buffered_sets;
 mod canonical;
 mod compare;
 mod dropped;
+mod error;
 mod excerpts;
 mod gaps;
 mod json;
 mod loss;
+mod plain_text;
+mod quick_reader;
 mod serializer;
 mod sorted_sets;
 #[cfg(test)]
@@ -28,7 +31,8 @@ pub use compare::{Reader, compact, is_part, is_same_json};
 pub use dropped::Removed;
 use serde::de::Error as _;
 
-use self::loss::Exact;
+pub use self::error::Error;
+use self::{loss::Exact, writing::Text};
 use crate::door::{self, Guarded};
 
 /// Anything that can be an input, an output or a stored value.
@@ -39,30 +43,6 @@ pub trait Value: serde::Serialize + serde::de::DeserializeOwned + PartialEq + 's
 
 impl<T: serde::Serialize + serde::de::DeserializeOwned + PartialEq + 'static> Value for T {}
 
-/// Why a value cannot be encoded, or why some bytes are not a value of the expected type.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("{text}")]
-pub struct Error {
-    text: Box<str>,
-    is_loss: bool,
-    /// The loss is of a number that an integer type cannot hold.
-    is_beyond_integer: bool,
-}
-
-impl Error {
-    /// Whether the type lacks a field of the value, or would round a number. Work on such a value waits for a build that
-    /// keeps all of it.
-    pub fn is_loss(&self) -> bool {
-        self.is_loss
-    }
-
-    /// A worker may pass on a client's number unchecked, and no build will ever hold a wrong one. So in a cluster that
-    /// `has_workers`, an input beyond its integer type is a defect.
-    pub(crate) fn for_input(self, has_workers: bool) -> Error {
-        Error { is_loss: self.is_loss && !(has_workers && self.is_beyond_integer), ..self }
-    }
-}
-
 /// In arrays and objects. `serde_json` reads 127, and a reply puts a few around the value.
 const DEEPEST: usize = 100;
 
@@ -71,49 +51,47 @@ pub const DEEPEST_FROM_A_CLIENT: usize = 64;
 
 /// The JSON of a value, if that reads back as an equal value.
 pub fn encode<T: Value>(value: &T) -> Result<Bytes, Error> {
-    encode_within(value, DEEPEST)
+    with_encoded(value, Bytes::copy_from_slice)
 }
 
 /// [`encode`] for a workflow's input or a signal.
 pub fn encode_from_client<T: Value>(value: &T) -> Result<Bytes, Error> {
-    encode_within(value, DEEPEST_FROM_A_CLIENT)
+    write_checked(value, DEEPEST_FROM_A_CLIENT).map(|text| Bytes::copy_from_slice(&text))
 }
 
-fn encode_within<T: Value>(value: &T, deepest: usize) -> Result<Bytes, Error> {
-    const CAUSES: &str = "look for a NaN, an infinity, `Some` of a null, or a field that is skipped or renamed";
-    let why = match write(value, deepest) {
-        Ok(text) => match reads_as(&text, value) {
-            Ok(true) => return Ok(text),
-            Ok(false) => {
-                format!("its JSON reads back as another value; {CAUSES}, or an untagged variant that another hides")
-            }
-            Err(why) => format!("its JSON does not read back ({why}); {CAUSES}"),
-        },
-        Err(why) => why.to_string(),
-    };
-    let text = format!("a value of type {} cannot be encoded: {why}", type_name::<T>()).into();
-    Err(Error { text, is_loss: false, is_beyond_integer: false })
+/// Lends what [`encode`] would give to `borrower`, and allocates nothing for it.
+#[inline]
+pub fn with_encoded<T: Value, R>(value: &T, borrower: impl FnOnce(&[u8]) -> R) -> Result<R, Error> {
+    write_checked(value, DEEPEST).map(|text| borrower(&text))
+}
+
+fn write_checked<T: Value>(value: &T, deepest: usize) -> Result<Text, Error> {
+    let text = write(value, deepest).map_err(|why| Error::of_writing(type_name::<T>(), &why))?;
+    match reads_as(&text, value) {
+        Ok(true) => Ok(text),
+        read_back => Err(Error::of_reading_back(type_name::<T>(), read_back.err())),
+    }
 }
 
 /// The value's JSON, with all of its hash sets sorted.
-fn write<T: Value>(value: &T, deepest: usize) -> serde_json::Result<Bytes> {
-    // One allocation of the exact size is the cheapest kind of `Bytes` to keep.
-    let copy = |text: &[u8], was_buffered: bool| match was_buffered {
-        false => Bytes::copy_from_slice(text),
-        true => {
-            let is_equal = |other: &[u8]| reads_as(other, value).unwrap_or(false);
-            buffered_sets::sort(text, &|| rewrite::<T>(text), &is_equal).into()
-        }
-    };
-    writing::with_text(value, deepest, copy)
+fn write<T: Value>(value: &T, deepest: usize) -> serde_json::Result<Text> {
+    let mut text = Text::new();
+    if text.write(value, deepest)?.has_met_buffer {
+        let is_equal = |other: &[u8]| reads_as(other, value).unwrap_or(false);
+        let sorted = buffered_sets::sort(&text, &|| rewrite::<T>(&text), &is_equal);
+        text.replace(sorted);
+    }
+    Ok(text)
 }
 
 /// The value that some JSON holds, if the type keeps all of it. A fraction is read as the nearest float.
+#[inline]
 pub fn decode<T: Value>(bytes: &[u8]) -> Result<T, Error> {
     decode_keeping(bytes, Exact::Integers).map(|(value, _)| value)
 }
 
 /// [`decode`] for a value that a build has written, and whose every digit that build may rely on.
+#[inline]
 pub fn decode_stored<T: Value>(bytes: &[u8]) -> Result<T, Error> {
     decode_keeping(bytes, Exact::AllNumbers).map(|(value, _)| value)
 }
@@ -167,37 +145,52 @@ pub(crate) fn decode_filled<T: Value>(bytes: &[u8], filled: &str) -> Result<T, E
 }
 
 /// Also says whether the type writes just what it has read.
+#[inline]
 fn decode_keeping<T: Value>(bytes: &[u8], exact: Exact) -> Result<(T, bool), Error> {
-    let refusal = |why: String, is_loss| Error {
-        text: format!("not a value of type {}: {why}", type_name::<T>()).into(),
-        is_loss,
-        is_beyond_integer: false,
-    };
-    let unreadable = |why: serde_json::Error| {
-        let is_loss = loss::is_refusal_to_lose(&why, exact);
-        Error { is_beyond_integer: is_loss && loss::is_beyond_integer(&why), ..refusal(why.to_string(), is_loss) }
-    };
-    let value = Guarded::new(read::<T>(bytes).map_err(unreadable)?);
-    match value.with(|value| loss::check(value, bytes, exact)).unwrap_or_else(door::pass_on) {
-        Ok(is_verbatim) => Ok((value.consume(|value| value).unwrap_or_else(door::pass_on), is_verbatim)),
-        Err(loss) => Err(refusal(loss, true)),
-    }
+    let mut value = Guarded::empty();
+    let is_verbatim = decode_into(&mut value, bytes, exact)?;
+    Ok((value.take(), is_verbatim))
 }
 
-fn read<T: Value>(bytes: &[u8]) -> serde_json::Result<T> {
+/// A value may be large, so it is read into its caller's frame and checked there.
+fn decode_into<T: Value>(place: &mut Guarded<T>, bytes: &[u8], exact: Exact) -> Result<bool, Error> {
+    read_into(place, bytes).map_err(|why| Error::of_reading(type_name::<T>(), &why, exact))?;
+    let checked = place.with(|value| loss::check(value, bytes, exact)).unwrap_or_else(door::pass_on);
+    checked.map_err(|loss| Error::of_loss(type_name::<T>(), &loss))
+}
+
+#[inline(never)]
+fn read_into<T: Value>(place: &mut Guarded<T>, bytes: &[u8]) -> serde_json::Result<()> {
     // Checking all the text at once is quicker than checking each string in it.
-    let mut text = serde_json::Deserializer::from_str(str::from_utf8(bytes).map_err(serde_json::Error::custom)?);
+    let text = str::from_utf8(bytes).map_err(serde_json::Error::custom)?;
+    match quick_reader::read(text) {
+        Some(value) => place.fill(value),
+        None => place.fill(read_by_library(text)?),
+    }
+    Ok(())
+}
+
+#[cold]
+fn read_by_library<T: Value>(text: &str) -> serde_json::Result<T> {
+    let mut text = serde_json::Deserializer::from_str(text);
     let value = T::deserialize(bounded::Bounded::new(&mut text))?;
     text.end().map(|()| value)
 }
 
+fn read<T: Value>(bytes: &[u8]) -> serde_json::Result<Guarded<T>> {
+    let mut value = Guarded::empty();
+    read_into(&mut value, bytes).map(|()| value)
+}
+
 /// What the type writes for a text that it has read.
 fn rewrite<T: Value>(text: &[u8]) -> Option<Vec<u8>> {
-    let value = Guarded::new(read::<T>(text).ok()?);
+    let value = read::<T>(text).ok()?;
     value.with(|value| writing::with_json(value, DEEPEST, <[u8]>::to_vec).ok()).unwrap_or_else(door::pass_on)
 }
 
 /// The copy is guarded because the application never sees it, so a panic in dropping it must decide nothing.
 fn reads_as<T: Value>(text: &[u8], value: &T) -> serde_json::Result<bool> {
-    Ok(Guarded::new(read::<T>(text)?).with(|copy| copy == value).unwrap_or_else(door::pass_on))
+    let mut copy = Guarded::<T>::empty();
+    read_into(&mut copy, text)?;
+    Ok(copy.with(|copy| copy == value).unwrap_or_else(door::pass_on))
 }

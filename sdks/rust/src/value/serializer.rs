@@ -8,12 +8,15 @@ use std::fmt::Display;
 use serde::ser::{self, Error as _, Serialize, Serializer};
 use serde_json::{Error, Result};
 
-use super::sorted_sets::{is_buffer, is_hash_set, sort_and_join};
+use super::{
+    plain_text::is_plain,
+    sorted_sets::{is_buffer, is_hash_set, sort_and_join},
+};
 
 type Name = &'static str;
 
 /// `serde_json` writes a struct whose name begins so as the raw text of its one field.
-const RAW_STRUCTS: &str = "$serde_json::private::";
+pub(super) const RAW_STRUCTS: &str = "$serde_json::private::";
 
 pub(super) struct Writer<'a> {
     text: &'a mut Vec<u8>,
@@ -64,7 +67,7 @@ impl<'text> Writer<'text> {
 
     #[inline(always)]
     fn string(&mut self, string: &str) -> Result<()> {
-        if string.bytes().fold(false, |found, byte| found | (byte < b' ') | (byte == b'"') | (byte == b'\\')) {
+        if !is_plain(string.as_bytes()) {
             return self.escaped(string);
         }
         self.text.reserve(string.len() + 3);
@@ -153,6 +156,7 @@ impl<'a, 'text> Serializer for &'a mut Writer<'text> {
         value.serialize(self)
     }
 
+    #[inline]
     fn serialize_unit_variant(self, _: Name, _: u32, variant: Name) -> Result<()> {
         self.serialize_str(variant)
     }

@@ -1,6 +1,6 @@
 //! Writing a value as JSON, with a limit on its depth, into a buffer that the thread reuses.
 
-use std::cell::Cell;
+use std::{cell::Cell, ops::Deref};
 
 use serde::Serialize;
 
@@ -13,27 +13,57 @@ thread_local! {
     static SPARE: Cell<Vec<u8>> = const { Cell::new(vec![]) };
 }
 
+/// JSON in the thread's spare buffer, which goes back when this is dropped.
+pub(super) struct Text(Vec<u8>);
+
+pub(super) struct Written {
+    /// Whether serde has [buffered](super::buffered_sets) any part of the value.
+    pub has_met_buffer: bool,
+}
+
+impl Text {
+    #[inline]
+    pub fn new() -> Text {
+        Text(SPARE.take())
+    }
+
+    /// Fails if the value has more than `deepest` levels of arrays and objects.
+    #[inline(never)]
+    pub fn write(&mut self, value: &impl Serialize, deepest: usize) -> serde_json::Result<Written> {
+        let mut writer = Writer::new(&mut self.0, deepest);
+        value.serialize(&mut writer).map(|()| Written { has_met_buffer: writer.has_met_buffer })
+    }
+
+    pub fn replace(&mut self, text: impl Into<Vec<u8>>) {
+        self.0 = text.into();
+    }
+}
+
+impl Deref for Text {
+    type Target = [u8];
+
+    #[inline]
+    fn deref(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+impl Drop for Text {
+    fn drop(&mut self) {
+        if self.0.capacity() <= SPARE_BYTES {
+            self.0.clear();
+            SPARE.set(std::mem::take(&mut self.0));
+        }
+    }
+}
+
 /// Lends the value's JSON to `borrower`, unless it has more than `deepest` levels of arrays and objects.
+#[inline]
 pub(super) fn with_json<R>(
     value: &impl Serialize,
     deepest: usize,
     borrower: impl FnOnce(&[u8]) -> R,
 ) -> serde_json::Result<R> {
-    with_text(value, deepest, |text, _| borrower(text))
-}
-
-/// Likewise, and says whether serde has [buffered](super::buffered_sets) any part of the value.
-pub(super) fn with_text<R>(
-    value: &impl Serialize,
-    deepest: usize,
-    borrower: impl FnOnce(&[u8], bool) -> R,
-) -> serde_json::Result<R> {
-    let mut buffer = SPARE.take();
-    let mut writer = Writer::new(&mut buffer, deepest);
-    let was_buffered = value.serialize(&mut writer).map(|()| writer.has_met_buffer);
-    let result = was_buffered.map(|was_buffered| borrower(&buffer, was_buffered));
-    buffer.clear();
-    buffer.shrink_to(SPARE_BYTES);
-    SPARE.set(buffer);
-    result
+    let mut text = Text::new();
+    text.write(value, deepest).map(|_| borrower(&text))
 }

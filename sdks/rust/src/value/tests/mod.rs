@@ -4,6 +4,7 @@ mod many_sets;
 mod moved_fields;
 mod near_misses;
 mod properties;
+mod quick_reader;
 mod short_tuples;
 mod skipped_fields;
 mod stored_digests;

@@ -15,7 +15,7 @@ use super::equal_as;
 use crate::value::{Reader, decode, encode};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-enum Any {
+pub(super) enum Any {
     Unit,
     Float(f32, f64),
     Integer(i64, u64),
@@ -33,19 +33,19 @@ enum Any {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(untagged)]
-enum Body {
+pub(super) enum Body {
     Text(String),
     Binary(ByteBuf),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(tag = "kind")]
-enum Tagged {
+pub(super) enum Tagged {
     Only { inner: Any },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-struct Flattened {
+pub(super) struct Flattened {
     a: u8,
     #[serde(flatten)]
     variant: Any,
@@ -57,7 +57,7 @@ fn name() -> impl Strategy<Value = String> {
     vec(prop::sample::select(&['a', '1', '"', '\\', '\0', 'é', '😀']), 0..3).prop_map(String::from_iter)
 }
 
-fn values() -> impl Strategy<Value = Any> {
+pub(super) fn values() -> impl Strategy<Value = Any> {
     let leaf = prop_oneof![
         Just(Any::Unit),
         (prop::num::f32::ANY, prop::num::f64::ANY).prop_map(|(narrow, wide)| Any::Float(narrow, wide)),

@@ -1,0 +1,59 @@
+//! Finds the bytes that a JSON string must escape, eight at a time: quotes, backslashes and control characters.
+
+const ONES: u64 = u64::MAX / 0xff;
+
+/// The lowest bit that is set is the top bit of the first such byte. Higher bits mean nothing.
+#[inline(always)]
+fn marks(word: u64) -> u64 {
+    let below = |word: u64, least: u8| word.wrapping_sub(ONES * u64::from(least)) & !word;
+    // The flipped bit turns a quote into a space, and keeps control characters among themselves.
+    (below(word ^ (ONES * 2), b' ' + 1) | below(word ^ (ONES * u64::from(b'\\')), 1)) & (ONES << 7)
+}
+
+#[inline(always)]
+fn needs_escape(byte: u8) -> bool {
+    (byte < b' ') | (byte == b'"') | (byte == b'\\')
+}
+
+/// How many bytes come before the first that needs an escape.
+#[inline]
+pub(super) fn plain_length(text: &[u8]) -> usize {
+    let mut rest = text;
+    while let Some((word, later)) = rest.split_first_chunk() {
+        match marks(u64::from_le_bytes(*word)) {
+            0 => rest = later,
+            marks => return text.len() - rest.len() + marks.trailing_zeros() as usize / 8,
+        }
+    }
+    text.len() - rest.len() + rest.iter().position(|&byte| needs_escape(byte)).unwrap_or(rest.len())
+}
+
+/// Whether no byte needs an escape. A short text is looked at in pieces that overlap.
+#[inline(always)]
+pub(super) fn is_plain(text: &[u8]) -> bool {
+    let is_plain_word = |word: &[u8; 8]| marks(u64::from_le_bytes(*word)) == 0;
+    if let Some(last) = text.last_chunk() {
+        text.as_chunks().0.iter().all(is_plain_word) && is_plain_word(last)
+    } else if let Some((first, last)) = text.first_chunk().zip(text.last_chunk()) {
+        marks(u64::from(u32::from_le_bytes(*first)) << 32 | u64::from(u32::from_le_bytes(*last))) == 0
+    } else {
+        !text.iter().any(|&byte| needs_escape(byte))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_byte_is_judged_rightly_at_every_place_and_beside_every_kind_of_byte() {
+        for (length, filler) in (1..20).flat_map(|length| [b' ', b'!', b'#', b']', 0xa2, 0xff].map(|it| (length, it))) {
+            for (place, byte) in (0..length).flat_map(|place| (0..=u8::MAX).map(move |byte| (place, byte))) {
+                let mut text = vec![filler; length];
+                text[place] = byte;
+                assert_eq!(plain_length(&text), if needs_escape(byte) { place } else { length }, "{text:?}");
+                assert_eq!(is_plain(&text), !needs_escape(byte), "{text:?}");
+            }
+        }
+    }
+}

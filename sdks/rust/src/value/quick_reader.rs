@@ -220,7 +220,7 @@ impl<'de> Deserializer<'de> for &mut Cursor<'de> {
         match self.peek() {
             b'n' => self.expect(b"null").and_then(|()| self.note(visitor.visit_none())),
             // White space may hide a null.
-            ..=b' ' => Err(self.give_up()),
+            0..=b' ' => Err(self.give_up()),
             _ => self.nested([b"", b""], |cursor| visitor.visit_some(cursor)),
         }
     }
@@ -280,7 +280,7 @@ impl<'de> SeqAccess<'de> for Entries<'_, 'de> {
             return Ok(None);
         }
         // A type may read nothing, as if the item were there.
-        self.cursor.has_failed |= matches!(self.cursor.peek(), ..=b' ' | b']');
+        self.cursor.has_failed |= matches!(self.cursor.peek(), 0..=b' ' | b']');
         seed.deserialize(&mut *self.cursor).map(Some)
     }
 }

@@ -102,6 +102,28 @@ pub fn take<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> Result<T, DecodeErr
     Ok(value)
 }
 
+/// [`take`] for a string or a slice of bytes, with no check of UTF-8.
+#[inline]
+pub fn take_bytes<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
+    match bytes.split_first()? {
+        (&length @ ..0x80, rest) if let Some((taken, rest)) = rest.split_at_checked(length.into()) => {
+            *bytes = rest;
+            Some(taken)
+        }
+        _ => take(bytes).ok(),
+    }
+}
+
+/// [`append`] for a string or a slice of bytes.
+#[inline]
+pub fn append_bytes(value: &[u8], bytes: &mut Vec<u8>) {
+    match value.len() {
+        length @ ..0x80 => bytes.push(length as u8),
+        length => append(&length, bytes),
+    }
+    bytes.extend_from_slice(value);
+}
+
 /// Decodes values that were appended one after another, stopping after the first error.
 pub fn decode_all<'a, T: Deserialize<'a>>(mut bytes: &'a [u8]) -> impl Iterator<Item = Result<T, DecodeError>> {
     std::iter::from_fn(move || (!bytes.is_empty()).then(|| take(&mut bytes)))

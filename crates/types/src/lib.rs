@@ -10,6 +10,7 @@ mod hop;
 pub mod layout;
 mod mutation;
 pub mod names;
+mod rare;
 pub mod row_key;
 pub mod step_keys;
 
@@ -18,6 +19,7 @@ pub use hop::{Hop, Hops, ServiceTag};
 pub use layout::*;
 pub use mutation::mutant;
 pub use names::*;
+pub use rare::{Rare, SharedDefault};
 pub use row_key::RowName;
 pub use step_keys::Keys;
 pub use tidewater_worker_protocol as frames;

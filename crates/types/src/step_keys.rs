@@ -23,7 +23,7 @@ impl KeysBuilder {
     pub fn push(&mut self, key: &[u8]) {
         // A chain of several short keys then needs no second allocation.
         self.0.reserve(if self.0.is_empty() { 128 } else { 0 });
-        codec::append(serde_bytes::Bytes::new(key), &mut self.0);
+        codec::append_bytes(key, &mut self.0);
     }
 
     /// Leaves out the first keys.
@@ -48,7 +48,7 @@ impl Keys {
 
     /// The key of the next step.
     pub fn first(&self) -> &str {
-        codec::take(&mut &self.0[..]).unwrap_or_default()
+        codec::take_bytes(&mut &self.0[..]).and_then(|key| str::from_utf8(key).ok()).unwrap_or_default()
     }
 
     pub fn drop_first(&mut self) {
@@ -63,7 +63,7 @@ impl Keys {
 
 fn size_of_first(count: usize, keys: &[u8]) -> usize {
     let mut rest = keys;
-    (0..count).for_each(|_| _ = codec::take::<&[u8]>(&mut rest));
+    (0..count).for_each(|_| _ = codec::take_bytes(&mut rest));
     keys.len() - rest.len()
 }
 

@@ -45,23 +45,42 @@ impl Labels {
         short(value)
     }
 
+    fn pairs(&self) -> impl Iterator<Item = (&[u8], &[u8])> {
+        let mut rest = &self.0[..];
+        std::iter::from_fn(move || Some((codec::take_bytes(&mut rest)?, codec::take_bytes(&mut rest)?)))
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = (&str, &str)> {
-        codec::decode_all(&self.0).map_while(Result::ok)
+        self.pairs().map_while(|(name, value)| str::from_utf8(name).ok().zip(str::from_utf8(value).ok()))
+    }
+
+    pub fn count(&self) -> usize {
+        self.pairs().count()
+    }
+
+    /// How many have another name.
+    pub(crate) fn count_beside(&self, name: &str) -> usize {
+        self.pairs().filter(|label| label.0 != name.as_bytes()).count()
+    }
+
+    fn bytes_of(&self, name: &str) -> Option<&[u8]> {
+        self.pairs().find(|label| label.0 == name.as_bytes()).map(|label| label.1)
     }
 
     pub fn get(&self, name: &str) -> Option<&str> {
-        self.iter().find(|label| label.0 == name).map(|label| label.1)
+        str::from_utf8(self.bytes_of(name)?).ok()
     }
 
     /// Says whether that changed anything.
     pub fn set(&mut self, name: &str, value: &str) -> bool {
-        match self.get(name) {
-            Some(before) if before == value => return false,
+        match self.bytes_of(name) {
+            Some(before) if before == value.as_bytes() => return false,
             Some(_) => self.remove(name),
-            None if self.0.is_empty() => self.0.reserve(64),
+            None if self.0.is_empty() => self.0 = Vec::with_capacity(64),
             None => {}
         }
-        codec::append(&(name, value), &mut self.0);
+        codec::append_bytes(name.as_bytes(), &mut self.0);
+        codec::append_bytes(value.as_bytes(), &mut self.0);
         true
     }
 

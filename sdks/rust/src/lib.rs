@@ -22,9 +22,9 @@ pub mod wire_uses;
 pub mod worker_core;
 
 pub use application::{
-    Application, Awaitable, CallQueue, Chain, ChildId, ChildStep, Counter, Effect, Either, Failure, Flow, Handler, Idempotent,
-    Leftovers, LinkedCode, Occurrence, Outside, Pool, Purpose, Retry, Signal, SignalId, State, Step, Table, Transcript,
-    Unclear, Use, WorkerRuns, Workflow, queued,
+    Application, Awaitable, CallQueue, Chain, ChildId, ChildStep, Counter, Effect, Either, Failure, Flow, Handler,
+    Idempotent, Leftovers, LinkedCode, Occurrence, Outside, Pool, Purpose, Retry, Signal, SignalId, State, Step, Table,
+    Transcript, Unclear, Use, WorkerRuns, Workflow, queued,
 };
 pub use application::{Envelope, LIMIT_QUEUES, Limit, LimitQueue, Limiter, Permit, RunMessage, View, schedules};
 pub use chain_result::ChainResult;

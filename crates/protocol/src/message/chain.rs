@@ -169,7 +169,8 @@ impl Kin {
     }
 
     pub(crate) fn of_run(original: RunId) -> Box<Kin> {
-        let (ancestors, waiters, wants_to_subscribe, retries_in_place, earlier_key, calls, doubt, terms) = Default::default();
+        let (ancestors, waiters, wants_to_subscribe, retries_in_place, earlier_key, calls, doubt, terms) =
+            Default::default();
         Box::new(Kin {
             original,
             first_run: original,

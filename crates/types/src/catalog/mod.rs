@@ -4,6 +4,7 @@
 //! and supervise a step without having its code. A thread's catalog is that of the node's own build, with the workers'
 //! manifests that its [`Layout`](crate::Layout) stores.
 
+mod kinds;
 mod limits;
 mod manifests;
 mod schemas;
@@ -31,6 +32,7 @@ const FIRST_TIME_LIMIT: Micros = 60 * SECOND;
 #[serde(into = "Encoded", try_from = "Encoded")]
 pub struct Catalog {
     declarations: FxHashMap<HandlerId, Declaration>,
+    kinds: kinds::Kinds,
     has_remote: bool,
     limits: Option<std::sync::Arc<Limits>>,
     /// For the steps of services that share shards. It comes from the layout, and is not encoded.
@@ -116,6 +118,7 @@ impl Catalog {
             return Err(Collision { new: new.full_name(), known: known.full_name() });
         }
         self.has_remote |= new.remote.is_some();
+        self.kinds.set(id, new.kind);
         self.declarations.insert(id, new);
         Ok(id)
     }
@@ -139,10 +142,12 @@ impl Catalog {
     }
 
     /// `None` if the step is linked, or unknown. Without remote code it makes no lookup.
+    #[inline]
     pub fn remote(&self, id: HandlerId) -> Option<&Remote> {
         self.has_remote.then(|| self.declarations.get(&id))??.remote.as_ref()
     }
 
+    #[inline]
     pub fn is_remote(&self, id: HandlerId) -> bool {
         self.remote(id).is_some()
     }
@@ -197,14 +202,17 @@ impl Catalog {
     }
 
     /// `None` if this build lacks the step.
+    #[inline]
     pub fn kind_of(&self, id: HandlerId) -> Option<StepKind> {
-        self.declarations.get(&id).map(|found| found.kind)
+        self.kinds.get(id)
     }
 
+    #[inline]
     pub fn is_effect(&self, id: HandlerId) -> bool {
         matches!(self.kind_of(id), Some(StepKind::AtMostOnce | StepKind::Idempotent))
     }
 
+    #[inline]
     pub fn is_workflow(&self, id: HandlerId) -> bool {
         self.kind_of(id) == Some(StepKind::Workflow)
     }

@@ -59,6 +59,13 @@ impl<Input: Value, Answer: Value, Output: Value> Step for Effect<Input, Answer, 
 /// Steps from a `First` input to a `Last` output. Await it to run them; the first failure stops the rest.
 #[must_use = "a chain runs only when it is awaited"]
 pub struct Chain<First, Last> {
+    /// Boxed, since each step that is added moves the chain.
+    draft: Box<Draft>,
+    types: PhantomData<fn(First) -> Last>,
+}
+
+/// A chain that is being built, without its types.
+struct Draft {
     flow: Flow,
     built: Round,
     /// A failure if it could not be encoded.
@@ -69,54 +76,50 @@ pub struct Chain<First, Last> {
     undos: Vec<(usize, Target)>,
     /// In a worker, these stand for the route and the undos.
     named: Vec<frames::Hop<'static>>,
-    types: PhantomData<fn(First) -> Last>,
 }
 
 impl<First: Value, Last: Value> Chain<First, Last> {
     pub(super) fn new(flow: Flow, input: Outcome) -> Self {
-        Chain {
-            built: flow.round(),
-            flow,
-            input,
-            route: Route::default(),
-            last: None,
-            undos: vec![],
-            named: vec![],
-            types: PhantomData,
-        }
+        let (built, route) = (flow.round(), Route::default());
+        let draft = Box::new(Draft { built, flow, input, route, last: None, undos: vec![], named: vec![] });
+        Chain { draft, types: PhantomData }
     }
 
     /// Adds a step, on the shard that owns `key`. Its input is the output of the step before.
     pub fn then<Next: Step<Input = Last>>(mut self, step: &Next, key: &str) -> Chain<First, Next::Output> {
-        let (service, handler) = step.address();
-        if self.flow.is_in_worker() {
-            let key = frames::Text(key.to_owned().into());
-            self.named.push(frames::Hop(full_name(service, step.name_in_service()), key, None));
-        } else {
-            let target = self.flow.target(service, handler, key, InputType::Step(Reader::of::<Last>()));
-            self.route.push(self.last.insert(target));
-        }
-        let Chain { flow, built, input, route, last, undos, named, .. } = self;
-        Chain { flow, built, input, route, last, undos, named, types: PhantomData }
+        self.draft.add_step(step.address(), step.name_in_service(), key, Reader::of::<Last>());
+        Chain { draft: self.draft, types: PhantomData }
     }
 
     /// Says how to undo the step just added. If that step succeeds, [`Flow::compensate`] later runs `undo` on the same
     /// shard, with the chain's first input. It also runs if the code gives up waiting for the chain, as in a race.
     pub fn undo_with<Undo: Step<Input = First, Output = ()>>(mut self, undo: &Undo) -> Self {
-        let (service, handler) = undo.address();
+        self.draft.add_undo(undo.address(), undo.name_in_service(), Reader::of::<First>());
+        self
+    }
+}
+
+impl Draft {
+    fn add_step(&mut self, (service, handler): (&str, HandlerId), name: &str, key: &str, input: Reader) {
+        if self.flow.is_in_worker() {
+            self.named.push(frames::Hop(full_name(service, name), frames::Text(key.to_owned().into()), None));
+        } else {
+            let target = self.flow.target(service, handler, key, InputType::Step(input));
+            self.route.push(self.last.insert(target));
+        }
+    }
+
+    fn add_undo(&mut self, (service, handler): (&str, HandlerId), name: &str, input: Reader) {
         let is_in_service = if let Some(frames::Hop(step, _, named)) = self.named.last_mut() {
             assert!(named.is_none(), "in a worker, a chain's step can have only one undo");
-            *named = Some(full_name(service, undo.name_in_service()));
+            *named = Some(full_name(service, name));
             step.strip_prefix(service).is_some_and(|rest| rest.starts_with('/'))
         } else {
-            let mut target = self.last.clone().expect("`undo_with` follows the step that it undoes");
-            let is_in_service = self.flow.serves(target.hop.shard, service);
-            (target.hop.handler, target.input_type) = (handler, InputType::Step(Reader::of::<First>()));
-            self.undos.push((self.route.hops.len() - 1, target));
-            is_in_service
+            let step = self.last.as_ref().expect("`undo_with` follows the step that it undoes");
+            self.undos.push((self.route.hops.len() - 1, step.with_handler(handler, InputType::Step(input))));
+            self.flow.serves(step.hop.shard, service)
         };
         assert!(is_in_service, "an undo in `{service}` must be in the service whose step it undoes");
-        self
     }
 }
 
@@ -125,7 +128,7 @@ impl<First: Value, Last: Value> IntoFuture for Chain<First, Last> {
     type IntoFuture = Pin<Box<dyn Future<Output = Self::Output>>>;
 
     fn into_future(self) -> Self::IntoFuture {
-        let Chain { flow, built, input, route, undos, named, .. } = self;
+        let Draft { flow, built, input, route, undos, named, .. } = *self.draft;
         flow.exchange().has_begun_chain = true;
         let reader = (flow.is_in_worker() || flow.has_workers()).then(|| flow.clone());
         let read = move |result: Result<(Option<u32>, Bytes), Failure>| match result? {

@@ -126,7 +126,7 @@ impl Flow {
         self.exchange().enter_last_command(&[], Some(&step));
         self.exchange().ledger.entry(position).into_iter().for_each(|child| child.has_passed_losers = passes_losers);
         let cancel = ChildStep { purpose: Purpose::Cancel, awaited_at: Some(position), ..step };
-        self.exchange().children.insert(position, (purpose == Purpose::AwaitEnd).then_some((target, cancel)));
+        self.exchange().rare.children.insert(position, (purpose == Purpose::AwaitEnd).then_some((target, cancel)));
         let _awaited = Awaited(self, position);
         Ok((position, self.answer_of_child(position).await?))
     }
@@ -153,11 +153,12 @@ impl Flow {
     }
 
     fn cancel_child(&self, position: u32) {
-        let cancel = self.exchange().children.get_mut(&position).and_then(Option::take);
+        let cancel = self.exchange().rare.children.get_mut(&position).and_then(Option::take);
         if let Some((target, step)) = cancel {
             self.accounted_for().send(&target, codec::encode(&step));
             self.exchange().permits.note_given_up(position);
             self.exchange()
+                .rare
                 .cancelled_children
                 .insert(position, ChildInput { workflow: target.hop.handler, input: step.input });
             self.exchange().ledger.entry(position).into_iter().for_each(|child| child.is_cancelled = true);
@@ -165,7 +166,7 @@ impl Flow {
     }
 
     pub(super) fn cancel_children(&self) {
-        let positions: Vec<u32> = self.exchange().children.keys().copied().collect();
+        let positions: Vec<u32> = self.exchange().rare.children.keys().copied().collect();
         positions.into_iter().for_each(|position| self.cancel_child(position));
     }
 

@@ -43,7 +43,7 @@ pub(super) struct Undone {
 impl Exchange {
     /// For a run that has ended.
     pub(super) fn undone(&self) -> Undone {
-        let named = self.debts.named.iter().filter(|undo| undo.sent_at.is_some());
+        let named = self.debts.rare.named.iter().filter(|undo| undo.sent_at.is_some());
         let named: BTreeSet<Mark> = named.map(|undo| undo.owner.1).collect();
         let mut undone = Undone { keys: named.clone(), steps: BTreeSet::new() };
         for step in self.ledger.steps() {
@@ -52,7 +52,7 @@ impl Exchange {
                 undone.steps.insert(step.mark());
             }
         }
-        for Undone { keys, steps } in self.ledger.undone_by_children.values() {
+        for Undone { keys, steps } in self.ledger.rare.undone_by_children.values() {
             undone.keys.extend(keys);
             undone.steps.extend(steps);
         }

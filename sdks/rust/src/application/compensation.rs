@@ -11,9 +11,10 @@ use bytes::Bytes;
 use super::{
     Awaitable, Failure, Flow, Retry, Step,
     debts::{Debt, MOST_RETRIED_UNDOS},
-    flow::{Exchange, KeptWaker},
+    flow::Exchange,
     in_worker::full_name,
     route::{InputType, Target},
+    wakers::KeptWaker,
 };
 use crate::value::{self, Reader};
 
@@ -51,7 +52,8 @@ impl Flow {
         if self.is_in_worker() {
             return Box::pin(self.ask_for_compensation()).await;
         }
-        self.run_undos().await;
+        // Boxed, so that code which seldom compensates does not carry the room for it.
+        Box::pin(self.run_undos()).await;
         let exchange = self.exchange();
         let failures = exchange.debts.failures().map(|(.., failure)| failure);
         let Some(failure) = failures.min_by_key(|failure| !failure.is_in_doubt()) else { return Ok(()) };
@@ -81,7 +83,7 @@ impl Flow {
     async fn run_undos(&self) {
         let (named, first_naming, horizon) = {
             let exchange = self.exchange();
-            (exchange.debts.named.len(), exchange.debts.first_naming(), exchange.next_position)
+            (exchange.debts.rare.named.len(), exchange.debts.first_naming(), exchange.next_position)
         };
         let round = self.exchange().begin_round();
         if self.exchange().debts.may_owe_any() {
@@ -134,7 +136,7 @@ impl Flow {
         poll_fn(|context| {
             let exchange = &mut *self.exchange();
             let Some(position) = next(exchange) else { return Poll::Ready(()) };
-            let watchers = exchange.watchers.entry(position).or_default();
+            let watchers = exchange.rare.watchers.entry(position).or_default();
             if !watchers.last().is_some_and(|last| last.will_wake(context)) {
                 watchers.push(KeptWaker::of(context));
             }
@@ -235,17 +237,18 @@ impl Exchange {
     /// The last chain or child before the `horizon` that is not back. A child that is still awaited counts only from
     /// `first` on: an older one is not what an undo named there is for, and may be meant to outlast it.
     pub(super) fn last_under_way(&self, first: u32, horizon: u32) -> Option<u32> {
-        let child = self.children.range(..horizon).rfind(|(position, cancel)| cancel.is_none() || **position >= first);
+        let child =
+            self.rare.children.range(..horizon).rfind(|(position, cancel)| cancel.is_none() || **position >= first);
         let chains = self.usage.under_way().filter(|&position| position < horizon);
         chains.chain(child.map(|(position, _)| *position)).max()
     }
 
     /// Owes the undos of the abandoned chains that are back, until it meets one that is not.
     fn settle_abandoned(&mut self) -> Option<u32> {
-        while let Some(&position) = self.debts.abandoned.last() {
+        while let Some(&position) = self.debts.rare.abandoned.last() {
             let Some((_, result)) = self.results.iter().find(|(at, _)| *at == position) else { return Some(position) };
             self.debts.settle(position, result.succeeded);
-            self.debts.abandoned.pop();
+            self.debts.rare.abandoned.pop();
         }
         None
     }

@@ -105,6 +105,6 @@ impl Exchange {
         let (generation, lists) = handover.generation_and_lists();
         let (unsent, lists) = split_unsent(lists);
         self.generation = generation;
-        (self.ledger.unsent, self.ledger.inherited) = (unsent, lists.into());
+        (self.ledger.rare.unsent, self.ledger.rare.inherited) = (unsent, lists.into());
     }
 }

@@ -16,9 +16,11 @@ use smallvec::SmallVec;
 
 use super::{
     Awaitable, Command, Failure, Flow, Handover, Leftovers, Occurrence, SignalId, StandingMarks,
-    flow::KeptWaker,
+    flow::Exchange,
+    inbox::Inbox,
     proxy::{History, Names, Terms},
     route::{InputType, owners},
+    wakers::KeptWaker,
 };
 use crate::{
     Catalog, ChainResult, HandlerId, Labels, Layout, Outcome, WallTime,
@@ -33,11 +35,11 @@ pub(super) type WorkflowFuture = Pin<Box<dyn Future<Output = Outcome>>>;
 #[doc(hidden)]
 pub struct Execution {
     pub errand: Errand,
-    flow: Flow,
+    pub(super) flow: Flow,
     /// `None` once the code has returned or continued.
     future: Option<Guarded<WorkflowFuture>>,
     /// Of a waker, since the code last ran.
-    panic: Option<Failure>,
+    panic: Option<Box<Failure>>,
 }
 
 impl Drop for Execution {
@@ -73,16 +75,16 @@ impl Execution {
 
     pub fn deliver(&mut self, position: u32, command: &Command, mut result: ChainResult) {
         if let Some(undone) = result.outcome.as_mut().err().and_then(Failure::take_undone) {
-            self.flow.exchange().ledger.undone_by_children.insert(position, undone);
+            self.flow.exchange().ledger.rare.undone_by_children.insert(position, undone);
         }
         if matches!(command.input_type, InputType::Child(_))
             && let Some(marks) = result.outcome.as_mut().ok().and_then(StandingMarks::take_from)
         {
-            self.flow.exchange().ledger.standing_in_children.insert(position, marks);
+            self.flow.exchange().ledger.rare.standing_in_children.insert(position, marks);
         }
         if result.outcome.is_err() {
             let _visit = self.errand.visit();
-            self.flow.exchange().refused_calls.note(command, &mut result);
+            self.flow.exchange().rare.refused_calls.note(command, &mut result);
         }
         let has_permits = self.flow.exchange().permits.is_in_use();
         let is_taken = has_permits && self.flow.take_result_for_permits(position, &result);
@@ -90,17 +92,24 @@ impl Execution {
         is_taken.then(|| exchange.usage.overhead.add_line());
         let next_in_turn = exchange.usage.chain_returned(position, &result);
         let result = if exchange.usage.drops_values() { result.without_value() } else { result };
-        exchange.children.remove(&position);
-        exchange.cancelled_children.remove(position);
         if !is_taken && !exchange.debts.take_result(position, &result) {
             let now = exchange.next_position;
             exchange.ledger.enter(position, command, &result, now);
             exchange.results.push((position, result));
         }
-        let (waker, watchers) = (exchange.wakers.remove(&position), exchange.watchers.remove(&position));
-        let behind_losers = std::mem::take(&mut exchange.behind_losers);
+        let (mut watchers, mut behind_losers) = (vec![], vec![]);
+        if let Some(rare) = exchange.rare.if_used_mut() {
+            rare.children.remove(&position);
+            rare.cancelled_children.remove(position);
+            watchers = rare.watchers.remove(&position).unwrap_or_default();
+            behind_losers = std::mem::take(&mut rare.behind_losers);
+        }
+        let waker = exchange.wakers.remove(position);
         drop(exchange);
-        self.wake(waker.into_iter().chain(watchers.into_iter().flatten()).chain(next_in_turn).chain(behind_losers));
+        if watchers.is_empty() && next_in_turn.is_empty() && behind_losers.is_empty() {
+            return self.wake(waker);
+        }
+        self.wake(waker.into_iter().chain(watchers).chain(next_in_turn).chain(behind_losers));
     }
 
     /// Says whether the code could have been waiting for it.
@@ -122,11 +131,11 @@ impl Execution {
         let mut woken = vec![];
         if matches!(occurrence, Occurrence::Cancelled { .. }) {
             // A wait for a child must pass this on.
-            woken.extend(std::mem::take(&mut exchange.wakers).into_values());
+            woken.extend(exchange.wakers.take_all());
         } else if let Occurrence::Permitted { position } = occurrence {
             exchange.usage.overhead.add_line();
-            woken.extend(exchange.wakers.remove(position));
-            woken.extend(exchange.watchers.remove(position).into_iter().flatten());
+            woken.extend(exchange.wakers.remove(*position));
+            woken.extend(exchange.rare.watchers.remove(position).into_iter().flatten());
         }
         exchange.usage.add_line(occurrence.size());
         let fits = exchange.inbox.deliver(occurrence, &mut woken);
@@ -137,7 +146,7 @@ impl Execution {
 
     fn wake(&mut self, wakers: impl IntoIterator<Item = KeptWaker>) {
         if let Err(panic) = wakers.into_iter().try_for_each(KeptWaker::wake) {
-            self.panic = Some(panic);
+            self.panic = Some(Box::new(panic));
         }
     }
 
@@ -162,7 +171,7 @@ impl Execution {
 
     /// How many waits it has for anything but steps.
     pub fn waits(&self) -> usize {
-        self.flow.exchange().inbox.waits()
+        self.flow.exchange().inbox.if_used().map_or(0, Inbox::waits)
     }
 
     /// The first of those that are still open.
@@ -175,7 +184,7 @@ impl Execution {
 
     /// What the code has last published under this name.
     pub fn view(&self, name: &str) -> Option<Bytes> {
-        self.flow.exchange().views.get(name).cloned()
+        self.flow.exchange().rare.views.get(name).cloned()
     }
 
     pub fn may_retry_in_place(&self) -> bool {
@@ -195,22 +204,24 @@ impl Execution {
     /// Has the next refusal of each step that holds a permit count as final, so that the permit is given back. A run whose
     /// journal has no room for more tries keeps its permits.
     pub fn stop_limited_retries_in_place(&self) {
-        let super::flow::Exchange { endless_retries, permits, usage, .. } = &mut *self.flow.exchange();
+        let Exchange { rare, permits, usage, .. } = &mut *self.flow.exchange();
         if usage.has_room_for_try() {
-            endless_retries.retain(|&position, _| !permits.are_held_for(position));
+            rare.endless_retries.retain(|&position, _| !permits.are_held_for(position));
         }
     }
 
     /// Has the next refusal of the chain at this position count as final, if the journal can spare the room. Says whether it can.
     pub fn journal_try(&self, position: u32) -> bool {
-        let super::flow::Exchange { endless_retries, usage, .. } = &mut *self.flow.exchange();
-        usage.has_room_for_try() && usage.overhead.has_tries_to_spare() && endless_retries.remove(&position).is_some()
+        let Exchange { rare, usage, .. } = &mut *self.flow.exchange();
+        usage.has_room_for_try()
+            && usage.overhead.has_tries_to_spare()
+            && rare.endless_retries.remove(&position).is_some()
     }
 
     /// Says whether the first activation must wait, because a deploy has limited the workflow since the run started.
     pub fn hold_for_new_limit(&self, catalog: &Catalog) -> bool {
         let workflow = self.flow.shared.workflow;
-        let super::flow::Exchange { history: Some(history), permits, .. } = &mut *self.flow.exchange() else {
+        let Exchange { history: Some(history), permits, .. } = &mut *self.flow.exchange() else {
             return false;
         };
         if history.new_limit.is_none() && history.is_unbegun() && !permits.is_in_use() {
@@ -256,13 +267,12 @@ impl Execution {
 
     /// The wait that the home should complete first: from when, and its number.
     pub fn next_due(&self) -> Option<(WallTime, u32, Awaitable)> {
-        if self.history().is_some_and(|history| history.accepted().is_some()) {
-            return Some((0, 0, Awaitable::Decision));
+        let Exchange { history, inbox, .. } = &*self.flow.exchange();
+        match history {
+            Some(history) if history.accepted().is_some() => Some((0, 0, Awaitable::Decision)),
+            Some(history) if let Some(limit) = &history.new_limit => Some((0, 0, Awaitable::Permit(limit.clone()))),
+            _ => inbox.if_used()?.next_due().map(|(time, number, awaitable)| (time, number, awaitable.clone())),
         }
-        if let Some(limit) = self.history().and_then(|history| history.new_limit.clone()) {
-            return Some((0, 0, Awaitable::Permit(limit)));
-        }
-        self.flow.exchange().inbox.next_due().map(|(time, number, awaitable)| (time, number, awaitable.clone()))
     }
 
     /// What the wall clock read when the code was last given the time, or woken by a timer.
@@ -272,7 +282,7 @@ impl Execution {
 
     /// Whether so many signals are unread, or they take too much of the journal, and the code is not waiting for one of this name.
     pub fn is_inbox_full(&self, most_unread: usize, name: &str) -> bool {
-        let super::flow::Exchange { inbox, usage, .. } = &*self.flow.exchange();
+        let Exchange { inbox, usage, .. } = &*self.flow.exchange();
         let sizes = inbox.unread().map(|signal| signal.name.len() + signal.id.len() + signal.value.len());
         (inbox.unread().len() >= most_unread || usage.is_crowded_by_signals(sizes)) && !inbox.lacks(name)
     }
@@ -282,7 +292,7 @@ impl Execution {
     }
 
     pub fn undos_left(&self) -> UndosLeft {
-        let super::flow::Exchange { debts, permits, .. } = &*self.flow.exchange();
+        let Exchange { debts, permits, .. } = &*self.flow.exchange();
         let (unsent, sent): (Vec<_>, _) = debts.under_way().partition(|&(position, _)| permits.holds_up_undo(position));
         UndosLeft {
             not_run: debts.not_run().chain(unsent.into_iter().map(|(_, undo)| undo)).collect(),
@@ -297,7 +307,7 @@ impl Execution {
         let exchange = &mut *self.flow.exchange();
         exchange.patches.begin_replay(journal.inspect(|line| {
             exchange.permits.expect(line);
-            exchange.undo_inputs.expect(line);
+            exchange.rare.undo_inputs.expect(line);
             exchange.draws.expect(line);
             if let Occurrence::CancelledAt { position } = line {
                 exchange.cancelled_at = Some(*position);
@@ -351,7 +361,7 @@ impl Execution {
         self.flow.exchange().permits.follow(catalog);
         self.flow.excuse_overhead_if_long();
         let mut context = Context::from_waker(Waker::noop());
-        let polled = self.panic.take().map_or_else(|| Pin::new(future).poll(&mut context), |it| Poll::Ready(Err(it)));
+        let polled = self.panic.take().map_or_else(|| Pin::new(future).poll(&mut context), |it| Poll::Ready(Err(*it)));
         let Poll::Ready(ending) = polled else { return Ok(None) };
         self.future = None;
         let (outcome, exchange) = (ending?, self.flow.exchange());
@@ -395,7 +405,7 @@ impl Execution {
             exchange.debts.keep_input(position, &first);
             if let Some((_, key)) = owners(&command.hops, &command.keys).next() {
                 exchange.debts.keep_named_input(key, &command.input, &first);
-                exchange.undo_inputs.note_first_input(key, &command.input, &first);
+                exchange.rare.undo_inputs.note_first_input(key, &command.input, &first);
             }
             command.input = first;
         }
@@ -403,7 +413,9 @@ impl Execution {
 
     pub fn take_commands(&mut self) -> SmallVec<[(u32, Command); 1]> {
         let exchange = &mut *self.flow.exchange();
-        exchange.commands.iter_mut().for_each(|(_, command)| exchange.refused_calls.pass_on(command));
+        if let Some(rare) = exchange.rare.if_used_mut() {
+            exchange.commands.iter_mut().for_each(|(_, command)| rare.refused_calls.pass_on(command));
+        }
         std::mem::take(&mut exchange.commands)
     }
 }

@@ -253,11 +253,7 @@ impl Failure {
     /// As the step itself gave it.
     #[doc(hidden)]
     pub fn of_step(self) -> Failure {
-        if self.input_to_resume().is_some() || self.is_provisional() {
-            self.with_kind(Kind::Retryable)
-        } else {
-            self
-        }
+        if self.input_to_resume().is_some() || self.is_provisional() { self.with_kind(Kind::Retryable) } else { self }
     }
 
     /// For the failure of a step that is being tried again in place.
@@ -274,7 +270,11 @@ impl Failure {
     /// The same refusal, but one that nobody should try again.
     pub(crate) fn for_good(self) -> Failure {
         let may_pass = matches!(self.kind(), Kind::Retryable | Kind::HalfDone(_));
-        if may_pass && !matches!(self.kind, Kind::AfterUndos(_)) { Failure { kind: Kind::Terminal, ..self } } else { self }
+        if may_pass && !matches!(self.kind, Kind::AfterUndos(_)) {
+            Failure { kind: Kind::Terminal, ..self }
+        } else {
+            self
+        }
     }
 
     /// Whether this passes on a failure that had this reason, as it is or with more words around it.

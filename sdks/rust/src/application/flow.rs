@@ -6,14 +6,14 @@ use std::{
     future::poll_fn,
     rc::Rc,
     sync::Arc,
-    task::{Context, Poll, Waker},
+    task::{Context, Poll},
 };
 
 use bytes::Bytes;
 use smallvec::SmallVec;
 
 use super::{
-    Chain, ChildStep, Failure, Step, Value,
+    Chain, ChildStep, Step, Value,
     branch::{Branch, Holder},
     child::Children,
     child_twins::CancelledChildren,
@@ -33,8 +33,11 @@ use super::{
     route::{InputType, Route, Target},
     time::Draws,
     undo_inputs::UndoInputs,
+    wakers::{KeptWaker, Wakers},
 };
-use crate::{CallKey, ChainResult, HandlerId, Hop, Hops, Keys, Labels, Layout, ShardId, codec, door::Guarded, value::Reader};
+use crate::{
+    CallKey, ChainResult, HandlerId, Hop, Hops, Keys, Labels, Layout, Rare, ShardId, codec, rare, value::Reader,
+};
 
 /// What a workflow does its steps through.
 ///
@@ -64,24 +67,14 @@ pub(super) struct Exchange {
     /// Most workflows await one thing at a time.
     pub commands: SmallVec<[(u32, Command); 1]>,
     pub results: SmallVec<[(u32, ChainResult); 1]>,
-    pub wakers: BTreeMap<u32, KeptWaker>,
-    /// Of those who wait for a position to be over, and leave its result to others.
-    pub watchers: BTreeMap<u32, Vec<KeptWaker>>,
-    /// Of the chains that wait for a loser's undo.
-    pub behind_losers: Vec<KeptWaker>,
-    /// Of the children, which wait for all such undos.
-    pub behind_all_losers: Vec<KeptWaker>,
+    pub wakers: Wakers,
     /// That of the code which is being polled, and how many races and joins have begun.
     pub branch: Branch,
     pub forks: u64,
     /// The innermost retry around the code which is being polled.
     pub retry: Option<Rc<RetryScope>>,
-    /// By the positions of their chains that are under way.
-    pub endless_retries: BTreeMap<u32, EndlessRetry>,
     /// Set when a chain is made a future, which is how a join tells that one of its sides is nothing but a chain.
     pub has_begun_chain: bool,
-    /// For each join, the positions of the chains and children whose results it holds.
-    pub held: BTreeMap<Holder, Vec<u32>>,
     pub rounds: Rounds,
     /// The position from which no unshielded work begins, if the run was cancelled while it was paused.
     pub cancelled_at: Option<u32>,
@@ -95,25 +88,44 @@ pub(super) struct Exchange {
     /// How many children have got their ids from this run.
     pub derived_children: u32,
     pub draws: Draws,
-    pub refused_calls: RefusedCalls,
-    pub children: Children,
-    pub cancelled_children: CancelledChildren,
     pub debts: Debts,
-    pub undo_inputs: UndoInputs,
-    pub inbox: Inbox,
+    pub inbox: Rare<Inbox>,
     pub ledger: Ledger,
     pub patches: Patches,
     pub labels: Labels,
     /// Since the home last took them.
     pub has_new_labels: bool,
     pub permits: Permits,
-    pub views: BTreeMap<String, Bytes>,
     pub usage: Usage,
     /// Only in a node, for a run whose code is in workers.
     pub history: Option<Box<History>>,
     /// Only in a worker.
     pub in_worker: Option<Box<Commands>>,
+    pub rare: Rare<RareState>,
 }
+
+/// What a run that only awaits its chains in turn never uses.
+#[derive(Default)]
+pub(super) struct RareState {
+    /// Of those who wait for a position to be over, and leave its result to others.
+    pub watchers: BTreeMap<u32, Vec<KeptWaker>>,
+    /// Of the chains that wait for a loser's undo.
+    pub behind_losers: Vec<KeptWaker>,
+    /// Of the children, which wait for all such undos.
+    pub behind_all_losers: Vec<KeptWaker>,
+    /// By the positions of their chains that are under way.
+    pub endless_retries: BTreeMap<u32, EndlessRetry>,
+    /// For each join, the positions of the chains and children whose results it holds.
+    pub held: BTreeMap<Holder, Vec<u32>>,
+    pub refused_calls: RefusedCalls,
+    pub children: Children,
+    pub cancelled_children: CancelledChildren,
+    pub undo_inputs: UndoInputs,
+    pub views: BTreeMap<String, Bytes>,
+}
+
+rare!(RareState);
+rare!(Inbox);
 
 /// What a workflow waits for at one position.
 #[derive(Clone, Debug)]
@@ -240,7 +252,16 @@ impl Flow {
         let is_decided = exchange.history.is_some();
         exchange.commands.push((
             position,
-            Command { hops, keys: keys.build(), digest, input, input_type, is_accounted_for, is_decided, earlier_key: None },
+            Command {
+                hops,
+                keys: keys.build(),
+                digest,
+                input,
+                input_type,
+                is_accounted_for,
+                is_decided,
+                earlier_key: None,
+            },
         ));
         position
     }
@@ -256,22 +277,5 @@ impl Flow {
         }
         exchange.wakers.insert(position, KeptWaker::of(context));
         Poll::Pending
-    }
-}
-
-/// A workflow's own combinators may poll with wakers of their own.
-pub(super) struct KeptWaker(Guarded<Waker>);
-
-impl KeptWaker {
-    pub fn of(context: &Context) -> KeptWaker {
-        KeptWaker(Guarded::new(context.waker().clone()))
-    }
-
-    pub fn will_wake(&self, context: &Context) -> bool {
-        self.0.with(|waker| waker.will_wake(context.waker())) == Ok(true)
-    }
-
-    pub fn wake(self) -> Result<(), Failure> {
-        self.0.consume(Waker::wake)
     }
 }

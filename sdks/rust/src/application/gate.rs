@@ -86,8 +86,8 @@ impl Flow {
         purpose: Purpose,
     ) -> Result<bool, Failure> {
         loop {
-            let mark = (!self.exchange().cancelled_children.is_empty()).then(|| child.own_mark());
-            let twin = |exchange: &mut Exchange| exchange.cancelled_children.find(mark?);
+            let mark = (!self.exchange().rare.cancelled_children.is_empty()).then(|| child.own_mark());
+            let twin = |exchange: &mut Exchange| exchange.rare.cancelled_children.find(mark?);
             let (has_twin, has_losers) = (twin(&mut self.exchange()).is_some(), || self.is_behind_losers(None));
             // A child's steps may have any key. But a spawn is how a run calls for help with a step that is stuck.
             let waits_for_losers = has_losers()
@@ -133,12 +133,12 @@ impl Flow {
 impl Exchange {
     /// The position of a cancelled child that was told the key of one of the leg's steps that has an undo.
     fn cancelled_twin_of(&mut self, leg: &Leg) -> Option<u32> {
-        if self.cancelled_children.is_empty() {
+        if self.rare.cancelled_children.is_empty() {
             return None;
         }
-        let named = leg.route.owners().into_iter().filter(|(_, key)| self.debts.named_keys.contains(key));
+        let named = leg.route.owners().into_iter().filter(|(_, key)| self.debts.rare.named_keys.contains(key));
         let owners = leg.undos.iter().map(|(_, undo)| undo.owner()).chain(named);
-        owners.flat_map(|(_, key)| [key, ANY_KEY]).find_map(|key| self.cancelled_children.find(key))
+        owners.flat_map(|(_, key)| [key, ANY_KEY]).find_map(|key| self.rare.cancelled_children.find(key))
     }
 
     /// For a chain or a child that has just been sent.

@@ -15,13 +15,7 @@ use std::{
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{
-    Failure, Flow, SignalId,
-    branch::Holder,
-    flow::{Exchange, KeptWaker},
-    proxy::Decision,
-    shorten,
-};
+use super::{Failure, Flow, SignalId, branch::Holder, flow::Exchange, proxy::Decision, shorten, wakers::KeptWaker};
 use crate::{StepId, WallTime, row_key::KEY_BYTES};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -347,8 +341,9 @@ impl Flow {
             let Exchange { inbox, usage, .. } = &mut *self.exchange();
             usage.check_open_waits(inbox.awaitables.len());
             inbox.next_number += 1;
-            inbox.awaitables.insert(inbox.next_number, Waiting { awaitable, granted: None, waker: None });
-            AwaitGuard(self, inbox.next_number)
+            let number = inbox.next_number;
+            inbox.awaitables.insert(number, Waiting { awaitable, granted: None, waker: None });
+            AwaitGuard(self, number)
         };
         poll_fn(|context| {
             self.check_cancelled()?;

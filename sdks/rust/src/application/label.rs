@@ -11,7 +11,7 @@ impl Flow {
     /// characters of `A-Za-z0-9._-`, and a run has at most eight: code that breaks either rule pauses its run.
     pub fn label(&self, name: &str, value: &str) {
         let (value, mut exchange) = (Labels::kept_part(value), self.exchange());
-        let others = exchange.labels.iter().filter(|label| label.0 != name).count();
+        let others = exchange.labels.count_beside(name);
         if let Err(why) = Labels::check_name(name).and_then(|()| Labels::check_room(others, name)) {
             drop(exchange);
             door::pass_on(Failure::defect(why))

@@ -17,7 +17,7 @@ use super::{
     receipts::Receipt,
     route::{Owner, owners},
 };
-use crate::{ChainResult, HandlerId, Hops, Keys};
+use crate::{ChainResult, HandlerId, Hops, Keys, Rare, rare};
 
 /// A moment in a run: the position that its next step had then.
 pub(super) type Moment = u32;
@@ -26,10 +26,18 @@ const NOT_YET: Moment = Moment::MAX;
 
 #[derive(Default)]
 pub(super) struct Ledger {
-    /// The lists that the run's predecessors have left.
-    pub inherited: String,
     /// Set if the code has succeeded, and the run fails all the same because its output cannot be kept.
     pub is_output_refused: bool,
+    /// In the order of their positions.
+    entries: SmallVec<[Entry; 1]>,
+    pub rare: Rare<Remarks>,
+}
+
+/// What a run has only after a failure, a child, a loser or a predecessor.
+#[derive(Default)]
+pub(super) struct Remarks {
+    /// The lists that the run's predecessors have left.
+    pub inherited: String,
     /// The names of the work that a worker's code had made and not awaited when it returned or continued.
     pub unsent: Vec<String>,
     /// The steps and children that ended in doubt, by position.
@@ -40,11 +48,11 @@ pub(super) struct Ledger {
     pub undone_by_children: BTreeMap<u32, Undone>,
     /// By the positions of the children that have succeeded, and have told of their steps.
     pub standing_in_children: BTreeMap<u32, StandingMarks>,
-    /// In the order of their positions.
-    entries: SmallVec<[Entry; 1]>,
     /// The chains that went to each owner, among the first so many entries. Only a run that has losers fills it.
     by_owner: (BTreeMap<Owner, Vec<(usize, u32)>>, usize),
 }
+
+rare!(Remarks);
 
 /// One chain as it was sent in one piece, or one child.
 pub(super) struct Entry {
@@ -143,7 +151,7 @@ impl Ledger {
     ) {
         self.entries.push(Entry {
             position: *position,
-            hops: command.hops.clone(),
+            hops: Hops::from_slice(&command.hops),
             keys: command.keys.clone(),
             undos: undos.into_iter().collect(),
             purpose: child.map(|child| child.purpose),
@@ -161,11 +169,11 @@ impl Ledger {
 
     pub fn enter(&mut self, position: u32, command: &Command, result: &ChainResult, now: Moment) {
         if let Err(failure) = &result.outcome {
-            if !self.refusals.contains(failure.reason()) {
-                self.refusals.insert(failure.reason().into());
+            if !self.rare.refusals.contains(failure.reason()) {
+                self.rare.refusals.insert(failure.reason().into());
             }
             if !command.is_accounted_for && (failure.is_in_doubt() || failure.is_killed()) {
-                self.doubts.push((position + result.succeeded, result.last, failure.clone()));
+                self.rare.doubts.push((position + result.succeeded, result.last, failure.clone()));
             }
             // The cancellation of a child that was only joined fails so, and the wait for it then gets the same result.
             if let Some(left) = command.cancels().filter(|_| failure.is_cancelled()).and_then(|at| self.entry(at)) {
@@ -196,6 +204,12 @@ impl Ledger {
             entry.received_at = entry.received_at().min(now);
         }
         entry.is_held_in_worker = receipt == Receipt::Held;
+    }
+
+    /// Whether every result has reached code that went on, and nothing else has happened that an ending could name.
+    pub fn is_all_heard(&self) -> bool {
+        let is_heard = |entry: &Entry| !entry.is_cancelled && entry.heard_on.as_ref().is_some_and(|on| !on.has_lost());
+        self.rare.is_unused() && self.entries.iter().all(is_heard)
     }
 
     fn index_of(&self, position: u32) -> Option<usize> {
@@ -249,7 +263,7 @@ impl Ledger {
         may_stand: impl Fn(u32, u32) -> bool,
     ) -> Option<Twin> {
         let handler = self.entries[self.index_of(chain)?].hops[step as usize].handler;
-        let (by_owner, indexed) = &mut self.by_owner;
+        let (by_owner, indexed) = &mut self.rare.by_owner;
         for (index, entry) in self.entries.iter().enumerate().skip(std::mem::replace(indexed, self.entries.len())) {
             for (number, owner) in (0..).zip(owners(&entry.hops, &entry.keys)) {
                 by_owner.entry(owner).or_default().push((index, number));

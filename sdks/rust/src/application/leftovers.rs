@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Failure, flow::Exchange, shorten, standing::Ground};
+use super::{Failure, flow::Exchange, inbox::Inbox, shorten, standing::Ground};
 use crate::{Catalog, HandlerId};
 
 /// All the lists together must fit in an ending, which may be as large as any output.
@@ -68,9 +68,9 @@ impl Exchange {
     pub(super) fn with_leftovers(&self, failure: Failure, catalog: &Catalog) -> Failure {
         // A worker that passes on a child's cancellation in doubt gives back only the doubt.
         let as_cancelled = failure.clone().still_cancelled();
-        let is_of_child = self.ledger.doubts.iter().any(|(.., doubt)| *doubt == as_cancelled);
+        let is_of_child = self.ledger.rare.doubts.iter().any(|(.., doubt)| *doubt == as_cancelled);
         let failure = if is_of_child { as_cancelled } else { failure };
-        let doubts = match &self.ledger.doubts[..] {
+        let doubts = match &self.ledger.rare.doubts[..] {
             // The failure says so itself.
             [(.., passed_on)] if *passed_on == failure => &[],
             all => all,
@@ -85,7 +85,7 @@ impl Exchange {
             after_undos,
             self.steps_of_refused_success(),
         ];
-        let inherited = if self.is_stopped_by(&failure) { &self.ledger.inherited } else { self.inherited_lists() };
+        let inherited = if self.is_stopped_by(&failure) { &self.ledger.rare.inherited } else { self.inherited_lists() };
         let (lists, earlier) = (lists.concat(), of_earlier_runs(inherited));
         let is_cancelled = failure.is_cancelled() && lists.is_empty() && self.inherited_lists().is_empty();
         let failure = if self.would_repeat_steps(&failure) { failure.for_good() } else { failure };
@@ -97,13 +97,14 @@ impl Exchange {
 
     /// For a run that has ended. A failure has its lists in its reason.
     pub(super) fn leftovers(&self, has_succeeded: bool, catalog: &Catalog) -> Leftovers {
-        let notes = if has_succeeded {
-            let unsent = list(UNSENT, self.ledger.unsent.iter().map(|name| format!("`{name}`")));
-            self.own_lists(catalog) + &of_earlier_runs(self.inherited_lists()) + &unsent
+        let may_have_notes = has_succeeded && !(self.ledger.is_all_heard() && self.debts.rare.is_unused());
+        let notes = if may_have_notes {
+            let unsent = list(UNSENT, self.ledger.rare.unsent.iter().map(|name| format!("`{name}`")));
+            (self.own_lists(catalog) + &of_earlier_runs(self.inherited_lists()) + &unsent).trim_start().into()
         } else {
             String::new()
         };
-        Leftovers { unread_signals: self.inbox.unread_ids(), notes: notes.trim_start().into() }
+        Leftovers { unread_signals: self.inbox.if_used().map(Inbox::unread_ids).unwrap_or_default(), notes }
     }
 
     pub(super) fn lists_for_successor(&self, catalog: &Catalog) -> String {
@@ -116,28 +117,28 @@ impl Exchange {
 
     /// These names are kept apart from the lists, since any of those puts a failure in doubt.
     fn unsent_for_successor(&self) -> String {
-        if self.ledger.unsent.is_empty() {
+        if self.ledger.rare.unsent.is_empty() {
             return String::new();
         }
-        let names = &self.ledger.unsent[..self.ledger.unsent.len().min(MOST_INHERITED_UNSENT)];
+        let names = &self.ledger.rare.unsent[..self.ledger.rare.unsent.len().min(MOST_INHERITED_UNSENT)];
         format!("{AROUND_UNSENT}{}{AROUND_UNSENT}", serde_json::json!(names))
     }
 
     /// For work that a worker's code has made, and never awaited.
     pub(super) fn note_unsent(&mut self, name: &str) {
         let name = shorten(name.into(), UNSENT_NAME_BYTES);
-        if !self.ledger.unsent.iter().take(MOST_INHERITED_UNSENT).any(|it| *it == name) {
-            self.ledger.unsent.push(name);
+        if !self.ledger.rare.unsent.iter().take(MOST_INHERITED_UNSENT).any(|it| *it == name) {
+            self.ledger.rare.unsent.push(name);
         }
     }
 
     fn inherited_lists(&self) -> &str {
-        self.ledger.inherited.strip_suffix(EARLIER_WORK_STANDS).unwrap_or(&self.ledger.inherited)
+        self.ledger.rare.inherited.strip_suffix(EARLIER_WORK_STANDS).unwrap_or(&self.ledger.rare.inherited)
     }
 
     /// Whether this run, if it were stopped now, would name work that has no undo.
     fn leaves_work_standing(&self, catalog: &Catalog) -> bool {
-        self.ledger.inherited.ends_with(EARLIER_WORK_STANDS)
+        self.ledger.rare.inherited.ends_with(EARLIER_WORK_STANDS)
             || self
                 .steps_to_name(Some(&Failure::over_limit("")), catalog)
                 .iter()
@@ -146,7 +147,7 @@ impl Exchange {
 
     /// Of a run whose code has not failed, and so owes no undos.
     fn own_lists(&self, catalog: &Catalog) -> String {
-        let doubts = list_doubts(&self.ledger.doubts, catalog);
+        let doubts = list_doubts(&self.ledger.rare.doubts, catalog);
         doubts + &self.failed_undos(catalog) + &self.standing_steps(None, catalog).concat()
     }
 

@@ -6,7 +6,7 @@
 
 use std::{
     future::{pending, poll_fn},
-    pin::pin,
+    pin::Pin,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -18,12 +18,8 @@ use bytes::Bytes;
 use smallvec::SmallVec;
 
 use super::{
-    Failure, Flow,
-    child::Children,
-    flow::{Exchange, KeptWaker},
-    losers::UndoPause,
-    overhead::Overhead,
-    turns::Turns,
+    Failure, Flow, child::Children, flow::Exchange, inbox::Inbox, losers::UndoPause, overhead::Overhead, turns::Turns,
+    wakers::KeptWaker,
 };
 use crate::{
     ChainResult, Outcome,
@@ -268,11 +264,13 @@ impl Drop for Queued<'_> {
 
 impl Flow {
     /// Runs a workflow's code until it returns, or has gone past a limit. Gives `None` if it has called `continue_as`.
+    ///
+    /// The caller pins the code, whose future may be large, so that it is held once. It must drop it as soon as this returns.
     pub(super) async fn within_limits<T>(
         &self,
-        code: impl Future<Output = Result<T, Failure>>,
+        mut code: Pin<&mut Guarded<impl Future<Output = Result<T, Failure>>>>,
     ) -> Result<Option<T>, Failure> {
-        let (mut code, woken) = (pin!(Guarded::new(code)), Arc::new(Woken::default()));
+        let woken = Arc::new(Woken::default());
         let (waker, mut has_cancelled) = (Waker::from(woken.clone()), false);
         let mut undo_pause = UndoPause::default();
         let result = poll_fn(|context| {
@@ -298,8 +296,9 @@ impl Flow {
             if !std::mem::replace(&mut has_cancelled, true) {
                 self.cancel_children();
             }
-            let Exchange { usage, children, history, .. } = &*self.exchange();
-            let must_stop = usage.must_stop(children, history.as_ref().is_some_and(|history| history.is_deciding()));
+            let Exchange { usage, rare, history, .. } = &*self.exchange();
+            let must_stop =
+                usage.must_stop(&rare.children, history.as_ref().is_some_and(|history| history.is_deciding()));
             if polled.is_pending() && !must_stop { Poll::Pending } else { Poll::Ready(Err(breach)) }
         })
         .await;
@@ -325,14 +324,15 @@ impl Flow {
         });
         match outcome {
             Ok(_) => self.finish_losers().await,
-            Err(_) => self.wind_up().await,
+            // Boxed, so that a run which succeeds does not carry the room for it.
+            Err(_) => Box::pin(self.wind_up()).await,
         }
         outcome
     }
 
     /// Says whether a further wait has been woken for a signal that none has taken yet.
     fn offer_signal_again(&self) -> bool {
-        let taker = self.exchange().inbox.next_taker();
+        let taker = self.exchange().inbox.if_used_mut().and_then(Inbox::next_taker);
         taker.map(|waker| waker.wake().unwrap_or_else(door::pass_on)).is_some()
     }
 

@@ -18,11 +18,12 @@ use smallvec::SmallVec;
 use super::{
     Flow, Relation, Retry,
     branch::{Branch, Holder, Work},
-    flow::{Exchange, KeptWaker},
+    flow::{Exchange, RareState},
     inbox::UnreadSignal,
     proxy::LOST_SIGNALS_ARE_LISTED,
     route::Route,
     signal::Source,
+    wakers::KeptWaker,
 };
 
 /// A patch of the runtime's own. These undos take positions, which a journal from an earlier build has given to other steps.
@@ -118,7 +119,7 @@ impl<'a> Join<'a> {
         let exchange = &mut *self.flow.exchange();
         for holder in self.holders() {
             exchange.inbox.take_held_by(holder).into_iter().for_each(|signal| exchange.hand_over_signal(signal));
-            let mut held = exchange.held.remove(&holder).unwrap_or_default();
+            let mut held = exchange.rare.held.remove(&holder).unwrap_or_default();
             held.sort_unstable();
             exchange.hand_over(held.into_iter().rev());
         }
@@ -129,10 +130,10 @@ impl<'a> Join<'a> {
     fn revoke(&self, holder: Holder) {
         let flow = self.flow;
         let signals = flow.exchange().inbox.take_held_by(holder);
-        let holds_any = !signals.is_empty() || flow.exchange().held.contains_key(&holder);
+        let holds_any = !signals.is_empty() || flow.exchange().rare.held.contains_key(&holder);
         if holds_any && holder.is_nested && !flow.follows_v23() {
             flow.exchange().inbox.discarded.extend(signals.iter().map(UnreadSignal::to_id));
-            let held = flow.exchange().held.remove(&holder).unwrap_or_default();
+            let held = flow.exchange().rare.held.remove(&holder).unwrap_or_default();
             return flow.exchange().in_worker.iter_mut().for_each(|it| held.iter().for_each(|&number| it.lose(number)));
         }
         if !signals.is_empty() && flow.patched(SIGNALS_ARE_GIVEN_BACK) {
@@ -181,7 +182,7 @@ impl Exchange {
         let holder = self.branch.holder();
         for position in positions {
             if let Some(holder) = holder {
-                self.held.entry(holder).or_default().push(position);
+                self.rare.held.entry(holder).or_default().push(position);
             } else if let Some(commands) = &mut self.in_worker {
                 commands.hear(position, &self.branch, self.forks);
             } else {
@@ -193,7 +194,7 @@ impl Exchange {
 
     /// The code keeps the effects of the chains that this join holds, though it is about to abandon them.
     pub(super) fn keep_held_by(&mut self, join: Holder) {
-        let Some(held) = self.held.get_mut(&join) else { return };
+        let Some(held) = self.rare.held.get_mut(&join) else { return };
         match &mut self.in_worker {
             Some(commands) => commands.lose_all_but_signals(held),
             None => held.iter().for_each(|&position| self.debts.keep(position)),
@@ -202,7 +203,7 @@ impl Exchange {
 
     /// The code will never receive the results that this join holds.
     pub(super) fn abandon_held_by(&mut self, join: Holder) {
-        for position in self.held.remove(&join).into_iter().flatten() {
+        for position in self.rare.held.remove(&join).into_iter().flatten() {
             match &mut self.in_worker {
                 Some(commands) => commands.give_up(position),
                 None => self.debts.abandon(position),
@@ -230,8 +231,8 @@ impl Flow {
             let due = self.exchange().debts.take_refused_losers();
             self.send_undos(due);
         }
-        if !self.exchange().behind_all_losers.is_empty() && !self.is_behind_losers(None) {
-            woken.append(&mut self.exchange().behind_all_losers);
+        if !self.exchange().rare.behind_all_losers.is_empty() && !self.is_behind_losers(None) {
+            woken.append(&mut self.exchange().rare.behind_all_losers);
         }
         let is_any_woken = !woken.is_empty();
         woken.into_iter().try_for_each(KeptWaker::wake).unwrap_or_else(crate::door::pass_on);
@@ -259,7 +260,7 @@ impl Flow {
         let mut woken = vec![];
         if !twins.is_empty() && self.spares_twins() {
             self.exchange().debts.hold_back(twins);
-            woken = std::mem::take(&mut self.exchange().behind_losers);
+            woken = std::mem::take(&mut self.exchange().rare.behind_losers);
         }
         let due = self.exchange().debts.take_due_for(&losers);
         self.send_undos(due);
@@ -286,7 +287,8 @@ impl Flow {
             if !self.is_behind_losers(route) || !self.undoes_losers() {
                 return Poll::Ready(());
             }
-            let Exchange { behind_losers, behind_all_losers, .. } = &mut *self.exchange();
+            let mut exchange = self.exchange();
+            let RareState { behind_losers, behind_all_losers, .. } = &mut *exchange.rare;
             let waiting = if route.is_some() { behind_losers } else { behind_all_losers };
             if !waiting.last().is_some_and(|last| last.will_wake(context)) {
                 waiting.push(KeptWaker::of(context));

@@ -50,6 +50,7 @@ mod transcript;
 mod turns;
 mod undo_inputs;
 mod view;
+mod wakers;
 mod workflow;
 
 pub(crate) use branch::Relation;

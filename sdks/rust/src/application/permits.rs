@@ -5,7 +5,13 @@
 //!
 //! A deploy may add or remove a limit at any time. So the journal says from which position on the run has heeded each one.
 
-use std::{collections::{BTreeMap, BTreeSet}, future::poll_fn, pin::pin, sync::Arc, task::Poll};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    future::poll_fn,
+    pin::pin,
+    sync::Arc,
+    task::Poll,
+};
 
 use bytes::Bytes;
 
@@ -21,9 +27,10 @@ use super::{
     },
     chain::Leg,
     debts::Debt,
-    flow::{Exchange, KeptWaker},
+    flow::Exchange,
     in_worker::full_name,
     route::{InputType, Target},
+    wakers::KeptWaker,
 };
 use crate::{Catalog, ChainResult, HandlerId, catalog::Limits, codec, value::Reader};
 
@@ -282,7 +289,9 @@ impl Flow {
             self.check_cancelled()?;
             let exchange = &mut *self.exchange();
             let outcome = exchange.permits.books().tickets[&position].outcome.clone();
-            exchange.wakers.extend(outcome.is_none().then(|| (position, KeptWaker::of(context))));
+            if outcome.is_none() {
+                exchange.wakers.insert(position, KeptWaker::of(context));
+            }
             outcome.map_or(Poll::Pending, Poll::Ready)
         })
         .await?;

@@ -1,7 +1,7 @@
 //! Gathering an application's handlers, effects and workflows: their declarations into a [`Catalog`], and their code, with
 //! its types erased, into [`LinkedCode`].
 
-use std::{future::ready, sync::Arc};
+use std::{future::ready, pin::pin, sync::Arc};
 
 use bytes::Bytes;
 use tidewater_worker_protocol::{Manifest, SIGNAL_CHECK};
@@ -140,7 +140,10 @@ impl Application {
                     false => None,
                 };
                 permit.iter().for_each(Permit::note_begun);
-                let returned = flow.within_limits(code(flow.clone(), decode_workflow_input(&input, &flow)?)).await;
+                let returned = {
+                    let code = pin!(Guarded::new(code(flow.clone(), decode_workflow_input(&input, &flow)?)));
+                    flow.within_limits(code).await
+                };
                 let encode = |output| Guarded::new(output).with(encode).unwrap_or_else(door::pass_on);
                 flow.conclude(returned.map(|output| output.map(encode))).await
             })

@@ -66,7 +66,7 @@ struct InPlace<'a>(&'a Flow, u32);
 
 impl Drop for InPlace<'_> {
     fn drop(&mut self) {
-        self.0.exchange().endless_retries.remove(&self.1);
+        self.0.exchange().rare.endless_retries.remove(&self.1);
     }
 }
 
@@ -75,14 +75,14 @@ struct Resumed<'a>(&'a Flow, &'a [u32]);
 
 impl<'a> Resumed<'a> {
     fn new(flow: &'a Flow, earlier_tries: &'a [u32]) -> Resumed<'a> {
-        flow.exchange().debts.resumed.extend(earlier_tries);
+        flow.exchange().debts.rare.resumed.extend(earlier_tries);
         Resumed(flow, earlier_tries)
     }
 }
 
 impl Drop for Resumed<'_> {
     fn drop(&mut self) {
-        self.1.iter().for_each(|position| _ = self.0.exchange().debts.resumed.remove(position));
+        self.1.iter().for_each(|position| _ = self.0.exchange().debts.rare.resumed.remove(position));
     }
 }
 
@@ -94,7 +94,7 @@ impl Exchange {
 
     /// `None` once anything has happened that ends a retry at its next pause.
     pub(super) fn retry_in_place(&self, position: u32) -> Option<(Retry, u32)> {
-        let EndlessRetry { retry, tries, round, losses, is_shielded } = self.endless_retries.get(&position)?;
+        let EndlessRetry { retry, tries, round, losses, is_shielded } = self.rare.endless_retries.get(&position)?;
         let is_over =
             (self.inbox.is_cancelled && !is_shielded) || self.usage.is_breached() || self.rounds.latest != *round;
         (!is_over && self.debts.losses() == *losses).then_some((*retry, *tries))
@@ -270,7 +270,7 @@ impl Flow {
             let _in_place = (scope.retry.is_endless() && self.exchange().may_try_in_place(position)).then(|| {
                 let (losses, is_shielded) = (self.exchange().debts.losses(), self.is_shielded);
                 let endless = EndlessRetry { retry: scope.retry, tries, round: built, losses, is_shielded };
-                self.exchange().endless_retries.insert(position, endless);
+                self.exchange().rare.endless_retries.insert(position, endless);
                 InPlace(self, position)
             });
             let may_yield_permit = scope.retry.is_endless() && self.exchange().permits.are_held_for(position);

@@ -53,7 +53,7 @@ impl Exchange {
             let (told, span) = (child.marks(), entry.position..entry.over_at);
             against_steps.add(told.intersection(&own_keys), &span);
             against_children.add([&child.own_mark()], &span);
-            if let Some(Undone { keys, steps }) = self.ledger.undone_by_children.get(&entry.position) {
+            if let Some(Undone { keys, steps }) = self.ledger.rare.undone_by_children.get(&entry.position) {
                 against_steps.add(keys.union(steps), &span);
                 against_children.add(keys, &span);
                 undone.add(keys, &span);
@@ -65,8 +65,9 @@ impl Exchange {
             false => against_children.meet(step.entry, child.marks().into_iter().chain([ANY_KEY, step.owner.1])),
         };
         // A child that was spawned tells of its steps when it is joined.
-        let told =
-            |step: SentStep| Some(((step.handler, step.owner), self.ledger.standing_in_children.get(&step.position)?));
+        let told = |step: SentStep| {
+            Some(((step.handler, step.owner), self.ledger.rare.standing_in_children.get(&step.position)?))
+        };
         let told: BTreeMap<_, _> = self.ledger.steps().filter_map(told).collect();
         let has_failed = |(_, join): &(SentStep, Option<SentStep>)| join.is_some_and(|join| !join.has_succeeded());
         let failed: BTreeSet<u32> = self.ledger.spawns().filter(has_failed).map(|(spawn, _)| spawn.position).collect();
@@ -93,6 +94,10 @@ impl Exchange {
 
     /// Any undo of its key may reverse a step that has an undo. Another is reversed only by the undo of a try of the same step.
     pub(super) fn mark_of(&self, step: &SentStep) -> Mark {
-        if step.has_own_undo() || self.debts.named_keys.contains(&step.owner.1) { step.owner.1 } else { step.mark() }
+        if step.has_own_undo() || self.debts.rare.named_keys.contains(&step.owner.1) {
+            step.owner.1
+        } else {
+            step.mark()
+        }
     }
 }

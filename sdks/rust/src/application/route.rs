@@ -4,7 +4,7 @@ use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
-    Hop, Hops, Keys, ServiceTag, ShardId,
+    HandlerId, Hop, Hops, Keys, ServiceTag, ShardId,
     step_keys::{KeysBuilder, carried_part},
     value::Reader,
 };
@@ -40,7 +40,18 @@ pub(super) struct Target {
 
 impl Target {
     pub fn new(hop: Hop, key: &str, input_type: InputType) -> Target {
-        Target { hop, input_type, key: carried_part(key).as_bytes().into(), key_hash: xxh3_64(key.as_bytes()) }
+        Target {
+            hop,
+            input_type,
+            key: SmallVec::from_slice(carried_part(key).as_bytes()),
+            key_hash: xxh3_64(key.as_bytes()),
+        }
+    }
+
+    /// Another step for the same key in the same service.
+    pub fn with_handler(&self, handler: HandlerId, input_type: InputType) -> Target {
+        let key = SmallVec::from_slice(&self.key);
+        Target { hop: Hop { handler, ..self.hop }, input_type, key, key_hash: self.key_hash }
     }
 
     pub fn owner(&self) -> Owner {

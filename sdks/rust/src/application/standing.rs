@@ -33,11 +33,11 @@ struct Aimed {
 impl Aims {
     fn of(Exchange { ledger, debts, .. }: &Exchange) -> Aims {
         let mut aims = Aims::default();
-        if debts.named.is_empty() {
+        if debts.rare.named.is_empty() {
             return aims;
         }
         let owners: BTreeSet<Owner> = ledger.steps().map(|step| step.owner).collect();
-        for &NamedUndo { owner, named_at, sent_at } in &debts.named {
+        for &NamedUndo { owner, named_at, sent_at } in &debts.rare.named {
             let first = || Aimed { from: ledger.last_before(named_at), last_sent: None, handlers: BTreeSet::new() };
             let aimed = aims.0.entry((owners.contains(&owner).then_some(owner.0), owner.1)).or_insert_with(first);
             aimed.last_sent = aimed.last_sent.max(sent_at);
@@ -82,7 +82,7 @@ impl Exchange {
     /// The steps that an ending names. It takes the run's failure, if it has failed.
     pub(super) fn steps_to_name(&self, failure: Option<&Failure>, catalog: &Catalog) -> Vec<(Ground, SentStep<'_>)> {
         let (aims, is_stopped) = (Aims::of(self), failure.is_some_and(|failure| self.is_stopped_by(failure)));
-        let named_undos = self.debts.named.iter().filter_map(|undo| Some((undo.sent_at?, undo.named_at)));
+        let named_undos = self.debts.rare.named.iter().filter_map(|undo| Some((undo.sent_at?, undo.named_at)));
         let named_undos: BTreeMap<Moment, Moment> = named_undos.collect();
         let ground_for = |step: &SentStep| {
             let (entry, stands) = (step.entry, self.stands(step));
@@ -132,7 +132,7 @@ impl Exchange {
     fn passes_on(&self, failure: &Failure) -> bool {
         failure.quotes(NOT_SENT)
             || failure.quotes(NOT_SENT_BY_SDK)
-            || self.ledger.refusals.iter().any(|reason| failure.quotes(reason))
+            || self.ledger.rare.refusals.iter().any(|reason| failure.quotes(reason))
     }
 
     /// Whether this is a refusal that the run passes on, and another try of the run would repeat steps that stand.

@@ -43,15 +43,15 @@ impl StandingMarks {
 impl Exchange {
     /// For a run that has succeeded. One that cannot list its steps may have any key, as may one that has continued.
     pub(super) fn standing_marks(&self) -> StandingMarks {
-        let mut of_children = self.ledger.standing_in_children.values();
+        let mut of_children = self.ledger.rare.standing_in_children.values();
         let leaves_own = self.ledger.spawns().any(|(spawn, join)| join.is_none() && !spawn.entry.is_accounted_for);
         if leaves_own || of_children.any(|it| it.0.contains(&LEAVES_SPAWN)) {
             return StandingMarks([LEAVES_SPAWN].into());
         }
-        let named = self.debts.named_keys.iter().copied().take(MOST_REPORTED + 1);
+        let named = self.debts.rare.named_keys.iter().copied().take(MOST_REPORTED + 1);
         let mut marks = BTreeSet::from_iter(named.chain(self.is_successor.then_some(ANY_KEY)));
         for step in self.ledger.steps().filter(|step| self.stands(step)) {
-            match (step.entry.purpose, self.ledger.standing_in_children.get(&step.position)) {
+            match (step.entry.purpose, self.ledger.rare.standing_in_children.get(&step.position)) {
                 (_, Some(StandingMarks(of_child))) => marks.extend(of_child),
                 (Some(Purpose::AwaitEnd), None) => _ = marks.insert(ANY_KEY),
                 (Some(_), None) => {}

@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeMap, task::Context};
 
-use super::flow::KeptWaker;
+use super::wakers::KeptWaker;
 
 #[derive(Default)]
 pub(super) struct Turns {
@@ -14,7 +14,7 @@ pub(super) struct Turns {
     /// How many of those have not been sent, whether or not they have been woken.
     queued: usize,
     crowd: Vec<KeptWaker>,
-    line: Option<Line>,
+    line: Option<Box<Line>>,
 }
 
 #[derive(Default)]
@@ -42,7 +42,7 @@ impl Turns {
     /// Says whether the chain may go. If not, it is woken to try again.
     pub fn try_to_take(&mut self, number: u64, has_room: bool, context: &Context) -> bool {
         let is_next = |line: &Line| line.offered.map_or(line.waiting.is_empty(), |offered| offered == number);
-        if has_room && self.line.as_ref().is_none_or(is_next) {
+        if has_room && self.line.as_deref().is_none_or(is_next) {
             return true;
         }
         if let Some(line) = &mut self.line {
@@ -87,7 +87,7 @@ impl Turns {
     /// Whether a chain with this number or a lower one may still be waiting. In a crowd, nobody knows whose wakers those are.
     pub fn is_any_waiting_up_to(&self, last: u64) -> bool {
         let is_in_line = |line: &Line| line.offered.iter().chain(line.waiting.keys().next()).any(|&it| it <= last);
-        !self.crowd.is_empty() || self.line.as_ref().is_some_and(is_in_line)
+        !self.crowd.is_empty() || self.line.as_deref().is_some_and(is_in_line)
     }
 
     /// An undo has stopped waiting for the chains up to this number. Those that are still queued were set aside.

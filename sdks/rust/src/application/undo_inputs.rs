@@ -47,9 +47,10 @@ impl Flow {
             return input;
         }
         let digest = Route::from(undo).digest;
-        let first = self.exchange().undo_inputs.expected.get(&digest).and_then(|inputs| inputs.front().cloned());
+        let first = self.exchange().rare.undo_inputs.expected.get(&digest).and_then(|inputs| inputs.front().cloned());
         let first = first.filter(|first| *first == input || reader.equal(first, &input) == Some(true));
-        let Exchange { undo_inputs, patches, .. } = &mut *self.exchange();
+        let Exchange { rare, patches, .. } = &mut *self.exchange();
+        let undo_inputs = &mut rare.undo_inputs;
         if let Some(first) = first {
             undo_inputs.expected.get_mut(&digest).and_then(VecDeque::pop_front);
             return first;

@@ -37,6 +37,6 @@ impl Flow {
     }
 
     pub(super) fn set_view(&self, name: &str, value: Bytes) {
-        self.exchange().views.insert(name.into(), value);
+        self.exchange().rare.views.insert(name.into(), value);
     }
 }

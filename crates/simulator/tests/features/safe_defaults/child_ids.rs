@@ -111,7 +111,8 @@ fn a_parent_that_runs_anew_after_a_restore_finds_the_charges_that_are_listed_for
         restoration.list_call(("till/item", &child.id), call).unwrap();
     }
     let blueprint = stage::blueprint(shop(derived, &bank), Settings::default());
-    let mut cluster = Cluster::restore(Blueprint { layout: cluster.layout().clone(), ..blueprint }, &backup, &restoration);
+    let mut cluster =
+        Cluster::restore(Blueprint { layout: cluster.layout().clone(), ..blueprint }, &backup, &restoration);
     run(&mut cluster, "monday", 1).unwrap();
     cluster.run_for(10 * SECOND);
     assert_eq!(bank.charges().len(), 4);

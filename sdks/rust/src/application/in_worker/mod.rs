@@ -14,7 +14,7 @@ use sha2::{Digest, Sha256};
 
 pub use self::runs::{Deciding, WorkerRuns};
 pub(super) use self::waits::full_name;
-use super::{branch::Branch, flow::KeptWaker, receipts::Receipts, signal::TakenSignal};
+use super::{branch::Branch, receipts::Receipts, signal::TakenSignal, wakers::KeptWaker};
 #[cfg(doc)]
 use crate::Flow;
 use crate::{

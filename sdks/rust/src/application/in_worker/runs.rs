@@ -181,7 +181,7 @@ impl Run {
             (None, Err(failure)) => Command::Fail { failure: failure.to_frame() },
         };
         // The code may have leaked a future that had its result.
-        let held = std::mem::take(&mut self.flow.exchange().held).into_values().flatten();
+        let held = std::mem::take(&mut self.flow.exchange().rare.held).into_values().flatten();
         let commands = &mut *self.flow.commands();
         std::mem::take(&mut commands.open).into_keys().chain(held).for_each(|number| commands.give_up(number));
         commands.push(&ending);

@@ -10,9 +10,9 @@ use crate::{
     application::{
         branch::Branch,
         compensation::Round,
-        flow::KeptWaker,
         retry::RetryScope,
         signal::{Source, TakenSignal},
+        wakers::KeptWaker,
     },
     door,
     frames::{self, Command, Flags, Text, Value},

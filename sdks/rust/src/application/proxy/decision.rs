@@ -210,9 +210,7 @@ impl<'a> Names<'a> {
             Sent::Child { number, flags, name, id, input } => {
                 (number, flags, child(&name, id, input, Purpose::AwaitEnd)?)
             }
-            Sent::Spawn { number, flags, name, id, input } => {
-                (number, flags, child(&name, id, input, Purpose::Start)?)
-            }
+            Sent::Spawn { number, flags, name, id, input } => (number, flags, child(&name, id, input, Purpose::Start)?),
             Sent::SendSignal { number, flags, name, id, signal, value } => {
                 (number, flags, Wait::Chain(self.signal_step((&name, &id), &signal, value)?))
             }

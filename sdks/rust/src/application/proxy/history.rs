@@ -17,7 +17,9 @@ use super::{
 };
 use crate::{
     Failure, Labels, Outcome,
-    application::{child_ids::ChildIds, time::other_draws, limits::JOURNAL_BYTES, patch::NODE_KEEPS_OLD_RULES, receipts::Receipt},
+    application::{
+        child_ids::ChildIds, limits::JOURNAL_BYTES, patch::NODE_KEEPS_OLD_RULES, receipts::Receipt, time::other_draws,
+    },
     codec, frames,
 };
 
@@ -356,7 +358,8 @@ impl History {
         for (number, (list, (_, decision))) in (1..).zip(lists.into_iter().zip(&self.decided)) {
             build = decision.build.as_ref().or(build);
             let mut journaled = decision.commands.iter().filter(|it| {
-                !matches!(it, Command::Patch { .. } | Command::Drop(_) | Command::Lost(_) | Command::Drew(_)) && !it.is_for_show()
+                !matches!(it, Command::Patch { .. } | Command::Drop(_) | Command::Lost(_) | Command::Drew(_))
+                    && !it.is_for_show()
             });
             for command in list {
                 let replayed = self.resolve(command, names, &mut counts)?;

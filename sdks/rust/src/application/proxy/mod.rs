@@ -67,7 +67,10 @@ impl Execution {
                     Some(limit) => Box::pin(wait_for_turn(&flow, limit)).await?,
                     None => None,
                 };
-                let returned = flow.within_limits(follow_decisions(&flow, permit.as_ref())).await;
+                let returned = {
+                    let code = std::pin::pin!(crate::door::Guarded::new(follow_decisions(&flow, permit.as_ref())));
+                    flow.within_limits(code).await
+                };
                 flow.conclude(returned.map(|output| output.map(Ok))).await
             })
         })
@@ -207,7 +210,7 @@ impl<'a> Proxy<'a> {
     /// Gives those that the code may have received only after it made the decision's requests.
     fn note_results_given<'n>(&mut self, numbers: &'n [u32], decision: &Decision) -> &'n [u32] {
         let Some((&first, &last)) = numbers.first().zip(numbers.last()) else { return &[] };
-        let is_step = self.flow.exchange().held.contains_key(&Holder::of_command(last));
+        let is_step = self.flow.exchange().rare.held.contains_key(&Holder::of_command(last));
         if is_step && self.history().awaited.is_empty() {
             std::mem::take(&mut self.perhaps_held).into_iter().chain([first]).for_each(|it| self.note_received(it));
             return &numbers[1..];
@@ -221,13 +224,13 @@ impl<'a> Proxy<'a> {
 
     fn note_received(&self, number: u32) {
         let exchange = &mut *self.flow.exchange();
-        let held = exchange.held.get(&Holder::of_command(number)).into_iter().flatten();
+        let held = exchange.rare.held.get(&Holder::of_command(number)).into_iter().flatten();
         held.for_each(|&position| exchange.ledger.note_received(position, exchange.next_position));
     }
 
     fn take_receipt(&self, receipt: Receipt, number: u32) {
         let exchange = &mut *self.flow.exchange();
-        let held = exchange.held.get(&Holder::of_command(number)).into_iter().flatten();
+        let held = exchange.rare.held.get(&Holder::of_command(number)).into_iter().flatten();
         held.for_each(|&position| exchange.ledger.take_receipt(position, receipt, exchange.next_position));
     }
 
@@ -343,7 +346,7 @@ impl<'a> Proxy<'a> {
         if self.lists_lost_signals {
             exchange.inbox.discarded.extend(self.signals_given.remove(&number).map(|(_, signal)| signal.to_id()));
         }
-        let held = exchange.held.remove(&Holder::of_command(number));
+        let held = exchange.rare.held.remove(&Holder::of_command(number));
         held.into_iter().flatten().for_each(|position| exchange.ledger.hear(position, &Branch::lost()));
     }
 }
@@ -358,8 +361,8 @@ impl Drop for Proxy<'_> {
         let undecided = undecided.into_iter().flat_map(|activation| activation.results).map(|(number, _)| number);
         awaited.into_iter().chain(undecided).for_each(|number| self.give_up(number));
         let exchange = &mut *self.flow.exchange();
-        self.unawaited.iter().for_each(|&number| _ = exchange.held.remove(&Holder::of_command(number)));
-        let held = std::mem::take(&mut exchange.held).into_values().flatten();
+        self.unawaited.iter().for_each(|&number| _ = exchange.rare.held.remove(&Holder::of_command(number)));
+        let held = std::mem::take(&mut exchange.rare.held).into_values().flatten();
         held.rev().for_each(|position| exchange.ledger.hear(position, &Branch::default()));
     }
 }

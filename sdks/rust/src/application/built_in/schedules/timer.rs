@@ -98,7 +98,11 @@ pub(super) async fn serve(flow: Flow, mut last: Option<String>) -> Result<(), Fa
 /// Gives `false` if someone else has taken the id.
 async fn start(flow: &Flow, (service, workflow): (&str, HandlerId), id: &str, input: &Bytes) -> bool {
     let target = || flow.target(service, workflow, id, InputType::Child(Reader::of::<serde_json::Value>()));
-    flow.accounted_for().joining().run_child(flow.round(), target, id, || Ok(input.clone()), Purpose::Start).await.is_ok()
+    flow.accounted_for()
+        .joining()
+        .run_child(flow.round(), target, id, || Ok(input.clone()), Purpose::Start)
+        .await
+        .is_ok()
 }
 
 /// Says whether the run is there, and has not ended.

@@ -127,14 +127,6 @@ impl Trail {
     pub(crate) fn kin_mut(&mut self) -> &mut Kin {
         self.kin.get_or_insert_with(|| Kin::of_run(self.run))
     }
-
-    /// Adds what a restore says of the chain, if it says anything.
-    pub(crate) fn note_restore(&mut self, doubt: Doubt, terms: Terms) {
-        if doubt != Doubt::None || !terms.is_empty() {
-            let kin = self.kin_mut();
-            (kin.doubt, kin.terms) = (doubt, terms);
-        }
-    }
 }
 
 /// What few chains need: their run's earlier ids, the runs above it, what a restore says of them, and their calls that went badly.
@@ -168,6 +160,14 @@ impl Kin {
         (run != original && !(crate::mutant("show-the-new-run-id") && run > original)).then(|| Kin::of_run(original))
     }
 
+    /// Adds what a restore says of a chain of this run, if it says anything.
+    pub(crate) fn note_restore(kin: &mut Option<Box<Kin>>, run: RunId, doubt: Doubt, terms: Terms) {
+        if doubt != Doubt::None || !terms.is_empty() {
+            let kin = kin.get_or_insert_with(|| Kin::of_run(run));
+            (kin.doubt, kin.terms) = (doubt, terms);
+        }
+    }
+
     pub(crate) fn of_run(original: RunId) -> Box<Kin> {
         let (ancestors, waiters, wants_to_subscribe, retries_in_place, earlier_key, calls, doubt, terms) =
             Default::default();
@@ -178,6 +178,7 @@ impl Kin {
             waiters,
             wants_to_subscribe,
             retries_in_place,
+            earlier_key,
             calls,
             doubt,
             terms,

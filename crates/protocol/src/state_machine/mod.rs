@@ -40,9 +40,7 @@ pub use dedup::DedupRecords;
 pub use eviction::{EvictedRun, Eviction, Resident, Sleep, Stored, Subscriber};
 pub use holders::{Holder, is_holder_row};
 pub use kill::{Address, Kill};
-pub use record::{
-    Aging, Caller, DedupRecord, EndedRun, Ending, GivenInput, Item, Items, Origin, Record, Start, Write, Writes,
-};
+pub use record::{Aging, Caller, DedupRecord, EndedRun, Ending, GivenInput, Item, Items, Origin, Record, Start, Write};
 pub use rows::{Label, Rows, Taken, Walk, is_needed_by, key_after, labelled};
 pub use run_index::{Candidates, INDEX, each_index_row};
 use serde::{Deserialize, Serialize};

@@ -134,10 +134,12 @@ impl<'a> State<'a> {
 
     /// Writes a row, in place of any that has this name.
     pub fn put<V: Value>(&mut self, table: &Table<V>, name: &str, value: &V) {
-        let bytes = value::encode(value).unwrap_or_else(|error| panic!("cannot write to `{}`: {error}", table.name()));
-        let row = self.row(table.declared, name);
-        self.defaults.note_write(&row, bytes.len());
-        self.access.set(&row, Some(&bytes));
+        let written = value::with_encoded(value, |json| {
+            let row = self.row(table.declared, name);
+            self.defaults.note_write(&row, json.len());
+            self.access.set(&row, Some(json));
+        });
+        written.unwrap_or_else(|error| panic!("cannot write to `{}`: {error}", table.name()));
     }
 
     /// Removes a row, if there is one.

@@ -20,7 +20,7 @@ impl Handoff {
 
     fn refusal_in_place(&self, executor: &Executor) -> Option<Failure> {
         let dedup = self.retries_in_place().then(|| executor.head().dedup_records.get(&self.step()));
-        dedup.flatten().and_then(DedupRecord::finalised)
+        dedup.flatten()?.finalised()
     }
 
     /// The key that the next step takes over, if it has no intent yet.

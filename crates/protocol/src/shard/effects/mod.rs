@@ -50,7 +50,7 @@ use crate::{
     context::{Context, Environment},
     message::{Handoff, Hop},
     speculation::Tag,
-    state_machine::{Caller, DedupRecord, Record, Write},
+    state_machine::{Caller, DedupRecord, Header, PartWriter},
     value,
     visit::Errand,
     workers::Runner,
@@ -292,11 +292,15 @@ impl Effects {
         let (step, Hop { handler, slot, .. }, point) = (chain.step(), next_hop(chain), executor.point());
         let (caller, is_dependent) =
             (Caller { node: context.id, point, is_restored: chain.may_have_called() }, !tag.points().is_empty());
-        let dedup = DedupRecord::Intent { handler, kind, input: chain.input.clone(), digest, caller };
-        let intent = Write::Remember { position: step.position, dedup };
-        let writes = [intent].into_iter().chain(attempts::keep_refusal(chain, executor.head())).collect();
-        let record = Record { tag: tag.clone(), origin: Some(origin(&chain.trail)), writes, slot, ..Record::default() };
-        let intent = executor.act(record, || Action::Intent { step, handler, input: chain.input.clone() }, context);
+        let refusal = attempts::keep_refusal(chain, executor.head());
+        let parts = |parts: &mut PartWriter| {
+            let input = serde_bytes::Bytes::new(&chain.input);
+            parts.dedup_record(step.position, &DedupRecord::Intent { handler, kind, input, digest, caller });
+            refusal.iter().for_each(|refusal| parts.write(refusal));
+        };
+        let header = Header { tag: &tag, after: &[], origin: Some(origin(&chain.trail)), slot };
+        let traced = || Action::Intent { step, handler, input: chain.input.clone() };
+        let intent = executor.act_in_place(header, parts, traced, context);
         let tag = if crate::mutant("call-before-the-barrier") { Tag::default() } else { tag };
         executor.wait(tag.with(point), chain.trail.announced, Then::Call { step, intent }, context);
         Intent { number: intent, point, is_dependent }

@@ -30,7 +30,7 @@ impl Leader {
         }
         match work {
             LeaderMessage::Chain(chain) => self.run_step(chain, context),
-            LeaderMessage::Return(back) => self.workflows.take_result(*back, &mut self.executor, context),
+            LeaderMessage::Return(back) => self.workflows.take_result(back, &mut self.executor, context),
             LeaderMessage::StepOver(step) => self.workflows.release_permit_of(step, &mut self.executor, context),
             LeaderMessage::Request { client, request } => self.answer(client, request, context),
             LeaderMessage::Delegated { client, request } => self.answer_here(client, request, context),

@@ -58,7 +58,7 @@ impl Workflows {
         if !context.catalog.has_remote() {
             return;
         }
-        let Some(Run { start, progress, .. }) = self.live.get_mut(&id).map(Box::as_mut) else { return };
+        let Some(Run { start, progress, .. }) = self.live.get_mut(&id) else { return };
         let Phase::Running(running) = &mut progress.phase else { return };
         if !running.execution.history().is_some_and(|history| history.needs_worker())
             || running.at_worker.as_ref().is_some_and(|it| it.terms.is_some())
@@ -138,7 +138,7 @@ impl Workflows {
     }
 
     fn publish_harm(&self, id: RunId, context: &mut Context) {
-        let Run { start, progress, .. } = &*self.live[&id];
+        let Run { start, progress, .. } = &self.live[&id];
         let name = context.catalog.remote(start.workflow()).map_or("", |remote| &remote.name);
         if let Some(execution) = progress.phase.execution()
             && let keeps_old_rules = execution.keeps_old_rules()
@@ -173,7 +173,7 @@ impl Workflows {
 
     /// Decisions may come faster than the log takes them, so each fills the room from the moment that it is kept.
     fn count_accepted_decision(&mut self, id: RunId) {
-        let Run { progress, gathered, .. } = &mut **self.live.get_mut(&id).expect("the run is live");
+        let Run { progress, gathered, .. } = self.live.get_mut(&id).expect("the run is live");
         let size = progress.phase.execution().and_then(|it| Some(codec::size(it.history()?.accepted()?)));
         self.room.gather(gathered, progress.bytes() + size.unwrap_or(0));
     }

@@ -83,7 +83,7 @@ impl Workflows {
             _ => unreachable!("a start settles first"),
         };
         self.by_key.insert(start.key.clone(), id);
-        let run = self.live.entry(id).or_insert_with(|| {
+        let run = self.live.get_or_insert_with(id, || {
             self.room.enter(start.input.len(), start.tier);
             let run = Run::new(start, head.original_of(id), context.now);
             self.evictions.note(id, &run);

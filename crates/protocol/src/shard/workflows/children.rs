@@ -190,7 +190,7 @@ impl Workflows {
             (None, Some(refusal)) => self.answer_parent(run, chain, Err(refusal), executor, context),
             _ if request.only_stops_waiting(&child.start) && !child.progress.phase.has_ended() => {
                 let (key, step) = (&request.key, request.asker.original);
-                self.run(run).parents.retain(|waiting| waiting.original_step() != step);
+                self.run(run).rare.parents.retain(|waiting| waiting.original_step() != step);
                 Publisher::new(key, executor.head().resident.subscribers_of(key), step)
                     .forget_waiters(executor, context);
                 self.pass_waiters_on(run, executor, context);
@@ -255,7 +255,7 @@ impl Workflows {
     pub fn forget_recalled_waiter(&mut self, step: &Handoff, executor: &mut Executor, context: &mut Context) {
         let (key, step) = (&Start::key(next_hop(step).handler, step.keys.first()), step.original_step());
         if let Some(&run) = self.by_key.get(key) {
-            self.run(run).parents.retain(|waiting| waiting.original_step() != step);
+            self.run(run).rare.parents.retain(|waiting| waiting.original_step() != step);
             Publisher::new(key, executor.head().resident.subscribers_of(key), step).forget_waiters(executor, context);
             self.pass_waiters_on(run, executor, context);
         } else if let Some(child) = executor.state_machine().evicted(key, &mut context.store) {
@@ -406,7 +406,7 @@ impl Workflows {
             // Its own children must hear of the new waiters before it is evicted.
             self.run(id).progress.sent.iter_mut().for_each(|sent| sent.is_subscribed = false);
         }
-        let parents = &mut self.run(id).parents;
+        let parents = &mut self.run(id).rare.parents;
         parents.retain(|earlier| earlier.original_step() != asker.original);
         if parents.len() < MOST_PARENTS {
             parents.push(*chain);
@@ -417,9 +417,9 @@ impl Workflows {
     /// If the run has ended, its result moves on at once, like any step's.
     pub(super) fn tell_parents(&mut self, id: RunId, executor: &mut Executor, context: &mut Context) {
         let run = self.run(id);
-        let Some(ending) = run.progress.phase.ending().filter(|_| !run.parents.is_empty()) else { return };
+        let Some(ending) = run.progress.phase.ending().filter(|_| !run.rare.parents.is_empty()) else { return };
         let outcome = ending.for_parent();
-        for mut chain in std::mem::take(&mut run.parents) {
+        for mut chain in std::mem::take(&mut run.rare.parents) {
             let child = self.run(id);
             let has_failed = child.progress.phase.ending().is_some_and(|ending| ending.outcome.is_err());
             if let Some(reckoning) = &child.progress.reckoning

@@ -29,11 +29,11 @@ const FURTHER_WAITERS: usize = 8;
 impl Run {
     /// The runs that wait for this one's end, directly or through others, by their original ids.
     pub(super) fn waiters(&self, head: &Head) -> Vec<RunId> {
-        let parents = self.parents.iter().map(|parent| parent.original_step().run);
-        let further = self.parents.iter().flat_map(|parent| &parent.trail.kin).flat_map(|kin| &kin.waiters);
+        let parents = self.rare.parents.iter().map(|parent| parent.original_step().run);
+        let further = self.rare.parents.iter().flat_map(|parent| &parent.trail.kin).flat_map(|kin| &kin.waiters);
         let subscribed = head.resident.subscribers_of(&self.start.key).iter().flat_map(|it| &it.waiters);
         let (mut waiters, mut greatest) = (vec![], BTreeSet::new());
-        for run in parents.chain(further.chain(subscribed).chain(&self.first_waiters).copied()) {
+        for run in parents.chain(further.chain(subscribed).chain(&self.rare.first_waiters).copied()) {
             if waiters.contains(&run) {
                 continue;
             } else if waiters.len() < NEAREST_WAITERS {

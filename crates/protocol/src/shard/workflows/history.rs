@@ -1,7 +1,5 @@
 //! The lines of a run's [history](crate::history) that do not follow from its journal, which its home logs with each action.
 
-use bytes::Bytes;
-
 use super::{Run, Workflows, backlog};
 use crate::{
     RunId,
@@ -13,7 +11,7 @@ use crate::{
 impl Workflows {
     /// After the run's code has run, and before that action is logged.
     pub(super) fn note_labels(&mut self, id: RunId) {
-        let Run { progress, summary, .. } = &mut **self.live.get_mut(&id).expect("the run is live");
+        let Run { progress, summary, .. } = self.live.get_mut(&id).expect("the run is live");
         let Some(labels) = progress.phase.execution().and_then(|execution| execution.take_labels()) else { return };
         for (name, value) in labels.iter().filter(|(name, value)| summary.set_label(name, value)) {
             Line::Label(name, value).append_to(&mut self.history_lines);
@@ -22,8 +20,8 @@ impl Workflows {
 }
 
 impl Run {
-    /// The write for the action that is being logged, with the `lines` that have been noted for it.
-    pub(super) fn history_write(&mut self, is_first: bool, lines: &mut Vec<u8>, now: crate::WallTime) -> Write {
+    /// Adds the rest of an action's history to the `lines` that have been noted for it.
+    pub(super) fn complete_history(&mut self, is_first: bool, lines: &mut Vec<u8>, now: crate::WallTime) {
         let noted = lines.len();
         let mut stamp = |line: Line| {
             self.summary.note(&line);
@@ -42,12 +40,12 @@ impl Run {
             _ => stamp(Line::Time(now)),
         }
         lines.rotate_left(noted);
-        while let unlogged @ 1.. = self.discarded & !self.logged_rollbacks {
+        while let unlogged @ 1.. = self.discarded & !self.rare.logged_rollbacks {
             let attempt = unlogged.trailing_zeros() as u8;
             let bit = Origin::attempt_bit(attempt);
-            let known = self.losses.iter().find(|it| Origin::attempt_bit(it.attempt) == bit);
+            let known = self.rare.losses.iter().find(|it| Origin::attempt_bit(it.attempt) == bit);
             Line::RolledBack(known.copied().unwrap_or(Rollback { attempt, at: now, lost: None })).append_to(lines);
-            self.logged_rollbacks |= bit;
+            self.rare.logged_rollbacks |= bit;
         }
         if self.progress.phase.killing().is_some() {
             self.progress.stopped_calls.drain(..).for_each(|call| Line::Attempts(call).append_to(lines));
@@ -59,24 +57,23 @@ impl Run {
                 Line::Child { position, id, purpose: child.purpose, awaited_at: child.awaited_at }.append_to(lines);
             }
         }
-        let write = Write::History(Bytes::copy_from_slice(lines));
-        lines.clear();
-        write
     }
 
     /// Before a replay. A rollback that was in a discarded action is thereby logged again with the next.
     pub(super) fn recall_history(&mut self, journal: &[backlog::Line]) {
-        (self.summary, self.logged_rollbacks) = (Summary::default(), 0);
+        self.summary = Summary::default();
+        self.rare.if_used_mut().into_iter().for_each(|rare| rare.logged_rollbacks = 0);
         let logged =
             journal.iter().filter_map(|(write, _)| if let Write::History(it) = write { Some(it) } else { None });
         for line in logged.flat_map(|lines| Line::all_in(lines)) {
             self.summary.note(&line);
             if let Line::RolledBack(rollback) = line {
-                self.logged_rollbacks |= Origin::attempt_bit(rollback.attempt);
-                self.losses.extend(self.losses.iter().all(|known| known.lost != rollback.lost).then_some(rollback));
+                self.rare.logged_rollbacks |= Origin::attempt_bit(rollback.attempt);
+                let is_new = self.rare.losses.iter().all(|known| known.lost != rollback.lost);
+                self.rare.losses.extend(is_new.then_some(rollback));
             }
         }
-        self.discarded |= self.logged_rollbacks;
+        self.discarded |= self.rare.logged_rollbacks;
     }
 
     /// When its history says that it was cancelled, and whether by its parent.

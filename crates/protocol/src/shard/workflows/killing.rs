@@ -240,7 +240,12 @@ impl Workflows {
                 };
                 let trail = Trail::new(id, position, &run.start, executor.action_count());
                 let mut trail = Trail { kin: Kin::of_plain_step(id, run.original), ..trail };
-                trail.note_restore(run.start.doubt.of_chain(position, false), run.start.terms.clone());
+                Kin::note_restore(
+                    &mut trail.kin,
+                    id,
+                    run.start.doubt.of_chain(position, false),
+                    run.start.terms.clone(),
+                );
                 // A recall reaches no rows, so it needs no service.
                 let hop = Hop { handler: step.handler, shard, slot, service: Default::default() };
                 let hop = (smallvec![hop], Keys::single(key));

@@ -1,7 +1,8 @@
 //! The workflows whose home is this shard. Whatever they log or wait for goes through the executor.
 //!
 //! - A run is in one [`phase`] at a time, and has an execution only while it is running.
-//! - [`runs`] journals a result and runs the code, [`sending`] sends its chains, and [`replay`] rebuilds its
+//! - [`runs`] starts a [`run`], gives it results and finishes it, among the [`live`] ones. [`actions`] runs its code and
+//!   logs that, [`sending`] and [`resending`] send its chains, and [`replay`] rebuilds its
 //!   [`progress`], comparing its [`inputs`].
 //! - A [`mod@slice`] bounds what they do in one turn, so runs wait in a [`backlog`] to be replayed.
 //! - [`rollback`] rewinds the runs whose work was discarded.
@@ -16,6 +17,7 @@
 //! - [`unsupported`] steps and a [`deadlock`] pause them, [`retention`] forgets them once their [`holders`] have ended,
 //!   and [`tracing`] describes them to the simulator.
 
+mod actions;
 mod activations;
 mod aims;
 mod alarms;
@@ -36,15 +38,18 @@ mod killing;
 mod large_endings;
 mod limited_chains;
 mod listing;
+mod live;
 mod messages;
 mod orders;
 mod phase;
 mod progress;
 mod quarantined;
 mod replay;
+mod resending;
 mod retention;
 mod rollback;
 mod room;
+mod run;
 mod runs;
 mod search;
 mod sending;
@@ -60,11 +65,10 @@ mod trials;
 mod unsupported;
 mod waiting_children;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
-use smallvec::SmallVec;
 
 pub use self::large_endings::LargeEndings;
 pub use self::limited_chains::report_limited_step;
@@ -74,10 +78,11 @@ use self::{
     census::Census,
     child_room::ChildRoom,
     eviction::Evictions,
-    progress::Progress,
+    live::LiveRuns,
+    resending::Resending,
     retention::Retention,
     room::{BYTES_OF_A_LINE, Room},
-    sending::Resending,
+    run::{Clients, Run},
     shortage::Shortages,
     slice::Slice,
     stored_alarms::StoredAlarms,
@@ -85,16 +90,15 @@ use self::{
     trials::Trials,
 };
 use super::{
-    admission::{Admission, Place, Waiter},
+    admission::{Admission, Waiter},
     executor::Executor,
     watermarks::LONG,
 };
 use crate::{
-    Incarnation, Micros, RunId, ShardId, StepId, WallTime,
+    Incarnation, Micros, RunId, ShardId, WallTime,
     context::{Context, Environment},
-    history::{Rollback, Summary},
-    message::{ClientId, Handoff, LeaderMessage},
-    state_machine::{Aging, LowWatermark, Start},
+    message::LeaderMessage,
+    state_machine::{Aging, LowWatermark, PartBuffer},
     visit,
 };
 
@@ -105,7 +109,7 @@ pub struct Workflows {
     shard: ShardId,
     incarnation: Incarnation,
     /// Every run whose end is not settled yet, and that is not durably evicted.
-    live: BTreeMap<RunId, Box<Run>>,
+    live: LiveRuns<Run>,
     by_key: FxHashMap<Bytes, RunId>,
     /// The sum of the runs' extra places.
     extra_places: usize,
@@ -147,101 +151,8 @@ pub struct Workflows {
     census: Census,
     /// Encoded lines of history, for the action that is about to be logged.
     history_lines: Vec<u8>,
-}
-
-/// Who waits for a run's end, and since when.
-type Clients = SmallVec<[(ClientId, Micros); 1]>;
-
-pub struct Run {
-    pub start: Start,
-    /// The id that it was started under. It gets another whenever it is reloaded.
-    original: RunId,
-    since: Micros,
-    /// Since when it has been idle, and until when a request needs it in memory.
-    idle_since: Micros,
-    pinned_until: Micros,
-    /// Its place among the runs that may be evicted.
-    eviction_due: Option<Micros>,
-    place: Option<Place>,
-    extra_places: usize,
-    /// What the room has counted besides its input, and how much that was when a signal first found no room at all.
-    gathered: usize,
-    gathered_when_full: Option<usize>,
-    clients: Clients,
-    /// The steps of other workflows that wait for its end.
-    parents: Vec<Handoff>,
-    /// The runs that wait for it during its first action, before it has any `parents`.
-    first_waiters: Vec<RunId>,
-    /// The action that started it, unless that was settled before this leader came.
-    first_action: Option<u64>,
-    /// For the trace.
-    started_by: Option<StepId>,
-    /// Its place among the alarms.
-    alarm: Option<WallTime>,
-    /// Which of the leader's executions is this run's latest, for orders to aim at.
-    execution: u64,
-    /// The aim of the last order to resume it. Another copy of that order begins no second replay.
-    resumed_by: u64,
-    attempt: u8,
-    /// One bit for each attempt of which work was discarded.
-    discarded: u64,
-    /// One for each cut that has been counted among those.
-    losses: Vec<Rollback>,
-    /// The bits of further attempts that have lost work to one of those cuts.
-    discarded_again: u64,
-    /// Those bits that its history has.
-    logged_rollbacks: u64,
-    summary: Summary,
-    /// When it last had an action or a replay.
-    last_progress: Micros,
-    /// A shard changed its leader under one of its chains, so orphans may be reported late. They count only under this id.
-    has_met_cut: bool,
-    pub progress: Progress,
-}
-
-impl Run {
-    /// Whether it waits for the cluster or a worker, and not for a signal, a timer, a child or memory.
-    fn is_busy(&self, env: &Environment) -> bool {
-        let Progress { sent, phase, .. } = &self.progress;
-        phase.has_ended()
-            || self.progress.wants_successor()
-            || self.alarm == Some(0)
-            || phase.execution().is_some_and(|execution| execution.is_deciding())
-            || sent.iter().any(|sent| !sent.is_child(env) && !sent.is_put_off && sent.refusals.is_none())
-    }
-
-    fn new(start: Start, original: RunId, since: Micros) -> Box<Run> {
-        let progress = Progress::default();
-        Box::new(Run {
-            start,
-            original,
-            since,
-            idle_since: since,
-            pinned_until: 0,
-            eviction_due: None,
-            place: None,
-            extra_places: 0,
-            gathered: 0,
-            gathered_when_full: None,
-            clients: SmallVec::new(),
-            parents: vec![],
-            first_waiters: vec![],
-            first_action: None,
-            started_by: None,
-            alarm: None,
-            execution: 0,
-            resumed_by: 0,
-            attempt: 0,
-            discarded: 0,
-            losses: vec![],
-            discarded_again: 0,
-            logged_rollbacks: 0,
-            summary: Summary::default(),
-            last_progress: since,
-            has_met_cut: false,
-            progress,
-        })
-    }
+    /// What that action writes. Kept for its capacity.
+    parts: PartBuffer,
 }
 
 impl Workflows {
@@ -251,7 +162,7 @@ impl Workflows {
         let mut workflows = Workflows {
             shard: executor.shard(),
             incarnation: executor.incarnation(),
-            live: BTreeMap::new(),
+            live: LiveRuns::default(),
             by_key: FxHashMap::default(),
             extra_places: 0,
             room: Room::new(executor.shard(), context),
@@ -282,6 +193,7 @@ impl Workflows {
             recalling: BTreeSet::new(),
             census: Census::default(),
             history_lines: vec![],
+            parts: PartBuffer::default(),
         };
         // Replaying the rewound runs ahead of the rest would send chains whose low watermark passes runs not yet
         // listed.
@@ -344,7 +256,7 @@ impl Workflows {
     }
 
     pub fn live(&self) -> impl Iterator<Item = &Run> {
-        self.live.values().map(Box::as_ref).filter(|run| !run.progress.phase.has_left())
+        self.live.values().filter(|run| !run.progress.phase.has_left())
     }
 
     /// A request that has waited for admission, and may be looked at again.
@@ -391,6 +303,7 @@ impl Workflows {
         Some(run)
     }
 
+    #[inline]
     fn run(&mut self, id: RunId) -> &mut Run {
         self.live.get_mut(&id).expect("the run is live")
     }
@@ -402,7 +315,7 @@ impl Workflows {
     /// It steps over the long runs.
     pub fn watermark(&self, now: Micros) -> LowWatermark {
         let mut watermark = LowWatermark::at(self.next_run());
-        for (&id, run) in &self.live {
+        for (&id, run) in self.live.iter() {
             if now - run.since < LONG {
                 watermark.below = id;
                 break;
@@ -418,6 +331,6 @@ impl Workflows {
             let unended = self.live.iter().find(|(_, run)| !matches!(run.progress.phase, phase::Phase::Ended { .. }));
             return unended.map_or(self.next_run(), |(&id, _)| id);
         }
-        self.live.first_key_value().map_or(self.next_run(), |(&id, _)| id)
+        self.live.first_id().unwrap_or(self.next_run())
     }
 }

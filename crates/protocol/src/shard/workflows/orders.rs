@@ -87,7 +87,7 @@ impl Workflows {
         }
         let target = self.aim_for(&key, &order, Some(run), context);
         let has_resumed =
-            order == RunOrder::Resume && aim == Some(Aim { execution: self.run(run).resumed_by, ..target });
+            order == RunOrder::Resume && aim == Some(Aim { execution: self.run(run).rare.resumed_by, ..target });
         let needs_aim = match order {
             RunOrder::Signal { .. } | RunOrder::Cancel | RunOrder::Kill | RunOrder::Abandon => true,
             RunOrder::Resume => !has_resumed,
@@ -175,13 +175,14 @@ impl Workflows {
         let has_memory = self.room.places_taken(env) < most
             || self.shortages.is_exempt(id)
             || (shares == 3
-                && run.gathered + bytes <= *run.gathered_when_full.get_or_insert(run.gathered) + SMALL_SIGNAL_BYTES);
+                && run.gathered + bytes
+                    <= *run.rare.gathered_when_full.get_or_insert(run.gathered) + SMALL_SIGNAL_BYTES);
         has_memory && (!adds_a_place || self.extra_places < most)
     }
 
     /// Says whether the replay is over.
     fn resume(&mut self, id: RunId, aim: Aim, executor: &mut Executor, context: &mut Context) -> bool {
-        self.run(id).resumed_by = aim.execution;
+        self.run(id).rare.resumed_by = aim.execution;
         self.release_from_quarantine(id, context);
         self.pardon(id, context);
         self.replay_runs(|run| run == id, executor, context);

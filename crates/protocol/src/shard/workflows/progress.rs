@@ -20,7 +20,7 @@ use crate::{
     message::Hop,
     shard::admission::Trip,
     speculation::Tag,
-    state_machine::{Ending, Inheritance, Lineage, Signals, Start, StepDigest, Write, Writes},
+    state_machine::{Ending, Inheritance, Lineage, PartWriter, Signals, Start, StepDigest, Write},
 };
 
 /// What counts as one unit of a [slice](super::slice): so many bytes, or a look at so many open waits.
@@ -197,28 +197,30 @@ impl Progress {
         }
     }
 
-    /// Adds to an action's writes what a replay must know of the code's latest run.
-    pub fn record_digest(&mut self, writes: &mut Writes, env: &Environment) {
-        writes.extend(self.reckoning.as_mut().and_then(|it| it.take_news()).map(Write::Met));
+    /// Adds to an action what a replay must know of the code's latest run.
+    pub fn record_digest(&mut self, parts: &mut PartWriter, env: &Environment) {
+        if let Some(met) = self.reckoning.as_mut().and_then(|it| it.take_news()) {
+            parts.write(&Write::Met(met));
+        }
         let mut step_digest = self.journaled_digest;
         if let Phase::Running(running) = &mut self.phase {
             let patches = running.execution.take_fresh_patches();
-            writes.extend(patches.into_iter().map(|patch| Write::Occurred(Box::new(patch))));
+            patches.into_iter().for_each(|patch| parts.write(&Write::Occurred(Box::new(patch))));
             step_digest = running.step_digest;
         } else {
             step_digest.lines_not_run += 1;
         }
         let before = std::mem::replace(&mut self.journaled_digest, step_digest);
         if before != step_digest {
-            writes.push(Write::Asked(step_digest));
+            parts.write(&Write::Asked(step_digest));
             let fresh = &self.sent[self.sent.partition_point(|sent| sent.position < before.steps)..];
             if self.joins == Joins::None && fresh.iter().any(|sent| sent.is_child(env)) {
                 self.joins = Joins::Held;
-                writes.push(Write::JoinsHeld);
+                parts.write(&Write::JoinsHeld);
             }
             // Past a limit, an input's type is asked what it means.
             let _visit = self.phase.execution().map(|execution| execution.errand.visit());
-            writes.extend(fresh.iter().map(|sent| self.inputs.record(&sent.command)));
+            fresh.iter().for_each(|sent| parts.write(&self.inputs.record(&sent.command)));
         }
     }
 

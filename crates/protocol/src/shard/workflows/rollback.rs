@@ -16,7 +16,7 @@ use crate::{
 impl Run {
     /// Takes the bits of the attempts that a shard has discarded work of. Its reports of them may have been lost.
     pub(super) fn note_discarded(&mut self, attempts: u64) {
-        self.discarded |= attempts & !self.discarded_again;
+        self.discarded |= attempts & !self.rare.discarded_again;
     }
 }
 
@@ -85,13 +85,14 @@ impl Workflows {
     fn count_rollback(&mut self, id: RunId, attempt: u8, lost: Point, context: &mut Context) {
         let (Some(run), bit) = (self.live.get_mut(&id), Origin::attempt_bit(attempt)) else { return };
         let is_same_cut = |known: &Rollback| known.lost.is_some_and(|known| known.shares_incarnation_with(&lost));
-        if let Some(place) = run.losses.iter().position(is_same_cut) {
+        if let Some(place) = run.rare.losses.iter().position(is_same_cut) {
             // A cut that has shared its attempt with an earlier cut has not counted yet.
-            let has_counted = run.losses[..place].iter().all(|earlier| earlier.attempt != run.losses[place].attempt);
-            run.discarded_again |= if has_counted { bit } else { 0 };
+            let has_counted =
+                run.rare.losses[..place].iter().all(|earlier| earlier.attempt != run.rare.losses[place].attempt);
+            run.rare.discarded_again |= if has_counted { bit } else { 0 };
             return;
         }
-        run.losses.push(Rollback { attempt, at: context.wall_time(), lost: Some(lost) });
+        run.rare.losses.push(Rollback { attempt, at: context.wall_time(), lost: Some(lost) });
         if run.discarded & bit == 0 {
             run.discarded |= bit;
             context.tallies.of(lost, (self.shard, self.incarnation)).rewound += 1;

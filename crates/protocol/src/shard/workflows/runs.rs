@@ -1,18 +1,13 @@
-//! Driving the workflows whose home is this shard: journal a result, run the code, and wait for its end.
+//! The course of a run at its home: its start, each result that comes back, and its finish. Each of those is an
+//! [action](super::actions).
 
-use super::{
-    Run, Workflows,
-    deadlock::first_waiters,
-    phase::Phase,
-    progress::{BYTES_OF_A_UNIT, Progress},
-    tracing::trace_advance,
-};
+use std::iter::repeat_n;
+
+use super::{Run, Workflows, deadlock::first_waiters, phase::Phase, progress::BYTES_OF_A_UNIT};
 use crate::{
-    Event, Outcome, RunId,
-    application::Execution,
-    codec,
+    Event, RunId,
     context::Context,
-    history::{Line, Standing, append_lines_of},
+    history::{Line, Standing},
     message::{Handoff, Return},
     shard::{
         admission::{Trip, route_of},
@@ -20,7 +15,7 @@ use crate::{
         executor::{Executor, Then},
     },
     speculation::Fate,
-    state_machine::{Ending, Inheritance, Origin, Record, Start, Write, Writes},
+    state_machine::{Inheritance, Origin, Start, Write},
 };
 
 impl Workflows {
@@ -36,13 +31,13 @@ impl Workflows {
         let run = self.run(id);
         if let Some(parent) = parent {
             (run.progress.tag, run.progress.unannounced) = (parent.trail.tag.clone(), true);
-            run.started_by = Some(parent.step());
-            run.first_waiters = first_waiters(parent, context);
+            run.rare.started_by = Some(parent.step());
+            run.rare.first_waiters = first_waiters(parent, context);
         }
         let previous = parent.map_or(self.shard, |parent| parent.trail.previous);
         let origin = Origin { run: id, attempt: 0, previous, listener: self.shard };
         self.advance(origin, Some(Write::Start(Box::new(start))), executor, context);
-        self.run(id).first_waiters = vec![];
+        self.run(id).rare.if_used_mut().into_iter().for_each(|rare| rare.first_waiters = vec![]);
         self.take_place(id, context);
         id
     }
@@ -55,7 +50,7 @@ impl Workflows {
         run.first_action = Some(executor.head().next_number);
         self.by_key.insert(start.key.clone(), id);
         self.room.enter(start.input.len(), start.tier);
-        self.live.insert(id, run);
+        self.live.get_or_insert_with(id, || run);
         id
     }
 
@@ -80,16 +75,12 @@ impl Workflows {
         self.slice.spend(input_bytes / BYTES_OF_A_UNIT, context);
     }
 
-    pub fn take_result(
-        &mut self,
-        Return { mut trail, result }: Return,
-        executor: &mut Executor,
-        context: &mut Context,
-    ) {
+    pub fn take_result(&mut self, mut back: Box<Return>, executor: &mut Executor, context: &mut Context) {
+        let Return { trail, result } = &mut *back;
         if let Fate::Lost(lost) = context.fates.prune(&mut trail.tag) {
             // Until a child's home knows the cut, it would answer each retry with the same orphan.
             context.tell_descriptor(context.leader_of(trail.previous), lost.shard);
-            return self.refuse_orphan(&trail, lost, context);
+            return self.refuse_orphan(trail, lost, context);
         }
         if !self.catch_up(trail.run, executor, context) {
             // The end of the replay sends the chain again, and gets the same result.
@@ -99,15 +90,15 @@ impl Workflows {
         if run.progress.phase.killing().is_some() {
             let calls = trail.kin.take().into_iter().flat_map(|kin| kin.calls);
             self.run(trail.run).progress.stopped_calls.extend(calls);
-            return self.recall_returned_chain(&trail, result.succeeded, executor, context);
+            return self.recall_returned_chain(trail, result.succeeded, executor, context);
         } else if result.outcome.as_ref().is_err_and(crate::Failure::is_provisional) {
-            return self.take_provisional_refusal((trail.run, trail.position), &result, executor, context);
-        } else if self.take_part(&trail, &result, executor, context) {
+            return self.take_provisional_refusal((trail.run, trail.position), result, executor, context);
+        } else if self.take_part(trail, result, executor, context) {
             return;
         } else if let Some(shortage) = self.shortage_for(trail.run, result.size(), context) {
             return self.put_off_chain(trail.run, trail.position, shortage, context);
         }
-        let Some(sent) = self.run(trail.run).progress.accept(trail.position, &result) else { return };
+        let Some(sent) = self.run(trail.run).progress.accept(trail.position, result) else { return };
         let run = self.live.get_mut(&trail.run).expect("the run is live");
         run.note_discarded(trail.discarded);
         if let (Some(reckoning), Some(running)) = (&mut run.progress.reckoning, run.progress.phase.running()) {
@@ -128,117 +119,11 @@ impl Workflows {
             }
             self.resending.chain_returned(&sent, trail.sent_at, context.now);
         }
-        for call in trail.kin.take().into_iter().flat_map(|kin| kin.calls) {
-            Line::Attempts(call).append_to(&mut self.history_lines);
+        if let Some(kin) = trail.kin.take() {
+            kin.calls.into_iter().for_each(|call| Line::Attempts(call).append_to(&mut self.history_lines));
         }
-        let origin = Origin { attempt: trail.attempt, listener: self.shard, ..origin(&trail) };
-        self.advance(origin, Some(Write::Journal { position: trail.position, result }), executor, context);
-    }
-
-    /// One action of a run: the code goes on from what it has just been given, if anything, and that is logged.
-    pub(super) fn advance(
-        &mut self,
-        origin: Origin,
-        cause: Option<Write>,
-        executor: &mut Executor,
-        context: &mut Context,
-    ) {
-        let id = origin.run;
-        let progress = self.begin_action(id, executor, context);
-        let drops_values = progress.phase.execution().is_some_and(Execution::drops_values);
-        if cause.is_none() {
-            progress.tag_chains_from(progress.journaled_digest.steps);
-        }
-        let advanced = if cause.is_some() { progress.advance(&context.catalog) } else { Ok(()) };
-        self.note_labels(id);
-        if let Err(why) = advanced {
-            self.pause(id, why, context);
-        }
-        let outcome = self.run(id).progress.take_outcome();
-        self.log_action(origin, (cause, drops_values), outcome, executor, context);
-    }
-
-    /// An action that ends a run without its code's help.
-    pub(super) fn end_with(&mut self, id: RunId, outcome: Outcome, executor: &mut Executor, context: &mut Context) {
-        self.begin_action(id, executor, context);
-        let origin = self.own_origin(id);
-        self.log_action(origin, (None, false), Some(outcome), executor, context);
-    }
-
-    /// Whatever the run sends from now on depends on the action that is about to be logged.
-    fn begin_action(&mut self, id: RunId, executor: &Executor, context: &Context) -> &mut Progress {
-        let progress = &mut self.run(id).progress;
-        context.fates.prune(&mut progress.tag);
-        progress.tag.add(executor.point());
-        progress
-    }
-
-    /// With an `outcome`, the action ends the run.
-    fn log_action(
-        &mut self,
-        origin: Origin,
-        (cause, drops_values): (Option<Write>, bool),
-        outcome: Option<Outcome>,
-        executor: &mut Executor,
-        context: &mut Context,
-    ) {
-        let (id, ended, ended_at) = (origin.run, outcome.is_some(), self.retention.stamp(context));
-        let stamp = self.stamp(context);
-        let run = self.live.get_mut(&id).expect("the run is live");
-        // An ended run is never replayed, so of its last action only the history's lines are kept.
-        if let (true, Phase::Running(running)) = (ended, &mut run.progress.phase) {
-            cause.iter().for_each(|cause| append_lines_of(cause, &mut self.history_lines));
-            for patch in running.execution.take_fresh_patches() {
-                append_lines_of(&<Write>::Occurred(Box::new(patch)), &mut self.history_lines);
-            }
-        }
-        let is_first = matches!(cause, Some(Write::Start(_)));
-        let history = run.history_write(is_first, &mut self.history_lines, stamp);
-        let Run { start, started_by, discarded, progress, .. } = &mut **run;
-        let action = context
-            .settings
-            .trace
-            .then(|| trace_advance(id, (start, *started_by), cause.as_ref(), outcome.clone(), progress, context));
-        let cause = match cause {
-            Some(Write::Journal { position, result }) if drops_values => {
-                Some(Write::Journal { position, result: result.without_value() })
-            }
-            cause => cause,
-        };
-        let returned = match &cause {
-            Some(Write::Journal { position, result }) => Some((*position, result.succeeded)),
-            _ => None,
-        };
-        let lines = cause.into_iter().chain(progress.rider.take().map(|it| *it));
-        let mut writes: Writes =
-            lines.filter(|it| !ended || matches!(it, Write::Start(_) | Write::Inherit(_))).collect();
-        writes.iter().for_each(|line| progress.signals.note(line));
-        writes.insert(is_first.into(), history);
-        if let Some(outcome) = outcome {
-            let (outcome, listed) = match &progress.reckoning {
-                Some(reckoning) => reckoning.check(outcome, &context.catalog),
-                None => (outcome, String::new()),
-            };
-            let mut leftovers = progress.leftovers(outcome.is_ok(), &context.catalog);
-            leftovers.notes.push_str(if leftovers.notes.is_empty() { listed.trim_start() } else { &listed });
-            let leftovers = leftovers.boxed();
-            let has_marks = outcome.is_ok() && start.parent.is_some();
-            let marks = progress.phase.execution().filter(|_| has_marks).map(Execution::standing_marks);
-            let ending = Ending { ended_at, outcome, rollbacks: discarded.count_ones(), leftovers, marks };
-            writes.extend(ending.appendix().map(Write::Leftovers));
-            writes.push(Write::End(codec::encode(&ending)));
-            progress.end(ending);
-        } else {
-            progress.record_digest(&mut writes, context);
-        }
-        let after = progress.newest.into_iter().collect();
-        let record = Record { tag: progress.tag.clone(), after, origin: Some(origin), writes, slot: 0 };
-        let number = executor.act(record, || action.expect("it was made for the trace"), context);
-        let progress = &mut self.run(id).progress;
-        progress.newest = Some(number);
-        let fresh = progress.sent.iter().filter(|sent| sent.due == 0);
-        executor.timeline.note_chains(id, returned, fresh.map(|it| (it.position, &it.command.hops[..])), context);
-        self.carry_on(id, executor, context);
+        let origin = Origin { attempt: trail.attempt, listener: self.shard, ..origin(trail) };
+        self.advance(origin, Some(Write::Journal { position: trail.position, result: back.result }), executor, context);
     }
 
     /// Does what the run's state calls for, after an action or a replay.
@@ -266,12 +151,12 @@ impl Workflows {
             }
             self.admission.go_on(place, run.progress.longest_trip(|sent| sent.due == 0, context), context);
         }
-        let Run { progress, parents, .. } = self.run(id);
+        let Run { progress, rare, .. } = self.run(id);
         let announced = !progress.unannounced;
         match (&progress.phase, progress.newest) {
             (Phase::Ended { .. }, Some(end)) => {
                 let tag = progress.tag.clone();
-                if !parents.is_empty() {
+                if !rare.parents.is_empty() {
                     self.tell_parents(id, executor, context);
                 }
                 let tag =
@@ -291,15 +176,17 @@ impl Workflows {
 
     pub fn finish(&mut self, id: RunId, end: u64, executor: &mut Executor, context: &mut Context) {
         executor.settle_released(id, end, context);
-        let Some(run) = self.remove_run(id, context.now).filter(|run| !run.progress.phase.has_left()) else {
+        let Some(mut run) = self.remove_run(id, context.now).filter(|run| !run.progress.phase.has_left()) else {
             return;
         };
-        let ending = run.progress.phase.ending().expect("a settled end is never rolled back");
+        let Phase::Ended { ending, .. } = std::mem::take(&mut run.progress.phase) else {
+            unreachable!("a settled end is never rolled back")
+        };
         let took = run.summary.started.map(|started| context.wall_time().saturating_sub(started));
         self.census.count_end(run.start.workflow(), Standing::of_end(ending.outcome.as_ref().err()), took);
-        self.retention.index.new_rows += 1 + run.summary.labels.iter().count() as u64;
-        for (client, _) in run.clients {
-            context.respond(client, ending.clone().into_response());
+        self.retention.index.new_rows += 1 + run.summary.labels.count() as u64;
+        for (&(client, _), response) in run.clients.iter().zip(repeat_n(ending.into_response(), run.clients.len())) {
+            context.respond(client, response);
         }
         if executor.head().resident.subscribers.contains_key(&run.start.key) {
             self.notifications.add(context.now, run.start.key, 0);

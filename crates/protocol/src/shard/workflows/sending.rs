@@ -1,6 +1,6 @@
-//! Sending a workflow's chains, and sending them again: after a silence, a change of leader, or a rollback.
+//! Sending a run's chains from its home. Each copy that leaves is one allocation, unless it needs [`Kin`].
 
-use std::{collections::BTreeSet, ops::Bound};
+use std::cell::OnceCell;
 
 use super::{
     Run, Workflows,
@@ -8,44 +8,17 @@ use super::{
     progress::{BYTES_OF_A_UNIT, LOOKS_OF_A_UNIT, Sent},
 };
 use crate::{
-    MILLISECOND, Micros, RunId, ShardId,
-    backup::Ancestors,
+    Micros, RunId,
+    backup::{Ancestors, Terms},
     catalog::StepKind,
     context::{Context, Environment},
     message::{Handoff, Hops, Kin, LeaderMessage, Trail},
-    resend_budget::ResendBudget,
     shard::{chain::listener, executor::Executor},
+    state_machine::Head,
 };
 
-/// A chain that took longer was held up by an outage, which says nothing about the next.
-const LONGEST_COUNTED: Micros = 1_500 * MILLISECOND;
 /// How often the pause before a step is sent again doubles.
 const SHORT_PAUSES: u8 = 3;
-
-/// How soon, and how many, chains are sent again after a silence.
-#[derive(Default)]
-pub struct Resending {
-    budget: ResendBudget,
-    /// The longest that a chain has been away lately. It fades in a few seconds.
-    slowest: Micros,
-}
-
-impl Resending {
-    pub fn chain_returned(&mut self, chain: &Sent, sent_at: u32, now: Micros) {
-        self.budget.answered(sent_at != chain.first_sent as u32);
-        self.slowest = self.slowest.max(Micros::from((now as u32).wrapping_sub(sent_at)).min(LONGEST_COUNTED));
-    }
-
-    /// How much longer than the settings say to wait, which allows for a tenth of their time already.
-    fn delay(&self, env: &Environment) -> Micros {
-        2 * self.slowest.saturating_sub(env.settings.resend_after() / 10)
-    }
-
-    fn tick(&mut self) {
-        self.budget.tick();
-        self.slowest -= self.slowest / 48;
-    }
-}
 
 impl Workflows {
     pub(super) fn send_chains(
@@ -55,15 +28,14 @@ impl Workflows {
         executor: &mut Executor,
         context: &mut Context,
     ) {
-        let (home, watermark, incarnation) = (self.shard, self.plain_watermark(), self.incarnation);
-        let (action_count, resend_delay) = (executor.action_count(), self.resending.delay(context));
-        let under_way = self.run(id).progress.sent.len();
-        self.slice.spend(under_way / LOOKS_OF_A_UNIT, context);
-        let (is_exempt, stay) = (self.shortages.is_exempt(id), self.evictions.stay(&self.shortages, context));
-        let (waiters, age) = (self.run(id).waiters(executor.head()), self.age(context));
-        for which in 0..under_way {
-            let &mut Run { ref start, original, attempt, ref mut progress, .. } = self.run(id);
-            let sent = &mut progress.sent[which];
+        let (home, watermark, action_count) = (self.shard, self.plain_watermark(), executor.action_count());
+        let (resend_delay, age) = (self.resending.delay(context), self.age(context));
+        let (goes_first, evicts_at_once) =
+            (self.shortages.is_exempt(id), self.evictions.stay(&self.shortages, context) == 0);
+        let (run, waiters) = (self.live.get_mut(&id).expect("the run is live"), OnceCell::new());
+        self.slice.spend(run.progress.sent.len() / LOOKS_OF_A_UNIT, context);
+        for which in 0..run.progress.sent.len() {
+            let sent = &mut *run.progress.sent[which];
             if !wanted(sent) {
                 continue;
             }
@@ -77,159 +49,92 @@ impl Workflows {
                     continue;
                 }
             };
-            sent.went_first = is_exempt;
-            sent.obstacle.take_if(|obstacle| obstacle.note_resend());
-            // A child may take days, and answers unasked when it ends. Its cancellation is answered as soon as there is room.
-            let is_long_child =
-                sent.resends > SHORT_PAUSES && sent.is_child(context) && sent.command.cancels().is_none();
-            let pause =
-                context.settings.resend_after() << sent.resends.min(if is_long_child { 7 } else { SHORT_PAUSES });
-            sent.first_sent = if sent.due == 0 { context.now } else { sent.first_sent };
-            sent.due = context.now + resend_delay + context.random.u64(pause..pause + pause / 4);
-            context.fates.prune(&mut sent.tag);
+            sent.note_copy(goes_first, resend_delay, context);
+            let sent = &*run.progress.sent[which];
 
-            let ahead: Hops = sent.command.hops[..steps].iter().rev().map(|&hop| context.routed(hop)).collect();
-            let listener = listener(&ahead, home, context);
-            let own = sent.tag.points().iter().find(|point| point.shard == home && point.incarnation == incarnation);
-            let own = own.map(|point| point.index);
+            let mut ahead = Hops::from_slice(&sent.command.hops[..steps]);
+            ahead.reverse();
+            ahead.iter_mut().for_each(|hop| *hop = context.routed(*hop));
+            let (first, listener) = (ahead[steps - 1].shard, listener(&ahead, home, context));
+            let points = sent.tag.points();
+            let own = points.iter().find(|point| point.shard == home && point.incarnation == self.incarnation);
             // Notices for earlier steps are on their way to this thread, and serve every shard that it leads.
-            let is_near = listener == home || context.is_here(context.leader_of(listener), listener);
-            let announced = sent.tag.points().len() == own.iter().len() || (is_near && !progress.unannounced);
-            let (position, tag) = (sent.position, sent.tag.clone());
-            let is_child = sent.is_child(context);
-            let terms = progress.reckoning.as_ref().map(|it| it.terms_for(position)).unwrap_or_default();
-            let mut kin = if is_child {
-                // Most children end before their step is first sent again, and are spared the subscription.
-                let is_long = sent.resends > 0 || original != id || stay == 0;
-                Some(Box::new(Kin {
-                    first_run: progress.lineage.map_or(original, |lineage| lineage.first),
-                    ancestors: Ancestors::of_children_of(start),
-                    waiters: waiters.clone(),
-                    wants_to_subscribe: is_long && !sent.is_subscribed,
-                    ..*Kin::of_run(original)
-                }))
-            } else if !waiters.is_empty() && asks_for_own_permit(sent, start.workflow(), context) {
-                Some(Box::new(Kin { waiters: waiters.clone(), ..*Kin::of_run(original) }))
-            } else if progress.phase.execution().is_some_and(|it| it.retry_in_place(position).is_some())
-                // What a restore says of a call holds for its step's id, so the next try needs another.
-                && !sent.command.hops.iter().any(|hop| {
-                    let is_in_doubt = start.doubt.of_chain(position, false).is_some() || terms.holds_up(hop.handler);
-                    is_in_doubt && context.catalog.kind_of(hop.handler) != Some(StepKind::Handler)
-                })
-            {
-                Some(Box::new(Kin { retries_in_place: true, ..*Kin::of_run(original) }))
-            } else {
-                Kin::of_plain_step(id, original)
-            };
-            if let Some(key) = &sent.command.earlier_key {
-                kin.get_or_insert_with(|| Kin::of_run(original)).earlier_key = Some((**key).clone());
-            }
-            let mut trail = Trail {
-                tag,
+            let is_near = || listener == home || context.is_here(context.leader_of(listener), listener);
+            let trail = Trail {
+                tag: sent.tag.clone(),
                 listener,
-                announced,
-                goes_first: sent.went_first,
-                kin,
-                attempt,
+                announced: points.len() == own.iter().len() || (!run.progress.unannounced && is_near()),
+                goes_first,
+                kin: run.kin_of((id, sent), evicts_at_once, (&waiters, executor.head()), context),
+                attempt: run.attempt,
                 sent_at: context.now as u32,
-                ..Trail::new(id, position, start, action_count)
+                ..Trail::new(id, sent.position, &run.start, action_count)
             };
-            trail.note_restore(start.doubt.of_chain(position, is_child), terms);
-            let (first, input, resends) = (ahead[ahead.len() - 1].shard, sent.command.input.clone(), sent.resends);
-            let (due, keys) = (sent.due, sent.command.keys.clone());
-            self.slice.spend(ahead.len() + input.len() / BYTES_OF_A_UNIT, context);
-            let chain = Handoff { resends, ..Handoff::new(trail, (ahead, keys), input, watermark) };
+            let (keys, input) = (sent.command.keys.clone(), sent.command.input.clone());
+            self.slice.spend(steps + input.len() / BYTES_OF_A_UNIT, context);
+            let mut chain = Box::new(Handoff::new(trail, (ahead, keys), input, watermark));
+            chain.resends = sent.resends;
             if Some(id) <= self.stalled_through {
-                self.agenda.insert((due, id));
+                self.agenda.insert((sent.due, id));
             }
-            own.into_iter().for_each(|index| executor.announce(index, listener, context));
-            executor.pass_on(first, LeaderMessage::Chain(Box::new(chain)), resends, context);
+            own.into_iter().for_each(|point| executor.announce(point.index, listener, context));
+            executor.pass_on(first, LeaderMessage::Chain(chain), sent.resends, context);
         }
     }
+}
 
-    /// A step whose outcome is unknown is never given up.
-    pub(super) fn send_overdue_chains(&mut self, executor: &mut Executor, context: &mut Context) {
-        let now = context.now;
-        self.resending.tick();
-        self.note_stalled_runs(context);
-        let count_resend = |sent: &mut Sent| {
-            sent.resends = sent.resends.saturating_add(u8::from(sent.due <= now));
-            sent.due <= now
-        };
-        let mut seen = BTreeSet::new();
-        while self.has_time(context)
-            && let Some(&(due, id)) = self.agenda.first().filter(|(due, _)| *due <= now)
-        {
-            self.agenda.remove(&(due, id));
-            self.slice.spend(1, context);
-            if !self.live.contains_key(&id) || !seen.insert(id) {
-                continue;
-            }
-            // Children are not counted: a shard that had no room for one relies on being asked again.
-            let run = self.live.get_mut(&id).expect("the run is live");
-            let overdue =
-                run.progress.sent.iter().find(|sent| sent.due <= now && !sent.is_child(context) && !sent.is_resting());
-            if let Some((chain, place)) = overdue.zip(run.place.as_mut()) {
-                self.admission.strand(place, chain.first_sent, now);
-                let hops = chain.command.hops.iter().map(|&hop| context.routed(hop));
-                self.admission.miss_outsides(hops, chain.first_sent, context);
-            }
-            if overdue.is_none_or(|chain| self.resending.budget.spend(chain.first_sent, chain.due, now)) {
-                self.send_chains(id, count_resend, executor, context);
-            } else {
-                let pause = context.settings.resend_after();
-                self.agenda.insert((now + context.random.u64(pause..2 * pause), id));
-            }
+impl Sent {
+    /// As a copy leaves. Sets when the next is due.
+    fn note_copy(&mut self, goes_first: bool, resend_delay: Micros, context: &mut Context) {
+        self.went_first = goes_first;
+        self.obstacle.take_if(|obstacle| obstacle.note_resend());
+        // A child may take days, and answers unasked when it ends. Its cancellation is answered as soon as there is room.
+        let is_long_child = self.resends > SHORT_PAUSES && self.is_child(context) && self.command.cancels().is_none();
+        let pause = context.settings.resend_after() << self.resends.min(if is_long_child { 7 } else { SHORT_PAUSES });
+        self.first_sent = if self.due == 0 { context.now } else { self.first_sent };
+        self.due = context.now + resend_delay + context.random.u64(pause..pause + pause / 4);
+        context.fates.prune(&mut self.tag);
+    }
+}
+
+impl Run {
+    /// What the chain must carry beyond its steps, which is usually nothing. The run's `waiters` are found at most once.
+    fn kin_of(
+        &self,
+        (id, sent): (RunId, &Sent),
+        evicts_at_once: bool,
+        (waiters, head): (&OnceCell<Vec<RunId>>, &Head),
+        env: &Environment,
+    ) -> Option<Box<Kin>> {
+        let (Run { start, original, progress, .. }, is_child) = (self, sent.is_child(env));
+        let waiters = || waiters.get_or_init(|| self.waiters(head));
+        let terms = progress.reckoning.as_ref().map(|it| it.terms_for(sent.position)).unwrap_or_default();
+        let mut kin = Kin::of_plain_step(id, *original);
+        if is_child {
+            let kin = kin.insert(Kin::of_run(*original));
+            kin.first_run = progress.lineage.map_or(*original, |lineage| lineage.first);
+            (kin.ancestors, kin.waiters) = (Ancestors::of_children_of(start), waiters().clone());
+            // Most children end before their step is first sent again, and are spared the subscription.
+            kin.wants_to_subscribe = (sent.resends > 0 || *original != id || evicts_at_once) && !sent.is_subscribed;
+        } else if asks_for_own_permit(sent, start.workflow(), env) && !waiters().is_empty() {
+            kin.insert(Kin::of_run(*original)).waiters = waiters().clone();
+        } else if self.retries_in_place(sent, &terms, env) {
+            kin.insert(Kin::of_run(*original)).retries_in_place = true;
         }
+        if let Some(key) = &sent.command.earlier_key {
+            kin.get_or_insert_with(|| Kin::of_run(*original)).earlier_key = Some((**key).clone());
+        }
+        Kin::note_restore(&mut kin, id, start.doubt.of_chain(sent.position, is_child), terms);
+        kin
     }
 
-    /// A chain that came back on speculation is never overdue, though one of its shards has stopped since.
-    pub(super) fn strand_waiting_ends(&mut self, env: &Environment) {
-        if self.admission.is_sweep_due(env) {
-            let ended = self.live.values_mut().filter(|run| run.progress.phase.has_ended());
-            for place in ended.filter_map(|run| run.place.as_mut()) {
-                self.admission.strand_end_if_overdue(place, env);
-            }
-        }
-    }
-
-    fn note_stalled_runs(&mut self, context: &Context) {
-        let Workflows { incarnation, live, stalled_through, agenda, resending, .. } = self;
-        let overdue_after = context.settings.resend_after() + resending.delay(context);
-        let is_stalled =
-            |id: &RunId, run: &Run| id.incarnation < *incarnation || context.now - run.since >= overdue_after;
-        let unnoted = (stalled_through.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded);
-        for (&id, run) in live.range(unnoted).take_while(|(id, run)| is_stalled(id, run)) {
-            *stalled_through = Some(id);
-            agenda.extend(run.progress.sent.iter().map(|sent| (sent.due, id)));
-        }
-    }
-
-    /// Whatever was on its way through these shards may have died with their old leaders.
-    pub(super) fn send_again_through(
-        &mut self,
-        shards: &[ShardId],
-        sent: &BTreeSet<RunId>,
-        executor: &mut Executor,
-        context: &mut Context,
-    ) {
-        // Hops name roots, and a chain may be anywhere in its root's family.
-        let shards: Vec<ShardId> = shards.iter().map(|&shard| context.layout.root(shard)).collect();
-        let passes = |sent: &Sent| sent.command.hops.iter().any(|hop| shards.contains(&hop.shard));
-        let touched = self
-            .live
-            .iter()
-            .filter(|(id, run)| !sent.contains(id) && run.progress.sent.iter().any(|sent| passes(sent)));
-        for id in touched.map(|(&id, _)| id).collect::<Vec<_>>() {
-            self.run(id).attempt = self.run(id).attempt.saturating_add(1);
-            self.run(id).has_met_cut = true;
-            if self.has_time(context) {
-                self.send_chains(id, |sent| passes(sent), executor, context);
-            } else {
-                let passing = self.run(id).progress.sent.iter_mut().filter(|sent| passes(sent));
-                passing.for_each(|sent| sent.due = context.now);
-                self.agenda.insert((context.now, id));
-            }
-        }
+    /// What a restore says of a call holds for its step's id, so the next try of such a call needs another.
+    fn retries_in_place(&self, sent: &Sent, terms: &Terms, env: &Environment) -> bool {
+        self.progress.phase.execution().is_some_and(|it| it.retry_in_place(sent.position).is_some())
+            && !sent.command.hops.iter().any(|hop| {
+                let is_in_doubt =
+                    self.start.doubt.of_chain(sent.position, false).is_some() || terms.holds_up(hop.handler);
+                is_in_doubt && env.catalog.kind_of(hop.handler) != Some(StepKind::Handler)
+            })
     }
 }

@@ -28,7 +28,7 @@ impl Workflows {
         // Orders keep their aim, or a run that continues at once would never take one. But a signal that was refused
         // for a full journal must not get into the next.
         let aim = execution.has_room_for_line(LARGEST_SIGNAL_BYTES).then_some(run.execution);
-        let (clients, parents) = (std::mem::take(&mut run.clients), std::mem::take(&mut run.parents));
+        let (clients, parents) = (std::mem::take(&mut run.clients), std::mem::take(&mut run.rare.parents));
         let doubt = Doubt::of_new_run(&run.start.terms, run.start.doubt.of_chain(u32::MAX, false));
         let mut start = Start { doubt, ..run.start.clone() };
         reckoning.into_iter().for_each(|it| it.hand_over(&mut start, &context.catalog));
@@ -47,7 +47,7 @@ impl Workflows {
         if let Some(mut history) = run.progress.phase.execution().and_then(|execution| execution.history()) {
             history.predecessors_build = build;
         }
-        (run.clients, run.parents, run.execution) = (clients, parents, aim.unwrap_or(run.execution));
+        (run.clients, run.rare.parents, run.execution) = (clients, parents, aim.unwrap_or(run.execution));
         (run.progress.newest, run.progress.rider) = (newest, Some(Box::new(Write::Inherit(inheritance))));
         run.progress.inherited_cancellation = cancellation;
         executor.wait(own.into(), true, Then::Finish { run: id, end: first_action }, context);
@@ -64,8 +64,8 @@ impl Workflows {
         executor: &Executor,
         context: &mut Context,
     ) -> Option<SentSignal> {
-        let predecessor = |run: &&Run| self.live.get(&run.progress.lineage?.predecessor).map(Box::as_ref);
-        let run = &*self.live[&id];
+        let predecessor = |run: &&Run| self.live.get(&run.progress.lineage?.predecessor);
+        let run = &self.live[&id];
         let in_memory =
             std::iter::successors(Some(run), predecessor).find_map(|it| it.progress.signals.get(name, signal_id));
         let stored =

@@ -228,6 +228,20 @@ impl PartWriter<'_> {
             | Write::JoinsHeld
             | Write::History(_) => operation::JOURNAL_LINE,
         };
+        self.line(operation, write);
+    }
+
+    /// Writes a [`Write::History`].
+    pub fn history(&mut self, lines: &[u8]) {
+        self.line(operation::JOURNAL_LINE, &Write::History(serde_bytes::Bytes::new(lines)));
+    }
+
+    /// Writes a [`Write::End`].
+    pub fn end(&mut self, ending: &[u8]) {
+        self.line(operation::RUN_CHANGE, &Write::End(serde_bytes::Bytes::new(ending)));
+    }
+
+    fn line(&mut self, operation: u8, write: &Write<impl Serialize>) {
         self.0.push(operation);
         varint::put_with_length(self.0, |bytes| codec::append(write, bytes));
     }

@@ -9,7 +9,6 @@ use crate::{
     CallKey, Failure, codec,
     message::Handoff,
     shard::{chain::next_hop, executor::Executor},
-    state_machine::DedupRecord,
 };
 
 impl Handoff {

@@ -379,8 +379,9 @@ pub(crate) fn encode_from_client<T: Value>(value: &T) -> Result<Bytes, Failure> 
 }
 
 /// For what the application's code returns, which may panic both in being encoded and in being dropped.
+#[inline]
 pub(crate) fn encode_and_drop<T: Value>(value: T) -> Result<Bytes, Failure> {
-    Guarded::new(value).with(encode)?
+    Guarded::new(value).with(value::encode_output)?.map_err(|error| Failure::defect(error.to_string()))
 }
 
 /// For the result of a step or child that has succeeded. A failure would tell the code that nothing was done, so one

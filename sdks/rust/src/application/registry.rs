@@ -256,17 +256,20 @@ impl Application {
     }
 }
 
+#[inline]
 fn decode_step_input<Input: Value>(input: &[u8], state: &mut State) -> Result<Input, Failure> {
     let decoded = decode_sent(input, (state.access.is_in_worker(), state.access.has_workers()));
     judge_input(decoded.map_err(|error| error.for_input(state.access.has_workers())), |loss| state.refuse(loss))
 }
 
 /// An input that this build would drop part of pauses the run.
+#[inline]
 fn decode_workflow_input<Input: Value>(input: &[u8], flow: &Flow) -> Result<Input, Failure> {
     let decoded = flow.decode_sent(input).map_err(|error| error.for_input(flow.has_workers()));
     judge_input(decoded, |loss| door::pass_on(Failure::defect(format!("it {}", loss.why))))
 }
 
+#[inline]
 fn judge_input<Input>(
     decoded: Result<Input, value::Error>,
     on_loss: impl FnOnce(Refusal) -> Failure,

@@ -14,7 +14,7 @@ use super::{
 
 /// The numbers that must keep every digit.
 #[derive(Clone, Copy, PartialEq)]
-pub(super) enum Exact {
+pub(crate) enum Exact {
     Integers,
     AllNumbers,
 }

@@ -13,6 +13,7 @@ mod error;
 mod excerpts;
 mod gaps;
 mod json;
+mod last_output;
 mod loss;
 mod plain_text;
 mod quick_reader;
@@ -32,7 +33,8 @@ pub use dropped::Removed;
 use serde::de::Error as _;
 
 pub use self::error::Error;
-use self::{loss::Exact, writing::Text};
+pub(crate) use self::loss::Exact;
+use self::writing::Text;
 use crate::door::{self, Guarded};
 
 /// Anything that can be an input, an output or a stored value.
@@ -56,18 +58,29 @@ pub fn encode<T: Value>(value: &T) -> Result<Bytes, Error> {
 
 /// [`encode`] for a workflow's input or a signal.
 pub fn encode_from_client<T: Value>(value: &T) -> Result<Bytes, Error> {
-    write_checked(value, DEEPEST_FROM_A_CLIENT).map(|text| Bytes::copy_from_slice(&text))
+    write_checked(value, DEEPEST_FROM_A_CLIENT, &mut Guarded::empty()).map(|text| Bytes::copy_from_slice(&text))
 }
 
 /// Lends what [`encode`] would give to `borrower`, and allocates nothing for it.
 #[inline]
 pub fn with_encoded<T: Value, R>(value: &T, borrower: impl FnOnce(&[u8]) -> R) -> Result<R, Error> {
-    write_checked(value, DEEPEST).map(|text| borrower(&text))
+    write_checked(value, DEEPEST, &mut Guarded::empty()).map(|text| borrower(&text))
 }
 
-fn write_checked<T: Value>(value: &T, deepest: usize) -> Result<Text, Error> {
+/// [`encode`] for a step's output, which the next step may be [spared reading](last_output).
+pub(crate) fn encode_output<T: Value>(value: &T) -> Result<Bytes, Error> {
+    let mut copy = Box::new(Guarded::empty());
+    let text = write_checked(value, DEEPEST, &mut copy)?;
+    if text.len() <= last_output::MOST_BYTES {
+        last_output::keep(&text, copy);
+    }
+    Ok(Bytes::copy_from_slice(&text))
+}
+
+/// Fills the empty `copy` with what the JSON reads back as.
+fn write_checked<T: Value>(value: &T, deepest: usize, copy: &mut Guarded<T>) -> Result<Text, Error> {
     let text = write(value, deepest).map_err(|why| Error::of_writing(type_name::<T>(), &why))?;
-    match reads_as(&text, value) {
+    match read_and_compare(copy, &text, value) {
         Ok(true) => Ok(text),
         read_back => Err(Error::of_reading_back(type_name::<T>(), read_back.err())),
     }
@@ -153,7 +166,10 @@ fn decode_keeping<T: Value>(bytes: &[u8], exact: Exact) -> Result<(T, bool), Err
 }
 
 /// A value may be large, so it is read into its caller's frame and checked there.
-fn decode_into<T: Value>(place: &mut Guarded<T>, bytes: &[u8], exact: Exact) -> Result<bool, Error> {
+pub(crate) fn decode_into<T: Value>(place: &mut Guarded<T>, bytes: &[u8], exact: Exact) -> Result<bool, Error> {
+    if last_output::take(bytes, place) {
+        return Ok(true);
+    }
     read_into(place, bytes).map_err(|why| Error::of_reading(type_name::<T>(), &why, exact))?;
     let checked = place.with(|value| loss::check(value, bytes, exact)).unwrap_or_else(door::pass_on);
     checked.map_err(|loss| Error::of_loss(type_name::<T>(), &loss))
@@ -161,18 +177,17 @@ fn decode_into<T: Value>(place: &mut Guarded<T>, bytes: &[u8], exact: Exact) -> 
 
 #[inline(never)]
 fn read_into<T: Value>(place: &mut Guarded<T>, bytes: &[u8]) -> serde_json::Result<()> {
-    // Checking all the text at once is quicker than checking each string in it.
-    let text = str::from_utf8(bytes).map_err(serde_json::Error::custom)?;
-    match quick_reader::read(text) {
+    match quick_reader::read(bytes) {
         Some(value) => place.fill(value),
-        None => place.fill(read_by_library(text)?),
+        None => place.fill(read_by_library(bytes)?),
     }
     Ok(())
 }
 
 #[cold]
-fn read_by_library<T: Value>(text: &str) -> serde_json::Result<T> {
-    let mut text = serde_json::Deserializer::from_str(text);
+fn read_by_library<T: Value>(bytes: &[u8]) -> serde_json::Result<T> {
+    // Checking all the text at once is quicker than checking each string in it.
+    let mut text = serde_json::Deserializer::from_str(str::from_utf8(bytes).map_err(serde_json::Error::custom)?);
     let value = T::deserialize(bounded::Bounded::new(&mut text))?;
     text.end().map(|()| value)
 }
@@ -190,7 +205,10 @@ fn rewrite<T: Value>(text: &[u8]) -> Option<Vec<u8>> {
 
 /// The copy is guarded because the application never sees it, so a panic in dropping it must decide nothing.
 fn reads_as<T: Value>(text: &[u8], value: &T) -> serde_json::Result<bool> {
-    let mut copy = Guarded::<T>::empty();
-    read_into(&mut copy, text)?;
+    read_and_compare(&mut Guarded::empty(), text, value)
+}
+
+fn read_and_compare<T: Value>(copy: &mut Guarded<T>, text: &[u8], value: &T) -> serde_json::Result<bool> {
+    read_into(copy, text)?;
     Ok(copy.with(|copy| copy == value).unwrap_or_else(door::pass_on))
 }

@@ -15,17 +15,32 @@ fn needs_escape(byte: u8) -> bool {
     (byte < b' ') | (byte == b'"') | (byte == b'\\')
 }
 
-/// How many bytes come before the first that needs an escape.
-#[inline]
-pub(super) fn plain_length(text: &[u8]) -> usize {
-    let mut rest = text;
-    while let Some((word, later)) = rest.split_first_chunk() {
-        match marks(u64::from_le_bytes(*word)) {
-            0 => rest = later,
-            marks => return text.len() - rest.len() + marks.trailing_zeros() as usize / 8,
+/// How many bytes come before the first that needs an escape, or that has any of the bits in `also`: none, or the top one.
+#[inline(always)]
+fn length_before(text: &[u8], also: u8) -> usize {
+    let mut length = 0;
+    while let Some(word) = text.get(length..length + 8) {
+        let word = u64::from_le_bytes(word.try_into().expect("eight bytes"));
+        match marks(word) | (word & (ONES * u64::from(also))) {
+            0 => length += 8,
+            marks => return length + marks.trailing_zeros() as usize / 8,
         }
     }
-    text.len() - rest.len() + rest.iter().position(|&byte| needs_escape(byte)).unwrap_or(rest.len())
+    length + text[length..].iter().take_while(|&&byte| !needs_escape(byte) && byte & also == 0).count()
+}
+
+/// How many bytes come before the first that needs an escape.
+pub(super) fn plain_length(text: &[u8]) -> usize {
+    length_before(text, 0)
+}
+
+/// Splits off all that comes before the first byte which needs an escape, or is not ASCII.
+#[inline(always)]
+pub(super) fn split_plain_ascii(text: &[u8]) -> (&str, &[u8]) {
+    let (ascii, rest) = text.split_at(length_before(text, 0x80));
+    debug_assert!(ascii.is_ascii());
+    // SAFETY: the scan stops at the first byte with its top bit set, and ASCII is UTF-8.
+    (unsafe { str::from_utf8_unchecked(ascii) }, rest)
 }
 
 /// Whether no byte needs an escape. A short text is looked at in pieces that overlap.
@@ -52,6 +67,8 @@ mod tests {
                 let mut text = vec![filler; length];
                 text[place] = byte;
                 assert_eq!(plain_length(&text), if needs_escape(byte) { place } else { length }, "{text:?}");
+                let plain_ascii = text.iter().take_while(|&&byte| byte.is_ascii() && !needs_escape(byte)).count();
+                assert_eq!(split_plain_ascii(&text).0.len(), plain_ascii, "{text:?}");
                 assert_eq!(is_plain(&text), !needs_escape(byte), "{text:?}");
             }
         }

@@ -1,7 +1,7 @@
 //! A quick deserializer for JSON with no white space, which is how every value is written.
 //!
 //! It calls a type's visitors exactly as `serde_json` would, or else gives up, and the library then reads the whole text. So it has
-//! no errors of its own to explain, and it leaves escapes, floats and wide integers to the library, one token at a time.
+//! no errors of its own to explain, and it leaves floats, wide integers and strings beyond plain ASCII to the library, one token at a time.
 
 use serde::de::{
     DeserializeOwned, DeserializeSeed, Deserializer, EnumAccess, Error as _, MapAccess, SeqAccess, VariantAccess,
@@ -9,19 +9,24 @@ use serde::de::{
 };
 use serde_json::{Error, Result};
 
-use super::{DEEPEST, bounded::Bounded, plain_text::plain_length, serializer::RAW_STRUCTS};
+use super::{
+    DEEPEST,
+    bounded::Bounded,
+    plain_text::{plain_length, split_plain_ascii},
+    serializer::RAW_STRUCTS,
+};
 
 /// `None` means only that the library must judge the text.
 #[inline]
-pub(super) fn read<T: DeserializeOwned>(text: &str) -> Option<T> {
-    let mut cursor = Cursor { text, at: 0, depth: 0, has_failed: false };
+pub(super) fn read<T: DeserializeOwned>(text: &[u8]) -> Option<T> {
+    let mut cursor = Cursor { rest: text, depth: 0, has_failed: false };
     let value = T::deserialize(&mut cursor).ok();
-    if cursor.at == text.len() && !cursor.has_failed { value } else { None }
+    if cursor.rest.is_empty() && !cursor.has_failed { value } else { None }
 }
 
 struct Cursor<'de> {
-    text: &'de str,
-    at: usize,
+    /// It is checked as UTF-8 a token at a time.
+    rest: &'de [u8],
     /// Options and newtypes count too, so that a type which wraps itself without end is stopped.
     depth: usize,
     /// A type may swallow an error and go on. What it would then have read from the library is not known.
@@ -30,20 +35,13 @@ struct Cursor<'de> {
 
 impl<'de> Cursor<'de> {
     #[inline(always)]
-    fn rest(&self) -> &'de [u8] {
-        self.text.as_bytes().get(self.at..).unwrap_or_default()
-    }
-
-    #[inline(always)]
     fn peek(&self) -> u8 {
-        self.text.as_bytes().get(self.at).copied().unwrap_or(0)
+        self.rest.first().copied().unwrap_or(0)
     }
 
     #[inline(always)]
     fn take<const N: usize>(&mut self, word: &[u8; N]) -> bool {
-        let is_next = self.rest().first_chunk() == Some(word);
-        self.at += if is_next { N } else { 0 };
-        is_next
+        self.rest.strip_prefix(word).map(|rest| self.rest = rest).is_some()
     }
 
     #[inline(always)]
@@ -82,36 +80,33 @@ impl<'de> Cursor<'de> {
         result
     }
 
-    /// Takes a string that has no escape.
-    #[inline]
+    /// Takes a string of ASCII that has no escape.
+    #[inline(always)]
     fn plain_string(&mut self) -> Option<&'de str> {
-        let inside = self.rest().strip_prefix(b"\"")?;
-        let (start, length) = (self.at + 1, plain_length(inside));
-        if inside.get(length) != Some(&b'"') {
-            return None;
-        }
-        self.at = start + length + 1;
-        self.text.get(start..start + length)
+        let (string, rest) = split_plain_ascii(self.rest.strip_prefix(b"\"")?);
+        self.rest = rest.strip_prefix(b"\"")?;
+        Some(string)
     }
 
     /// Takes a whole number of at most 18 digits, with no sign.
     #[inline]
     fn small_number(&mut self) -> Option<u64> {
-        let (rest, mut number, mut digits) = (self.rest(), 0u64, 0);
-        while let Some(digit @ 0..=9) = rest.get(digits).map(|byte| byte.wrapping_sub(b'0')) {
-            (number, digits) = (number.wrapping_mul(10).wrapping_add(digit.into()), digits + 1);
+        let (mut rest, mut number) = (self.rest, 0u64);
+        while let [digit @ b'0'..=b'9', later @ ..] = rest {
+            (number, rest) = (number.wrapping_mul(10).wrapping_add(u64::from(digit - b'0')), later);
         }
-        let is_number = digits == 1 || ((2..=18).contains(&digits) && rest[0] != b'0');
-        if !is_number || !matches!(rest.get(digits), None | Some(b',' | b']' | b'}')) {
+        let digits = self.rest.len() - rest.len();
+        let is_number = digits == 1 || ((2..=18).contains(&digits) && self.peek() != b'0');
+        if !is_number || matches!(rest.first(), Some(b'.' | b'e' | b'E')) {
             return None;
         }
-        self.at += digits;
+        self.rest = rest;
         Some(number)
     }
 
-    /// Takes the text of one string, number or word, and checks none of it.
+    /// Takes the text of one string, number or word, and checks only that it is UTF-8.
     fn token(&mut self) -> Result<&'de str> {
-        let rest = self.rest();
+        let rest = self.rest;
         let length = match rest.first() {
             Some(b'"') => {
                 let mut end = 1 + plain_length(&rest[1..]);
@@ -125,12 +120,12 @@ impl<'de> Cursor<'de> {
             }
             _ => return Err(self.give_up()),
         };
-        let token = self.text.get(self.at..self.at + length);
-        self.at += length;
+        let token = self.rest.split_off(..length).and_then(|token| str::from_utf8(token).ok());
         token.ok_or_else(|| self.give_up())
     }
 
     /// Has the library read the next token.
+    #[cold]
     #[inline(never)]
     fn by_library<T>(&mut self, read: impl FnOnce(Bounded<&mut Library<'de>>) -> Result<T>) -> Result<T> {
         let mut library = Library::from_str(self.token()?);
@@ -316,6 +311,7 @@ impl<'de> Deserializer<'de> for Key<'_, 'de> {
     fn deserialize_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value> {
         match self.0.plain_string() {
             Some(name) => self.0.note(visitor.visit_borrowed_str(name)),
+            None if self.0.peek() == b'"' => self.0.by_library(|library| library.deserialize_str(visitor)),
             None => Err(self.0.give_up()),
         }
     }

@@ -18,6 +18,8 @@ type Name = &'static str;
 /// `serde_json` writes a struct whose name begins so as the raw text of its one field.
 pub(super) const RAW_STRUCTS: &str = "$serde_json::private::";
 
+const SHORT_NAME_BYTES: usize = 28;
+
 pub(super) struct Writer<'a> {
     text: &'a mut Vec<u8>,
     depth: usize,
@@ -59,6 +61,7 @@ impl<'text> Writer<'text> {
         Error::custom(format!("it is nested more than {} levels deep", self.deepest))
     }
 
+    #[inline]
     fn open_variant(&mut self, variant: Name) -> Result<Compound<'_, 'text>> {
         let mut object = self.open(b'{', b"}")?;
         object.name(variant)?;
@@ -93,6 +96,14 @@ impl Compound<'_, '_> {
 
     #[cfg_attr(not(debug_assertions), inline(always))]
     fn name(&mut self, name: Name) -> Result<()> {
+        // For a constant name, this compiles to one check of the capacity and a store or two.
+        if name.len() <= SHORT_NAME_BYTES && is_plain(name.as_bytes()) {
+            let (mut whole, end) = ([b'"'; SHORT_NAME_BYTES + 4], name.len() + 4);
+            whole[2..end - 2].copy_from_slice(name.as_bytes());
+            (whole[0], whole[end - 1]) = (b',', b':');
+            self.writer.text.extend_from_slice(&whole[usize::from(std::mem::take(&mut self.is_empty))..end]);
+            return Ok(());
+        }
         self.comma();
         self.writer.string(name)?;
         self.writer.text.push(b':');
@@ -161,6 +172,7 @@ impl<'a, 'text> Serializer for &'a mut Writer<'text> {
         self.serialize_str(variant)
     }
 
+    #[inline]
     fn serialize_newtype_variant<T: Serialize + ?Sized>(self, _: Name, _: u32, variant: Name, value: &T) -> Result<()> {
         let object = self.open_variant(variant)?;
         value.serialize(&mut *object.writer)?;

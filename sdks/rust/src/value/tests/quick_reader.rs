@@ -39,8 +39,8 @@ const PIECES: [&str; 22] = [
 
 #[track_caller]
 fn check<T: Value + Debug>(text: &str) {
-    if let Some(quick) = read::<T>(text) {
-        assert_eq!(read_by_library::<T>(text).ok(), Some(quick), "{text}");
+    if let Some(quick) = read::<T>(text.as_bytes()) {
+        assert_eq!(read_by_library::<T>(text.as_bytes()).ok(), Some(quick), "{text}");
     }
 }
 
@@ -53,7 +53,7 @@ fn edits(text: &str, at: usize) -> impl Iterator<Item = String> {
 
 #[test]
 fn quick_reader_takes_compact_json_of_every_shape() {
-    assert_eq!(read::<Sample>(SAMPLE), Some(read_by_library(SAMPLE).unwrap()));
+    assert_eq!(read::<Sample>(SAMPLE.as_bytes()), Some(read_by_library(SAMPLE.as_bytes()).unwrap()));
 }
 
 #[test]
@@ -61,6 +61,15 @@ fn quick_reader_agrees_with_the_library_after_any_one_edit() {
     for text in (0..=SAMPLE.len()).flat_map(|at| edits(SAMPLE, at)) {
         check::<Sample>(&text);
         check::<serde_json::Value>(&text);
+    }
+}
+
+#[test]
+fn quick_reader_takes_no_text_that_is_not_utf_8() {
+    for at in 0..SAMPLE.len() {
+        let mut text = SAMPLE.as_bytes().to_vec();
+        text[at] = 0xff;
+        assert_eq!((read::<Sample>(&text), read::<serde_json::Value>(&text)), (None, None));
     }
 }
 

@@ -76,7 +76,7 @@ fn a_new_field_hides_no_skipped_one_in_a_start_that_has_no_body() {
 fn a_new_field_hides_no_skipped_one_in_a_childs_input() {
     const PARENT: Workflow<(), ()> = Workflow::new("shop", "parent");
     let old = build::<Old>().workflow(&PARENT, |flow, ()| async move {
-        flow.child(&order(), "one", &Old { item: "kite".into(), coupon: None }).await
+        flow.joining().child(&order(), "one", &Old { item: "kite".into(), coupon: None }).await
     });
     let mut cluster = stage::start(old, Settings::default());
     let has_succeeded = |cluster: &mut Cluster, id| {
@@ -87,7 +87,7 @@ fn a_new_field_hides_no_skipped_one_in_a_childs_input() {
 
     cluster.deploy(build::<New>().workflow(&PARENT, |flow, ()| async move {
         let coupon = (flow.id() == "with-coupon").then(|| "half".into());
-        flow.child(&order(), "one", &New { item: "kite".into(), coupon, is_gift: false }).await
+        flow.joining().child(&order(), "one", &New { item: "kite".into(), coupon, is_gift: false }).await
     }));
     stage::cut_power(&mut cluster);
     assert!(has_succeeded(&mut cluster, "plain"));

@@ -384,8 +384,10 @@ impl Execution {
     /// Before the code first runs.
     pub fn inherit(&mut self, handover: &Handover) {
         self.flow.exchange().inherit(handover);
-        let child_ids = self.history().is_some().then(|| self.flow.child_ids());
-        self.history().into_iter().zip(child_ids).for_each(|(mut history, ids)| history.child_ids = ids);
+        if self.history().is_some() {
+            let child_ids = self.flow.child_ids();
+            self.history().expect("it has one").child_ids = child_ids;
+        }
     }
 
     pub fn leftovers(&self, has_succeeded: bool, catalog: &Catalog) -> Leftovers {

@@ -12,12 +12,14 @@ use crate::stage;
 
 /// Stages the story with linked code, and then with the service `home` in a worker.
 fn linked_and_in_a_worker(story: impl Fn(&dyn Fn(Application) -> Cluster)) {
-    story(&|application| stage::start(application, Settings::default()));
-    story(&|application| {
-        let workers = WorkerPlan { count: 1, ..WorkerPlan::of(&["home"]) };
-        let mut cluster = Cluster::start_with_workers(stage::blueprint(application, Settings::default()), workers);
+    let settled = |mut cluster: Cluster| {
         cluster.run_for(5 * SECOND);
         cluster
+    };
+    story(&|application| settled(stage::start(application, Settings::default())));
+    story(&|application| {
+        let workers = WorkerPlan { count: 1, ..WorkerPlan::of(&["home"]) };
+        settled(Cluster::start_with_workers(stage::blueprint(application, Settings::default()), workers))
     });
 }
 

@@ -177,9 +177,8 @@ pub(crate) fn decode_into<T: Value>(place: &mut Guarded<T>, bytes: &[u8], exact:
 
 #[inline(never)]
 fn read_into<T: Value>(place: &mut Guarded<T>, bytes: &[u8]) -> serde_json::Result<()> {
-    match quick_reader::read(bytes) {
-        Some(value) => place.fill(value),
-        None => place.fill(read_by_library(bytes)?),
+    if !quick_reader::read(bytes, place) {
+        place.fill(read_by_library(bytes)?);
     }
     Ok(())
 }

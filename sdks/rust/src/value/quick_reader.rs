@@ -15,13 +15,17 @@ use super::{
     plain_text::{plain_length, split_plain_ascii},
     serializer::RAW_STRUCTS,
 };
+use crate::door::Guarded;
 
-/// `None` means only that the library must judge the text.
+/// Says whether it has filled the empty `place`. If not, the library must judge the text.
 #[inline]
-pub(super) fn read<T: DeserializeOwned>(text: &[u8]) -> Option<T> {
+pub(super) fn read<T: DeserializeOwned>(text: &[u8], place: &mut Guarded<T>) -> bool {
     let mut cursor = Cursor { rest: text, depth: 0, has_failed: false };
-    let value = T::deserialize(&mut cursor).ok();
-    if cursor.rest.is_empty() && !cursor.has_failed { value } else { None }
+    match T::deserialize(&mut cursor) {
+        Ok(value) if cursor.rest.is_empty() && !cursor.has_failed => place.fill(value),
+        _ => return false,
+    }
+    true
 }
 
 struct Cursor<'de> {

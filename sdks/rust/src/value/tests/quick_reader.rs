@@ -6,7 +6,10 @@ use proptest::{prelude::*, sample::Index, test_runner::RngSeed};
 use serde::{Deserialize, Deserializer, Serialize};
 
 use super::properties::{Any, values};
-use crate::value::{Value, quick_reader::read, read_by_library};
+use crate::{
+    door::Guarded,
+    value::{Value, quick_reader, read_by_library},
+};
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 struct Sample {
@@ -36,6 +39,11 @@ const PIECES: [&str; 22] = [
     "", " ", "\n", "\0", ",", ":", "[", "]", "{", "}", "\"", "\\", "0", "9", "-", ".", "e", "n", "é", "null", "[]",
     "\"n\"",
 ];
+
+fn read<T: Value>(text: &[u8]) -> Option<T> {
+    let mut place = Guarded::empty();
+    quick_reader::read(text, &mut place).then(|| place.take())
+}
 
 #[track_caller]
 fn check<T: Value + Debug>(text: &str) {

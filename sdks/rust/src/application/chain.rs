@@ -117,7 +117,7 @@ impl Draft {
         } else {
             let step = self.last.as_ref().expect("`undo_with` follows the step that it undoes");
             self.undos.push((self.route.hops.len() - 1, step.with_handler(handler, InputType::Step(input))));
-            self.flow.serves(step.hop.shard, service)
+            self.flow.serves(step.hop, service)
         };
         assert!(is_in_service, "an undo in `{service}` must be in the service whose step it undoes");
     }

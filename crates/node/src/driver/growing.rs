@@ -36,11 +36,12 @@ impl Driver<'_> {
             shards = shape.layout.shards.len(),
             "the cluster has grown"
         );
+        // Before any thread can send a message in its light.
+        self.links.lock().grow(&shape, &Frame::Topology(Box::new(shape.clone())));
         // Every thread has it ahead of any request that is made in its light.
         self.give(now, Input::Grow(Arc::new(shape.layout.clone())));
         self.shards.send_envelopes();
         self.host.handle.0.shapes.add(shape);
-        self.tell_links_the_shape();
         Ok(())
     }
 

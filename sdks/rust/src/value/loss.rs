@@ -48,7 +48,7 @@ fn check_other_text(text: &[u8], kept: &[u8], reading: Reading, exact: Exact) ->
     if unordered_hash(text) == unordered_hash(kept) {
         return Ok(true);
     }
-    compare(text, kept, reading, exact).map_or(Ok(false), Err)
+    compare(text, kept, reading, exact).filter(|_| !crate::mutant("drop-unknown-fields")).map_or(Ok(false), Err)
 }
 
 #[cold]

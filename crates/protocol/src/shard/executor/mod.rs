@@ -136,7 +136,7 @@ impl Executor {
     pub fn has_room(&self, env: &Environment) -> bool {
         !self.is_entry_full()
             && self.open.unsaved_for(env.now) <= env.speculation_window()
-            && self.state_machine.rows.changes() <= 8 * env.settings.checkpoint_rows
+            && self.state_machine.rows.changes() <= env.most_changed_rows()
     }
 
     pub fn is_entry_full(&self) -> bool {

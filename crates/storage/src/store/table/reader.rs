@@ -2,6 +2,7 @@
 
 use std::{
     borrow::Cow,
+    iter,
     sync::{Arc, OnceLock},
 };
 
@@ -11,18 +12,21 @@ use super::{
     Probe,
     file::{Source, TableFile},
     filter::{LINE_BYTES, Line, PAGE_LINES},
-    format::{CHECKSUM_BYTES, Fences, Index, Section},
+    format::{CHECKSUM_BYTES, Fences, Index, Section, trailer},
 };
 use crate::{
     error::Fault,
     store::{
-        block::BlockCursor,
+        block::{Found, pick_key},
         memory::{Claim, Resident, TableMemory},
         overlay::Blocks,
     },
 };
 
 const PAGE_BYTES: usize = PAGE_LINES * LINE_BYTES + CHECKSUM_BYTES;
+
+/// Holds a section's filter from its first lookup, if there is room.
+pub type FilterSlot = OnceLock<Resident<Vec<Line>>>;
 
 pub struct TableReader {
     pub file: TableFile,
@@ -33,29 +37,30 @@ pub struct TableReader {
 
 struct OpenSection {
     stored: Section,
-    filter: OnceLock<Resident<Vec<Line>>>,
+    filter: Arc<FilterSlot>,
     index: OnceLock<Resident<Box<Index>>>,
 }
 
 impl TableReader {
     pub fn new(file: TableFile, fences: Fences, sections: Vec<Section>, memory: Arc<TableMemory>) -> TableReader {
-        let open = |stored| OpenSection { stored, filter: OnceLock::new(), index: OnceLock::new() };
+        let open = |stored| OpenSection { stored, filter: Arc::default(), index: OnceLock::new() };
         TableReader { file, fences, sections: sections.into_iter().map(open).collect(), memory }
     }
 
-    pub fn get(&self, probe: Probe) -> Result<Option<BlockCursor>, Fault> {
+    pub fn get(&self, probe: Probe) -> Result<Option<Found>, Fault> {
         let section = &self.sections[self.fences.part_for(probe.key)];
         if !self.passes_filter(section, probe)? {
             return Ok(None);
         }
         let index = self.index(section, probe.claim, probe.source)?;
-        BlockCursor::new(read_block(&self.file, &index, index.fences.part_for(probe.key), probe.source)?)
-            .find(probe.key)
+        Found::in_block(read_block(&self.file, &index, index.fences.part_for(probe.key), probe.source)?, probe.key)
     }
 
-    pub fn resident_filter_line(&self, probe: Probe) -> Option<&Line> {
-        let filter = self.sections[self.fences.part_for(probe.key)].filter.get()?;
-        Some(&filter[probe.hash.line_among(filter.len())])
+    pub fn sections_from<'a>(
+        &'a self,
+        first: &[u8],
+    ) -> impl Iterator<Item = (&'a [u8], &'a Arc<FilterSlot>)> + use<'a> {
+        (self.fences.part_for(first)..self.sections.len()).map(|it| (self.fences.get(it), &self.sections[it].filter))
     }
 
     fn passes_filter(&self, section: &OpenSection, Probe { hash, claim, source, .. }: Probe) -> Result<bool, Fault> {
@@ -121,6 +126,35 @@ impl TableReader {
         })))
     }
 
+    /// Takes the file's `length`.
+    pub fn checked_bytes(self: Arc<Self>, length: u64, stretch: u64) -> Blocks {
+        let reader = self.clone();
+        let sections = flatten((0..self.sections.len()).map(move |section| {
+            let (reader, bounds) = (reader.clone(), reader.bounds_of_pieces(section, length)?);
+            let mut first = 0;
+            Ok(iter::from_fn(move || {
+                let count = bounds[first + 1..].partition_point(|&end| end - bounds[first] <= stretch).max(1);
+                let bounds = bounds.get(first..=first + count)?;
+                first += count;
+                Some(reader.file.read_pieces(bounds))
+            }))
+        }));
+        Box::new(sections.chain(iter::once_with(move || {
+            let start = self.sections.last().map_or(0, |last| end_of(&last.stored));
+            let end = length - trailer(0).len() as u64;
+            Ok([self.file.read_pieces(&[start, end])?, trailer(end - start).into()].concat())
+        })))
+    }
+
+    /// Where each piece of a section begins, and then where the last ends. Has the system read the next section meanwhile.
+    fn bounds_of_pieces(&self, section: usize, length: u64) -> Result<Vec<u64>, Fault> {
+        let (stored, next) = (&self.sections[section].stored, self.sections.get(section + 1));
+        self.file.read_ahead(end_of(stored)..next.map_or(length, |next| end_of(&next.stored)));
+        let pages = (stored.index.end..end_of(stored)).step_by(PAGE_BYTES);
+        let blocks = read_index(&self.file, stored, Source::Disk)?.offsets;
+        Ok(blocks.into_iter().chain(pages).chain([end_of(stored)]).collect())
+    }
+
     /// Checks every piece against its checksum, for as long as that `is_wanted`.
     pub fn verify(&self, is_wanted: impl Fn() -> bool) -> Result<(), Fault> {
         for OpenSection { stored, .. } in self.sections.iter().take_while(|_| is_wanted()) {
@@ -132,14 +166,18 @@ impl TableReader {
         Ok(())
     }
 
-    /// A random entry of the section that has this byte of the file, weighted by the bytes that each takes.
-    pub fn pick(&self, byte: u64, random: &mut fastrand::Rng) -> Result<BlockCursor, Fault> {
+    /// The key of a random entry of the section that has this byte of the file, weighted by the bytes that each takes.
+    pub fn pick(&self, byte: u64, random: &mut fastrand::Rng) -> Result<Vec<u8>, Fault> {
         let section = self.sections.partition_point(|it| it.stored.index.end <= byte).min(self.sections.len() - 1);
         let index = self.index(&self.sections[section], Claim::None, Source::Disk)?;
         let byte = random.u64(index.offsets[0]..index.offsets[index.blocks()]);
         let block = index.offsets.partition_point(|&offset| offset <= byte) - 1;
-        BlockCursor::new(read_block(&self.file, &index, block, Source::Disk)?).pick(random)
+        pick_key(read_block(&self.file, &index, block, Source::Disk)?, random)
     }
+}
+
+fn end_of(Section { index, filter_lines }: &Section) -> u64 {
+    index.end + (filter_lines * LINE_BYTES + filter_lines.div_ceil(PAGE_LINES) * CHECKSUM_BYTES) as u64
 }
 
 fn read_index(file: &TableFile, section: &Section, source: Source) -> Result<Index, Fault> {
@@ -147,7 +185,7 @@ fn read_index(file: &TableFile, section: &Section, source: Source) -> Result<Ind
 }
 
 fn read_block(file: &TableFile, index: &Index, block: usize, source: Source) -> Result<Vec<u8>, Fault> {
-    file.unpack(&file.read_piece(index.extent(block), source)?)
+    file.unpack(file.read_piece(index.extent(block), source)?)
 }
 
 pub fn flatten<Part: Iterator<Item = Result<Vec<u8>, Fault>> + 'static>(

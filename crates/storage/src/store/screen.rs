@@ -77,3 +77,53 @@ impl Screen {
         (later.get(passed) != Some(&start)).then(|| &*self.filters[sections.start + passed])
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use tidewater_protocol::ShardId;
+
+    use super::*;
+    use crate::store::{
+        block::Entry,
+        memory::TableMemory,
+        run::newest_entry,
+        table::{Purpose, TableFolder, TableWriter},
+    };
+
+    /// Of three families. In one the keys begin alike, and in one they are shorter than a fence.
+    fn key(row: u32) -> Vec<u8> {
+        let random = xxhash_rust::xxh3::xxh3_64(&row.to_le_bytes());
+        match row % 3 {
+            0 => format!("beds\0{random:x}"),
+            1 => format!("rooms\0the-same-start-{random:x}"),
+            _ => format!("seats\x01{row}"),
+        }
+        .into_bytes()
+    }
+
+    #[test]
+    #[cfg_attr(not(feature = "slow"), ignore = "slow")]
+    fn a_screen_passes_each_run_that_has_a_key_and_few_others_wherever_tables_and_sections_end() {
+        let place = tempfile::tempdir().unwrap();
+        let folder = TableFolder::new(place.path().into(), ShardId(1), 0, Arc::new(TableMemory::new(0)));
+        let table = |keys: &[Vec<u8>]| {
+            let mut writer = TableWriter::create(&folder, Purpose::Checkpoint).unwrap();
+            keys.iter().for_each(|key| writer.add(Entry { key, value: Some(&[0; 400]) }).unwrap());
+            writer.finish(&folder).unwrap()
+        };
+        let runs = [(0..40_000, 9_000), (40_000..40_003, 1), (40_003..42_000, 500)].map(|(rows, in_a_table)| {
+            let keys = Vec::from_iter(BTreeSet::from_iter(rows.map(key)));
+            Arc::new(Run::new(keys.chunks(in_a_table).map(table).collect(), true))
+        });
+        let screens = Screens::default();
+        for key in (0..42_000).chain(0..42_000).map(key) {
+            let probe = Probe::new(&key);
+            assert!(newest_entry(screens.pass(&runs, probe), probe).unwrap().is_some(), "{key:?}");
+        }
+        let absent = (42_000..48_000).filter(|row| row % 3 != 1).map(key);
+        let passed: usize = absent.map(|key| screens.pass(&runs, Probe::new(&key)).count()).sum();
+        assert!(passed < 100, "{passed} runs were asked for 4,000 absent keys");
+    }
+}

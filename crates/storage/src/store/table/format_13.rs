@@ -84,7 +84,45 @@ mod tests {
     use lsm_tree::{ValueType, table::Writer};
 
     use super::*;
-    use crate::store::overlay::Overlay;
+    use crate::store::{
+        export::{Export, NextCheckpoint},
+        memory::TableMemory,
+        overlay::Overlay,
+        run::Run,
+        snapshot::Snapshot,
+        staging::Staging,
+        table::{TableFolder, TableName, format::Tail},
+    };
+
+    #[test]
+    fn a_copy_of_tables_that_the_library_wrote_has_their_rows_and_deletions() {
+        let place = tempfile::tempdir().unwrap();
+        let memory = Arc::new(TableMemory::new(0));
+        let folder = Arc::new(TableFolder::new(place.path().into(), tidewater_protocol::ShardId(1), 3, memory));
+        let table = |id: u64, rows: std::ops::Range<u32>, kind| {
+            let mut writer = Writer::new(folder.path_of(id), id, 0).unwrap();
+            let value = vec![7; if kind == ValueType::Value { 100 } else { 0 }];
+            for row in rows {
+                writer.write(InternalValue::from_components(row.to_be_bytes(), &value[..], 0, kind)).unwrap();
+            }
+            writer.finish().unwrap();
+            let file = fs::File::open(folder.path_of(id)).unwrap();
+            TableName { id, fingerprint: Tail::read(&file).unwrap().fingerprint() }
+        };
+        let older = [table(0, 0..2_000, ValueType::Value), table(1, 2_000..3_000, ValueType::Value)];
+        let runs = [&older[..], &[table(2, 5..10, ValueType::Tombstone)]].map(|it| Run::open(&folder, it).unwrap());
+        let snapshot = |runs: Vec<Run>| {
+            Snapshot::new(Some("head".into()), runs.into_iter().map(Arc::new).collect(), NextCheckpoint::default())
+        };
+
+        let (mut export, mut staging) = (Export::of(&snapshot(runs.into())).unwrap(), Staging::new(folder.clone()));
+        staging.add_pieces(std::iter::from_fn(|| export.next_piece().unwrap()).collect()).unwrap();
+        let copy = snapshot(staging.finish().unwrap());
+        for row in 0..3_001u32 {
+            let expected = (row < 3_000 && !(5..10).contains(&row)).then(|| vec![7; 100].into());
+            assert_eq!(copy.get(&row.to_be_bytes()).unwrap(), expected);
+        }
+    }
 
     #[test]
     fn a_table_that_the_library_wrote_gives_its_rows_and_deletions_and_shows_its_damage() {

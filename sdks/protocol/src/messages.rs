@@ -64,6 +64,7 @@ tagged! {
         "unfit" => Unfit { why: Text<'a> },
         "busy" => Busy,
         "paused" => Paused,
+        "overdue" => Overdue { why: Text<'a>, is_awaited: bool },
     }
 }
 
@@ -78,6 +79,8 @@ pub struct Failure<'a> {
     pub in_doubt: bool,
     #[serde(default, skip_serializing_if = "Not::not")]
     pub keep_writes: bool,
+    #[serde(default, skip_serializing_if = "Not::not")]
+    pub new_key: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

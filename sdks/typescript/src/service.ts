@@ -2,9 +2,12 @@
 
 import type { Flow } from "./flow.js";
 import { checkedText } from "./json.js";
-import { describe, type Schema } from "./schema.js";
+import { checkNullDefaults } from "./null-defaults.js";
+import { bareDescription, describe, type Schema } from "./schema.js";
 import { SIGNAL_CHECK, SignalCheck } from "./signal-check.js";
+import { checkedCode, checkedOutside, checkResult, type Code } from "./signatures.js";
 import { Counter, Pool, Row, type State, type Table } from "./state.js";
+import { ADVICE, declaresNoFields } from "./untyped-rows.js";
 
 type Awaitable<T> = T | PromiseLike<T>;
 
@@ -12,6 +15,11 @@ type Awaitable<T> = T | PromiseLike<T>;
 export interface Schemas<In, Out> {
   input?: Schema<In> | undefined;
   output?: Schema<Out> | undefined;
+}
+
+export interface RowOptions {
+  /** Lets a row that declares no fields hold objects. Code that rewrites one must keep the fields that it does not know. */
+  unchecked?: boolean;
 }
 
 interface Declared<In, Out> {
@@ -32,6 +40,8 @@ export interface Step<in In, out Out> extends Declared<In, Out> {
 /** A workflow, which a client or another workflow can start. */
 export interface Workflow<in In, out Out> extends Declared<In, Out> {
   readonly kind: "workflow";
+  /** @internal Is set only if this program has its code. */
+  readonly takesNoInput?: boolean;
 }
 
 /** A kind of message that a workflow can wait for. */
@@ -90,7 +100,7 @@ export interface WorkflowOptions<In, Out> extends CodeOptions<In, Out> {
 export interface Call {
   /** The key that the step was sent to. `resolve` should go by its input, since a killed run may lack its keys. */
   readonly key: string;
-  /** Aborted at the time limit. */
+  /** Aborted at the time limit. Code that does not pass it on goes on running, and counts against every limit. */
   readonly signal: AbortSignal;
   /**
    * Awaits something during which nothing of the call has been sent, such as a place in a pool. While 16 of a worker's
@@ -127,8 +137,6 @@ export interface Idempotent<In, Answer, Out> extends EffectOptions<In, Answer, O
   mayRepeatAfterRestore?: boolean;
 }
 
-type Code = (...parameters: unknown[]) => unknown;
-
 /** What a worker has under one name. */
 export interface Definition extends Declared<never, unknown> {
   readonly section: "handlers" | "effects" | "workflows";
@@ -138,6 +146,7 @@ export interface Definition extends Declared<never, unknown> {
   readonly call?: Code;
   readonly resolve?: Code | undefined;
   readonly answer?: Schema<unknown> | undefined;
+  readonly hasLimit?: boolean;
 }
 
 export function checkedName(name: string): string {
@@ -167,11 +176,6 @@ const EFFECT_OPTIONS = ["input", "output", "limit", "answer", "record", "timeLim
 function checkOptions(name: string, options: object, known: string[]): void {
   const unknown = Object.keys(options).find((it) => !known.includes(it));
   if (unknown) throw new TypeError(`\`${name}\` has no option \`${unknown}\`; it takes ${known.join(", ")}`);
-}
-
-function checkedCode(name: string, code: unknown): Code {
-  if (typeof code === "function") return code as Code;
-  throw new TypeError(`\`${name}\` needs a function`);
 }
 
 /** Names the code of a service that another program holds, in any language. */
@@ -210,6 +214,8 @@ export class Service {
   readonly #names: Elsewhere;
   readonly #shards: number | null;
   readonly #state = new Set<string>();
+  /** What is checked once all is declared. */
+  readonly #checks: (() => void)[] = [];
   readonly #limits = new Map<string, object>();
   readonly #signalCheck = new SignalCheck();
 
@@ -220,14 +226,18 @@ export class Service {
   }
 
   /** One row for each key. */
-  value<T = unknown>(name: string, schema?: Schema<T>): Row<T> {
-    return new Row(this.name, this.#claim(name), null, schema);
+  value<T = unknown>(name: string, schema?: Schema<T>, options?: RowOptions): Row<T>;
+  value<T = unknown>(name: string, options: RowOptions): Row<T>;
+  value<T>(name: string, second?: Schema<T> | RowOptions, third?: RowOptions): Row<T> {
+    return this.#rows(name, second, third)(null);
   }
 
   /** Any number of named rows for each key. */
-  table<T = unknown>(name: string, schema?: Schema<T>): Table<T> {
-    this.#claim(name);
-    return { at: (row) => new Row(this.name, name, checkedText(row), schema) };
+  table<T = unknown>(name: string, schema?: Schema<T>, options?: RowOptions): Table<T>;
+  table<T = unknown>(name: string, options: RowOptions): Table<T>;
+  table<T>(name: string, second?: Schema<T> | RowOptions, third?: RowOptions): Table<T> {
+    const rowAt = this.#rows(name, second, third);
+    return { at: (row) => rowAt(checkedText(row)) };
   }
 
   /** A stock of things that are all alike, for each key. */
@@ -263,7 +273,10 @@ export class Service {
       reads_outside: Boolean(options.readsOutside),
       time_limit_ms: positive("timeLimitMs", options.timeLimitMs),
     };
-    this.#define({ ...step, section: "handlers", settings, code: checkedCode(name, third ?? second) }, options.limit);
+    this.#define(
+      { ...step, section: "handlers", settings, code: checkedCode(name, third ?? second, 2) },
+      options.limit,
+    );
     return step;
   }
 
@@ -277,14 +290,13 @@ export class Service {
   workflow(name: string, second: unknown, third?: unknown): Workflow<unknown, unknown> {
     const options = (third ? second : {}) as WorkflowOptions<unknown, unknown>;
     checkOptions(name, options, ["input", "output", "limit", "expose", "signals", "views"]);
-    const workflow = this.#names.workflow(name, options);
+    const code = checkedCode(name, third ?? second, 2);
+    const workflow = { ...this.#names.workflow(name, options), takesNoInput: code.length < 2 && !options.input };
+    for (const it of options.signals ?? []) checkNullDefaults(it.name, it.schema);
     const signals = Object.fromEntries((options.signals ?? []).map((it) => [it.name, describe(it.schema)]));
     const views = options.views?.map((it) => [it.name, describe(it.schema)] as const);
     const settings = { exposed: Boolean(options.expose), signals, ...(views && { views: Object.fromEntries(views) }) };
-    this.#define(
-      { ...workflow, section: "workflows", settings, code: checkedCode(name, third ?? second) },
-      options.limit,
-    );
+    this.#define({ ...workflow, section: "workflows", settings, code }, options.limit);
     for (const it of options.signals ?? []) this.#signalCheck.add(name, it.name, it.schema, signals[it.name] ?? {});
     if (this.#signalCheck.isNeeded && !this.definitions.has(`${this.name}/${SIGNAL_CHECK}`)) {
       this.handler(SIGNAL_CHECK, (_, asked: Parameters<SignalCheck["answer"]>[0]) => this.#signalCheck.answer(asked));
@@ -296,7 +308,7 @@ export class Service {
   atMostOnce<In, Answer, Out = Answer>(name: string, effect: AtMostOnce<In, Answer, Out>): Step<In, Out> {
     checkOptions(name, effect, [...EFFECT_OPTIONS, "resolve"]);
     const settings = { kind: "at-most-once", attempts: null, deadline_ms: null, may_repeat_after_restore: false };
-    return this.#effect(name, effect, checkedCode("resolve", effect.resolve), settings);
+    return this.#effect(name, effect, checkedOutside("resolve", effect.resolve), settings);
   }
 
   /** An effect whose outside drops repeated calls by a key. */
@@ -312,6 +324,11 @@ export class Service {
 
   /** @internal */
   describe(): object {
+    for (const check of this.#checks) check();
+    for (const { name, input, output, answer, code } of this.definitions.values()) {
+      // With no `record`, an effect's answer is its output.
+      for (const schema of [input, output, code ? undefined : answer]) checkNullDefaults(name, schema);
+    }
     const section = (sought: Definition["section"]): object =>
       Object.fromEntries(
         [...this.definitions.values()]
@@ -333,6 +350,7 @@ export class Service {
     settings: Record<string, unknown>,
   ): Step<In, Out> {
     const step = this.#names.step<In, Out>(name, effect);
+    for (const schema of [effect.answer, effect.output]) checkResult(name, schema);
     this.#define(
       {
         ...step,
@@ -343,8 +361,8 @@ export class Service {
           small_results: Boolean(effect.smallResults),
           time_limit_ms: positive("timeLimitMs", effect.timeLimitMs),
         },
-        code: effect.record && checkedCode("record", effect.record),
-        call: checkedCode("call", effect.call),
+        code: effect.record && checkedCode("record", effect.record, 3),
+        call: checkedOutside("call", effect.call),
         resolve,
         answer: effect.answer ?? (effect.record ? undefined : effect.output),
       },
@@ -355,13 +373,28 @@ export class Service {
 
   #define(definition: Definition, limit: Limit | undefined): void {
     this.#reserve(definition.name, limit);
-    this.definitions.set(definition.name, definition);
+    this.definitions.set(definition.name, { ...definition, hasLimit: limit !== undefined });
   }
 
   #reserve(fullName: string, limit: Limit | undefined): void {
     const name = fullName.slice(this.name.length + 1);
     if (this.definitions.has(fullName) || this.#limits.has(name)) throw new Error(`\`${fullName}\` is declared twice`);
     if (limit !== undefined) this.#limits.set(name, describeLimit(limit));
+  }
+
+  #rows<T>(name: string, second: Schema<T> | RowOptions = {}, third: RowOptions = {}): (row: string | null) => Row<T> {
+    const [schema, options] = "~standard" in second ? [second, third] : [undefined, { ...second, ...third }];
+    checkOptions(this.#claim(name), options, ["unchecked"]);
+    // Describing a schema calls its defaults, and it may name another that is declared further down.
+    const description = (): object | undefined => (schema ? bareDescription(schema) : {});
+    let known: boolean | undefined;
+    const takesObjects = (): boolean => (known ??= Boolean(options.unchecked) || !declaresNoFields(description()));
+    this.#checks.push(() => {
+      checkNullDefaults(name, schema);
+      if (!takesObjects() && Reflect.get(description() ?? {}, "type") === "object")
+        throw new TypeError(`\`${name}\` declares no fields, and cannot hold an object. ${ADVICE}`);
+    });
+    return (row) => new Row(this.name, name, row, schema, takesObjects);
   }
 
   #claim(name: string): string {

@@ -14,7 +14,7 @@ static LINK: Workflow<Ring, ()> = Workflow::new("home", "link");
 async fn link(flow: Flow, ring: Ring) -> Result<(), Failure> {
     let own = ring.iter().position(|id| id == flow.id()).unwrap();
     flow.sleep(Duration::from_millis(500)).await?;
-    flow.child(&LINK, &ring[(own + 1) % ring.len()], &ring).await
+    flow.joining().child(&LINK, &ring[(own + 1) % ring.len()], &ring).await
 }
 
 fn begin<F>(code: fn(Flow, Ring) -> F, ring: &[&'static str], started_by_clients: usize) -> Cluster
@@ -63,9 +63,9 @@ fn two_strangers_that_join_each_other_are_paused_with_the_reason() {
 fn a_spawned_child_may_await_the_run_that_spawned_it() {
     async fn spawner(flow: Flow, ring: Ring) -> Result<(), Failure> {
         if flow.id() == "b" {
-            return flow.child(&LINK, "a", &ring).await;
+            return flow.joining().child(&LINK, "a", &ring).await;
         }
-        flow.spawn(&LINK, "b", &ring).await?;
+        flow.joining().spawn(&LINK, "b", &ring).await?;
         flow.sleep(Duration::from_secs(8)).await
     }
     let mut cluster = begin(spawner, &["a", "b"], 1);

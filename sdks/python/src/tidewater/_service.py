@@ -12,9 +12,11 @@ from datetime import timedelta
 from typing import TYPE_CHECKING, Any, Generic, Protocol, TypeAlias, TypeVar, overload
 
 from ._json import BadValue, Codec, Json, agree_in, taking_whole_floats, whole_key
-from ._parameters import arity_of, hints_of, takes_second
+from ._null_defaults import check_null_defaults
+from ._parameters import arity_of, check_first, hints_of, takes_call
 from ._signal_check import SIGNAL_CHECK, checker, needs_check
 from ._state import Counter, Pool, Row, State, Table
+from ._untyped_rows import ADVICE, declares_no_fields
 from ._values import checked_hint, codec_of, later_codec_of
 
 if TYPE_CHECKING:
@@ -188,7 +190,7 @@ class Call:
 
     _key: str | None
     idempotency_key: str | None = None
-    """For an idempotent effect: the same in every attempt of this step, and in no other step."""
+    """For an idempotent effect: the same in every attempt of this step and of its retries, and in no other step."""
     after_restore: bool = False
     """For `resolve`: the cluster was restored from a backup, so a call that arrived may have had another input."""
     _queue: list[None] = field(default_factory=list, repr=False, compare=False)
@@ -235,11 +237,13 @@ class Definition:
     signals: list[Signal[Any]] = field(default_factory=list)
     views: list[View[Any]] = field(default_factory=list)
     answer: Codec | None = None
+    has_limit: bool = False
 
     def describe(self) -> Json:
         if self.call:
             self.answer = codec_of(hints_of(self.call.function)[1], writes_unset=True)
         entry = {"input": self.declared._input.schema, "output": self.declared._output.schema, **self.settings}
+        check_null_defaults(*self.declared._types(), *(signal._type for signal in self.signals))
         if self.section == "workflows":
             entry["signals"] = {signal.name: signal._codec.schema for signal in self.signals}
         if self.views:
@@ -269,7 +273,7 @@ Record: TypeAlias = Callable[[State, In, Answer], Awaitable[Out]]
 
 def _outside(function: Callable[..., Any]) -> Code:
     arity = arity_of(function, "a function of an input, and perhaps a `Call`", (1, 2), may_block=True)
-    return Code(function, 2 if arity == 2 and takes_second(function, Call) else 1)
+    return Code(function, 2 if arity == 2 and takes_call(function) else 1)
 
 
 class Elsewhere:
@@ -308,6 +312,7 @@ class Service:
         self.name = checked_name(name)
         self._shards = shards
         self._state: set[str] = set()
+        self._row_checks: list[Callable[[], None]] = []
         self._definitions: dict[str, Definition] = {}
         self._limits: dict[str, Limit] = {}
         self._checked_signals: dict[tuple[str, str], Callable[[], Codec]] = {}
@@ -318,20 +323,20 @@ class Service:
         return Elsewhere(name)
 
     @overload
-    def value(self, name: str, type: type[T]) -> Row[T]: ...
+    def value(self, name: str, type: type[T], *, unchecked: bool = ...) -> Row[T]: ...
     @overload
-    def value(self, name: str, type: object = Any) -> Row[Any]: ...
-    def value(self, name: str, type: object = Any) -> Row[Any]:
-        """One row for each key."""
-        return Row(self.name, self._claim(name), None, later_codec_of(type))
+    def value(self, name: str, type: object = Any, *, unchecked: bool = ...) -> Row[Any]: ...
+    def value(self, name: str, type: object = Any, *, unchecked: bool = False) -> Row[Any]:
+        """One row for each key. If its type declares no fields, it can hold an object only with `unchecked`."""
+        return Row(self.name, name, None, self._claim_rows(name, type, unchecked), unchecked)
 
     @overload
-    def table(self, name: str, type: type[T]) -> Table[T]: ...
+    def table(self, name: str, type: type[T], *, unchecked: bool = ...) -> Table[T]: ...
     @overload
-    def table(self, name: str, type: object = Any) -> Table[Any]: ...
-    def table(self, name: str, type: object = Any) -> Table[Any]:
+    def table(self, name: str, type: object = Any, *, unchecked: bool = ...) -> Table[Any]: ...
+    def table(self, name: str, type: object = Any, *, unchecked: bool = False) -> Table[Any]:
         """Any number of named rows for each key."""
-        return Table(self.name, self._claim(name), later_codec_of(type))
+        return Table(self.name, name, self._claim_rows(name, type, unchecked), unchecked)
 
     def counter(self, name: str) -> Counter:
         """A stock of things that are all alike, for each key."""
@@ -556,6 +561,8 @@ class Service:
         limit: Limit | None,
     ) -> Step[Any, Any]:
         code = record and Code(record, arity_of(record, "an async function of a state, an input and an answer", (3,)))
+        if record:
+            check_first(record, "State")
         step: Step[Any, Any] = Step(
             self.name, name, lambda: (hints_of(call.function)[0][0], hints_of(record or call.function)[1])
         )
@@ -574,6 +581,7 @@ class Service:
     ) -> Definition:
         first = "a flow" if kind is Workflow else "a state"
         arity = arity_of(function, f"an async function of {first}, and perhaps an input", (1, 2))
+        check_first(function, "Flow" if kind is Workflow else "State")
 
         def types() -> tuple[Any, Any]:
             parameters, result = hints_of(function)
@@ -593,6 +601,7 @@ class Service:
 
     def _define(self, definition: Definition, limit: Limit | None) -> Definition:
         self._reserve(definition.declared.name, limit)
+        definition.has_limit = limit is not None
         return self._definitions.setdefault(definition.declared.name, definition)
 
     def _reserve(self, full_name: str, limit: Limit | None) -> None:
@@ -609,7 +618,22 @@ class Service:
         self._state.add(name)
         return name
 
+    def _claim_rows(self, name: str, hint: object, is_unchecked: bool) -> Callable[[], Codec]:
+        codec = later_codec_of(hint)
+
+        def check() -> None:
+            schema = codec().schema
+            check_null_defaults(hint)
+            if schema.get("type") == "object" and declares_no_fields(schema) and not is_unchecked:
+                raise TypeError(f"`{name}` declares no fields, and cannot hold an object. {ADVICE}")
+
+        self._claim(name)
+        self._row_checks.append(check)
+        return codec
+
     def _describe(self) -> Json:
+        for check in self._row_checks:
+            check()
         manifest: Json = {"shards": self._shards, "handlers": {}, "effects": {}, "workflows": {}}
         for name, definition in self._definitions.items():
             manifest[definition.section][name.partition("/")[2]] = definition.describe()

@@ -33,7 +33,6 @@ pub use self::decision::Decision;
 pub use self::{
     decision::Names,
     history::{History, Terms},
-    timers::Retiming,
 };
 use self::{
     decision::{Command, Wait},
@@ -60,7 +59,9 @@ impl Execution {
     /// For a workflow whose code is in workers.
     pub fn of_proxy(errand: Errand, id: &str, input: Bytes, layout: &Arc<Layout>) -> Execution {
         Execution::new(errand, id, layout.clone(), |flow| {
-            flow.exchange().history = Some(Box::new(History::new(input)));
+            let mut history = Box::new(History::new(input));
+            history.child_ids = flow.child_ids();
+            flow.exchange().history = Some(history);
             Box::pin(async move {
                 let permit = match limit_before_code(&flow).await {
                     Some(limit) => Box::pin(wait_for_turn(&flow, limit)).await?,
@@ -254,13 +255,18 @@ impl<'a> Proxy<'a> {
         }
         self.give_up_losers_first(decision);
         let mut given_back = BTreeMap::new();
-        for command in &decision.commands {
+        let mut has_dropped_a_permit = false;
+        for (place, command) in decision.commands.iter().enumerate() {
             match command {
                 Command::Ask(flags, wait) => self.begin(*flags, wait),
                 Command::Undo { hop, key, input } => {
                     self.flow.name_undo(waits::target(*hop, key, InputType::Step), input.clone());
                 }
                 Command::Drop(number) => {
+                    if !has_dropped_a_permit && self.waits.holds_permit(*number) {
+                        has_dropped_a_permit = true;
+                        self.give_up_work_before_permits(&decision.commands[place..]);
+                    }
                     self.give_up(*number);
                     given_back.extend(self.signals_given.remove(number));
                 }
@@ -294,6 +300,15 @@ impl<'a> Proxy<'a> {
         let first_ask = decision.commands.iter().position(|command| matches!(command, Command::Ask(..)));
         for number in dropped_by(&decision.commands[first_ask.unwrap_or(decision.commands.len())..]) {
             if self.undoable.contains(&number) && self.flow.follows_v23() {
+                self.give_up(number);
+            }
+        }
+    }
+
+    /// A permit is kept only for work that has been given up before it, and a worker may list its drops in any order.
+    fn give_up_work_before_permits(&mut self, commands: &[Command]) {
+        for number in dropped_by(commands) {
+            if self.waits.is_open_step_or_child(number) && self.flow.patched(super::permits::PERMITS_OUTLAST_STEPS) {
                 self.give_up(number);
             }
         }
@@ -364,7 +379,7 @@ impl Drop for Proxy<'_> {
 }
 
 impl Flow {
-    fn with(&self, Flags { is_shielded, is_accounted_for }: Flags) -> Flow {
-        Flow { shared: self.shared.clone(), is_shielded, is_accounted_for }
+    fn with(&self, Flags { is_shielded, is_accounted_for, may_join }: Flags) -> Flow {
+        Flow { shared: self.shared.clone(), is_shielded, is_accounted_for, may_join }
     }
 }

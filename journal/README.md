@@ -16,6 +16,7 @@ the [first](promise-check-1.md), [second](promise-check-2.md), [third](promise-c
 | [data-path](data-path.md) | What the rebuilt stages share |
 | [shared-shards](shared-shards.md) | Services share shards, so that a node leads one Raft group for each busy thread |
 | [one-stop](one-stop.md) | Why this release links with no earlier one, and what a step's owner is |
+| [safe-defaults](safe-defaults.md) | Warnings for those who write applications that became defaults |
 | [safe-operation](safe-operation.md) | Warnings for operators that became defaults |
 
 ## Speculation
@@ -162,6 +163,8 @@ the [first](promise-check-1.md), [second](promise-check-2.md), [third](promise-c
 |---|---|
 | [ownership](ownership.md) | Who owns a shard's state, and showing that a refactor changed nothing |
 | [test-tiers](test-tiers.md) | Quick and slow tests, CI side by side, and building outside the checkout |
+| [checks](checks.md) | Deliberate bugs as switches, the check before a merge, the order of CI, and fixed versions |
+| [counts](counts.md) | Counting what a checkout costs, in the simulator and under callgrind |
 | [simulation](simulation.md) | The simulator, and what it found |
 | [model-checks](model-checks.md) | Exhaustive searches of two small models |
 | [independent-check](independent-check.md) | Every promise, checked from outside |

@@ -38,6 +38,8 @@ def step(full_name):
 
 
 def accepted(answer, *, keep_writes=False):
+    if answer == "spent":
+        raise Failure(answer, retryable=True, new_key=True)
     if answer in ("busy", "declined", "closed"):
         raise Failure(answer, retryable=answer == "busy", keep_writes=keep_writes)
     return answer
@@ -58,7 +60,8 @@ Person = NewPerson if BUILD == "new" else OldPerson
 
 store, late = Service("store"), Service("late")
 totals, late_totals = store.value("totals", int), late.value("totals", int)
-rows, ratios, people = store.table("rows"), store.value("ratios", float), store.value("people", Person)
+rows = store.table("rows", unchecked=True)
+ratios, people = store.value("ratios", float), store.value("people", Person)
 rooms, seats = store.counter("rooms"), store.pool("seats")
 
 
@@ -153,7 +156,7 @@ async def act(state, operation):
 store.handler(act)
 
 bank = Service("bank")
-receipts = bank.value("receipts")
+receipts = bank.value("receipts", unchecked=True)
 
 
 def request(*message):
@@ -182,7 +185,9 @@ for effect, time_limit in ("charge", None), ("charge-briefly", 0.5):
         time_limit=time_limit,
     )
 for effect, most in ("send", 3), ("send-for-ever", None):
-    bank.idempotent(effect, call=lambda name, it: accepted(request("send", name, it.idempotency_key)), attempts=most)
+    bank.idempotent(
+        effect, call=lambda name, call: accepted(request("send", name, call.idempotency_key)), attempts=most
+    )
 bank.idempotent("send-slowly", call=lambda name: request("send", name, None), limit=Limit(rate=2, per=0.2))
 
 flows = Service("flows")
@@ -297,6 +302,8 @@ async def run(flow, operation):
             return await flow.signal(note)
         case ["child", id, input]:
             return await flow.child(script, input, id=id)
+        case ["join-child", id, input]:
+            return await flow.child(script, input, id=id, join=True)
         case ["spawn", id, input]:
             return await flow.spawn(script, input, id=id)
         case ["send-signal", id, value]:

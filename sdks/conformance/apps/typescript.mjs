@@ -53,6 +53,7 @@ async function request(message, signal) {
 }
 
 function accepted(answer, keepWrites = false) {
+  if (answer === "spent") throw new Failure(answer, { retryable: true, newKey: true });
   if (!["busy", "declined", "closed"].includes(answer)) return answer;
   throw new Failure(answer, { retryable: answer === "busy", keepWrites });
 }
@@ -65,7 +66,8 @@ const Person = z.object({
 
 const [store, late] = [service("store"), service("late")];
 const [totals, lateTotals] = [store.value("totals"), late.value("totals")];
-const [rows, ratios, people] = [store.table("rows"), store.value("ratios"), store.value("people", Person)];
+const rows = store.table("rows", { unchecked: true });
+const [ratios, people] = [store.value("ratios"), store.value("people", Person)];
 const [rooms, seats] = [store.counter("rooms"), store.pool("seats")];
 
 async function addTo(state, row, amount) {
@@ -113,7 +115,7 @@ store.handler(
 );
 
 const bank = service("bank");
-const receipts = bank.value("receipts");
+const receipts = bank.value("receipts", { unchecked: true });
 const send = async (name, { idempotencyKey, signal }) =>
   accepted(await request(["send", name, idempotencyKey], signal));
 const charge = {
@@ -190,8 +192,9 @@ const run = interpreter({
     run(flow, work).catch(only(Failure, ({ kind, reason, inDoubt }) => ({ kind, reason, in_doubt: inDoubt }))),
   sleep: (flow, span) => flow.sleep(span),
   signal: (flow) => flow.signal(note),
-  child: (flow, id, input) => flow.child(script, input, { id }),
-  spawn: (flow, id, input) => flow.spawn(script, input, { id }),
+  child: (flow, id, input) => flow.child(script, input, { id: id ?? undefined }),
+  "join-child": (flow, id, input) => flow.child(script, input, { id, join: true }),
+  spawn: (flow, id, input) => flow.spawn(script, input, { id: id ?? undefined }),
   "send-signal": (flow, id, value) => flow.sendSignal(script, note, value, { id }),
   publish: (flow, value) => flow.publish(progress, value) ?? null,
   permit: (flow, key, work) => flow.withPermit(keys, { key }, () => run(flow, work)),

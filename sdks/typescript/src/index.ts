@@ -1,11 +1,11 @@
 /** Tidewater's SDK for TypeScript: services, workflows, a worker to serve them, and a client of the HTTP API. */
 
-export { Client, ClientError, Conflict, NotFound, Rejected, RunFailed, Unavailable } from "./client.js";
+export { Client, ClientError, Conflict, Mismatch, NotFound, Rejected, RunFailed, Unavailable } from "./client.js";
 export type { ClientOptions, Delivery, RunOptions, Status, Unsuccessful } from "./client.js";
 export { type Cluster, loadCluster } from "./cluster.js";
 export { Cancelled, Failure, TimedOut } from "./failure.js";
 export type { FailureKind, FailureOptions, Logger } from "./failure.js";
-export type { CallOptions, Chain, Flow, Retry, Side, StepOptions } from "./flow.js";
+export type { CallOptions, Chain, ChildOptions, Flow, Retry, Side, StepOptions } from "./flow.js";
 export type { History, RunEvent, RunFilter, Runs, RunState, RunSummary, StepRecord } from "./history.js";
 export { BadValue, type Integer, type Json } from "./json.js";
 export { withLocalCluster } from "./local.js";
@@ -21,6 +21,7 @@ export type {
   Idempotent,
   Limit,
   Limiter,
+  RowOptions,
   Schemas,
   Service,
   Signal,

@@ -206,7 +206,7 @@ impl Restoration {
             with_rows: BTreeSet::new(),
             head: vec![],
             age: None,
-            unsaved: ChangedRows::default(),
+            unsaved: BTreeMap::new(),
         }
     }
 }
@@ -225,7 +225,7 @@ pub struct ShardRestoration<'a> {
     head: Vec<u8>,
     /// The head's, once it has been needed.
     age: Option<Micros>,
-    unsaved: ChangedRows,
+    unsaved: BTreeMap<Bytes, Option<Bytes>>,
 }
 
 impl ShardRestoration<'_> {
@@ -233,10 +233,10 @@ impl ShardRestoration<'_> {
     pub fn take(&mut self, part: &[u8]) -> Result<Vec<StoreChange>, RestoreError> {
         match codec::decode(part)? {
             Part::Head(bytes) => self.head.extend_from_slice(&bytes),
-            Part::Unsaved(rows) => rows.iter().for_each(|(key, value)| self.unsaved.insert(key, value.as_deref())),
+            Part::Unsaved(rows) => self.unsaved.extend(rows),
             Part::Stored(mut rows) => {
                 for (key, row) in &mut rows {
-                    if self.unsaved.get(key).is_none()
+                    if !self.unsaved.contains_key(key)
                         && let Some(renewed) = self.meet(key, row)?
                     {
                         *row = renewed;
@@ -269,7 +269,9 @@ impl ShardRestoration<'_> {
         let mut ended: EndedRun = codec::take(&mut label)?;
         ended.listed = Some(ended.listed.map(Terms::or_bare).unwrap_or_default());
         ended.listed.iter_mut().for_each(|listed| listed.add(terms));
-        Ok(Some([&Ending::stamped_from(&codec::encode(&ended), age), label].concat().into()))
+        let mut row = vec![];
+        Ending::append_stamped(&codec::encode(&ended), age, &mut row);
+        Ok(Some([&row, label].concat().into()))
     }
 
     fn doubt_evicted_run(&mut self, row: &[u8]) -> Result<Bytes, RestoreError> {
@@ -284,9 +286,10 @@ impl ShardRestoration<'_> {
 
     fn finish(&mut self) -> Result<Vec<StoreChange>, RestoreError> {
         let mut head: Head = codec::decode(&self.head)?;
-        let mut rows = std::mem::take(&mut self.unsaved);
-        for (key, row) in rows.clone().iter().filter_map(|(key, row)| Some((key, row?))) {
-            self.meet(key, row)?.into_iter().for_each(|renewed| rows.insert(key, Some(&renewed)));
+        let mut rows = ChangedRows::default();
+        for (key, row) in std::mem::take(&mut self.unsaved) {
+            let renewed = row.as_ref().map(|row| self.meet(&key, row)).transpose()?.flatten();
+            rows.insert(&key, renewed.or(row).as_deref());
         }
         for (key, (slot, terms)) in self.in_doubt.iter().filter(|(key, _)| !self.with_rows.contains(*key)) {
             rows.insert(key, Some(&labelled(&Ending::doubt(head.aging.age, terms), *slot)));
@@ -356,7 +359,7 @@ fn doubt_run(start: &mut Start, next: StepId, listed: &Listed, legacies: &Legaci
 }
 
 fn doubt_live_runs(head: &mut Head, listed: &Listed, legacies: &Legacies) {
-    let mut asked: BTreeMap<RunId, u32> = head.runs.iter().map(|(&id, run)| (id, run.step_digest.steps)).collect();
+    let mut asked: BTreeMap<RunId, u32> = head.runs.iter().map(|(id, run)| (id, run.step_digest.steps)).collect();
     for Record { origin, writes, .. } in head.undecided.values().map(|action| action.record()) {
         for (write, origin) in writes.iter().zip(origin.iter().cycle()) {
             if let Write::Asked(digest) = write {
@@ -371,7 +374,11 @@ fn doubt_live_runs(head: &mut Head, listed: &Listed, legacies: &Legacies) {
     };
     // The cluster went on after its backup, and may have made those calls under later intents.
     head.never_called.clear();
-    head.runs.iter_mut().for_each(|(&id, run)| doubt(id, &mut run.start));
+    for id in head.runs.ids() {
+        let mut run = head.runs.get(&id).expect("it was just listed");
+        doubt(id, &mut run.start);
+        head.runs.insert(id, run);
+    }
     head.undecided.rewrite(|record| {
         match (record.writes.first_mut(), record.origin) {
             (Some(Write::Start(start)), Some(origin)) => doubt(origin.run, start),

@@ -64,8 +64,8 @@ async fn follow(flow: Flow, tasks: Vec<Task>) -> Result<Vec<String>, Failure> {
             Fetch(bytes) => found.push(flow.call(&FETCH, "key", bytes).await?.len().to_string()),
             Mail => found.push(flow.call(&MAIL, "key", &()).await?),
             Stall => found.push(flow.call(&MISSING, "key", &()).await?),
-            Await(id, tasks) => found.extend(flow.child(&FAR, id, tasks).await?),
-            Spawn(id, tasks) => flow.spawn(&FAR, id, tasks).await?,
+            Await(id, tasks) => found.extend(flow.joining().child(&FAR, id, tasks).await?),
+            Spawn(id, tasks) => flow.joining().spawn(&FAR, id, tasks).await?,
             Continue => return flow.continue_as(&NEAR, &tasks[number + 1..].to_vec()).await,
         }
     }
@@ -415,7 +415,7 @@ fn killing_an_evicted_parent_reports_the_same_as_killing_one_in_memory() {
 fn a_ring_of_runs_that_closes_while_the_others_are_evicted_is_reported() {
     let mut cluster = start(Settings::default());
     // Inputs cannot hold each other, so each run is told whom to join.
-    let ring = |flow: Flow, _| async move { flow.child(&NEAR, &flow.signal(&WORD).await?, &vec![]).await };
+    let ring = |flow: Flow, _| async move { flow.joining().child(&NEAR, &flow.signal(&WORD).await?, &vec![]).await };
     cluster.deploy(with_services(Application::new().workflow(&NEAR, ring)));
     cut_power(&mut cluster);
     ["a", "b", "c"].into_iter().for_each(|id| drop(Role(NEAR, id).start(&mut cluster, &vec![])));
@@ -456,7 +456,7 @@ fn a_listing_reloads_a_run_whose_replay_is_too_long_for_one_turn() {
 }
 
 #[test]
-fn after_a_deploy_a_listing_finds_the_evicted_runs_that_no_longer_fit_and_sets_changed_timers() {
+fn after_a_deploy_a_listing_finds_the_evicted_runs_that_no_longer_fit_and_changes_no_timer() {
     let mut cluster = start(Settings::default());
     start_many(&mut cluster, 2, |id| vec![if id == 0 { NameRun } else { Sleep(0) }, Sleep(1_000)]);
     await_evictions(&mut cluster, 2);
@@ -467,6 +467,8 @@ fn after_a_deploy_a_listing_finds_the_evicted_runs_that_no_longer_fit_and_sets_c
     let listed = list(&mut cluster, Search::unfinished(), |_| ());
     assert!(matches!([&listed[1].state, &listed[0].state], [RunState::Paused { .. }, RunState::Running { .. }]));
     cluster.run_for(20 * SECOND);
+    assert_eq!([0, 1].map(|id| found_by(&mut cluster, id)), [None, None]);
+    cluster.run_for(1_000 * SECOND);
     assert_eq!([0, 1].map(|id| found_by(&mut cluster, id)), [None, Some(vec![])]);
 }
 

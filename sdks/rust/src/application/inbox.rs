@@ -15,13 +15,7 @@ use std::{
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{
-    Failure, Flow, SignalId,
-    branch::Holder,
-    flow::{Exchange, KeptWaker},
-    proxy::Decision,
-    shorten,
-};
+use super::{Failure, Flow, SignalId, branch::Holder, flow::Exchange, proxy::Decision, shorten, wakers::KeptWaker};
 use crate::{StepId, WallTime, row_key::KEY_BYTES};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -92,6 +86,10 @@ pub enum Occurrence {
         steps: u32,
         age: crate::Micros,
     },
+    /// Linked code has asked for so many random numbers. It wakes no code.
+    Drew {
+        count: u32,
+    },
 }
 
 impl Occurrence {
@@ -103,6 +101,7 @@ impl Occurrence {
                 | Occurrence::Limited { .. }
                 | Occurrence::CancelledAt { .. }
                 | Occurrence::UndoNamed { .. }
+                | Occurrence::Drew { .. }
         )
     }
 
@@ -200,7 +199,8 @@ impl Inbox {
             | Occurrence::StepOver { .. }
             | Occurrence::PartOver { .. }
             | Occurrence::CancelledAt { .. }
-            | Occurrence::UndoNamed { .. } => {}
+            | Occurrence::UndoNamed { .. }
+            | Occurrence::Drew { .. } => {}
         }
         true
     }
@@ -341,8 +341,9 @@ impl Flow {
             let Exchange { inbox, usage, .. } = &mut *self.exchange();
             usage.check_open_waits(inbox.awaitables.len());
             inbox.next_number += 1;
-            inbox.awaitables.insert(inbox.next_number, Waiting { awaitable, granted: None, waker: None });
-            AwaitGuard(self, inbox.next_number)
+            let number = inbox.next_number;
+            inbox.awaitables.insert(number, Waiting { awaitable, granted: None, waker: None });
+            AwaitGuard(self, number)
         };
         poll_fn(|context| {
             self.check_cancelled()?;
@@ -374,6 +375,7 @@ impl fmt::Display for Occurrence {
         match self {
             Occurrence::Granted { awaitable, .. } => awaitable.fmt(formatter),
             Occurrence::Signal { name, id, .. } => write!(formatter, "signal `{name}` with id `{id}`"),
+            Occurrence::Drew { count } => write!(formatter, "a count of {count} random numbers"),
             Occurrence::UndoNamed { .. } => write!(formatter, "an undo's input"),
             Occurrence::Cancelled { .. } | Occurrence::CancelledAt { .. } => write!(formatter, "cancellation"),
             Occurrence::Patched { name, .. } => write!(formatter, "patch `{name}`"),

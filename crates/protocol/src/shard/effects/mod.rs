@@ -6,11 +6,12 @@
 //! Every other path leads to `resolve`, and so does a call that a
 //! restore has [`listed`]. A kill closes a call by [`recalling`] it. A worker makes the calls that are [`remote`].
 //! Operators hear of [`attempts`] that fail, and the next leader of their [`progress`]. A clear answer goes on to its [`recording`],
-//! which may be [`refused`]. The call of an [`abandoned`] run still counts against its limit.
+//! which may be [`refused`]. The call of an [`abandoned`] run still counts against its limit. Retries keep their [`keys`].
 
 mod abandoned;
 mod attempts;
 mod inquiries;
+mod keys;
 mod listed;
 mod past;
 mod progress;
@@ -25,7 +26,6 @@ mod takeover;
 use std::collections::{BTreeMap, BTreeSet};
 
 use rustc_hash::FxHashMap;
-use xxhash_rust::xxh3::xxh3_64;
 
 use self::{
     attempts::Tally,
@@ -47,11 +47,10 @@ use crate::{
     backup::Listing,
     catalog::StepKind,
     code_host::{Consequence, InputFault, Withheld},
-    codec,
     context::{Context, Environment},
     message::{Handoff, Hop},
     speculation::Tag,
-    state_machine::{Caller, DedupRecord, Record, Write},
+    state_machine::{Caller, DedupRecord, Header, PartWriter},
     value,
     visit::Errand,
     workers::Runner,
@@ -228,6 +227,7 @@ impl Effects {
         if self.is_withdrawn {
             return;
         } else if let Some(failure) = lateness(&chain, context) {
+            let failure = chain.earlier_key(executor).into_iter().fold(failure, Failure::passing_on);
             return executor.refuse_step(chain, failure, context);
         } else if self.is_behind_abandoned_call(handler, executor, context) {
             let why = "is at its limit until the open call of an abandoned run ends".into();
@@ -274,9 +274,7 @@ impl Effects {
             StepKind::Idempotent => context.code.digest_for_key(site, &chain.input),
             _ => 0,
         };
-        // A try in place has the id of the one before, and needs an idempotency key of its own all the same.
-        let is_later_try = chain.retries_in_place() && executor.head().dedup_records.contains_key(&chain.step());
-        let digest = if is_later_try { xxh3_64(&codec::encode(&(digest, executor.point()))) } else { digest };
+        let digest = chain.digest_for_intent(digest, executor);
         let tag = std::mem::take(&mut chain.trail.tag);
         let intent = Self::log_intent(&chain, tag, (kind, digest), executor, context);
         chain.trail.announced = true;
@@ -294,11 +292,15 @@ impl Effects {
         let (step, Hop { handler, slot, .. }, point) = (chain.step(), next_hop(chain), executor.point());
         let (caller, is_dependent) =
             (Caller { node: context.id, point, is_restored: chain.may_have_called() }, !tag.points().is_empty());
-        let dedup = DedupRecord::Intent { handler, kind, input: chain.input.clone(), digest, caller };
-        let intent = Write::Remember { position: step.position, dedup };
-        let writes = [intent].into_iter().chain(attempts::keep_refusal(chain, executor.head())).collect();
-        let record = Record { tag: tag.clone(), origin: Some(origin(&chain.trail)), writes, slot, ..Record::default() };
-        let intent = executor.act(record, || Action::Intent { step, handler, input: chain.input.clone() }, context);
+        let refusal = attempts::keep_refusal(chain, executor.head());
+        let parts = |parts: &mut PartWriter| {
+            let input = serde_bytes::Bytes::new(&chain.input);
+            parts.dedup_record(step.position, &DedupRecord::Intent { handler, kind, input, digest, caller });
+            refusal.iter().for_each(|refusal| parts.write(refusal));
+        };
+        let header = Header { tag: &tag, after: &[], origin: Some(origin(&chain.trail)), slot };
+        let traced = || Action::Intent { step, handler, input: chain.input.clone() };
+        let intent = executor.act_in_place(header, parts, traced, context);
         let tag = if crate::mutant("call-before-the-barrier") { Tag::default() } else { tag };
         executor.wait(tag.with(point), chain.trail.announced, Then::Call { step, intent }, context);
         Intent { number: intent, point, is_dependent }
@@ -362,7 +364,7 @@ impl Effects {
             kind,
             input: chain.input.clone(),
             digest: *digest,
-            listed_key: if is_restored { chain.listed_key() } else { None },
+            listed_key: chain.given_key(*digest, is_restored),
             is_restored,
             errand,
             time_limit,
@@ -469,8 +471,12 @@ impl Effects {
         context: &mut Context,
     ) {
         made.writes.extend(call.conclude_attempts());
-        let Call { mut chain, called, unclear_answers, .. } = call;
-        let outcome = outcome.map_err(|failure| chain.doubt_refused_repeat(failure, context));
+        let Call { mut chain, called, unclear_answers, digest, is_restored, .. } = call;
+        let outcome = outcome.map_err(|failure| {
+            let failure = chain.doubt_refused_repeat(failure, context);
+            let has_key = context.catalog.kind_of(next_hop(&chain).handler) == Some(StepKind::Idempotent);
+            if has_key { failure.passing_on(chain.call_key(digest, is_restored)) } else { failure }
+        });
         // The outcome belongs to the settled intent, not to whichever message came asking for it.
         let asker = std::mem::take(&mut chain.trail.tag);
         let outside = called.map_or(0, |called| context.now - called);

@@ -225,11 +225,11 @@ impl Reader {
                         flow.undo_with(&UNDO, &deed.name, &deed);
                         clauses.push(Clause::Shield(Box::new(Clause::Do(Means::Handler, deed))));
                     }
-                    let result = flow.child(&WILL, &id, &Clause::Each(clauses)).await;
+                    let result = flow.joining().child(&WILL, &id, &Clause::Each(clauses)).await;
                     this.note(Note::ChildEnded(id, result.is_ok()));
                     result?;
                 }
-                Clause::Spawn(id, clause) => flow.spawn(&WILL, &id, &clause).await?,
+                Clause::Spawn(id, clause) => flow.joining().spawn(&WILL, &id, &clause).await?,
             }
             Ok(())
         })

@@ -11,7 +11,7 @@ use super::format::Summary;
 use crate::{
     error::Fault,
     store::{
-        block::{BlockCursor, Entry},
+        block::{Entry, Found},
         overlay::Blocks,
     },
 };
@@ -42,9 +42,9 @@ impl OldTable {
         Ok((OldTable(table), summary))
     }
 
-    pub fn get(&self, key: &[u8]) -> Result<Option<BlockCursor>, Fault> {
+    pub fn get(&self, key: &[u8]) -> Result<Option<Found>, Fault> {
         let found = self.0.get(key, SeqNo::MAX, standard_bloom::Builder::get_hash(key));
-        found.transpose().map_or(Ok(None), |found| BlockCursor::new(block_of(found)?).find(key))
+        found.transpose().map_or(Ok(None), |found| Found::in_block(block_of(found)?, key))
     }
 
     pub fn blocks_from(&self, first: &[u8]) -> Blocks {
@@ -73,7 +73,7 @@ impl OldTable {
 /// A block with this one entry.
 fn block_of(read: lsm_tree::Result<InternalValue>) -> Result<Vec<u8>, Fault> {
     let (InternalValue { key, value }, mut block) = (read.map_err(Fault::of_read)?, Vec::with_capacity(256));
-    Entry { key: &key.user_key, value: (!key.is_tombstone()).then_some(&value) }.append_to(&mut block, &[]);
+    Entry { key: &key.user_key, value: (!key.is_tombstone()).then_some(&value) }.append_to(&mut block, 0);
     Ok(block)
 }
 
@@ -84,7 +84,45 @@ mod tests {
     use lsm_tree::{ValueType, table::Writer};
 
     use super::*;
-    use crate::store::overlay::Overlay;
+    use crate::store::{
+        export::{Export, NextCheckpoint},
+        memory::TableMemory,
+        overlay::Overlay,
+        run::Run,
+        snapshot::Snapshot,
+        staging::Staging,
+        table::{TableFolder, TableName, format::Tail},
+    };
+
+    #[test]
+    fn a_copy_of_tables_that_the_library_wrote_has_their_rows_and_deletions() {
+        let place = tempfile::tempdir().unwrap();
+        let memory = Arc::new(TableMemory::new(0));
+        let folder = Arc::new(TableFolder::new(place.path().into(), tidewater_protocol::ShardId(1), 3, memory));
+        let table = |id: u64, rows: std::ops::Range<u32>, kind| {
+            let mut writer = Writer::new(folder.path_of(id), id, 0).unwrap();
+            let value = vec![7; if kind == ValueType::Value { 100 } else { 0 }];
+            for row in rows {
+                writer.write(InternalValue::from_components(row.to_be_bytes(), &value[..], 0, kind)).unwrap();
+            }
+            writer.finish().unwrap();
+            let file = fs::File::open(folder.path_of(id)).unwrap();
+            TableName { id, fingerprint: Tail::read(&file).unwrap().fingerprint() }
+        };
+        let older = [table(0, 0..2_000, ValueType::Value), table(1, 2_000..3_000, ValueType::Value)];
+        let runs = [&older[..], &[table(2, 5..10, ValueType::Tombstone)]].map(|it| Run::open(&folder, it).unwrap());
+        let snapshot = |runs: Vec<Run>| {
+            Snapshot::new(Some("head".into()), runs.into_iter().map(Arc::new).collect(), NextCheckpoint::default())
+        };
+
+        let (mut export, mut staging) = (Export::of(&snapshot(runs.into())).unwrap(), Staging::new(folder.clone()));
+        staging.add_pieces(std::iter::from_fn(|| export.next_piece().unwrap()).collect()).unwrap();
+        let copy = snapshot(staging.finish().unwrap());
+        for row in 0..3_001u32 {
+            let expected = (row < 3_000 && !(5..10).contains(&row)).then(|| vec![7; 100].into());
+            assert_eq!(copy.get(&row.to_be_bytes()).unwrap(), expected);
+        }
+    }
 
     #[test]
     fn a_table_that_the_library_wrote_gives_its_rows_and_deletions_and_shows_its_damage() {
@@ -98,7 +136,7 @@ mod tests {
         writer.finish().unwrap();
 
         let (table, summary) = OldTable::open(path.clone(), 1).unwrap();
-        let length = |key: &str| table.get(key.as_bytes()).unwrap().map(|found| found.entry().value.map(<[u8]>::len));
+        let length = |key: &str| table.get(key.as_bytes()).unwrap().map(|found| found.value().map(<[u8]>::len));
         assert_eq!(["a", "b", "c", "d"].map(length), [Some(Some(5)), Some(None), Some(Some(0)), None]);
         for (blocks, first) in [(table.all_blocks().unwrap(), 0), (table.blocks_from(b"b"), 1)] {
             let mut overlay = Overlay::new([blocks].into_iter(), &[]).unwrap();

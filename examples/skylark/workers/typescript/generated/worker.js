@@ -6,65 +6,67 @@ import { parseArgs } from "node:util";
 // ../../../../sdks/typescript/src/calls.ts
 import { AsyncResource } from "node:async_hooks";
 
-// ../../../../sdks/typescript/src/gaps.ts
-import { isDeepStrictEqual } from "node:util";
-import { deserialize, serialize } from "node:v8";
-function isPlain(value) {
-  if (typeof value !== "object" || value === null) return false;
-  return Array.isArray(value) || Object.getPrototypeOf(value) === Object.prototype;
-}
-function shallowCopy(value) {
-  return Array.isArray(value) ? [...value] : { ...value };
-}
-function gapsIn(before, after) {
-  if (before === after || after === void 0 || after === null) return [];
-  if (before === void 0 || before === null) return [[]];
-  if (typeof before !== "object" || typeof after !== "object") return [];
-  return Object.entries(after).flatMap(
-    ([key, item]) => gapsIn(before[key], item).map((path) => [key, ...path])
-  );
-}
-function partAt(value, path) {
-  return path.reduce((part, key) => Reflect.get(Object(part), key), value);
-}
-function withParts(value, paths, partFor, copyOf = (it) => isPlain(it) ? shallowCopy(it) : void 0, depth = 0) {
-  const own = paths.find((path) => path.length === depth);
-  if (own) return partFor(own);
-  const made = paths.length ? copyOf(value) : void 0;
-  if (!made) return value;
-  const groups = new Map(paths.map((path) => [path[depth] ?? "", []]));
-  for (const path of paths) groups.get(path[depth] ?? "")?.push(path);
-  for (const [key, inner] of groups) {
-    Reflect.set(made, key, withParts(Reflect.get(made, key), inner, partFor, copyOf, depth + 1));
+// ../../../../sdks/typescript/src/failure.ts
+import { inspect } from "node:util";
+var Failure = class extends Error {
+  name = "Failure";
+  kind;
+  keepWrites;
+  newKey;
+  /** Whether some of the work may have been done all the same. */
+  inDoubt = false;
+  constructor(reason, options2 = {}) {
+    super(reason, options2);
+    this.kind = options2.retryable ? "retryable" : "terminal";
+    this.keepWrites = options2.keepWrites ?? false;
+    this.newKey = options2.newKey ?? false;
   }
-  return Object.isFrozen(value) ? Object.freeze(made) : made;
+  get reason() {
+    return this.message;
+  }
+};
+var Cancelled = class extends Failure {
+  name = "Cancelled";
+};
+var TimedOut = class extends Failure {
+  name = "TimedOut";
+};
+var Abandoned = class extends Error {
+  name = "Abandoned";
+};
+function shorten(reason) {
+  return reason.slice(0, 4096).toWellFormed();
 }
-function canBeKept(part) {
+function defect(reason) {
+  return { kind: "defect", reason: shorten(reason) };
+}
+function fromWire({ kind, reason, in_doubt: inDoubt = false }) {
+  return Object.assign(new (kind === "cancelled" ? Cancelled : Failure)(reason), { kind, inDoubt });
+}
+function toWire(failure) {
+  const wire = { kind: failure.kind, reason: shorten(failure.reason) };
+  if (failure.inDoubt) wire.in_doubt = true;
+  if (failure.keepWrites) wire.keep_writes = true;
+  if (failure.newKey) wire.new_key = true;
+  return wire;
+}
+function failureIn(error) {
+  if (error instanceof AggregateError) {
+    const failures = error.errors.map(failureIn);
+    return failures.includes(void 0) ? void 0 : failures[0];
+  }
+  return error instanceof Failure ? error : void 0;
+}
+function messageOf(error) {
+  return error instanceof Error ? error.message : inspect(error);
+}
+function report(logger, name, error) {
   try {
-    return isDeepStrictEqual(deserialize(serialize(part)), part);
+    logger.error(`\`${name}\` threw ${inspect(error)}`);
+    return shorten(`\`${name}\` threw ${error instanceof Error ? `${error.name}: ` : ""}${messageOf(error)}`);
   } catch {
-    return false;
+    return `\`${name}\` threw something that cannot be shown`;
   }
-}
-function withDatesAsText(value) {
-  if (value instanceof Date) return value.toJSON();
-  const fields = isPlain(value) ? Object.keys(value).map((key) => [key]) : [];
-  return withParts(value, fields, (path) => withDatesAsText(partAt(value, path)));
-}
-function deepCopy(value, copies = /* @__PURE__ */ new Map()) {
-  if (!isPlain(value)) return value;
-  if (copies.has(value)) return copies.get(value);
-  const made = shallowCopy(value);
-  copies.set(value, made);
-  for (const [key, item] of Object.entries(made)) Reflect.set(made, key, deepCopy(item, copies));
-  return Object.isFrozen(value) ? Object.freeze(made) : made;
-}
-function unshared(value, reading, readAgain) {
-  const objects = gapsIn(value, reading).filter((path) => isPlain(partAt(reading, path)));
-  if (!objects.length) return reading;
-  const again = readAgain();
-  const defaults = objects.filter((path) => partAt(reading, path) !== partAt(again, path));
-  return withParts(reading, defaults, (path) => deepCopy(partAt(reading, path)));
 }
 
 // ../../../../sdks/typescript/src/json.ts
@@ -212,6 +214,23 @@ function copyObject(object, nothing, depth) {
   return made;
 }
 
+// ../../../../sdks/typescript/src/rest.ts
+var waiting = [];
+function atRest(callback) {
+  if (waiting.push(callback) > 1) return;
+  queueMicrotask(() => {
+    const callbacks = waiting;
+    waiting = [];
+    process.nextTick(() => {
+      for (const callback2 of callbacks) callback2();
+    });
+  });
+}
+var queueNatively = queueMicrotask;
+function afterTurns(turns, callback) {
+  queueNatively(turns === 0 ? callback : afterTurns.bind(void 0, turns - 1, callback));
+}
+
 // ../../../../sdks/typescript/src/schema.ts
 import { isDeepStrictEqual as isDeepStrictEqual3 } from "node:util";
 
@@ -301,6 +320,67 @@ function removeComputedDefaults(schema) {
   }
 }
 
+// ../../../../sdks/typescript/src/gaps.ts
+import { isDeepStrictEqual } from "node:util";
+import { deserialize, serialize } from "node:v8";
+function isPlain(value) {
+  if (typeof value !== "object" || value === null) return false;
+  return Array.isArray(value) || Object.getPrototypeOf(value) === Object.prototype;
+}
+function shallowCopy(value) {
+  return Array.isArray(value) ? [...value] : { ...value };
+}
+function gapsIn(before, after) {
+  if (before === after || after === void 0 || after === null) return [];
+  if (before === void 0 || before === null) return [[]];
+  if (typeof before !== "object" || typeof after !== "object") return [];
+  return Object.entries(after).flatMap(
+    ([key, item]) => gapsIn(before[key], item).map((path) => [key, ...path])
+  );
+}
+function partAt(value, path) {
+  return path.reduce((part, key) => Reflect.get(Object(part), key), value);
+}
+function withParts(value, paths, partFor, copyOf = (it) => isPlain(it) ? shallowCopy(it) : void 0, depth = 0) {
+  const own = paths.find((path) => path.length === depth);
+  if (own) return partFor(own);
+  const made = paths.length ? copyOf(value) : void 0;
+  if (!made) return value;
+  const groups = new Map(paths.map((path) => [path[depth] ?? "", []]));
+  for (const path of paths) groups.get(path[depth] ?? "")?.push(path);
+  for (const [key, inner] of groups) {
+    Reflect.set(made, key, withParts(Reflect.get(made, key), inner, partFor, copyOf, depth + 1));
+  }
+  return Object.isFrozen(value) ? Object.freeze(made) : made;
+}
+function canBeKept(part) {
+  try {
+    return isDeepStrictEqual(deserialize(serialize(part)), part);
+  } catch {
+    return false;
+  }
+}
+function withDatesAsText(value) {
+  if (value instanceof Date) return value.toJSON();
+  const fields = isPlain(value) ? Object.keys(value).map((key) => [key]) : [];
+  return withParts(value, fields, (path) => withDatesAsText(partAt(value, path)));
+}
+function deepCopy(value, copies = /* @__PURE__ */ new Map()) {
+  if (!isPlain(value)) return value;
+  if (copies.has(value)) return copies.get(value);
+  const made = shallowCopy(value);
+  copies.set(value, made);
+  for (const [key, item] of Object.entries(made)) Reflect.set(made, key, deepCopy(item, copies));
+  return Object.isFrozen(value) ? Object.freeze(made) : made;
+}
+function unshared(value, reading, readAgain) {
+  const objects = gapsIn(value, reading).filter((path) => isPlain(partAt(reading, path)));
+  if (!objects.length) return reading;
+  const again = readAgain();
+  const defaults = objects.filter((path) => partAt(reading, path) !== partAt(again, path));
+  return withParts(reading, defaults, (path) => deepCopy(partAt(reading, path)));
+}
+
 // ../../../../sdks/typescript/src/instances.ts
 import { isDeepStrictEqual as isDeepStrictEqual2 } from "node:util";
 var HIDDEN_STATE = /#[\w$]|(?<!Object\.assign)\(\s*this\s*,|\[native code\]/;
@@ -345,6 +425,41 @@ function isAlike(one, other, seen = /* @__PURE__ */ new Set()) {
   if (seen.has(one)) return true;
   seen.add(one);
   return Object.entries(one).every(([key, field]) => isAlike(field, Reflect.get(other, key), seen));
+}
+
+// ../../../../sdks/typescript/src/null-defaults.ts
+var NULL_DEFAULT_RULE = "may be null, so its default must be null: a build that lacks the field leaves a null out. Keep the default or the null, but not both";
+function showsFields(schema) {
+  return schema["~standard"].vendor === "zod" && Boolean(schema["~standard"].jsonSchema);
+}
+function readingOf(schema, value) {
+  try {
+    const result = schema["~standard"].validate(value);
+    if (!(result instanceof Promise)) return result.issues ? void 0 : result.value;
+    result.catch(() => void 0);
+    return void 0;
+  } catch {
+    return void 0;
+  }
+}
+function checkNullDefaults(owner, schema) {
+  if (!schema || !showsFields(schema)) return;
+  const fields = [];
+  const override = ({ zodSchema }) => fields.push(...Object.entries(zodSchema._zod.def.shape ?? {}));
+  try {
+    const libraryOptions = { unrepresentable: "any", override };
+    schema["~standard"].jsonSchema?.input({ target: "draft-2020-12", libraryOptions });
+  } catch {
+  }
+  const [name] = fields.find(([, it]) => readingOf(it, null) === null && (readingOf(it, void 0) ?? null) !== null) ?? [];
+  if (name !== void 0) throw new TypeError(`\`${name}\`, a field in \`${owner}\`, ${NULL_DEFAULT_RULE}`);
+}
+function nullableGap(schema, value, reading) {
+  if (showsFields(schema)) return void 0;
+  const gaps = gapsIn(value, reading).filter((path) => path.length && partAt(value, path) === void 0);
+  const distinct = new Map(gaps.map((path) => [path.join(".").replaceAll(/\d+\./g, ""), path]));
+  const withNull = (path) => withParts(value, [path], () => null);
+  return [...distinct.values()].find((path) => partAt(readingOf(schema, withNull(path)), path) === null);
 }
 
 // ../../../../sdks/typescript/src/schema.ts
@@ -401,7 +516,10 @@ function validate(schema, value) {
 }
 function read(schema, value) {
   const result = validate(schema, value);
-  if (schema) compare(value, result, "", retiredFields.get(schema), false);
+  if (!schema) return result;
+  compare(value, result, "", retiredFields.get(schema), false);
+  const gap = nullableGap(schema, value, result);
+  if (gap) throw located(new LossyValue(`the field ${NULL_DEFAULT_RULE}`), gap);
   return result;
 }
 function write(schema, value) {
@@ -415,9 +533,9 @@ function write(schema, value) {
     return checked(written2);
   } catch (error) {
     const missed = Array.from(attempt(schema, written2).issues ?? [], pathOf).filter((it) => isUndefinedAt(value, it));
-    const withNulls2 = withParts(written2, missed, () => null);
-    if (!missed.length || attempt(schema, withNulls2).issues) throw error;
-    return checked(withNulls2);
+    const withNulls = withParts(written2, missed, () => null);
+    if (!missed.length || attempt(schema, withNulls).issues) throw error;
+    return checked(withNulls);
   }
 }
 function isUndefinedAt(value, path) {
@@ -463,13 +581,6 @@ function stabilized(schema, value, reading) {
   const kept = changing.filter((path) => isKeptBy(partReading, path));
   return kept.length ? fill(kept)[0] : value;
 }
-function stabilizedRow(schema, row, reading) {
-  const filled = stabilized(schema, row, reading);
-  if (!schema || filled === row) return row;
-  const other = readingAtAnotherTime(schema, filled);
-  const isKept = gapsIn(row, filled).every((path) => isDeepStrictEqual3(partAt(reading, path), partAt(other, path)));
-  return isKept ? filled : row;
-}
 function keptChanges(schema, value, reading) {
   const second = schema ? secondReading(schema, value, reading) : reading;
   if (second === reading) return [];
@@ -488,7 +599,7 @@ function readStable(schema, value, { fillsTimes = false } = {}) {
     return !isAlike(part, partAt(second, path)) && !(fillsTimes && isTime(part));
   });
   if (readAlikeAtOnce(schema, value, withParts(value, names, () => [[true]]))) return first;
-  throw new LossyValue("a field is missing whose default would differ at each reading, so its sender must fill it in");
+  throw located(new LossyValue("it is missing, and its default would differ at each reading"), names[0] ?? []);
 }
 function readAlikeAtOnce(schema, one, other) {
   try {
@@ -538,6 +649,9 @@ function removeUnstableDefaults(one, other) {
   }
   for (const [key, part] of Object.entries(one)) removeUnstableDefaults(part, Reflect.get(other, key));
 }
+function bareDescription(schema) {
+  return unlessItThrows(() => schema["~standard"].jsonSchema?.input(DESCRIBING));
+}
 function describe(schema) {
   try {
     const described = (options2 = DESCRIBING) => schema?.["~standard"].jsonSchema?.input(options2) ?? {};
@@ -554,304 +668,11 @@ function describe(schema) {
   }
 }
 
-// ../../../../sdks/typescript/src/unknown-nulls.ts
-import { isDeepStrictEqual as isDeepStrictEqual4 } from "node:util";
-function isObject(value) {
-  return typeof value === "object" && value !== null && value !== UNDEFINED && !Array.isArray(value);
-}
-function hasNullField(value) {
-  if (Array.isArray(value)) return value.some(hasNullField);
-  return isObject(value) && Object.values(value).some((item) => item === null || hasNullField(item));
-}
-function unknownNulls(stored, known) {
-  return Object.keys(stored).filter((key) => stored[key] === null && !Object.hasOwn(known, key));
-}
-function shapesIn(stored, known, path) {
-  if (Array.isArray(stored) && Array.isArray(known)) return known.flatMap((it, at) => shapesIn(stored[at], it, path));
-  if (!isObject(stored) || !isObject(known)) return [];
-  const fields = Object.keys(known);
-  const inner = fields.flatMap((key) => shapesIn(stored[key], known[key], `${path}.${key}`));
-  return [{ path, fields, unknownNulls: unknownNulls(stored, known), object: stored }, ...inner];
-}
-function mayBecome(one, other) {
-  const [few, many] = one.fields.length < other.fields.length ? [one, other] : [other, one];
-  const isAlike2 = few.fields.every((key) => many.fields.includes(key));
-  return one.path === other.path || isAlike2 && !few.fields.length === !many.fields.length;
-}
-function textOf(value) {
-  if (Array.isArray(value)) return `[${value.map(textOf).join()}]`;
-  if (!isObject(value)) return stringify(value);
-  const fields = Object.entries(value).map(([key, item]) => `${stringify(key)}:${textOf(item)}`);
-  return `{${fields.sort().join()}}`;
-}
-function originsOf(stored, known, written2) {
-  const [before, after] = [known.map(textOf), written2.map(textOf)];
-  const places = new Map(before.map((text) => [text, []]));
-  before.forEach((text, place) => places.get(text)?.push(place));
-  const byValue = after.map((text) => places.get(text)?.shift());
-  if (written2.length !== known.length || !byValue.includes(void 0)) return byValue;
-  const changed = [...after.keys()].filter((place) => after[place] !== before[place]);
-  const displaced = new Set(changed.map((place) => before[place]));
-  const hasMoved = changed.some((place) => displaced.has(after[place]));
-  const nulls = changed.map((place) => {
-    const shapes = shapesIn(stored[place], known[place], "");
-    return stringify([...new Set(shapes.flatMap((it) => it.unknownNulls.map((key) => `${it.path}.${key}`)))].sort());
-  });
-  return hasMoved || new Set(nulls).size > 1 ? byValue : [...after.keys()];
-}
-var Rewrite = class {
-  constructor(traced = /* @__PURE__ */ new Set()) {
-    this.traced = traced;
-  }
-  traced;
-  #gone = [];
-  #new = [];
-  get unpaired() {
-    return this.#new.map((it) => it.object);
-  }
-  get doubtful() {
-    return this.#gone.filter((old) => old.unknownNulls.length && this.#new.some((it) => mayBecome(old, it)));
-  }
-  restore(stored, known, written2, path) {
-    if (isObject(stored) && isObject(known) && isObject(written2)) {
-      const restored = (key) => this.restore(stored[key], known[key], written2[key], `${path}.${key}`);
-      for (const key of Object.keys(known)) if (!Object.hasOwn(written2, key)) restored(key);
-      const own = Object.keys(written2).map((key) => [key, restored(key)]);
-      return Object.fromEntries([...unknownNulls(stored, known).map((key) => [key, null]), ...own]);
-    }
-    if (Array.isArray(stored) && Array.isArray(known) && Array.isArray(written2)) {
-      const origins = originsOf(stored, known, written2);
-      const kept = new Set(origins);
-      for (const place of known.keys()) if (!kept.has(place)) this.restore(stored[place], known[place], null, path);
-      return origins.map((origin = -1, place) => this.restore(stored[origin], known[origin], written2[place], path));
-    }
-    for (const shape of shapesIn(stored, known, path)) if (!this.traced.has(shape.object)) this.#gone.push(shape);
-    for (const shape of shapesIn(written2, written2, path)) if (!this.traced.has(shape.object)) this.#new.push(shape);
-    return written2;
-  }
-};
-function lacks(schema, whole, object, key) {
-  object[key] = 0;
-  try {
-    read(schema, copy(whole));
-    return false;
-  } catch (error) {
-    return error instanceof LossyValue;
-  } finally {
-    object[key] = null;
-  }
-}
-function knownOf(schema, stored) {
-  try {
-    return copy(withDatesAsText(validate(schema, copy(stored))), UNDEFINED);
-  } catch {
-    return void 0;
-  }
-}
-function readsAlike(schema, one, other) {
-  try {
-    return isDeepStrictEqual4(validate(schema, copy(one)), validate(schema, copy(other)));
-  } catch {
-    return false;
-  }
-}
-function unpairedObjects(schema, stored, written2) {
-  const rewrite = new Rewrite();
-  rewrite.restore(stored, stored && knownOf(schema, stored), written2, "");
-  return rewrite.unpaired;
-}
-function withUnknownNulls(schema, stored, written2, traced) {
-  if (!hasNullField(stored)) return written2;
-  const [known, rewrite] = [knownOf(schema, stored), new Rewrite(traced)];
-  if (known === void 0 || isDeepStrictEqual4(known, stored)) return written2;
-  const restored = rewrite.restore(stored, known, written2, "");
-  const holders = /* @__PURE__ */ new Map();
-  for (const { path, object, unknownNulls: unknownNulls2 } of rewrite.doubtful) {
-    for (const key of unknownNulls2) holders.set(`${path}.${key}`.slice(1), [object, key]);
-  }
-  for (const [name, [object, key]] of holders) {
-    if (!lacks(schema, stored, object, key)) continue;
-    throw new LossyValue(`the schema lacks \`${name}\`, which is null in a part that may have been moved`);
-  }
-  return readsAlike(schema, restored, written2) ? restored : written2;
-}
-
-// ../../../../sdks/typescript/src/copied-nulls.ts
-var MOST_TRIED_NULLS = 64;
-function objectsIn(value, written2, beside) {
-  const inner = (key, item, other) => objectsIn(Reflect.get(Object(value), key), item, other);
-  if (Array.isArray(written2) && Array.isArray(beside) && written2.length === beside.length) {
-    return written2.flatMap((item, place) => inner(place, item, beside[place]));
-  }
-  if (!isObject(written2) || !isObject(beside)) return [];
-  return [[value, written2, beside], ...Object.keys(written2).flatMap((key) => inner(key, written2[key], beside[key]))];
-}
-function withNulls(value, nulls) {
-  if (Array.isArray(value)) return value.map((item) => withNulls(item, nulls));
-  if (!isObject(value)) return value;
-  const own = Object.entries(value).map(([key, item]) => [key, withNulls(item, nulls)]);
-  return Object.fromEntries([...(nulls.get(value) ?? []).map((key) => [key, null]), ...own]);
-}
-function withoutUnknownNulls(schema, written2) {
-  if (!schema || !hasNullField(written2)) return written2;
-  const shorter = copy(written2, UNDEFINED);
-  for (const [, known, object] of objectsIn(null, knownOf(schema, written2), shorter)) {
-    for (const key of unknownNulls(object, known)) Reflect.deleteProperty(object, key);
-  }
-  return readsAlike(schema, shorter, written2) ? shorter : written2;
-}
-var Origins = class {
-  #byIdentity = /* @__PURE__ */ new Map();
-  #byValue = /* @__PURE__ */ new Map();
-  /** `strays` names the nulls that no build has. */
-  note(row, schema, whole, reading, strays = []) {
-    if (!hasNullField(whole)) return;
-    let objects;
-    try {
-      objects = objectsIn(reading, copy(withDatesAsText(reading), UNDEFINED), whole);
-    } catch {
-      return;
-    }
-    if (!objects.some(([, known, stored]) => unknownNulls(stored, known).length)) return;
-    const verdicts = /* @__PURE__ */ new Map();
-    for (const [part, known, stored] of objects) {
-      const isLacked = (key) => {
-        const kind = JSON.stringify([key, Object.keys(known)]);
-        if (!verdicts.has(kind)) verdicts.set(kind, lacks(schema, whole, stored, key));
-        return verdicts.get(kind) === true;
-      };
-      const nulls = unknownNulls(stored, known).filter((key) => !strays.includes(key));
-      const [origin, text] = [{ row, whole, stored, nulls, isLacked }, textOf(known)];
-      this.#byIdentity.set(part, origin);
-      if (!origin.nulls.length || !Object.keys(known).length) continue;
-      if (!this.#byValue.get(text)?.push(origin)) this.#byValue.set(text, [origin]);
-    }
-  }
-  /** `written` is the JSON of `value`. Throws `LossyValue` if there is no telling whether an object has such a null. */
-  restore(row, schema, stored, value, written2) {
-    if (!this.#byIdentity.size) return withUnknownNulls(schema, stored, written2);
-    const [nulls, own] = [/* @__PURE__ */ new Map(), /* @__PURE__ */ new Set()];
-    for (const [part, object] of objectsIn(value, written2, written2)) {
-      const origin = this.#byIdentity.get(part);
-      if (!origin) continue;
-      if (origin.whole === stored) own.add(object).add(origin.stored);
-      nulls.set(object, own.has(object) ? origin.nulls : origin.nulls.filter(origin.isLacked));
-    }
-    for (const object of unpairedObjects(schema, stored, written2)) {
-      const given = nulls.has(object) ? [] : this.#nullsOfEquals(row, object);
-      if (given.length) nulls.set(object, given);
-    }
-    const restored = withUnknownNulls(schema, stored, written2, /* @__PURE__ */ new Set([...own, ...nulls.keys()]));
-    for (const [, object, kept2] of objectsIn(null, written2, restored)) {
-      if (!own.has(object)) nulls.set(object, [...nulls.get(object) ?? [], ...unknownNulls(kept2, object)]);
-    }
-    const copied = withNulls(written2, nulls);
-    if (readsAlike(schema, copied, written2)) return copied;
-    const [names, kept] = [[...new Set([...nulls.values()].flat())], /* @__PURE__ */ new Set()];
-    const keeping = () => withNulls(written2, new Map(Array.from(nulls, ([object, keys]) => [object, keys.filter((it) => kept.has(it))])));
-    const misread = names.filter((key, place) => {
-      if (place >= MOST_TRIED_NULLS) return true;
-      kept.add(key);
-      return !readsAlike(schema, keeping(), written2) && kept.delete(key);
-    });
-    for (const [, object, other] of objectsIn(null, written2, restored)) {
-      if (unknownNulls(other, object).some((key) => misread.includes(key))) return restored;
-    }
-    return keeping();
-  }
-  #nullsOfEquals(row, written2) {
-    const equals = this.#byValue.get(textOf(written2))?.filter((it) => it.row !== row) ?? [];
-    for (const it of equals) {
-      const key = it.row && it.nulls.find(it.isLacked);
-      if (!key) continue;
-      throw new LossyValue(`the schema of \`${it.row}\` lacks \`${key}\`, which is null in what may have been copied`);
-    }
-    const given = equals.filter((it) => it.row === null).map((it) => it.nulls.filter(it.isLacked));
-    return given[0]?.filter((key) => given.every((it) => it.includes(key))) ?? [];
-  }
-};
-
-// ../../../../sdks/typescript/src/failure.ts
-import { inspect } from "node:util";
-var Failure = class extends Error {
-  name = "Failure";
-  kind;
-  keepWrites;
-  /** Whether some of the work may have been done all the same. */
-  inDoubt = false;
-  constructor(reason, options2 = {}) {
-    super(reason, options2);
-    this.kind = options2.retryable ? "retryable" : "terminal";
-    this.keepWrites = options2.keepWrites ?? false;
-  }
-  get reason() {
-    return this.message;
-  }
-};
-var Cancelled = class extends Failure {
-  name = "Cancelled";
-};
-var TimedOut = class extends Failure {
-  name = "TimedOut";
-};
-var Abandoned = class extends Error {
-  name = "Abandoned";
-};
-function shorten(reason) {
-  return reason.slice(0, 4096).toWellFormed();
-}
-function defect(reason) {
-  return { kind: "defect", reason: shorten(reason) };
-}
-function fromWire({ kind, reason, in_doubt: inDoubt = false }) {
-  return Object.assign(new (kind === "cancelled" ? Cancelled : Failure)(reason), { kind, inDoubt });
-}
-function toWire(failure) {
-  const wire = { kind: failure.kind, reason: shorten(failure.reason) };
-  if (failure.inDoubt) wire.in_doubt = true;
-  if (failure.keepWrites) wire.keep_writes = true;
-  return wire;
-}
-function failureIn(error) {
-  if (error instanceof AggregateError) {
-    const failures = error.errors.map(failureIn);
-    return failures.includes(void 0) ? void 0 : failures[0];
-  }
-  return error instanceof Failure ? error : void 0;
-}
-function messageOf(error) {
-  return error instanceof Error ? error.message : inspect(error);
-}
-function report(logger, name, error) {
-  try {
-    logger.error(`\`${name}\` threw ${inspect(error)}`);
-    return shorten(`\`${name}\` threw ${error instanceof Error ? `${error.name}: ` : ""}${messageOf(error)}`);
-  } catch {
-    return `\`${name}\` threw something that cannot be shown`;
-  }
-}
-
-// ../../../../sdks/typescript/src/rest.ts
-var waiting = [];
-function atRest(callback) {
-  if (waiting.push(callback) > 1) return;
-  queueMicrotask(() => {
-    const callbacks = waiting;
-    waiting = [];
-    process.nextTick(() => {
-      for (const callback2 of callbacks) callback2();
-    });
-  });
-}
-var queueNatively = queueMicrotask;
-function afterTurns(turns, callback) {
-  queueNatively(turns === 0 ? callback : afterTurns.bind(void 0, turns - 1, callback));
-}
-
 // ../../../../sdks/typescript/src/calls.ts
 var LONGEST_TIMER_MS = 2 ** 31 - 1;
 var MOST_QUEUED = 16;
 var MOST_QUEUED_AT_A_STANDSTILL = 4;
+var ABORT_MS = 100;
 var Details = class {
   constructor(key, detail, aborter, queued) {
     this.queued = queued;
@@ -865,17 +686,30 @@ var Details = class {
   afterRestore;
   #key;
   #aborter;
+  #hasGivenSignal = false;
   get key() {
     if (this.#key !== null) return wholeKey(this.#key);
     throw new Error("the step's key is not known, since its run was killed while it was paused");
   }
   /** Making a signal costs more than the rest of a call, so one is made only for code that uses it. */
   get signal() {
+    this.#hasGivenSignal = true;
     return this.#aborter.signal;
+  }
+  /** A function that has taken this for a second input must not send it anywhere. */
+  toJSON() {
+    throw new TypeError("the second parameter of `call` and `resolve` is a `Call`, and no input");
+  }
+  [Symbol.toPrimitive]() {
+    return this.toJSON();
+  }
+  /** Code that has caught its abort may answer without having heard from the external system. */
+  get isInterrupted() {
+    return this.#hasGivenSignal && this.#aborter.signal.aborted;
   }
 };
 function attempt2(connection, id, [verb, name, key, sent, limit, detail]) {
-  const { definitions, logger, calls, queuedCalls } = connection.host;
+  const { definitions, logger, calls, overdueCalls, queuedCalls } = connection.host;
   const definition = definitions.get(name);
   const kind = verb === "call" && detail !== null ? "idempotent" : "at-most-once";
   if (definition?.settings.kind !== kind) {
@@ -899,6 +733,7 @@ function attempt2(connection, id, [verb, name, key, sent, limit, detail]) {
   const call = new Details(key, detail, aborter, (wait) => countWhile(wait, queuedCalls, name));
   const end = (reply) => {
     clearTimeout(timer);
+    overdueCalls.delete(giveUp);
     if (calls.delete(giveUp)) connection.finish(id, reply);
   };
   const giveUp = (why) => {
@@ -906,9 +741,22 @@ function attempt2(connection, id, [verb, name, key, sent, limit, detail]) {
     aborter.abort(new Abandoned(why));
   };
   const late = `\`${name}\` passed its time limit of ${limit} ms`;
-  const timer = setTimeout(giveUp, Math.min(limit, LONGEST_TIMER_MS), late);
+  const tellOfDelay = () => {
+    const isAwaited = verb === "resolve" || kind === "idempotent" || definition.hasLimit === true;
+    const why = `${late}, and its code is still running`;
+    logger.warn(`${why}. Pass \`call.signal\` on to its client`);
+    connection.send(id, ["overdue", why, isAwaited]);
+    connection.host.noteOverdue(giveUp, { connection, id, isAwaited });
+  };
+  const stop = () => {
+    timer = setTimeout(tellOfDelay, ABORT_MS);
+    aborter.abort(new Abandoned(late));
+  };
+  let timer = setTimeout(stop, Math.min(limit, LONGEST_TIMER_MS));
   calls.add(giveUp);
-  void replyOf(definition, () => definition[verb]?.(input, call), logger).then(end);
+  void replyOf(definition, () => definition[verb]?.(input, call), logger).then((reply) => {
+    end(call.isInterrupted ? ["unclear", late] : reply);
+  });
 }
 async function countWhile(wait, counts, name) {
   const add3 = (change) => void counts.set(name, (counts.get(name) ?? 0) + change);
@@ -925,7 +773,7 @@ async function countWhile(wait, counts, name) {
   }
 }
 async function replyOf(definition, code, logger) {
-  const { name, answer, code: record } = definition;
+  const { name, answer } = definition;
   let value;
   try {
     value = await new AsyncResource("call").runInAsyncScope(code);
@@ -933,8 +781,7 @@ async function replyOf(definition, code, logger) {
     return error instanceof Failure ? ["failed", [], toWire(error)] : ["unclear", report(logger, name, error)];
   }
   try {
-    const written2 = write(answer, value);
-    return ["answer", record ? withoutUnknownNulls(answer, written2) : written2];
+    return ["answer", write(answer, value)];
   } catch (error) {
     return ["failed", [], defect(`cannot write the answer of \`${name}\`: ${messageOf(error)}`)];
   }
@@ -988,6 +835,7 @@ function hostAndPort(address) {
 }
 
 // ../../../../sdks/typescript/src/signal-check.ts
+import { isDeepStrictEqual as isDeepStrictEqual4 } from "node:util";
 var SIGNAL_CHECK = "tidewater.check-signal";
 var JUDGED_BY_SCHEMA = ["null", "boolean", "integer", "number"];
 var SignalCheck = class {
@@ -1002,7 +850,7 @@ var SignalCheck = class {
   /** Says why the value cannot be read, unless it can or may be meant for another build. */
   answer([workflow, signal2, inForce, value]) {
     const [schema, description] = this.#signals.get(`${workflow}/${signal2}`) ?? [];
-    if (!schema || textOf(copy(description)) !== textOf(inForce)) return null;
+    if (!schema || !isDeepStrictEqual4(copy(description), copy(inForce))) return null;
     try {
       read(schema, value);
       return null;
@@ -1012,11 +860,70 @@ var SignalCheck = class {
   }
 };
 
+// ../../../../sdks/typescript/src/signatures.ts
+var ONE_INPUT = "A step or a workflow has one input, so pass several values as an object";
+var OF_A_CALL = "key|signal|queued|idempotencyKey|afterRestore";
+var PLACEHOLDER = /^(_.*|..?|.*(call|ctx|context|opt(ion)?s))$/i;
+var NOT_JSON = /* @__PURE__ */ new Set(["date", "map", "set", "symbol", "function", "promise", "file", "nan"]);
+function checkedCode(name, code, most) {
+  if (typeof code !== "function") throw new TypeError(`\`${name}\` needs a function`);
+  if (/Generator/.test(code.constructor.name)) throw new TypeError(`\`${name}\` cannot be a generator`);
+  if (code.length > most)
+    throw new TypeError(`\`${name}\` has ${code.length} parameters, and gets ${most}. ${ONE_INPUT}`);
+  return code;
+}
+function secondParameter(source) {
+  const list = /^[^(=]*\(((?:[^()]|\([^()]*\))*)\)/.exec(source)?.[1] ?? "";
+  return /^\s*(?:[\w$]+|\{.*\}|\[.*\])\s*,\s*([\w$]+)\s*,?\s*$/s.exec(list)?.[1];
+}
+function checkedOutside(name, code) {
+  const checked = checkedCode(name, code, 2);
+  const source = Function.prototype.toString.call(checked);
+  const second = secondParameter(source);
+  if (!second || PLACEHOLDER.test(second)) return checked;
+  if (new RegExp(`${second.replaceAll("$", "\\$")}\\??\\.(${OF_A_CALL})\\b`).test(source)) return checked;
+  throw new TypeError(
+    `\`${second}\`, a parameter of \`${name}\`, would be given a \`Call\`. If it is for that, name it \`call\`. ${ONE_INPUT}`
+  );
+}
+function partThatIsNoJson(schema, seen = /* @__PURE__ */ new Set()) {
+  const definition = schema?._zod?.def;
+  if (!definition || seen.has(schema)) return void 0;
+  seen.add(schema);
+  if (NOT_JSON.has(definition.type)) return definition.type;
+  const { shape, items, element, valueType, innerType } = definition;
+  const parts = [
+    ...Object.values(shape ?? {}),
+    ...items ?? [],
+    element,
+    valueType,
+    innerType
+  ];
+  return parts.map((part) => partThatIsNoJson(part, seen)).find(Boolean);
+}
+function checkResult(name, schema) {
+  const type = partThatIsNoJson(schema);
+  if (type)
+    throw new TypeError(`the result of \`${name}\` has a ${type}, which JSON cannot hold. Use a string or an array`);
+}
+
+// ../../../../sdks/typescript/src/untyped-rows.ts
+var ADVICE = "Give it a schema with fields, or `{ unchecked: true }` if the code keeps the fields that it does not know";
+var CONSTRAINTS = ["type", "enum", "const", "anyOf", "oneOf", "allOf", "$ref"];
+function declaresNoFields(description) {
+  if (typeof description !== "object" || description === null) return description === true;
+  if ("properties" in description) return false;
+  if (!CONSTRAINTS.some((it) => it in description)) return true;
+  const { items, additionalProperties, anyOf, prefixItems } = description;
+  return [items, additionalProperties, anyOf, prefixItems].flat().some(declaresNoFields);
+}
+function hasObject(value) {
+  return Array.isArray(value) ? value.some(hasObject) : typeof value === "object" && value !== null && value !== UNDEFINED;
+}
+
 // ../../../../sdks/typescript/src/state.ts
 var LARGEST_AMOUNT = 2n ** 63n - 1n;
 var LARGEST_ITEM = 2 ** 32 - 1;
-var MOST_BYTES_WITH_DEFAULTS = 512 << 10;
-var BYTES_PER_ROW = 128;
 var Part = class {
   constructor(service2, name, row) {
     this.service = service2;
@@ -1035,11 +942,13 @@ var Part = class {
   }
 };
 var Row = class extends Part {
-  constructor(service2, name, row, schema) {
+  constructor(service2, name, row, schema, takesObjects) {
     super(service2, name, row);
     this.schema = schema;
+    this.takesObjects = takesObjects;
   }
   schema;
+  takesObjects;
 };
 var Counter = class _Counter extends Part {
   kind = "counter";
@@ -1102,9 +1011,6 @@ var State = class {
   #send;
   #read;
   #written;
-  /** The rows for which a default was read that differs each time, with that default. */
-  #filled;
-  #origins;
   #changes;
   #answers;
   #lastAnswer;
@@ -1148,14 +1054,7 @@ var State = class {
         (this.#read ??= /* @__PURE__ */ new Map()).set(own.id, found);
       }
       if (!found.length) return void 0;
-      const isOutdated = (this.#written?.get(own.id) ?? found) !== found;
-      const stored = copy(isOutdated ? found[0] : this.#filled?.get(own.id)?.value ?? found[0]);
-      const reading = this.#decode("a row", own.name, row.schema, stored, true);
-      if (row.schema) (this.#origins ??= new Origins()).note(own.id, row.schema, found[0], reading);
-      if (isOutdated) return reading;
-      const filled = stabilizedRow(row.schema, stored, reading);
-      if (filled !== stored) (this.#filled ??= /* @__PURE__ */ new Map()).set(own.id, { part: own, value: copy(filled, UNDEFINED) });
-      return reading;
+      return this.#decode("a row", own.name, row.schema, copy(found[0]), true);
     });
   }
   /** Writes a copy of the value. `undefined` removes the row, and so is what `get` then gives. */
@@ -1165,21 +1064,18 @@ var State = class {
       return;
     }
     const own = this.#own(row);
-    let written2 = write(row.schema, value);
-    const found = this.#written?.get(own.id) ?? this.#read?.get(own.id);
-    try {
-      if (row.schema)
-        written2 = (this.#origins ??= new Origins()).restore(own.id, row.schema, found?.[0], value, written2);
-    } catch (error) {
-      this.verdict ??= ["unfit", shorten(`cannot rewrite a row of \`${own.name}\`: ${messageOf(error)}`)];
-      throw error;
+    const written2 = write(row.schema, value);
+    if (hasObject(written2) && !row.takesObjects()) {
+      const why = `\`${own.name}\` declares no fields, and cannot hold an object. ${ADVICE}`;
+      this.verdict ??= ["unfit", why];
+      throw new BadValue(why);
     }
-    this.#write(own, written2);
+    (this.#written ??= /* @__PURE__ */ new Map()).set(own.id, [written2]);
+    this.uses.push(["set", own.name, own.row, written2]);
   }
   /** Removes a row, if there is one. */
   delete(row) {
     const own = this.#own(row);
-    this.#filled?.delete(own.id);
     (this.#written ??= /* @__PURE__ */ new Map()).set(own.id, []);
     this.uses.push(["delete", own.name, own.row]);
   }
@@ -1253,26 +1149,15 @@ var State = class {
   }
   /** @internal */
   decode(what, owner, schema, value) {
-    const reading = this.#decode(what, owner, schema, value, false);
-    if (schema) (this.#origins ??= new Origins()).note(null, schema, value, reading, this.#hints.strayNulls);
-    return reading;
+    return this.#decode(what, owner, schema, value, false);
   }
   #decode(what, owner, schema, value, isStored) {
     try {
-      return read(schema, value);
+      return isStored ? readStable(schema, value) : read(schema, value);
     } catch (error) {
       const why = shorten(`cannot read ${what} of \`${owner}\`: ${messageOf(error)}`);
       this.verdict ??= isStored || error instanceof LossyValue ? ["unfit", why] : ["failed", defect(why)];
       throw error;
-    }
-  }
-  /** @internal Writes the defaults that the code has read, so that the next step reads the same. */
-  storeDefaults(outcome) {
-    if (!this.#filled || this.stepId === null) return;
-    let room = MOST_BYTES_WITH_DEFAULTS - Buffer.byteLength(stringify([outcome, ...this.#written ?? []]));
-    for (const { part, value } of this.#filled.values()) {
-      room -= Buffer.byteLength(stringify([this.#key, part.id, value])) + BYTES_PER_ROW;
-      if (room >= 0) this.#write(part, value);
     }
   }
   /** @internal The last read that the node has yet to answer. */
@@ -1304,11 +1189,6 @@ var State = class {
     this.#changes?.forEach((change, name) => {
       if (Object.hasOwn(counters, name)) counters[name] = add(counters[name] ?? 0, change);
     });
-  }
-  #write(row, value) {
-    this.#filled?.delete(row.id);
-    (this.#written ??= /* @__PURE__ */ new Map()).set(row.id, [value]);
-    this.uses.push(["set", row.name, row.row, value]);
   }
   #counted(read2) {
     return new Watched(read2(), this);
@@ -1364,10 +1244,6 @@ function checkOptions(name, options2, known) {
   const unknown = Object.keys(options2).find((it) => !known.includes(it));
   if (unknown) throw new TypeError(`\`${name}\` has no option \`${unknown}\`; it takes ${known.join(", ")}`);
 }
-function checkedCode(name, code) {
-  if (typeof code === "function") return code;
-  throw new TypeError(`\`${name}\` needs a function`);
-}
 var Elsewhere = class {
   name;
   constructor(name) {
@@ -1396,6 +1272,8 @@ var Service = class {
   #names;
   #shards;
   #state = /* @__PURE__ */ new Set();
+  /** What is checked once all is declared. */
+  #checks = [];
   #limits = /* @__PURE__ */ new Map();
   #signalCheck = new SignalCheck();
   constructor(name, shards) {
@@ -1403,14 +1281,12 @@ var Service = class {
     this.#shards = positive("shards", shards);
     this.name = name;
   }
-  /** One row for each key. */
-  value(name, schema) {
-    return new Row(this.name, this.#claim(name), null, schema);
+  value(name, second, third) {
+    return this.#rows(name, second, third)(null);
   }
-  /** Any number of named rows for each key. */
-  table(name, schema) {
-    this.#claim(name);
-    return { at: (row) => new Row(this.name, name, checkedText(row), schema) };
+  table(name, second, third) {
+    const rowAt = this.#rows(name, second, third);
+    return { at: (row) => rowAt(checkedText(row)) };
   }
   /** A stock of things that are all alike, for each key. */
   counter(name) {
@@ -1435,20 +1311,22 @@ var Service = class {
       reads_outside: Boolean(options2.readsOutside),
       time_limit_ms: positive("timeLimitMs", options2.timeLimitMs)
     };
-    this.#define({ ...step, section: "handlers", settings, code: checkedCode(name, third ?? second) }, options2.limit);
+    this.#define(
+      { ...step, section: "handlers", settings, code: checkedCode(name, third ?? second, 2) },
+      options2.limit
+    );
     return step;
   }
   workflow(name, second, third) {
     const options2 = third ? second : {};
     checkOptions(name, options2, ["input", "output", "limit", "expose", "signals", "views"]);
-    const workflow = this.#names.workflow(name, options2);
+    const code = checkedCode(name, third ?? second, 2);
+    const workflow = { ...this.#names.workflow(name, options2), takesNoInput: code.length < 2 && !options2.input };
+    for (const it of options2.signals ?? []) checkNullDefaults(it.name, it.schema);
     const signals = Object.fromEntries((options2.signals ?? []).map((it) => [it.name, describe(it.schema)]));
     const views = options2.views?.map((it) => [it.name, describe(it.schema)]);
     const settings = { exposed: Boolean(options2.expose), signals, ...views && { views: Object.fromEntries(views) } };
-    this.#define(
-      { ...workflow, section: "workflows", settings, code: checkedCode(name, third ?? second) },
-      options2.limit
-    );
+    this.#define({ ...workflow, section: "workflows", settings, code }, options2.limit);
     for (const it of options2.signals ?? []) this.#signalCheck.add(name, it.name, it.schema, signals[it.name] ?? {});
     if (this.#signalCheck.isNeeded && !this.definitions.has(`${this.name}/${SIGNAL_CHECK}`)) {
       this.handler(SIGNAL_CHECK, (_, asked) => this.#signalCheck.answer(asked));
@@ -1459,7 +1337,7 @@ var Service = class {
   atMostOnce(name, effect) {
     checkOptions(name, effect, [...EFFECT_OPTIONS, "resolve"]);
     const settings = { kind: "at-most-once", attempts: null, deadline_ms: null, may_repeat_after_restore: false };
-    return this.#effect(name, effect, checkedCode("resolve", effect.resolve), settings);
+    return this.#effect(name, effect, checkedOutside("resolve", effect.resolve), settings);
   }
   /** An effect whose outside drops repeated calls by a key. */
   idempotent(name, effect) {
@@ -1473,6 +1351,10 @@ var Service = class {
   }
   /** @internal */
   describe() {
+    for (const check of this.#checks) check();
+    for (const { name, input, output, answer, code } of this.definitions.values()) {
+      for (const schema of [input, output, code ? void 0 : answer]) checkNullDefaults(name, schema);
+    }
     const section = (sought) => Object.fromEntries(
       [...this.definitions.values()].filter((it) => it.section === sought).map((it) => [
         it.name.slice(this.name.length + 1),
@@ -1485,6 +1367,7 @@ var Service = class {
   }
   #effect(name, effect, resolve2, settings) {
     const step = this.#names.step(name, effect);
+    for (const schema of [effect.answer, effect.output]) checkResult(name, schema);
     this.#define(
       {
         ...step,
@@ -1495,8 +1378,8 @@ var Service = class {
           small_results: Boolean(effect.smallResults),
           time_limit_ms: positive("timeLimitMs", effect.timeLimitMs)
         },
-        code: effect.record && checkedCode("record", effect.record),
-        call: checkedCode("call", effect.call),
+        code: effect.record && checkedCode("record", effect.record, 3),
+        call: checkedOutside("call", effect.call),
         resolve: resolve2,
         answer: effect.answer ?? (effect.record ? void 0 : effect.output)
       },
@@ -1506,12 +1389,25 @@ var Service = class {
   }
   #define(definition, limit) {
     this.#reserve(definition.name, limit);
-    this.definitions.set(definition.name, definition);
+    this.definitions.set(definition.name, { ...definition, hasLimit: limit !== void 0 });
   }
   #reserve(fullName, limit) {
     const name = fullName.slice(this.name.length + 1);
     if (this.definitions.has(fullName) || this.#limits.has(name)) throw new Error(`\`${fullName}\` is declared twice`);
     if (limit !== void 0) this.#limits.set(name, describeLimit(limit));
+  }
+  #rows(name, second = {}, third = {}) {
+    const [schema, options2] = "~standard" in second ? [second, third] : [void 0, { ...second, ...third }];
+    checkOptions(this.#claim(name), options2, ["unchecked"]);
+    const description = () => schema ? bareDescription(schema) : {};
+    let known;
+    const takesObjects = () => known ??= Boolean(options2.unchecked) || !declaresNoFields(description());
+    this.#checks.push(() => {
+      checkNullDefaults(name, schema);
+      if (!takesObjects() && Reflect.get(description() ?? {}, "type") === "object")
+        throw new TypeError(`\`${name}\` declares no fields, and cannot hold an object. ${ADVICE}`);
+    });
+    return (row) => new Row(this.name, name, row, schema, takesObjects);
   }
   #claim(name) {
     if (this.#state.has(checkedName(name))) throw new Error(`\`${this.name}\` already has state named \`${name}\``);
@@ -1588,8 +1484,9 @@ import net2 from "node:net";
 import { setTimeout as sleep2 } from "node:timers/promises";
 import tls from "node:tls";
 
-// ../../../../sdks/typescript/src/flow.ts
-import { createHash } from "node:crypto";
+// ../../../../sdks/typescript/src/ambient.ts
+import crypto from "node:crypto";
+import { syncBuiltinESMExports } from "node:module";
 
 // ../../../../sdks/typescript/src/context.ts
 import { promiseHooks } from "node:v8";
@@ -1715,6 +1612,76 @@ function resultsIn(promise) {
 }
 function addResults(promise, results) {
   add2(promise[CONTEXT], results);
+}
+
+// ../../../../sdks/typescript/src/ambient.ts
+var OWN = "";
+var SDK = new URL(".", import.meta.url).href;
+function fractionOf(draw) {
+  return Number(draw.readBigUInt64BE() >> 11n) / 2 ** 53;
+}
+function uuidOf(draw) {
+  draw.writeUInt8(draw.readUInt8(6) & 15 | 64, 6);
+  draw.writeUInt8(draw.readUInt8(8) & 63 | 128, 8);
+  return draw.toString("hex", 0, 16).replace(/(.{8})(.{4})(.{4})(.{4})/, "$1-$2-$3-$4-");
+}
+function runningWorkflow() {
+  const run = currentContext()?.owner.run;
+  return run?.isRunningCode ? run : void 0;
+}
+function packageCalling(guard) {
+  const { prepareStackTrace, stackTraceLimit } = Error;
+  const holder = {};
+  Error.stackTraceLimit = 3;
+  Error.prepareStackTrace = (_, sites) => sites.map((site) => site.getFileName()).find(Boolean) ?? "";
+  Error.captureStackTrace(holder, guard);
+  const file = holder.stack ?? "";
+  Object.assign(Error, { prepareStackTrace, stackTraceLimit });
+  if (file.startsWith("node:") || file.startsWith(SDK)) return void 0;
+  return /.*node_modules[/\\]((?:@[^/\\]+[/\\])?[^/\\]+)/.exec(file)?.[1] ?? OWN;
+}
+function replace(owner, name, standIn) {
+  const real = Reflect.get(owner, name);
+  function guard(...parameters) {
+    const run = runningWorkflow();
+    return (run && standIn(run, () => packageCalling(guard), parameters)) ?? real.apply(this, parameters);
+  }
+  Object.defineProperty(owner, name, { value: Object.assign(guard, real), writable: true, configurable: true });
+}
+function steadyClock(read2) {
+  return (run, caller, parameters) => caller() === OWN ? read2(run.time, parameters) : void 0;
+}
+function replaceClocks() {
+  replace(Date, "now", (run) => run.time);
+  globalThis.Date = Date.prototype.constructor = new Proxy(Date, {
+    apply: (native) => new native(native.now()).toString(),
+    construct: (native, parameters, target) => Reflect.construct(native, parameters.length ? parameters : [native.now()], target)
+  });
+  replace(performance, "now", steadyClock(Number));
+  replace(
+    process.hrtime,
+    "bigint",
+    steadyClock((time) => BigInt(time) * 1000000n)
+  );
+}
+function drawing(convert) {
+  return (run, caller) => {
+    const name = caller();
+    return name === void 0 ? void 0 : convert(run.drawFor(name));
+  };
+}
+function refuseSecret() {
+  throw new Error("a workflow cannot make a secret, since no replay could repeat it. Make it in a handler");
+}
+function replaceClocksAndDraws() {
+  replaceClocks();
+  replace(Math, "random", drawing(fractionOf));
+  for (const owner of [crypto, crypto.webcrypto]) replace(owner, "randomUUID", drawing(uuidOf));
+  for (const name of ["randomBytes", "randomInt", "randomFill", "randomFillSync"]) {
+    replace(crypto, name, drawing(refuseSecret));
+  }
+  replace(crypto.webcrypto, "getRandomValues", drawing(refuseSecret));
+  syncBuiltinESMExports();
 }
 
 // ../../../../sdks/typescript/src/branch.ts
@@ -2038,6 +2005,10 @@ function wrapCombinators() {
   }
 }
 
+// ../../../../sdks/typescript/src/run.ts
+import { AsyncResource as AsyncResource2 } from "node:async_hooks";
+import { createHash } from "node:crypto";
+
 // ../../../../sdks/typescript/src/additions.ts
 var ADDED = "+";
 function textFor(sent, filled) {
@@ -2052,9 +2023,6 @@ function valueFrom(sent, text) {
   const parts = new Map(parse(text.slice(ADDED.length)));
   return withParts(copy(sent, null), [...parts.keys()], (path) => parts.get(path));
 }
-
-// ../../../../sdks/typescript/src/run.ts
-import { AsyncResource as AsyncResource2 } from "node:async_hooks";
 
 // ../../../../sdks/typescript/src/pinned.ts
 import { deserialize as deserialize2, serialize as serialize2 } from "node:v8";
@@ -2147,9 +2115,10 @@ var SEPARATE_BRANCHES = "tidewater.branches";
 var READING = "tidewater.read ";
 var PINNED = "tidewater.pinned ";
 var Run = class {
-  constructor(name, logger, journaledPatches, begin2) {
+  constructor(name, logger, seed, journaledPatches, begin2) {
     this.name = name;
     this.logger = logger;
+    this.seed = seed;
     this.#journaledPatches = journaledPatches;
     this.#begin = begin2;
     for (const patch of journaledPatches.filter((it) => it.startsWith(READING) || it.startsWith(PINNED))) {
@@ -2159,6 +2128,7 @@ var Run = class {
   }
   name;
   logger;
+  seed;
   root = new Branch(this);
   /** The results that several pieces of code have awaited. */
   sharedResults = 0n;
@@ -2168,6 +2138,11 @@ var Run = class {
   isOver = false;
   unfit;
   #isActive = false;
+  #isReading = false;
+  #draws = 0;
+  /** By package, so that a library which draws only now and then, as a tracer does, shifts nobody else's. */
+  #otherDraws;
+  #hasUntoldDraws = false;
   #commands = [];
   #number = 0;
   #begin;
@@ -2182,11 +2157,37 @@ var Run = class {
   #journaledPatches;
   #readings;
   #patches;
+  /** Whether the code in this run's context is the workflow's own, and so will be replayed. */
+  get isRunningCode() {
+    return this.#isActive && !this.#isReading;
+  }
+  /** The flow's next random bytes. */
+  draw() {
+    this.checkActive();
+    this.#hasUntoldDraws = true;
+    return createHash("sha256").update(`${this.seed}:${this.#draws++}`).digest();
+  }
+  /** The next random bytes for a package that has asked the platform. */
+  drawFor(name) {
+    const draws = this.#otherDraws ??= /* @__PURE__ */ new Map();
+    const count = (draws.get(name) ?? 0) + 1;
+    draws.set(name, count);
+    this.#hasUntoldDraws ||= name === OWN;
+    return createHash("sha256").update(`${this.seed}:${name}:${count}`).digest();
+  }
+  read(number, schema, sent) {
+    this.#isReading = true;
+    try {
+      return this.#read(number, schema, sent);
+    } finally {
+      this.#isReading = false;
+    }
+  }
   /**
    * Journals a reading that a replay might not repeat: one with a default that is random or comes from the clock, or one
    * with `undefined`, which earlier nodes and SDKs take for null.
    */
-  read(number, schema, sent) {
+  #read(number, schema, sent) {
     const [journaled, pinned] = [READING, PINNED].map((kind) => this.#readings?.get(`${kind}${number}`));
     if (journaled !== void 0) return withPinned(read(schema, valueFrom(sent, journaled)), pinned);
     if (this.isReplaying || pinned !== void 0) {
@@ -2238,6 +2239,10 @@ var Run = class {
         if (this.#waits.size === 0) this.pause(`\`${this.name}\` waits for something that is not from its flow`);
         const endsReplay = decisions.length === activations.length - 2;
         if (endsReplay && this.#journaledPatches.includes(SEPARATE_BRANCHES)) this.separatesBranches();
+        if (this.#hasUntoldDraws && !this.isOver) {
+          this.#commands.unshift(["drew", this.#draws, this.#otherDraws?.get(OWN) ?? 0]);
+          this.#hasUntoldDraws = false;
+        }
         decisions.push(this.#commands);
         this.#commands = [];
       }
@@ -2382,6 +2387,7 @@ var Run = class {
 // ../../../../sdks/typescript/src/flow.ts
 var SHIELDED = 1;
 var ACCOUNTED_FOR = 2;
+var JOINING = 4;
 var ENDLESS = 2 ** 32 - 1;
 function wholeMilliseconds(span) {
   if (typeof span !== "number" || Number.isNaN(span)) throw new RangeError(`${span} is not a number of milliseconds`);
@@ -2396,6 +2402,14 @@ function written(name, schema, input) {
 }
 function split(rest) {
   return [rest.length > 1 ? rest[0] : null, rest.at(-1) ?? {}];
+}
+function isOptions({ name, takesNoInput }, argument) {
+  const names = typeof argument === "object" && argument !== null ? Object.keys(argument) : [];
+  if (names.length === 0 || names.some((it) => it !== "id" && it !== "join")) return false;
+  if (takesNoInput === true || name === void 0) return true;
+  throw new TypeError(
+    `this could be the input of \`${name}\` or its options. Give both: \`input, {}\` or \`null, { id }\``
+  );
 }
 function checkStep(step, key) {
   if (step?.kind !== "step") {
@@ -2517,13 +2531,13 @@ var Flow = class _Flow {
       permit.giveUp?.(false);
     }
   }
-  /** Starts a workflow, or joins the one with this id and input, and waits for its end. */
+  /** Starts a workflow, and waits for its end. */
   child(workflow, ...rest) {
-    return this.#run.open("child", this.#childDetails(workflow, split(rest)), workflow.name, workflow.output);
+    return this.#run.open("child", this.#childDetails(workflow, rest), workflow.name, workflow.output);
   }
   /** Like `child`, but waits only until the workflow has started, and never cancels it. */
   spawn(workflow, ...rest) {
-    return this.#run.open("spawn", this.#childDetails(workflow, split(rest)), workflow.name);
+    return this.#run.open("spawn", this.#childDetails(workflow, rest), workflow.name);
   }
   /**
    * Like `Promise.race`, but gives up the losers. A timer is withdrawn, a wait for a signal takes none, and a child is
@@ -2549,16 +2563,16 @@ var Flow = class _Flow {
   now() {
     return new Date(this.#run.time);
   }
-  /** A number from 0 up to 1, which is the same in a replay. It is not fit for secrets. */
+  /**
+   * A number from 0 up to 1, which is the same in a replay. It is not fit for secrets. To add or remove a draw needs a
+   * patch, as it does for a step.
+   */
   random() {
-    return Number(this.#draw().readBigUInt64BE() >> 11n) / 2 ** 53;
+    return fractionOf(this.#run.draw());
   }
   /** A random UUID, which is the same in a replay. */
   uuid() {
-    const bytes = this.#draw();
-    bytes.writeUInt8(bytes.readUInt8(6) & 15 | 64, 6);
-    bytes.writeUInt8(bytes.readUInt8(8) & 63 | 128, 8);
-    return bytes.toString("hex", 0, 16).replace(/(.{8})(.{4})(.{4})(.{4})/, "$1-$2-$3-$4-");
+    return uuidOf(this.#run.draw());
   }
   /** Whether the run has been cancelled, so that waits and new steps throw `Cancelled`. */
   get isCancelled() {
@@ -2593,12 +2607,16 @@ var Flow = class _Flow {
   retirePatch(name) {
     this.#run.patch(checkedName(name), { mayBeNew: true, isRequired: false });
   }
-  #draw() {
-    this.#run.checkActive();
-    return createHash("sha256").update(`${this.#shared.seed}:${this.#shared.draws++}`).digest();
-  }
-  #childDetails(workflow, [input, { id }]) {
-    return [this.#flags, workflow.name, checkedText(id), written(workflow.name, workflow.input, input)];
+  #childDetails(workflow, rest) {
+    const hasInput = rest.length > 1 || rest.length === 1 && !isOptions(workflow, rest[0]);
+    const [input, { id, join: join3 } = {}] = hasInput ? rest : [null, ...rest];
+    const flags = this.#flags | (join3 ? JOINING : 0);
+    return [
+      flags,
+      workflow.name,
+      id === void 0 ? null : checkedText(id),
+      written(workflow.name, workflow.input, input)
+    ];
   }
   #race(sides) {
     const isKnown = (side) => side instanceof Chain || side instanceof Task && !!side.giveUp;
@@ -2645,9 +2663,10 @@ function begin(definition, [id, seed, sent, journaledPatches], logger) {
     hasBegunAny = true;
     trackPromises(PlainPromise.prototype);
     wrapCombinators();
+    replaceClocksAndDraws();
   }
   const main = async () => {
-    const shared = { run, id, seed, input, draws: 0, hasNamedUndo: false, compensations: 0 };
+    const shared = { run, id, input, hasNamedUndo: false, compensations: 0 };
     let value;
     try {
       value = run.read(0, input, sent);
@@ -2671,7 +2690,7 @@ function begin(definition, [id, seed, sent, journaledPatches], logger) {
       run.pause(`cannot write the output of \`${name}\`: ${messageOf(error)}`);
     }
   };
-  const run = new Run(name, logger, journaledPatches, () => void main());
+  const run = new Run(name, logger, seed, journaledPatches, () => void main());
   return run;
 }
 
@@ -2752,11 +2771,7 @@ var Line = class {
   constructor(connection, key, hints, steps) {
     this.#connection = connection;
     this.#key = key;
-    this.#hints = {
-      sent: hints,
-      left: void 0,
-      strayNulls: hints.rows?.[".stray-nulls"]?.[0]
-    };
+    this.#hints = { sent: hints, left: void 0 };
     this.#steps = steps;
   }
   hear(id, value) {
@@ -2805,7 +2820,6 @@ var Line = class {
         reply = ["failed", defect(`\`${name}\` did not await one of its reads or takes of the state`)];
       }
       const [kind, outcome] = reply = state.verdict ?? reply;
-      if (hasWrites) state.storeDefaults(outcome);
       state.close(false);
       this.#running = void 0;
       if (this.#steps.length) state.leave(reply[0] === "failed" ? reply[1].keep_writes === true : kind === "done");
@@ -2833,7 +2847,7 @@ var SILENT_SECONDS = 10;
 function expect(isWellFormed, what) {
   if (!isWellFormed) throw new TypeError(`${JSON.stringify(what)} is not a message of this form, here`);
 }
-function isObject2(value) {
+function isObject(value) {
   return typeof value === "object" && value !== null && !Array.isArray(value);
 }
 function isStep(step) {
@@ -2960,11 +2974,11 @@ var Connection = class {
     if (kind === "ping" && first !== void 0) {
       this.send(0, ["pong", first]);
     } else if (kind === "line") {
-      expect(this.isWelcome && isObject2(second) && Array.isArray(third) && third.every(isStep), kind);
+      expect(this.isWelcome && isObject(second) && Array.isArray(third) && third.every(isStep), kind);
       const steps = third.filter(([id]) => this.#admit(id));
       this.#runLine(first, second, steps);
     } else if (kind === "welcome") {
-      expect(!this.isWelcome && isObject2(first) && VERSIONS.includes(first.version), kind);
+      expect(!this.isWelcome && isObject(first) && VERSIONS.includes(first.version), kind);
       this.isWelcome = true;
       this.send(0, ["manifest", this.#owner.manifest]);
     } else if (kind === "endpoints") {
@@ -3020,7 +3034,7 @@ var Connection = class {
     const [kind, name] = message;
     if (kind === "step") {
       const [, , key, step, hints, ...values2] = message;
-      expect(typeof name === "string" && isObject2(hints) && message.length >= 6 && message.length <= 7, kind);
+      expect(typeof name === "string" && isObject(hints) && message.length >= 6 && message.length <= 7, kind);
       this.#runLine(key, hints, [[id, name, step, ...values2]]);
     } else if (kind === "activate") {
       expect(isActivation(name), kind);
@@ -3090,6 +3104,9 @@ var Host = class {
   connections = /* @__PURE__ */ new Set();
   /** For each open call, what gives it up. */
   calls = /* @__PURE__ */ new Set();
+  /** By what gives each up. */
+  overdueCalls = /* @__PURE__ */ new Map();
+  isDraining = false;
   /** For each effect, how many of its calls are in `queued`. */
   queuedCalls = /* @__PURE__ */ new Map();
   alone;
@@ -3111,6 +3128,18 @@ var Host = class {
     if (run) this.#runs.delete(run);
     return run;
   }
+  /** Such a call may never end, so it neither runs alone nor keeps another request from doing so. */
+  noteOverdue(giveUp, call) {
+    this.overdueCalls.set(giveUp, call);
+    if (this.alone?.connection === call.connection && this.alone.id === call.id) this.alone = void 0;
+    this.progress();
+    if (this.isDraining) this.beginDrain();
+  }
+  /** Gives up the overdue calls that no node awaits. */
+  beginDrain() {
+    this.isDraining = true;
+    for (const [giveUp, { isAwaited }] of this.overdueCalls) if (!isAwaited) giveUp("the worker is stopping");
+  }
   /** Begins the request that must run alone once no other is open, and ends its turn once it is over. */
   progress() {
     this.onProgress?.();
@@ -3118,8 +3147,9 @@ var Host = class {
     if (!alone) return;
     if (!alone.connection.open.has(alone.id)) {
       this.alone = void 0;
-    } else if (alone.owesBegun && this.calls.size === 0) {
-      if ([...this.connections].reduce((sum, it) => sum + it.open.size, 0) > 1) return;
+    } else if (alone.owesBegun && this.calls.size === this.overdueCalls.size) {
+      const overdue = [...this.overdueCalls.values()].filter((it) => this.connections.has(it.connection)).length;
+      if ([...this.connections].reduce((sum, it) => sum + it.open.size, 0) > 1 + overdue) return;
       const request = alone.hasBegun ? void 0 : alone.request;
       [alone.hasBegun, alone.owesBegun] = [true, false];
       alone.connection.beginAlone(alone.id, request);
@@ -3280,6 +3310,7 @@ var Worker2 = class {
   }
   async #drain() {
     const host = this.#host;
+    host.beginDrain();
     for (const connection of host.connections) {
       if (connection.isWelcome) connection.send(0, ["drain"]);
       else connection.close();
@@ -3392,7 +3423,7 @@ function recordName(state, checkout = "") {
 
 // src/cart.ts
 var cart = service("cart");
-var records = cart.table("records");
+var records = cart.table("records", { unchecked: true });
 cart.handler("record", (state, checkout) => {
   state.set(records.at(recordName(state, checkout.id)), { traveler: checkout.order.traveler });
   return checkout;
@@ -3400,7 +3431,7 @@ cart.handler("record", (state, checkout) => {
 
 // src/confirmation.ts
 var confirmation = service("confirmation");
-var records2 = confirmation.table("records");
+var records2 = confirmation.table("records", { unchecked: true });
 confirmation.handler("confirm", (state, { seats, amount }) => {
   const code = bookingCode(state);
   state.set(records2.at(recordName(state)), { booking: code });
@@ -3590,7 +3621,7 @@ function toJson({ amount, ...rest }) {
 var OPENING_BALANCE = 1e3;
 var loyalty = service("loyalty");
 var spent = loyalty.counter("spent");
-var records3 = loyalty.table("records");
+var records3 = loyalty.table("records", { unchecked: true });
 loyalty.handler("spend", async (state, trip) => {
   const { traveler, points } = trip;
   if (points > 0) {
@@ -3613,7 +3644,7 @@ loyalty.handler("balance", { query: true }, async (state) => OPENING_BALANCE - N
 // src/payment.ts
 function paymentThrough(gateway2) {
   const payment = service("payment");
-  const records4 = payment.table("records");
+  const records4 = payment.table("records", { unchecked: true });
   payment.atMostOnce("charge", {
     smallResults: true,
     call: async (charge, call) => ({ ToCharge: await gateway2.charge(charge, call) }),
@@ -3637,10 +3668,10 @@ function paymentThrough(gateway2) {
 
 // src/rentals.ts
 function declareStock(owner, refusals) {
-  const stock = owner.value("stock");
+  const stock = owner.value("stock", { unchecked: true });
   const held = owner.counter("held");
-  const records4 = owner.table("records");
-  const turns = owner.value("turns");
+  const records4 = owner.table("records", { unchecked: true });
+  const turns = owner.value("turns", { unchecked: true });
   owner.handler("take-turn", async (state) => {
     const { given = 0, used = 0 } = await state.get(turns) ?? {};
     state.set(turns, { given: given + 1, used });

@@ -33,7 +33,6 @@ pub use self::decision::Decision;
 pub use self::{
     decision::Names,
     history::{History, Terms},
-    timers::Retiming,
 };
 use self::{
     decision::{Command, Wait},
@@ -60,13 +59,18 @@ impl Execution {
     /// For a workflow whose code is in workers.
     pub fn of_proxy(errand: Errand, id: &str, input: Bytes, layout: &Arc<Layout>) -> Execution {
         Execution::new(errand, id, layout.clone(), |flow| {
-            flow.exchange().history = Some(Box::new(History::new(input)));
+            let mut history = Box::new(History::new(input));
+            history.child_ids = flow.child_ids();
+            flow.exchange().history = Some(history);
             Box::pin(async move {
                 let permit = match limit_before_code(&flow).await {
                     Some(limit) => Box::pin(wait_for_turn(&flow, limit)).await?,
                     None => None,
                 };
-                let returned = flow.within_limits(follow_decisions(&flow, permit.as_ref())).await;
+                let returned = {
+                    let code = std::pin::pin!(crate::door::Guarded::new(follow_decisions(&flow, permit.as_ref())));
+                    flow.within_limits(code).await
+                };
                 flow.conclude(returned.map(|output| output.map(Ok))).await
             })
         })
@@ -206,7 +210,7 @@ impl<'a> Proxy<'a> {
     /// Gives those that the code may have received only after it made the decision's requests.
     fn note_results_given<'n>(&mut self, numbers: &'n [u32], decision: &Decision) -> &'n [u32] {
         let Some((&first, &last)) = numbers.first().zip(numbers.last()) else { return &[] };
-        let is_step = self.flow.exchange().held.contains_key(&Holder::of_command(last));
+        let is_step = self.flow.exchange().rare.held.contains_key(&Holder::of_command(last));
         if is_step && self.history().awaited.is_empty() {
             std::mem::take(&mut self.perhaps_held).into_iter().chain([first]).for_each(|it| self.note_received(it));
             return &numbers[1..];
@@ -220,13 +224,13 @@ impl<'a> Proxy<'a> {
 
     fn note_received(&self, number: u32) {
         let exchange = &mut *self.flow.exchange();
-        let held = exchange.held.get(&Holder::of_command(number)).into_iter().flatten();
+        let held = exchange.rare.held.get(&Holder::of_command(number)).into_iter().flatten();
         held.for_each(|&position| exchange.ledger.note_received(position, exchange.next_position));
     }
 
     fn take_receipt(&self, receipt: Receipt, number: u32) {
         let exchange = &mut *self.flow.exchange();
-        let held = exchange.held.get(&Holder::of_command(number)).into_iter().flatten();
+        let held = exchange.rare.held.get(&Holder::of_command(number)).into_iter().flatten();
         held.for_each(|&position| exchange.ledger.take_receipt(position, receipt, exchange.next_position));
     }
 
@@ -254,13 +258,18 @@ impl<'a> Proxy<'a> {
         }
         self.give_up_losers_first(decision);
         let mut given_back = BTreeMap::new();
-        for command in &decision.commands {
+        let mut has_dropped_a_permit = false;
+        for (place, command) in decision.commands.iter().enumerate() {
             match command {
                 Command::Ask(flags, wait) => self.begin(*flags, wait),
                 Command::Undo { hop, key, input } => {
                     self.flow.name_undo(waits::target(*hop, key, InputType::Step), input.clone());
                 }
                 Command::Drop(number) => {
+                    if !has_dropped_a_permit && self.waits.holds_permit(*number) {
+                        has_dropped_a_permit = true;
+                        self.give_up_work_before_permits(&decision.commands[place..]);
+                    }
                     self.give_up(*number);
                     given_back.extend(self.signals_given.remove(number));
                 }
@@ -294,6 +303,15 @@ impl<'a> Proxy<'a> {
         let first_ask = decision.commands.iter().position(|command| matches!(command, Command::Ask(..)));
         for number in dropped_by(&decision.commands[first_ask.unwrap_or(decision.commands.len())..]) {
             if self.undoable.contains(&number) && self.flow.follows_v23() {
+                self.give_up(number);
+            }
+        }
+    }
+
+    /// A permit is kept only for work that has been given up before it, and a worker may list its drops in any order.
+    fn give_up_work_before_permits(&mut self, commands: &[Command]) {
+        for number in dropped_by(commands) {
+            if self.waits.is_open_step_or_child(number) && self.flow.patched(super::permits::PERMITS_OUTLAST_STEPS) {
                 self.give_up(number);
             }
         }
@@ -342,7 +360,7 @@ impl<'a> Proxy<'a> {
         if self.lists_lost_signals {
             exchange.inbox.discarded.extend(self.signals_given.remove(&number).map(|(_, signal)| signal.to_id()));
         }
-        let held = exchange.held.remove(&Holder::of_command(number));
+        let held = exchange.rare.held.remove(&Holder::of_command(number));
         held.into_iter().flatten().for_each(|position| exchange.ledger.hear(position, &Branch::lost()));
     }
 }
@@ -357,14 +375,14 @@ impl Drop for Proxy<'_> {
         let undecided = undecided.into_iter().flat_map(|activation| activation.results).map(|(number, _)| number);
         awaited.into_iter().chain(undecided).for_each(|number| self.give_up(number));
         let exchange = &mut *self.flow.exchange();
-        self.unawaited.iter().for_each(|&number| _ = exchange.held.remove(&Holder::of_command(number)));
-        let held = std::mem::take(&mut exchange.held).into_values().flatten();
+        self.unawaited.iter().for_each(|&number| _ = exchange.rare.held.remove(&Holder::of_command(number)));
+        let held = std::mem::take(&mut exchange.rare.held).into_values().flatten();
         held.rev().for_each(|position| exchange.ledger.hear(position, &Branch::default()));
     }
 }
 
 impl Flow {
-    fn with(&self, Flags { is_shielded, is_accounted_for }: Flags) -> Flow {
-        Flow { shared: self.shared.clone(), is_shielded, is_accounted_for }
+    fn with(&self, Flags { is_shielded, is_accounted_for, may_join }: Flags) -> Flow {
+        Flow { shared: self.shared.clone(), is_shielded, is_accounted_for, may_join }
     }
 }

@@ -48,19 +48,23 @@ The host was busy with builds, which is why like runs differ by a tenth and more
 | µs of the nodes' CPU for a checkout | shards | each instance a shard | shared |
 |---|---|---|---|
 | 39 instances on 3 nodes | 39, or 3 | 409; 381; 356; 409 | 402; 332; 384; 406 |
+| 400 instances on 3 nodes | 400, or 3 | 649; 454; 578 | **430; 393; 371** |
 | 400 instances on 12 nodes | 400, or 12 | 1,021; 1,114; 1,037 | **718; 677; 731** |
 
-- **With 400 instances it saves about a third,** mostly on the shard threads (672 to 454 µs in the first pair). Context switches fall from 6.3 to 7.6 a checkout to 4.3 to 4.6.
+- **With 400 instances it saves 13 to 39%,** mostly on the shard threads (on twelve nodes, 672 to 454 µs in the first pair). There, context switches fall from 6.3 to 7.6 a checkout to 4.3 to 4.6.
 - **With 39 it saves nothing clear.** In the one pair that was profiled, the shard threads took 12 µs less, and the followers' applying and the store took 12 more. The cause of that rise is not known.
 - Twelve nodes still cost nearly twice what three do. A checkout changes key seven times, and sharing removes none of those hops.
 - The target's rows, at 30,000 a second on 12, 24 and 80 nodes, were not timed for this change alone.
 
+On real processes, `--shards 40` gave each of 12, 24 and 80 nodes one shared shard, and 33 or 34, 16 or 17, and 5 or 6 of the 401 rows of `/v1/cluster` to lead.
+
 ## What it costs, and what is left
 
-- **A failed shard stops every service for its keys.** A checkout has six keys, so one shard of twelve holds up 41% of them. A node's death did that before. What is new is that a halted shard does, and that a rebuild cannot take one service at a time.
+- **A failed shard stops every service for its keys.** A checkout has six keys, so by counting, one shard of twelve holds up 41% of them. A node's death did that before. What is new is that a halted shard does, and that a rebuild cannot take one service at a time.
 - **A dead node's work falls on one follower,** where 33 groups were dealt to two. `--shards-per-node 2` restores that.
 - **Leaders are less even after a growth.** Shards split until each machine has one, so some machines have twice the keys of others until the machines have doubled. More splits even that out.
 - **Services that are added later, which includes all that only workers declare, have shards of their own.** Joining the shared shards needs a rule for a service whose roots have already split.
 - **A home's bound on its runs is one for all workflows in the shard,** so slow workers of one service's *workflows* take places from another's. Steps are not affected.
+- **`remote/rollback.rs` goes by slot alone,** so a rollback in one service may give another's failed attempt in a worker one more try. Nothing that is logged is discarded for it.
 - **Placement counts instances, not load.** The hot flight's instance shares its thread with its node's others, as it did before. Since a slot is a byte of the hash, a hot key can get a shard to itself only by eight splits of one shard, and splits go in order.
   The next step is to let any one shard split, by storing each shard's parent and depth, and then to move leaders by measured load.

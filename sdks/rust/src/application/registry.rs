@@ -1,7 +1,7 @@
 //! Gathering an application's handlers, effects and workflows: their declarations into a [`Catalog`], and their code, with
 //! its types erased, into [`LinkedCode`].
 
-use std::{future::ready, sync::Arc};
+use std::{future::ready, pin::pin, sync::Arc};
 
 use bytes::Bytes;
 use tidewater_worker_protocol::{Manifest, SIGNAL_CHECK};
@@ -140,7 +140,10 @@ impl Application {
                     false => None,
                 };
                 permit.iter().for_each(Permit::note_begun);
-                let returned = flow.within_limits(code(flow.clone(), decode_workflow_input(&input, &flow)?)).await;
+                let returned = {
+                    let code = pin!(Guarded::new(code(flow.clone(), decode_workflow_input(&input, &flow)?)));
+                    flow.within_limits(code).await
+                };
                 let encode = |output| Guarded::new(output).with(encode).unwrap_or_else(door::pass_on);
                 flow.conclude(returned.map(|output| output.map(encode))).await
             })
@@ -253,17 +256,20 @@ impl Application {
     }
 }
 
+#[inline]
 fn decode_step_input<Input: Value>(input: &[u8], state: &mut State) -> Result<Input, Failure> {
     let decoded = decode_sent(input, (state.access.is_in_worker(), state.access.has_workers()));
     judge_input(decoded.map_err(|error| error.for_input(state.access.has_workers())), |loss| state.refuse(loss))
 }
 
 /// An input that this build would drop part of pauses the run.
+#[inline]
 fn decode_workflow_input<Input: Value>(input: &[u8], flow: &Flow) -> Result<Input, Failure> {
     let decoded = flow.decode_sent(input).map_err(|error| error.for_input(flow.has_workers()));
     judge_input(decoded, |loss| door::pass_on(Failure::defect(format!("it {}", loss.why))))
 }
 
+#[inline]
 fn judge_input<Input>(
     decoded: Result<Input, value::Error>,
     on_loss: impl FnOnce(Refusal) -> Failure,

@@ -5,20 +5,26 @@
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Flow, Value};
-use crate::value;
+use crate::{
+    door::Guarded,
+    value::{self, Exact},
+};
 
 /// Begins a patch that goes on with the number of a reading, the digest of what was sent, and what was filled in.
 const FILLED: &str = "tidewater.filled";
 
 /// In a cluster that `has_workers`, a fraction may come from a language that has only one kind of float.
+#[inline]
 pub(super) fn decode_sent<T: Value>(
     bytes: &[u8],
     (is_in_worker, has_workers): (bool, bool),
 ) -> Result<T, value::Error> {
-    if is_in_worker {
-        return value::decode(bytes);
+    let mut place = Guarded::empty();
+    match value::decode_into(&mut place, bytes, if is_in_worker { Exact::Integers } else { Exact::AllNumbers }) {
+        Ok(_) => Ok(place.take()),
+        Err(error) if has_workers && !is_in_worker => value::decode(bytes).map_err(|_| error),
+        Err(error) => Err(error),
     }
-    value::decode_stored(bytes).or_else(|error| has_workers.then(|| value::decode(bytes).ok()).flatten().ok_or(error))
 }
 
 impl Flow {

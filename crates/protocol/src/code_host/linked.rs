@@ -44,11 +44,7 @@ impl CodeHost for LinkedCode {
         }
         let prefix = env.catalog.row_prefix(id);
         watched(site, &given_to(call), env, || {
-            let outcome = self.run(
-                id,
-                &mut State { access: rows, step, key, slot, prefix, defaults: Default::default() },
-                (input, answer),
-            );
+            let outcome = self.run(id, &mut State { access: rows, step, key, slot, prefix }, (input, answer));
             outcome.ok_or_else(|| Failure::defect(format!("this build has no {}", env.catalog.name_of(id))))??
         })
     }

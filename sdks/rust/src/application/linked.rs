@@ -104,16 +104,10 @@ impl LinkedCode {
 
     /// Runs a handler, or records an effect's answer. Gives `None` if this build lacks the step, and `Err` for a panic.
     pub fn run(&self, id: HandlerId, state: &mut State, given: (&[u8], &[u8])) -> Option<Result<Outcome, Failure>> {
-        let ran = self.enter(id, |code| match code {
+        self.enter(id, |code| match code {
             Code::Handler(run, _) | Code::Effect(EffectCode { record: run, .. }) => Some(run(state, given.0, given.1)),
             Code::Workflow(_) => None,
-        });
-        match ran.as_ref().filter(|_| state.step.is_some()) {
-            Some(Ok(Ok(output))) => state.defaults.store(output.len(), state.access),
-            Some(Ok(Err(failure))) if failure.keeps_writes() => state.defaults.store(0, state.access),
-            _ => {}
-        }
-        ran
+        })
     }
 
     pub(crate) fn pace_of(&self, id: HandlerId) -> Pace {

@@ -36,7 +36,6 @@ mod registry;
 mod retry;
 mod reversals;
 mod route;
-mod row_defaults;
 mod sent_values;
 mod signal;
 mod standing;

@@ -5,9 +5,7 @@
 
 use std::{fmt::Display, marker::PhantomData};
 
-use bytes::Bytes;
-
-use super::{Failure, Value, row_defaults::RowDefaults};
+use super::{Failure, Value};
 use crate::{
     RowName, Scan, Slot, StepId,
     access::{Access, Refusal},
@@ -100,8 +98,6 @@ pub struct State<'a> {
     pub slot: Slot,
     #[doc(hidden)]
     pub prefix: Prefix,
-    #[doc(hidden)]
-    pub defaults: RowDefaults,
 }
 
 impl<'a> State<'a> {
@@ -119,14 +115,9 @@ impl<'a> State<'a> {
     /// Reads a row. If it is not settled yet, this action comes to depend on whoever wrote it.
     pub fn get<V: Value>(&mut self, table: &Table<V>, name: &str) -> Option<V> {
         let row = self.row(table.declared, name);
-        let bytes = self.defaults.filled(&row).or_else(|| self.access.get(&row))?;
+        let bytes = self.access.get(&row)?;
         match value::decode_row(&bytes) {
-            Ok((value, filled)) => {
-                if let Some(filled) = filled {
-                    self.defaults.note_filled(Bytes::copy_from_slice(&row), filled);
-                }
-                Some(value)
-            }
+            Ok(value) => Some(value),
             // Some build has written the row, and so can read it.
             Err(error) => self.refuse(Refusal::of_loss(format!("a row of `{}`", table.name()), &error)),
         }
@@ -136,7 +127,6 @@ impl<'a> State<'a> {
     pub fn put<V: Value>(&mut self, table: &Table<V>, name: &str, value: &V) {
         let written = value::with_encoded(value, |json| {
             let row = self.row(table.declared, name);
-            self.defaults.note_write(&row, json.len());
             self.access.set(&row, Some(json));
         });
         written.unwrap_or_else(|error| panic!("cannot write to `{}`: {error}", table.name()));
@@ -145,7 +135,6 @@ impl<'a> State<'a> {
     /// Removes a row, if there is one.
     pub fn delete<V: Value>(&mut self, table: &Table<V>, name: &str) {
         let row = self.row(table.declared, name);
-        self.defaults.note_write(&row, 0);
         self.access.set(&row, None);
     }
 

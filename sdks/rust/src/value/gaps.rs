@@ -1,4 +1,4 @@
-//! Adds to a stored value's JSON the fields that its type has filled in, and changes nothing else in it.
+//! Adds to a value's JSON the fields that its type has filled in, and changes nothing else in it.
 
 use std::collections::BTreeMap;
 

@@ -109,21 +109,22 @@ pub fn decode_stored<T: Value>(bytes: &[u8]) -> Result<T, Error> {
     decode_keeping(bytes, Exact::AllNumbers).map(|(value, _)| value)
 }
 
-/// [`decode_stored`]. If the next reading would fill in other defaults, it also gives JSON that reads as this one did.
-pub(crate) fn decode_row<T: Value>(bytes: &[u8]) -> Result<(T, Option<Bytes>), Error> {
+/// [`decode_stored`], which also refuses a row that lacks a field whose default differs at each reading.
+pub(crate) fn decode_row<T: Value>(bytes: &[u8]) -> Result<T, Error> {
     let (value, is_verbatim) = decode_keeping::<T>(bytes, Exact::AllNumbers)?;
     if is_verbatim {
-        return Ok((value, None));
+        return Ok(value);
     }
-    let fill = |value: &T| {
+    let changing_fields = |value: &T| {
         let written = (!reads_as(bytes, value).ok()?).then(|| encode(value).ok())??;
-        let filled = gaps::fill(str::from_utf8(bytes).ok()?, str::from_utf8(&written).ok()?);
-        let is_kept = reads_as(filled.as_bytes(), value).ok()? && decode_stored::<T>(filled.as_bytes()).is_ok();
-        is_kept.then(|| filled.into())
+        Some(gaps::between(str::from_utf8(bytes).ok()?, str::from_utf8(&written).ok()?))
     };
     let value = Guarded::new(value);
-    let filled = value.with(fill).unwrap_or_else(door::pass_on);
-    Ok((value.consume(|value| value).unwrap_or_else(door::pass_on), filled))
+    if let Some(filled) = value.with(changing_fields).unwrap_or_else(door::pass_on) {
+        let why = format!("a field of {filled:.200} is missing, and its default would differ at each reading");
+        return Err(Error::of_loss(std::any::type_name::<T>(), &why));
+    }
+    Ok(value.consume(|value| value).unwrap_or_else(door::pass_on))
 }
 
 /// [`decode`], which also gives a text for [`decode_filled`] if the type has filled in a default other than zero or empty.

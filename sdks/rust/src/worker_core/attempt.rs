@@ -51,11 +51,7 @@ impl Attempt {
         let mut pass = Pass::begin(&mut self.view, id, ask);
         // A slot only says where the node stores a nested row, and never leaves the worker.
         let run = |access: &mut dyn Access| {
-            code.run(
-                handler,
-                &mut State { access, step, key, slot: 0, prefix: Default::default(), defaults: Default::default() },
-                (input, answer),
-            )
+            code.run(handler, &mut State { access, step, key, slot: 0, prefix: Default::default() }, (input, answer))
         };
         let (mut ran, mut transcript) = (None, None);
         if self.step.is_traced {

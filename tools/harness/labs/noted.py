@@ -18,8 +18,9 @@ ENDS = ("succeeded", "failed", "cancelled")
 
 
 def note(what: str, **details: Any) -> None:
+    """In a workflow, `time.monotonic` would give the flow's time."""
     with open(Path(FOLDER, "notes"), "a") as notes:
-        notes.write(json.dumps({"what": what, "at": time.monotonic(), **details}) + "\n")
+        notes.write(json.dumps({"what": what, "at": time.clock_gettime(time.CLOCK_MONOTONIC), **details}) + "\n")
 
 
 def is_open(name: str) -> bool:

@@ -44,7 +44,7 @@ mod tests {
         tokio::select! { biased; output = code => Some(output), _ = timer => None }
     }
 
-    #[tokio::test]
+    #[tokio::test(start_paused = true)]
     async fn the_late_answer_of_blocking_work_is_kept() {
         let (release, released) = mpsc::channel();
         let code = async { tidewater_node::spawn_blocking(move || released.recv().unwrap()).await.unwrap() };

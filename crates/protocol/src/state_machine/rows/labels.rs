@@ -84,17 +84,19 @@ pub(super) struct Watch {
     own_bytes: usize,
 }
 
-/// A visit to rows, a few at a time, while they keep changing. It may meet a row twice.
+/// A visit to rows, a few at a time, while they keep changing.
 #[derive(Default)]
 pub struct Walk {
     keys: VecDeque<Bytes>,
     /// Where to go on from in the store, after the keys.
     next_stored: Option<Vec<u8>>,
+    /// The keys that have been met before the store's. A checkpoint may have put them there too.
+    met: FxHashSet<Bytes>,
 }
 
 impl FromIterator<Bytes> for Walk {
     fn from_iter<Keys: IntoIterator<Item = Bytes>>(keys: Keys) -> Walk {
-        Walk { keys: keys.into_iter().collect(), next_stored: None }
+        Walk { keys: keys.into_iter().collect(), ..Walk::default() }
     }
 }
 
@@ -111,10 +113,11 @@ impl Walk {
             met.push((key, value));
             size < limit
         };
-        let mut has_room = true;
+        let (mut has_room, mut from_keys) = (true, 0);
         while has_room && let Some(key) = self.keys.pop_front() {
             let value = rows.newer_than_stored(&key).unwrap_or_else(|| store.get(rows.shard, &key));
-            has_room = meet(key, value);
+            self.met.extend(self.next_stored.is_some().then(|| key.clone()));
+            (has_room, from_keys) = (meet(key, value), from_keys + 1);
         }
         if let Some(first) = self.next_stored.take_if(|_| has_room) {
             let mut stored = store.view(rows.shard, &first).entries;
@@ -124,6 +127,7 @@ impl Walk {
                     break;
                 }
             }
+            met.extract_if(from_keys.., |(key, _)| self.met.remove(key)).for_each(drop);
         }
         met
     }
@@ -143,7 +147,7 @@ impl Rows {
     /// Meets every row that exists now and is not deleted meanwhile.
     pub fn walk(&self) -> Walk {
         let unsaved = self.all_unsaved(&[], |_| true).map(|(key, _)| Bytes::copy_from_slice(key));
-        Walk { keys: unsaved.chain(self.pools.changed_keys().iter().cloned()).collect(), next_stored: Some(vec![]) }
+        Walk { next_stored: Some(vec![]), ..unsaved.chain(self.pools.changed_keys().iter().cloned()).collect() }
     }
 
     fn newer_than_stored(&self, key: &[u8]) -> Option<Option<Bytes>> {

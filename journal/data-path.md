@@ -18,7 +18,7 @@ An entry is one buffer, which the leader fills in place. The same bytes are the 
 | a run's lines | start, journal, history and end | the home's replicas |
 
 - **An action refers to nothing else in its entry,** so that its bytes can later ride with a chain and be logged by another shard.
-- **A verdict is a cursor with exceptions:** all actions before a number have settled, but for a list. A bare cursor would stall behind one action that waits for a dead shard.
+- **A verdict is a cursor with exceptions:** all actions before a number have settled, but for a list. A bare cursor would stall behind one action that waits for a dead shard. It is logged as ranges ([rows](rows.md)).
 - **A tag keeps room for a second kind of point,** which is exact and does not merge by maximum. Logging the chain once needs it.
 - Entries and checkpoints of released formats are converted as they are read, by code in one folder that the hot path never calls.
 

@@ -127,14 +127,6 @@ impl Trail {
     pub(crate) fn kin_mut(&mut self) -> &mut Kin {
         self.kin.get_or_insert_with(|| Kin::of_run(self.run))
     }
-
-    /// Adds what a restore says of the chain, if it says anything.
-    pub(crate) fn note_restore(&mut self, doubt: Doubt, terms: Terms) {
-        if doubt != Doubt::None || !terms.is_empty() {
-            let kin = self.kin_mut();
-            (kin.doubt, kin.terms) = (doubt, terms);
-        }
-    }
 }
 
 /// What few chains need: their run's earlier ids, the runs above it, what a restore says of them, and their calls that went badly.
@@ -166,6 +158,14 @@ impl Kin {
     /// For a step that starts no workflow.
     pub(crate) fn of_plain_step(run: RunId, original: RunId) -> Option<Box<Kin>> {
         (run != original && !(crate::mutant("show-the-new-run-id") && run > original)).then(|| Kin::of_run(original))
+    }
+
+    /// Adds what a restore says of a chain of this run, if it says anything.
+    pub(crate) fn note_restore(kin: &mut Option<Box<Kin>>, run: RunId, doubt: Doubt, terms: Terms) {
+        if doubt != Doubt::None || !terms.is_empty() {
+            let kin = kin.get_or_insert_with(|| Kin::of_run(run));
+            (kin.doubt, kin.terms) = (doubt, terms);
+        }
     }
 
     pub(crate) fn of_run(original: RunId) -> Box<Kin> {

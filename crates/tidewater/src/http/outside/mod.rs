@@ -49,7 +49,7 @@ const BUFFER_BYTES: usize = 1 << 10;
 /// [`Idempotent`](crate::Idempotent).
 ///
 /// A request waits for up to 20 s for a connection, as [`queued`], so a server that restarts fails no call that it never saw.
-/// Once a byte may have left, any failure is [`Unclear`].
+/// Once a byte may have left, any failure is [`struct@Unclear`].
 ///
 /// ```
 /// use tidewater::{Unclear, http::OutsideClient};
@@ -98,7 +98,7 @@ impl OutsideClient {
         OutsideClient { dialer: self.dialer.with_source(source), ..self }
     }
 
-    /// A longer answer is [`Unclear`]. The default is 2 MiB.
+    /// A longer answer is [`struct@Unclear`]. The default is 2 MiB.
     pub fn with_answer_limit(self, bytes: usize) -> OutsideClient {
         OutsideClient { most_answer_bytes: bytes, ..self }
     }
@@ -217,7 +217,7 @@ impl<'a> OutsideRequest<'a> {
 }
 
 impl OutsideResponse {
-    /// The body of a 2xx as a value. Any other status is [`Unclear`], so look at [`status`](Self::status) first for those that are answers.
+    /// The body of a 2xx as a value. Any other status is [`struct@Unclear`], so look at [`status`](Self::status) first for those that are answers.
     pub fn json<T: DeserializeOwned>(&self) -> Result<T, Unclear> {
         let (name, status) = (self.sender(), self.status());
         if !status.is_success() {

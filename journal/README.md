@@ -14,6 +14,7 @@ the [first](promise-check-1.md), [second](promise-check-2.md), [third](promise-c
 | [full-size](full-size.md) | Where the time went at `499d1cdc`, on 80 machines and on one host |
 | [hot-path](hot-path.md), [floor](floor.md) | What a checkout cost there, and what it costs when built from scratch |
 | [data-path](data-path.md) | What the rebuilt stages share |
+| [edge](edge.md) | The ingress, outside calls and the generator: what each change gained, and why the budgets were missed |
 | [rows](rows.md) | How an action is logged, held and settled |
 | [shared-shards](shared-shards.md) | Services share shards, so that a node leads one Raft group for each busy thread |
 | [one-stop](one-stop.md) | Why this release links with no earlier one, and what a step's owner is |

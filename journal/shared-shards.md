@@ -53,10 +53,13 @@ The host was busy with builds, which is why like runs differ by a tenth and more
 
 - **With 400 instances it saves 13 to 39%,** mostly on the shard threads (on twelve nodes, 672 to 454 µs in the first pair). There, context switches fall from 6.3 to 7.6 a checkout to 4.3 to 4.6.
 - **With 39 it saves nothing clear.** In the one pair that was profiled, the shard threads took 12 µs less, and the followers' applying and the store took 12 more. The cause of that rise is not known.
+- At a fixed 2,000 a second on those twelve nodes, two pairs gave a p50 of 30 and 21 ms against 16 and 15 when shared, and a p99 of 59 and 47 against 52 and 25.
 - Twelve nodes still cost nearly twice what three do. A checkout changes key seven times, and sharing removes none of those hops.
 - The target's rows, at 30,000 a second on 12, 24 and 80 nodes, were not timed for this change alone.
 
 On real processes, `--shards 40` gave each of 12, 24 and 80 nodes one shared shard, and 33 or 34, 16 or 17, and 5 or 6 of the 401 rows of `/v1/cluster` to lead.
+
+The tests of `crates/tidewater/tests/processes` ask for shards of their own. Run once on shared shards, 138 of 152 passed. Twelve of the others expect a number or a name of shards, and two could not link their program across file systems.
 
 ## What it costs, and what is left
 

@@ -26,7 +26,7 @@ pub struct ReplicaStatus {
     /// From a leader: how often its shard has been split.
     pub depth: Depth,
     /// From a leader: the voters whose disks are not known to hold all that was committed a second ago, and
-    /// the former members that still have outside calls under way.
+    /// the former members that still have outside calls under way. Also the successors, if it must leave and none can be elected.
     /// From a replica with no leader: the nodes that it must hear from.
     pub waiting_for: Vec<NodeId>,
     pub stalled_for: Option<Micros>,

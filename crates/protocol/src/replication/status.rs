@@ -27,7 +27,12 @@ impl Replica {
         let share = self.leading.as_ref().map(|leader| &leader.state_machine().head.share);
         let commit = self.consensus.commit();
         let due = self.commit_history.a_second_ago(context.now).unwrap_or(commit);
-        let is_behind = |&voter: &NodeId| self.consensus.matched(voter) < due;
+        // A leader that is to leave stays while none of its successors can be elected, as when they are cut off from each other.
+        let members = self.consensus.members();
+        let cannot_leave = members.leaving == Some(context.id)
+            && members.joining.is_none()
+            && self.handover.failures() as usize >= members.voters.len() - 1;
+        let is_awaited = |&voter: &NodeId| self.consensus.matched(voter) < due || (cannot_leave && voter != context.id);
         let callers = self.leading.iter().flat_map(|leader| leader.earlier_callers());
         let still_calling: BTreeSet<NodeId> = callers.filter(|&it| !self.consensus.members().includes(it)).collect();
         let unwell_peers = self.consensus.members().all().filter_map(|it| Some((it, context.health.ailment(it)?)));
@@ -49,7 +54,7 @@ impl Replica {
             depth: share.map_or(0, |share| share.depth),
             waiting_for: match self.is_leading() {
                 true => {
-                    self.consensus.members().voters.iter().copied().filter(is_behind).chain(still_calling).collect()
+                    self.consensus.members().voters.iter().copied().filter(is_awaited).chain(still_calling).collect()
                 }
                 false if self.is_dormant() => vec![],
                 false => self.recovery.awaited(&self.consensus, context),

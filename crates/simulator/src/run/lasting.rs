@@ -264,6 +264,12 @@ impl<W: Workload> Run<W> {
         let is_explained = |shard: &ShardStatus| {
             let Some(leader) = shard.leader.filter(|_| shard.stalled_for.is_none()) else { return false };
             let is_faulty = |node: NodeId| self.lasting.nodes.contains_key(&node);
+            // A leader that is being replaced must hand over first, and needs a successor that a majority can hear.
+            let can_be_elected = |&voter: &NodeId| {
+                let linked = shard.replicas.iter().filter(|&&other| self.lasting.are_linked(voter, other));
+                voter != leader && 2 * linked.count() > shard.replicas.len()
+            };
+            let has_no_successor = shard.replicas.len().is_multiple_of(2) && !shard.replicas.iter().any(can_be_elected);
             let is_reason = |&node: &NodeId| {
                 let is_cut_from = |&other: &NodeId| !self.lasting.are_linked(node, other);
                 // A leader that cannot reach a learner must make way for a well voter that can.
@@ -275,7 +281,9 @@ impl<W: Workload> Run<W> {
                 let is_cut_off = !self.lasting.is_dead(node) && is_cut_from(&leader) && has_no_way;
                 // A move to a node that saves nothing must be given up.
                 let may_stay = shard.replicas.contains(&node) || self.lasting.can_save(node);
-                is_cut_off || (may_stay && (is_faulty(node) || is_faulty(leader)))
+                is_cut_off
+                    || (has_no_successor && shard.replicas.contains(&node))
+                    || (may_stay && (is_faulty(node) || is_faulty(leader)))
             };
             shard.caught_up || (!shard.waiting_for.is_empty() && shard.waiting_for.iter().all(is_reason))
         };

@@ -14,7 +14,9 @@ the [first](promise-check-1.md), [second](promise-check-2.md), [third](promise-c
 | [full-size](full-size.md) | Where the time went at `499d1cdc`, on 80 machines and on one host |
 | [hot-path](hot-path.md), [floor](floor.md) | What a checkout cost there, and what it costs when built from scratch |
 | [data-path](data-path.md) | What the rebuilt stages share |
+| [edge](edge.md) | The ingress, outside calls and the generator: what each change gained, and why the budgets were missed |
 | [rows](rows.md) | How an action is logged, held and settled |
+| [runs-path](runs-path.md) | A run's start, chain and end, and its values: what was gained, what stands in the way, and the plan for the engine's crate |
 | [shared-shards](shared-shards.md) | Services share shards, so that a node leads one Raft group for each busy thread |
 | [one-stop](one-stop.md) | Why this release links with no earlier one, and what a step's owner is |
 | [safe-defaults](safe-defaults.md) | Warnings for those who write applications that became defaults |
@@ -95,6 +97,7 @@ the [first](promise-check-1.md), [second](promise-check-2.md), [third](promise-c
 | [overlapping-flushes](overlapping-flushes.md) | Direct writes through io_uring or threads, a disk that really takes 8 ms, compression and pacing |
 | [store-at-the-peak](store-at-the-peak.md) | What random ids and slow syncs cost the store, and what each change to it gained |
 | [tables](tables.md) | The store's own compressed tables, its syncs, and cold reads |
+| [store-path](store-path.md) | Rows buffered by family, what compression costs, and rebuilding a replica by its files |
 | [cpu-profile](cpu-profile.md) | Where a checkout's CPU and a node's memory go, and what the allocator and a profile-guided build gain |
 | [merges-and-the-tail](merges-and-the-tail.md) | Why latency rose from the sixth minute of a run, and the first remedy |
 | [cores-for-shard-threads](cores-for-shard-threads.md) | Why busy shard threads get cores of their own, why homes get threads of their own, and what limits the highest rate |

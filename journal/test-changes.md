@@ -1507,3 +1507,48 @@ Each was judged, by reading, by a model that had not made the change.
 | Four tests of a lone replay's turns | A replay goes on at `resume`, and both sides get equal turns. | As exact. The old ones pinned [a bug](bugs/lone-replay-waits-for-others.md) that was never released. |
 | The first draft of `far_workers.rs` | It passed without its fix, so its rate was doubled and its workers' windows widened. It then misses 8,851 starts without the fix, and none with it. | Stricter: more load, and the same demand. |
 | The sweep of lasting faults, once more | [Tightened](eased-tests.md), it failed on seed 997 of 1,500. A pair had begun to take its suspended replica back, that one died, and the others had to recover. The tighter rule was meant for a *fourth* voter, and now applies only to one. | The tightened test was wrong: one of the pair came back on an older disk, so the other cannot rule out later commits. The new form is at least as strict as that of `daa18448`. |
+
+## A reader's verdicts on the changes since `499d1cdc`
+
+These verdicts are model-made, by a reader that wrote none of the changes. They cover the diffs up to `047311f0`, and come from reading alone: nothing was built or run.
+The 79 deliberate bugs were compared by name, and not break by break.
+
+### Eased
+
+| what changed | why | verdict |
+|---|---|---|
+| `replication/former-machines-on-the-old-release`, its `fork` and `grown` forms, and the test in `cluster/forks.rs` are gone. | No link is made with an older build, so its machines [cannot be expelled](one-stop.md). | **Eased: the mechanism went, and a wrong answer came back with no test.** Decommissioned machines that boot old images can answer 404 for a confirmed checkout and charge it again, with no cut and for good. The changelog and `growing.md` say so. But `known-issues.md` still says "until a present machine reaches them", and `guarantees.md` "out of every other machine's reach". To restore: correct both, and keep the first case, with one stop, in `open.tsv`. |
+| The sweep of lasting faults excuses a shard with an even number of voters, of which only the leader is linked to a majority (`c1b4990e`). | Seed 319: the leader was to leave, and the other three were cut from each other. Status named nobody, and now names them. | **Eased, narrowly. It hides no loss or wrong answer.** The old check was wrong here, since the three could elect nobody, and the product was fixed too. The shard must still have a leader, commit and name nodes, and with four voters the excuse needs all three cuts. But it does not ask that the leader is the one to leave, or that all successors are named. So under those cuts it passes a leader that fails to remove another voter, or a follower that never catches up. Only that seed tests the new status. To restore: demand both conditions, and script the scenario, with a control in which a follower leaves, and with a cut mended so that the move must end. |
+| `replication/unlisted-host-after-an-upgrade` gives two machines the newest file before it demands service. | With one stop no running node can vouch for the new host, and `6fd6bd7e` saved no former hosts. | **Eased, with the promise.** It demanded that a cluster with outdated files starts. That cluster now waits for its operator, and the rest of the case is its old control. The wait is safe, the case demands the message with the remedy, and the changelog has the step. No case now stages a third node that vouches for a host in such a list, though that code stays. To restore: give the file to one machine only, and demand service after both starts. `unlisted-host-after-five-moves` is unchanged. |
+| `python/stop_waits_for_a_thread` uses an at-most-once effect, where it had an idempotent one. | An overdue idempotent call is now waited for, so its run would not end. | **Eased.** A stopping worker gives up only the calls that no node awaits, so the case now takes the easier path. Nothing shows that SIGTERM ends a worker whose idempotent call is stuck in a thread. To restore: add that form, and send the signal once the call is overdue. |
+| The stories, the cases, most process tests, three of the console's tests and one of the contract's give each service shards of its own. | They harm one service's shard and watch the others, and new clusters share shards. | **As strict for the layout that they had, which is no longer the default.** Shared shards meet faults on real processes in the storms, the fault schedules, the independent check and `sharing.rs`, but meet hardly any mended bug's case. To restore: set the variable only in the scripts that name a shard. |
+| Two simulations of twins under the old rules gave way to `rust/twin_of_old_rules`. | They needed this build to act as version 22. | **Eased a little.** The case uses the real release, which is better. But one simulation cut the power after the second race, and so replayed a journal with both rules. To restore: restart the nodes once more, in the case's last sleep. |
+| The ceilings of a checkout's messages rose from 8.44 to 10.15, and from 23.29 to 33.53 (`c4453f3a`). | The test, which is new, moved to shared shards and to more machines. | **Another workload, and no hidden cost:** [both were counted](counts.md) on one data path. An upgraded cluster's layout has no ceiling now. To restore: keep both sets. |
+
+### Went with its mechanism
+
+| what changed | why | verdict |
+|---|---|---|
+| `operator/trigger_repeats_across_builds`, `python/unsent_call_doubts_old_parent`, `record/stale_witness_halts_upgrade`, both cases of `rust/busy_run_misses_finish_upgrade`, `upgrade_storm.py`, `nest.py`, `token_storm.py --upgrade`, the test of a revived timer, one of `double_counts.rs`, and the old release's halves of two in `signatures.rs` | Builds no longer share a cluster, none goes back, and version 22 is never in force. | Went with it. The witness keeps its two tests in `crates/storage`, and a relay still cannot make up work. |
+| `tools/upgrade` no longer rolls, or goes back. | The same. | Went with it. One stop is tested from two releases, after a stop and a kill, with the same runs and audit. Both refusals are tested too. |
+| `replication/finish-upgrade-reboots-nodes` skips the logs until 5 s after the upgraded cluster is well. | A folder that was put back could renew its claim without a boot only under version 22. | Went with it. A node may now step down unseen at the first start, and `finish-upgrade` turns nothing on, so the case guards little more than that such a cluster starts. `rust/new_worker_before_finish_upgrade` likewise no longer differs by its flag. |
+| The nine files on copied, hinted, mixed, stray and unknown nulls are gone. Two tests that a rewritten row keeps unknown nulls now demand that it drops them. | A nullable field's default must be null, so the tracing is deleted. | Went with it. The promise was that a null never comes back as another value. The refusal is tested for rows, inputs, outputs, answers and signals in both languages, and the two cases of `stray_null_stops_step` are unchanged. Two things rest on the guide alone: code that tells null from absent now loses that difference to an older build, and Rust refuses no such default. |
+| `python/null_comes_back_as_default` runs with the default `None`. | The same. | Went with it. Its story can no longer fail, and the demand that the default 5 is refused now carries it. |
+| The tests that a step stores a row's changing default, in three languages; the row's form of `python/old_value_lacks_default`; the default in `reports/late_read_undoes_write` | Only a constant default is filled in. | Went with it. Steps and queries must now wait with the reason, and the case demands the right balance once the default is constant. Python's expected failure is mended. Rust's new one is a gap that was already listed. The late read keeps its verdict. |
+| Three tests that a listing sets changed timers | A listing changes no run. | Went with it. Two demand the opposite, and that the runs end later. The third wakes its run by a signal, and keeps the power cut and the exact times. |
+| The tests of row chunks, of amendments to an install and of `Numbered` | A rebuild copies files, and actions stay in the log's tail. | Went with them. `disk/copies.rs` checks a copy that moves on, on real files, with one history where the old test had 160. The tail is checked against a map. Its bound on places is 512, and was 100, but is checked at every turn. |
+
+### As strict
+
+| what changed | why | verdict |
+|---|---|---|
+| `operator/trigger_repeats_after_upgrade`, `python/false_twin_keeps_old_rules`, and the Rust cases of upgrades | They upgrade with one stop. | As strict. Their verdicts are the same. |
+| `admitted/schemaless_handler_drops_field` gives the newer build a schema. Untyped rows in other tests say that they are unchecked, or have types. | A row with no declared fields holds no object. | As strict. The older build still has no schema, and the case must now pass. |
+| Tests ask to join a child, for a new key, or for `--trust-missing-identities`. Stand-ins send `Tidewater-Answer`. | The defaults became safe. | As strict. They keep their assertions, and each new default has tests of its own. |
+| Two seeds in three share shards. | That is the default. | As strict, with the same counts and dice. Each layout gets only a part of the seeds, so an old seed may no longer stage what it once found. |
+| The checkers of orphans, validation and lineage, and the drivers' ledger | Shared shards, a refusal's carried key, and a closed loop. | As strict. Validation ignores a row's prefix, but the replay by the handler's service would show a wrong one. Lineage ignores only the key, which `retry_keys.rs` pins. The ledger drops only checkouts that were never scheduled. |
+| The seeds and `rebuild_under_load` set `node_checkpoint_rows` to 0. The simulated store copies by pieces, and takes a key's last change. | The store has changed. | As strict: checkpoints are as frequent as before. No seed meets the new default, under which they are up to eight times as large. |
+| A table's resident bytes, a filter's false passes, the folder's format, and the map test of changed rows | Filters have 16 bits a key, and rows are appended. | As strict. The window is as wide, and the filter's bound is tighter. The count of rows is no longer that of the keys, but the contents are still compared. |
+| The tests of links, schedules, the gateway's URL and the drivers' model | Names and types have moved. | As strict. |
+| The mutations are switches, and the cases have a stage of their own. | CI should fail only for a reason. | Stricter: all 79 remain, and CI demands that each is caught. No case's limit changed, but they no longer run beside the simulations' load. |
+| The tutorial's check uses `Cargo.lock`, and other tools are pinned. | Nothing is installed at a floating version. | As strict for the product. A dependency's broken release shows only with `--newest`, which CI does not run. |

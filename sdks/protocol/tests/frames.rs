@@ -94,7 +94,7 @@ fn a_reply_of_another_form_is_refused() {
         r#"["read", [], ["set", "rows", null, 1]]"#,
         r#"["failed", [], {"kind": "terminal", "reason": "no", "later": 1}]"#,
         r#"["decision", [[["sticker", "a", "b"]]]]"#,
-        r#"["decision", [[["sleep", 1, 4, 1000]]]]"#,
+        r#"["decision", [[["sleep", 1, 8, 1000]]]]"#,
         r#"["ping", 1]"#,
     ] {
         assert!(matches!(decode::<ToNode>(text), Err(Error::Malformed(_))), "{text}");

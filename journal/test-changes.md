@@ -1520,7 +1520,7 @@ The 79 deliberate bugs were compared by name, and not break by break.
 | `replication/former-machines-on-the-old-release`, its `fork` and `grown` forms, and the test in `cluster/forks.rs` are gone. | No link is made with an older build, so its machines [cannot be expelled](one-stop.md). | **Eased: the mechanism went, and a wrong answer came back with no test.** Decommissioned machines that boot old images can answer 404 for a confirmed checkout and charge it again, with no cut and for good. The changelog and `growing.md` say so. But `known-issues.md` still says "until a present machine reaches them", and `guarantees.md` "out of every other machine's reach". To restore: correct both, and keep the first case, with one stop, in `open.tsv`. |
 | The sweep of lasting faults excuses a shard with an even number of voters, of which only the leader is linked to a majority (`c1b4990e`). | Seed 319: the leader was to leave, and the other three were cut from each other. Status named nobody, and now names them. | **Eased, narrowly. It hides no loss or wrong answer.** The old check was wrong here, since the three could elect nobody, and the product was fixed too. The shard must still have a leader, commit and name nodes, and with four voters the excuse needs all three cuts. But it does not ask that the leader is the one to leave, or that all successors are named. So under those cuts it passes a leader that fails to remove another voter, or a follower that never catches up. Only that seed tests the new status. To restore: demand both conditions, and script the scenario, with a control in which a follower leaves, and with a cut mended so that the move must end. |
 | `replication/unlisted-host-after-an-upgrade` gives two machines the newest file before it demands service. | With one stop no running node can vouch for the new host, and `6fd6bd7e` saved no former hosts. | **Eased, with the promise.** It demanded that a cluster with outdated files starts. That cluster now waits for its operator, and the rest of the case is its old control. The wait is safe, the case demands the message with the remedy, and the changelog has the step. No case now stages a third node that vouches for a host in such a list, though that code stays. To restore: give the file to one machine only, and demand service after both starts. `unlisted-host-after-five-moves` is unchanged. |
-| `python/stop_waits_for_a_thread` uses an at-most-once effect, where it had an idempotent one. | An overdue idempotent call is now waited for, so its run would not end. | **Eased.** A stopping worker gives up only the calls that no node awaits, so the case now takes the easier path. Nothing shows that SIGTERM ends a worker whose idempotent call is stuck in a thread. To restore: add that form, and send the signal once the call is overdue. |
+| `python/stop_waits_for_a_thread` uses an at-most-once effect, where it had an idempotent one. | An overdue idempotent call is now waited for, so its run would not end. | **Eased.** A stopping worker gives up only the calls that no node awaits, so the case now takes the easier path. Nothing shows that SIGTERM ends a worker whose idempotent call is stuck in a thread. Restored since: the case is idempotent again, and its worker ends after 40 s, where it took 10. `stop_waits_for_a_resolved_thread` has the other form. |
 | The stories, the cases, most process tests, three of the console's tests and one of the contract's give each service shards of its own. | They harm one service's shard and watch the others, and new clusters share shards. | **As strict for the layout that they had, which is no longer the default.** Shared shards meet faults on real processes in the storms, the fault schedules, the independent check and `sharing.rs`, but meet hardly any mended bug's case. To restore: set the variable only in the scripts that name a shard. |
 | Two simulations of twins under the old rules gave way to `rust/twin_of_old_rules`. | They needed this build to act as version 22. | **Eased a little.** The case uses the real release, which is better. But one simulation cut the power after the second race, and so replayed a journal with both rules. To restore: restart the nodes once more, in the case's last sleep. |
 | The ceilings of a checkout's messages rose from 8.44 to 10.15, and from 23.29 to 33.53 (`c4453f3a`). | The test, which is new, moved to shared shards and to more machines. | **Another workload, and no hidden cost:** [both were counted](counts.md) on one data path. An upgraded cluster's layout has no ceiling now. To restore: keep both sets. |

@@ -75,7 +75,7 @@ fn an_action_that_only_a_leader_would_read_stops_that_leader_for_a_moment_and_no
     let mut cluster = busy_cluster();
     cluster.starts_workflows = false;
     // A last action, of one byte, which gets no verdict before the lead moves.
-    let (leader, follower) = forge(&mut cluster, SHARD, |items| [items, &[0, 1, 0xff]].concat());
+    let (leader, follower) = forge(&mut cluster, SHARD, |items| [items, &[12, 1, 0xff]].concat());
     hand_over(&mut cluster, leader, follower);
     (0..1_000).for_each(|_| cluster.step());
 

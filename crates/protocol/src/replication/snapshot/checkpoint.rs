@@ -10,6 +10,7 @@ use super::SnapshotSender;
 use crate::{
     ChangedRows, Micros, Output, ShardId, StoreChange, codec,
     context::Context,
+    door,
     log::EntryId,
     replication::consensus::Consensus,
     state_machine::{Head, StateMachine},
@@ -131,11 +132,12 @@ impl Checkpoints {
             && !state_machine.rows.is_frozen()
             && !context.store.has_failed()
         {
-            self.uncommitted = Some((
-                state_machine.head.last,
-                state_machine.rows.freeze(&mut context.store),
-                codec::encode(&state_machine.head),
-            ));
+            // A follower keeps parts of entries unread, so this may be the first look at one that makes no sense.
+            let head = match door::enter(|| codec::encode(&state_machine.head)) {
+                Ok(head) => head,
+                Err(panic) => return context.store.reject(self.shard, format!("its checkpoint {}", panic.reason())),
+            };
+            self.uncommitted = Some((state_machine.head.last, state_machine.rows.freeze(&mut context.store), head));
             (self.due, self.logged) = (Checkpoints::next_due(context), logged);
         }
     }

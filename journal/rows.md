@@ -71,3 +71,8 @@ From the second round's profile, in which followers and leaders take 40 µs:
 4. **Headers and parts, 3.** A header of fixed width would read faster, and log about 100 bytes more.
 
 Of the steps, the index takes 6. A table of hash chains, with four bytes a slot and no cleaning, is the next thing to try. Reading, the handlers' wrappers and dispatch were hardly touched.
+
+## A record that nobody has read
+
+Since followers no longer decode dedup records, a forged one was first read when a checkpoint was encoded, outside the panic boundary, and ended the node. The fuzzer of committed entries found that.
+Decoding each record as it settles would have brought back part of the cost. Instead the checkpoint's metadata is encoded inside the boundary, and a failure stops that replica alone.

@@ -1552,3 +1552,8 @@ The 79 deliberate bugs were compared by name, and not break by break.
 | The tests of links, schedules, the gateway's URL and the drivers' model | Names and types have moved. | As strict. |
 | The mutations are switches, and the cases have a stage of their own. | CI should fail only for a reason. | Stricter: all 79 remain, and CI demands that each is caught. No case's limit changed, but they no longer run beside the simulations' load. |
 | The tutorial's check uses `Cargo.lock`, and other tools are pinned. | Nothing is installed at a floating version. | As strict for the product. A dependency's broken release shows only with `--newest`, which CI does not run. |
+
+### After those verdicts
+
+- `replication/former-machines-on-the-old-release` is back, upgraded with one stop, as an open case. The known issues and the guarantees now say that such machines may serve for good.
+- `forger::an_action_that_only_a_leader_would_read…` appends its one-byte action under the new layout's variant number. Under the old number it is converted as it is applied, which is another test's subject.

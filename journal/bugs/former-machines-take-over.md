@@ -30,7 +30,7 @@ Machines that boot with release 0.1.0 or an earlier one cannot be told, since th
 
 ## Test
 
-`replication/former-machines-after-the-cut` and `former-machines-with-another-layout`. `replication/former-machines-take-over` also judges the time of the cut, and is expected to fail.
+`replication/former-machines-after-the-cut` and `former-machines-with-another-layout`. `replication/former-machines-take-over` also judges the time of the cut, and is expected to fail. So is `former-machines-on-the-old-release`.
 
 ## Cost
 

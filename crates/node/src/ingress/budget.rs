@@ -103,7 +103,7 @@ pub struct Charge {
 
 impl Budget {
     /// For a service that holds nothing of its own for a request.
-    #[cfg(test)]
+    #[cfg(all(test, feature = "slow"))]
     pub fn new(memory: usize) -> Arc<Budget> {
         Budget::with_request_bytes(memory, BYTES_OF_A_REQUEST)
     }

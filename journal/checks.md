@@ -46,3 +46,8 @@ Python packages follow one file of constraints, the console's test has a lock fi
 
 - **The tutorial's check no longer resolves crates afresh,** which reverses [an earlier choice](test-tiers.md#a-crate-outside-the-checkout). A bad release of a dependency does fail users, but it should not fail an unrelated merge. `--newest` does it before a release.
 - Debian's packages, and the C libraries under conda's programs, still float. Debian's mirrors drop a version once it has a successor, and conda's lock files name a mirror.
+
+## The first run in this order
+
+It took 40 minutes, against the goal of 35, with the two oldest releases already built. Builds and simulations took 23, the cases 6 and the rest 12. The simulations began only after ten minutes,
+since the slow tier's build shared the cores with seven others. Giving that build the cores first is the next thing to try.

@@ -9,10 +9,19 @@ sys.dont_write_bytecode = True
 from lab import *
 
 
+def has_stored_rows(c):
+    """A backup has files of rows only once the shard's leader has finished a checkpoint, which one machine's folder does not show."""
+    trial = f"{c.root}/trial"
+    shutil.rmtree(trial, ignore_errors=True)
+    done = c.operate("backup", "--out", trial)
+    assert done.returncode == 0, done.stdout
+    return bool(glob.glob(f"{trial}/*.rows"))
+
+
 def case():
     c = Cluster().begin()
     c.save(range(150))
-    assert within(60, lambda: used_mb(f"{c.data(0)}/settled-store") > 5), "no rows were stored"
+    assert within(60, lambda: used_mb(f"{c.data(0)}/settled-store") > 5 and has_stored_rows(c)), "no rows were stored"
     days = [f"{c.root}/{day}" for day in ("monday", "tuesday", "wednesday")]
     for base, day in zip([None, *days], days):
         done = c.operate("backup", "--out", day, *(["--base", base] if base and not CONTROL else []))

@@ -1557,3 +1557,10 @@ The 79 deliberate bugs were compared by name, and not break by break.
 
 - `replication/former-machines-on-the-old-release` is back, upgraded with one stop, as an open case. The known issues and the guarantees now say that such machines may serve for good.
 - `forger::an_action_that_only_a_leader_would_read…` appends its one-byte action under the new layout's variant number. Under the old number it is converted as it is applied, which is another test's subject.
+
+### Two later verdicts
+
+These are by a model that wrote neither change. It read the code and ran nothing.
+
+- **`admitted/backups_share_damage` waits until a trial backup has a file of rows: as strict.** The old set-up watched one machine's store, but a backup reads the leader, and replicas save at their own times, so a first backup with no `.rows` file fits the failure (the log does not show who led). That is no defect: rows that the leader has not saved go into the `.shard` file, and a restore reads them. The old condition, the 60 s, the workload, the flipped bit and the demand that both later backups restore all remain, and the trial is no backup's base.
+- **`forger::an_action_that_only_a_leader_would_read…` forges variant 12, not 0: as strict.** `Item::Action` is now 12 and is still held unread, while 0 is `OldAction`, which every replica decodes as it applies it, so only 12 stages an action that a leader alone reads. The payload, the steps and the assertions are the same. Two neighbours still use the old numbers: `[1, 1, 99]` now forges `OldSettled` and not `Settled`, and the random forger's favoured bytes, `..12`, leave out the new variants 12 and 13.

@@ -101,3 +101,17 @@ Fat LTO with one codegen unit was not timed again. It [gave 8%](hot-path.md), an
 
 One failure is unexplained. With four threads a node, on three cores that compilers also used, the schedule `cut-link` once refused 97 requests, from 3 s into a one-way cut until it was mended. It refused none in ten more runs of that build and its neighbours.
 Six of those shared the three cores at once, and all six missed the p99 of 500 ms by up to 92 ms, including two that sent everything through the main thread.
+
+## The threshold of compression, and a slow disk
+
+With the threshold at 8 MiB a second, the story `a_node_with_a_slow_disk_takes_bounded_memory` failed in one of two runs of CI. Its nodes log about twice that, so they had stopped compressing.
+The node whose syncs take 500 ms trims its log late, and so kept far more of it. The threshold is now 32 MiB a second. The story's limits stayed.
+
+| MB after 80 s, in each run | the slow node's memory | its peer's | the slow node's log |
+|---|---|---|---|
+| `499d1cdc` | 512 | 288 | 56 |
+| 8 MiB a second | 541; 574 | 255; 288 | 363; 521 |
+| 32 MiB a second | 542; 509; 542; 573 | 351; 383; 319; 319 | 245; 80; 157; 207 |
+
+The log is still longer than in `499d1cdc`, and that is not explained. The slow node's store was twice its peers' size, so its checkpoints and merges are the place to look.
+[The latest table](full-size-2.md) was made with the lower threshold. Its nodes log 25 MB a second or less in the rows of 12 and 24 nodes, which now compress, and have not been timed again.

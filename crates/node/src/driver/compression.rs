@@ -6,8 +6,8 @@
 use tidewater_protocol::{MILLISECOND, Micros};
 
 const WINDOW: Micros = 100 * MILLISECOND;
-/// That is 8 MiB a second, which LZ4 compresses in about a fiftieth of that time.
-const MOST_BYTES_IN_A_WINDOW: usize = (8 << 20) / 10;
+/// That is 32 MiB a second, which LZ4 compresses in about a twelfth of that time.
+const MOST_BYTES_IN_A_WINDOW: usize = (32 << 20) / 10;
 
 #[derive(Default)]
 pub struct LogRate {

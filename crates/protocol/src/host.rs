@@ -39,6 +39,8 @@ pub enum Input {
     Stored { shard: ShardId },
     /// The answer to an [`Output::Fetch`].
     Fetched { shard: ShardId, ticket: u64 },
+    /// A copy of the shard that was not [ready](ShardCopy::is_ready) has another piece.
+    CopyRead { shard: ShardId },
     /// The store has met damage in the shard's rows. It answers that shard's checkpoints without saving them, until an
     /// install has replaced the rows.
     Damaged { shard: ShardId, reason: String },
@@ -190,6 +192,11 @@ pub trait Store {
 
 /// A shard's saved state, as pieces from which another replica's store makes the same. Only the store knows what is in them.
 pub trait ShardCopy {
+    /// Whether [`next_piece`](Self::next_piece) would not wait for the disk. If it would, an [`Input::CopyRead`] follows.
+    fn is_ready(&mut self) -> bool {
+        true
+    }
+
     /// `None` once the pieces so far add up to the rows that go with the [`head`](Self::head).
     fn next_piece(&mut self) -> Result<Option<Bytes>, StoreError>;
 

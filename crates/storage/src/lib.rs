@@ -4,6 +4,7 @@
 //! identity                 format version, cluster and node            folder.rs
 //! flush-log/<segment>      checksummed frames, one for each flush      log/ (format), flush/ (writing)
 //! flush-log/ended-<flush>  shows the loss of the newest segments       flush/ended.rs
+//! flush-log/trimmed-*      lets many segments go in one sync           flush/trimmed.rs
 //! flush-log/id             names the log's witness, outside the folder flush/witness.rs
 //! settled-store/<shard>/   sorted tables, and a manifest with the head store/
 //! set-aside/<item>/        what a verdict has taken out of use         set_aside.rs

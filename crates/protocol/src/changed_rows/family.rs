@@ -1,7 +1,7 @@
 //! A *family* is the rows of one table, counter or pool, or one kind of the runtime's own rows.
 //!
 //! Rows of a family are alike in size and in how they are read, and most families are never read while they are fresh. So
-//! each is buffered, indexed, sorted and filtered apart. Only speed depends on where a family's name ends.
+//! each is buffered, indexed, sorted and filtered apart. The name of an application's family ends in its [`Kind`].
 
 use std::hash::Hasher;
 

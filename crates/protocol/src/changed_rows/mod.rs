@@ -31,6 +31,17 @@ pub struct ChangedRows {
     rows: usize,
     deletions: usize,
     bytes: usize,
+    /// Tells these rows' [`ValuePlace`]s from those of their predecessors.
+    generation: u64,
+}
+
+/// Where a short value lies, so that the next can take its place with no lookup.
+#[derive(Clone, Copy)]
+pub(crate) struct ValuePlace {
+    generation: u64,
+    buffer: u16,
+    length: u8,
+    row: Offset,
 }
 
 #[derive(Clone, Debug)]
@@ -62,6 +73,27 @@ impl ChangedRows {
     pub fn insert(&mut self, key: &[u8], value: Option<&[u8]>) {
         let value = value.as_ref().map(std::slice::from_ref);
         self.change_buffer(Family::of(key), value.is_none(), |_, rows| rows.push(key, value));
+    }
+
+    /// Empty rows, in which no place of these is valid.
+    pub(crate) fn successor(&self) -> ChangedRows {
+        ChangedRows { generation: self.generation + 1, ..ChangedRows::default() }
+    }
+
+    /// Overwrites the key's newest value if that is at `place` and as long. Otherwise it adds a row, and sets the place.
+    #[inline]
+    pub(crate) fn rewrite(&mut self, place: &mut Option<ValuePlace>, family: Family, key: &[u8], value: &[&[u8]]) {
+        let (generation, length) = (self.generation, u8::try_from(length_of(value)).expect("the value is short"));
+        match place.filter(|place| (place.generation, place.length) == (generation, length)) {
+            Some(ValuePlace { buffer, row, .. }) => {
+                self.buffers[usize::from(buffer)].rows.put_value(row, key.len(), value)
+            }
+            None => self.change_buffer(family, false, |buffer, rows| {
+                place
+                    .insert(ValuePlace { generation, buffer: buffer as u16, length, row: rows.push(key, Some(value)) })
+                    .row
+            }),
+        }
     }
 
     /// The change is also given the buffer's number.

@@ -70,12 +70,17 @@ impl Packed {
     pub fn overwrite(&mut self, offset: Offset, value: Option<&[&[u8]]>) -> bool {
         let (key, old) = self.row_at(offset);
         let fits = old.map(<[u8]>::len) == value.map(length_of);
-        let start = offset.byte as usize + HEADER_BYTES + key.len();
-        let mut rest = &mut self.blocks[offset.block as usize][start..];
-        for part in value.filter(|_| fits).unwrap_or_default() {
+        self.put_value(offset, key.len(), value.filter(|_| fits).unwrap_or_default());
+        fits
+    }
+
+    /// The row must have a key of this length, and a value as long as this one.
+    #[inline]
+    pub fn put_value(&mut self, offset: Offset, key_bytes: usize, value: &[&[u8]]) {
+        let mut rest = &mut self.blocks[offset.block as usize][offset.byte as usize + HEADER_BYTES + key_bytes..];
+        for part in value {
             rest.split_off_mut(..part.len()).expect("the lengths agree").copy_from_slice(part);
         }
-        fits
     }
 
     /// Where the last row ends.

@@ -150,9 +150,10 @@ impl Node {
                 all.filter(|it| waiting & it.bit() != 0).for_each(|thread| deliver(thread, Input::Flushed { number }));
             }
             Input::Appended | Input::Echo { .. } => deliver(ThreadId::MAIN, input),
-            Input::Stored { shard } | Input::Fetched { shard, .. } | Input::Damaged { shard, .. } => {
-                deliver(router.thread_of(shard), input)
-            }
+            Input::Stored { shard }
+            | Input::CopyRead { shard }
+            | Input::Fetched { shard, .. }
+            | Input::Damaged { shard, .. } => deliver(router.thread_of(shard), input),
             Input::OutsideAnswered { ticket, .. } => deliver(router.thread_of(shard_of_ticket(ticket)), input),
             Input::Worker { connection, .. } => deliver(connection.thread, input),
             Input::LinkLost(peer) => all.for_each(|thread| deliver(thread, Input::LinkLost(peer))),

@@ -112,6 +112,9 @@ impl ShardThread {
                 self.next_seal = self.next_seal.map(|due| due.min(self.log.queue().next_seal(context.now)));
             }
             Input::Stored { shard } => self.replicas.get_mut(shard).into_iter().for_each(|it| it.stored(context)),
+            Input::CopyRead { shard } => {
+                self.replicas.get_mut(shard).into_iter().for_each(|it| it.serve_pulls(context))
+            }
             Input::Fetched { shard, ticket } => {
                 self.replicas.get_mut(shard).into_iter().for_each(|it| it.fetched(ticket, context))
             }

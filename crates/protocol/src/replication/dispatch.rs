@@ -52,7 +52,8 @@ impl Replica {
             }
             ReplicaMessage::Offer { term, base, .. } => self.take_offer(from, term, base, context),
             ReplicaMessage::Pull { transfer, number, last_took } => {
-                self.snapshot_sender.serve_pull(from, transfer, number, last_took, context)
+                self.snapshot_sender.take_pull(from, transfer, number, last_took, context);
+                self.serve_pulls(context)
             }
             ReplicaMessage::StillPulling { transfer } => self.snapshot_sender.keep_sending(from, transfer, context.now),
             ReplicaMessage::Chunk(chunk) => self.take_chunk(from, chunk, context),

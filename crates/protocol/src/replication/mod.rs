@@ -264,6 +264,7 @@ impl Replica {
         self.follow_consensus(context);
         self.apply_committed(context);
         self.checkpoints.save_once_committed(&self.consensus, context);
+        self.serve_pulls(context);
         self.stop_working_if_held_back(context);
         self.hand_over_once_committed(context);
     }
@@ -388,6 +389,11 @@ impl Replica {
             Some(Stored::Install) => self.finish_install(context),
             None => {}
         }
+    }
+
+    /// Sends the chunks that have waited for the disk or for a commit.
+    pub fn serve_pulls(&mut self, context: &mut Context) {
+        self.snapshot_sender.serve_waiting(&self.consensus, context);
     }
 
     pub fn log_bytes(&self) -> usize {

@@ -9,6 +9,8 @@ use std::{
 use bytes::Bytes;
 use tidewater_protocol::{ChangedRows, ShardCopy, StoreError, codec};
 
+const LOOKS_FOR_A_WAIT: usize = 23;
+
 /// The checkpoints that a copy has yet to move on to, each as its pieces and its head.
 type Feed = RefCell<Vec<(Vec<Bytes>, Bytes)>>;
 
@@ -32,12 +34,13 @@ impl Feeds {
         &mut self,
         rows: &BTreeMap<Bytes, Option<Bytes>>,
         head: Bytes,
+        is_cold: bool,
         check_health: Box<dyn Fn() -> Result<(), StoreError>>,
     ) -> Box<dyn ShardCopy> {
         let feed = Rc::default();
         self.0.push(Rc::downgrade(&feed));
         let pieces = rows.iter().filter(|(_, value)| value.is_some()).map(|row| codec::encode(&(false, row)));
-        Box::new(MemoryCopy { pieces: pieces.collect(), head, feed, check_health })
+        Box::new(MemoryCopy { pieces: pieces.collect(), head, feed, looks: is_cold.then_some(0), check_health })
     }
 }
 
@@ -54,10 +57,17 @@ struct MemoryCopy {
     pieces: VecDeque<Bytes>,
     head: Bytes,
     feed: Rc<Feed>,
+    /// How often it was asked whether it is ready, if its rows are cold.
+    looks: Option<usize>,
     check_health: Box<dyn Fn() -> Result<(), StoreError>>,
 }
 
 impl ShardCopy for MemoryCopy {
+    /// No input follows, so the sender finds the piece at its next turn or tick.
+    fn is_ready(&mut self) -> bool {
+        self.looks.as_mut().is_none_or(|looks| std::mem::replace(looks, *looks + 1) % LOOKS_FOR_A_WAIT != 0)
+    }
+
     fn next_piece(&mut self) -> Result<Option<Bytes>, StoreError> {
         Ok(self.pieces.pop_front())
     }

@@ -227,7 +227,8 @@ impl Store for MemoryStore {
         let (mut shards, store) = (self.shards.borrow_mut(), self.clone());
         let Some(ShardStore { visible, feeds, .. }) = shards.get_mut(&shard) else { return Ok(None) };
         let check_health = Box::new(move || store.check_health(shard));
-        Ok(visible.head.clone().map(|head| feeds.begin_copy(&visible.rows, head, check_health)))
+        let is_cold = self.page_cache.borrow().is_some();
+        Ok(visible.head.clone().map(|head| feeds.begin_copy(&visible.rows, head, is_cold, check_health)))
     }
 
     /// As if the reading after a start were quick, but never got to any damage.

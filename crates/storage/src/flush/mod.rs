@@ -18,6 +18,7 @@ mod recycler;
 mod ring;
 mod segments;
 mod tail;
+mod trimmed;
 mod witness;
 mod writers;
 

@@ -19,6 +19,9 @@ use crate::{slow_syncs::SyncDelay, system::FileSystem};
 
 /// Spare segments that were not needed for this long are removed. It spans two checkpoints, which is when logs are trimmed.
 const SPARE_TIME: Duration = Duration::from_secs(10);
+/// With so many trimmed segments waiting, they are noted as trimmed, and all go in the next round. At one for each sync, a
+/// log that is written faster than that would grow for ever.
+const LONG_BACKLOG: usize = 4;
 
 pub struct Recycler {
     files: SegmentFolder,
@@ -37,6 +40,8 @@ struct State {
     opened: VecDeque<(u64, Arc<File>)>,
     current: u64,
     trimmed: VecDeque<u64>,
+    /// The folder says durably that the segments below this one are trimmed.
+    noted_below: Option<u64>,
     ended: Option<u64>,
     /// The fewest spare segments that there have been since the surplus was last removed.
     fewest_spares: u64,
@@ -45,8 +50,11 @@ struct State {
 
 /// Changes to the folder that share a sync.
 struct Round {
-    /// At most one, because a crash could keep a later removal and lose an earlier, and recovery stops at a gap.
-    trimmed: Option<u64>,
+    /// At most one unless they have been noted, because a crash could keep a later removal and lose an earlier, and
+    /// recovery stops at a gap.
+    trimmed: Vec<u64>,
+    /// The segment below which all are to be noted as trimmed.
+    to_note: Option<u64>,
     ended: Option<u64>,
     surplus: Range<u64>,
     next: u64,
@@ -140,7 +148,8 @@ impl Recycler {
             }
             let is_outrun = state.current >= state.ready_below && !state.is_stopped;
             let round = Round {
-                trimmed: state.trimmed.pop_front(),
+                trimmed: state.take_trimmed(),
+                to_note: state.trimmed.back().filter(|_| state.trimmed.len() >= LONG_BACKLOG).map(|last| last + 1),
                 ended: state.ended.take(),
                 surplus: state.ready_below..had_below,
                 next: state.ready_below,
@@ -159,17 +168,24 @@ impl Recycler {
 
     fn carry_out(&self, round: Round) -> io::Result<()> {
         round.surplus.clone().rev().try_for_each(|segment| self.files.delete(segment))?;
-        let is_recycled = round.trimmed.map_or(Ok(false), |trimmed| self.files.recycle(trimmed, round.next))?;
-        round.ended.map_or(Ok(()), |flush| self.files.rename_ended(flush))?;
-        if round.is_next_wanted && !is_recycled {
-            self.files.create(round.next, round.overdue.is_empty())?;
+        let mut next = round.next;
+        for &trimmed in &round.trimmed {
+            next += u64::from(self.files.recycle(trimmed, next)?);
         }
-        round.overdue.clone().try_for_each(|segment| self.files.create(segment, false))?;
+        round.to_note.map_or(Ok(()), |below| self.files.rename_trimmed(below))?;
+        round.ended.map_or(Ok(()), |flush| self.files.rename_ended(flush))?;
+        if round.is_next_wanted && next == round.next {
+            self.files.create(next, round.overdue.is_empty())?;
+            next += 1;
+        }
+        (next..round.overdue.end).try_for_each(|segment| self.files.create(segment, false))?;
         if round.changes_names() {
             self.files.sync_names()?;
         }
-        let made = u64::from(is_recycled || round.is_next_wanted) + round.overdue.count() as u64;
-        self.change(|state| state.ready_below += made);
+        self.change(|state| {
+            state.ready_below = next.max(round.overdue.end);
+            state.noted_below = round.to_note.or(state.noted_below);
+        });
         Ok(())
     }
 
@@ -191,6 +207,11 @@ impl Recycler {
 }
 
 impl State {
+    fn take_trimmed(&mut self) -> Vec<u64> {
+        let noted = self.trimmed.partition_point(|&segment| Some(segment) < self.noted_below);
+        self.trimmed.drain(..noted.max(1).min(self.trimmed.len())).collect()
+    }
+
     /// The segment after those wanted is no spare: before the first flush, it is the one that the log begins in.
     fn spares(&self) -> u64 {
         self.ready_below.saturating_sub(self.wanted_below + 1)
@@ -199,6 +220,6 @@ impl State {
 
 impl Round {
     fn changes_names(&self) -> bool {
-        self.trimmed.is_some() || self.ended.is_some() || !self.surplus.is_empty() || self.is_next_wanted
+        !self.trimmed.is_empty() || self.ended.is_some() || !self.surplus.is_empty() || self.is_next_wanted
     }
 }

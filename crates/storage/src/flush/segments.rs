@@ -10,7 +10,7 @@ use std::{
 use bytes::Bytes;
 
 use super::{
-    ended, mark,
+    ended, mark, trimmed,
     witness::{Life, Witness, WitnessFolder},
 };
 use crate::{
@@ -50,6 +50,7 @@ impl SegmentFolder {
             read_or_mark_unreadable(&file, || fs::symlink_metadata(&file))?;
         }
         let mut files = SegmentFolder { folder, file_system: file_system_of(&path), path, witnesses: None };
+        trimmed::finish(&files.path, |segment| files.delete(segment))?;
         if let Some(witness) = witness {
             files.witnesses = Some(WitnessFolder::for_log(witness.into(), &files.path, files.has_left_witness()?)?);
         }
@@ -80,7 +81,7 @@ impl SegmentFolder {
         self.folder.check_in_place()
     }
 
-    /// Makes the next four kinds of change durable.
+    /// Makes the next five kinds of change durable.
     pub fn sync_names(&self) -> io::Result<()> {
         sync_folder(&self.path)
     }
@@ -115,6 +116,11 @@ impl SegmentFolder {
     /// See [`LogFiles::noted_as_ended`].
     pub fn rename_ended(&self, flush: u64) -> io::Result<()> {
         ended::write(&self.path, flush)
+    }
+
+    /// See [`trimmed`].
+    pub fn rename_trimmed(&self, below: u64) -> io::Result<()> {
+        trimmed::write(&self.path, below)
     }
 
     /// Writes go around the page cache, if the file system allows that.

@@ -19,7 +19,7 @@ pub enum Chore {
     Close(Vec<Arc<Run>>),
     /// Something has been set aside, or the store is stopping.
     Look,
-    /// A merge of this shard has found no room.
+    /// A merge of this shard is waiting.
     RetryMerge(ShardId),
 }
 

@@ -2,25 +2,34 @@
 //!
 //! A large shard's copy can take longer than its leader can keep the log. So the run of each later checkpoint is sent too.
 //! Tables never change and stay open while they are held, so merges need not wait.
+//!
+//! Each copy has a thread that reads and checks a few pieces ahead, so that no shard's thread waits for the disk.
 
 use std::{
-    collections::VecDeque,
     iter,
-    sync::{Arc, OnceLock},
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicBool, Ordering},
+        mpsc::{self, Receiver, Sender, TryRecvError},
+    },
+    thread,
 };
 
 use bytes::Bytes;
 
 use super::{
+    PRIORITY_STEPS,
     overlay::Blocks,
     run::Run,
     snapshot::Snapshot,
     table::{Table, flatten},
 };
-use crate::error::Fault;
+use crate::{error::Fault, system::lower_thread_priority};
 
 /// About how large a piece is.
 pub const PIECE_BYTES: usize = 128 << 10;
+/// With the one in the thread's hands, these fill a chunk.
+const PIECES_AHEAD: usize = 3;
 
 /// Part of a copy. It travels as its content, and then a byte for its kind.
 pub enum Piece<'a> {
@@ -96,8 +105,14 @@ impl NextCheckpoint {
 }
 
 pub struct Export {
-    pieces: Blocks,
-    later_runs: VecDeque<Arc<Run>>,
+    /// To the thread that reads them.
+    runs: Sender<Arc<Run>>,
+    pieces: Receiver<Result<Vec<u8>, Fault>>,
+    /// The next piece, if it has been taken from the thread already.
+    next: Option<Result<Vec<u8>, Fault>>,
+    /// The thread is to say when it has another piece.
+    is_awaited: Arc<AtomicBool>,
+    unfinished_runs: usize,
     next_checkpoint: NextCheckpoint,
     /// That of the last run.
     pub head: Bytes,
@@ -105,41 +120,70 @@ pub struct Export {
 }
 
 impl Export {
-    /// `None` for a shard that was never saved.
-    pub fn of(snapshot: &Snapshot) -> Option<Export> {
-        Some(Export {
-            pieces: Box::new(iter::empty()),
-            later_runs: snapshot.runs.clone().into(),
-            next_checkpoint: snapshot.next_checkpoint.clone(),
-            head: snapshot.head.clone()?,
-            unsent_bytes: snapshot.bytes(),
-        })
+    /// `None` for a shard that was never saved, or if no thread can be started. `on_ready` is called once there is a piece,
+    /// after [`is_ready`](Self::is_ready) has found none.
+    pub fn of(snapshot: &Snapshot, on_ready: impl Fn() + Send + 'static) -> Option<Export> {
+        let head = snapshot.head.clone()?;
+        let ((runs, to_read), (read, pieces)) = (mpsc::channel(), mpsc::sync_channel(PIECES_AHEAD));
+        let is_awaited = Arc::new(AtomicBool::new(false));
+        let to_tell = is_awaited.clone();
+        // The thread ends with the export, or at a fault, since going on would leave rows out.
+        let read_ahead = move || {
+            lower_thread_priority(PRIORITY_STEPS);
+            for piece in to_read.into_iter().flat_map(pieces_of_run) {
+                let is_last = piece.is_err() | read.send(piece).is_err();
+                if to_tell.swap(false, Ordering::SeqCst) {
+                    on_ready();
+                }
+                if is_last {
+                    break;
+                }
+            }
+        };
+        thread::Builder::new().name("store-copy".into()).spawn(read_ahead).ok()?;
+        let (next, unfinished_runs, unsent_bytes) = Default::default();
+        let next_checkpoint = snapshot.next_checkpoint.clone();
+        let mut export =
+            Export { runs, pieces, next, is_awaited, unfinished_runs, next_checkpoint, head, unsent_bytes };
+        snapshot.runs.iter().for_each(|run| export.add(run.clone()));
+        Some(export)
+    }
+
+    fn add(&mut self, run: Arc<Run>) {
+        self.unsent_bytes += run.bytes();
+        self.unfinished_runs += 1;
+        // If the thread has ended, the next piece says so.
+        let _ = self.runs.send(run);
+    }
+
+    /// Whether [`next_piece`](Self::next_piece) would not wait.
+    pub fn is_ready(&mut self) -> bool {
+        self.has_next() || {
+            self.is_awaited.swap(true, Ordering::SeqCst);
+            self.has_next()
+        }
+    }
+
+    fn has_next(&mut self) -> bool {
+        self.unfinished_runs == 0
+            || self.next.is_some()
+            || self.pieces.try_recv().map(|piece| self.next = Some(piece)) != Err(TryRecvError::Empty)
     }
 
     pub fn next_piece(&mut self) -> Result<Option<Bytes>, Fault> {
-        loop {
-            match self.pieces.next() {
-                Some(Ok(piece)) => {
-                    self.unsent_bytes = self.unsent_bytes.saturating_sub(piece.len() as u64);
-                    return Ok(Some(piece.into()));
-                }
-                Some(Err(fault)) => {
-                    // Going on would leave rows out.
-                    let reason = format!("a copy has lost its place: {fault}");
-                    self.pieces = Box::new(iter::repeat_with(move || Err(Fault::Damage(reason.clone()))));
-                    return Err(fault);
-                }
-                None => {}
-            }
-            let Some(run) = self.later_runs.pop_front() else { return Ok(None) };
-            self.pieces = pieces_of_run(run);
+        if self.unfinished_runs == 0 {
+            return Ok(None);
         }
+        let piece = self.next.take().or_else(|| self.pieces.recv().ok());
+        let piece = piece.ok_or_else(|| Fault::Damage("a copy has lost its place".into()))??;
+        self.unfinished_runs -= usize::from(piece.last() == Some(&END_OF_RUN));
+        self.unsent_bytes = self.unsent_bytes.saturating_sub(piece.len() as u64);
+        Ok(Some(piece.into()))
     }
 
     pub fn move_on(&mut self) {
         while let Some((run, head, next)) = self.next_checkpoint.0.get().cloned() {
-            self.unsent_bytes += run.bytes();
-            self.later_runs.push_back(run);
+            self.add(run);
             (self.head, self.next_checkpoint) = (head, next);
         }
     }

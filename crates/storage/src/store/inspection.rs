@@ -19,8 +19,9 @@ use crate::{error::Fault, system::lower_thread_priority};
 /// As low as a merge's.
 const PRIORITY_STEPS: i32 = 10;
 const LEAST_REST: Duration = Duration::from_secs(30);
-/// The rest after an inspection lasts so many times as long as the inspection did.
-const REST_FOR_WORK: u32 = 25;
+/// The rest after an inspection lasts so many times as long as the inspection did. A week of Skylark is then read about
+/// once an hour.
+const REST_FOR_WORK: u32 = 200;
 
 pub fn start(shared: Arc<Shared>) -> io::Result<JoinHandle<()>> {
     thread::Builder::new().name("store-inspection".into()).spawn(move || {

@@ -38,7 +38,7 @@ static TURNS: [FairMutex<()>; 2] = [const { FairMutex::new(()) }; 2];
 /// A merge holds megabytes of buffers, and leaves every read more filters to ask until it ends. So only two small merges and
 /// two large ones are under way at a time, besides any that are in a hurry.
 static PERMITS: [[FairMutex<()>; 2]; 2] = [const { [const { FairMutex::new(()) }; 2] }; 2];
-const LARGE_MERGE_BYTES: u64 = 128 << 20;
+pub const LARGE_MERGE_BYTES: u64 = 128 << 20;
 const LOOK_AT_FLAGS_EVERY: Duration = Duration::from_millis(50);
 
 /// The newest tier that is full, given the runs' sizes, oldest first.

@@ -76,7 +76,9 @@ impl Store for Reader {
     }
 
     fn begin_copy(&self, shard: ShardId) -> Result<Option<Box<dyn ShardCopy>>, StoreError> {
-        let export = self.published.load().get(&shard).and_then(|snapshot| Export::of(snapshot));
+        let reader = self.clone();
+        let on_ready = move || reader.answer(Ok(Input::CopyRead { shard }));
+        let export = self.published.load().get(&shard).and_then(|snapshot| Export::of(snapshot, on_ready));
         Ok(export.map(|export| Box::new(OutgoingCopy { shard, export, reader: self.clone() }) as _))
     }
 
@@ -100,6 +102,10 @@ struct OutgoingCopy {
 }
 
 impl ShardCopy for OutgoingCopy {
+    fn is_ready(&mut self) -> bool {
+        self.export.is_ready()
+    }
+
     fn next_piece(&mut self) -> Result<Option<Bytes>, StoreError> {
         self.export.next_piece().map_err(|fault| self.reader.report(self.shard, fault))
     }

@@ -32,6 +32,10 @@ use crate::{
 const MOST_RUNS: usize = 96;
 /// A merge can last for minutes, and the runs that are added meanwhile must not pile up.
 const MOST_MERGES: usize = 3;
+/// A tier of merged runs that is still filling is left alone while the shard has fewer runs than this.
+const MOST_RUNS_IN_A_PEAK: usize = 56;
+/// A tier is still filling if a merge has ended so lately.
+const PEAK_LINGERS: Duration = Duration::from_secs(60);
 const LEAST_REST: Duration = Duration::from_secs(2);
 
 /// In a folder that was set aside: the entries that follow its head.
@@ -47,8 +51,9 @@ pub struct ShardStore {
     /// Runs that have been replaced, and that a reader may still hold.
     replaced: Vec<Arc<Run>>,
     waste: Waste,
-    /// A merge is due, and the disk has no room for it.
-    pub awaits_room: bool,
+    /// A merge is due, and waits for room on the disk or for the end of a peak.
+    pub has_waiting_merge: bool,
+    last_merged: Option<Instant>,
     /// The size of the last merge that was given up, and until when none that large is begun.
     rest: Option<(u64, Instant)>,
 }
@@ -77,7 +82,8 @@ impl ShardStore {
             merges: Vec::new(),
             replaced: Vec::new(),
             waste: Waste::unknown(),
-            awaits_room: false,
+            has_waiting_merge: false,
+            last_merged: None,
             rest: None,
         })
     }
@@ -119,8 +125,10 @@ impl ShardStore {
         let sizes: Vec<u64> = self.snapshot.runs[first..].iter().map(|run| run.entry_bytes()).collect();
         let whole =
             (self.merges.is_empty() && self.waste.calls_for_a_merge(&self.snapshot.runs)?).then_some(0..sizes.len());
-        self.awaits_room = false;
-        for chosen in whole.into_iter().chain(merge::choose(&sizes)) {
+        let mut tier = merge::choose(&sizes);
+        self.has_waiting_merge =
+            tier.take_if(|it| self.waits_out_a_peak(&self.snapshot.runs[first..][it.clone()])).is_some();
+        for chosen in whole.into_iter().chain(tier) {
             let inputs = first + chosen.start..first + chosen.end;
             if self.merges.len() < MOST_MERGES
                 && let Some(room) = self.claim_room(&self.snapshot.runs[inputs.clone()])?
@@ -133,10 +141,21 @@ impl ShardStore {
                 break;
             } else if self.merges.is_empty() {
                 // The next try looks at the waste again, however little has changed.
-                (self.waste, self.awaits_room) = (Waste::unknown(), true);
+                (self.waste, self.has_waiting_merge) = (Waste::unknown(), true);
             }
         }
         Ok(())
+    }
+
+    /// A large merge of merged runs costs more than all that its rows have cost so far, and a peak needs those cores. Leaving
+    /// the runs as they are only adds filters to each lookup, and takes more disk. See `journal/store-under-load.md`.
+    fn waits_out_a_peak(&self, tier: &[Arc<Run>]) -> bool {
+        let total = |measure: fn(&Run) -> u64| tier.iter().map(|run| measure(run)).sum::<u64>();
+        self.last_merged.is_some_and(|last| last.elapsed() < PEAK_LINGERS)
+            && self.snapshot.runs.len() < MOST_RUNS_IN_A_PEAK
+            && total(Run::entry_bytes) >= merge::LARGE_MERGE_BYTES
+            && tier.iter().all(|run| !run.is_checkpoint)
+            && Space::of(&self.folder.path).unwrap_or_default().usable_bytes() / 16 > total(Run::bytes)
     }
 
     fn claim_room(&self, inputs: &[Arc<Run>]) -> Result<Option<Room>, Fault> {
@@ -192,6 +211,7 @@ impl ShardStore {
             self.waste = Waste::unknown();
             return Ok(());
         };
+        self.last_merged = Some(Instant::now());
         let replaced = runs.splice(inputs, [Arc::new(merged)]).collect();
         let (head, next) = (self.snapshot.head.clone(), self.snapshot.next_checkpoint.clone());
         let committed = self.commit(Snapshot::new(head, runs, next), replaced);
@@ -291,6 +311,33 @@ mod tests {
             (0..store.merges.len()).for_each(|_| store.finish_merge(0).unwrap());
         }
         assert_eq!(store.snapshot.runs.len(), 16);
+    }
+
+    #[test]
+    #[cfg_attr(not(feature = "slow"), ignore = "slow")]
+    fn a_large_merge_of_merged_runs_waits_until_the_peak_has_passed_or_the_runs_are_many() {
+        for (runs, is_over) in [(16, true), (MOST_RUNS_IN_A_PEAK, false)] {
+            let folder = tempfile::tempdir().unwrap();
+            let mut store = ShardStore::create(folder.path(), ShardId(1), Arc::new(TableMemory::new(0))).unwrap();
+            let value = vec![7; merge::LARGE_MERGE_BYTES as usize / 16];
+            for run in 0..runs {
+                store.keep_merging(|| ()).unwrap();
+                assert_eq!((store.merges.len(), store.has_waiting_merge), (0, run >= 16));
+                store.checkpoint(&[(key(run as u32), Some(&value))].into_iter().collect(), "head".into()).unwrap();
+                store
+                    .merges
+                    .push(Merge::start(store.folder.clone(), &store.snapshot.runs, run..run + 1, || ()).unwrap());
+                store.finish_merge(0).unwrap();
+            }
+            if is_over {
+                store.keep_merging(|| ()).unwrap();
+                assert!(store.merges.is_empty() && store.has_waiting_merge);
+                store.last_merged = Instant::now().checked_sub(PEAK_LINGERS);
+            }
+            store.keep_merging(|| ()).unwrap();
+            store.finish_merge(0).unwrap();
+            assert_eq!((store.snapshot.runs.len(), store.has_waiting_merge), (1, false));
+        }
     }
 
     /// Saves rows that do not compress, and waits out any merge. Returns the bytes of each run.

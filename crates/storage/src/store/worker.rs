@@ -170,7 +170,7 @@ impl Worker {
         let Some(store) = self.store.as_mut().filter(|_| !self.is_damaged) else { return Ok(()) };
         let (sender, shard) = (shared.clone(), self.shard);
         store.keep_merging(move || sender.send(shard, Job::MergeEnded))?;
-        if store.awaits_room {
+        if store.has_waiting_merge {
             shared.clean(Chore::RetryMerge(shard));
         }
         Ok(())

@@ -96,6 +96,24 @@ fn a_flipped_byte_anywhere_in_a_table_is_the_senders_damage_and_is_never_sent() 
 }
 
 #[test]
+fn a_copy_that_is_not_ready_says_when_it_is() {
+    let (source, target) = (tempdir().unwrap(), tempdir().unwrap());
+    let (mut from, mut to) = (Host::start(source.path()), Host::start(target.path()));
+    save_a_large_table(&mut from);
+    let (mut copy, mut pieces) = (begin(&from, &mut to), vec![]);
+    loop {
+        while !copy.is_ready() {
+            from.wait_for(|input| matches!(input, Input::CopyRead { shard: SHARD })).unwrap();
+        }
+        let Some(piece) = copy.next_piece().unwrap() else { break };
+        pieces.push(piece);
+    }
+    to.change(SHARD, StoreChange::InstallPieces(pieces));
+    finish(copy, &mut to);
+    assert!(describe(to.view("")) == describe(from.view("")));
+}
+
+#[test]
 fn a_piece_that_changes_on_its_way_is_found_and_nothing_is_installed() {
     let (source, target) = (tempdir().unwrap(), tempdir().unwrap());
     let (mut from, mut to) = (Host::start(source.path()), Host::start(target.path()));

@@ -196,6 +196,24 @@ fn a_trimmed_log_stays_small_and_its_reused_files_bring_nothing_back() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
+fn many_trimmed_segments_are_noted_so_that_a_crash_may_leave_any_of_them() {
+    let folder = tempdir().unwrap();
+    let (log, bytes) = (folder.path().join("flush-log"), incompressible(3 * MEBIBYTE));
+    let mut host = Host::start(folder.path());
+    (0..9).for_each(|number| host.flush(number, &bytes));
+    let survivors = [2, 5].map(|segment| numbered_files(&log).remove(segment)).map(|it| (fs::read(&it).unwrap(), it));
+    host.disk.trim_log(7);
+    drop(host);
+    assert!(log.join("trimmed-below-7").exists() && numbered_files(&log)[0].ends_with("000000000007"));
+
+    survivors.into_iter().for_each(|(content, path)| fs::write(path, content).unwrap());
+    let host = Host::start(folder.path());
+    assert_eq!((numbers(&host), host.recovered.damaged_at), (vec![7, 8], None));
+    assert!(!log.join("trimmed-below-7").exists());
+}
+
+#[test]
 fn trimming_everything_keeps_the_numbering() {
     let folder = tempdir().unwrap();
     Host::start(folder.path()).flush(0, b"first life");

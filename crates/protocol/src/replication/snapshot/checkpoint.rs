@@ -6,7 +6,7 @@ use std::{collections::VecDeque, sync::Arc};
 
 use bytes::Bytes;
 
-use super::SnapshotSender;
+use super::{SnapshotSender, sender::awaiting_copies};
 use crate::{
     ChangedRows, Micros, Output, ShardId, StoreChange, codec,
     context::Context,
@@ -189,6 +189,10 @@ impl Checkpoints {
         }
         if bytes / 4 < budget {
             index = index.min(sender.oldest_being_sent());
+            // A former leader may be sending the copy, which then ends at that one's last checkpoint.
+            if awaiting_copies(consensus, context).any(|follower| !sender.is_sending_to(follower)) {
+                index = index.min(before);
+            }
         }
         consensus.trim_log(index, context);
     }

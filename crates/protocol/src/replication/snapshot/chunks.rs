@@ -25,10 +25,18 @@ impl Splitter {
         Splitter { copy: Some(copy), unsent: None }
     }
 
+    /// Whether the store has read enough for a chunk that is not empty.
+    pub fn is_ready(&mut self) -> bool {
+        self.unsent.is_some() || self.copy.as_mut().is_none_or(|copy| copy.is_ready())
+    }
+
+    /// The chunk ends early where the store has read no further.
     pub fn next(&mut self, mut room: usize) -> Result<Contents, StoreError> {
         let mut fields = vec![];
         let end = loop {
-            if let (None, Some(copy)) = (&self.unsent, &mut self.copy) {
+            if !self.is_ready() {
+                break End::BetweenFields;
+            } else if let (None, Some(copy)) = (&self.unsent, &mut self.copy) {
                 self.unsent = copy.next_piece()?.or_else(|| self.copy.take().map(|copy| copy.head()));
             }
             match &mut self.unsent {
@@ -71,9 +79,13 @@ mod tests {
     use super::*;
     use crate::codec;
 
-    struct Listed(std::vec::IntoIter<Bytes>, Bytes);
+    struct Listed(std::vec::IntoIter<Bytes>, Bytes, fastrand::Rng);
 
     impl ShardCopy for Listed {
+        fn is_ready(&mut self) -> bool {
+            self.2.u8(..4) > 0
+        }
+
         fn next_piece(&mut self) -> Result<Option<Bytes>, StoreError> {
             Ok(self.0.next())
         }
@@ -97,7 +109,7 @@ mod tests {
         for room in 1..200 {
             let mut field = |least| Bytes::from_iter((0..random.usize(least..100)).map(|byte| byte as u8));
             let (pieces, head) = (Vec::from_iter((0..room % 14).map(|_| field(0))), field(1));
-            let mut splitter = Splitter::new(Box::new(Listed(pieces.clone().into_iter(), head.clone())));
+            let mut splitter = Splitter::new(Box::new(Listed(pieces.clone().into_iter(), head.clone(), random.fork())));
             let (mut joiner, mut arrived) = (Joiner::default(), (vec![], None));
             while arrived.1.is_none() {
                 let contents = splitter.next(room).unwrap();

@@ -1,4 +1,7 @@
 //! Serving the chunks of this replica's last checkpoint to those that pull them.
+//!
+//! A pull waits until the store has read ahead, and until the shard has committed something since the last chunk. So a copy
+//! never blocks its thread on the disk, and whatever slows commits down slows the copy down with them.
 
 use std::collections::BTreeMap;
 
@@ -23,10 +26,17 @@ struct Sending {
     index: u64,
     /// How large the copy was when it began.
     first_bytes: u64,
+    transfer: u64,
+    /// That of the checkpoint with which it began, which every chunk names.
+    first_index: u64,
     /// Given up with the last chunk.
     share: Option<Share>,
     /// Kept in case it is lost.
-    last_chunk: Chunk,
+    last_chunk: Option<Chunk>,
+    /// The bytes that the next chunk is allowed, if it has been asked for.
+    wanted: Option<usize>,
+    /// The commit index that must be passed before the next chunk. A tick ends the wait, since commits may need the copy.
+    sent_at_commit: Option<u64>,
     /// The bytes that the last chunk was allowed.
     size: usize,
     progressed: Micros,
@@ -39,11 +49,45 @@ impl Sending {
         let carried = (self.size as u64 * (CHUNK_TIME + context.settings.flush) / took.max(1)) as usize;
         Some(self.share.as_ref()?.of(most).min(carried).max(Share::least_of(most)))
     }
+
+    fn next_number(&self) -> u64 {
+        self.last_chunk.as_ref().map_or(0, |last| last.number + 1)
+    }
+
+    fn awaits_a_commit(&self, consensus: &Consensus) -> bool {
+        let commit = consensus.commit();
+        consensus.is_leader() && commit < consensus.last().index && self.sent_at_commit == Some(commit)
+    }
+
+    /// The chunk that has been asked for, if it may go now.
+    fn make_chunk(&mut self, consensus: &Consensus, context: &mut Context) -> Option<Chunk> {
+        let size = self.wanted?;
+        if self.awaits_a_commit(consensus) || !self.splitter.is_ready() {
+            return None;
+        }
+        self.wanted = None;
+        let contents = context.store.check(self.splitter.next(size))?;
+        self.share.take_if(|_| contents.is_last());
+        (self.size, self.progressed, self.sent_at_commit) = (size, context.now, Some(consensus.commit()));
+        let chunk = Chunk { transfer: self.transfer, index: self.first_index, number: self.next_number(), contents };
+        Some(self.last_chunk.insert(chunk).clone())
+    }
 }
 
 /// What a leader sends a replica that needs more than its log has.
 pub fn offer(consensus: &Consensus, overridden: Incarnation) -> ReplicaMessage {
     ReplicaMessage::Offer { term: consensus.term(), base: consensus.log().base().index, overridden }
+}
+
+/// A leader's live followers that need more than its log has.
+pub(super) fn awaiting_copies<'a>(
+    consensus: &'a Consensus,
+    context: &Context,
+) -> impl Iterator<Item = NodeId> + use<'a> {
+    let lately = context.now.saturating_sub(context.settings.election_span());
+    consensus.members().all().filter(move |&follower| {
+        consensus.is_leader() && consensus.needs_snapshot(follower) && consensus.has_answered_since(follower, lately)
+    })
 }
 
 impl SnapshotSender {
@@ -60,7 +104,7 @@ impl SnapshotSender {
     }
 
     pub fn keep_sending(&mut self, to: NodeId, transfer: u64, now: Micros) {
-        if let Some(sending) = self.sending.get_mut(&to).filter(|it| it.last_chunk.transfer == transfer) {
+        if let Some(sending) = self.sending.get_mut(&to).filter(|it| it.transfer == transfer) {
             sending.progressed = now;
         }
     }
@@ -68,45 +112,53 @@ impl SnapshotSender {
     /// `overridden` gives the term of the shard's last override.
     pub fn tick(&mut self, consensus: &Consensus, overridden: impl Fn() -> Incarnation, context: &mut Context) {
         self.sending.retain(|_, sending| !has_stalled(sending.progressed, context));
-        if consensus.is_leader() {
-            let lately = context.now.saturating_sub(context.settings.election_span());
-            for follower in consensus.members().all() {
-                if consensus.needs_snapshot(follower)
-                    && consensus.has_answered_since(follower, lately)
-                    && !crate::mutant("never-offer")
-                {
-                    context.send_to_replica(follower, self.shard, offer(consensus, overridden()));
-                }
-            }
+        self.sending.values_mut().for_each(|sending| sending.sent_at_commit = None);
+        self.serve_waiting(consensus, context);
+        for follower in awaiting_copies(consensus, context).filter(|_| !crate::mutant("never-offer")) {
+            context.send_to_replica(follower, self.shard, offer(consensus, overridden()));
         }
     }
 
-    pub fn serve_pull(&mut self, from: NodeId, transfer: u64, number: u64, last_took: Micros, context: &mut Context) {
-        let is_known = self.sending.get(&from).is_some_and(|it| it.last_chunk.transfer == transfer);
-        if !is_known && number == 0 {
-            let Some(copy) = context.store.begin_copy(self.shard) else { return };
-            let Ok((EntryId { index, .. }, _)) = Head::peek(&copy.head()) else { return };
-            let (first_bytes, mut splitter) = (copy.unsent_bytes(), Splitter::new(copy));
-            let size = Share::least_of(context.settings.chunk_bytes);
-            let Some(contents) = context.store.check(splitter.next(size)) else { return };
-            let last_chunk = Chunk { transfer, index, number, contents };
-            let share = Some(context.transfers.join());
-            let sending = Sending { splitter, index, first_bytes, share, last_chunk, size, progressed: context.now };
-            self.sending.insert(from, sending);
+    /// A pull for a new chunk is only noted, for [`serve_waiting`](Self::serve_waiting).
+    pub fn take_pull(&mut self, from: NodeId, transfer: u64, number: u64, last_took: Micros, context: &mut Context) {
+        match self.sending.get_mut(&from).filter(|it| it.transfer == transfer) {
+            Some(sending) if sending.wanted.is_some() => {}
+            Some(sending) => {
+                sending.wanted = sending.next_size(last_took, context).filter(|_| number == sending.next_number());
+                if let (None, Some(last)) = (sending.wanted, &sending.last_chunk) {
+                    context.send_to_replica(from, self.shard, ReplicaMessage::Chunk(last.clone()));
+                }
+            }
+            None if number == 0 => {
+                let Some(copy) = context.store.begin_copy(self.shard) else { return };
+                let Ok((EntryId { index, .. }, _)) = Head::peek(&copy.head()) else { return };
+                let size = Share::least_of(context.settings.chunk_bytes);
+                let sending = Sending {
+                    first_bytes: copy.unsent_bytes(),
+                    splitter: Splitter::new(copy),
+                    index,
+                    transfer,
+                    first_index: index,
+                    share: Some(context.transfers.join()),
+                    last_chunk: None,
+                    wanted: Some(size),
+                    sent_at_commit: None,
+                    size,
+                    progressed: context.now,
+                };
+                self.sending.insert(from, sending);
+            }
+            None => {}
         }
-        let Some(sending) = self.sending.get_mut(&from).filter(|it| it.last_chunk.transfer == transfer) else {
-            return;
-        };
-        if number == sending.last_chunk.number + 1
-            && let Some(size) = sending.next_size(last_took, context)
-            && let Some(contents) = context.store.check(sending.splitter.next(size))
-        {
-            (sending.last_chunk.number, sending.last_chunk.contents) = (number, contents);
-            (sending.size, sending.progressed) = (size, context.now);
+    }
+
+    #[inline]
+    pub fn serve_waiting(&mut self, consensus: &Consensus, context: &mut Context) {
+        for (&to, sending) in &mut self.sending {
+            if let Some(chunk) = sending.make_chunk(consensus, context) {
+                context.send_to_replica(to, self.shard, ReplicaMessage::Chunk(chunk));
+            }
         }
-        sending.share.take_if(|_| sending.last_chunk.contents.is_last());
-        let chunk = ReplicaMessage::Chunk(sending.last_chunk.clone());
-        context.send_to_replica(from, self.shard, chunk);
     }
 
     /// Moves the copies that are under way on to a checkpoint that has just been saved, so that the log can go.

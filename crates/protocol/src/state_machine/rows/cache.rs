@@ -95,7 +95,7 @@ impl Cache {
         self.absent_once[hash.widened() as usize % ABSENT_KEYS].replace(hash) == Some(hash)
     }
 
-    /// Every change of a row must pass through here, or through [`replace`](Self::replace). Says whether it has the row.
+    /// Every change of a row must pass through here. Says whether it has the row.
     #[inline]
     pub fn update(&mut self, family: Family, key: &[u8], value: Option<&[&[u8]]>) -> bool {
         let hash = (self.young.may_have(family) || self.old.may_have(family)).then(|| KeyHash::of(key));
@@ -104,11 +104,6 @@ impl Cache {
                 generation.find(family, key, hash).map(|offset| generation.replace(offset, key, value)).is_some()
             })
         })
-    }
-
-    /// Changes the row that was just found or inserted.
-    pub fn replace(&mut self, offset: Offset, key: &[u8], value: &[&[u8]]) {
-        self.young.replace(offset, key, Some(value));
     }
 
     /// Changes of length leave their old bytes behind, and reads that all hit would never make room.

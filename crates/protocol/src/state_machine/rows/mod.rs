@@ -1,21 +1,23 @@
 //! A shard's settled rows: the store, under the changes that have not reached it yet.
 //!
 //! A write is copied once, into the [`unsaved`] rows, which become a file. A read asks the [`cache`], then those, then the
-//! store. [`pools`] stay decoded, [`labels`] say where a row goes in a split, and [`pages`] list rows in order.
+//! store. [`counters`] and [`pools`] stay decoded, [`labels`] say where a row goes in a split, and [`pages`] list rows in order.
 
 mod cache;
+mod counters;
 mod labels;
 mod pages;
 mod pools;
 mod taken;
 mod unsaved;
 
-use std::sync::Arc;
+use std::{mem::take, sync::Arc};
 
 use bytes::Bytes;
 
 use self::{
     cache::Cache,
+    counters::{Counters, is_counter},
     labels::{Watch, unlabelled},
     pools::Pools,
     unsaved::Unsaved,
@@ -26,8 +28,7 @@ pub use self::{
 };
 use crate::{
     ShardId,
-    changed_rows::{ChangedRow, ChangedRows, Family, KeyHash, Offset},
-    codec,
+    changed_rows::{ChangedRow, ChangedRows, Family, KeyHash},
     store_reader::StoreReader,
 };
 
@@ -38,13 +39,15 @@ pub struct Rows {
     shard: ShardId,
     unsaved: Unsaved,
     cache: Cache,
+    counters: Counters,
     pools: Pools,
     watch: Option<Watch>,
 }
 
 impl Rows {
     pub fn new(shard: ShardId) -> Rows {
-        Rows { shard, unsaved: Unsaved::default(), cache: Cache::default(), pools: Pools::default(), watch: None }
+        let (unsaved, cache, counters, pools, watch) = Default::default();
+        Rows { shard, unsaved, cache, counters, pools, watch }
     }
 
     pub(super) fn shard(&self) -> ShardId {
@@ -115,18 +118,27 @@ impl Rows {
             return self.pools.has(key) || self.try_get_once(key, store).is_some();
         }
         let (family, hash) = (Family::of(key), KeyHash::of(key));
-        if self.cache.find(family, key, hash).is_some() || self.unsaved.find(family, key, hash).is_some() {
+        let is_counter = is_counter(family);
+        let is_kept =
+            if is_counter { self.counters.has(key, hash) } else { self.cache.find(family, key, hash).is_some() };
+        if is_kept || self.unsaved.find(family, key, hash).is_some() {
             return true;
         }
-        store
-            .try_get(self.shard, key)
-            .map(|row| self.cache.insert((family, key, hash), row.as_deref(), store))
-            .is_some()
+        let Some(row) = store.try_get(self.shard, key) else { return false };
+        if is_counter {
+            self.keep_counter(key, hash, row.as_deref(), store);
+        } else {
+            self.cache.insert((family, key, hash), row.as_deref(), store);
+        }
+        true
     }
 
     #[inline]
     fn change(&mut self, key: &[u8], labelled: Option<&[&[u8]]>) {
         let family = Family::of(key);
+        if is_counter(family) {
+            self.counters.forget(key);
+        }
         if self.cache.update(family, key, labelled) {
             self.unsaved.overwrite(family, key, labelled);
         } else {
@@ -143,34 +155,6 @@ impl Rows {
         }
     }
 
-    /// A counter is read whenever it is changed, so it is always cached.
-    fn cached_counter(&mut self, family: Family, key: &[u8], store: &mut StoreReader) -> (Offset, i128) {
-        let hash = KeyHash::of(key);
-        let cached = self.cache.find(family, key, hash).unwrap_or_else(|| match self.unsaved.find(family, key, hash) {
-            Some((_, row)) => self.cache.insert((family, key, hash), row, store),
-            None => self.cache.insert((family, key, hash), store.get(self.shard, key).as_deref(), store),
-        });
-        let row = self.cache.value_at(cached).and_then(Label::split);
-        (cached, row.and_then(|(sum, _)| store.decoded(self.shard, codec::decode(sum))).unwrap_or(0))
-    }
-
-    pub fn counter(&mut self, key: &[u8], store: &mut StoreReader) -> i128 {
-        self.cached_counter(Family::of(key), key, store).1
-    }
-
-    pub fn add(&mut self, key: &[u8], amount: i64, label: Label, store: &mut StoreReader) {
-        let family = Family::of(key);
-        let (cached, sum) = self.cached_counter(family, key, store);
-        let write = |sum: &[u8]| {
-            self.note_change(key, sum.len(), label.slot);
-            label.with_bytes(|label| {
-                self.cache.replace(cached, key, &[sum, label]);
-                self.unsaved.overwrite(family, key, Some(&[sum, label]));
-            });
-        };
-        codec::with_small(&sum.saturating_add(amount.into()), write).expect("a number is small");
-    }
-
     pub fn changes(&self) -> usize {
         let changed = &self.unsaved.changed;
         changed.len().max(changed.bytes() / ROW_BYTES) + self.pools.changed_keys().len()
@@ -184,7 +168,7 @@ impl Rows {
     pub fn freeze(&mut self, store: &mut StoreReader) -> Arc<ChangedRows> {
         self.encode_pools(store);
         if self.cache.is_bloated() {
-            store.evict(std::mem::take(&mut self.cache));
+            store.evict(take(&mut self.cache));
         }
         self.unsaved.freeze()
     }
@@ -198,7 +182,8 @@ impl Rows {
     /// Goes back to the last checkpoint.
     #[must_use = "it is large, and should be freed away from this thread"]
     pub fn forget_changes(&mut self) -> impl Send + use<> {
-        (self.unsaved.take_changed(), std::mem::take(&mut self.pools), std::mem::take(&mut self.cache))
+        let kept = (take(&mut self.counters), take(&mut self.pools), take(&mut self.cache));
+        (self.unsaved.take_changed(), kept)
     }
 }
 

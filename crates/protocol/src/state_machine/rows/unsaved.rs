@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use crate::changed_rows::{ChangedRow, ChangedRows, Family, Indexes, KeyHash};
+use crate::changed_rows::{ChangedRow, ChangedRows, Family, Indexes, KeyHash, ValuePlace};
 
 #[derive(Default)]
 pub struct Unsaved {
@@ -30,6 +30,12 @@ impl Unsaved {
     #[inline]
     pub fn overwrite(&mut self, family: Family, key: &[u8], value: Option<&[&[u8]]>) {
         self.indexes.overwrite(&mut self.changed, family, key, value);
+    }
+
+    /// For a row that only this has changed since it set `place`.
+    #[inline]
+    pub fn rewrite(&mut self, place: &mut Option<ValuePlace>, family: Family, key: &[u8], value: &[&[u8]]) {
+        self.changed.rewrite(place, family, key, value);
     }
 
     pub fn get(&self, key: &[u8]) -> Option<Option<&[u8]>> {
@@ -62,6 +68,7 @@ impl Unsaved {
     }
 
     pub fn take_changed(&mut self) -> (ChangedRows, Indexes) {
-        (std::mem::take(&mut self.changed), std::mem::take(&mut self.indexes))
+        let next = self.changed.successor();
+        (std::mem::replace(&mut self.changed, next), std::mem::take(&mut self.indexes))
     }
 }

@@ -115,7 +115,8 @@ mod tests {
             Snapshot::new(Some("head".into()), runs.into_iter().map(Arc::new).collect(), NextCheckpoint::default())
         };
 
-        let (mut export, mut staging) = (Export::of(&snapshot(runs.into())).unwrap(), Staging::new(folder.clone()));
+        let (mut export, mut staging) =
+            (Export::of(&snapshot(runs.into()), || ()).unwrap(), Staging::new(folder.clone()));
         staging.add_pieces(std::iter::from_fn(|| export.next_piece().unwrap()).collect()).unwrap();
         let copy = snapshot(staging.finish().unwrap());
         for row in 0..3_001u32 {

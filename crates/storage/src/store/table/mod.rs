@@ -8,6 +8,7 @@ mod format;
 mod format_13;
 mod reader;
 mod receiver;
+mod syncs;
 mod writer;
 
 use std::{

@@ -5,8 +5,11 @@ use std::{
     io::{self, Write},
 };
 
-use super::{STEP_BYTES, Table, TableFolder, TableName};
-use crate::{error::Fault, slow_syncs::before_sync};
+use super::{
+    STEP_BYTES, Table, TableFolder, TableName,
+    syncs::{Syncs, sync},
+};
+use crate::error::Fault;
 
 /// The copy waits for each sync, so its steps are larger than a merge's.
 const SYNC_BYTES: usize = 4 * STEP_BYTES;
@@ -14,30 +17,23 @@ const SYNC_BYTES: usize = 4 * STEP_BYTES;
 pub struct TableReceiver {
     id: u64,
     file: File,
-    unsynced: usize,
+    syncs: Syncs,
 }
 
 impl TableReceiver {
     pub fn create(folder: &TableFolder) -> Result<TableReceiver, Fault> {
         let id = folder.new_id();
-        Ok(TableReceiver { id, file: File::create_new(folder.path_of(id))?, unsynced: 0 })
+        Ok(TableReceiver { id, file: File::create_new(folder.path_of(id))?, syncs: Syncs::new(SYNC_BYTES) })
     }
 
     pub fn write(&mut self, bytes: &[u8]) -> Result<(), Fault> {
         self.file.write_all(bytes).map_err(Fault::Disk)?;
-        self.unsynced += bytes.len();
-        if self.unsynced >= SYNC_BYTES { self.sync() } else { Ok(()) }
-    }
-
-    fn sync(&mut self) -> Result<(), Fault> {
-        self.unsynced = 0;
-        before_sync();
-        self.file.sync_data().map_err(Fault::Disk)
+        self.syncs.sync_if_due(&self.file, bytes.len())
     }
 
     /// Syncs the file, but not its folder, and reads it back against the checksums that its first writer gave it.
-    pub fn finish(mut self, folder: &TableFolder, fingerprint: u64) -> Result<Table, Fault> {
-        self.sync()?;
+    pub fn finish(self, folder: &TableFolder, fingerprint: u64) -> Result<Table, Fault> {
+        sync(&self.file)?;
         let table = Table::open(folder, TableName { id: self.id, fingerprint })?;
         table.verify(|| true).map(|()| table)
     }

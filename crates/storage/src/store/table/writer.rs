@@ -11,13 +11,14 @@ use super::{
     compression::{PLAIN, Packer},
     filter::{self, KeyHash, PAGE_LINES},
     format::{Contents, Index, Section, Tail, checksum, trailer},
+    syncs::{Syncs, sync},
 };
 use crate::{
     error::Fault,
     store::block::{Entry, shared_bytes},
 };
 
-/// A table goes to the disk in steps, because a flush waits behind whatever the disk was given before it.
+/// A table is written in steps of this size. [`Syncs`] says how many share a sync.
 pub const STEP_BYTES: usize = 256 << 10;
 /// A larger block compresses better, and costs more to read one row from.
 const BLOCK_BYTES: usize = 16 << 10;
@@ -47,6 +48,8 @@ pub struct TableWriter {
     packer: Packer,
     /// For a checkpoint: the time before which it goes on without a sync.
     next_sync: Option<Instant>,
+    /// For any other table.
+    syncs: Syncs,
     contents: Contents,
     /// Of the open section.
     index: Index,
@@ -65,6 +68,7 @@ impl TableWriter {
             output: Output::new(File::create_new(folder.path_of(id))?),
             packer: Packer::new(purpose)?,
             next_sync: (purpose == Purpose::Checkpoint).then(Instant::now),
+            syncs: Syncs::new(STEP_BYTES),
             contents: Contents::default(),
             index: Index::default(),
             hashes: Vec::new(),
@@ -157,11 +161,13 @@ impl TableWriter {
     }
 
     fn write_step(&mut self) -> Result<(), Fault> {
+        let bytes = self.output.closed;
         self.output.write()?;
+        let Some(next_sync) = &mut self.next_sync else { return self.syncs.sync_if_due(&self.output.file, bytes) };
         let began = Instant::now();
-        if self.next_sync.is_none_or(|next| began >= next) {
-            self.output.sync()?;
-            self.next_sync = self.next_sync.map(|_| Instant::now() + began.elapsed());
+        if began >= *next_sync {
+            sync(&self.output.file)?;
+            *next_sync = Instant::now() + began.elapsed();
         }
         Ok(())
     }
@@ -177,7 +183,7 @@ impl TableWriter {
         output.unwritten.extend(trailer(output.closed_length() - start));
         output.closed = output.unwritten.len();
         output.write()?;
-        output.sync()?;
+        sync(&output.file)?;
         Table::open(folder, TableName { id: self.id, fingerprint: Tail::read(&output.file)?.fingerprint() })
     }
 }
@@ -226,10 +232,5 @@ impl Output {
         self.written = self.closed_length();
         self.unwritten.drain(..take(&mut self.closed));
         Ok(())
-    }
-
-    fn sync(&self) -> Result<(), Fault> {
-        crate::slow_syncs::before_sync();
-        self.file.sync_data().map_err(Fault::Disk)
     }
 }

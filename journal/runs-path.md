@@ -85,6 +85,6 @@ It was not moved. `Execution` is only a handle: what lies behind it is `Exchange
 
 ## Found on the way
 
-**A deposed leader can report a run as paused.** One seed of the random workflows showed it, and the code is that of `499d1cdc`. A home's old leader sends a step from an entry that is then lost. Its successor gives
+**A deposed leader could report a run as paused.** One seed of the random workflows showed it, and the code is that of `499d1cdc`. A home's old leader sends a step from an entry that is then lost. Its successor gives
 that position to another handler, whose record settles. A shard that has not heard of the cut gets the orphan, finds the other handler's record, and at once tells the old leader that its build lacks the step.
-The run itself goes on rightly. The fix is to hold that refusal at the barrier until the chain's tag is durable, as `Executor::report_refusal` does. It has no scripted test yet.
+The run itself goes on rightly. That refusal now waits at the barrier until the chain's tag is durable, as a handler's does. [`deposed_homes.rs`](../crates/simulator/tests/features/deposed_homes.rs) scripts it.

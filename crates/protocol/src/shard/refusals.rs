@@ -35,8 +35,9 @@ pub(super) enum Cause {
     Calling(CallAttempts),
 }
 
-pub fn refuse_unsupported(by: ShardId, chain: &Handoff, context: &mut Context) {
-    tell_home(by, chain, Cause::LacksStep, context);
+/// An orphan may find another handler's record at its position, so this must wait at the barrier.
+pub fn missing_step_message(by: ShardId, chain: &Handoff) -> LeaderMessage {
+    message(by, chain, Cause::LacksStep)
 }
 
 pub fn report_defect(by: ShardId, chain: &Handoff, defect: &Failure, context: &mut Context) {

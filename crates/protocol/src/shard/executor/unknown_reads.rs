@@ -9,7 +9,7 @@ use crate::{
     context::{Context, Environment},
     message::Handoff,
     row_key::Prefix,
-    shard::refusals::refusal_message,
+    shard::refusals::{missing_step_message, refusal_message},
     speculation::{Fate, Fates, Tag},
 };
 
@@ -53,5 +53,11 @@ impl Executor {
         let (to, message) = (chain.trail.run.home, refusal_message(self.shard, chain, why));
         read.merge(&chain.trail.tag);
         self.wait(read, false, Then::Report { to, message }, context);
+    }
+
+    /// Tells the home that this build cannot carry out its step, once the chain is known to be no orphan.
+    pub fn report_missing_step(&mut self, chain: &Handoff, context: &mut Context) {
+        let (to, message) = (chain.trail.run.home, missing_step_message(self.shard, chain));
+        self.wait(chain.trail.tag.clone(), false, Then::Report { to, message }, context);
     }
 }

@@ -16,7 +16,6 @@ use crate::{
         effects::repeat_attempts,
         executor::Then,
         recall::close_step,
-        refusals::refuse_unsupported,
         workflows::report_limited_step,
     },
     speculation::Fate,
@@ -110,7 +109,7 @@ impl Leader {
             (Some(_), _) | (None, None) if crate::mutant("fail-an-unknown-step") => {
                 executor.hand_on(chain, Err(crate::Failure::defect("unknown")), context)
             }
-            (Some(_), _) | (None, None) => refuse_unsupported(executor.shard(), &chain, context),
+            (Some(_), _) | (None, None) => executor.report_missing_step(&chain, context),
             (None, Some(_)) if split.holds_back(next_hop(&chain)) => split.divert_step(chain, executor, context),
             (None, Some(StepKind::Workflow)) => {
                 workflows.run_child(chain, executor, context);

@@ -32,13 +32,13 @@ pub struct ChangedRows {
     deletions: usize,
     bytes: usize,
     /// Tells these rows' [`ValuePlace`]s from those of their predecessors.
-    generation: u64,
+    pub(crate) epoch: u64,
 }
 
 /// Where a short value lies, so that the next can take its place with no lookup.
 #[derive(Clone, Copy)]
 pub(crate) struct ValuePlace {
-    generation: u64,
+    epoch: u64,
     buffer: u16,
     length: u8,
     row: Offset,
@@ -77,21 +77,19 @@ impl ChangedRows {
 
     /// Empty rows, in which no place of these is valid.
     pub(crate) fn successor(&self) -> ChangedRows {
-        ChangedRows { generation: self.generation + 1, ..ChangedRows::default() }
+        ChangedRows { epoch: self.epoch + 1, ..ChangedRows::default() }
     }
 
     /// Overwrites the key's newest value if that is at `place` and as long. Otherwise it adds a row, and sets the place.
     #[inline]
     pub(crate) fn rewrite(&mut self, place: &mut Option<ValuePlace>, family: Family, key: &[u8], value: &[&[u8]]) {
-        let (generation, length) = (self.generation, u8::try_from(length_of(value)).expect("the value is short"));
-        match place.filter(|place| (place.generation, place.length) == (generation, length)) {
+        let (epoch, length) = (self.epoch, u8::try_from(length_of(value)).expect("the value is short"));
+        match place.filter(|place| (place.epoch, place.length) == (epoch, length)) {
             Some(ValuePlace { buffer, row, .. }) => {
                 self.buffers[usize::from(buffer)].rows.put_value(row, key.len(), value)
             }
             None => self.change_buffer(family, false, |buffer, rows| {
-                place
-                    .insert(ValuePlace { generation, buffer: buffer as u16, length, row: rows.push(key, Some(value)) })
-                    .row
+                place.insert(ValuePlace { epoch, buffer: buffer as u16, length, row: rows.push(key, Some(value)) }).row
             }),
         }
     }

@@ -1,4 +1,4 @@
-//! Sorting a checkpoint's rows: a most-significant-digit sort whose digits are eleven bytes, compared as integers.
+//! Sorting a checkpoint's rows: a most-significant-digit sort whose digits are a few bytes, compared as integers.
 //!
 //! Each family is sorted apart, so its rows stay in the processor's cache from here to the table's writer.
 
@@ -6,18 +6,48 @@ use tidewater_protocol::{ChangedRow, ChangedRows, prefetch};
 
 use super::block::{Entry, abbreviated, shared_bytes};
 
-const DIGIT_BYTES: usize = 11;
 /// Each row is fetched this many rows before its turn.
 const ROWS_AHEAD: usize = 8;
 
 /// From the top: a digit of the key padded with zeros, how many bytes the key has from there on, and the row's number.
-type Item = u128;
+type Item = u64;
+const LENGTH_BITS: u32 = 3;
+
+/// How items are divided. Narrow items sort twice as fast as those with room for any digit and number.
+#[derive(Clone, Copy)]
+struct Packing {
+    digit_bytes: usize,
+    number_bits: u32,
+}
+
+impl Packing {
+    fn for_rows(rows: usize) -> Packing {
+        let digit_bytes = if rows < 1 << 21 { 5 } else { 3 };
+        Packing { digit_bytes, number_bits: Item::BITS - 8 * digit_bytes as u32 - LENGTH_BITS }
+    }
+
+    fn number_in(self, item: Item) -> usize {
+        (item & ((1 << self.number_bits) - 1)) as usize
+    }
+
+    fn pack(self, rest_of_key: &[u8], number: usize) -> Item {
+        let digit = Item::from_be_bytes(abbreviated(rest_of_key)) >> (self.number_bits + LENGTH_BITS);
+        let length = rest_of_key.len().min(self.digit_bytes + 1);
+        (digit << LENGTH_BITS | length as Item) << self.number_bits | number as Item
+    }
+
+    fn goes_past_its_digit(self, item: Item) -> bool {
+        (item >> self.number_bits) as usize % (1 << LENGTH_BITS) > self.digit_bytes
+    }
+}
 
 /// The last change of each key, in key order.
 pub fn sorted(rows: &ChangedRows) -> impl Iterator<Item = Entry<'_>> {
     rows.groups().flat_map(|rows| {
         // In a loop of its own, so that these misses overlap.
-        let rows = Vec::from_iter(order_of(&rows).into_iter().map(|number| rows[number as usize]));
+        let rows = Vec::from_iter(
+            order_of(&rows, Packing::for_rows(rows.len())).into_iter().map(|number| rows[number as usize]),
+        );
         (0..rows.len()).map(move |turn| {
             if let Some(&(key, value)) = rows.get(turn + ROWS_AHEAD) {
                 prefetch(key);
@@ -28,22 +58,22 @@ pub fn sorted(rows: &ChangedRows) -> impl Iterator<Item = Entry<'_>> {
     })
 }
 
-fn order_of(rows: &[ChangedRow]) -> Vec<u32> {
+fn order_of(rows: &[ChangedRow], packing: Packing) -> Vec<u32> {
     let (mut items, mut order) = (Vec::from_iter(0..rows.len() as Item), Vec::with_capacity(rows.len()));
     // For each digit that is being gone through: where its items end, and how many bytes of their keys it settles.
-    let mut digits = vec![(items.len(), sort_by_digit(&mut items, rows, 0))];
+    let mut digits = vec![(items.len(), sort_by_digit(&mut items, rows, 0, packing))];
     let mut next = 0;
     while let Some(&(end, settled)) = digits.last() {
         if next == end {
             digits.pop();
             continue;
         }
-        let digit = items[next] >> 32;
-        let tied = next + items[next..end].iter().take_while(|&&item| item >> 32 == digit).count();
-        if tied > next + 1 && usize::from(digit as u8) > DIGIT_BYTES {
-            digits.push((tied, sort_by_digit(&mut items[next..tied], rows, settled)));
+        let digit = items[next] >> packing.number_bits;
+        let tied = next + items[next..end].iter().take_while(|&&item| item >> packing.number_bits == digit).count();
+        if tied > next + 1 && packing.goes_past_its_digit(items[next]) {
+            digits.push((tied, sort_by_digit(&mut items[next..tied], rows, settled, packing)));
         } else {
-            order.push(items[tied - 1] as u32);
+            order.push(packing.number_in(items[tied - 1]) as u32);
             next = tied;
         }
     }
@@ -52,17 +82,15 @@ fn order_of(rows: &[ChangedRow]) -> Vec<u32> {
 
 /// The items' keys agree in their first `agreed` bytes. Sorts them by the first digit in which they may differ, and says
 /// where that ends.
-fn sort_by_digit(items: &mut [Item], rows: &[ChangedRow], agreed: usize) -> usize {
-    let rest_of = |item: Item| &rows[item as u32 as usize].0[agreed..];
+fn sort_by_digit(items: &mut [Item], rows: &[ChangedRow], agreed: usize, packing: Packing) -> usize {
+    let rest_of = |item: Item| &rows[packing.number_in(item)].0[agreed..];
     let common = items.iter().map(|&item| rest_of(item)).reduce(|common, key| &common[..shared_bytes(common, key)]);
     let common = common.map_or(0, <[u8]>::len);
     for item in items.iter_mut() {
-        let rest = &rest_of(*item)[common..];
-        let (digit, length) = (Item::from_be_bytes(abbreviated(rest)) >> 40, rest.len().min(DIGIT_BYTES + 1));
-        *item = digit << 40 | (length as Item) << 32 | Item::from(*item as u32);
+        *item = packing.pack(&rest_of(*item)[common..], packing.number_in(*item));
     }
     items.sort_unstable();
-    agreed + common + DIGIT_BYTES
+    agreed + common + packing.digit_bytes
 }
 
 #[cfg(test)]
@@ -83,6 +111,9 @@ mod tests {
                 let value = random.bool().then(|| turn.to_le_bytes().to_vec());
                 rows.insert(&key, value.as_deref());
                 plain.insert(key, value);
+            }
+            for group in rows.groups() {
+                assert_eq!(order_of(&group, Packing::for_rows(usize::MAX)), order_of(&group, Packing::for_rows(0)));
             }
             assert!(sorted(&rows).map(|it| (it.key.to_vec(), it.value.map(<[u8]>::to_vec))).eq(plain));
         }

@@ -118,26 +118,22 @@ impl Rows {
             return self.pools.has(key) || self.try_get_once(key, store).is_some();
         }
         let (family, hash) = (Family::of(key), KeyHash::of(key));
-        let is_counter = is_counter(family);
-        let is_kept =
-            if is_counter { self.counters.has(key, hash) } else { self.cache.find(family, key, hash).is_some() };
-        if is_kept || self.unsaved.find(family, key, hash).is_some() {
+        if is_counter(family) {
+            return self.try_to_load_counter(key, hash, store);
+        } else if self.cache.find(family, key, hash).is_some() || self.unsaved.find(family, key, hash).is_some() {
             return true;
         }
-        let Some(row) = store.try_get(self.shard, key) else { return false };
-        if is_counter {
-            self.keep_counter(key, hash, row.as_deref(), store);
-        } else {
-            self.cache.insert((family, key, hash), row.as_deref(), store);
-        }
-        true
+        store
+            .try_get(self.shard, key)
+            .map(|row| self.cache.insert((family, key, hash), row.as_deref(), store))
+            .is_some()
     }
 
     #[inline]
     fn change(&mut self, key: &[u8], labelled: Option<&[&[u8]]>) {
         let family = Family::of(key);
         if is_counter(family) {
-            self.counters.forget(key);
+            self.counters.forget(key, self.unsaved.epoch());
         }
         if self.cache.update(family, key, labelled) {
             self.unsaved.overwrite(family, key, labelled);
@@ -182,8 +178,9 @@ impl Rows {
     /// Goes back to the last checkpoint.
     #[must_use = "it is large, and should be freed away from this thread"]
     pub fn forget_changes(&mut self) -> impl Send + use<> {
-        let kept = (take(&mut self.counters), take(&mut self.pools), take(&mut self.cache));
-        (self.unsaved.take_changed(), kept)
+        let changed = self.unsaved.take_changed();
+        let counters = std::mem::replace(&mut self.counters, Counters::new(self.unsaved.epoch()));
+        (changed, counters, take(&mut self.pools), take(&mut self.cache))
     }
 }
 

@@ -6,12 +6,13 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error, ser::SerializeSeq};
+use smallvec::SmallVec;
 
 const LEAF_RANGES: usize = 128;
 
 /// Wider than an item, so that a range can end after the last one. No leaf is empty, and no two ranges touch.
 #[derive(Default)]
-pub struct Taken(Vec<Vec<Range<u64>>>);
+pub struct Taken(SmallVec<[Vec<Range<u64>>; 1]>);
 
 impl Taken {
     /// Where the first range is that ends at `end` or later. If none does, it is after the last.

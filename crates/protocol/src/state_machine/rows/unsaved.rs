@@ -53,6 +53,16 @@ impl Unsaved {
         self.find(Family::of(key), key, KeyHash::of(key)).is_some_and(|(newest, _)| std::ptr::eq(newest, key))
     }
 
+    /// That of the changes being made. Each checkpoint begins another.
+    pub fn epoch(&self) -> u64 {
+        self.changed.epoch
+    }
+
+    /// The store has all changes of earlier epochs, unless they were forgotten.
+    pub fn oldest_epoch(&self) -> u64 {
+        self.frozen.as_ref().map_or(self.epoch(), |(frozen, _)| frozen.epoch)
+    }
+
     pub fn is_frozen(&self) -> bool {
         self.frozen.is_some()
     }

@@ -47,11 +47,13 @@ pub use schedules::{ScheduleHandle, ScheduleReport};
 pub use tidewater_node::{
     Answers, Counters, Refused, ThreadCached, keep_freed_memory, keep_memory_warm, make_room_for_files, spawn_blocking,
 };
+#[doc(hidden)]
+pub use tidewater_protocol::__plain_value;
 pub use tidewater_protocol::{
     Application, Chain, ChildId, Counter, Effect, Either, Failure, Flow, Handler, Idempotent, Incarnation, Instance,
-    Layout, Leftovers, Limit, Limiter, NodeId, NodeLayout, Outside, Permit, Pool, Recovery, Removed, Retry, RowName,
-    RunId, ServiceLayout, ServicePlan, ShardId, ShardLayout, ShardStatus, Signal, SignalId, State, Step, StepId, Table,
-    Unavailable, Unclear, Until, Value, View, Workflow, grown_shard_number,
+    Layout, Leftovers, Limit, Limiter, NodeId, NodeLayout, Outside, Permit, PlainValue, Pool, Recovery, Removed, Retry,
+    RowName, RunId, ServiceLayout, ServicePlan, ShardId, ShardLayout, ShardStatus, Signal, SignalId, State, Step,
+    StepId, Table, Unavailable, Unclear, Until, Value, View, Workflow, grown_shard_number,
     history::Standing,
     queued,
     schedules::{Missed, Overlap, Schedule},

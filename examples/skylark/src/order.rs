@@ -1,12 +1,11 @@
 //! A checkout's data, in the shapes that it takes on its way through the services.
 
-use serde::{Deserialize, Serialize};
-use tidewater::Failure;
+use tidewater::{Failure, PlainValue};
 
 use crate::wire::{Cents, Id, Reason, Seats};
 
 /// What the client asked for. Requests that mean the same give equal orders.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PlainValue)]
 pub struct Order {
     pub traveler: Id,
     pub card: Id,
@@ -17,7 +16,7 @@ pub struct Order {
     pub points: u64,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PlainValue)]
 pub enum Seating {
     Any(u8),
     /// In rising order, with no repeats.
@@ -25,14 +24,14 @@ pub enum Seating {
 }
 
 /// The input of the first step, and of every undo.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PlainValue)]
 pub struct Checkout {
     pub id: Id,
     pub order: Order,
 }
 
 /// A checkout that holds its seats. Every step logs and sends this, so the last to need a field empties it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PlainValue)]
 pub struct Trip {
     pub checkout: Id,
     pub traveler: Id,
@@ -46,15 +45,19 @@ pub struct Trip {
     pub subtotal: Cents,
 }
 
+/// A trip whose fare is still to be quoted, with its flight's opening price.
+#[derive(Clone, Debug, PartialEq, Eq, PlainValue)]
+pub struct Unquoted(pub Trip, pub Cents);
+
 /// A checkout whose charge was approved.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PlainValue)]
 pub struct Paid {
     pub checkout: Id,
     pub seats: Seats,
     pub amount: Cents,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PlainValue)]
 pub struct Booking {
     pub code: Id,
     pub seats: Seats,

@@ -32,4 +32,10 @@ pub use labels::Labels;
 pub use outside_call::{CallAnswer, CallKey, OutsideCall, OutsideKind};
 pub use request::*;
 pub use tidewater_types::*;
-pub use value::{Removed, Value};
+pub use value::{PlainValue, Removed, Value};
+
+// The derive names this path, which applications reach through the `tidewater` crate.
+#[cfg(test)]
+extern crate self as tidewater;
+#[doc(hidden)]
+pub use value::plain_value as __plain_value;

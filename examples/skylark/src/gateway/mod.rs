@@ -8,12 +8,13 @@ mod url;
 pub use client::GatewayClient;
 use serde::{Deserialize, Serialize};
 pub use several::Gateways;
+use tidewater::PlainValue;
 pub use url::GatewayUrl;
 
 use crate::wire::{Cents, Id, Seats};
 
 /// The body of `POST /charges`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PlainValue)]
 pub struct Charge {
     pub checkout: Id,
     pub card: Id,
@@ -22,7 +23,7 @@ pub struct Charge {
     pub seats: Seats,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PlainValue)]
 #[serde(rename_all = "snake_case")]
 pub enum ChargeStatus {
     Approved,

@@ -3,8 +3,7 @@
 //! This is the one step that cannot be rolled back, so it is an effect: the runtime calls the gateway at most once,
 //! and only when all the steps before it are durable.
 
-use serde::{Deserialize, Serialize};
-use tidewater::{Effect, Failure, Outside, State, Table, Unclear};
+use tidewater::{Effect, Failure, Outside, PlainValue, State, Table, Unclear};
 
 use super::records::name_under_checkout;
 use crate::{
@@ -21,7 +20,7 @@ const FIRST_RECORDS: Table<PaymentRecord> = Table::new(RECORDS.name());
 
 pub const CHARGE: Effect<Charge, Answer, Paid> = Effect::new(SERVICE, "charge", record).with_small_results();
 
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, PlainValue)]
 pub enum Answer {
     ToCharge(ChargeStatus),
     /// The gateway was given only the id, so this may be about an earlier checkout that had it.

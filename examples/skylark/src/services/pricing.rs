@@ -7,7 +7,7 @@ use super::{
     turns::{self, Turn},
 };
 use crate::{
-    order::Trip,
+    order::{Trip, Unquoted},
     wire::{Cents, Id, PricingRecord},
 };
 
@@ -16,13 +16,12 @@ pub const RECORDS: Table<PricingRecord> = Table::nested("records");
 /// A flight with no row here still has its opening price.
 const PRICES: Table<Cents> = Table::new("prices");
 
-/// Also takes the flight's opening price.
-pub const QUOTE: Handler<(Trip, Cents), Trip> = Handler::new(SERVICE, "quote", quote);
+pub const QUOTE: Handler<Unquoted, Trip> = Handler::new(SERVICE, "quote", quote);
 pub const TAKE_TURN: Handler<Id, Turn> = Handler::new(SERVICE, "take-turn", turns::take);
 pub const REPRICE: Handler<(Id, Cents, Turn), ()> = Handler::new(SERVICE, "reprice", reprice);
 pub const SHOW: Handler<Id, Option<Cents>> = Handler::new(SERVICE, "show", show);
 
-fn quote(state: &mut State, (trip, opening_price): (Trip, Cents)) -> Result<Trip, Failure> {
+fn quote(state: &mut State, Unquoted(trip, opening_price): Unquoted) -> Result<Trip, Failure> {
     let fare = state.get(&PRICES, &trip.flight).unwrap_or(opening_price) * trip.seats.len() as u64;
     state.put(&RECORDS, &record_name(state, &trip.checkout), &PricingRecord { fare });
     Ok(Trip { subtotal: fare, ..trip })

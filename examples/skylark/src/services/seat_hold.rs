@@ -1,11 +1,10 @@
 //! Step 2: holds numbered seats, all or none. Sharded by flight.
 
-use serde::{Deserialize, Serialize};
-use tidewater::{Failure, Handler, Pool, State, Table};
+use tidewater::{Failure, Handler, PlainValue, Pool, State, Table};
 
 use super::{Turn, keep_capacity, records::record_name};
 use crate::{
-    order::{Checkout, Order, Seating, Trip},
+    order::{Checkout, Order, Seating, Trip, Unquoted},
     wire::{Cents, Id, Reason, SeatRecord, Seats, Stock},
 };
 
@@ -14,8 +13,7 @@ pub const RECORDS: Table<SeatRecord> = Table::nested("records");
 const FLIGHTS: Table<Flight> = Table::new("flights");
 const SEATS: Pool = Pool::new("seats");
 
-/// Also gives the flight's opening price.
-pub const HOLD: Handler<Checkout, (Trip, Cents)> = Handler::new(SERVICE, "hold", hold);
+pub const HOLD: Handler<Checkout, Unquoted> = Handler::new(SERVICE, "hold", hold);
 pub const RELEASE: Handler<Checkout, ()> = Handler::new(SERVICE, "release", release);
 /// Gives the turn of the change that put the flight on sale, which may be this one.
 pub const OPEN: Handler<(Id, Stock, Turn), Turn> = Handler::new(SERVICE, "open", open);
@@ -23,7 +21,7 @@ pub const OPEN: Handler<(Id, Stock, Turn), Turn> = Handler::new(SERVICE, "open",
 pub const SHOW: Handler<Id, Option<(Flight, u64)>> = Handler::new(SERVICE, "show", show);
 
 /// Written once.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PlainValue)]
 pub struct Flight {
     pub capacity: u32,
     /// Holds until `pricing` has a price. So a flight goes on sale in one action, and is never without a price.
@@ -32,13 +30,13 @@ pub struct Flight {
     pub opening_turn: Turn,
 }
 
-fn hold(state: &mut State, Checkout { id, order }: Checkout) -> Result<(Trip, Cents), Failure> {
+fn hold(state: &mut State, Checkout { id, order }: Checkout) -> Result<Unquoted, Failure> {
     let Order { traveler, card, flight, seats, hotel, car, points } = order;
     let Flight { capacity, opening_price, .. } = state.get(&FLIGHTS, &flight).ok_or(Reason::UnknownFlight)?;
     let record = SeatRecord { seats: take_seats(state, &flight, capacity, seats)?, flight };
     state.put(&RECORDS, &record_name(state, &id), &record);
     let SeatRecord { flight, seats } = record;
-    Ok((Trip { checkout: id, traveler, card, flight, seats, hotel, car, points, subtotal: 0 }, opening_price))
+    Ok(Unquoted(Trip { checkout: id, traveler, card, flight, seats, hotel, car, points, subtotal: 0 }, opening_price))
 }
 
 fn take_seats(state: &mut State, flight: &str, capacity: u32, seating: Seating) -> Result<Seats, Reason> {

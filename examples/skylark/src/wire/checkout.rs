@@ -5,6 +5,7 @@ use serde::{
     de::{SeqAccess, Visitor, value::SeqAccessDeserializer},
 };
 use strum::{EnumString, IntoStaticStr};
+use tidewater::PlainValue;
 
 use super::{Cents, Id, Seats};
 
@@ -101,9 +102,7 @@ pub enum Status {
 }
 
 /// Why a checkout failed.
-#[derive(
-    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, EnumString, IntoStaticStr,
-)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, PlainValue, EnumString, IntoStaticStr)]
 #[serde(rename_all = "snake_case")]
 #[strum(serialize_all = "snake_case")]
 pub enum Reason {

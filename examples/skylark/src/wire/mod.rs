@@ -6,6 +6,7 @@ mod records;
 pub use checkout::{CheckoutReply, CheckoutRequest, Reason, SeatChoice, Status};
 pub use records::*;
 use serde::{Deserialize, Serialize};
+use tidewater::PlainValue;
 
 /// The name of a checkout, traveler, card, flight, hotel or car. Short ones need no allocation.
 pub type Id = compact_str::CompactString;
@@ -16,7 +17,7 @@ pub type Seats = smallvec::SmallVec<[u32; 4]>;
 pub type Cents = u64;
 
 /// The body of a `PUT` of a flight, hotel or car.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PlainValue)]
 pub struct Stock {
     pub capacity: u32,
     pub price: Cents,

@@ -1,7 +1,6 @@
 //! The checkout: nine steps, written both as one chain and as nine calls.
 
-use serde::{Deserialize, Serialize};
-use tidewater::{Failure, Flow, Workflow};
+use tidewater::{Failure, Flow, PlainValue, Workflow};
 
 use super::SERVICE;
 use crate::{
@@ -13,7 +12,7 @@ use crate::{
 /// A checkout that is refused still has an [`Ending`]. The workflow itself fails only if it is left in doubt.
 pub const CHECKOUT: Workflow<Order, Ending> = Workflow::new(SERVICE, "checkout");
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PlainValue)]
 pub struct Ending {
     /// Kept because a later `GET` has only the id, and must still name the shards.
     pub order: Order,

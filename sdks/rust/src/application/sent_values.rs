@@ -5,10 +5,7 @@
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Flow, Value};
-use crate::{
-    door::Guarded,
-    value::{self, Exact},
-};
+use crate::value::{self, Exact};
 
 /// Begins a patch that goes on with the number of a reading, the digest of what was sent, and what was filled in.
 const FILLED: &str = "tidewater.filled";
@@ -19,11 +16,9 @@ pub(super) fn decode_sent<T: Value>(
     bytes: &[u8],
     (is_in_worker, has_workers): (bool, bool),
 ) -> Result<T, value::Error> {
-    let mut place = Guarded::empty();
-    match value::decode_into(&mut place, bytes, if is_in_worker { Exact::Integers } else { Exact::AllNumbers }) {
-        Ok(_) => Ok(place.take()),
+    match value::decode_exact(bytes, if is_in_worker { Exact::Integers } else { Exact::AllNumbers }) {
         Err(error) if has_workers && !is_in_worker => value::decode(bytes).map_err(|_| error),
-        Err(error) => Err(error),
+        decoded => decoded,
     }
 }
 

@@ -2,7 +2,7 @@
 //!
 //! A value is JSON text, just as `serde_json` writes and reads it. Both directions are checked by a round trip: [`encode`]
 //! refuses a value that does not read back equal, and [`decode`] refuses text that the type would not keep whole.
-//! `docs/values.md` has the rules, and `journal/values.md` the reasons.
+//! A [`PlainValue`](trait@PlainValue) is spared both checks. `docs/values.md` has the rules, and `journal/values.md` the reasons.
 
 mod bounded;
 mod buffered_sets;
@@ -16,6 +16,8 @@ mod json;
 mod last_output;
 mod loss;
 mod plain_text;
+#[doc(hidden)]
+pub mod plain_value;
 mod quick_reader;
 mod serializer;
 mod sorted_sets;
@@ -30,7 +32,9 @@ pub use canonical::untyped_digest;
 pub use compare::{BodyDigest, is_same_value};
 pub use compare::{Reader, compact, is_part, is_same_json};
 pub use dropped::Removed;
+pub use plain_value::PlainValue;
 use serde::de::Error as _;
+pub use tidewater_derive::PlainValue;
 
 pub use self::error::Error;
 pub(crate) use self::loss::Exact;
@@ -58,17 +62,25 @@ pub fn encode<T: Value>(value: &T) -> Result<Bytes, Error> {
 
 /// [`encode`] for a workflow's input or a signal.
 pub fn encode_from_client<T: Value>(value: &T) -> Result<Bytes, Error> {
-    write_checked(value, DEEPEST_FROM_A_CLIENT, &mut Guarded::empty()).map(|text| Bytes::copy_from_slice(&text))
+    write_proved_or_checked(value, DEEPEST_FROM_A_CLIENT).map(|text| Bytes::copy_from_slice(&text))
 }
 
 /// Lends what [`encode`] would give to `borrower`, and allocates nothing for it.
 #[inline]
 pub fn with_encoded<T: Value, R>(value: &T, borrower: impl FnOnce(&[u8]) -> R) -> Result<R, Error> {
-    write_checked(value, DEEPEST, &mut Guarded::empty()).map(|text| borrower(&text))
+    write_proved_or_checked(value, DEEPEST).map(|text| borrower(&text))
+}
+
+#[inline]
+fn write_proved_or_checked<T: Value>(value: &T, deepest: usize) -> Result<Text, Error> {
+    plain_value::write(value).map_or_else(|| write_checked(value, deepest, &mut Guarded::empty()), Ok)
 }
 
 /// [`encode`] for a step's output, which the next step may be [spared reading](last_output).
 pub(crate) fn encode_output<T: Value>(value: &T) -> Result<Bytes, Error> {
+    if let Some(text) = plain_value::write(value) {
+        return Ok(Bytes::copy_from_slice(&text));
+    }
     let mut copy = Box::new(Guarded::empty());
     let text = write_checked(value, DEEPEST, &mut copy)?;
     if text.len() <= last_output::MOST_BYTES {
@@ -78,6 +90,7 @@ pub(crate) fn encode_output<T: Value>(value: &T) -> Result<Bytes, Error> {
 }
 
 /// Fills the empty `copy` with what the JSON reads back as.
+#[inline(never)]
 fn write_checked<T: Value>(value: &T, deepest: usize, copy: &mut Guarded<T>) -> Result<Text, Error> {
     let text = write(value, deepest).map_err(|why| Error::of_writing(type_name::<T>(), &why))?;
     match read_and_compare(copy, &text, value) {
@@ -100,17 +113,31 @@ fn write<T: Value>(value: &T, deepest: usize) -> serde_json::Result<Text> {
 /// The value that some JSON holds, if the type keeps all of it. A fraction is read as the nearest float.
 #[inline]
 pub fn decode<T: Value>(bytes: &[u8]) -> Result<T, Error> {
-    decode_keeping(bytes, Exact::Integers).map(|(value, _)| value)
+    decode_exact(bytes, Exact::Integers)
 }
 
 /// [`decode`] for a value that a build has written, and whose every digit that build may rely on.
 #[inline]
 pub fn decode_stored<T: Value>(bytes: &[u8]) -> Result<T, Error> {
-    decode_keeping(bytes, Exact::AllNumbers).map(|(value, _)| value)
+    decode_exact(bytes, Exact::AllNumbers)
+}
+
+#[inline]
+pub(crate) fn decode_exact<T: Value>(bytes: &[u8], exact: Exact) -> Result<T, Error> {
+    match plain_value::read(bytes) {
+        Some(value) => Ok(value),
+        None => decode_keeping(bytes, exact).map(|(value, _)| value),
+    }
 }
 
 /// [`decode_stored`], which also refuses a row that lacks a field whose default differs at each reading.
+#[inline]
 pub(crate) fn decode_row<T: Value>(bytes: &[u8]) -> Result<T, Error> {
+    plain_value::read(bytes).map_or_else(|| decode_checked_row(bytes), Ok)
+}
+
+#[inline(never)]
+fn decode_checked_row<T: Value>(bytes: &[u8]) -> Result<T, Error> {
     let (value, is_verbatim) = decode_keeping::<T>(bytes, Exact::AllNumbers)?;
     if is_verbatim {
         return Ok(value);
@@ -162,12 +189,13 @@ pub(crate) fn decode_filled<T: Value>(bytes: &[u8], filled: &str) -> Result<T, E
 #[inline]
 fn decode_keeping<T: Value>(bytes: &[u8], exact: Exact) -> Result<(T, bool), Error> {
     let mut value = Guarded::empty();
-    let is_verbatim = decode_into(&mut value, bytes, exact)?;
+    let is_verbatim = read_checked(&mut value, bytes, exact)?;
     Ok((value.take(), is_verbatim))
 }
 
 /// A value may be large, so it is read into its caller's frame and checked there.
-pub(crate) fn decode_into<T: Value>(place: &mut Guarded<T>, bytes: &[u8], exact: Exact) -> Result<bool, Error> {
+#[inline(never)]
+fn read_checked<T: Value>(place: &mut Guarded<T>, bytes: &[u8], exact: Exact) -> Result<bool, Error> {
     if last_output::take(bytes, place) {
         return Ok(true);
     }

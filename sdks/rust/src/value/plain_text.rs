@@ -36,11 +36,19 @@ pub(super) fn plain_length(text: &[u8]) -> usize {
 
 /// Splits off all that comes before the first byte which needs an escape, or is not ASCII.
 #[inline(always)]
-pub(super) fn split_plain_ascii(text: &[u8]) -> (&str, &[u8]) {
+fn split_plain_ascii(text: &[u8]) -> (&str, &[u8]) {
     let (ascii, rest) = text.split_at(length_before(text, 0x80));
     debug_assert!(ascii.is_ascii());
     // SAFETY: the scan stops at the first byte with its top bit set, and ASCII is UTF-8.
     (unsafe { str::from_utf8_unchecked(ascii) }, rest)
+}
+
+/// Takes a JSON string of ASCII that has no escape.
+#[inline(always)]
+pub(super) fn take_plain_string<'a>(text: &mut &'a [u8]) -> Option<&'a str> {
+    let (string, rest) = split_plain_ascii(text.strip_prefix(b"\"")?);
+    *text = rest.strip_prefix(b"\"")?;
+    Some(string)
 }
 
 /// Whether no byte needs an escape. A short text is looked at in pieces that overlap.

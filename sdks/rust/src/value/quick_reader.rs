@@ -12,7 +12,7 @@ use serde_json::{Error, Result};
 use super::{
     DEEPEST,
     bounded::Bounded,
-    plain_text::{plain_length, split_plain_ascii},
+    plain_text::{plain_length, take_plain_string},
     serializer::RAW_STRUCTS,
 };
 use crate::door::Guarded;
@@ -26,6 +26,30 @@ pub(super) fn read<T: DeserializeOwned>(text: &[u8], place: &mut Guarded<T>) -> 
         _ => return false,
     }
     true
+}
+
+/// Takes one value off the front. `None` if the library must judge the text.
+pub(super) fn read_first<T: DeserializeOwned>(text: &mut &[u8]) -> Option<Guarded<T>> {
+    let mut cursor = Cursor { rest: text, depth: 0, has_failed: false };
+    let value = Guarded::new(T::deserialize(&mut cursor).ok()?);
+    *text = cursor.rest;
+    (!cursor.has_failed).then_some(value)
+}
+
+/// Takes a whole number of at most 18 digits, with no sign.
+#[inline]
+pub(super) fn take_small_number(text: &mut &[u8]) -> Option<u64> {
+    let (mut rest, mut number) = (*text, 0u64);
+    while let [digit @ b'0'..=b'9', later @ ..] = rest {
+        (number, rest) = (number.wrapping_mul(10).wrapping_add(u64::from(digit - b'0')), later);
+    }
+    let digits = text.len() - rest.len();
+    let is_number = digits == 1 || ((2..=18).contains(&digits) && text[0] != b'0');
+    if !is_number || matches!(rest.first(), Some(b'.' | b'e' | b'E')) {
+        return None;
+    }
+    *text = rest;
+    Some(number)
 }
 
 struct Cursor<'de> {
@@ -84,28 +108,14 @@ impl<'de> Cursor<'de> {
         result
     }
 
-    /// Takes a string of ASCII that has no escape.
     #[inline(always)]
     fn plain_string(&mut self) -> Option<&'de str> {
-        let (string, rest) = split_plain_ascii(self.rest.strip_prefix(b"\"")?);
-        self.rest = rest.strip_prefix(b"\"")?;
-        Some(string)
+        take_plain_string(&mut self.rest)
     }
 
-    /// Takes a whole number of at most 18 digits, with no sign.
     #[inline]
     fn small_number(&mut self) -> Option<u64> {
-        let (mut rest, mut number) = (self.rest, 0u64);
-        while let [digit @ b'0'..=b'9', later @ ..] = rest {
-            (number, rest) = (number.wrapping_mul(10).wrapping_add(u64::from(digit - b'0')), later);
-        }
-        let digits = self.rest.len() - rest.len();
-        let is_number = digits == 1 || ((2..=18).contains(&digits) && self.peek() != b'0');
-        if !is_number || matches!(rest.first(), Some(b'.' | b'e' | b'E')) {
-            return None;
-        }
-        self.rest = rest;
-        Some(number)
+        take_small_number(&mut self.rest)
     }
 
     /// Takes the text of one string, number or word, and checks only that it is UTF-8.

@@ -34,6 +34,11 @@ impl Text {
         value.serialize(&mut writer).map(|()| Written { has_met_buffer: writer.has_met_buffer })
     }
 
+    #[inline]
+    pub fn buffer(&mut self) -> &mut Vec<u8> {
+        &mut self.0
+    }
+
     pub fn replace(&mut self, text: impl Into<Vec<u8>>) {
         self.0 = text.into();
     }

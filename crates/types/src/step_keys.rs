@@ -14,16 +14,26 @@ pub struct Keys(Bytes);
 pub struct KeysBuilder(Vec<u8>);
 
 /// As much of a key as a step is told. A key that is too long to have rows need only stay too long.
+#[inline]
 pub fn carried_part(key: &str) -> &str {
     &key[..key.ceil_char_boundary(KEY_BYTES + 1)]
 }
 
 impl KeysBuilder {
     /// The key must be a [`carried_part`].
+    #[inline]
     pub fn push(&mut self, key: &[u8]) {
-        // A chain of several short keys then needs no second allocation.
-        self.0.reserve(if self.0.is_empty() { 128 } else { 0 });
+        // A chain of ten UUIDs then needs no second allocation.
+        if self.0.capacity() == 0 {
+            self.0 = Vec::with_capacity(384);
+        }
         codec::append_bytes(key, &mut self.0);
+    }
+
+    /// The key that was pushed last, which has this length.
+    #[inline]
+    pub fn last(&self, length: usize) -> &[u8] {
+        &self.0[self.0.len() - length..]
     }
 
     /// Leaves out the first keys.
@@ -31,8 +41,9 @@ impl KeysBuilder {
         self.0.drain(..size_of_first(count, &self.0));
     }
 
-    pub fn build(self) -> Keys {
-        Keys(self.0.into())
+    /// The keys are kept for as long as their run, so they get no spare room.
+    pub fn build(&self) -> Keys {
+        Keys(Bytes::copy_from_slice(&self.0))
     }
 }
 
@@ -47,20 +58,24 @@ impl Keys {
     }
 
     /// The key of the next step.
+    #[inline]
     pub fn first(&self) -> &str {
         codec::take_bytes(&mut &self.0[..]).and_then(|key| str::from_utf8(key).ok()).unwrap_or_default()
     }
 
+    #[inline]
     pub fn drop_first(&mut self) {
         self.0.advance(size_of_first(1, &self.0));
     }
 
     /// How many bytes they take.
+    #[inline]
     pub fn size(&self) -> usize {
         self.0.len()
     }
 }
 
+#[inline]
 fn size_of_first(count: usize, keys: &[u8]) -> usize {
     let mut rest = keys;
     (0..count).for_each(|_| _ = codec::take_bytes(&mut rest));

@@ -1,6 +1,6 @@
 //! A chain of steps on its way, and its result on the way back.
 //!
-//! A chain is one allocation. Its home makes it, each step changes it in place, and it is encoded only to leave the node.
+//! A chain is one allocation. Its home makes it, each step changes it in place, and it is [encoded](super::chain_encoding) only to leave the node.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -13,7 +13,7 @@ use crate::{
 };
 
 /// A chain on its way from one service to the next.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct Handoff {
     pub trail: Trail,
     /// The steps that remain, last first.
@@ -28,17 +28,13 @@ pub struct Handoff {
     pub watermark: RunId,
     /// How often the workflow has sent this chain before without an answer.
     pub resends: u8,
-    /// When it reached the leader that has it, by that node's clock. An effect's deadline counts from then.
-    #[serde(skip)]
+    /// This and the rest are not sent. When it reached the leader that has it, by that node's clock. An effect's deadline counts from then.
     pub arrived: Micros,
     /// Its step has been run here, and had to wait for stale work.
-    #[serde(skip)]
     pub has_waited: bool,
     /// Its run has been killed, so its step may only be closed.
-    #[serde(skip)]
     pub is_recalled: bool,
     /// It stands for a step of a paused run, whose key is not known.
-    #[serde(skip)]
     pub lacks_key: bool,
 }
 
@@ -76,14 +72,14 @@ impl Handoff {
 }
 
 /// A chain's result on its way back to the workflow.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct Return {
     pub trail: Trail,
     pub result: ChainResult,
 }
 
 /// Whose chain this is, and what it has gathered on its way.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct Trail {
     pub run: RunId,
     /// Of the chain's first step.
@@ -108,7 +104,6 @@ pub struct Trail {
     /// One bit for each attempt of which some service has discarded work.
     pub discarded: u64,
     /// When this copy was sent, by the workflow's clock and wrapping around.
-    #[serde(with = "postcard::fixint::le")]
     pub sent_at: u32,
     /// How long it has waited for outside calls since.
     pub outside: u32,

@@ -1,6 +1,7 @@
 //! Everything that one node sends another. Hosts encode it with [`codec`] and need not look inside.
 
 mod chain;
+mod chain_encoding;
 mod coordinator;
 mod raft;
 mod raft_batch;

@@ -38,6 +38,12 @@ impl Tag {
         other.0.iter().for_each(|&point| self.add(point));
     }
 
+    /// For a point of an incarnation that the tag lacks, as when a tag is decoded.
+    #[inline]
+    pub(crate) fn push_distinct(&mut self, point: Point) {
+        self.0.push(point);
+    }
+
     pub fn with(mut self, point: Point) -> Tag {
         self.add(point);
         self

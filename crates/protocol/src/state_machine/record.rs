@@ -222,6 +222,8 @@ pub enum GivenInput<B = Bytes> {
     },
     /// It follows from a worker's decision, which is in the journal.
     Decided,
+    /// It has the run's own input in it, between these bytes.
+    AroundStart(B, B),
 }
 
 impl Write {

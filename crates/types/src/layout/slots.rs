@@ -5,7 +5,7 @@
 //! A shard splits by giving away the slots that have the next bit set, so a key only ever moves down a family tree.
 
 use super::{Layout, ServiceLayout};
-use crate::ShardId;
+use crate::{HandlerId, Hop, ServiceTag, ShardId};
 
 /// The byte of a key's hash that says where the key goes when its shard splits.
 pub type Slot = u8;
@@ -33,8 +33,7 @@ impl Slots {
 }
 
 /// The number of the key's root among the `roots` that its service began with, and its slot.
-fn root_and_slot(key: &str, roots: usize) -> (usize, Slot) {
-    let hash = hash_of(key);
+fn root_and_slot(hash: u64, roots: usize) -> (usize, Slot) {
     ((hash % roots as u64) as usize, (hash / roots as u64) as Slot)
 }
 
@@ -55,12 +54,12 @@ fn owner_number(root: usize, slot: Slot, roots: usize, shards: usize) -> usize {
 
 /// Which of a service's `shards` owns `key`, if it never grew. A client can use it to go straight to the owner.
 pub fn shard_number(key: &str, shards: usize) -> usize {
-    root_and_slot(key, shards).0
+    root_and_slot(hash_of(key), shards).0
 }
 
 /// Which shard owns `key` once a service that began with `roots` has grown to `shards`.
 pub fn grown_shard_number(key: &str, roots: usize, shards: usize) -> usize {
-    let (root, slot) = root_and_slot(key, roots);
+    let (root, slot) = root_and_slot(hash_of(key), roots);
     owner_number(root, slot, roots, shards)
 }
 
@@ -72,12 +71,16 @@ pub fn shared_instance_number(key: &str, first: usize, instances: usize) -> usiz
 impl ServiceLayout {
     /// The number of the key's instance among those that the service began with, that instance's root, and the key's slot.
     fn locate(&self, key: &str) -> (usize, ShardId, Slot) {
+        self.locate_hash(hash_of(key))
+    }
+
+    #[inline]
+    fn locate_hash(&self, hash: u64) -> (usize, ShardId, Slot) {
         if self.shares_shards() {
-            let hash = hash_of(key);
             let instance = (hash % self.instances.len() as u64) as usize;
             (instance, self.instances[instance], shared_slot(hash))
         } else {
-            let (root, slot) = root_and_slot(key, self.roots);
+            let (root, slot) = root_and_slot(hash, self.roots);
             (root, self.shards[root], slot)
         }
     }
@@ -121,6 +124,22 @@ impl Layout {
         let host = || self.service(crate::host_of(key)).filter(|_| service == crate::BUILT_IN_SERVICE);
         let (_, root, slot) = self.service(service).or_else(host)?.locate(key);
         Some((root, slot))
+    }
+
+    /// The step's hop, with the key's [address](Self::address_of), and the key's hash.
+    #[doc(hidden)]
+    pub fn hop_of(&self, (service, handler): (&str, HandlerId), key: &str) -> Option<(Hop, u64)> {
+        let hash = hash_of(key);
+        // Few names have both the length and the first letter of another.
+        let is_named = |it: &ServiceLayout| it.name.bytes().next() == service.bytes().next() && it.name == service;
+        let (shard, slot, tag) = match self.services.iter().position(is_named) {
+            Some(place) => {
+                let (_, root, slot) = self.services[place].locate_hash(hash);
+                (root, slot, if self.services[place].shares_shards() { place as u8 } else { 0 })
+            }
+            None => self.address_of(service, key).map(|(root, slot)| (root, slot, 0))?,
+        };
+        Some((Hop { handler, shard, slot, service: ServiceTag(tag) }, hash))
     }
 
     /// The key's slot in this shard.

@@ -13,7 +13,7 @@ use super::{
     losers::Unheard,
     route::{InputType, Route, Target},
 };
-use crate::{HandlerId, Outcome, frames, value::Reader};
+use crate::{HandlerId, Outcome, frames, step_keys::carried_part, value::Reader};
 
 /// A [`Handler`] or an [`Effect`].
 pub trait Step {
@@ -68,21 +68,19 @@ pub struct Chain<First, Last> {
 struct Draft {
     flow: Flow,
     built: Round,
+    /// Its inputs are empty until it is sent.
+    leg: Leg,
     /// A failure if it could not be encoded.
     input: Outcome,
-    route: Route,
-    last: Option<Target>,
-    /// Each undo, with the number of the step that it undoes.
-    undos: Vec<(usize, Target)>,
+    /// The length and the hash of the last step's key.
+    last_key: Option<(usize, u64)>,
     /// In a worker, these stand for the route and the undos.
     named: Vec<frames::Hop<'static>>,
 }
 
 impl<First: Value, Last: Value> Chain<First, Last> {
     pub(super) fn new(flow: Flow, input: Outcome) -> Self {
-        let (built, route) = (flow.round(), Route::default());
-        let draft = Box::new(Draft { built, flow, input, route, last: None, undos: vec![], named: vec![] });
-        Chain { draft, types: PhantomData }
+        Chain { draft: Draft::new(flow.round(), flow, input), types: PhantomData }
     }
 
     /// Adds a step, on the shard that owns `key`. Its input is the output of the step before.
@@ -100,12 +98,17 @@ impl<First: Value, Last: Value> Chain<First, Last> {
 }
 
 impl Draft {
+    fn new(built: Round, flow: Flow, input: Outcome) -> Box<Draft> {
+        Box::new(Draft { flow, built, leg: Leg::default(), input, last_key: None, named: vec![] })
+    }
+
     fn add_step(&mut self, (service, handler): (&str, HandlerId), name: &str, key: &str, input: Reader) {
         if self.flow.is_in_worker() {
             self.named.push(frames::Hop(full_name(service, name), frames::Text(key.to_owned().into()), None));
         } else {
-            let target = self.flow.target(service, handler, key, InputType::Step(input));
-            self.route.push(self.last.insert(target));
+            let ((hop, hash), key) = (self.flow.hop((service, handler), key), carried_part(key).as_bytes());
+            self.leg.route.push_step((hop, hash), key, InputType::Step(input));
+            self.last_key = Some((key.len(), hash));
         }
     }
 
@@ -115,9 +118,11 @@ impl Draft {
             *named = Some(full_name(service, name));
             step.strip_prefix(service).is_some_and(|rest| rest.starts_with('/'))
         } else {
-            let step = self.last.as_ref().expect("`undo_with` follows the step that it undoes");
-            self.undos.push((self.route.hops.len() - 1, step.with_handler(handler, InputType::Step(input))));
-            self.flow.serves(step.hop, service)
+            let (key, route) = (self.last_key.expect("`undo_with` follows the step that it undoes"), &self.leg.route);
+            let undo = route.beside_last(key, handler, InputType::Step(input));
+            let is_in_service = self.flow.serves(undo.hop, service);
+            self.leg.undos.push((route.hops.len() - 1, undo));
+            is_in_service
         };
         assert!(is_in_service, "an undo in `{service}` must be in the service whose step it undoes");
     }
@@ -128,7 +133,7 @@ impl<First: Value, Last: Value> IntoFuture for Chain<First, Last> {
     type IntoFuture = Pin<Box<dyn Future<Output = Self::Output>>>;
 
     fn into_future(self) -> Self::IntoFuture {
-        let Draft { flow, built, input, route, undos, named, .. } = *self.draft;
+        let flow = &self.draft.flow;
         flow.exchange().has_begun_chain = true;
         let reader = (flow.is_in_worker() || flow.has_workers()).then(|| flow.clone());
         let read = move |result: Result<(Option<u32>, Bytes), Failure>| match result? {
@@ -136,15 +141,15 @@ impl<First: Value, Last: Value> IntoFuture for Chain<First, Last> {
             (None, input) => decode(&input),
         };
         if flow.is_in_worker() {
+            let Draft { flow, built, input, named, .. } = *self.draft;
             return Box::pin(flow.ask_for_chain(built, input, named).map(read));
         }
-        Box::pin(flow.run_chain(built, input, route, undos).map(read))
+        Box::pin(self.draft.run().map(read))
     }
 }
 
 impl Flow {
     /// Gives the position and the output of the chain's last step, or its input if it has none.
-    #[expect(clippy::manual_async_fn, reason = "an `async fn` would hold its arguments twice")]
     pub(super) fn run_chain(
         self,
         built: Round,
@@ -152,37 +157,62 @@ impl Flow {
         route: Route,
         undos: Vec<(usize, Target)>,
     ) -> impl Future<Output = Result<(Option<u32>, Bytes), Failure>> {
+        let mut draft = Draft::new(built, self, input);
+        (draft.leg.route, draft.leg.undos) = (route, undos);
+        draft.run()
+    }
+}
+
+impl Draft {
+    /// The future is kept for as long as the chain is away. So it holds the draft only by its box, and frees that when it sends.
+    #[expect(clippy::manual_async_fn, reason = "an `async fn` would hold its arguments twice")]
+    fn run(mut self: Box<Self>) -> impl Future<Output = Result<(Option<u32>, Bytes), Failure>> {
         async move {
-            self.begin_wait().await;
-            self.wait_for_undos_of_losers(Some(&route)).await;
-            let (input, steps, overtaking) = (input?, route.hops.len(), self.overtaking(built));
-            self.admit_chain(steps, undos.len(), input.len()).await?;
+            let (flow, built, steps) = (self.flow.clone(), self.built, self.leg.route.hops.len());
+            flow.begin_wait().await;
+            flow.wait_for_undos_of_losers(Some(&self.leg.route)).await;
+            self.leg.input = std::mem::replace(&mut self.input, Ok(Bytes::new()))?;
+            let overtaking = flow.overtaking(built);
+            flow.admit_chain(steps, self.leg.undos.len(), self.leg.input.len()).await?;
             if steps == 0 {
-                return Ok((None, input));
+                return Ok((None, std::mem::take(&mut self.leg.input)));
             }
-            self.check_cancelled()?;
-            self.refuse_if(overtaking)?;
-            let (unheard, retry) = (Unheard::new(&self), self.exchange().retry.clone());
-            let leg = Leg { route, input: input.clone(), undos, input_of_undos: input };
-            let (last, outcome) = match retry {
-                // Boxed, so that other chains do not carry the room for it.
-                Some(retry) => unheard.during(Box::pin(self.run_with_retries(leg, built, &retry, &unheard))).await,
-                None => {
-                    let position = self.send_only_try(leg, built, &unheard).await?;
-                    let result = unheard.during(self.result(position)).await;
-                    self.exchange().debts.settle(position, result.succeeded);
-                    (position + steps as u32 - 1, result.outcome)
-                }
+            flow.check_cancelled()?;
+            flow.refuse_if(overtaking)?;
+            let (unheard, retry) = (Unheard::new(&flow), flow.exchange().retry.clone());
+            // The rare futures are boxed, so that other chains do not carry the room for them.
+            let (last, outcome) = if let Some(retry) = retry {
+                let tries = Box::pin(flow.run_with_retries(self.into_leg(), built, &retry, &unheard));
+                unheard.during(tries).await
+            } else {
+                let position = if flow.may_have_to_wait(&self.leg) {
+                    let sending = flow.send_first_try(self.into_leg(), built, &unheard);
+                    sending.await?
+                } else {
+                    flow.send_leg(self.into_leg(), &unheard)?
+                };
+                let result = unheard.during(flow.result(position)).await;
+                flow.exchange().debts.settle(position, result.succeeded);
+                (position + steps as u32 - 1, result.outcome)
             };
             unheard.hand_over();
             let output = outcome.map_err(|it| if it.input_to_resume().is_some() { it.for_good() } else { it })?;
             Ok((Some(last), output))
         }
     }
+
+    #[expect(clippy::boxed_local, reason = "the caller is a future, which must not hold the draft itself")]
+    fn into_leg(self: Box<Self>) -> Leg {
+        let mut leg = self.leg;
+        if !leg.undos.is_empty() {
+            leg.input_of_undos = leg.input.clone();
+        }
+        leg
+    }
 }
 
 /// What is sent in one piece: a chain, or the rest of one that a retry goes on with.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub(super) struct Leg {
     pub route: Route,
     pub input: Bytes,

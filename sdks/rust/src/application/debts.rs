@@ -9,6 +9,7 @@ use smallvec::SmallVec;
 
 use super::{
     Failure, Retry,
+    lazy_list::LazyList,
     ledger::{Ledger, Moment, Twin},
     route::{Owner, Target},
 };
@@ -20,7 +21,7 @@ pub(super) const MOST_RETRIED_UNDOS: usize = 10_000;
 #[derive(Default)]
 pub(super) struct Debts {
     /// Not sent yet, or refused in a way that may pass.
-    owed: Vec<Debt>,
+    owed: LazyList<ChainDebts>,
     /// Of chains whose results the code has not taken. What they owe is known only from those.
     pending: SmallVec<[Undos; 1]>,
     pub rare: Rare<Undoing>,
@@ -112,6 +113,22 @@ pub(super) struct Undos {
     pub undos: Vec<(usize, Target)>,
 }
 
+/// Those of one chain that is back.
+struct ChainDebts {
+    position: u32,
+    input: Bytes,
+    undos: std::vec::IntoIter<(usize, Target)>,
+}
+
+impl Iterator for ChainDebts {
+    type Item = Debt;
+
+    fn next(&mut self) -> Option<Debt> {
+        let (step, undo) = self.undos.next()?;
+        Some(Debt { undoes: Some((self.position, step as u32)), ..Debt::new(undo, self.input.clone()) })
+    }
+}
+
 impl Debts {
     pub fn not_run(&self) -> impl Iterator<Item = HandlerId> {
         let untried = self.owed.iter().filter(|debt| debt.failure.is_none());
@@ -120,7 +137,7 @@ impl Debts {
 
     /// Each undo whose last try failed, with that try's position. Those that are final come first.
     pub fn failures(&self) -> impl Iterator<Item = (u32, HandlerId, &Failure)> {
-        self.rare.failed.iter().chain(&self.owed).filter_map(|Debt { undo, failure, .. }| {
+        self.rare.failed.iter().chain(&*self.owed).filter_map(|Debt { undo, failure, .. }| {
             failure.as_ref().map(|(position, failure)| (*position, undo.hop.handler, failure))
         })
     }
@@ -350,12 +367,9 @@ impl Debts {
     /// Owes the undos of the chain's steps that succeeded. Gives their input, if it has any undos.
     pub(super) fn settle(&mut self, position: u32, succeeded: u32) -> Option<Bytes> {
         let found = self.pending.iter().rposition(|undos| undos.position == position)?;
-        let Undos { input, undos, .. } = self.pending.remove(found);
-        self.owed.reserve(undos.len());
-        let owed = undos.into_iter().filter(|(step, _)| *step < succeeded as usize);
-        self.owed.extend(
-            owed.map(|(step, undo)| Debt { undoes: Some((position, step as u32)), ..Debt::new(undo, input.clone()) }),
-        );
+        let Undos { input, mut undos, .. } = self.pending.remove(found);
+        undos.retain(|(step, _)| *step < succeeded as usize);
+        self.owed.add(ChainDebts { position, input: input.clone(), undos: undos.into_iter() });
         Some(input)
     }
 
@@ -403,7 +417,7 @@ impl Debts {
         };
         if let Err(failure) = &result.outcome {
             self.rare.has_refused_losers |= debt.tries_as_loser > 0;
-            let list = if failure.is_retryable() { &mut self.owed } else { &mut self.rare.failed };
+            let list = if failure.is_retryable() { &mut *self.owed } else { &mut self.rare.failed };
             list.push(Debt { failure: Some((position, failure.clone())), ..debt });
         }
         true

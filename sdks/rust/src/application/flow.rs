@@ -20,7 +20,7 @@ use super::{
     compensation::Rounds,
     debts::Debts,
     failure::encode,
-    handler::address,
+    handler::no_service,
     in_worker::Commands,
     inbox::Inbox,
     ledger::Ledger,
@@ -228,8 +228,12 @@ impl Flow {
     }
 
     pub(super) fn target(&self, service: &str, handler: HandlerId, key: &str, input_type: InputType) -> Target {
-        let (shard, slot) = address(self.layout(), service, key);
-        Target::new(Hop { handler, shard, slot, service: self.layout().service_tag(service) }, key, input_type)
+        Target::new(self.hop((service, handler), key).0, key, input_type)
+    }
+
+    /// With the hash of the key.
+    pub(super) fn hop(&self, step: (&str, HandlerId), key: &str) -> (Hop, u64) {
+        self.layout().hop_of(step, key).unwrap_or_else(|| no_service(step.0))
     }
 
     /// The root and the slot of the run's own id.

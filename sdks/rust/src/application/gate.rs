@@ -62,12 +62,18 @@ impl Flow {
         }
     }
 
-    /// Does what [`send_try`](Self::send_try) does, with no room for its future unless the try may have to wait.
-    pub(super) async fn send_only_try(&self, leg: Leg, built: Round, unheard: &Unheard<'_>) -> Result<u32, Failure> {
-        if !self.may_need_permits(&leg) && !self.is_leg_behind_losers(&leg) {
-            return self.send_leg(leg, unheard);
-        }
-        Box::pin(self.send_try(leg, Try { built, is_resumed: false }, unheard)).await
+    /// If not, the leg's first try needs only [`send_leg`](Self::send_leg).
+    pub(super) fn may_have_to_wait(&self, leg: &Leg) -> bool {
+        self.may_need_permits(leg) || self.is_leg_behind_losers(leg)
+    }
+
+    pub(super) fn send_first_try<'a>(
+        &'a self,
+        leg: Leg,
+        built: Round,
+        unheard: &'a Unheard<'a>,
+    ) -> impl Future<Output = Result<u32, Failure>> {
+        Box::pin(self.send_try(leg, Try { built, is_resumed: false }, unheard))
     }
 
     /// What comes first for a child, and in a worker for a signal to another run.
@@ -116,7 +122,11 @@ impl Flow {
         (has_twin || self.is_behind_losers(Some(&leg.route))) && self.follows_v23() && self.undoes_losers()
     }
 
-    fn send_leg(&self, Leg { route, input, undos, input_of_undos }: Leg, unheard: &Unheard) -> Result<u32, Failure> {
+    pub(super) fn send_leg(
+        &self,
+        Leg { route, input, undos, input_of_undos }: Leg,
+        unheard: &Unheard,
+    ) -> Result<u32, Failure> {
         self.check_cancelled_ahead()?;
         let (steps, position) = (route.hops.len(), self.send(route, input));
         let mut exchange = self.exchange();

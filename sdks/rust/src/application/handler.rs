@@ -95,5 +95,9 @@ impl Request {
 }
 
 pub(super) fn address(layout: &Layout, service: &str, key: &str) -> (ShardId, Slot) {
-    layout.address_of(service, key).unwrap_or_else(|| panic!("this cluster has no service named `{service}`"))
+    layout.address_of(service, key).unwrap_or_else(|| no_service(service))
+}
+
+pub(super) fn no_service(service: &str) -> ! {
+    panic!("this cluster has no service named `{service}`")
 }

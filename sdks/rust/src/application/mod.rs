@@ -19,6 +19,7 @@ mod handler;
 mod in_worker;
 mod inbox;
 mod label;
+mod lazy_list;
 mod ledger;
 mod leftovers;
 mod limits;

@@ -48,12 +48,6 @@ impl Target {
         }
     }
 
-    /// Another step for the same key in the same service.
-    pub fn with_handler(&self, handler: HandlerId, input_type: InputType) -> Target {
-        let key = SmallVec::from_slice(&self.key);
-        Target { hop: Hop { handler, ..self.hop }, input_type, key, key_hash: self.key_hash }
-    }
-
     pub fn owner(&self) -> Owner {
         ((self.hop.shard, self.hop.service), xxh3_64(&self.key))
     }
@@ -71,6 +65,12 @@ pub(super) struct Route {
 
 impl Route {
     pub fn push(&mut self, &Target { hop, input_type, ref key, key_hash }: &Target) {
+        self.push_step((hop, key_hash), key, input_type);
+    }
+
+    /// The key must be a [`carried_part`], and its hash that of the whole.
+    #[inline]
+    pub fn push_step(&mut self, (hop, key_hash): (Hop, u64), key: &[u8], input_type: InputType) {
         self.input_type.get_or_insert(input_type);
         let key_hash = if crate::mutant("replay-ignores-keys") { 0 } else { key_hash };
         self.digest =
@@ -79,8 +79,14 @@ impl Route {
         self.keys.push(key);
     }
 
+    /// Another step for the service and key of the last, whose key has this length and hash.
+    pub fn beside_last(&self, (length, key_hash): (usize, u64), handler: HandlerId, input_type: InputType) -> Target {
+        let hop = Hop { handler, ..*self.hops.last().expect("the route has a step") };
+        Target { hop, input_type, key: SmallVec::from_slice(self.keys.last(length)), key_hash }
+    }
+
     pub fn owners(&self) -> Vec<Owner> {
-        owners(&self.hops, &self.keys.clone().build()).collect()
+        owners(&self.hops, &self.keys.build()).collect()
     }
 
     /// Leaves out the first steps. The input of the rest then comes from the journal, so no type need read it.

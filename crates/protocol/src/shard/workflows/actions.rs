@@ -115,7 +115,7 @@ impl Workflows {
         progress.newest = Some(executor.act_in_place(header, |parts| parts.copy(buffer.parts()), traced, context));
         buffer.clear();
         lines.shrink_to(SPARE_BYTES);
-        let fresh = progress.sent.iter().filter(|sent| sent.due == 0);
+        let fresh = progress.sent.unsent();
         executor.timeline.note_chains(id, returned, fresh.map(|it| (it.position, &it.command.hops[..])), context);
         self.carry_on(id, executor, context);
     }

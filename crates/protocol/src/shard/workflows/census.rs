@@ -2,11 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use super::{
-    Run, Workflows,
-    phase::Phase,
-    progress::{Progress, Sent},
-};
+use super::{Run, Workflows, phase::Phase, progress::Progress, sent::Sent};
 use crate::{
     Event, HandlerId, Micros, RunId, SECOND,
     application::shorten,

@@ -10,7 +10,7 @@
 
 use std::collections::BTreeSet;
 
-use super::{Run, progress::Sent};
+use super::{Run, sent::Sent};
 use crate::{
     HandlerId, RunId, ShardId,
     application::{ChildStep, PERMIT_DEADLOCK, Purpose, QUEUE_STEP},

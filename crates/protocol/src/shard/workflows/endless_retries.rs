@@ -4,7 +4,7 @@
 //! The service runs the step afresh for each copy that is marked so. A copy that is not, or a recall, first makes the refusal
 //! final. So no late copy can run a step after its code has been told that it failed.
 
-use super::{Workflows, progress::Progress};
+use super::Workflows;
 use crate::{Micros, RunId, context::Context, message::ChainResult, shard::executor::Executor};
 
 /// The tries of one step that this leader has seen refused.
@@ -31,7 +31,7 @@ impl Workflows {
         let retry = self.live[&id].progress.phase.execution().and_then(|execution| execution.retry_in_place(position));
         let (Some(sent), Err(failure)) = (self.sent_at(id, position), &result.outcome) else { return };
         let Some((retry, journaled_tries)) = retry else {
-            return self.send_chains(id, |sent| sent.position == position, executor, context);
+            return self.send_chain((id, position), |_| true, executor, context);
         };
         let count = sent.refusals.as_ref().map_or(0, |it| it.count);
         let pause = retry.pause_after(journaled_tries.saturating_add(count)).as_micros().min(1 << 60) as Micros;
@@ -41,7 +41,7 @@ impl Workflows {
         // A permit counts as one use in each period, so a try that comes sooner needs its own. If the journal cannot spare that, the
         // try still comes sooner: a period may be a day.
         if pause < period && self.live[&id].progress.phase.execution().is_some_and(|it| it.journal_try(position)) {
-            return self.send_chains(id, |sent| sent.position == position, executor, context);
+            return self.send_chain((id, position), |_| true, executor, context);
         }
         let Some(sent) = self.sent_at(id, position) else { return };
         let pause = pause.max(context.catalog.least_pause_between_tries(result.last));
@@ -49,17 +49,5 @@ impl Workflows {
         (sent.refusals, sent.resends, sent.due) = (Some(Box::new(refusals)), 0, context.now + pause);
         self.agenda.insert((context.now + pause, id));
         self.carry_on(id, executor, context);
-    }
-}
-
-impl Progress {
-    /// Has each step whose retry was cancelled or dropped sent at once, to get its final refusal.
-    pub(super) fn end_abandoned_retries(&mut self) {
-        let Some(execution) = self.phase.execution().filter(|execution| execution.may_retry_in_place()) else { return };
-        for sent in self.sent.iter_mut().filter(|sent| sent.refusals.is_some()) {
-            if execution.retry_in_place(sent.position).is_none() {
-                (sent.refusals, sent.due) = (None, 0);
-            }
-        }
     }
 }

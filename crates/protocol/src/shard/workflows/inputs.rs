@@ -10,7 +10,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
     application::Command,
-    state_machine::{GivenInput, Write},
+    state_machine::{GivenInput, Write, find_input},
 };
 
 /// Past this, a run's inputs are kept as digests. One action may ask for far more than a log entry could hold.
@@ -48,7 +48,10 @@ impl Inputs {
             GivenInput::AsStarted
         } else if self.whole_bytes + value.len() <= WHOLE_BYTES {
             self.whole_bytes += value.len();
-            GivenInput::Whole(value)
+            match find_input(&value, self.started_with.trim_ascii_end()) {
+                Some(found) => GivenInput::AroundStart(value.slice(..found.start), value.slice(found.end..)),
+                None => GivenInput::Whole(value),
+            }
         } else {
             self.read_bytes += value.len();
             GivenInput::Digest { bytes: xxh3_64(&value), meaning: reader.digest(&value) }
@@ -60,8 +63,14 @@ impl Inputs {
     pub fn expect<'a>(&mut self, journal: impl Iterator<Item = &'a Write>) {
         for write in journal {
             if let Write::Chain { input, .. } = write {
-                self.whole_bytes += if let GivenInput::Whole(value) = input { value.len() } else { 0 };
-                self.expected.push_back(input.clone());
+                let input = match input {
+                    GivenInput::AroundStart(before, after) => {
+                        GivenInput::Whole([before, self.started_with.trim_ascii_end(), after].concat().into())
+                    }
+                    other => other.clone(),
+                };
+                self.whole_bytes += if let GivenInput::Whole(value) = &input { value.len() } else { 0 };
+                self.expected.push_back(input);
             }
         }
     }
@@ -76,6 +85,7 @@ impl Inputs {
             GivenInput::Whole(earlier) => value == *earlier,
             GivenInput::Digest { bytes, .. } => xxh3_64(&value) == *bytes,
             GivenInput::Decided => command.is_decided,
+            GivenInput::AroundStart(..) => unreachable!("`expect` has made it whole"),
         };
         if is_unchanged {
             return Ok(None);
@@ -85,7 +95,7 @@ impl Inputs {
             GivenInput::AsStarted => (reader.equal(&self.started_with, &value), Some(self.started_with.clone())),
             GivenInput::Whole(earlier) => (reader.equal(&earlier, &value), Some(earlier)),
             GivenInput::Digest { meaning, .. } => (Some(reader.digest(&value) == meaning), None),
-            GivenInput::Decided => return Err("it was begun by a worker"),
+            GivenInput::Decided | GivenInput::AroundStart(..) => return Err("it was begun by a worker"),
         };
         match is_equal {
             _ if crate::mutant("replay-ignores-inputs") => Ok(first),
@@ -124,5 +134,20 @@ mod tests {
 
         inputs.expect([line].iter());
         assert_eq!((inputs.compare(&step), inputs.take_work()), (Ok(None), 0));
+    }
+
+    #[test]
+    fn input_that_wraps_the_runs_own_is_journaled_without_it_and_still_compared_whole() {
+        let order = "kite ".repeat(20);
+        let inputs = || Inputs::new(encode_from_client(&order).unwrap());
+        let wrapped = |id: u8, order: &str| Command::of_input(&(id, order.to_owned(), true));
+        let line = inputs().record(&wrapped(1, &order));
+        assert!(crate::codec::size(&line) < 20, "{line:?}");
+
+        for (step, is_same) in [(wrapped(1, &order), true), (wrapped(2, &order), false), (wrapped(1, "kite"), false)] {
+            let mut replayed = inputs();
+            replayed.expect([&line].into_iter());
+            assert_eq!(replayed.compare(&step).is_ok(), is_same);
+        }
     }
 }

@@ -7,7 +7,7 @@
 
 use std::collections::BTreeMap;
 
-use super::{Workflows, progress::Sent};
+use super::{Workflows, sent::Sent};
 use crate::{
     Micros, SECOND, StepId,
     application::Occurrence,
@@ -96,7 +96,7 @@ impl Workflows {
                 self.release_permit_of(StepId { run: id, position }, executor, context);
             }
             self.occur(id, Occurrence::PartOver { chain, steps, age: self.age(context) }, executor, context);
-            self.send_chains(id, |sent| sent.position == chain && !sent.is_put_off, executor, context);
+            self.send_chain((id, chain), |sent| !sent.is_put_off, executor, context);
         }
         true
     }

@@ -1,18 +1,17 @@
 //! All of a run that follows from its journal, and is rebuilt when the journal is rolled back. Its [phase](super::phase)
 //! holds what only some states have.
 
-use smallvec::SmallVec;
-
 use super::{
     inputs::Inputs,
     joins::Joins,
+    open_chains::OpenChains,
     phase::{Phase, Running},
     quarantined::{Hindrance, begin_code},
-    unsupported::Obstacle,
+    sent::Sent,
 };
 use crate::{
-    Catalog, Failure, Leftovers, Micros, Outcome, ShardId,
-    application::{Command, Execution, Occurrence},
+    Catalog, Failure, Leftovers, Outcome, ShardId,
+    application::{Execution, Occurrence},
     backup::Reckoning,
     context::{Context, Environment},
     history::CallAttempts,
@@ -35,8 +34,7 @@ pub struct Progress {
     pub tag: Tag,
     /// Whether some point in the tag will not reach this shard as a notice unless it asks.
     pub unannounced: bool,
-    /// In the order of their positions. Boxed, so that taking one from among thousands moves little.
-    pub sent: SmallVec<[Box<Sent>; 1]>,
+    pub sent: OpenChains,
     /// Of the steps that the journal says the code has asked for.
     pub journaled_digest: StepDigest,
     pub inputs: Inputs,
@@ -58,37 +56,6 @@ pub struct Progress {
     pub lineage: Option<Lineage>,
     /// What the next action logs after its cause: an inheritance, or a signal's body.
     pub rider: Option<Box<Write>>,
-}
-
-/// A chain that has no result yet. It is kept here because a rollback downstream loses its input too.
-pub struct Sent {
-    pub position: u32,
-    pub command: Command,
-    /// What the workflow had seen when it asked for this, and no more.
-    pub tag: Tag,
-    pub resends: u8,
-    /// Zero until it is first sent.
-    pub due: Micros,
-    pub first_sent: Micros,
-    pub obstacle: Option<Box<Obstacle>>,
-    /// Set while it is being tried again in place.
-    pub refusals: Option<Box<super::endless_retries::Refusals>>,
-    /// Set once a chain that a rate has cut short has come home.
-    pub parts: Option<Box<super::limited_chains::Parts>>,
-    /// What was last heard of a slow or failing call in it, and when.
-    pub call: Option<Box<(CallAttempts, Micros)>>,
-    /// It awaits a child, whose home has promised to tell of the end.
-    pub is_subscribed: bool,
-    /// It waits for memory, and is not sent again meanwhile.
-    pub is_put_off: bool,
-    /// Its last copy was not to be put off.
-    pub went_first: bool,
-}
-
-impl Sent {
-    pub fn is_child(&self, env: &Environment) -> bool {
-        env.catalog.is_workflow(self.command.hops[0].handler)
-    }
 }
 
 impl Progress {
@@ -125,13 +92,13 @@ impl Progress {
 
     /// Where its chains are bound. Children are left out: one may take days, and be in nobody's way.
     pub fn hops(&self, context: &Context) -> impl Iterator<Item = Hop> {
-        let chains = self.sent.iter().filter(|sent| !sent.is_child(context));
+        let chains = self.sent.of_steps(&context.catalog);
         chains.flat_map(|sent| &sent.command.hops).map(|&hop| context.routed(hop))
     }
 
     /// Chains go side by side, so only one of those that are `wanted` counts.
     pub fn longest_trip(&self, wanted: impl Fn(&Sent) -> bool, env: &Environment) -> Option<Trip> {
-        let chains = self.sent.iter().filter(|sent| wanted(sent) && !sent.is_child(env));
+        let chains = self.sent.of_steps(&env.catalog).filter(|sent| wanted(sent));
         chains.map(|sent| Trip::along(&sent.command.hops, env)).max()
     }
 
@@ -159,23 +126,11 @@ impl Progress {
                 execution.keep_first_input(position, &mut command, first);
             }
             self.reckoning.iter_mut().for_each(|it| it.note_chain(position, &command.hops));
-            self.sent.push(Box::new(Sent {
-                position,
-                command,
-                tag: self.tag.clone(),
-                resends: 0,
-                due: 0,
-                first_sent: 0,
-                obstacle: None,
-                refusals: None,
-                parts: None,
-                call: None,
-                is_subscribed: false,
-                is_put_off: false,
-                went_first: false,
-            }));
+            self.sent.push(Sent::new(position, command, &self.tag), catalog);
         }
-        self.end_abandoned_retries();
+        if execution.may_retry_in_place() {
+            self.sent.end_retries(|position| execution.retry_in_place(position).is_none());
+        }
         Ok(())
     }
 
@@ -213,7 +168,7 @@ impl Progress {
         let before = std::mem::replace(&mut self.journaled_digest, step_digest);
         if before != step_digest {
             parts.write(&Write::Asked(step_digest));
-            let fresh = &self.sent[self.sent.partition_point(|sent| sent.position < before.steps)..];
+            let fresh = &self.sent[self.sent.among(before.steps..=u32::MAX)];
             if self.joins == Joins::None && fresh.iter().any(|sent| sent.is_child(env)) {
                 self.joins = Joins::Held;
                 parts.write(&Write::JoinsHeld);
@@ -238,21 +193,20 @@ impl Progress {
 
     /// Gives the code a result, if it is one that the code is waiting for. Returns the chain that it answers.
     pub fn accept(&mut self, position: u32, result: &ChainResult) -> Option<Box<Sent>> {
-        let awaited = self.sent.binary_search_by_key(&position, |sent| sent.position).ok()?;
         let Phase::Running(Running { execution, step_digest, .. }) = &mut self.phase else { return None };
-        if !self.sent[awaited].command.could_give(result) {
+        if !self.sent.at(position)?.command.could_give(result) {
             return None;
         }
         self.lines += 1;
-        let sent = self.sent.remove(awaited);
+        let sent = self.sent.remove(position)?;
         execution.deliver(position, &sent.command, result.clone());
         self.reckoning.iter_mut().for_each(|it| it.note_result(position, &sent.command, result, step_digest.steps));
         // A child that was only joined is not cancelled, and its wait gets no answer of its own.
         if result.outcome.as_ref().is_err_and(Failure::is_cancelled)
             && let Some(joined) = sent.command.cancels()
-            && let Ok(wait) = self.sent.binary_search_by_key(&joined, |sent| sent.position)
+            && let Some(wait) = self.sent.remove(joined)
         {
-            execution.deliver(joined, &self.sent.remove(wait).command, result.clone());
+            execution.deliver(joined, &wait.command, result.clone());
         }
         Some(sent)
     }
@@ -261,7 +215,7 @@ impl Progress {
     pub fn witness(&mut self, occurrence: &Occurrence) -> bool {
         self.lines += 1;
         if let &Occurrence::PartOver { chain, steps, age } = occurrence {
-            self.sent.iter_mut().filter(|sent| sent.position == chain).for_each(|sent| sent.note_part(steps, age));
+            self.sent.at_mut(chain).into_iter().for_each(|sent| sent.note_part(steps, age));
             return true;
         }
         self.is_cancelled |= matches!(occurrence, Occurrence::Cancelled { .. });
@@ -306,7 +260,7 @@ impl Progress {
 
     /// Drops the code, and with it the chains that it has asked for. Gives the phase that the run was in.
     pub fn stop_code(&mut self, next: Phase) -> Phase {
-        self.stopped_calls.extend(self.sent.drain(..).filter_map(|sent| Some(sent.call?.0)));
+        self.stopped_calls.extend(self.sent.take_all().filter_map(|sent| Some(sent.call?.0)));
         std::mem::replace(&mut self.phase, next)
     }
 }

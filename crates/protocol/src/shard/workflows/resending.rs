@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, ops::Bound};
 
-use super::{Run, Workflows, progress::Sent};
+use super::{Run, Workflows, sent::Sent};
 use crate::{
     MILLISECOND, Micros, RunId, ShardId,
     context::{Context, Environment},

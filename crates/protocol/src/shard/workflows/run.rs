@@ -79,7 +79,7 @@ impl Run {
             || self.progress.wants_successor()
             || self.alarm == Some(0)
             || phase.execution().is_some_and(|execution| execution.is_deciding())
-            || sent.iter().any(|sent| !sent.is_child(env) && !sent.is_put_off && sent.refusals.is_none())
+            || sent.of_steps(&env.catalog).any(|sent| !sent.is_put_off && sent.refusals.is_none())
     }
 
     pub(super) fn new(start: Start, original: RunId, since: Micros) -> Box<Run> {

@@ -113,7 +113,7 @@ impl Workflows {
             run.place.iter_mut().for_each(|place| place.has_turned_back |= result.outcome.is_err());
             let through = visited.iter().map(|&hop| context.routed(hop));
             self.admission.chain_returned(through, context.now);
-            if !run.progress.sent.iter().any(|other| other.first_sent == sent.first_sent && !other.is_child(context)) {
+            if !run.progress.sent.of_steps(&context.catalog).any(|other| other.first_sent == sent.first_sent) {
                 let took = (context.now as u32).wrapping_sub(trail.sent_at);
                 self.admission.end_trip(Trip::along(hops, context), took.into(), trail.outside.into(), context);
             }
@@ -168,7 +168,9 @@ impl Workflows {
                 executor.wait(progress.tag.clone(), announced, Then::Continue(id), context)
             }
             _ => {
-                self.send_chains(id, |sent| sent.due == 0, executor, context);
+                if let Some(first) = progress.sent.take_first_unsent() {
+                    self.send_chains_at((id, first..=u32::MAX), &mut |sent| sent.due == 0, executor, context);
+                }
                 self.activate(id, context);
             }
         }

@@ -1,11 +1,12 @@
 //! Sending a run's chains from its home. Each copy that leaves is one allocation, unless it needs [`Kin`].
 
-use std::cell::OnceCell;
+use std::{cell::OnceCell, ops::RangeInclusive};
 
 use super::{
     Run, Workflows,
     deadlock::asks_for_own_permit,
-    progress::{BYTES_OF_A_UNIT, LOOKS_OF_A_UNIT, Sent},
+    progress::{BYTES_OF_A_UNIT, LOOKS_OF_A_UNIT},
+    sent::Sent,
 };
 use crate::{
     Micros, RunId,
@@ -28,13 +29,35 @@ impl Workflows {
         executor: &mut Executor,
         context: &mut Context,
     ) {
+        self.send_chains_at((id, 0..=u32::MAX), &mut wanted, executor, context);
+    }
+
+    /// Sends the chain at this position, if there is one and it is `wanted`.
+    pub(super) fn send_chain(
+        &mut self,
+        (id, position): (RunId, u32),
+        mut wanted: impl FnMut(&mut Sent) -> bool,
+        executor: &mut Executor,
+        context: &mut Context,
+    ) {
+        self.send_chains_at((id, position..=position), &mut wanted, executor, context);
+    }
+
+    pub(super) fn send_chains_at(
+        &mut self,
+        (id, positions): (RunId, RangeInclusive<u32>),
+        wanted: &mut dyn FnMut(&mut Sent) -> bool,
+        executor: &mut Executor,
+        context: &mut Context,
+    ) {
         let (home, watermark, action_count) = (self.shard, self.plain_watermark(), executor.action_count());
         let (resend_delay, age) = (self.resending.delay(context), self.age(context));
         let (goes_first, evicts_at_once) =
             (self.shortages.is_exempt(id), self.evictions.stay(&self.shortages, context) == 0);
         let (run, waiters) = (self.live.get_mut(&id).expect("the run is live"), OnceCell::new());
-        self.slice.spend(run.progress.sent.len() / LOOKS_OF_A_UNIT, context);
-        for which in 0..run.progress.sent.len() {
+        let indexes = run.progress.sent.among(positions);
+        self.slice.spend(indexes.len() / LOOKS_OF_A_UNIT, context);
+        for which in indexes {
             let sent = &mut *run.progress.sent[which];
             if !wanted(sent) {
                 continue;

@@ -8,7 +8,7 @@
 
 use std::{cmp::Reverse, collections::BTreeMap};
 
-use super::{Workflows, progress::Sent};
+use super::{Workflows, sent::Sent};
 use crate::{
     Event, MILLISECOND, Micros, RunId, SECOND, ShardId,
     context::{Context, Environment},
@@ -110,16 +110,14 @@ impl Workflows {
         context: &mut Context,
     ) {
         if self.shortages.is_exempt(id) {
-            self.send_chains(id, |sent| sent.position == position && !sent.went_first, executor, context);
+            self.send_chain((id, position), |sent| !sent.went_first, executor, context);
         } else {
             self.put_off_chain(id, position, Shortage::Service(service), context);
         }
     }
 
     pub(super) fn sent_at(&mut self, id: RunId, position: u32) -> Option<&mut Sent> {
-        let chains = &mut self.live.get_mut(&id)?.progress.sent;
-        let found = chains.binary_search_by_key(&position, |sent| sent.position).ok()?;
-        Some(&mut chains[found])
+        self.live.get_mut(&id)?.progress.sent.at_mut(position)
     }
 
     pub(super) fn put_off_chain(&mut self, id: RunId, position: u32, shortage: Shortage, context: &mut Context) {

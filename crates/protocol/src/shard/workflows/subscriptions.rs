@@ -226,7 +226,7 @@ impl Workflows {
         let is_that_run = self.run(id).original == step.run;
         if let Some(sent) = self.sent_at(id, step.position).filter(|_| is_that_run) {
             sent.is_subscribed = false;
-            self.send_chains(id, |sent| sent.position == step.position && !sent.is_put_off, executor, context);
+            self.send_chain((id, step.position), |sent| !sent.is_put_off, executor, context);
             return Parent::MayWait;
         }
         let progress = &self.run(id).progress;

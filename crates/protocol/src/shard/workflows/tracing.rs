@@ -1,6 +1,6 @@
 //! What the trace says of a workflow's action.
 
-use super::progress::{Progress, Sent};
+use super::{progress::Progress, sent::Sent};
 use crate::{
     Action, Cause, Failure, Outcome, RunId, StepId,
     application::StandingMarks,
@@ -35,7 +35,7 @@ pub fn trace_advance(
         Some(Write::Killed(_)) => Cause::Kill,
         _ => Cause::Replay,
     };
-    let unsent = progress.sent.iter().map(Box::as_ref).filter(|sent| sent.due == 0);
+    let unsent = progress.sent.unsent();
     let child = |sent: &Sent| {
         let hop = Some(sent.command.hops[0]).filter(|hop| env.catalog.is_workflow(hop.handler))?;
         Some((sent.position, hop, codec::decode(&sent.command.input).ok()?))

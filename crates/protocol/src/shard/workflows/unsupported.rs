@@ -28,7 +28,7 @@ impl Obstacle {
 impl Workflows {
     pub fn note_unsupported(&mut self, refusal: Unsupported, context: &mut Context) {
         let Some(run) = self.live.get_mut(&refusal.run) else { return };
-        let Some(sent) = run.progress.sent.iter_mut().find(|sent| sent.position == refusal.position) else { return };
+        let Some(sent) = run.progress.sent.at_mut(refusal.position) else { return };
         let (shard, step) = (&context.layout.shard(refusal.by).name, context.catalog.name_of(refusal.handler));
         let why = match refusal.cause {
             Cause::Calling(attempts) => return sent.call = Some(Box::new((attempts, context.now))),

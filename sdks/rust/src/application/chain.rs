@@ -201,7 +201,6 @@ impl Draft {
         }
     }
 
-    #[expect(clippy::boxed_local, reason = "the caller is a future, which must not hold the draft itself")]
     fn into_leg(self: Box<Self>) -> Leg {
         let mut leg = self.leg;
         if !leg.undos.is_empty() {

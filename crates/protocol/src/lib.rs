@@ -30,6 +30,7 @@ mod context;
 mod coordinator;
 mod detour;
 mod event;
+mod hash_chains;
 mod health;
 pub mod history;
 mod host;

@@ -23,7 +23,8 @@ use crate::{HandlerId, Slot};
 pub const KEY_BYTES: usize = 1024;
 
 /// A stored key, on the stack unless it is long.
-pub type RowKey = SmallVec<[u8; 128]>;
+pub type RowKey = SmallVec<[u8; INLINE_BYTES]>;
+const INLINE_BYTES: usize = 128;
 
 /// No UTF-8 has this byte, so it ends a name, and sorts after every step key.
 const NESTING: u8 = 0xff;
@@ -79,13 +80,23 @@ impl Prefix {
     /// Like [`row`](Self::row), with no allocation for a key of the usual length.
     #[inline]
     pub fn inline_row(self, table: &str, kind: Kind, name: &str, slot: Slot, key: &str) -> RowKey {
-        let mut row = RowKey::from_slice(self.as_bytes());
-        row.extend_from_slice(table.as_bytes());
-        row.push(kind as u8);
-        row.extend_from_slice(name.as_bytes());
-        if name != key && !crate::mutant("nested-rows-forget-their-key") {
-            row.extend_from_slice(&[NESTING, slot]);
-            row.extend_from_slice(key.as_bytes());
+        let is_nested = name != key && !crate::mutant("nested-rows-forget-their-key");
+        let (prefix, nesting) = (self.as_bytes().len(), if is_nested { 2 + key.len() } else { 0 });
+        let mut row = match prefix + table.len() + 1 + name.len() + nesting {
+            length @ ..=INLINE_BYTES => RowKey::from_buf_and_len([0; INLINE_BYTES], length),
+            length => RowKey::from_elem(0, length),
+        };
+        let mut rest = &mut row[..];
+        let mut put = |part: &[u8]| rest.split_off_mut(..part.len()).expect("it was counted").copy_from_slice(part);
+        if prefix > 0 {
+            put(&self.0);
+        }
+        put(table.as_bytes());
+        put(&[kind as u8]);
+        put(name.as_bytes());
+        if is_nested {
+            put(&[NESTING, slot]);
+            put(key.as_bytes());
         }
         row
     }
@@ -96,12 +107,14 @@ impl Prefix {
 }
 
 /// With a kind's byte in its name, a table could write to a counter's row, which no replica could then add to.
+#[inline]
 pub fn is_usable_table_name(table: &str) -> bool {
     table.bytes().next().is_some_and(|first| first.is_ascii_graphic())
         && table.bytes().all(|byte| byte > Kind::Pool as u8)
 }
 
 /// Says why a step of this key cannot use such a row, if it cannot.
+#[inline]
 pub fn check(table: &str, name: &str, key: &str) -> Result<(), String> {
     if !is_usable_table_name(table) {
         return Err(format!("`{table}` is not a usable name"));
@@ -132,7 +145,14 @@ pub fn nested(table: &str, kind: Kind, name: &str, slot: Slot, key: &str) -> Byt
     [table.as_bytes(), &[kind as u8], name.as_bytes(), &[NESTING, slot], key.as_bytes()].concat().into()
 }
 
+#[inline]
+pub fn is_nested(row: &[u8]) -> bool {
+    // With no early end, the bytes are compared many at a time.
+    row.iter().fold(false, |found, &byte| found | (byte == NESTING))
+}
+
 /// The flat key that a nested one begins with, and the slot of the nested row. `None` for a flat key.
+#[inline]
 pub fn flat_part(row: &[u8]) -> Option<(&[u8], Slot)> {
     let end = row.iter().position(|&byte| byte == NESTING)?;
     Some((&row[..end], *row.get(end + 1)?))

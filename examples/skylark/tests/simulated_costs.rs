@@ -63,6 +63,17 @@ fn a_checkout_costs_no_more_than_its_ceilings() {
 }
 
 #[test]
+fn a_slow_network_adds_little_work_to_a_checkout() {
+    let [near, far] = [Conditions::default().latency, 25 * MILLISECOND].map(|it| Trial::behind(4, it).run());
+    for ((name, near), (_, far)) in near.into_iter().zip(far) {
+        println!("{name:<16}{near:10.2}, and {far:10.2} with a round trip of 50 ms");
+        // The last checkouts take longer to drain, in entries and messages that are nearly empty.
+        let leeway = if matches!(name, "entries" | "messages") { 1.25 } else { 1.1 };
+        assert!(far <= near * leeway, "{name}");
+    }
+}
+
+#[test]
 fn a_checkouts_costs_are_the_same_every_time() {
     let [first, second] = [(); 2].map(|()| std::thread::spawn(|| Trial::new(4).run()).join().unwrap());
     for ((name, first), (_, second)) in first.into_iter().zip(second) {
@@ -89,10 +100,17 @@ struct Trial {
     layout: Arc<Layout>,
     dice: Dice,
     tickets: Vec<Ticket>,
+    /// What a slow network adds to each wait.
+    allowance: Micros,
 }
 
 impl Trial {
     fn new(shards: usize) -> Trial {
+        Trial::behind(shards, Conditions::default().latency)
+    }
+
+    /// Each message takes this `latency`.
+    fn behind(shards: usize, latency: Micros) -> Trial {
         let machines: Vec<_> = (0..shards).map(|number| format!("m{number}")).collect();
         let services: Vec<_> = skylark::layout::plan(2).into_iter().map(|it| ServicePlan { shards, ..it }).collect();
         let layout =
@@ -103,16 +121,17 @@ impl Trial {
             layout: layout.clone(),
             application: Arc::new(skylark::application(gateway::Gateway::default())),
             settings: Settings::default(),
-            conditions: Conditions::default(),
+            conditions: Conditions { latency, ..Conditions::default() },
             narration: Narration::Silent,
         });
         cluster.count_allocations_with(|| ALLOCATIONS.get());
-        Trial { cluster, layout, dice: Dice::new(1), tickets: vec![] }
+        let allowance = 40 * (latency - Conditions::default().latency);
+        Trial { cluster, layout, dice: Dice::new(1), tickets: vec![], allowance }
     }
 
     /// The counts include the quiet time afterwards, in which the last checkouts settle.
     fn run(mut self) -> [(&'static str, f64); 5] {
-        self.pass(2 * SECOND);
+        self.pass(2 * SECOND + 3 * self.allowance);
         self.stock_up();
         self.cluster.take_work();
         let (began, checkouts) = (self.cluster.now(), RATE * SPAN / SECOND);
@@ -120,7 +139,7 @@ impl Trial {
             self.pass(began + number * SECOND / RATE - self.cluster.now());
             self.check_out();
         }
-        self.pass(200 * MILLISECOND);
+        self.pass(200 * MILLISECOND + self.allowance);
         let has_ended =
             |&it: &Ticket| matches!(self.cluster.response(it), Some(Response::Ended { outcome: Ok(_), .. }));
         assert!(self.tickets.iter().all(has_ended), "a checkout was refused, or is stuck");
@@ -142,7 +161,7 @@ impl Trial {
             let change = StockChange { kind, id: item(number), stock: Stock { capacity: 100_000, price: 100 } };
             self.submit(PUT_STOCK.start(&self.layout, &format!("{kind:?}-{number}"), &change, Until::Ended));
         }
-        self.pass(SECOND);
+        self.pass(SECOND + self.allowance);
     }
 
     /// A few items are far busier than the rest.

@@ -11,6 +11,11 @@ use crate::specimens::{LAYOUT, NEXT_READ_PANICS, TinyCluster, worker};
 
 const SHARD: ShardId = ShardId(1);
 
+/// What the encodings of an entry's items begin with.
+const ACTION: u8 = 12;
+const SETTLED: u8 = 13;
+const LAST_ITEM: u8 = SETTLED;
+
 fn status(cluster: &mut TinyCluster) -> Vec<ShardStatus> {
     cluster.inputs.push((worker(), Input::Request { ticket: u64::MAX, request: Request::Inspect }));
     (0..4).for_each(|_| cluster.step());
@@ -55,7 +60,7 @@ fn forge(cluster: &mut TinyCluster, shard: ShardId, change: impl Fn(&[u8]) -> Ve
 fn a_committed_entry_that_makes_no_sense_stops_its_replicas_which_say_why_and_delete_nothing() {
     let mut cluster = busy_cluster();
     // It settles action 99, which was never logged.
-    forge(&mut cluster, SHARD, |_| vec![1, 1, 99]);
+    forge(&mut cluster, SHARD, |_| vec![SETTLED, 99, 0]);
     (0..1_000).for_each(|_| cluster.step());
 
     let why = "gives a verdict on an action that is not undecided";
@@ -75,7 +80,7 @@ fn an_action_that_only_a_leader_would_read_stops_that_leader_for_a_moment_and_no
     let mut cluster = busy_cluster();
     cluster.starts_workflows = false;
     // A last action, of one byte, which gets no verdict before the lead moves.
-    let (leader, follower) = forge(&mut cluster, SHARD, |items| [items, &[12, 1, 0xff]].concat());
+    let (leader, follower) = forge(&mut cluster, SHARD, |items| [items, &[ACTION, 1, 0xff]].concat());
     hand_over(&mut cluster, leader, follower);
     (0..1_000).for_each(|_| cluster.step());
 
@@ -111,7 +116,7 @@ fn no_change_to_a_committed_entry_reaches_beyond_its_shard() {
     for seed in 0..seeds {
         let (mut cluster, mut dice) = (busy_cluster(), Rng::with_seed(seed));
         (0..dice.u8(..10)).for_each(|_| cluster.step());
-        let (place, byte) = (dice.u32(..), if dice.bool() { dice.u8(..12) } else { dice.u8(..) });
+        let (place, byte) = (dice.u32(..), if dice.bool() { dice.u8(..=LAST_ITEM) } else { dice.u8(..) });
         let (leader, follower) = forge(&mut cluster, SHARD, |items| {
             let mut items = items.to_vec();
             let place = place as usize % items.len();

@@ -150,7 +150,8 @@ impl<'a> Survey<'a> {
         let whole = ends.windows(2).filter(|pair| !pair[1].is_a_restore_after(pair[0])).map(|pair| pair[0]);
         self.incarnations.extend(whole.chain([head.last]).map(|end| (shard, end.term)));
         self.delegated.insert(shard, head.share.delegated);
-        for (home, watermark) in head.watermarks {
+        for watermark in head.watermarks.values().cloned() {
+            let home = watermark.below.home;
             self.watermarks.entry(home).or_insert_with(|| LowWatermark::at(RunId::first(home))).raise(watermark);
         }
     }

@@ -47,7 +47,7 @@ pub enum Payload {
 impl Entry {
     pub(crate) fn prefetch(&self) {
         if let Payload::Items(items) = &self.payload {
-            items.chunks(512).take(8).for_each(crate::prefetch);
+            items.chunks(512).take(64).for_each(crate::prefetch);
         }
     }
 

@@ -77,6 +77,7 @@ impl Work {
     fn finish(&mut self, store: &mut StoreReader) {
         let Some(state_machine) = &mut self.state_machine else { return };
         let mut context = ApplyContext { now: self.now, layout: &self.layout, store };
+        self.entries.first().into_iter().for_each(Entry::prefetch);
         let mut entries = self.entries.drain(..);
         while let Some(entry) = entries.next() {
             entries.as_slice().first().into_iter().for_each(Entry::prefetch);

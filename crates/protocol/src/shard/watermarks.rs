@@ -2,9 +2,11 @@
 
 use std::collections::BTreeMap;
 
+use rustc_hash::FxHashMap;
+
 use super::{effects::Effects, executor::Executor};
 use crate::{
-    Micros, RunId, SECOND, ShardId,
+    MILLISECOND, Micros, RunId, SECOND, ShardId,
     context::Context,
     message::LeaderMessage,
     state_machine::{Item, LowWatermark},
@@ -18,12 +20,19 @@ pub const LONG: Micros = 2 * SECOND;
 const FEW_HOMES: usize = 8;
 const FEW_RECORDS_A_HOME: usize = 16;
 
+/// Plain low watermarks are logged together, once there have been this many actions for each, or after this long. Among many
+/// homes there would otherwise be nearly one for each action.
+const ACTIONS_A_WATERMARK: u64 = 16;
+const LONGEST_GATHERING: Micros = 200 * MILLISECOND;
+
 #[derive(Default)]
 pub struct Watermarks {
     /// Answers to this shard's questions, not logged yet.
     heard: BTreeMap<ShardId, LowWatermark>,
-    /// For each home, in order: the first and the last run that has had a step here, and is not logged as over.
-    awaited: Vec<(RunId, RunId)>,
+    /// For each home: the first and the last run that has had a step here, and is not logged as over.
+    awaited: FxHashMap<ShardId, (RunId, RunId)>,
+    /// When plain ones were last logged, and the number of the action that came next.
+    last_logged: (Micros, u64),
     /// The oldest run of each home shard that was remembered at the last look.
     oldest: BTreeMap<ShardId, RunId>,
     last_look: Micros,
@@ -35,19 +44,21 @@ impl Watermarks {
         self.heard.entry(home).or_insert_with(|| LowWatermark::at(RunId::first(home))).raise(watermark);
     }
 
+    #[inline]
     pub fn note_step_of(&mut self, run: RunId) {
-        match self.awaited.binary_search_by_key(&run.home, |(first, _)| first.home) {
-            Ok(place) => {
-                let (first, last) = self.awaited[place];
-                self.awaited[place] = (first.min(run), last.max(run));
-            }
-            Err(place) => self.awaited.insert(place, (run, run)),
-        }
+        let (first, last) = self.awaited.entry(run.home).or_insert((run, run));
+        (*first, *last) = (run.min(*first), run.max(*last));
     }
 
     /// Logs those that chains have brought, if they pass a run that matters here.
     pub fn log_plain(&mut self, executor: &mut Executor, context: &mut Context) {
-        self.awaited.retain_mut(|(first, last)| {
+        let ((time, number), next_number) = (self.last_logged, executor.head().next_number);
+        let is_worth_it = next_number - number >= ACTIONS_A_WATERMARK * self.awaited.len() as u64;
+        if !is_worth_it && context.now < time + LONGEST_GATHERING && !executor.has_large_results() {
+            return;
+        }
+        self.last_logged = (context.now, next_number);
+        self.awaited.retain(|_, (first, last)| {
             let below = context.watermarks.of(first.home);
             if *first < below {
                 log_if_higher(LowWatermark::at(below), executor, context);
@@ -67,7 +78,7 @@ impl Watermarks {
             return;
         }
         let head = executor.head();
-        let (homes, held) = (head.watermarks.len(), head.dedup_records.count() + head.discarded.len());
+        let (homes, held) = (head.watermarks.homes(), head.dedup_records.count() + head.discarded.len());
         let stretch = if held > FEW_RECORDS_A_HOME * homes { 1 } else { homes.div_ceil(FEW_HOMES) };
         if context.now < self.last_look + LONG * stretch as u64 || held == 0 {
             return;
@@ -76,12 +87,11 @@ impl Watermarks {
         let before = std::mem::take(&mut self.oldest);
         // A step that waits for room has no dedup record yet. If its run is abandoned, it must not make its call hours
         // later.
-        let waiting = effects.waiting_runs();
+        let (waiting, remembered) = (effects.waiting_runs(), head.dedup_records.oldest_runs());
         for home in context.layout.shard_ids() {
             let first = RunId::first(home);
-            let remembered = head.dedup_records.oldest_run_of(home);
             let discarded = head.discarded.range(first..).next().map(|(run, _)| *run);
-            let runs = [remembered, discarded, waiting.range(first..).next().copied()];
+            let runs = [remembered.get(&home).copied(), discarded, waiting.range(first..).next().copied()];
             let Some(oldest) = runs.into_iter().flatten().filter(|run| run.home == home).min() else {
                 continue;
             };

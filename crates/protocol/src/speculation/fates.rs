@@ -3,7 +3,7 @@
 //! Only a shard's own log decides a fate, and a fate never changes. So it does not matter who passes one on, how
 //! late, or in what order.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, num::NonZeroU64};
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -68,6 +68,9 @@ struct Known {
 #[derive(Default)]
 pub struct Fates {
     shards: Vec<Known>,
+    /// For each shard, the point last learnt durable, as long as its incarnation is not known to have ended. Nearly every question
+    /// is about that incarnation, and these lie close together.
+    latest: Vec<Option<(NonZeroU64, u64)>>,
     version: u64,
     /// The shards whose descriptor has changed, by the version of the last change.
     changes: BTreeMap<u64, ShardId>,
@@ -88,9 +91,24 @@ impl Fates {
             Known { descriptor, durable: SmallVec::new(), version: 0 }
         };
         self.shards.extend(layout.shard_ids().skip(self.shards.len()).map(known));
+        self.latest.resize(self.shards.len(), None);
     }
 
+    #[inline]
     pub fn of_point(&self, point: Point) -> Fate {
+        match self.latest[usize::from(point.shard.0)] {
+            Some((incarnation, durable)) if incarnation.get() == point.incarnation => {
+                if point.index <= durable {
+                    Fate::Durable
+                } else {
+                    Fate::Undecided
+                }
+            }
+            _ => self.of_any_point(point),
+        }
+    }
+
+    fn of_any_point(&self, point: Point) -> Fate {
         let known = &self.shards[usize::from(point.shard.0)];
         let has_ended = point.incarnation < known.descriptor.incarnation;
         let reaches = if has_ended { &known.descriptor.cuts[..] } else { &known.durable[..] };
@@ -116,9 +134,17 @@ impl Fates {
     }
 
     /// Drops the points known durable, and gives the fate of the rest.
+    #[inline]
     pub fn prune(&self, tag: &mut Tag) -> Fate {
-        tag.retain(|&point| self.of_point(point) != Fate::Durable);
-        self.of(tag)
+        let mut rest = Fate::Durable;
+        tag.retain(|&point| {
+            let fate = self.of_point(point);
+            if fate != Fate::Durable && !rest.is_lost() {
+                rest = fate;
+            }
+            fate != Fate::Durable
+        });
+        rest
     }
 
     /// A notice vouches for its own incarnation alone: it says nothing of where an earlier one was cut.
@@ -129,6 +155,7 @@ impl Fates {
         let durable = &mut self.shards[usize::from(point.shard.0)].durable;
         durable.retain(|(incarnation, _)| *incarnation != point.incarnation);
         durable.push((point.incarnation, point.index));
+        self.latest[usize::from(point.shard.0)] = NonZeroU64::new(point.incarnation).map(|it| (it, point.index));
         if self.advanced.last() != Some(&point.shard) {
             self.advanced.push(point.shard);
         }
@@ -146,6 +173,7 @@ impl Fates {
         }
         if descriptor.incarnation != known.descriptor.incarnation {
             known.durable.retain(|(incarnation, _)| *incarnation >= descriptor.incarnation);
+            self.latest[usize::from(descriptor.shard.0)] = None;
             self.succeeded.push(descriptor.shard);
         }
         let shard = descriptor.shard;

@@ -14,6 +14,7 @@ pub struct Point {
 }
 
 impl Point {
+    #[inline]
     pub(crate) fn shares_incarnation_with(&self, other: &Point) -> bool {
         self.shard == other.shard && self.incarnation == other.incarnation
     }
@@ -26,6 +27,7 @@ impl Point {
 pub struct Tag(SmallVec<[Point; 8]>);
 
 impl Tag {
+    #[inline]
     pub fn add(&mut self, point: Point) {
         match self.0.iter_mut().find(|held| held.shares_incarnation_with(&point)) {
             Some(held) if crate::mutant("keep-the-lowest-index") => held.index = held.index.min(point.index),
@@ -34,6 +36,7 @@ impl Tag {
         }
     }
 
+    #[inline]
     pub fn merge(&mut self, other: &Tag) {
         other.0.iter().for_each(|&point| self.add(point));
     }
@@ -43,11 +46,20 @@ impl Tag {
         self
     }
 
+    #[inline]
     pub fn retain(&mut self, mut keep: impl FnMut(&Point) -> bool) {
-        self.0.retain(|point| keep(point));
+        let (points, mut kept) = (&mut self.0[..], 0);
+        for place in 0..points.len() {
+            if keep(&points[place]) {
+                points[kept] = points[place];
+                kept += 1;
+            }
+        }
+        self.0.truncate(kept);
     }
 
     /// Roughly in the order in which the work was done.
+    #[inline]
     pub fn points(&self) -> &[Point] {
         &self.0
     }

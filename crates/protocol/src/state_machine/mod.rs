@@ -6,10 +6,10 @@
 //!
 //! - [`record`] is what the log holds. An [`action`] stays in the log's [`tail`] until its verdict, which [`settling`] carries out.
 //! - [`dedup`] records are kept until their runs are over. A checkpoint holds those, and a [`saved_tail`].
-//! - [`saved_runs`] are a home's runs that have not ended.
+//! - [`saved_runs`] are a home's runs that have not ended, and [`endings`] turns those that have into rows.
 //! - [`old_formats`] converts the actions of earlier releases.
 //! - [`rows`] holds what has settled.
-//! - A [`LowWatermark`] says which runs are over, and a [`step_digest`] which steps a run has asked for.
+//! - The [`low_watermarks`] say which runs are over, and a [`step_digest`] which steps a run has asked for.
 //! - A [`kill`] is the last line of a run's journal.
 //! - A [`succession`] passes a workflow's id from one run to the next.
 //! - An [`eviction`] moves a sleeping run from the head to the rows.
@@ -19,9 +19,11 @@
 
 mod action;
 mod dedup;
+mod endings;
 mod eviction;
 mod holders;
 mod kill;
+mod low_watermarks;
 mod old_formats;
 mod record;
 mod rows;
@@ -36,15 +38,16 @@ mod tail;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-pub use action::{ActionView, Change, Header, Part, PartBuffer, PartWriter, Parts, RowWrite};
+pub use action::{Change, Header, Part, PartBuffer, PartWriter, Parts, RowWrite};
 use bytes::Bytes;
-pub use dedup::DedupRecords;
+pub use dedup::{DedupRecords, hash_of_step};
 pub use eviction::{EvictedRun, Eviction, Resident, Sleep, Stored, Subscriber};
 pub use holders::{Holder, is_holder_row};
 pub use kill::{Address, Kill};
+pub use low_watermarks::LowWatermarks;
 pub use record::{Aging, Caller, DedupRecord, EndedRun, Ending, GivenInput, Item, Items, Origin, Record, Start, Write};
 pub use rows::{Label, Rows, Taken, Walk, is_needed_by, key_after, labelled};
-pub use run_index::{Candidates, INDEX, each_index_row};
+pub use run_index::{Candidates, INDEX, IndexFacts, each_index_row};
 use saved_runs::EncodedRun;
 pub use saved_runs::{SavedRun, SavedRuns};
 use serde::{Deserialize, Serialize};
@@ -104,7 +107,7 @@ pub struct Head {
     pub dedup_records: DedupRecords,
     /// Testimony that outlasts every process. Like a dedup record, it is kept until its run is over.
     pub never_called: BTreeSet<IntentId>,
-    pub watermarks: BTreeMap<ShardId, LowWatermark>,
+    pub watermarks: LowWatermarks,
     /// For each run, one bit for each attempt of which work was discarded here.
     pub discarded: BTreeMap<RunId, u64>,
     /// This shard's own runs, as far as they are settled, except for those that are evicted.
@@ -141,7 +144,7 @@ impl Head {
             undecided: Tail::default(),
             dedup_records: DedupRecords::default(),
             never_called: BTreeSet::new(),
-            watermarks: BTreeMap::new(),
+            watermarks: LowWatermarks::default(),
             discarded: BTreeMap::new(),
             runs: SavedRuns::default(),
             killed: BTreeSet::new(),
@@ -172,8 +175,9 @@ impl Head {
         self.resident.originals.get(&run).copied().unwrap_or(run)
     }
 
+    #[inline]
     pub fn is_over(&self, run: RunId) -> bool {
-        self.watermarks.get(&run.home).is_some_and(|watermark| watermark.passes(run))
+        self.watermarks.pass(run)
     }
 }
 
@@ -197,10 +201,13 @@ impl StateMachine {
             Payload::Members(members) => self.head.members = (**members).clone(),
             Payload::Items(items) => {
                 let point = Point { shard: self.shard, incarnation: entry.id.term, index: entry.id.index };
-                for item in codec::decode_all(items) {
-                    match item? {
-                        Item::Action(action) => self.hold((items, action), point, context.now),
-                        item => self.apply(item, point, context)?,
+                let mut rest = &items[..];
+                while let Some((&variant, after)) = rest.split_first() {
+                    if variant == Item::ACTION {
+                        rest = after;
+                        self.hold((items, action::take_bytes(&mut rest).ok_or(action::Malformed)?), point, context.now);
+                    } else {
+                        self.apply(codec::take(&mut rest)?, point, context)?;
                     }
                 }
             }
@@ -226,15 +233,13 @@ impl StateMachine {
                 let copy = Bytes::copy_from_slice(action);
                 self.hold((&copy, &copy), point, context.now);
             }
-            Item::Settled { first, more } => {
-                self.settle_range(first, first.saturating_add(more).saturating_add(1), context)?
-            }
+            Item::Settled { first, more } => self.settle((first, first.saturating_add(more)), |_, _| {}, context)?,
             Item::OldAction(old) => {
                 self.apply(Item::Action(&old_formats::convert_action(old, point)?), point, context)?
             }
-            Item::OldSettled(numbers) => {
-                numbers.into_iter().try_for_each(|it| self.settle(it, &mut Bytes::new(), |_| {}, context))?
-            }
+            Item::OldSettled(numbers) => numbers
+                .into_iter()
+                .try_for_each(|first| self.apply(Item::Settled { first, more: 0 }, point, context))?,
             Item::Discarded(numbers) => self.discard(numbers, false)?,
             Item::DiscardedByCut(numbers) => self.discard(numbers, true)?,
             Item::LowWatermark(watermark) => self.raise_watermark(watermark),
@@ -266,22 +271,28 @@ impl StateMachine {
         Ok(self.label_for(Start::try_id_in(key).ok_or(Nonsense::BadKey)?, context.layout))
     }
 
+    #[inline]
     fn hold(&mut self, (items, action): (&Bytes, &[u8]), point: Point, now: Micros) {
         self.head.undecided.hold(self.head.next_number, (items, action), point, now);
         self.head.next_number += 1;
     }
 
-    /// For a leader: writes an action into its open entry, which is at `point`.
+    /// For a leader: writes an action into its open entry, which is at `point`. Gives how many bytes its parts have.
     #[inline]
-    pub fn write_action(&mut self, header: Header, parts: impl FnOnce(&mut PartWriter), point: Point, now: Micros) {
-        self.head.undecided.write(self.head.next_number, header, parts, (point, now));
+    pub fn write_action(
+        &mut self,
+        header: Header,
+        parts: impl FnOnce(&mut PartWriter),
+        point: Point,
+        now: Micros,
+    ) -> usize {
         self.head.next_number += 1;
+        self.head.undecided.write(self.head.next_number - 1, header, parts, (point, now))
     }
 
     fn raise_watermark(&mut self, raised: LowWatermark) {
         let first = RunId::first(raised.below.home);
-        let watermark = self.head.watermarks.entry(first.home).or_insert_with(|| LowWatermark::at(first));
-        watermark.raise(raised);
+        let watermark = self.head.watermarks.raise(raised);
         self.head.dedup_records.forget(watermark);
         self.head
             .never_called

@@ -203,6 +203,14 @@ pub enum Write<B = Bytes> {
     History(B),
 }
 
+/// What the encodings of some [`Write`]s begin with. Settling takes these apart without decoding them.
+pub(super) mod variant {
+    pub const START: u8 = 4;
+    pub const ASKED: u8 = 8;
+    pub const CHAIN: u8 = 9;
+    pub const HISTORY: u8 = 19;
+}
+
 impl<B> Write<B> {
     pub fn is_to_own_row(&self) -> bool {
         matches!(self, Write::SetOwn { .. } | Write::AddOwn { .. } | Write::MarkOwn { .. })
@@ -225,12 +233,6 @@ pub enum GivenInput<B = Bytes> {
 }
 
 impl Write {
-    /// The encoded [`Start`] in an encoded [`Write::Start`]. `None` for any other write.
-    pub(super) fn start_in(encoded: &[u8]) -> Option<&[u8]> {
-        const START: u8 = 4;
-        encoded.strip_prefix(&[START])
-    }
-
     /// Whether a workflow's code runs after being given it.
     pub fn wakes_code(&self) -> bool {
         match self {

@@ -24,7 +24,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use super::{Rows, Start, rows::is_in};
 use crate::{
     HandlerId, Micros, ShardId, Slot, Slots, StoreError, StoredEntry, WallTime, codec,
-    history::{Labels, Line, Position, Search, Standing, Summary},
+    history::{Labels, Position, Search, Standing, Summary},
     store_reader::StoreReader,
 };
 
@@ -34,6 +34,7 @@ pub const INDEX: &[u8] = &[1, b'x'];
 const WORKFLOW_AT: usize = INDEX.len() + 8;
 const KIND_AT: usize = WORKFLOW_AT + 4;
 const TIME_AT: usize = KIND_AT + 1;
+const ID_AT: usize = TIME_AT + 8;
 
 /// The deleted rows that one search steps over in a list. They take about 2 ms.
 const MOST_SKIPPED: usize = 20_000;
@@ -133,24 +134,50 @@ impl Seeker {
 
 /// Gives the key of each of the index's rows for the run with this key.
 pub fn each_index_row(key: &[u8], (standing, run): (Standing, &Summary), take: impl FnMut(&[u8])) {
-    each_row(key, (standing, run.time(standing.has_ended())), run.labels.iter(), take);
+    each_row(key, (standing, run.time(standing.has_ended())), run.labels.iter().map(hash_of), take);
 }
 
-fn each_row<'a>(
+/// What the index needs of a run that has ended. Its leader knows that, and logs it, so that no replica reads the history.
+pub struct IndexFacts<'a> {
+    time: WallTime,
+    label_hashes: &'a [[u8; 8]],
+}
+
+impl<'a> IndexFacts<'a> {
+    /// No bytes for a run with no time, which is of format 13.
+    pub fn encode(run: &Summary) -> SmallVec<[u8; 32]> {
+        let mut facts = SmallVec::new();
+        if let Some(time) = run.latest {
+            facts.extend_from_slice(&time.to_le_bytes());
+            run.labels.iter().for_each(|label| facts.extend_from_slice(&hash_of(label).to_le_bytes()));
+        }
+        facts
+    }
+
+    pub(super) fn read(encoded: &'a [u8]) -> Option<IndexFacts<'a>> {
+        let (time, label_hashes) = encoded.as_chunks().0.split_first()?;
+        Some(IndexFacts { time: WallTime::from_le_bytes(*time), label_hashes })
+    }
+}
+
+fn each_row(
     key: &[u8],
     (standing, time): (Standing, WallTime),
-    labels: impl Iterator<Item = (&'a str, &'a str)>,
+    label_hashes: impl Iterator<Item = u64>,
     mut take: impl FnMut(&[u8]),
 ) {
     let kind = KINDS.iter().position(|&kind| kind == standing).expect("only such runs are rows") as u8;
     let (workflow, id) = key[Start::KEYS.len()..].split_at(KIND_AT - WORKFLOW_AT);
-    let mut row = SmallVec::<[u8; 96]>::new();
-    for part in [INDEX, &[0; 8], workflow, &[kind], &(!time).to_be_bytes(), id] {
-        row.extend_from_slice(part);
-    }
-    for hash in labels.map(hash_of).chain([0]) {
+    let mut row = SmallVec::<[u8; 96]>::from_elem(0, ID_AT + id.len());
+    let row = &mut row[..];
+    row[..INDEX.len()].copy_from_slice(INDEX);
+    row[WORKFLOW_AT..KIND_AT].copy_from_slice(workflow);
+    row[KIND_AT] = kind;
+    row[TIME_AT..ID_AT].copy_from_slice(&(!time).to_be_bytes());
+    row[ID_AT..].copy_from_slice(id);
+    for hash in label_hashes.chain([0]) {
         row[INDEX.len()..WORKFLOW_AT].copy_from_slice(&hash.to_be_bytes());
-        take(&row);
+        take(row);
     }
 }
 
@@ -162,31 +189,18 @@ impl Rows {
         });
     }
 
-    /// Writes the index's rows for a run that has ended, as its history's [`Summary`] would give them, but with no copy of a
-    /// label. Says whether it could: a history with no time is of format 13.
+    /// Writes the index's rows for a run that has ended.
     pub(super) fn index_ending(
         &mut self,
         key: &[u8],
-        (standing, history): (Standing, &[u8]),
+        (standing, facts): (Standing, IndexFacts),
         stamp: u32,
         slot: Slot,
-    ) -> bool {
-        let (mut latest, mut labels) = (None, SmallVec::<[(&str, &str); 8]>::new());
-        for line in Line::all_in(history) {
-            match line {
-                Line::Started(time) | Line::Time(time) => latest = Some(time),
-                Line::Label(name, value) => {
-                    labels.retain(|(earlier, _)| *earlier != name);
-                    labels.push((name, value));
-                }
-                _ => {}
-            }
-        }
-        let Some(time) = latest else { return false };
+    ) {
+        let hashes = facts.label_hashes.iter().map(|&hash| u64::from_le_bytes(hash));
         codec::with_small(&stamp, |value| {
-            each_row(key, (standing, time), labels.iter().copied(), |row| self.set(row, Some(value), slot));
+            each_row(key, (standing, facts.time), hashes, |row| self.set(row, Some(value), slot));
         });
-        true
     }
 
     /// About the first `most` runs of each list whose kind is wanted.

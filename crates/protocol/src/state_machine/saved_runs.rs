@@ -14,7 +14,7 @@ use crate::{
 };
 
 /// A journal begins with room for the history of a plain end.
-const SPARE_JOURNAL_BYTES: usize = 32;
+const SPARE_JOURNAL_BYTES: usize = 64;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SavedRun {
@@ -34,38 +34,48 @@ impl SavedRun {
 /// A [`SavedRun`] whose start is still encoded. A checkpoint has the same bytes for either.
 #[derive(Debug)]
 pub(super) struct EncodedRun {
-    start: Box<[u8]>,
-    pub journal: Vec<u8>,
+    /// The start, and then the journal.
+    bytes: Vec<u8>,
+    start_bytes: usize,
     pub step_digest: StepDigest,
 }
 
 impl EncodedRun {
-    fn start(&self) -> Start {
-        codec::decode(&self.start).expect(AS_ENCODED)
+    pub fn start(&self) -> &[u8] {
+        &self.bytes[..self.start_bytes]
     }
 
-    pub fn decode(self) -> SavedRun {
-        SavedRun { start: self.start(), journal: self.journal, step_digest: self.step_digest }
+    pub fn journal(&self) -> &[u8] {
+        &self.bytes[self.start_bytes..]
+    }
+
+    /// Adds an encoded line to the journal.
+    pub fn append(&mut self, line: &[u8]) {
+        self.bytes.extend_from_slice(line);
+    }
+
+    fn decode_start(&self) -> Start {
+        codec::decode(self.start()).expect(AS_ENCODED)
+    }
+
+    pub fn decode(&self) -> SavedRun {
+        SavedRun { start: self.decode_start(), journal: self.journal().to_vec(), step_digest: self.step_digest }
     }
 
     pub fn key(&self) -> Result<&[u8], DecodeError> {
-        codec::take(&mut &self.start[..])
-    }
-
-    pub fn start_bytes(&self) -> usize {
-        self.start.len()
+        codec::take(&mut self.start())
     }
 
     /// Appends what an [`EndedRun`](super::EndedRun) keeps of the start, so that no input is logged twice.
     pub fn append_kept_part(&self, row: &mut Vec<u8>) -> Result<(), DecodeError> {
-        let mut rest = &self.start[..];
+        let mut rest = self.start();
         let _key: &[u8] = codec::take(&mut rest)?;
         let from_input = rest;
         let (_input, _body, _parent, _parent_key): (&[u8], Option<BodyDigest>, Option<StepId>, &[u8]) =
             codec::take(&mut rest)?;
         row.extend_from_slice(&from_input[..from_input.len() - rest.len()]);
         // `is_listed` is a start's last field.
-        let listed = (rest.last() != Some(&0)).then(|| codec::decode::<Start>(&self.start)).transpose()?;
+        let listed = (rest.last() != Some(&0)).then(|| codec::decode::<Start>(self.start())).transpose()?;
         codec::append(&listed.map(|start| start.terms), row);
         Ok(())
     }
@@ -77,16 +87,15 @@ pub struct SavedRuns(FxHashMap<RunId, EncodedRun>);
 impl SavedRuns {
     /// A copy, with all of its journal.
     pub fn get(&self, id: &RunId) -> Option<SavedRun> {
-        let run = self.0.get(id)?;
-        Some(SavedRun { start: run.start(), journal: run.journal.clone(), step_digest: run.step_digest })
+        self.0.get(id).map(EncodedRun::decode)
     }
 
     pub fn start_of(&self, id: RunId) -> Option<Start> {
-        self.0.get(&id).map(EncodedRun::start)
+        self.0.get(&id).map(EncodedRun::decode_start)
     }
 
     pub fn journal_bytes_of(&self, id: RunId) -> usize {
-        self.0.get(&id).map_or(0, |run| run.journal.len())
+        self.0.get(&id).map_or(0, |run| run.journal().len())
     }
 
     pub fn contains_key(&self, id: &RunId) -> bool {
@@ -106,13 +115,15 @@ impl SavedRuns {
     }
 
     pub fn insert(&mut self, id: RunId, SavedRun { start, journal, step_digest }: SavedRun) {
-        self.0.insert(id, EncodedRun { start: Vec::from(codec::encode(&start)).into(), journal, step_digest });
+        let start = codec::encode(&start);
+        self.0.insert(id, EncodedRun { bytes: [&start, &journal[..]].concat(), start_bytes: start.len(), step_digest });
     }
 
     /// For a run whose encoded `start` has settled, in an action with about `journal_bytes` more.
     pub(super) fn begin(&mut self, id: RunId, start: &[u8], journal_bytes: usize) {
-        let journal = Vec::with_capacity(journal_bytes + SPARE_JOURNAL_BYTES);
-        self.0.insert(id, EncodedRun { start: start.into(), journal, step_digest: StepDigest::default() });
+        let mut bytes = Vec::with_capacity(start.len() + journal_bytes + SPARE_JOURNAL_BYTES);
+        bytes.extend_from_slice(start);
+        self.0.insert(id, EncodedRun { bytes, start_bytes: start.len(), step_digest: StepDigest::default() });
     }
 
     pub(super) fn get_mut(&mut self, id: RunId) -> Option<&mut EncodedRun> {
@@ -138,9 +149,9 @@ impl Serialize for Verbatim<'_> {
 impl Serialize for EncodedRun {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         // The input may be large, and is copied in one piece.
-        let mut rest = &self.start[..];
+        let mut rest = self.start();
         let key_and_input: [&serde_bytes::Bytes; 2] = codec::take(&mut rest).map_err(serde::ser::Error::custom)?;
-        (key_and_input, Verbatim(rest), serde_bytes::Bytes::new(&self.journal), self.step_digest).serialize(serializer)
+        (key_and_input, Verbatim(rest), serde_bytes::Bytes::new(self.journal()), self.step_digest).serialize(serializer)
     }
 }
 
@@ -168,7 +179,7 @@ mod tests {
     use bytes::Bytes;
 
     use super::*;
-    use crate::{HandlerId, ShardId, backup::Doubt};
+    use crate::{HandlerId, ShardId, backup::Doubt, state_machine::record::variant};
 
     #[test]
     fn an_encoded_start_gives_the_checkpoint_and_the_row_that_a_decoded_one_would() {
@@ -187,7 +198,7 @@ mod tests {
                 is_listed,
             };
             let (logged, mut runs) = (codec::encode(&<Write>::Start(Box::new(start.clone()))), SavedRuns::default());
-            runs.begin(id, Write::start_in(&logged).unwrap(), 0);
+            runs.begin(id, logged.strip_prefix(&[variant::START]).unwrap(), 0);
             let decoded = SavedRun { start: start.clone(), journal: vec![], step_digest: StepDigest::default() };
             assert_eq!(codec::encode(&runs), codec::encode(&BTreeMap::from([(id, decoded)])));
 

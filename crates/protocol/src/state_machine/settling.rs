@@ -5,44 +5,43 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 
 use super::{
-    Aging, ApplyContext, EncodedRun, Ending, Label, Nonsense, Origin, Start, StateMachine, Write,
-    action::{ActionView, Change, Part, RowWrite},
+    ApplyContext, Label, Nonsense, Origin, Start, StateMachine, Write,
+    action::{ActionView, Change, Malformed, Outline, Part, RowWrite},
+    record::variant,
 };
-use crate::{
-    Failure, RunId, StepId, codec,
-    history::{Standing, append_lines_of},
-};
-
-const SHORT_HISTORY_BYTES: usize = 160;
+use crate::{RunId, StepId, codec};
 
 impl StateMachine {
-    /// Settles the undecided actions from `first`, which must be one, up to `end`.
-    pub(super) fn settle_range(&mut self, first: u64, end: u64, context: &mut ApplyContext) -> Result<(), Nonsense> {
-        if end > self.head.next_number {
-            return Err(Nonsense::StrayVerdict);
-        }
-        let (mut next, mut entry) = (Some(first), Bytes::new());
-        while let Some(number) = next {
-            next = self.head.undecided.first_from(number + 1).filter(|&next| next < end);
-            next.into_iter().for_each(|next| self.head.undecided.at(next).prefetch());
-            self.settle(number, &mut entry, |_| {}, context)?;
-        }
-        Ok(())
-    }
-
-    /// `on_escrow` is shown each change of a counter or a pool. `entry` may be any bytes: the caller keeps it from one action to
-    /// the next, so that an entry is taken from the tail once for all its actions.
+    /// Settles the undecided actions from `first`, which must be one, through `last`. `on_escrow` is shown each change of a counter
+    /// or a pool, with the number of its action.
     #[inline]
     pub fn settle(
         &mut self,
-        number: u64,
-        entry: &mut Bytes,
+        (first, last): (u64, u64),
+        mut on_escrow: impl FnMut(u64, RowWrite),
+        context: &mut ApplyContext,
+    ) -> Result<(), Nonsense> {
+        if last >= self.head.next_number || !self.head.undecided.contains(first) {
+            return Err(Nonsense::StrayVerdict);
+        }
+        // No part reads the tail, so it can lend its entries meanwhile.
+        let mut tail = std::mem::take(&mut self.head.undecided);
+        let settled = tail.remove_each(first..=last, |number, entry, action| {
+            self.settle_action((entry, action), |write| on_escrow(number, write), context)
+        });
+        self.head.undecided = tail;
+        settled
+    }
+
+    #[inline]
+    fn settle_action(
+        &mut self,
+        (entry, action): (&Bytes, &[u8]),
         mut on_escrow: impl FnMut(RowWrite),
         context: &mut ApplyContext,
     ) -> Result<(), Nonsense> {
-        let range = self.head.undecided.remove(number, entry).ok_or(Nonsense::StrayVerdict)?;
-        let ActionView { origin, slot, mut parts } = ActionView::of(&entry[range])?;
-        let run = || origin.map(|origin| origin.run).ok_or(Nonsense::NoRun);
+        let Outline { run, slot, mut parts } = Outline::of(action)?;
+        let run = || run.ok_or(Nonsense::NoRun);
         let mut leftovers: &[u8] = &[];
         while let Some(part) = parts.try_next()? {
             match part {
@@ -64,20 +63,24 @@ impl StateMachine {
                     self.head.dedup_records.push(StepId { run: run()?, position }, entry, encoded);
                 }
                 // A line after the end would be a leader's mistake, but once committed it must not stop every replica.
-                Part::JournalLine(line) => {
-                    self.head.runs.get_mut(run()?).into_iter().for_each(|run| run.journal.extend_from_slice(line));
-                }
-                Part::RunChange(encoded) if let Some(start) = Write::start_in(encoded) => {
-                    Start::try_id_in(codec::take(&mut &*start)?).ok_or(Nonsense::BadKey)?;
+                Part::JournalLine(line) => self.head.runs.get_mut(run()?).into_iter().for_each(|run| run.append(line)),
+                Part::RunChange([variant::START, start @ ..]) => {
+                    Start::try_id_in(codec::take_bytes(&mut &*start).ok_or(Malformed)?).ok_or(Nonsense::BadKey)?;
                     self.head.runs.begin(run()?, start, parts.size());
                 }
+                Part::RunChange([variant::ASKED, digest @ ..]) => {
+                    let digest = codec::decode(digest)?;
+                    self.head.runs.get_mut(run()?).into_iter().for_each(|run| run.step_digest = digest);
+                }
                 Part::RunChange(encoded) => self.change_run(run()?, encoded, &mut leftovers, context)?,
+                Part::End { ending, index_facts } => self.end_run(run()?, (ending, leftovers), index_facts, context)?,
             }
         }
         Ok(())
     }
 
     /// `leftovers` are kept from one part of an action for the end that follows it.
+    #[cold]
     fn change_run<'a>(
         &mut self,
         run: RunId,
@@ -88,54 +91,20 @@ impl StateMachine {
         match codec::take::<Write<&[u8]>>(&mut &*encoded)? {
             Write::Inherit(inheritance) => {
                 self.retire_predecessor(inheritance.lineage, context);
-                self.head.runs.get_mut(run).ok_or(Nonsense::NoRun)?.journal.extend_from_slice(encoded);
+                self.head.runs.get_mut(run).ok_or(Nonsense::NoRun)?.append(encoded);
             }
-            Write::Asked(digest) => self.head.runs.get_mut(run).into_iter().for_each(|run| run.step_digest = digest),
             Write::Leftovers(appendix) => *leftovers = appendix,
-            Write::End(ending) => {
-                if let Some(ended) = self.head.remove_run(run) {
-                    self.store_ending(&ended, ending, leftovers, context)?;
-                }
-            }
-            _ => return Err(super::action::Malformed.into()),
+            _ => return Err(Malformed.into()),
         }
-        Ok(())
-    }
-
-    fn store_ending(
-        &mut self,
-        run: &EncodedRun,
-        ending: &[u8],
-        leftovers: &[u8],
-        context: &ApplyContext,
-    ) -> Result<(), Nonsense> {
-        let (key, mut row) =
-            (run.key()?, Vec::with_capacity(ending.len() + run.start_bytes() + leftovers.len() + SHORT_HISTORY_BYTES));
-        let slot = self.label_of_key(key, context)?;
-        // Nobody could see the ending until now, however long ago it was logged.
-        Ending::append_stamped(ending, self.head.aging.age.saturating_add(Aging::MOST_UNLOGGED), &mut row);
-        run.append_kept_part(&mut row)?;
-        codec::append(serde_bytes::Bytes::new(leftovers), &mut row);
-        let history_at = row.len();
-        for write in codec::decode_all::<Write<&[u8]>>(&run.journal) {
-            append_lines_of(&write?, &mut row);
-        }
-        let (stamp, outcome): (u32, Result<&[u8], Failure>) = codec::take(&mut &row[..])?;
-        if !self.rows.index_ending(key, (Standing::of_end(outcome.as_ref().err()), &row[history_at..]), stamp, slot) {
-            // The end was logged in format 13, which left the run's last result out.
-            row.truncate(history_at);
-            self.head.resident.index.note_unindexed_ending();
-        }
-        self.rows.set(key, Some(&row), slot);
         Ok(())
     }
 
     /// One cut is one rollback of a run, however many of its attempts lose work by it.
     pub(super) fn discard(&mut self, numbers: Vec<u64>, is_one_cut: bool) -> Result<(), Nonsense> {
-        let (mut counted, mut entry) = (BTreeSet::new(), Bytes::new());
+        let mut counted = BTreeSet::new();
         for number in numbers {
-            let range = self.head.undecided.remove(number, &mut entry).ok_or(Nonsense::StrayVerdict)?;
-            if let Some(origin) = ActionView::of(&entry[range])?.origin
+            let action = self.head.undecided.get(number).ok_or(Nonsense::StrayVerdict)?;
+            if let Some(origin) = ActionView::of(action.bytes)?.origin
                 && !self.head.is_over(origin.run)
             {
                 let (attempts, bit) =
@@ -144,6 +113,7 @@ impl StateMachine {
                     *attempts |= bit;
                 }
             }
+            self.head.undecided.remove_each(number..=number, |_, _, _| Ok::<_, Nonsense>(()))?;
         }
         Ok(())
     }

@@ -6,19 +6,23 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
-    ops::Range,
+    ops::RangeInclusive,
 };
 
 use bytes::Bytes;
 
 use super::{
     Item, Record,
-    action::{AS_ENCODED, ActionView, Header, Part, PartWriter, after_in, points_in, put_with_length},
+    action::{AS_ENCODED, ActionView, Dependencies, Header, Part, PartWriter, Parts, put_with_length},
 };
 use crate::{Micros, Point, codec, prefetch, speculation::Tag};
 
 /// So many decided places are always tolerated behind the cursor.
 const FEW_PLACES: usize = 256;
+/// A walk asks for the action this many places on, so that their cache misses overlap.
+const PLACES_AHEAD: usize = 3;
+/// A usual step's header and rows. Nobody reads its dedup record.
+const PREFETCHED_BYTES: usize = 192;
 
 /// An action that is in the log and has no verdict yet.
 #[derive(Clone, Copy)]
@@ -36,13 +40,15 @@ impl<'a> Undecided<'a> {
     }
 
     /// The actions of this shard that it built on. They settle first, whichever fate is learnt first.
+    #[inline]
     pub fn after(self) -> impl Iterator<Item = u64> {
-        after_in(self.bytes)
+        Dependencies::of(self.bytes).after()
     }
 
     /// Those of its [`tag`](Self::tag).
+    #[inline]
     pub fn points(self) -> impl Iterator<Item = Point> {
-        points_in(self.bytes)
+        Dependencies::of(self.bytes).points()
     }
 
     /// Without the action's own point.
@@ -71,8 +77,10 @@ impl<'a> Undecided<'a> {
         self.bytes.len()
     }
 
-    pub fn prefetch(self) {
-        prefetch(self.bytes);
+    /// The parts that are left when only `size` bytes are.
+    #[inline]
+    pub fn last_parts(self, size: usize) -> Parts<'a> {
+        Parts(&self.bytes[self.bytes.len() - size..])
     }
 }
 
@@ -182,7 +190,17 @@ impl Tail {
         Some(Undecided { point: entry.point, since: place.since, bytes })
     }
 
+    /// For a walk that has got to this number.
+    #[inline]
+    pub fn prefetch_after(&self, number: u64) {
+        let offset = number.wrapping_sub(self.cursor).wrapping_add(PLACES_AHEAD as u64) as usize;
+        if let Some(action) = self.places.get(offset).and_then(|place| self.action_in(place)) {
+            prefetch(&action.bytes[..action.bytes.len().min(PREFETCHED_BYTES)]);
+        }
+    }
+
     /// For a follower. The `action` is a part of the entry's `items`.
+    #[inline]
     pub(super) fn hold(&mut self, number: u64, (items, action): (&Bytes, &[u8]), point: Point, now: Micros) {
         let is_held = |last: &HeldEntry| last.items.as_deref().is_some_and(|held| std::ptr::eq(held, &items[..]));
         if !self.entries.back().is_some_and(|last| last.point == point && is_held(last)) {
@@ -191,7 +209,7 @@ impl Tail {
         self.add_place(number, action.as_ptr().addr() - items.as_ptr().addr(), action.len(), now);
     }
 
-    /// For a leader: writes an action into the open entry.
+    /// For a leader: writes an action into the open entry. Gives how many bytes its parts have.
     #[inline]
     pub(super) fn write(
         &mut self,
@@ -199,13 +217,20 @@ impl Tail {
         header: Header,
         parts: impl FnOnce(&mut PartWriter),
         (point, now): (Point, Micros),
-    ) {
+    ) -> usize {
         self.open.push(Item::ACTION);
-        let start = put_with_length(&mut self.open, |bytes| parts(&mut header.append_to(point, bytes)));
+        let mut size = 0;
+        let start = put_with_length::<2>(&mut self.open, |bytes| {
+            let mut writer = header.append_to(point, bytes);
+            let before = writer.0.len();
+            parts(&mut writer);
+            size = bytes.len() - before;
+        });
         if self.entries.back().is_none_or(|last| last.items.is_some()) {
             self.entries.push_back(HeldEntry { point, items: None, undecided: 0 });
         }
         self.add_place(number, start, self.open.len() - start, now);
+        size
     }
 
     #[inline]
@@ -239,22 +264,42 @@ impl Tail {
         items
     }
 
-    /// For an action that has got its verdict. Makes `entry` the bytes that hold it, unless it is already, and says where.
+    /// For a verdict: removes the undecided actions among these numbers, and first shows `each` its number, the entry that holds
+    /// it, and its bytes in there.
     #[inline]
-    pub(super) fn remove(&mut self, number: u64, entry: &mut Bytes) -> Option<Range<usize>> {
-        let Some(offset) = number.checked_sub(self.cursor) else {
-            *entry = self.exceptions.remove(&number)?.bytes;
-            return Some(0..entry.len());
-        };
-        let place = *self.places.get(offset as usize).filter(|place| !place.is_decided)?;
-        match &self.entries[self.entry_of(&place)].items {
-            Some(items) if std::ptr::eq(&items[..], &entry[..]) => {}
-            Some(items) => *entry = items.clone(),
-            None => *entry = Bytes::copy_from_slice(&self.open),
+    pub(super) fn remove_each<Error>(
+        &mut self,
+        numbers: RangeInclusive<u64>,
+        mut each: impl FnMut(u64, &Bytes, &[u8]) -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        let mut next = self.first_from(*numbers.start());
+        while let Some(number) = next.filter(|next| next <= numbers.end()) {
+            let (copy, offset);
+            let (entry, range) = match number.checked_sub(self.cursor) {
+                Some(from_cursor) => {
+                    offset = Some(from_cursor as usize);
+                    let place = &self.places[from_cursor as usize];
+                    let entry = match &self.entries[self.entry_of(place)].items {
+                        Some(items) => items,
+                        None => {
+                            copy = Bytes::copy_from_slice(&self.open);
+                            &copy
+                        }
+                    };
+                    (entry, place.start as usize..(place.start + place.length) as usize)
+                }
+                None => {
+                    (copy, offset) = (self.exceptions.remove(&number).expect("it was just found").bytes, None);
+                    (&copy, 0..copy.len())
+                }
+            };
+            next = if number < *numbers.end() { self.first_from(number + 1) } else { None };
+            next.into_iter().for_each(|_| self.prefetch_after(number));
+            each(number, entry, &entry[range])?;
+            offset.into_iter().for_each(|offset| self.vacate(offset));
         }
-        self.vacate(offset as usize);
         self.advance();
-        Some(place.start as usize..(place.start + place.length) as usize)
+        Ok(())
     }
 
     #[inline]
@@ -316,8 +361,9 @@ mod tests {
     use crate::state_machine::action::tests::POINT;
 
     fn take(tail: &mut Tail, number: u64) -> Option<Vec<u8>> {
-        let mut entry = Bytes::new();
-        tail.remove(number, &mut entry).map(|range| entry[range].to_vec())
+        let mut taken = None;
+        tail.remove_each(number..=number, |_, _, action| taken.replace(action.to_vec()).map_or(Ok(()), Err)).unwrap();
+        taken
     }
 
     #[test]

@@ -58,6 +58,11 @@ impl LargeResults {
         results
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.sizes.is_empty()
+    }
+
+    #[inline]
     pub fn note(&mut self, step: StepId, handler: HandlerId, outcome: &Outcome) {
         let bytes = size_of(outcome);
         if bytes <= SMALL_RESULT_BYTES && self.expected.is_empty() && self.sizes.is_empty() {

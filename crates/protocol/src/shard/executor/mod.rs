@@ -1,6 +1,6 @@
 //! The only writer of a leader's log and state machine. It runs ahead of the disks, and so it keeps the barrier too.
 //!
-//! - [`steps`] runs a handler in a [`transaction`] over [`versions`] and [`escrow`], and hands its result on.
+//! - [`steps`] runs a handler in a [`transaction`] over [`versions`], [`writers`] and [`escrow`], and hands its result on.
 //! - [`remote`] has workers run the handlers that are not linked, and validates what they return.
 //! - [`unknown_reads`] holds back the outcomes of handlers that could not say what they had read.
 //! - [`flat_rows`] finds the rows that were written before their table was nested.
@@ -30,6 +30,7 @@ mod unknown_reads;
 mod verdicts;
 mod versions;
 mod waiting;
+mod writers;
 
 use std::collections::BTreeMap;
 
@@ -139,6 +140,11 @@ impl Executor {
             && self.state_machine.rows.changes() <= env.most_changed_rows()
     }
 
+    /// Whether any memory waits for a low watermark.
+    pub fn has_large_results(&self) -> bool {
+        !self.large_results.is_empty()
+    }
+
     pub fn is_entry_full(&self) -> bool {
         self.open.is_full(self.head().undecided.open_bytes())
     }
@@ -198,9 +204,9 @@ impl Executor {
     ) -> u64 {
         let (point, number) = (self.fresh_point(context), self.head().next_number);
         self.open.note_item(context.now);
-        self.state_machine.write_action(header, parts, point, context.now);
+        let size = self.state_machine.write_action(header, parts, point, context.now);
         let tail = &self.state_machine.head.undecided;
-        self.versions.insert(number, tail);
+        self.versions.insert((number, header.origin.map(|it| it.run)), tail.at(number).last_parts(size), tail);
         header.origin.into_iter().for_each(|origin| self.timeline.acted(origin.run, number, tail, context));
         context.trace(|| Trace::Acted { point, number, action: Box::new(action()) });
         number

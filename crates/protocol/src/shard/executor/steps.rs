@@ -78,19 +78,19 @@ impl Executor {
         given: &Bytes,
         context: &mut Context,
     ) -> Option<Box<Handoff>> {
-        match self.execute(Job::step(&chain), (&chain.input, given), context) {
-            (_, Footprint { task: Some(task), .. }) => self.await_worker(task, Then::Step(chain), context),
-            (_, Footprint { cold_key: Some(key), .. }) => self.fetch(key, Then::Step(chain), context),
-            (_, Footprint { wait_for: Some(tag), .. }) => {
+        let mut made = Footprint::default();
+        let outcome = self.execute_into(&mut made, Job::step(&chain), (&chain.input, given), context);
+        match made {
+            Footprint { task: Some(task), .. } => self.await_worker(task, Then::Step(chain), context),
+            Footprint { cold_key: Some(key), .. } => self.fetch(key, Then::Step(chain), context),
+            Footprint { wait_for: Some(tag), .. } => {
                 chain.has_waited = true;
                 self.park(chain, tag, context);
             }
-            (_, Footprint { refusal: Some(refusal), tag, .. }) => {
-                self.report_refusal(&chain, refusal.why, tag, context)
-            }
-            (outcome, _) if !self.has_memory_for(&chain, size_of(&outcome), context) => {}
-            (outcome, footprint) => {
-                let outcome = self.log_step(&mut chain, outcome, footprint, context);
+            Footprint { refusal: Some(refusal), tag, .. } => self.report_refusal(&chain, refusal.why, tag, context),
+            _ if !self.has_memory_for(&chain, size_of(&outcome), context) => {}
+            _ => {
+                let outcome = self.log_outcome(&mut chain, outcome, &mut made, context);
                 let resends = chain.resends;
                 match self.advance(chain, outcome, context) {
                     (to, LeaderMessage::Chain(chain)) if to == self.shard && context.settings.speculate => {
@@ -104,43 +104,58 @@ impl Executor {
     }
 
     /// Runs a handler on its input and, for an effect, the outside's answer. Its action is not logged yet.
-    pub fn execute(
+    pub fn execute(&mut self, job: Job, given: (&Bytes, &Bytes), context: &mut Context) -> (Outcome, Footprint) {
+        let mut made = Footprint::default();
+        (self.execute_into(&mut made, job, given, context), made)
+    }
+
+    /// A footprint is large, so a step fills in an empty one where it lies.
+    #[inline]
+    fn execute_into(
         &mut self,
+        made: &mut Footprint,
         job: Job,
         (input, answer): (&Bytes, &Bytes),
         context: &mut Context,
-    ) -> (Outcome, Footprint) {
+    ) -> Outcome {
         if context.catalog.is_remote(job.handler) {
-            return self.execute_remotely(job, (input, answer), context);
+            let outcome;
+            (outcome, *made) = self.execute_remotely(job, (input, answer), context);
+            return outcome;
         }
         let Job { handler, key, slot, subject, .. } = job;
         let call = StepCall { site: (self.shard, handler), step: subject.step(), key, slot, input, answer };
         let needs_saved_rows = context.code.needs_saved_rows(call, context);
         let fence = self.fence_of(&job, needs_saved_rows, context);
         if let Some(tag) = fence.filter(|_| needs_saved_rows || subject.step().is_some()) {
-            let failure =
-                Failure::retryable("this input has cost a node a restart, so it waits for its rows to be saved");
-            return (Err(failure), Footprint { wait_for: Some(tag.clone()), tag, ..Footprint::default() });
+            (made.wait_for, made.tag) = (Some(tag.clone()), tag);
+            return Err(Failure::retryable(
+                "this input has cost a node a restart, so it waits for its rows to be saved",
+            ));
         }
-        if let cold_key @ Some(_) = self.row_to_fetch_for(&job, context) {
-            return (Ok(Bytes::new()), Footprint { cold_key, ..Footprint::default() });
+        made.cold_key = self.row_to_fetch_for(&job, context);
+        if made.cold_key.is_some() {
+            return Ok(Bytes::new());
         }
         context.store.list_cold_keys();
-        let ran = self.transact(&job, (input, answer), context, |access, env| env.code.run_step(call, access, env));
+        let code = |access: &mut dyn Access, env: &Environment| env.code.run_step(call, access, env);
+        let outcome = self.transact((&job, made), (input, answer), context, code);
         self.cold_reads.learn(&job, context.store.take_cold_keys());
-        ran
+        outcome
     }
 
-    /// Gives `code` a transaction, and holds what it does there to a step's limits.
+    /// Gives `code` a transaction, and holds what it does there to a step's limits. The footprint must be empty.
+    #[inline]
     pub(super) fn transact(
         &mut self,
-        &Job { handler, has_waited, .. }: &Job,
+        (&Job { handler, has_waited, .. }, footprint): (&Job, &mut Footprint),
         (input, answer): (&Bytes, &Bytes),
         context: &mut Context,
         code: impl FnOnce(&mut dyn Access, &Environment) -> Result<Outcome, Withheld>,
-    ) -> (Outcome, Footprint) {
-        let mut transaction = Transaction::new(&mut self.state_machine, &self.versions, context);
-        (transaction.has_waited, transaction.footprint.writes) = (has_waited, std::mem::take(&mut self.spare_parts));
+    ) -> Outcome {
+        std::mem::swap(&mut footprint.writes, &mut self.spare_parts);
+        let mut transaction = Transaction::new((&mut self.state_machine, &self.versions), footprint, context);
+        transaction.has_waited = has_waited;
         let env = transaction.env;
         let mut withheld: Option<Withheld> = None;
         let run = |access: &mut dyn Access| {
@@ -156,16 +171,16 @@ impl Executor {
         } else {
             run(&mut transaction)
         };
-        let Transaction { mut footprint, written, .. } = transaction;
+        let written = transaction.written;
         if let Some(Withheld { why, consequence }) = withheld {
-            let mut footprint = Footprint::of_refusal(input, &outcome, context);
+            *footprint = Footprint::of_refusal(input, &outcome, context);
             footprint.is_put_off = consequence != Consequence::Fails;
             match consequence {
                 Consequence::Waits => footprint.wait_for = Some(self.fresh_point(context).into()),
                 Consequence::Pauses => footprint.refusal = Some(Refusal { why, is_loss: false }),
                 Consequence::Fails => {}
             }
-            return (outcome, footprint);
+            return outcome;
         }
 
         let returned = outcome.as_ref().map_or(0, |output| output.len());
@@ -180,7 +195,7 @@ impl Executor {
         if outcome.as_ref().is_err_and(|failure| !failure.keeps_writes()) {
             footprint.writes.clear();
         }
-        (outcome, footprint)
+        outcome
     }
 
     /// Logs a step's writes together with the dedup record of its outcome, and makes the chain depend on that action.
@@ -189,18 +204,30 @@ impl Executor {
         &mut self,
         chain: &mut Handoff,
         outcome: Outcome,
-        made: Footprint,
+        mut made: Footprint,
+        context: &mut Context,
+    ) -> Outcome {
+        self.log_outcome(chain, outcome, &mut made, context)
+    }
+
+    fn log_outcome(
+        &mut self,
+        chain: &mut Handoff,
+        outcome: Outcome,
+        made: &mut Footprint,
         context: &mut Context,
     ) -> Outcome {
         let outcome =
             outcome.map_err(|failure| if chain.retries_in_place() { failure.provisionally() } else { failure });
         let (step, handler) = (chain.step(), next_hop(chain).handler);
-        let Footprint { mut writes, used, tag: mut inherited, transcript, .. } = made;
-        context.fates.prune(&mut inherited);
-        // A key that is read while undecided is hot, and its next reader should not find it stale for want of asking.
-        context.watch(&inherited, self.shard);
-        chain.trail.announced &= inherited.points().iter().all(|point| point.shard == self.shard);
-        chain.trail.tag.merge(&inherited);
+        let Footprint { writes, used, tag: inherited, transcript, .. } = made;
+        if !inherited.points().is_empty() {
+            context.fates.prune(inherited);
+            // A key that is read while undecided is hot, and its next reader should not find it stale for want of asking.
+            context.watch(inherited, self.shard);
+            chain.trail.announced &= inherited.points().iter().all(|point| point.shard == self.shard);
+            chain.trail.tag.merge(inherited);
+        }
 
         self.large_results.note(step, handler, &outcome);
         let (after, slot) = (if crate::mutant("settle-out-of-order") { &[] } else { &used[..] }, next_hop(chain).slot);
@@ -208,15 +235,14 @@ impl Executor {
         let parts = |parts: &mut PartWriter| {
             parts.copy(writes.parts());
             if !(crate::mutant("forget-refusals") && outcome.is_err()) {
-                let outcome = outcome.as_deref().map(serde_bytes::Bytes::new).map_err(Failure::clone);
-                parts.dedup_record(step.position, &DedupRecord::Done { handler, outcome });
+                parts.outcome(step.position, handler, &outcome);
             }
         };
         let traced =
-            || Action::Step { step, handler, slot, transcript: transcript.expect("it was made for the trace") };
+            || Action::Step { step, handler, slot, transcript: transcript.take().expect("it was made for the trace") };
         self.act_in_place(header, parts, traced, context);
         writes.clear();
-        self.spare_parts = writes;
+        std::mem::swap(&mut self.spare_parts, writes);
         chain.trail.tag.add(self.point());
         self.announce(self.point().index, chain.trail.listener, context);
         if outcome.as_ref().is_err_and(Failure::is_provisional) {

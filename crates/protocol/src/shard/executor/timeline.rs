@@ -255,8 +255,8 @@ fn kind_of(parts: Parts, is_start: bool) -> Option<BeatKind> {
             DedupRecord::Calling { .. } => None,
         };
     }
-    Some(match last.and_then(run_change_in) {
-        Some(Write::End(_)) => BeatKind::End,
+    Some(match last {
+        Some(Part::End { .. }) => BeatKind::End,
         _ if is_start => BeatKind::Start,
         _ => BeatKind::Advance,
     })

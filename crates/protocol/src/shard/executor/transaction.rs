@@ -3,13 +3,16 @@
 use bytes::Bytes;
 use smallvec::SmallVec;
 
-use super::versions::{RowVersions, Versions, Writers};
+use super::{
+    versions::{Version, Versions},
+    writers::Writers,
+};
 use crate::{
     Outcome, Transcript,
     application::VALUE_BYTES,
     code_host::{Access, Refusal},
     context::{Context, Environment, StoreReader},
-    row_key::{Kind, flat_part},
+    row_key::{Kind, is_nested},
     speculation::{Fate, Fates, Tag},
     state_machine::{Change, Items, PartBuffer, StateMachine},
     visit,
@@ -70,7 +73,7 @@ pub struct Transaction<'a> {
     pub env: &'a Environment,
     pub fates: &'a Fates,
     pub store: &'a mut StoreReader,
-    pub footprint: Footprint,
+    pub footprint: &'a mut Footprint,
     /// Whether an earlier run of this step has waited for all that was stale then.
     pub has_waited: bool,
     /// About how many bytes of the handler's own it has written.
@@ -78,18 +81,13 @@ pub struct Transaction<'a> {
 }
 
 impl<'a> Transaction<'a> {
-    pub fn new(state_machine: &'a mut StateMachine, versions: &'a Versions, context: &'a mut Context) -> Self {
+    pub fn new(
+        (state_machine, versions): (&'a mut StateMachine, &'a Versions),
+        footprint: &'a mut Footprint,
+        context: &'a mut Context,
+    ) -> Self {
         let (env, fates, store) = context.for_reading();
-        Transaction {
-            state_machine,
-            versions,
-            env,
-            fates,
-            store,
-            footprint: Footprint::default(),
-            has_waited: false,
-            written: 0,
-        }
+        Transaction { state_machine, versions, env, fates, store, footprint, has_waited: false, written: 0 }
     }
 
     pub fn writers(&self, key: &[u8]) -> Option<&'a Writers> {
@@ -139,7 +137,7 @@ impl<'a> Transaction<'a> {
     }
 
     /// Depends on the row's newest undecided version, if it has one.
-    fn read_version(&mut self, key: &[u8]) -> Option<&'a RowVersions> {
+    fn read_version(&mut self, key: &[u8]) -> Option<&'a Version> {
         let row = self.versions.of_row(key, &self.state_machine.head.undecided)?;
         // Each version's tag covers those before it, so the newest of the old ones answers for all of them.
         let horizon = self.env.now.saturating_sub(self.env.speculation_window());
@@ -199,8 +197,7 @@ impl Access for Transaction<'_> {
         {
             self.write(flat, false, None);
         }
-        let is_own = flat_part(key).is_none();
-        self.write(key, is_own, value);
+        self.write(key, !is_nested(key), value);
     }
 
     fn take(&mut self, key: &[u8], amount: i64, limit: i64) -> bool {

@@ -8,14 +8,12 @@
 
 use std::collections::{BTreeSet, BinaryHeap};
 
-use bytes::Bytes;
-
 use super::{Executor, versions::Versions};
 use crate::{
     Event, MILLISECOND, Micros, Point, RunId, Trace,
     context::{Context, Environment},
     speculation::{Fate, Fates},
-    state_machine::{Aging, Item, Record, RowWrite, Undecided},
+    state_machine::{Aging, Item, Record, Undecided},
 };
 
 /// Nobody waits for these verdicts, so they are gathered: by time when the shard is quiet, by count when it is busy.
@@ -55,6 +53,7 @@ impl Sweeps {
     }
 }
 
+#[inline]
 fn is_durable(action: Undecided, fates: &Fates) -> bool {
     fates.of_point(action.point) == Fate::Durable && action.points().all(|point| fates.of_point(point) == Fate::Durable)
 }
@@ -78,9 +77,10 @@ impl Executor {
         let (next_number, overdue) = (self.head().next_number, context.now.saturating_sub(overdue_age(context)));
         let (least, most) = (self.sweeps.to_keep_up(next_number), self.sweeps.most_to_settle(next_number));
         let (due, mut bytes, mut stepped_over, mut is_behind) = (&mut self.sweeps.due, 0, 0, false);
-        for (number, action) in self.state_machine.head.undecided.iter() {
+        let tail = &self.state_machine.head.undecided;
+        for (number, action) in tail.iter() {
+            tail.prefetch_after(number);
             if is_durable(action, &context.fates) {
-                action.prefetch();
                 due.push(number);
                 bytes += action.size();
                 is_behind = due.len() == most || (bytes >= SWEEP_BYTES && due.len() >= least);
@@ -93,7 +93,15 @@ impl Executor {
                 break;
             }
         }
-        self.settle_due(context);
+        match self.sweeps.due[..] {
+            // The usual case: no undecided action is older, so none can be missing that these built on.
+            [first, .., last] if stepped_over == 0 => {
+                self.sweeps.due.clear();
+                self.settle_stretch((first, last), context);
+            }
+            _ => self.settle_due(context),
+        }
+        self.versions.catch_up_with(&self.state_machine.head.undecided);
         if context.now >= self.sweeps.next_question {
             self.sweeps.next_question = context.now + QUESTION_INTERVAL;
             self.ask_about_undecided(context);
@@ -158,30 +166,36 @@ impl Executor {
 
     /// Logs one verdict for each stretch of the tail in which all actions settle.
     fn settle_due(&mut self, context: &mut Context) {
-        if self.sweeps.due.is_empty() {
-            return;
-        }
         self.add_dependencies();
+        let mut due = std::mem::take(&mut self.sweeps.due);
+        let mut rest = &due[..];
+        while let Some(&first) = rest.first() {
+            let follows = |pair: &&[u64]| self.head().undecided.first_from(pair[0] + 1) == Some(pair[1]);
+            let more = rest.windows(2).take_while(follows).count();
+            self.settle_stretch((first, rest[more]), context);
+            rest = &rest[more + 1..];
+        }
+        due.clear();
+        self.sweeps.due = due;
+    }
+
+    /// Settles all undecided actions from the first through the last, with one verdict.
+    fn settle_stretch(&mut self, (first, last): (u64, u64), context: &mut Context) {
         if self.age > self.head().aging.age + Aging::MOST_LAG {
             let aging = Aging { age: self.age, ..self.head().aging.clone() };
             self.log(Item::Aged { aging, expired: vec![] }, context);
         }
-        let mut due = std::mem::take(&mut self.sweeps.due);
-        let (mut first, mut entry) = (due[0], Bytes::new());
-        for (place, &number) in due.iter().enumerate() {
-            context.trace(|| Trace::Settled { point: self.state_machine.head.undecided.at(number).point, number });
-            let release = |row: RowWrite| self.versions.release(number, row);
-            self.state_machine
-                .settle(number, &mut entry, release, &mut context.for_applying())
-                .expect("this leader holds it");
-            let next = due.get(place + 1).copied();
-            if next.is_none() || next != self.head().undecided.first_from(number + 1) {
-                self.write_item(&Item::Settled { first, more: number - first }, context.now);
-                first = next.unwrap_or(first);
+        if context.settings.trace {
+            let tail = &self.state_machine.head.undecided;
+            let numbers = std::iter::successors(Some(first), |&number| tail.first_from(number + 1));
+            for number in numbers.take_while(|&number| number <= last) {
+                context.trace(|| Trace::Settled { point: tail.at(number).point, number });
             }
         }
-        due.clear();
-        self.sweeps.due = due;
+        self.state_machine
+            .settle((first, last), |number, write| self.versions.release(number, write), &mut context.for_applying())
+            .expect("this leader holds them");
+        self.write_item(&Item::Settled { first, more: last - first }, context.now);
     }
 
     fn discard(

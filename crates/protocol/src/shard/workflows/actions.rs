@@ -16,7 +16,7 @@ use crate::{
     context::{Context, Environment},
     history::append_lines_of,
     shard::executor::Executor,
-    state_machine::{Ending, Header, Origin, PartWriter, Write},
+    state_machine::{Ending, Header, IndexFacts, Origin, PartWriter, Write},
 };
 
 /// More than this is not kept from one action for the next.
@@ -145,7 +145,7 @@ impl Run {
             Ending { ended_at, outcome, rollbacks: self.discarded.count_ones(), leftovers: leftovers.boxed(), marks };
         ending.appendix().into_iter().for_each(|appendix| parts.write(&Write::Leftovers(appendix)));
         codec::append(&ending, scratch);
-        parts.end(scratch);
+        parts.end(scratch, &IndexFacts::encode(&self.summary));
         scratch.clear();
         progress.end(ending);
     }

@@ -4,6 +4,7 @@
 //! a row            operation, key, value
 //! a dedup record   operation, position, the encoded `DedupRecord`
 //! a line           operation, the encoded `Write`
+//! a run's end      operation, its facts for the index, the encoded `Ending`
 //! ```
 //!
 //! Keys and values have their lengths in front. So a replica copies or skips each part without decoding it.
@@ -13,7 +14,7 @@ use serde::Serialize;
 
 use super::{Malformed, varint};
 use crate::{
-    codec,
+    HandlerId, Outcome, codec,
     state_machine::{DedupRecord, Items, Write},
 };
 
@@ -29,6 +30,7 @@ mod operation {
     pub const DEDUP_RECORD: u8 = 16;
     pub const JOURNAL_LINE: u8 = 17;
     pub const RUN_CHANGE: u8 = 18;
+    pub const END: u8 = 19;
 }
 
 #[derive(Clone, Copy)]
@@ -40,8 +42,13 @@ pub enum Part<'a> {
     },
     /// An encoded [`Write`] that is only appended to its run's journal.
     JournalLine(&'a [u8]),
-    /// An encoded [`Write`] that starts or ends a run, or changes its digest.
+    /// An encoded [`Write`] that starts a run, changes its digest, or prepares its end.
     RunChange(&'a [u8]),
+    End {
+        ending: &'a [u8],
+        /// Encoded [`IndexFacts`](crate::state_machine::IndexFacts), or no bytes.
+        index_facts: &'a [u8],
+    },
 }
 
 #[derive(Clone, Copy)]
@@ -89,7 +96,7 @@ impl Change<'_> {
 
 /// Reads parts where they lie.
 #[derive(Clone, Copy)]
-pub struct Parts<'a>(pub(super) &'a [u8]);
+pub struct Parts<'a>(pub(in crate::state_machine) &'a [u8]);
 
 impl<'a> Parts<'a> {
     /// How many bytes are left to read.
@@ -97,14 +104,10 @@ impl<'a> Parts<'a> {
         self.0.len()
     }
 
-    /// The parts that are left when only `size` bytes are.
-    pub fn last_bytes(self, size: usize) -> Parts<'a> {
-        Parts(&self.0[self.0.len() - size..])
-    }
-
-    #[inline]
+    #[inline(always)]
     pub fn try_next(&mut self) -> Result<Option<Part<'a>>, Malformed> {
-        varint::take_byte(&mut self.0).map(|operation| take_part(operation, &mut self.0).ok_or(Malformed)).transpose()
+        let Some(operation) = varint::take_byte(&mut self.0) else { return Ok(None) };
+        take_part(operation, &mut self.0).map(Some).ok_or(Malformed)
     }
 
     pub fn rows(self) -> impl Iterator<Item = RowWrite<'a>> {
@@ -122,13 +125,13 @@ impl<'a> Parts<'a> {
 impl<'a> Iterator for Parts<'a> {
     type Item = Part<'a>;
 
-    #[inline]
+    #[inline(always)]
     fn next(&mut self) -> Option<Part<'a>> {
         self.try_next().expect(super::AS_ENCODED)
     }
 }
 
-#[inline]
+#[inline(always)]
 fn take_part<'a>(operation: u8, bytes: &mut &'a [u8]) -> Option<Part<'a>> {
     match operation {
         operation::DEDUP_RECORD => {
@@ -136,6 +139,9 @@ fn take_part<'a>(operation: u8, bytes: &mut &'a [u8]) -> Option<Part<'a>> {
         }
         operation::JOURNAL_LINE => return varint::take_bytes(bytes).map(Part::JournalLine),
         operation::RUN_CHANGE => return varint::take_bytes(bytes).map(Part::RunChange),
+        operation::END => {
+            return Some(Part::End { index_facts: varint::take_bytes(bytes)?, ending: varint::take_bytes(bytes)? });
+        }
         _ => {}
     }
     let key = varint::take_bytes(bytes)?;
@@ -166,6 +172,7 @@ impl Part<'_> {
             Part::DedupRecord { position, encoded } => {
                 Write::Remember { position, dedup: codec::decode(encoded).expect(super::AS_ENCODED) }
             }
+            Part::End { ending, .. } => Write::End(Bytes::copy_from_slice(ending)),
             Part::JournalLine(encoded) | Part::RunChange(encoded) => codec::decode(encoded).expect(super::AS_ENCODED),
         }
     }
@@ -175,11 +182,13 @@ impl Part<'_> {
 pub struct PartWriter<'a>(pub &'a mut Vec<u8>);
 
 impl PartWriter<'_> {
+    #[inline]
     fn begin_row(&mut self, operation: u8, key: &[u8], is_own: bool) {
         self.0.push(operation | if is_own { operation::OWN_ROW } else { 0 });
         varint::put_bytes(self.0, key);
     }
 
+    #[inline]
     pub fn set(&mut self, key: &[u8], is_own: bool, value: Option<&[u8]>) {
         self.begin_row(if value.is_some() { operation::PUT } else { operation::DELETE }, key, is_own);
         value.into_iter().for_each(|value| varint::put_bytes(self.0, value));
@@ -193,13 +202,28 @@ impl PartWriter<'_> {
     pub fn mark(&mut self, key: &[u8], is_own: bool, items: &[u32], taken: bool) {
         self.begin_row(if taken { operation::TAKE_ITEMS } else { operation::RETURN_ITEMS }, key, is_own);
         varint::put(self.0, items.len() as u64);
-        varint::put_with_length(self.0, |bytes| items.iter().for_each(|&item| varint::put(bytes, item)));
+        varint::put_with_length::<1>(self.0, |bytes| items.iter().for_each(|&item| varint::put(bytes, item)));
     }
 
     pub fn dedup_record(&mut self, position: u32, record: &DedupRecord<impl Serialize>) {
         self.0.push(operation::DEDUP_RECORD);
         varint::put(self.0, position);
-        varint::put_with_length(self.0, |bytes| codec::append(record, bytes));
+        varint::put_with_length::<2>(self.0, |bytes| codec::append(record, bytes));
+    }
+
+    /// Writes a [`DedupRecord::Done`], and the usual one with no serialiser.
+    #[inline]
+    pub fn outcome(&mut self, position: u32, handler: HandlerId, outcome: &Outcome) {
+        let Ok(output) = outcome else {
+            return self.dedup_record(position, &DedupRecord::Done { handler, outcome: outcome.clone() });
+        };
+        let ([first, second, third, fourth], done, ok) = (handler.0.to_le_bytes(), 1, 0);
+        self.0.push(operation::DEDUP_RECORD);
+        varint::put(self.0, position);
+        varint::put_with_length::<2>(self.0, |bytes| {
+            bytes.extend_from_slice(&[done, first, second, third, fourth, ok]);
+            varint::put_bytes(bytes, output);
+        });
     }
 
     /// Copies parts that were written elsewhere.
@@ -216,9 +240,8 @@ impl PartWriter<'_> {
                 return self.mark(key, is_own, items, *taken);
             }
             Write::Remember { position, dedup } => return self.dedup_record(*position, dedup),
-            Write::Start(_) | Write::Inherit(_) | Write::Asked(_) | Write::Leftovers(_) | Write::End(_) => {
-                operation::RUN_CHANGE
-            }
+            Write::End(ending) => return self.end(ending, &[]),
+            Write::Start(_) | Write::Inherit(_) | Write::Asked(_) | Write::Leftovers(_) => operation::RUN_CHANGE,
             Write::Journal { .. }
             | Write::Occurred(_)
             | Write::Chain { .. }
@@ -237,13 +260,15 @@ impl PartWriter<'_> {
     }
 
     /// Writes a [`Write::End`].
-    pub fn end(&mut self, ending: &[u8]) {
-        self.line(operation::RUN_CHANGE, &Write::End(serde_bytes::Bytes::new(ending)));
+    pub fn end(&mut self, ending: &[u8], index_facts: &[u8]) {
+        self.0.push(operation::END);
+        varint::put_bytes(self.0, index_facts);
+        varint::put_bytes(self.0, ending);
     }
 
     fn line(&mut self, operation: u8, write: &Write<impl Serialize>) {
         self.0.push(operation);
-        varint::put_with_length(self.0, |bytes| codec::append(write, bytes));
+        varint::put_with_length::<2>(self.0, |bytes| codec::append(write, bytes));
     }
 }
 

@@ -1,16 +1,33 @@
 //! Variable-length integers and length-prefixed bytes, as an action's layout uses them. The encoding is postcard's (LEB128).
 
-/// Room for a length that is not known yet. Two bytes are enough for nearly all, so the bytes after it seldom move.
-const RESERVED_BYTES: usize = 2;
-
 #[inline]
 pub fn put(bytes: &mut Vec<u8>, number: impl Into<u64>) {
-    let mut number = number.into();
+    let number = number.into();
+    let more = |shift: u32| (number >> shift) as u8 | 0x80;
+    match number {
+        ..0x80 => bytes.push(number as u8),
+        0x80..0x4000 => bytes.extend_from_slice(&[more(0), (number >> 7) as u8]),
+        0x4000..0x20_0000 => bytes.extend_from_slice(&[more(0), more(7), (number >> 14) as u8]),
+        _ => put_long(bytes, number),
+    }
+}
+
+fn put_long(bytes: &mut Vec<u8>, mut number: u64) {
     while number >= 0x80 {
         bytes.push(number as u8 | 0x80);
         number >>= 7;
     }
     bytes.push(number as u8);
+}
+
+/// For a number that is usually large, and under 2^32. The greatest of those says that a varint follows.
+#[inline]
+pub fn put_wide(bytes: &mut Vec<u8>, number: u64) {
+    let word = u32::try_from(number).unwrap_or(u32::MAX);
+    bytes.extend_from_slice(&word.to_le_bytes());
+    if word == u32::MAX {
+        put_long(bytes, number);
+    }
 }
 
 #[inline]
@@ -19,33 +36,59 @@ pub fn put_bytes(bytes: &mut Vec<u8>, value: &[u8]) {
     bytes.extend_from_slice(value);
 }
 
-/// Appends what `fill` appends, after its length. Gives where that begins.
+/// Appends what `fill` appends, after its length. Gives where that begins. The bytes move only if the length needs more than the
+/// one or two that are `RESERVED` for it.
 #[inline]
-pub fn put_with_length(bytes: &mut Vec<u8>, fill: impl FnOnce(&mut Vec<u8>)) -> usize {
+pub fn put_with_length<const RESERVED: usize>(bytes: &mut Vec<u8>, fill: impl FnOnce(&mut Vec<u8>)) -> usize {
     let at = bytes.len();
-    bytes.extend_from_slice(&[0; RESERVED_BYTES]);
+    bytes.extend_from_slice(&[0; RESERVED]);
     fill(bytes);
-    let length = bytes.len() - at - RESERVED_BYTES;
-    if length < 1 << (7 * RESERVED_BYTES) {
-        bytes[at..at + RESERVED_BYTES].copy_from_slice(&[length as u8 | 0x80, (length >> 7) as u8]);
-    } else {
-        let mut prefix = vec![];
-        put(&mut prefix, length as u64);
-        bytes.splice(at..at + RESERVED_BYTES, prefix);
+    let length = bytes.len() - at - RESERVED;
+    match &mut bytes[at..at + RESERVED] {
+        [only] if length < 0x80 => *only = length as u8,
+        [low, high] if length < 0x4000 => (*low, *high) = (length as u8 | 0x80, (length >> 7) as u8),
+        _ => widen(bytes, at..at + RESERVED, length),
     }
     bytes.len() - length
 }
 
-#[inline]
+#[cold]
+fn widen(bytes: &mut Vec<u8>, reserved: std::ops::Range<usize>, length: usize) {
+    crate::codec::with_small(&length, |prefix| drop(bytes.splice(reserved, prefix.iter().copied())));
+}
+
+#[inline(always)]
 pub fn take<Number: TryFrom<u64>>(bytes: &mut &[u8]) -> Option<Number> {
+    let bits = |byte: u8, shift: u32| u64::from(byte & 0x7f) << shift;
+    let number;
+    (number, *bytes) = match **bytes {
+        [last @ ..0x80, ref rest @ ..] => (last.into(), rest),
+        [first, last @ ..0x80, ref rest @ ..] => (bits(first, 0) | bits(last, 7), rest),
+        [first, second, last @ ..0x80, ref rest @ ..] => (bits(first, 0) | bits(second, 7) | bits(last, 14), rest),
+        _ => split_long(bytes)?,
+    };
+    number.try_into().ok()
+}
+
+fn split_long(mut bytes: &[u8]) -> Option<(u64, &[u8])> {
     let (mut number, mut shift) = (0, 0);
     loop {
-        let byte = take_byte(bytes)?;
+        let byte = take_byte(&mut bytes)?;
         number |= u64::from(byte & 0x7f).checked_shl(shift)?;
         if byte < 0x80 {
-            return number.try_into().ok();
+            return Some((number, bytes));
         }
         shift += 7;
+    }
+}
+
+#[inline(always)]
+pub fn take_wide(bytes: &mut &[u8]) -> Option<u64> {
+    let word;
+    (word, *bytes) = bytes.split_first_chunk()?;
+    match u32::from_le_bytes(*word) {
+        u32::MAX => take(bytes),
+        word => Some(word.into()),
     }
 }
 
@@ -54,7 +97,7 @@ pub fn take_byte(bytes: &mut &[u8]) -> Option<u8> {
     bytes.split_off_first().copied()
 }
 
-#[inline]
+#[inline(always)]
 pub fn take_bytes<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
     let length: usize = take(bytes)?;
     bytes.split_off(..length)
@@ -67,12 +110,28 @@ mod tests {
 
     #[test]
     fn a_length_that_is_filled_in_later_is_read_here_and_by_postcard() {
-        for length in [0, 1, 127, 128, 16_383, 16_384, 3 << 20] {
+        for (length, is_short) in
+            [0, 1, 127, 128, 16_383, 16_384, 3 << 20].into_iter().flat_map(|it| [(it, true), (it, false)])
+        {
             let (mut bytes, value) = (vec![9], vec![7; length]);
-            let start = put_with_length(&mut bytes, |bytes| bytes.extend_from_slice(&value));
+            let fill = |bytes: &mut Vec<u8>| bytes.extend_from_slice(&value);
+            let start =
+                if is_short { put_with_length::<1>(&mut bytes, fill) } else { put_with_length::<2>(&mut bytes, fill) };
             assert_eq!(bytes[start..], value);
             assert_eq!(take_bytes(&mut &bytes[1..]), Some(&value[..]));
             assert_eq!(codec::take(&mut &bytes[1..]), Ok(&value[..]));
+        }
+    }
+
+    #[test]
+    fn numbers_of_every_width_read_back() {
+        for number in (0..64).flat_map(|bits| [(1_u64 << bits) - 1, 1 << bits]).chain([u64::MAX]) {
+            let mut bytes = vec![];
+            put(&mut bytes, number);
+            assert_eq!(bytes, codec::encode(&number));
+            put_wide(&mut bytes, number);
+            let rest = &mut &bytes[..];
+            assert_eq!((take(rest), take_wide(rest), rest.len()), (Some(number), Some(number), 0));
         }
     }
 }

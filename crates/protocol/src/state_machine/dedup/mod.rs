@@ -1,84 +1,52 @@
 //! The dedup records of settled steps, which are kept until their runs are over.
 //!
 //! Nearly all are never read, and go within milliseconds. So a record stays in the log entry that holds it, and only its place is
-//! put in a queue for its run's home. A low watermark drops the front of that queue. The records of a run that lasts, or that has
-//! very many steps here, are copied to a tree, so that they keep no entry and no lookup is long.
+//! queued, in the order of settling. A low watermark moves the front of that queue. A record behind the front whose run is over
+//! stays a little longer, and no method shows it. The records of a run that lasts are copied to a tree, so that they keep no entry.
 
 mod entries;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::{collections::BTreeMap, hash::BuildHasher};
 
 use bytes::Bytes;
+use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use self::entries::{KeptEntries, Offset};
-use super::{DedupRecord, LowWatermark, action::AS_ENCODED};
-use crate::{Micros, RunId, SECOND, ShardId, StepId, codec};
+use super::{action::AS_ENCODED, low_watermarks::LowWatermarks, record::DedupRecord};
+use crate::{Micros, RunId, SECOND, ShardId, StepId, codec, hash_chains::HashChains, message::LowWatermark};
 
-/// Steps arrive only roughly in the order of their runs, so a queue is sorted by groups of this many serial numbers.
-const GROUP_RUNS: u64 = 16;
-const MOST_GROUP_RECORDS: usize = 256;
-/// A group that is there at two looks in a row goes to the tree.
+/// A record that is queued at two looks in a row goes to the tree.
 const LOOK_INTERVAL: Micros = SECOND;
-const MOST_SPARE_GROUPS: usize = 8;
+/// The queue is cleaned when its entries have doubled in size, and grown by this much more.
+const FEW_BYTES: usize = 1 << 20;
 
 #[derive(Debug, Default)]
 pub struct DedupRecords {
-    queues: BTreeMap<ShardId, VecDeque<Group>>,
+    queue: HashChains<Queued>,
     entries: KeptEntries,
-    /// A record in a queue is newer than one of the same step here.
+    /// The fewest bytes that the entries have had since the queue was last cleaned.
+    least_bytes: usize,
+    /// Those that have been raised since these records were loaded, and so all that can pass a queued record.
+    watermarks: LowWatermarks,
+    /// A record in the queue is newer than one of the same step here.
     lasting: BTreeMap<StepId, Bytes>,
     next_look: Micros,
-    /// Kept for their capacity.
-    spare: Vec<Vec<Queued>>,
-}
-
-#[derive(Debug)]
-struct Group {
-    first: RunId,
-    /// Oldest first, and never empty.
-    records: Vec<Queued>,
-    was_seen: bool,
+    /// How many there have been, wrapping around.
+    looks: u32,
 }
 
 #[derive(Debug)]
 struct Queued {
-    /// Of its run, after the group's first.
-    serial: u8,
-    position: u32,
+    step: StepId,
     at: Offset,
+    /// How many there had been when it was queued.
+    looks: u32,
 }
 
-impl Queued {
-    fn step(&self, first: RunId) -> StepId {
-        StepId { run: RunId { serial: first.serial + u64::from(self.serial), ..first }, position: self.position }
-    }
-}
-
-impl Group {
-    /// The first run of this one's group, and how far this one is after it.
-    fn of(run: RunId) -> (RunId, u8) {
-        let offset = run.serial % GROUP_RUNS;
-        (RunId { serial: run.serial - offset, ..run }, offset as u8)
-    }
-
-    fn iter(&self) -> impl Iterator<Item = (StepId, Offset)> {
-        self.records.iter().map(|record| (record.step(self.first), record.at))
-    }
-
-    /// The group must then be dropped.
-    fn move_to(&self, lasting: &mut BTreeMap<StepId, Bytes>, entries: &mut KeptEntries) {
-        lasting.extend(self.iter().map(|(step, at)| (step, entries.take(at))));
-    }
-}
-
-/// Most steps are of the newest runs.
-fn search(queue: &VecDeque<Group>, first: RunId) -> Result<usize, usize> {
-    match queue.back() {
-        Some(last) if last.first == first => Ok(queue.len() - 1),
-        Some(last) if last.first > first => queue.binary_search_by_key(&first, |group| group.first),
-        _ => Err(queue.len()),
-    }
+#[inline]
+pub fn hash_of_step(step: StepId) -> u32 {
+    FxBuildHasher.hash_one(step) as u32
 }
 
 fn decode(encoded: &[u8]) -> DedupRecord {
@@ -86,34 +54,44 @@ fn decode(encoded: &[u8]) -> DedupRecord {
 }
 
 impl DedupRecords {
+    #[inline]
     pub fn get(&self, step: &StepId) -> Option<DedupRecord> {
         self.encoded(*step).map(decode)
     }
 
+    #[inline]
     fn encoded(&self, step: StepId) -> Option<&[u8]> {
-        let (first, serial) = Group::of(step.run);
-        let queued = self.queues.get(&first.home).and_then(|queue| {
-            let records = &queue[search(queue, first).ok()?].records;
-            records.iter().rfind(|record| (record.serial, record.position) == (serial, step.position))
-        });
-        queued.map(|record| self.entries.get(record.at)).or_else(|| self.lasting.get(&step).map(|encoded| &encoded[..]))
+        match self.queue.find(hash_of_step(step), |record| record.step == step) {
+            Some(record) => (!self.watermarks.pass(step.run)).then(|| self.entries.get(record.at)),
+            None => self.lasting.get(&step).map(|encoded| &encoded[..]),
+        }
     }
 
     /// It may count records that newer ones have replaced.
     pub fn count(&self) -> usize {
-        self.lasting.len() + self.queues.values().flatten().map(|group| group.records.len()).sum::<usize>()
+        self.lasting.len() + self.queued().count()
+    }
+
+    fn queued(&self) -> impl Iterator<Item = &Queued> {
+        self.queue.iter().filter(|record| !self.watermarks.pass(record.step.run))
     }
 
     /// With those that have been replaced, each before its replacement.
     fn all_versions(&self) -> impl Iterator<Item = (StepId, &[u8])> {
         let lasting = self.lasting.iter().map(|(&step, encoded)| (step, &encoded[..]));
-        let queued = self.queues.values().flatten().flat_map(Group::iter);
-        lasting.chain(queued.map(|(step, at)| (step, self.entries.get(at))))
+        lasting.chain(self.queued().map(|record| (record.step, self.entries.get(record.at))))
     }
 
-    fn sorted(&self) -> BTreeMap<StepId, &[u8]> {
-        let mut sorted = BTreeMap::new();
-        sorted.extend(self.all_versions());
+    fn sorted(&self) -> Vec<(StepId, &[u8])> {
+        let mut sorted = Vec::from_iter(self.all_versions());
+        sorted.sort_by_key(|&(step, _)| step);
+        sorted.dedup_by(|newer, kept| {
+            let is_replaced = newer.0 == kept.0;
+            if is_replaced {
+                *kept = *newer;
+            }
+            is_replaced
+        });
         sorted
     }
 
@@ -129,25 +107,37 @@ impl DedupRecords {
         joins.filter(|&(step, key)| self.encoded(step).and_then(DedupRecord::joined_key_in) == Some(key))
     }
 
-    pub fn oldest_run_of(&self, home: ShardId) -> Option<RunId> {
-        let lasting = self.lasting.range(StepId { run: RunId::first(home), position: 0 }..).next();
-        let queued = self.queues.get(&home).and_then(VecDeque::front).into_iter().flat_map(Group::iter);
-        let steps = queued.map(|(step, _)| step).chain(lasting.map(|(&step, _)| step));
-        steps.map(|step| step.run).filter(|run| run.home == home).min()
+    /// Of each home that has records here.
+    pub fn oldest_runs(&self) -> BTreeMap<ShardId, RunId> {
+        let first_from = |home| self.lasting.range(StepId { run: RunId::first(ShardId(home)), position: 0 }..).next();
+        let lasting = std::iter::successors(first_from(0), |(step, _)| first_from(step.run.home.0.checked_add(1)?));
+        let mut oldest = BTreeMap::<ShardId, RunId>::new();
+        for run in lasting.map(|(step, _)| step.run).chain(self.queued().map(|record| record.step.run)) {
+            oldest.entry(run.home).and_modify(|known| *known = run.min(*known)).or_insert(run);
+        }
+        oldest
     }
 
-    /// The `encoded` record is a part of the `entry`.
+    /// For a run that is not over. The `encoded` record is a part of the `entry`.
     #[inline]
     pub(super) fn push(&mut self, step: StepId, entry: &Bytes, encoded: &[u8]) {
-        let ((first, serial), queue) = (Group::of(step.run), self.queues.entry(step.run.home).or_default());
-        let place = search(queue, first).unwrap_or_else(|place| {
-            queue.insert(place, Group { first, records: self.spare.pop().unwrap_or_default(), was_seen: false });
-            place
-        });
-        queue[place].records.push(Queued { serial, position: step.position, at: self.entries.keep(entry, encoded) });
-        if queue[place].records.len() == MOST_GROUP_RECORDS {
-            queue.remove(place).into_iter().for_each(|group| group.move_to(&mut self.lasting, &mut self.entries));
+        if self.queue.is_full() || self.entries.bytes() > 2 * self.least_bytes + FEW_BYTES {
+            self.clean();
         }
+        self.queue.push(hash_of_step(step), Queued { step, at: self.entries.keep(entry, encoded), looks: self.looks });
+    }
+
+    /// Drops what only the queue's order has kept.
+    #[cold]
+    fn clean(&mut self) {
+        self.queue.retain(|record| !self.watermarks.pass(record.step.run));
+        self.entries.keep_only(self.queue.iter().map(|record| record.at));
+        self.least_bytes = self.entries.bytes();
+    }
+
+    fn drop_leading_entries(&mut self) {
+        self.entries.drop_before(self.queue.iter().next().map(|record| record.at));
+        self.least_bytes = self.least_bytes.min(self.entries.bytes());
     }
 
     pub(super) fn insert(&mut self, step: StepId, record: &DedupRecord) {
@@ -157,43 +147,19 @@ impl DedupRecords {
 
     pub(super) fn remove(&mut self, step: StepId) {
         self.lasting.remove(&step);
-        if let Some(queue) = self.queues.get_mut(&step.run.home)
-            && let Ok(place) = search(queue, Group::of(step.run).0)
-        {
-            let Group { first, records, .. } = &mut queue[place];
-            records
-                .extract_if(.., |record| record.step(*first) == step)
-                .for_each(|record| self.entries.release(record.at));
-            if records.is_empty() {
-                queue.remove(place);
-            }
-        }
+        while self.queue.unlink(hash_of_step(step), |record| record.step == step).is_some() {}
     }
 
     /// Drops the records of the runs that are over.
     pub(super) fn forget(&mut self, watermark: &LowWatermark) {
-        let DedupRecords { queues, entries, lasting, spare, .. } = self;
-        let first_step = |run| StepId { run, position: 0 };
-        let steps = first_step(RunId::first(watermark.below.home))..first_step(watermark.below);
-        lasting.extract_if(steps, |step, _| watermark.passes(step.run)).for_each(drop);
-
-        let Some(queue) = queues.get_mut(&watermark.below.home) else { return };
-        while let Some(Group { first, records, .. }) = queue.front_mut().filter(|group| group.first < watermark.below) {
-            records.retain(|record| {
-                let step = record.step(*first);
-                if watermark.passes(step.run) {
-                    entries.release(record.at);
-                } else if step.run < watermark.below {
-                    lasting.insert(step, entries.take(record.at));
-                }
-                step.run >= watermark.below
-            });
-            if !records.is_empty() {
-                break;
-            }
-            let emptied = queue.pop_front().map(|group| group.records);
-            spare.extend(emptied.filter(|_| spare.len() < MOST_SPARE_GROUPS));
+        if !self.lasting.is_empty() {
+            let first_step = |run| StepId { run, position: 0 };
+            let steps = first_step(RunId::first(watermark.below.home))..first_step(watermark.below);
+            self.lasting.extract_if(steps, |step, _| watermark.passes(step.run)).for_each(drop);
         }
+        self.watermarks.raise(watermark.clone());
+        self.queue.pop_while(|record| self.watermarks.pass(record.step.run));
+        self.drop_leading_entries();
     }
 
     /// Lets go of the entries that records have kept for a second or two. No lookup can tell.
@@ -201,14 +167,15 @@ impl DedupRecords {
         if now < self.next_look {
             return;
         }
-        self.next_look = now + LOOK_INTERVAL;
-        for queue in self.queues.values_mut() {
-            queue
-                .iter()
-                .filter(|group| group.was_seen)
-                .for_each(|group| group.move_to(&mut self.lasting, &mut self.entries));
-            queue.retain_mut(|group| !std::mem::replace(&mut group.was_seen, true));
-        }
+        self.queue.pop_while(|record| {
+            let (is_over, is_old) = (self.watermarks.pass(record.step.run), record.looks != self.looks);
+            if is_old && !is_over {
+                self.lasting.insert(record.step, Bytes::copy_from_slice(self.entries.get(record.at)));
+            }
+            is_old || is_over
+        });
+        self.drop_leading_entries();
+        (self.next_look, self.looks) = (now + LOOK_INTERVAL, self.looks.wrapping_add(1));
     }
 }
 
@@ -239,7 +206,7 @@ mod tests {
             (DedupRecords::default(), BTreeMap::new(), fastrand::Rng::with_seed(1));
         let run = |home, serial| RunId { home: ShardId(home), incarnation: serial / 700, serial };
         for turn in 0..30_000 {
-            // A stalled low watermark lets groups fill.
+            // A stalled low watermark lets the queue fill.
             let oldest = if (10_000..14_000).contains(&turn) { 1_000 } else { turn / 10 };
             let step = StepId { run: run(dice.u16(1..3), oldest + dice.u64(..50)), position: dice.u32(..3) };
             let (handler, key) = (HandlerId(turn as u32), codec::encode(&turn));
@@ -269,13 +236,29 @@ mod tests {
             records.release_old_entries(turn * 400);
             assert_eq!(codec::encode(&records.get(&step)), codec::encode(&plain.get(&step)));
             if turn % 50 == 0 {
-                assert_eq!(records.entries.records(), records.count() - records.lasting.len());
                 assert_eq!(codec::encode(&records), codec::encode(&plain));
                 let joins = plain.iter().filter(|(_, record)| matches!(record, DedupRecord::Joined { .. }));
                 assert!(BTreeMap::from_iter(records.joins()).into_keys().eq(joins.map(|(&step, _)| step)));
                 let oldest = plain.keys().map(|step| step.run).find(|run| run.home == ShardId(2));
-                assert_eq!(records.oldest_run_of(ShardId(2)), oldest);
+                assert_eq!(records.oldest_runs().get(&ShardId(2)).copied(), oldest);
             }
         }
+        (1..3).for_each(|home| records.forget(&LowWatermark::at(run(home, u64::MAX))));
+        assert_eq!((records.count(), records.entries.bytes()), (0, 0));
+    }
+
+    #[test]
+    fn a_record_that_stays_at_the_front_keeps_few_entries_of_runs_that_are_over_and_none_after_two_looks() {
+        let step = |home, serial| StepId { run: RunId { home: ShardId(home), incarnation: 1, serial }, position: 0 };
+        let record: DedupRecord = DedupRecord::Done { handler: HandlerId(1), outcome: Ok(vec![0; 500_000].into()) };
+        let mut records = DedupRecords::default();
+        for (home, serial) in [(1, 0)].into_iter().chain((0..100).map(|serial| (2, serial))) {
+            let entry = codec::encode(&record);
+            records.push(step(home, serial), &entry, &entry);
+            records.forget(&LowWatermark::at(step(2, serial).run));
+            assert!(records.entries.bytes() < 4 * FEW_BYTES);
+        }
+        (0..2).for_each(|look| records.release_old_entries(look * LOOK_INTERVAL));
+        assert_eq!((records.count(), records.entries.bytes()), (2, 0));
     }
 }

@@ -14,7 +14,7 @@ use crate::{
     context::Context,
     frames::{self, LARGEST_FRAME, Question, ToNode, ToWorker},
     row_key,
-    shard::executor::transaction::Transaction,
+    shard::executor::transaction::{Footprint, Transaction},
     wire_uses::{self, Owner, RowUse},
     workers::{Body, NEXT_TRY, Reply, Ticket},
 };
@@ -115,7 +115,8 @@ impl Executor {
         let spent = if attempt.burst.0 == context.now { attempt.burst.1 } else { 0 };
         attempt.burst = (context.now, spent + attempt.uses.len() / 4 + cost_of(replayed.clone()));
         check_cost(attempt.burst.1)?;
-        let mut state = Transaction::new(&mut self.state_machine, &self.versions, context);
+        let unused = &mut Footprint::default();
+        let mut state = Transaction::new((&mut self.state_machine, &self.versions), unused, context);
         if !is_here || !replayed.all(|used| holds(used, &mut state) || crate::mutant("a-read-is-answered-unvalidated"))
         {
             let began = if attempt.told.is_some() { attempt.began } else { Some(lines[&task.key].last_heard) };

@@ -9,7 +9,7 @@ use crate::{
     Failure, ShardId, StrayNulls,
     context::Context,
     frames::{self, LineStep, Text, ToWorker, Value},
-    shard::executor::transaction::Transaction,
+    shard::executor::transaction::{Footprint, Transaction},
     workers::{Body, Kind, Origin, Runner},
 };
 
@@ -44,7 +44,8 @@ impl Executor {
         }
         let RemoteSteps { tasks, habits, offers, ready, .. } = &mut self.remote;
         let task = tasks.get_mut(&number).expect("the task is at hand");
-        let mut state = Transaction::new(&mut self.state_machine, &self.versions, context);
+        let unused = &mut Footprint::default();
+        let mut state = Transaction::new((&mut self.state_machine, &self.versions), unused, context);
         let hinted = habits.look_up(once(task.handler), (&task.key, may_wait_for_disk), offers, &mut state);
         if hinted.cold_key.is_some() {
             task.offer = hinted.offer;
@@ -112,7 +113,8 @@ impl Executor {
             task.to_frame(name(task)).ok().map(|step| (task.origin(self.shard, number), step))
         });
         let steps: Vec<_> = steps.collect();
-        let mut state = Transaction::new(&mut self.state_machine, &self.versions, context);
+        let unused = &mut Footprint::default();
+        let mut state = Transaction::new((&mut self.state_machine, &self.versions), unused, context);
         let hinted = habits.look_up(steps.iter().map(|(origin, _)| origin.handler), (key, true), offers, &mut state);
         let strays = StrayNulls::in_inputs(steps.iter().map(|(_, it)| it.input.as_str().as_bytes()), &context.layout);
         for ticket in

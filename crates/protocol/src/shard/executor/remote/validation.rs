@@ -95,8 +95,8 @@ impl Executor {
         returned: &Returned,
         context: &mut Context,
     ) -> (Outcome, Footprint, bool) {
-        let mut all_hold = false;
-        let (outcome, mut footprint) = self.transact(job, given, context, |state, _| {
+        let (mut all_hold, mut footprint) = (false, Footprint::default());
+        let outcome = self.transact((job, &mut footprint), given, context, |state, _| {
             all_hold = returned.uses.iter().all(|used| holds(used, state));
             Ok(returned.verdict.clone().unwrap_or_else(|refusal| {
                 let failure = Failure::defect(&refusal.why);

@@ -1,0 +1,177 @@
+//! A queue whose values can be found by hash, built like the hash chains of an LZ77 compressor.
+//!
+//! A table of four bytes a slot points to the newest value of each slot, and each value to the one before it. Values leave at the
+//! front with no work in the table, since a pointer to before the front ends its chain. That suits what is indexed for a few
+//! milliseconds, in the order of the log, and nearly always sought in vain.
+
+use std::collections::VecDeque;
+
+/// The table has at least this many slots for each value, so that most searches end at their slot.
+const SLOTS_A_VALUE: usize = 4;
+const LEAST_SLOTS: usize = 64;
+/// A larger table is made anew once it is nearly empty.
+const FEW_SLOTS: usize = 8_192;
+
+/// In place of a distance, for a value that has been taken out of its chain.
+const UNLINKED: u32 = u32::MAX;
+
+#[derive(Debug)]
+pub struct HashChains<T> {
+    /// For each slot, the sequence number of its newest link. These wrap around, so a very old one may name a link of another
+    /// slot. That link has another hash, and so is never found from here.
+    newest: Vec<u32>,
+    links: VecDeque<Link<T>>,
+    /// The sequence number of the link at the front.
+    first: u32,
+}
+
+#[derive(Debug)]
+struct Link<T> {
+    hash: u32,
+    /// How far towards the front the chain goes on. Zero if it ends here.
+    distance: u32,
+    value: T,
+}
+
+impl<T> Default for HashChains<T> {
+    fn default() -> Self {
+        HashChains { newest: vec![], links: VecDeque::new(), first: 1 }
+    }
+}
+
+impl<T> HashChains<T> {
+    /// Oldest first.
+    pub fn iter(&self) -> impl Iterator<Item = &T> {
+        self.links.iter().filter(|link| link.distance != UNLINKED).map(|link| &link.value)
+    }
+
+    #[inline]
+    fn slot_of(&self, hash: u32) -> usize {
+        hash as usize & self.newest.len().wrapping_sub(1)
+    }
+
+    #[inline]
+    fn start_of_chain(&self, hash: u32) -> Option<usize> {
+        let place = self.newest.get(self.slot_of(hash))?.wrapping_sub(self.first) as usize;
+        (place < self.links.len()).then_some(place)
+    }
+
+    #[inline]
+    fn next_in_chain(&self, place: usize) -> Option<usize> {
+        place.checked_sub(self.links[place].distance as usize).filter(|&next| next != place)
+    }
+
+    /// The place of the newest such value, and that of the link which leads to it.
+    #[inline]
+    fn search(&self, hash: u32, mut is_sought: impl FnMut(&T) -> bool) -> Option<(usize, Option<usize>)> {
+        let (mut place, mut newer) = (self.start_of_chain(hash)?, None);
+        while self.links[place].hash != hash || !is_sought(&self.links[place].value) {
+            (place, newer) = (self.next_in_chain(place)?, Some(place));
+        }
+        Some((place, newer))
+    }
+
+    /// The newest value with this hash that `is_sought`.
+    #[inline]
+    pub fn find(&self, hash: u32, is_sought: impl FnMut(&T) -> bool) -> Option<&T> {
+        self.search(hash, is_sought).map(|(place, _)| &self.links[place].value)
+    }
+
+    /// Like [`find`](Self::find), but nothing gives the value again.
+    #[inline]
+    pub fn unlink(&mut self, hash: u32, is_sought: impl FnMut(&T) -> bool) -> Option<&mut T> {
+        let (place, newer) = self.search(hash, is_sought)?;
+        let (older, slot) = (self.next_in_chain(place), self.slot_of(hash));
+        match newer {
+            Some(newer) => self.links[newer].distance = older.map_or(0, |older| (newer - older) as u32),
+            None => self.newest[slot] = self.first.wrapping_add(older.map_or(u32::MAX, |older| older as u32)),
+        }
+        self.links[place].distance = UNLINKED;
+        Some(&mut self.links[place].value)
+    }
+
+    /// If so, the owner must call [`retain`](Self::retain) before it pushes.
+    #[inline]
+    pub fn is_full(&self) -> bool {
+        self.links.len() * SLOTS_A_VALUE >= self.newest.len()
+    }
+
+    #[inline]
+    pub fn push(&mut self, hash: u32, value: T) {
+        let distance = self.link_last(hash, self.links.len());
+        self.links.push_back(Link { hash, distance, value });
+    }
+
+    /// Makes the link at `place` the start of its chain, and gives its distance.
+    #[inline]
+    fn link_last(&mut self, hash: u32, place: usize) -> u32 {
+        let (slot, place) = (self.slot_of(hash), place as u32);
+        let older = std::mem::replace(&mut self.newest[slot], self.first.wrapping_add(place));
+        place.saturating_sub(older.wrapping_sub(self.first))
+    }
+
+    /// Drops values from the front for as long as they `may_go`.
+    #[inline]
+    pub fn pop_while(&mut self, mut may_go: impl FnMut(&T) -> bool) {
+        while self.links.front().is_some_and(|link| link.distance == UNLINKED || may_go(&link.value)) {
+            self.links.pop_front();
+            self.first = self.first.wrapping_add(1);
+        }
+        if self.newest.len() > FEW_SLOTS.max(16 * SLOTS_A_VALUE * self.links.len()) {
+            self.retain(|_| true);
+        }
+    }
+
+    /// Drops the other values wherever they are, and makes room for as many again as are left.
+    #[cold]
+    pub fn retain(&mut self, mut is_kept: impl FnMut(&T) -> bool) {
+        self.links.retain(|link| link.distance != UNLINKED && is_kept(&link.value));
+        let slots = (2 * SLOTS_A_VALUE * self.links.len()).next_power_of_two().max(LEAST_SLOTS);
+        self.links.shrink_to(slots / SLOTS_A_VALUE);
+        (self.newest, self.first) = (vec![0; slots], 1);
+        for place in 0..self.links.len() {
+            self.links[place].distance = self.link_last(self.links[place].hash, place);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn chains_agree_with_a_plain_queue_through_collisions_and_wrapping_numbers() {
+        let (mut chains, mut plain) = (HashChains::<(u32, u32)>::default(), VecDeque::new());
+        let mut dice = fastrand::Rng::with_seed(1);
+        // Keys share hashes in pairs, and hashes share slots.
+        let hash_of = |key: u32| key / 2 * 16;
+        for turn in 0..60_000 {
+            let (key, longest) = (dice.u32(..300), if turn % 20_000 < 10_000 { 3_000 } else { 40 });
+            match dice.u8(..100) {
+                0..10 => {
+                    let newest = plain.iter().rposition(|&(held, _)| held == key).and_then(|it| plain.remove(it));
+                    assert_eq!(chains.unlink(hash_of(key), |it| it.0 == key).copied(), newest);
+                }
+                10..20 => {
+                    chains.pop_while(|it| it.1 + longest < turn);
+                    plain.retain(|it| it.1 + longest >= turn);
+                }
+                _ => {
+                    if chains.is_full() {
+                        chains.retain(|it| it.1 % 7 != 0);
+                        plain.retain(|it| it.1 % 7 != 0);
+                        let jump = u32::MAX - dice.u32(..100);
+                        chains.first = chains.first.wrapping_add(jump);
+                        chains.newest.iter_mut().for_each(|number| *number = number.wrapping_add(jump));
+                    }
+                    chains.push(hash_of(key), (key, turn));
+                    plain.push_back((key, turn));
+                }
+            }
+            let sought = dice.u32(..300);
+            assert_eq!(chains.find(hash_of(sought), |it| it.0 == sought), plain.iter().rfind(|it| it.0 == sought));
+            assert!(turn % 100 != 0 || chains.iter().eq(&plain));
+        }
+        assert!(chains.newest.len() <= FEW_SLOTS);
+    }
+}

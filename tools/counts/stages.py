@@ -19,7 +19,7 @@ OUTER_STAGES = {
     "outside calls": r"runtime::calls|tidewater::outbound|skylark::gateway",
     "ingress": r"runtime::async_side|tidewater_node::ingress|tidewater::http|skylark::api",
     "values": r"tidewater_sdk::value",
-    "leaders settle": r"executor::verdicts|state_machine::settling|shard::watermarks",
+    "leaders settle": r"executor::verdicts|state_machine::(settling|endings)|shard::watermarks",
 }
 # Any other goes by the innermost frame that matches one of these.
 INNER_STAGES = {

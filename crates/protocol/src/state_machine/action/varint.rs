@@ -20,12 +20,14 @@ fn put_long(bytes: &mut Vec<u8>, mut number: u64) {
     bytes.push(number as u8);
 }
 
-/// For a number that is usually large, and under 2^32. The greatest of those says that a varint follows.
+/// The greatest number of five bytes, which says that a varint follows.
+const TOO_WIDE: u64 = (1 << 40) - 1;
+
+/// For a number that usually needs five bytes, as an incarnation does.
 #[inline]
 pub fn put_wide(bytes: &mut Vec<u8>, number: u64) {
-    let word = u32::try_from(number).unwrap_or(u32::MAX);
-    bytes.extend_from_slice(&word.to_le_bytes());
-    if word == u32::MAX {
+    bytes.extend_from_slice(&number.min(TOO_WIDE).to_le_bytes()[..5]);
+    if number >= TOO_WIDE {
         put_long(bytes, number);
     }
 }
@@ -84,11 +86,11 @@ fn split_long(mut bytes: &[u8]) -> Option<(u64, &[u8])> {
 
 #[inline(always)]
 pub fn take_wide(bytes: &mut &[u8]) -> Option<u64> {
-    let word;
-    (word, *bytes) = bytes.split_first_chunk()?;
-    match u32::from_le_bytes(*word) {
-        u32::MAX => take(bytes),
-        word => Some(word.into()),
+    let (&[low @ .., high], rest) = bytes.split_first_chunk::<5>()?;
+    *bytes = rest;
+    match u64::from(u32::from_le_bytes(low)) | u64::from(high) << 32 {
+        TOO_WIDE => take(bytes),
+        number => Some(number),
     }
 }
 

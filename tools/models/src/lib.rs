@@ -5,6 +5,7 @@
 //! - [`founding`]: how empty disks found a new shard, and no other.
 //! - [`hosts`]: how one node has one vote, though two hosts run it.
 //! - [`init`]: how a cluster begins on an operator's order, and not again.
+//! - [`log_once`]: how a shard recovers the steps that only another group has logged.
 //! - [`rejoin`]: how a replica with a disk that may be old or empty earns back its vote.
 //! - [`rollback`]: how shards decide speculative actions while leaders crash.
 //!
@@ -16,6 +17,7 @@ pub mod calls;
 pub mod founding;
 pub mod hosts;
 pub mod init;
+pub mod log_once;
 pub mod rejoin;
 pub mod rollback;
 mod search;

@@ -46,15 +46,17 @@ Any leader crashes at any moment, also in mid-recovery. A deposed leader goes on
 | scenario | crashes | states |
 |---|--:|--:|
 | a start, a step, a call, a step and the reply, sent twice; with the call at the home, and elsewhere | 2 | 4,452,057; 4,297,475 |
-| an awaited take and its undo, beside a rival for the seat | 2 | 957,078 |
-| a chain that fails before its carrier, and goes on from its home | 2 | 433,763 |
+| an awaited take and its undo, beside a rival for the seat | 3 | 8,771,511 |
+| a chain that fails before its carrier, and goes on from its home | 3 | 5,991,472 |
 | a chain that is sent twice; the same beside a rival | 3; 2 | 593,913; 449,217 |
 | two changes of lease | 3 | 2,666,536 |
 | groups that carry for each other | 3 | 7,319,174 |
 | a carrier that halts for good | 3 | 3,681,264 |
-| LARGER |
+| two chains that share a row and the last seat: in one order, in opposite orders, and with an inherited point | 2 | 5,418,708; 4,995,850; 3,101,938 |
+| two takes of a seat whose return may be an orphan | 2 | 11,667,573 |
 
 None broke a promise, and each of 29 flaws breaks one. Left out: Raft itself and bad disks, runs' numbers, pools of several seats, two deposed leaders at once, fates that some know before others, and time.
+States that differ only in what is judged not to matter count as one. That judgement is not exact: two searches of one scenario differed by 42 states in seven million.
 A second copy of a step waits here until the first is decided. The protocol answers it at once, and must then give the first's point as an ordinary one.
 
 ## Only argued

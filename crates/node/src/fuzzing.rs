@@ -1,6 +1,6 @@
 //! The ways in for `tidewater-fuzzing`, to decoders that are otherwise behind a socket.
 
-use std::{convert::Infallible, error::Error};
+use std::{convert::Infallible, error::Error, sync::Arc};
 
 use bytes::Bytes;
 use hyper::{Request, Response, body::Body, service::Service};
@@ -9,7 +9,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 
 use crate::{
     ClusterKey, Handle, Topology,
-    ingress::{Incoming, budget::Budget, connection},
+    ingress::{DirectRoutes, Incoming, budget::Budget, connection},
     net::frames::Frame,
     net::links::{
         frame,
@@ -55,10 +55,13 @@ pub fn node_that_is_down(shape: Topology) -> Handle {
     handle
 }
 
-pub async fn serve<S, B>(stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static, service: S)
-where
+pub async fn serve<S, B>(
+    stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
+    service: S,
+    direct: Arc<dyn DirectRoutes>,
+) where
     S: Service<Request<Incoming>, Response = Response<B>, Error = Infallible, Future: Send> + Send + 'static,
     B: Body<Data = Bytes, Error: Into<Box<dyn Error + Send + Sync>>> + Unpin + Send + 'static,
 {
-    connection::serve(stream, service, None, Budget::for_routes(1 << 30), std::future::pending()).await;
+    connection::serve(stream, service, Some(direct), None, Budget::for_routes(1 << 30), std::future::pending()).await;
 }

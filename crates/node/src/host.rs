@@ -24,7 +24,7 @@ use crate::{
         Driver, Fault,
         space::{self, Gauge},
     },
-    ingress::{Door, Incoming, Ingress},
+    ingress::{DirectRoutes, Door, Incoming, Ingress},
     injected_faults, memory,
     net::{open_files::Files, socket},
     runtime::{
@@ -170,7 +170,7 @@ impl Host {
     pub fn serve_http<S, B>(
         &mut self,
         token_in: impl Fn(&HeaderMap) -> Option<u32> + Send + Sync + 'static,
-        service: impl FnOnce(Handle) -> S,
+        service: impl FnOnce(Handle) -> (S, Option<Arc<dyn DirectRoutes>>),
     ) -> Result<(), StartError>
     where
         S: Service<Request<Incoming>, Response = Response<B>, Error = Infallible>,
@@ -181,7 +181,9 @@ impl Host {
         let (most_connections, runtimes) = (self.files.most_clients(), self.async_side.for_http());
         let first = runtimes[0].clone();
         let _inside = first.enter();
+        let (service, direct) = service(self.handle.clone());
         let door = Door {
+            direct,
             tls: self.config.key.tls.clone(),
             credentials: Arc::new(token_in),
             runtimes,
@@ -189,7 +191,7 @@ impl Host {
             memory: self.memory,
             files: self.files.clone(),
         };
-        self.serving = Some(Ingress::open(listener, door, service(self.handle.clone()))?);
+        self.serving = Some(Ingress::open(listener, door, service)?);
         Ok(())
     }
 

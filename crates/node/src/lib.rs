@@ -37,7 +37,7 @@ pub use driver::Departure;
 pub use handle::Handle;
 pub use host::{Host, StartError};
 pub use ingress::{
-    Incoming, is_authenticated, note_body_pending,
+    DirectRoutes, Incoming, WholeAnswer, is_authenticated, note_body_pending,
     requester::{lacks_clients_aim, may_use_encoded, on_behalf_of, with_clients_aim},
     vouch_for,
 };

@@ -116,7 +116,10 @@ pub fn run_node<R: Routes>(
     let checker = token.clone();
     host.serve_http(
         move |headers| checker.id_of(headers),
-        |handle| answerer(handle, token, &plan.tuning.cors_origins, local_plan, routes),
+        |handle| {
+            let (service, direct) = answerer(handle, token, &plan.tuning.cors_origins, local_plan, routes);
+            (service, Some(direct))
+        },
     )?;
     text_log::start_writer().map_err(Error::System)?;
     host.divide_cores();

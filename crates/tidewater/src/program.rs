@@ -100,7 +100,7 @@ impl Program {
             Command::Up(args) => Up::prepare(&args, &application, &services)?.run(),
             Command::Node(args) => run_node(&args, application, move |it: Ingress| {
                 let own = routes.map(|routes| behind_token(routes(it.clone()), it.token.clone()));
-                api.routes(it.clone()).merge(own.unwrap_or_default()).merge(public_routes(it))
+                api.routes_beside(own.unwrap_or_default(), public_routes(it.clone()), it)
             }),
             Command::Worker(args) => {
                 run_described(&args, &api.with_signal_checks(application), |manifest| api.describe(manifest))

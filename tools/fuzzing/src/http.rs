@@ -4,7 +4,7 @@ use std::{pin::Pin, sync::LazyLock};
 
 use tidewater::{
     Layout, ServicePlan,
-    http::{Api, Ingress, Request, Response, Routes, Token},
+    http::{Api, Ingress, Request, Response, Routes, Start, Token, WholeRequest},
 };
 use tidewater_node::{Place, Topology, fuzzing};
 use tokio::{
@@ -37,6 +37,10 @@ impl<Exposed: Routes> Routes for Both<Exposed> {
         let is_exposed = request.uri().path().starts_with("/v1/workflows/");
         if is_exposed { self.1.answer(request).await } else { self.0.answer(request).await }
     }
+
+    fn start(&self, request: &WholeRequest) -> Option<Start> {
+        self.0.start(request)
+    }
 }
 
 /// Serves one connection to its end.
@@ -55,8 +59,8 @@ static SERVER: LazyLock<Server> = LazyLock::new(|| {
     let places = layout.nodes.iter().map(|node| place(&layout.machines[node.machine])).collect();
     let node = fuzzing::node_that_is_down(Topology { layout, places });
     let routes = |it: Ingress| Both(skylark::api::Api(it.clone()), Api::default().workflow(&ERRAND).routes(it));
-    let service = tidewater::answerer(node, Token::new("o", "c"), &[], Default::default(), routes);
-    Box::new(move |connection| Box::pin(fuzzing::serve(connection, service.clone())))
+    let (service, direct) = tidewater::answerer(node, Token::new("o", "c"), &[], Default::default(), routes);
+    Box::new(move |connection| Box::pin(fuzzing::serve(connection, service.clone(), direct.clone())))
 });
 
 static RUNTIME: LazyLock<Runtime> =

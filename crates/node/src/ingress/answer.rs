@@ -3,6 +3,7 @@
 use std::{
     future::poll_fn,
     pin::Pin,
+    sync::Arc,
     task::{Context, Poll, ready},
     time::Duration,
 };
@@ -16,7 +17,8 @@ use hyper::{
 
 use super::{
     Incoming,
-    budget::{BYTES_OF_A_REQUEST, Charge},
+    budget::{Account, BYTES_OF_A_REQUEST, Charge},
+    direct::Counted,
 };
 
 const REFUSAL: &[u8] =
@@ -41,15 +43,29 @@ enum Content<B> {
 pub struct Piece {
     bytes: Bytes,
     _charge: Option<Charge>,
+    _direct_request: Option<Counted>,
+}
+
+impl Piece {
+    /// A direct route's answer, or a refusal if that is large and there is no room for it.
+    pub fn of_whole(answer: Response<Bytes>, request: Counted, account: &Arc<Account>) -> Response<Piece> {
+        let bytes = answer.body().len();
+        let (answer, _charge) = match (is_small(bytes), account.has_room_for_answer(bytes)) {
+            (true, _) => (answer, None),
+            (false, true) => (answer, Some(account.charge(bytes + BYTES_OF_A_STREAM))),
+            (false, false) => (refusal_with(Bytes::from_static(REFUSAL)), None),
+        };
+        answer.map(|bytes| Piece { bytes, _charge, _direct_request: Some(request) })
+    }
 }
 
 impl<B: Body> Answer<B> {
     pub fn given(response: Response<B>, request: Charge) -> Response<Answer<B>> {
         let bytes = response.body().size_hint().lower() as usize;
-        if !request.has_room_for_answer(bytes) {
+        if !request.account.has_room_for_answer(bytes) {
             return Answer::no_room(request);
         }
-        let _unsent = (!is_small(bytes)).then(|| request.another(bytes));
+        let _unsent = (!is_small(bytes)).then(|| request.account.charge(bytes));
         response.map(|body| Answer { content: Content::Given(body), request: Some(request), _unsent })
     }
 
@@ -61,13 +77,16 @@ impl<B: Body> Answer<B> {
     }
 
     fn no_room(request: Charge) -> Response<Answer<B>> {
-        let answer = Answer { content: Content::Refusal(REFUSAL), request: Some(request), _unsent: None };
-        let mut response = Response::new(answer);
-        *response.status_mut() = StatusCode::SERVICE_UNAVAILABLE;
-        response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("application/problem+json"));
-        response.headers_mut().insert(RETRY_AFTER, HeaderValue::from_static("2"));
-        response
+        refusal_with(Answer { content: Content::Refusal(REFUSAL), request: Some(request), _unsent: None })
     }
+}
+
+fn refusal_with<B>(body: B) -> Response<B> {
+    let mut response = Response::new(body);
+    *response.status_mut() = StatusCode::SERVICE_UNAVAILABLE;
+    response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("application/problem+json"));
+    response.headers_mut().insert(RETRY_AFTER, HeaderValue::from_static("2"));
+    response
 }
 
 impl<B: Body<Data = Bytes> + Unpin> Body for Answer<B> {
@@ -83,9 +102,9 @@ impl<B: Body<Data = Bytes> + Unpin> Body for Answer<B> {
         let piece = |bytes: Bytes| {
             let _charge = match is_small(bytes.len()) && self.is_end_stream() {
                 true => self.request.take(),
-                false => self.request.as_ref().map(|request| request.another(bytes.len() + BYTES_OF_A_STREAM)),
+                false => self.request.as_ref().map(|request| request.account.charge(bytes.len() + BYTES_OF_A_STREAM)),
             };
-            Piece { bytes, _charge }
+            Piece { bytes, _charge, _direct_request: None }
         };
         Poll::Ready(frame.map(|frame| Ok(frame?.map_data(piece))))
     }

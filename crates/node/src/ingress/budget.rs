@@ -28,7 +28,7 @@ const BYTES_OF_A_CONNECTION: usize = 16 << 10;
 /// Its task, its future and its stream.
 pub const BYTES_OF_A_REQUEST: usize = 8 << 10;
 /// What a node's routers and a route's own future hold for it besides.
-const BYTES_OF_A_ROUTE: usize = 4 << 10;
+pub const BYTES_OF_A_ROUTE: usize = 4 << 10;
 /// What a stream leaves behind in HTTP/2's tables, which never shrink.
 const BYTES_OF_A_SPARE_SLOT: usize = 1 << 10;
 const SPARE_SLOTS_WORTH_A_RECONNECTION: usize = 256;
@@ -94,7 +94,7 @@ struct Books {
 
 /// Counts for as long as it lives.
 pub struct Charge {
-    account: Arc<Account>,
+    pub account: Arc<Account>,
     bytes: usize,
     /// If it is for a request, its key in `open_since`.
     since: Option<usize>,
@@ -276,6 +276,31 @@ impl Account {
         });
         Charge { account: self.clone(), bytes, since: Some(since), has_body }
     }
+
+    /// Direct requests keep neither their heads nor large bodies, so they all count alike.
+    pub fn note_direct_requests(&self, begun: usize, ended: usize) {
+        let bytes = self.budget.request_bytes;
+        self.budget.open.fetch_add(begun.wrapping_sub(ended), Relaxed);
+        self.update(|books| {
+            books.spare_slots = books.spare_slots.saturating_sub(begun) + ended;
+            (books.charges, books.open) = (books.charges + begun * bytes - ended * bytes, books.open + begun - ended);
+            books.read_before_request = if begun > 0 { books.read } else { books.read_before_request };
+        });
+    }
+
+    /// A small answer takes the place of its request.
+    pub fn has_room_for_answer(&self, bytes: usize) -> bool {
+        let Budget { memory, held, lingering, .. } = &*self.budget;
+        bytes <= BYTES_OF_A_REQUEST
+            || held.load(Relaxed) + lingering.load(Relaxed) <= memory / 3
+            || self.budget.is_modest(&self.books.lock(), bytes)
+    }
+
+    /// A charge for an answer, or a piece of one.
+    pub fn charge(self: &Arc<Self>, bytes: usize) -> Charge {
+        self.update(|books| books.charges += bytes);
+        Charge { account: self.clone(), bytes, since: None, has_body: false }
+    }
 }
 
 impl Drop for Account {
@@ -285,22 +310,6 @@ impl Drop for Account {
         let books = self.books.get_mut();
         books.share.iter().for_each(|share| share.replace(books.held + books.lingering, 0));
         self.budget.accounts.lock().remove(self.key);
-    }
-}
-
-impl Charge {
-    /// A small answer takes the place of its request.
-    pub fn has_room_for_answer(&self, bytes: usize) -> bool {
-        let Budget { memory, held, lingering, .. } = &*self.account.budget;
-        bytes <= BYTES_OF_A_REQUEST
-            || held.load(Relaxed) + lingering.load(Relaxed) <= memory / 3
-            || self.account.budget.is_modest(&self.account.books.lock(), bytes)
-    }
-
-    /// A further charge to the same account.
-    pub fn another(&self, bytes: usize) -> Charge {
-        self.account.update(|books| books.charges += bytes);
-        Charge { account: self.account.clone(), bytes, since: None, has_body: false }
     }
 }
 

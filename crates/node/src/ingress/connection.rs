@@ -4,22 +4,18 @@ use std::{convert::Infallible, error::Error, future::poll_fn, pin::pin, sync::Ar
 
 use bytes::Bytes;
 use futures_util::{FutureExt, future::Either};
-use hyper::{
-    Request, Response, Version,
-    body::Body,
-    server::conn::http1,
-    service::{Service, service_fn},
-};
-use hyper_util::rt::TokioIo;
+use hyper::{Request, Response, Version, body::Body, service::Service};
 use tokio::io::{AsyncRead, AsyncWrite};
 
 use super::{
     Incoming,
     answer::Answer,
-    budget::{Budget, MOST_BUFFERED},
+    budget::Budget,
+    direct::{Direct, DirectRoutes},
     guest::Guest,
     half_close::HalfClose,
-    http2, preface,
+    http1, http2, preface,
+    seldom::seldom,
     watchdog::Watchdog,
 };
 
@@ -27,6 +23,7 @@ use super::{
 pub async fn serve<S, B>(
     stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
     service: S,
+    direct: Option<Arc<dyn DirectRoutes>>,
     guest: Option<Arc<Guest>>,
     budget: Arc<Budget>,
     closing: impl Future<Output = ()>,
@@ -38,6 +35,7 @@ pub async fn serve<S, B>(
     let half_close = guest.as_ref().map(|guest| HalfClose::new(guest.line.clone()));
     let stream = watchdog.watch(stream, account.clone(), half_close);
     let is_proved = || guest.as_deref().is_none_or(Guest::is_proved);
+    let direct = direct.map(|routes| Direct::new(routes, guest.clone(), account.clone(), watchdog.clone()));
     let (counting, examiner, payer) = (watchdog.clone(), guest.clone(), account.clone());
     let answer = move |mut request: Request<Incoming>| {
         if let Some(token) = examiner.as_ref().and_then(|guest| guest.examine(&mut request)) {
@@ -61,7 +59,7 @@ pub async fn serve<S, B>(
         }))
     };
     let serving = async {
-        let mut closing = pin!(closing);
+        let mut closing = pin!(seldom(closing));
         let (is_http2, stream) = tokio::select! {
             biased;
             () = &mut closing => return Ok(()),
@@ -75,8 +73,8 @@ pub async fn serve<S, B>(
         });
         // Each is boxed, so that a connection carries the room for one alone.
         match is_http2 {
-            true => Box::pin(http2::serve(stream, guest.as_ref(), answer, closing)).await,
-            false => Ok(Box::pin(serve_http1(stream, answer, closing)).await?),
+            true => Box::pin(http2::serve(stream, guest.as_ref(), direct, answer, closing)).await,
+            false => Box::pin(http1::serve(stream, direct, answer, closing)).await,
         }
     };
     let mut serving = pin!(serving);
@@ -87,31 +85,10 @@ pub async fn serve<S, B>(
     });
     tokio::select! {
         biased;
-        () = account.closed() => {}
+        () = seldom(account.closed()) => {}
         ended = turns => if let Err(error) = ended {
             tracing::debug!("a client's connection failed: {error}");
         },
-        () = watchdog.time_out(is_proved) => tracing::debug!("hung up on a client that made no progress"),
+        () = seldom(watchdog.time_out(is_proved)) => tracing::debug!("hung up on a client that made no progress"),
     }
-}
-
-async fn serve_http1<Answering, B>(
-    stream: impl AsyncRead + AsyncWrite + Unpin,
-    answer: impl Fn(Request<Incoming>) -> Answering,
-    closing: impl Future<Output = ()>,
-) -> hyper::Result<()>
-where
-    Answering: Future<Output = Result<Response<B>, Infallible>>,
-    B: Body<Error: Into<Box<dyn Error + Send + Sync>>> + 'static,
-{
-    let service = service_fn(move |request: Request<hyper::body::Incoming>| answer(request.map(Incoming::from)));
-    let connection = http1::Builder::new().max_buf_size(MOST_BUFFERED).serve_connection(TokioIo::new(stream), service);
-    let mut connection = pin!(connection);
-    tokio::select! {
-        biased;
-        ended = &mut connection => return ended,
-        () = closing => {}
-    }
-    connection.as_mut().graceful_shutdown();
-    connection.await
 }

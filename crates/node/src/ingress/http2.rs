@@ -1,17 +1,15 @@
 //! Serves a connection of HTTP/2 with the `h2` crate.
 //!
-//! A turn of the connection reads what has come, starts a task for each new request, and writes all answers that are ready
-//! at once. An answer of one piece is queued whole, with no wait for its stream's window.
+//! A turn of the connection reads what has come, begins each new request, and writes all answers that are ready at once. A request
+//! gets a task unless direct routes take it. An answer of one piece is queued whole, with no wait for its stream's window.
 
 use std::{
-    cell::RefCell,
     convert::Infallible,
     error::Error,
     future::poll_fn,
     pin::{Pin, pin},
     sync::Arc,
-    task::Poll,
-    time::{SystemTime, UNIX_EPOCH},
+    task::{Context, Poll},
 };
 
 use bytes::Buf;
@@ -22,11 +20,20 @@ use h2::{
 use hyper::{
     HeaderMap, Request, Response,
     body::Body,
-    header::{CONNECTION, CONTENT_LENGTH, DATE, HeaderName, HeaderValue, TE, TRANSFER_ENCODING, UPGRADE},
+    header::{CONNECTION, CONTENT_LENGTH, DATE, HeaderName, TE, TRANSFER_ENCODING, UPGRADE},
 };
 use tokio::io::{AsyncRead, AsyncWrite};
 
-use super::{Incoming, budget::STREAM_WINDOW, cork::Corked, guest::Guest};
+use super::{
+    Incoming,
+    answer::Piece,
+    budget::STREAM_WINDOW,
+    cork::Corked,
+    date,
+    direct::{self, Direct},
+    guest::Guest,
+    streams::DirectStreams,
+};
 
 const STREAMS_PER_CONNECTION: u32 = 8_192;
 const HEADER_BYTES: u32 = 32 << 10;
@@ -36,35 +43,48 @@ const MOST_UNSENT_BYTES: usize = 400 << 10;
 
 type Failure = Box<dyn Error + Send + Sync>;
 
-thread_local! {
-    /// The second since 1970 that was last asked for, as a header.
-    static LAST_DATE: RefCell<(u64, HeaderValue)> = const { RefCell::new((0, HeaderValue::from_static(""))) };
-}
-
 /// After `closing`, it sends GOAWAY and finishes what it has begun.
 pub async fn serve<Answering, B>(
     stream: impl AsyncRead + AsyncWrite + Unpin,
     guest: Option<&Arc<Guest>>,
+    direct: Option<Direct>,
     answer: impl Fn(Request<Incoming>) -> Answering,
     closing: impl Future<Output = ()>,
 ) -> Result<(), Failure>
 where
     Answering: Future<Output = Result<Response<B>, Infallible>> + Send + 'static,
-    B: Body<Data: Default + Send, Error: Into<Failure>> + Unpin + Send + 'static,
+    B: Body<Data = Piece, Error: Into<Failure>> + Unpin + Send + 'static,
 {
     let stream = Corked::new(stream);
     let handshake = builder().handshake(stream.clone());
     let mut serving = pin!(async move {
         let (mut connection, mut closing) = (handshake.await?, pin!(Some(closing)));
+        let mut streams = direct.map(DirectStreams::new);
+        let waker = streams.as_ref().map(DirectStreams::waker);
         poll_fn(move |context| {
-            while let Poll::Ready(accepted) = connection.poll_accept(context) {
+            let mut streams = streams.as_mut().filter(|streams| streams.direct.is_authenticated());
+            streams.iter_mut().for_each(|streams| streams.begin_turn(context));
+            let waker = waker.as_ref().filter(|_| streams.is_some()).unwrap_or(context.waker());
+            while let Poll::Ready(accepted) = connection.poll_accept(&mut Context::from_waker(waker)) {
                 let Some((request, responder)) = accepted.transpose()? else { return Poll::Ready(Ok(())) };
-                let responding = respond(answer(Incoming::of_http2(request)), responder);
+                let mut request = Incoming::of_http2(request);
+                if let Some(streams) = streams.as_mut().filter(|_| direct::is_offered(request.method()))
+                    && let Some(body) = request.body_mut().take_whole(direct::MOST_BODY_BYTES)
+                {
+                    let whole = request.map(|_| body);
+                    if let Some(begun) = streams.direct.begin(&whole) {
+                        streams.add(begun, responder);
+                        continue;
+                    }
+                    request = whole.map(Incoming::of_bytes);
+                }
+                let responding = respond(answer(request), responder);
                 match guest {
                     Some(guest) => guest.spawn(responding),
                     None => drop(tokio::spawn(responding)),
                 }
             }
+            streams.into_iter().for_each(DirectStreams::end_turn);
             if closing.as_mut().as_pin_mut().is_some_and(|closing| closing.poll(context).is_ready()) {
                 closing.set(None);
                 connection.graceful_shutdown();
@@ -93,6 +113,16 @@ fn builder() -> Builder {
         .initial_window_size(STREAM_WINDOW as u32)
         .initial_connection_window_size(CONNECTION_WINDOW);
     builder
+}
+
+/// Queues a direct route's answer.
+pub fn send_whole(answer: Response<Piece>, mut responder: SendResponse<Piece>) {
+    let (mut head, body) = answer.into_parts();
+    complete(&mut head.headers, Some(body.remaining() as u64));
+    match responder.send_response(Response::from_parts(head, ()), false) {
+        Ok(mut stream) => _ = stream.send_data(body, true),
+        Err(_) => responder.send_reset(Reason::INTERNAL_ERROR),
+    }
 }
 
 /// The route is dropped when its client resets the stream, or the connection ends.
@@ -160,7 +190,7 @@ fn complete(headers: &mut HeaderMap, length: Option<u64>) {
         let names = Vec::from_iter(listed.chain(headers.keys().filter(|name| is_of_http1(name)).cloned()));
         names.into_iter().for_each(|name| drop(headers.remove(name)));
     }
-    headers.entry(DATE).or_insert_with(date);
+    headers.entry(DATE).or_insert_with(date::now);
     if let Some(length) = length {
         headers.entry(CONTENT_LENGTH).or_insert_with(|| length.into());
     }
@@ -168,15 +198,4 @@ fn complete(headers: &mut HeaderMap, length: Option<u64>) {
 
 fn is_of_http1(name: &HeaderName) -> bool {
     matches!(*name, CONNECTION | TE | TRANSFER_ENCODING | UPGRADE) || name == "keep-alive" || name == "proxy-connection"
-}
-
-fn date() -> HeaderValue {
-    let now = SystemTime::now().max(UNIX_EPOCH);
-    let second = now.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
-    LAST_DATE.with_borrow_mut(|(last, value)| {
-        if *last != second {
-            (*last, *value) = (second, httpdate::fmt_http_date(now).try_into().expect("a date is ASCII"));
-        }
-        value.clone()
-    })
 }

@@ -7,8 +7,11 @@ mod body;
 pub mod budget;
 pub mod connection;
 mod cork;
+mod date;
+mod direct;
 mod guest;
 mod half_close;
+mod http1;
 mod http2;
 pub mod line;
 mod ping;
@@ -16,6 +19,8 @@ mod preface;
 mod probe;
 mod read_queue;
 pub mod requester;
+mod seldom;
+mod streams;
 #[cfg(all(test, feature = "slow"))]
 mod tests;
 mod watchdog;
@@ -33,6 +38,7 @@ use arrivals::{Arrival, Arrivals};
 pub use body::Incoming;
 use budget::Budget;
 use bytes::Bytes;
+pub use direct::{DirectRoutes, WholeAnswer};
 pub use guest::{Credentials, is_authenticated, vouch_for};
 use guest::{Guest, Rationed};
 pub use half_close::note_body_pending;
@@ -71,6 +77,7 @@ pub struct Ingress {
 pub struct Door {
     pub tls: Option<Tls>,
     pub credentials: Credentials,
+    pub direct: Option<Arc<dyn DirectRoutes>>,
     /// Connections are dealt out to these, once they have shown credentials.
     pub runtimes: Vec<runtime::Handle>,
     /// Any more wait in the kernel's queue.
@@ -151,7 +158,8 @@ where
         }
         let guest = Guest::new(visit, door.credentials.clone(), home.clone());
         let tls = door.tls.as_ref().map(|tls| TlsAcceptor::from(tls.current().ingress));
-        let serving = serve(stream, tls, service.clone(), guest.clone(), budget.clone(), closed.clone());
+        let serving =
+            serve(stream, tls, service.clone(), door.direct.clone(), guest.clone(), budget.clone(), closed.clone());
         guest.spawn(futures_util::FutureExt::map(serving, |()| drop(file)));
     }
 }
@@ -160,6 +168,7 @@ async fn serve<S, B>(
     stream: TcpStream,
     tls: Option<TlsAcceptor>,
     service: S,
+    direct: Option<Arc<dyn DirectRoutes>>,
     guest: Arc<Guest>,
     budget: Arc<Budget>,
     mut closed: watch::Receiver<()>,
@@ -176,7 +185,7 @@ async fn serve<S, B>(
     };
     let Some(tls) = tls else {
         let stream = Rationed::new(stream, |stream| stream, guest.clone());
-        return connection::serve(stream, service, Some(guest), budget, closing).await;
+        return connection::serve(stream, service, direct, Some(guest), budget, closing).await;
     };
     // Boxed, so that a plain connection does not carry the room for it.
     Box::pin(async move {
@@ -184,7 +193,7 @@ async fn serve<S, B>(
             return tracing::debug!("a client did not complete its TLS handshake");
         };
         let stream = Rationed::new(stream, |stream| stream.get_mut().0, guest.clone());
-        connection::serve(stream, service, Some(guest), budget, closing).await
+        connection::serve(stream, service, direct, Some(guest), budget, closing).await
     })
     .await
 }

@@ -31,6 +31,15 @@ pub async fn read<Stream: AsyncRead + Unpin>(mut stream: Stream) -> io::Result<(
     Ok((first.starts_with(PREFACE), Rewound { first: first.into(), stream }))
 }
 
+impl<Stream> Rewound<Stream> {
+    /// Has the bytes that were read last read again.
+    pub fn rewind(&mut self, bytes: Bytes) {
+        if !bytes.is_empty() {
+            self.first = [bytes, std::mem::take(&mut self.first)].concat().into();
+        }
+    }
+}
+
 impl<Stream: AsyncRead + Unpin> AsyncRead for Rewound<Stream> {
     fn poll_read(mut self: Pin<&mut Self>, context: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
         if self.first.is_empty() {

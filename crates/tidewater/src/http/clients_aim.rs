@@ -6,7 +6,7 @@
 //! A change of a schedule or of a client's tokens is aimed at the state that it changes, like a request with `If-Match`.
 
 use axum::response::IntoResponse;
-use hyper::header::{CONTENT_TYPE, HeaderValue};
+use hyper::header::{CONTENT_TYPE, HeaderMap, HeaderValue};
 use serde::Serialize;
 use serde_json::json;
 use tidewater_node::{may_use_encoded, with_clients_aim};
@@ -22,6 +22,11 @@ pub const HEADER: &str = "tidewater-aim";
 /// Marks the answer to a request that has [`HEADER`], so that its client can tell that answer from a proxy's own.
 pub const ANSWER_HEADER: &str = "tidewater-answer";
 pub const NO_AIM: &str = "none";
+
+/// Adds [`ANSWER_HEADER`].
+pub fn mark(answer: &mut HeaderMap) {
+    answer.insert(ANSWER_HEADER, HeaderValue::from_static("1"));
+}
 
 pub fn sent_with(request: &Request) -> Option<String> {
     let aim = request.headers().get(HEADER).filter(|_| gives_one_order(request.uri().path()))?;

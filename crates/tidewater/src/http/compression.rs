@@ -14,15 +14,15 @@ use tokio::{runtime, sync::Semaphore, task::spawn_blocking};
 use tower::{BoxError, ServiceExt, service_fn};
 use tower_http::{CompressionLevel, compression::Compression};
 
-use super::{Body, Problem, Request, Response, StatusCode};
+use super::{Body, Problem, Response, StatusCode};
 
-const WORTHWHILE_BYTES: RangeInclusive<u64> = 4 << 10..=32 << 20;
+pub const WORTHWHILE_BYTES: RangeInclusive<u64> = 4 << 10..=32 << 20;
 
 /// Bounds the cores and the memory that compression takes. A response that finds no permit is sent as it is.
 static ENCODERS: Semaphore = Semaphore::const_new(2);
 
 /// An unauthenticated connection gets no compression, which would take it past its share of a core.
-pub fn accepted_by(request: &Request) -> Option<HeaderValue> {
+pub fn accepted_by<B>(request: &hyper::Request<B>) -> Option<HeaderValue> {
     request.headers().get(ACCEPT_ENCODING).filter(|_| tidewater_node::is_authenticated(request.extensions())).cloned()
 }
 

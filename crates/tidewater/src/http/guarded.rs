@@ -13,7 +13,7 @@ use hyper::{
     header::{AUTHORIZATION, CONTENT_LENGTH},
 };
 use tidewater_node::Handle;
-use tidewater_protocol::{door::Guarded, visit::Errand};
+use tidewater_protocol::{Failure, door::Guarded, visit::Errand};
 
 use super::{Body, Problem, Request, Response, Routes, StatusCode, clients_aim};
 
@@ -21,7 +21,7 @@ use super::{Body, Problem, Request, Response, Routes, StatusCode, clients_aim};
 static LAST_LOGGED: AtomicU64 = AtomicU64::new(0);
 
 /// The errand of a request, unless a route has lately cost a node its process on one like it.
-pub fn admit(node: &Handle, request: &Request, token: Option<u32>) -> Result<Errand, Problem> {
+pub fn admit<B>(node: &Handle, request: &hyper::Request<B>, token: Option<u32>) -> Result<Errand, Problem> {
     let errand = errand_of(request, token);
     let Some(offence) = node.offence_on(errand) else { return Ok(errand) };
     if LAST_LOGGED.swap(errand.subject, Relaxed) != errand.subject {
@@ -52,12 +52,14 @@ pub fn watch(
         let _visit = node.visit(errand);
         route.as_mut().poll(context).map(|answered| match answered {
             Ok(response) => response.map(watch),
-            Err(panic) => {
-                let detail = format!("the route {panic}; what it had asked of the cluster may have been done");
-                Problem::new(StatusCode::INTERNAL_SERVER_ERROR, detail).into_response()
-            }
+            Err(panic) => problem_of(&panic).into_response(),
         })
     })
+}
+
+pub fn problem_of(panic: &Failure) -> Problem {
+    let detail = format!("the route {panic}; what it had asked of the cluster may have been done");
+    Problem::new(StatusCode::INTERNAL_SERVER_ERROR, detail)
 }
 
 /// A response's body may be a stream, which is the route's code too.
@@ -87,7 +89,7 @@ impl hyper::body::Body for Watched {
 
 /// The body is for the route to read, so only its length counts. So does the token, or a stranger could have those who
 /// hold one refused. Other headers may change with each try.
-fn errand_of(request: &Request, token: Option<u32>) -> Errand {
+fn errand_of<B>(request: &hyper::Request<B>, token: Option<u32>) -> Errand {
     let target = request.uri().path_and_query().map_or("", |target| target.as_str());
     let header = |name| request.headers().get(name).map_or(&[][..], |value| value.as_bytes());
     let method = request.method().as_str().as_bytes();

@@ -71,6 +71,12 @@ struct Document<'a> {
 
 impl IntoResponse for Problem {
     fn into_response(self) -> Response {
+        self.into_whole().map(Into::into)
+    }
+}
+
+impl Problem {
+    pub(super) fn into_whole(self) -> Response<bytes::Bytes> {
         let Problem { status, detail } = self;
         let document = Document { title: status.canonical_reason(), status: status.as_u16(), detail: &detail };
         let mut response = Response::new(serde_json::to_vec(&document).expect("it is valid JSON").into());

@@ -1,4 +1,4 @@
-//! The way of every request: through CORS and gzip, to the library's routes or the application's.
+//! The way of every request that is not [`direct`](super::direct): through CORS and gzip, to the library's routes or the application's.
 //!
 //! Each layer is entered only by a request that needs it, and is boxed, so that it makes no other request's future larger.
 
@@ -7,11 +7,11 @@ use std::{convert::Infallible, future::ready, pin::pin, sync::Arc};
 use axum::response::IntoResponse;
 use futures_util::{FutureExt, future::BoxFuture};
 use hyper::{
-    Version,
+    HeaderMap, Version,
     header::{CONNECTION, CONTENT_ENCODING, HeaderValue, ORIGIN},
     service::{Service, service_fn},
 };
-use tidewater_node::{Handle, Incoming, on_behalf_of};
+use tidewater_node::{DirectRoutes, Handle, Incoming, on_behalf_of};
 use tower::{Layer, ServiceExt};
 
 use super::{
@@ -25,13 +25,14 @@ use crate::{
 
 type Answering = BoxFuture<'static, Result<Response, Infallible>>;
 
-struct Server<R> {
+pub(super) struct Server<R> {
     operator: axum::Router,
-    application: R,
-    node: Handle,
-    token: Token,
-    cors: Option<tower_http::cors::CorsLayer>,
-    is_traced: bool,
+    pub application: R,
+    pub client: Client,
+    pub node: Handle,
+    pub token: Token,
+    pub cors: Option<tower_http::cors::CorsLayer>,
+    pub is_traced: bool,
 }
 
 /// The library's routes and the application's together. It is public only for `tidewater-fuzzing`.
@@ -42,10 +43,13 @@ pub fn answerer<R: Routes, Make: FnOnce(Ingress) -> R>(
     cors_origins: &[Origin],
     plan: operator::reshaping::LocalPlan,
     routes: Make,
-) -> impl Service<hyper::Request<Incoming>, Response = Response, Error = Infallible, Future: Send>
-+ Clone
-+ Send
-+ use<R, Make> {
+) -> (
+    impl Service<hyper::Request<Incoming>, Response = Response, Error = Infallible, Future: Send>
+    + Clone
+    + Send
+    + use<R, Make>,
+    Arc<dyn DirectRoutes>,
+) {
     token.follow(&node);
     tokio::spawn(operator::tokens::revoke_expired(Client::new(node.clone())));
     let tracer = Tracer::from_environment(Client::new(node.clone()));
@@ -53,13 +57,15 @@ pub fn answerer<R: Routes, Make: FnOnce(Ingress) -> R>(
     let ingress = Ingress { client: Client::new(node.clone()).traced_by(tracer), token: token.clone() };
     let server = Arc::new(Server {
         operator: operator::routes(ingress.clone()).layer(axum::Extension(plan)),
+        client: ingress.client.clone(),
         application: WithWorkers::new(routes(ingress.clone()), ingress),
         node,
         token,
         cors: cors::layer(cors_origins),
         is_traced,
     });
-    service_fn(move |request: hyper::Request<Incoming>| server.answer(request))
+    let direct = server.clone();
+    (service_fn(move |request: hyper::Request<Incoming>| server.answer(request)), direct)
 }
 
 impl<R: Routes> Server<R> {
@@ -73,7 +79,7 @@ impl<R: Routes> Server<R> {
         Box::pin(async move {
             let mut response = answering.await?;
             if must_mark {
-                response.headers_mut().insert(clients_aim::ANSWER_HEADER, HeaderValue::from_static("1"));
+                clients_aim::mark(response.headers_mut());
             }
             // A route that succeeds may go on reading its body while it answers.
             if let Some(unread) = unread.filter(|_| !response.status().is_success()) {
@@ -120,7 +126,7 @@ impl<R: Routes> Server<R> {
     }
 
     fn dispatch(self: Arc<Self>, request: Request) -> Answering {
-        let finish = Finish { accepted: compression::accepted_by(&request), version: request.version() };
+        let finish = Finish::of(&request);
         if operator::owns(request.uri().path()) {
             return Box::pin(async move {
                 let answering = match clients_aim::sent_with(&request) {
@@ -148,21 +154,29 @@ impl<R: Routes> Server<R> {
 }
 
 /// What is kept of a request, for the last changes to its response.
-struct Finish {
-    accepted: Option<HeaderValue>,
+pub(super) struct Finish {
+    pub accepted: Option<HeaderValue>,
     version: Version,
 }
 
 impl Finish {
+    pub fn of<B>(request: &hyper::Request<B>) -> Finish {
+        Finish { accepted: compression::accepted_by(request), version: request.version() }
+    }
+
+    /// A connection that the node closes by itself, once it is idle, may have its next request on the way.
+    pub fn mark_if_last(&self, headers: &mut HeaderMap, node: &Handle) {
+        if self.version < Version::HTTP_2 && node.is_leaving() {
+            headers.insert(CONNECTION, HeaderValue::from_static("close"));
+        }
+    }
+
     fn apply(
         self,
         mut response: Response,
         node: &Handle,
     ) -> impl Future<Output = Result<Response, Infallible>> + use<> {
-        // A connection that the node closes by itself, once it is idle, may have its next request on the way.
-        if self.version < Version::HTTP_2 && node.is_leaving() {
-            response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
-        }
+        self.mark_if_last(response.headers_mut(), node);
         match self.accepted.filter(|_| compression::is_worthwhile(&response)) {
             Some(accepted) => Box::pin(compression::compress(response, accepted)).map(Ok).left_future(),
             None => ready(Ok(response)).right_future(),

@@ -137,6 +137,17 @@ impl Token {
         self.caller_if(headers, |allowed| allowed.split_once('/') == Some((service, name)))
     }
 
+    /// Whether the valid token with this id may start the workflow, with no need to ask another node for the time.
+    pub(crate) fn surely_allows(&self, id: u32, service: &str, name: &str) -> bool {
+        let allows = |ClientToken { workflows, expires, .. }: &ClientToken| {
+            expires.is_none_or(|end| end != ClientToken::REVOKED && end > wall_time())
+                && (workflows.is_empty() || workflows.iter().any(|it| it.split_once('/') == Some((service, name))))
+        };
+        let is_allowed =
+            |node: &Handle| node.shape().layout.client_tokens.get(&id).map_or(id == ClientToken::SHARED, allows);
+        id == OPERATORS_ID || self.node.get().is_some_and(is_allowed)
+    }
+
     /// Accepts every valid token, whatever it is limited to.
     pub(crate) fn any_caller(&self, headers: &HeaderMap) -> Result<Caller, Problem> {
         self.caller_if(headers, |_| true)

@@ -27,7 +27,11 @@ pub fn observe(
     answering: impl Future<Output = Response>,
 ) -> impl Future<Output = Response> {
     let began = Instant::now();
-    CALLER
-        .scope(caller, answering)
+    on_call_from(caller, answering)
         .inspect(move |response| Answers::record(response.status().as_u16(), began.elapsed()))
+}
+
+/// The workflows that `route` starts join the caller's trace.
+pub fn on_call_from<F: Future>(caller: Option<TraceHeaders>, route: F) -> impl Future<Output = F::Output> {
+    CALLER.scope(caller, route)
 }

@@ -2,16 +2,13 @@
 
 use std::{future::poll_fn, pin::Pin, task::Poll, time::Duration};
 
-use axum::BoxError;
+use axum::{BoxError, response::IntoResponse};
 use bytes::Bytes;
 use futures_util::TryStreamExt;
 use http_body_util::{BodyExt, LengthLimitError, Limited};
-use hyper::{
-    body::Body,
-    header::{CONTENT_TYPE, HeaderValue},
-};
+use hyper::body::Body;
 use serde::{Serialize, de::DeserializeOwned};
-use tidewater::http::{Problem, RequestBody, Response, StatusCode, body_text};
+use tidewater::http::{JsonAnswer, Problem, RequestBody, Response, StatusCode, body_text};
 use tokio::time::timeout;
 
 const MOST_BYTES: usize = 64 << 10;
@@ -60,7 +57,7 @@ fn unreadable(error: BoxError) -> Problem {
     }
 }
 
-fn parse<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Problem> {
+pub fn parse<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Problem> {
     // Left to itself, serde would also take an array of the fields, and skip over bad UTF-8 in unknown ones.
     match body_text(bytes)? {
         text if text.trim_ascii_start().starts_with('{') => {
@@ -77,10 +74,5 @@ pub async fn discard(mut body: RequestBody) {
 }
 
 pub fn reply(status: StatusCode, value: &impl Serialize) -> Response {
-    let mut json = Vec::with_capacity(320);
-    serde_json::to_writer(&mut json, value).expect("a reply is valid JSON");
-    let mut response = Response::new(json.into());
-    *response.status_mut() = status;
-    response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("application/json"));
-    response
+    JsonAnswer::new(status, value).into_response()
 }

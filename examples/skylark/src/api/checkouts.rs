@@ -1,37 +1,39 @@
 //! `/v1/checkouts/{id}`.
 
+use axum::response::IntoResponse;
 use compact_str::ToCompactString;
 use hyper::{HeaderMap, header::HeaderName};
 use serde_json::json;
 use tidewater::{
     Client, ClientError, Layout, Progress, Until,
-    http::{Problem, RequestBody, Response, StatusCode},
+    http::{JsonAnswer, Problem, Start, StatusCode},
 };
 
-use super::{Reply, body, validate};
+use super::{Reply, validate};
 use crate::{
     order::Booking,
-    wire::{CheckoutReply, Id, Status},
+    wire::{CheckoutReply, CheckoutRequest, Id, Status},
     workflows::checkout::{CHECKOUT, Ending},
 };
 
 const PREFER: HeaderName = HeaderName::from_static("prefer");
 
-pub async fn put(client: &Client, id: Id, until: Until, body: &mut RequestBody) -> Reply {
-    let request = body::read(body).await?;
-    let starting = client.start(&CHECKOUT, &id, &validate::order(request)?, until);
-    let progress = starting.await.map_err(|error| match error {
-        ClientError::Conflict => Problem::new(StatusCode::CONFLICT, "this id has another order; pick a new id"),
-        other => other.into(),
-    })?;
-    let status = if matches!(progress, Progress::Running) { StatusCode::ACCEPTED } else { StatusCode::OK };
-    Ok(reply(status, client.layout(), id, progress))
+pub fn start(client: &Client, id: Id, until: Until, request: CheckoutRequest) -> Result<Start, Problem> {
+    let (order, own_id) = (validate::order(request)?, id.clone());
+    Ok(Start::new(client, &CHECKOUT, (&id, &order, until), |client, progress| {
+        let progress = progress.map_err(|error| match error {
+            ClientError::Conflict => Problem::new(StatusCode::CONFLICT, "this id has another order; pick a new id"),
+            other => other.into(),
+        })?;
+        let status = if matches!(progress, Progress::Running) { StatusCode::ACCEPTED } else { StatusCode::OK };
+        reply(status, client.layout(), own_id, progress)
+    })?)
 }
 
 pub async fn get(client: &Client, id: Id) -> Reply {
     let progress = client.look(&CHECKOUT, &id, Until::Accepted).await?;
     let progress = progress.ok_or_else(|| Problem::not_found("no checkout has this id"))?;
-    Ok(reply(StatusCode::OK, client.layout(), id, progress))
+    Ok(reply(StatusCode::OK, client.layout(), id, progress)?.into_response())
 }
 
 /// `Prefer` may come more than once, each time with a list of preferences that may have parameters (RFC 7240).
@@ -41,16 +43,19 @@ pub fn wait_asked_for(headers: &HeaderMap) -> Until {
     if names.any(|name| name.trim().eq_ignore_ascii_case("respond-async")) { Until::Accepted } else { Until::Ended }
 }
 
-fn reply(status: StatusCode, layout: &Layout, id: Id, progress: Progress<Ending>) -> Response {
+fn reply(status: StatusCode, layout: &Layout, id: Id, progress: Progress<Ending>) -> Result<JsonAnswer, Problem> {
     match progress {
-        Progress::Running => body::reply(status, &CheckoutReply::running(id)),
+        Progress::Running => JsonAnswer::new(status, &CheckoutReply::running(id)),
         Progress::Ended { result: Ok(ending), rollbacks } => {
-            body::reply(status, &describe(layout, id, ending, rollbacks))
+            JsonAnswer::new(status, &describe(layout, id, ending, rollbacks))
         }
         // Neither an error nor `failed` would do: both say that the card was not charged.
         Progress::Ended { result: Err(failure), rollbacks } => {
             let detail = failure.reason();
-            body::reply(status, &json!({"id": id, "status": Status::InDoubt, "detail": detail, "rollbacks": rollbacks}))
+            JsonAnswer::new(
+                status,
+                &json!({"id": id, "status": Status::InDoubt, "detail": detail, "rollbacks": rollbacks}),
+            )
         }
     }
 }

@@ -16,7 +16,7 @@ use hyper::{
 };
 use tidewater::{
     Client,
-    http::{Ingress, Problem, Request, RequestBody, Response, Routes, StatusCode},
+    http::{Ingress, Problem, Request, RequestBody, Response, Routes, Start, StatusCode, WholeRequest},
 };
 
 use crate::{
@@ -41,14 +41,7 @@ impl Routes for Api {
         let (head, mut body) = request.into_parts();
         let client = &self.0.client;
         let reply = match self.find(&head) {
-            Ok((Collection::Checkouts, id)) if head.method == Method::PUT => {
-                let until = checkouts::wait_asked_for(&head.headers);
-                // The head keeps a buffer of the connection, and would have left the cache by the checkout's end.
-                drop(head);
-                checkouts::put(client, id, until, &mut body).await
-            }
-            // Boxed, so that they do not make every checkout's future as large as theirs.
-            Ok((collection, id)) => Box::pin(answer_other(client, (collection, id), head, &mut body)).await,
+            Ok((collection, id)) => answer_found(client, (collection, id), head, &mut body).await,
             Err(refusal) => Err(refusal),
         };
         let response = reply.unwrap_or_else(Problem::into_response);
@@ -56,6 +49,12 @@ impl Routes for Api {
             Box::pin(body::discard(body)).await;
         }
         response
+    }
+
+    fn start(&self, request: &WholeRequest) -> Option<Start> {
+        let id = request.uri().path().strip_prefix("/v1/checkouts/").filter(|_| request.method() == Method::PUT)?;
+        let (id, until) = (validate::path_id(id).ok()?, checkouts::wait_asked_for(request.headers()));
+        checkouts::start(&self.0.client, id, until, body::parse(request.body()).ok()?).ok()
     }
 }
 
@@ -78,13 +77,19 @@ impl Api {
     }
 }
 
-async fn answer_other(
+async fn answer_found(
     client: &Client,
     (collection, id): (Collection, Id),
     head: Parts,
     body: &mut RequestBody,
 ) -> Reply {
     match (head.method, collection) {
+        (Method::PUT, Collection::Checkouts) => {
+            let until = checkouts::wait_asked_for(&head.headers);
+            // The headers keep a buffer of the connection.
+            drop((head.headers, head.uri));
+            Ok(checkouts::start(client, id, until, body::read(body).await?)?.answer(client).await)
+        }
         (Method::GET, Collection::Checkouts) => checkouts::get(client, id).await,
         (Method::PUT, Collection::Stock(kind)) => Box::pin(inventory::put(client, kind, id, &head.headers, body)).await,
         (Method::GET, Collection::Stock(kind)) => inventory::get(client, kind, id).await,

@@ -25,7 +25,7 @@ async fn backlog(peak: &Arc<AtomicUsize>) -> Vec<(DuplexStream, impl Future<Outp
         let service = service_fn(|_| pending::<Result<Response<String>, Infallible>>());
         let (mut client, server) = tokio::io::duplex(64 << 10);
         client.write_all(&memory::requests("/", REQUESTS_OF_A_CONNECTION as u32)).await.unwrap();
-        let serving = connection::serve(server, service, Some(guest), budget.clone(), pending());
+        let serving = connection::serve(server, service, None, Some(guest), budget.clone(), pending());
         connections.push((client, Box::pin(unconstrained(serving))));
     }
     connections

@@ -36,8 +36,14 @@ async fn half_close_after(request: &str, pause: Duration) -> (String, Duration) 
     let ((mut client, server), line) = (tokio::io::duplex(1_024), guest.line.clone());
     client.write_all(request.as_bytes()).await.unwrap();
     client.shutdown().await.unwrap();
-    let serving =
-        tokio::spawn(line.carry(connection::serve(server, service, Some(guest), Budget::new(1 << 30), pending())));
+    let serving = tokio::spawn(line.carry(connection::serve(
+        server,
+        service,
+        None,
+        Some(guest),
+        Budget::new(1 << 30),
+        pending(),
+    )));
     let (began, mut heard) = (Instant::now(), vec![]);
     while client.read_buf(&mut heard).await.unwrap() > 0 {
         sleep(pause).await;

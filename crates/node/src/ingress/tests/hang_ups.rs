@@ -67,8 +67,15 @@ fn goes_on_before(sent: &[u8], hangs_up: bool, flood: Option<Vec<u8>>) -> bool {
     });
     let (files, runtimes) =
         (crate::net::open_files::Files::new(1 << 20, &Default::default()), vec![home.runtime().clone()]);
-    let door =
-        Door { tls: None, credentials: Arc::new(|_| Some(0)), runtimes, most_connections: 8, files, memory: 1 << 30 };
+    let door = Door {
+        tls: None,
+        direct: None,
+        credentials: Arc::new(|_| Some(0)),
+        runtimes,
+        most_connections: 8,
+        files,
+        memory: 1 << 30,
+    };
     let _ingress = Ingress::open(listener, door, service).unwrap();
     // A flood ends the look by its bytes, which the slowed thread takes about a minute to read.
     match news.recv_timeout(Duration::from_secs(600)) {

@@ -51,7 +51,7 @@ impl Server {
             }
         });
         let (mut client, server) = tokio::io::duplex(64 << 10);
-        let serving = tokio::spawn(connection::serve(server, service, guest, self.budget.clone(), pending()));
+        let serving = tokio::spawn(connection::serve(server, service, None, guest, self.budget.clone(), pending()));
         _ = client.write_all(bytes).await;
         sleep(Duration::from_millis(1)).await;
         (client, serving)
@@ -163,7 +163,7 @@ async fn large_answers_that_are_all_ready_in_one_moment_are_not_all_kept() {
             }
         });
         let (mut client, server) = tokio::io::duplex(64 << 10);
-        tokio::spawn(connection::serve(server, service, None, budget.clone(), pending()));
+        tokio::spawn(connection::serve(server, service, None, None, budget.clone(), pending()));
         client.write_all(&requests("/", 20)).await.unwrap();
         clients.push(client);
     }

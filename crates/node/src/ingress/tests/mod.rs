@@ -30,7 +30,7 @@ fn connect() -> (DuplexStream, JoinHandle<()>) {
         Ok::<_, Infallible>(Response::new("done".repeat(if request.uri() == "/large" { 10_000 } else { 1 })))
     });
     let (client, server) = tokio::io::duplex(1_024);
-    (client, tokio::spawn(connection::serve(server, service, None, Budget::new(1 << 30), pending())))
+    (client, tokio::spawn(connection::serve(server, service, None, None, Budget::new(1 << 30), pending())))
 }
 
 async fn get(client: &mut DuplexStream, path: &str) -> String {
@@ -72,7 +72,8 @@ async fn pings_keep_a_clients_connection_open_but_not_a_strangers() {
         );
         let service = service_fn(async |_| Ok::<_, Infallible>(Response::new(String::new())));
         let (mut client, server) = tokio::io::duplex(1 << 20);
-        let serving = tokio::spawn(connection::serve(server, service, Some(guest), Budget::new(1 << 30), pending()));
+        let serving =
+            tokio::spawn(connection::serve(server, service, None, Some(guest), Budget::new(1 << 30), pending()));
         client.write_all(&memory::requests("/", 1)).await.unwrap();
         for _ in 0..13 {
             _ = client.write_all(&memory::frame(6, 0, 0, &[0; 8])).await;

@@ -10,7 +10,7 @@ const BYTES_LEFT_BY_A_STREAM: usize = 600;
 async fn burst(budget: &Arc<Budget>) -> (DuplexStream, JoinHandle<()>) {
     let service = service_fn(|_| pending::<Result<Response<String>, Infallible>>());
     let (mut client, server) = tokio::io::duplex(1 << 20);
-    let serving = tokio::spawn(connection::serve(server, service, None, budget.clone(), pending()));
+    let serving = tokio::spawn(connection::serve(server, service, None, None, budget.clone(), pending()));
     let resets = (0..BURST).flat_map(|number| memory::frame(3, 0, 2 * number + 1, &[0, 0, 0, 8])).collect();
     for bytes in [memory::requests("/", BURST), resets] {
         _ = client.write_all(&bytes).await;

@@ -29,7 +29,7 @@ fn door() -> Door {
     let (files, runtimes) =
         (crate::net::open_files::Files::new(1 << 20, &Default::default()), vec![start_thread("async", 0).unwrap()]);
     let credentials = Arc::new(|_: &hyper::HeaderMap| Some(0));
-    Door { tls: None, credentials, runtimes, most_connections: 8, files, memory: 1 << 30 }
+    Door { tls: None, direct: None, credentials, runtimes, most_connections: 8, files, memory: 1 << 30 }
 }
 
 fn goes_on(path: &str, length: usize, hangs_up: bool) -> bool {

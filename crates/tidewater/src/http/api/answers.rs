@@ -12,7 +12,7 @@ use axum::{
 };
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
-use tidewater_protocol::{Request, StartInput};
+use tidewater_protocol::Request;
 use tokio::time::timeout;
 
 use super::{
@@ -22,7 +22,7 @@ use super::{
 use crate::{
     Client, ClientError, Delivery, Handler, Leftovers, Progress, Signal, Unavailable, Until, Workflow,
     client::report,
-    http::{Problem, no_body::NoBody},
+    http::{JsonAnswer, Problem, no_body::NoBody},
 };
 
 /// Ids often become keys, or parts of keys, which have a limit of their own.
@@ -105,14 +105,7 @@ pub async fn start<Input: Json, Output: Json>(
     body: Body,
 ) -> Answer {
     let (id, sent) = (checked(id?.0)?, Sent::read::<Input>(body)?);
-    let input = StartInput { value: sent.value.clone().ok(), body: sent.digest };
-    let start = |until| {
-        let request = workflow.start_encoded(client.layout(), &id, input.clone(), until);
-        let sending = client.send_start((workflow.service(), workflow.name()), request);
-        async { report::<Output>(sending.await?) }
-    };
-    let progress = start_and_report(start, options?.until(true)).await;
-    sent.explain(progress).map(reply)
+    Ok(super::starts::start(workflow, &client, &id, options?.until(true), sent).answer(&client).await)
 }
 
 pub async fn look<Input: Json, Output: Json>(
@@ -234,9 +227,13 @@ pub fn checked(id: String) -> Result<String, Problem> {
     if id.chars().count() <= LONGEST_ID { Ok(id) } else { Err(too_long()) }
 }
 
-pub fn reply<Output: Serialize>((progress, leftovers): (Progress<Output>, Leftovers)) -> Response {
+pub fn reply<Output: Serialize>(report: (Progress<Output>, Leftovers)) -> Response {
+    json_of(report).into_response()
+}
+
+pub fn json_of<Output: Serialize>((progress, leftovers): (Progress<Output>, Leftovers)) -> Result<JsonAnswer, Problem> {
     let Progress::Ended { result, rollbacks } = progress else {
-        return (StatusCode::ACCEPTED, axum::Json(Status::<Output>::Running)).into_response();
+        return JsonAnswer::new(StatusCode::ACCEPTED, &Status::<Output>::Running);
     };
     let status = match result {
         Ok(output) => Status::Succeeded { output, rollbacks },
@@ -250,7 +247,10 @@ pub fn reply<Output: Serialize>((progress, leftovers): (Progress<Output>, Leftov
         }
     };
     let unread_signals = leftovers.unread_signals.into_iter().map(|it| UnreadSignal { name: it.name, id: it.id });
-    axum::Json(Report { status, unread_signals: unread_signals.collect(), leftovers: leftovers.notes }).into_response()
+    JsonAnswer::new(
+        StatusCode::OK,
+        &Report { status, unread_signals: unread_signals.collect(), leftovers: leftovers.notes },
+    )
 }
 
 #[cfg(test)]

@@ -23,6 +23,7 @@ use crate::{
 };
 
 /// A body that has arrived whole, and is UTF-8. Or one field of such a body.
+#[derive(Clone)]
 pub struct Body {
     bytes: Bytes,
     /// What a refusal calls it.
@@ -33,14 +34,17 @@ impl<S: Send + Sync> FromRequest<S> for Body {
     type Rejection = Problem;
 
     async fn from_request(request: Request, state: &S) -> Result<Body, Problem> {
-        let mut body = Bytes::from_request(request, state).await.map_err(|why| explain(why, LARGEST_BODY_BYTES))?;
-        let byte_order_mark = body.len() - body_text(&body)?.len();
-        body.advance(byte_order_mark);
-        Ok(Body { bytes: body, name: "the body" })
+        Body::of_bytes(Bytes::from_request(request, state).await.map_err(|why| explain(why, LARGEST_BODY_BYTES))?)
     }
 }
 
 impl Body {
+    pub fn of_bytes(mut body: Bytes) -> Result<Body, Problem> {
+        let byte_order_mark = body.len() - body_text(&body)?.len();
+        body.advance(byte_order_mark);
+        Ok(Body { bytes: body, name: "the body" })
+    }
+
     /// For a body of the runtime's own form, around an application's values.
     pub fn parse<T: serde::de::DeserializeOwned>(&self) -> Result<T, Problem> {
         serde_json::from_slice(self.json()).map_err(|why| self.malformed(why))

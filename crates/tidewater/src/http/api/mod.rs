@@ -8,6 +8,7 @@ pub(super) mod schedules;
 mod schema;
 mod signal_check;
 mod signal_readers;
+mod starts;
 
 use std::sync::{Arc, Mutex};
 
@@ -27,15 +28,16 @@ use tidewater_protocol::{
 };
 
 pub use self::answers::ViewReport;
+pub(crate) use self::{answers::show_view, body::WithStart, of_workers::WithWorkers};
 pub(super) use self::{
-    answers::checked,
+    answers::{checked, start_and_report},
     body::{Body, Sent},
 };
-pub(crate) use self::{answers::show_view, body::WithStart, of_workers::WithWorkers};
 use self::{
     of_workers::Exposed,
     openapi::{Document, schema_of},
     signal_readers::SignalReader,
+    starts::{Starter, WithStarts},
 };
 use super::{Ingress, Problem, parameters::NoParameters};
 use crate::{Application, Client, Handler, Signal, Value, View, Workflow};
@@ -56,6 +58,7 @@ pub struct Api {
     document: Document,
     descriptions: Vec<Description>,
     workflows: Vec<HandlerId>,
+    starters: Vec<Starter>,
     signal_readers: Vec<SignalReader>,
     /// The routes of signal-with-start, each of which is added if its workflow turns out to be exposed too.
     starting_routes: Vec<(HandlerId, AddRoute)>,
@@ -75,6 +78,7 @@ impl Api {
         let look = move |client, id, wait| answers::look(workflow, client, id, wait);
         let cancel = move |client, id, body| answers::cancel(workflow, client, id, body);
         let cancel = post(cancel).route_layer(NoParameters::layer());
+        self.starters.push(starts::starter(workflow));
         self.document.add_workflow::<Input, Output>(&path);
         self.workflows.push(HandlerId::of(workflow.service(), workflow.name()));
         self.descriptions.push(Box::new(move |manifest| {
@@ -155,6 +159,12 @@ impl Api {
     /// For a worker, which an ingress asks whether it can read a signal.
     pub(crate) fn with_signal_checks(&self, application: Application) -> Application {
         signal_readers::add_checks(&self.signal_readers, application)
+    }
+
+    /// [`routes`](Self::routes) and the application's own, with the short cut for starts.
+    pub(crate) fn routes_beside(mut self, own: Router, public: Router, ingress: Ingress) -> WithStarts {
+        let (starters, client) = (std::mem::take(&mut self.starters), ingress.client.clone());
+        WithStarts { router: self.routes(ingress).merge(own).merge(public), starters, client }
     }
 
     /// The routes for all that has been exposed, on one node.

@@ -25,12 +25,16 @@ use super::{
     openapi::Document,
     schedules,
     schema::Schema,
+    starts::PlainStart,
 };
 use crate::{
     Client, ClientError,
     client::report_with,
     cluster::Topology,
-    http::{Ingress, Problem, Request, Routes, no_body::NoBody, parameters::NoParameters, staleness::Judged},
+    http::{
+        Ingress, Problem, Request, Routes, Start, WholeRequest, no_body::NoBody, parameters::NoParameters,
+        staleness::Judged,
+    },
 };
 
 const WORKFLOWS: &str = "/v1/workflows/";
@@ -231,6 +235,14 @@ impl<R: Routes> Routes for WithWorkers<R> {
             Owner::Unknown => self.answer_unknown(request).boxed().right_future(),
         }
     }
+
+    fn start(&self, request: &WholeRequest) -> Option<Start> {
+        match self.owner_of(request.uri().path()) {
+            Owner::Application => self.application.start(request),
+            Owner::Workers => plain_start(&self.exposed, PlainStart::of(request)?),
+            Owner::Unknown => None,
+        }
+    }
 }
 
 /// The run that a path names.
@@ -278,6 +290,17 @@ async fn start(State(exposed): State<Arc<Exposed>>, path: Named, options: Option
     };
     let progress = answers::start_and_report(start, options?.until(true)).await;
     sent.explain_by_manifest(progress, judged).await.map(answers::reply)
+}
+
+/// [`start`] for a request that this node's manifest finds nothing wrong with.
+fn plain_start(exposed: &Exposed, PlainStart { service, name, id, until, body }: PlainStart) -> Option<Start> {
+    let manifests = exposed.manifests();
+    let (workflow, _) = manifests.workflow(service, name).filter(|&(_, is_current)| is_current)?;
+    let (run, sent) = (Run::new(exposed, service, name, id.into()).ok()?, Sent::check(body, &workflow.input).ok()?);
+    let input = StartInput { value: Some(sent.value.ok()?), body: sent.digest };
+    let request = run.request(ShardRequest::Start { workflow: run.workflow, id: id.into(), input, until });
+    let names = (service.to_owned().into(), name.to_owned().into());
+    Some(Start::of_request(names, request, |_, outcome| answers::json_of(report_with(outcome?, raw)?)).or_running())
 }
 
 async fn look(State(exposed): State<Arc<Exposed>>, path: Named, options: Options) -> Answer {

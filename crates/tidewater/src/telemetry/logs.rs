@@ -7,7 +7,10 @@ use std::{
 };
 
 use tidewater_node::text_log;
-use tracing_subscriber::filter::LevelFilter;
+use tracing_subscriber::{
+    filter::{LevelFilter, Targets},
+    prelude::*,
+};
 
 use crate::printable::printable;
 
@@ -45,13 +48,18 @@ pub fn start_logging() {
     // Complaining about a log that cannot be written would panic, and a full disk must not do that.
     let logger = logger.log_internal_errors(false);
     if env::var("TIDEWATER_LOG_FORMAT").is_ok_and(|format| format.trim().eq_ignore_ascii_case("json")) {
-        logger.json().flatten_event(true).try_init().ok();
+        logger.json().flatten_event(true).finish().with(without_noise(level)).try_init().ok();
     } else {
-        logger.try_init().ok();
+        logger.finish().with(without_noise(level)).try_init().ok();
     }
     if level_named(&asked).is_none() {
         tracing::warn!("TIDEWATER_LOG is {asked:?}, which is none of error, warn, info, debug and trace; using info");
     }
+}
+
+/// `h2` warns of each answer to a PING that it did not send itself. The ingress sends its own, and any client can make up such answers.
+fn without_noise(level: LevelFilter) -> Targets {
+    Targets::new().with_default(level).with_target("h2::proto::ping_pong", LevelFilter::OFF)
 }
 
 /// An empty variable counts as one that is not set.

@@ -1,7 +1,7 @@
 //! HTTP as other people's clients speak it: gzip, CORS, a half-close, and bodies that must be refused.
 
 use std::{
-    io::{Read, Write},
+    io::{BufRead, BufReader, Read, Write},
     net::{Shutdown, TcpStream},
 };
 
@@ -17,6 +17,7 @@ use crate::harness::{Site, ask, eventually, signal};
 
 const ECHO: &str = "/v1/workflows/orders/echo";
 const GZIP: (&str, &str) = ("content-encoding", "gzip");
+const JSON: (&str, &str) = ("content-type", "application/json");
 
 fn send(info: &ClusterInfo, method: &str, path: &str, headers: &[(&str, &str)], body: &[u8]) -> Response<Vec<u8>> {
     let agent: ureq::Agent = ureq::Agent::config_builder().proxy(None).http_status_as_error(false).build().into();
@@ -136,4 +137,51 @@ pub fn a_client_that_half_closes_gets_its_result_or_is_told_why_its_order_was_dr
         assert!(answer.starts_with("HTTP/1.1 503") && answer.contains("closed its sending side"), "{answer}");
     }
     assert_eq!(ask(&info, "GET", "/v1/cluster/drained"), "[]");
+}
+
+/// Sends a start in one write, after another on the same connection, which is what lets it take the short cut. Gives the
+/// answer's head and body.
+fn start_directly(info: &ClusterInfo, token: &str, (path, headers): (&str, &str), input: &str) -> (String, Vec<u8>) {
+    let exchange = |client: &mut BufReader<TcpStream>, token: &str, path: &str, headers: &str, input: &str| {
+        let head = format!("PUT {path} HTTP/1.1\r\nauthorization: Bearer {token}\r\n{headers}");
+        client.get_mut().write_all(format!("{head}content-length: {}\r\n\r\n{input}", input.len()).as_bytes()).unwrap();
+        let head = Vec::from_iter(client.lines().map(Result::unwrap).take_while(|line| !line.is_empty()));
+        let length = head.iter().find_map(|line| line.strip_prefix("content-length: ")?.parse().ok());
+        let mut body = vec![0; length.unwrap()];
+        client.read_exact(&mut body).unwrap();
+        (head.join("\n"), body)
+    };
+    eventually("the outcome is known", || {
+        let mut client = BufReader::new(TcpStream::connect(info.ingress[0].trim_start_matches("http://")).unwrap());
+        (0..2).for_each(|_| _ = exchange(&mut client, &info.token, &format!("{ECHO}/first"), "", "0"));
+        Some(exchange(&mut client, token, path, headers, input)).filter(|(head, _)| !head.starts_with("HTTP/1.1 503"))
+    })
+}
+
+pub fn a_start_that_takes_the_short_cut_is_answered_and_guarded_like_any_other() {
+    let site = Site::new();
+    let (_up, info) = site.up("--cors-origins https://shop.example");
+    let path = format!("{ECHO}/one");
+    let start = |token: &str, headers: &str, input: &str| start_directly(&info, token, (&path, headers), input);
+    let assert_has = |(head, _): (String, _), words: &str| assert!(head.contains(words), "{head}");
+
+    assert_eq!(start(&info.token, "", "1").1, send(&info, "PUT", &path, &[], b"1").into_body());
+    assert_has(start(&info.token, "", "2"), "409 Conflict\ncontent-type: application/problem+json");
+    assert_has(start(&info.token, "", "{"), "400 Bad Request");
+    assert_has(start(&info.token, "tidewater-aim: none\r\n", "1"), "tidewater-answer: 1");
+    assert_has(start(&info.token, "origin: https://shop.example\r\n", "1"), "access-control-allow-origin");
+    let (large, input) = (format!("{ECHO}/large"), format!("\"{}\"", "z".repeat(4_090)));
+    assert_has(start_directly(&info, &info.token, (&large, "accept-encoding: gzip\r\n"), &input), "encoding: gzip");
+
+    let operate = |path: &str, order: &str| send(&info, "POST", path, &[JSON], order.as_bytes()).into_body();
+    let token_for = |client: &str, workflow: &str| {
+        let made = operate("/v1/cluster/tokens", &format!(r#"{{"client": "{client}", "workflows": ["{workflow}"]}}"#));
+        serde_json::from_slice::<serde_json::Value>(&made).unwrap()["token"].as_str().unwrap().to_owned()
+    };
+    let (echoer, wisher) = (token_for("echoer", "orders/echo"), token_for("wisher", "orders/wish"));
+    assert_has(start(&echoer, "", "1"), "200 OK");
+    assert_has(start(&wisher, "", "1"), "403 Forbidden");
+    assert_has(start("wrong", "", "1"), "401 Unauthorized");
+    operate("/v1/cluster/tokens/revoke", r#"{"client": "echoer"}"#);
+    assert_has(start(&echoer, "", "1"), "401 Unauthorized");
 }

@@ -204,6 +204,7 @@ fn main() -> ExitCode {
         clients::gzip_is_taken_within_each_routes_limit_and_a_refused_body_is_told_why,
         clients::only_a_large_answer_to_a_client_that_accepts_gzip_is_compressed,
         clients::cors_lets_in_only_the_configured_origins,
+        clients::a_start_that_takes_the_short_cut_is_answered_and_guarded_like_any_other,
         clients::a_client_that_half_closes_gets_its_result_or_is_told_why_its_order_was_dropped,
         watching::one_ingress_gives_the_metrics_of_every_node_but_only_to_the_operator,
         watching::an_ingress_without_a_quorum_is_alive_but_not_ready,

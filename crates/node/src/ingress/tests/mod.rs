@@ -1,6 +1,7 @@
 //! Slow clients, on connections in memory and in virtual time.
 
 mod backlogs;
+mod direct;
 mod half_closes;
 mod hang_ups;
 mod memory;

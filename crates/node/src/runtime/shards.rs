@@ -24,6 +24,7 @@ use crate::{
         async_side::{Jobs, Reply},
         clock::Clock,
         mailbox::{Envelope, ForMain, Mail, Mailbox, Mailboxes},
+        pacing,
         poller::{Poller, Ready},
         resting::Rests,
         sending::Sending,
@@ -213,6 +214,10 @@ impl Shards {
         self.mailbox().progress.is_mostly_at_work.store(!rests.is_mostly_idle(), Relaxed);
         if self.utilization.is_found_busy(self.turn.began, rests.spun) {
             self.outgoing.iter_mut().for_each(|thread| thread.push(Envelope::Input(Input::Busy)));
+            // A node that is one of many on its cores has too few requests to gather.
+            if self.utilization.is_short_of_cores() && !rests.is_mostly_idle() {
+                pacing::note_shortage_of_cores();
+            }
         }
     }
 

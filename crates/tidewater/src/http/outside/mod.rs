@@ -12,7 +12,6 @@ mod url;
 
 use std::{
     fmt::Display,
-    io::Write,
     net::IpAddr,
     path::Path,
     time::{Duration, Instant},
@@ -174,23 +173,33 @@ impl<'a> OutsideRequest<'a> {
         body: &T,
     ) -> impl Future<Output = Result<OutsideResponse, Unclear>> + Send + use<'a, T> {
         self.bytes.extend_from_slice(b"content-type: application/json\r\n");
-        let body = serde_json::to_vec(body).inspect_err(|_| self.invalid_part = Some("body"));
-        self.with_body(&body.unwrap_or_default()).exchange()
+        // The body is written where it will stay, and the rest of the head is then moved in before it.
+        let head = self.bytes.len();
+        if serde_json::to_writer(&mut self.bytes, body).is_err() {
+            self.invalid_part = Some("body");
+        }
+        let body = self.bytes.len() - head;
+        self.end_head(body);
+        self.bytes[head..].rotate_left(body);
+        self.exchange()
     }
 
     /// Sends the request with these bytes as its body. An answer of any status is `Ok`.
-    pub fn send(self, body: &[u8]) -> impl Future<Output = Result<OutsideResponse, Unclear>> + Send + use<'a> {
-        self.with_body(body).exchange()
+    pub fn send(mut self, body: &[u8]) -> impl Future<Output = Result<OutsideResponse, Unclear>> + Send + use<'a> {
+        self.end_head(body.len());
+        self.bytes.extend_from_slice(body);
+        self.exchange()
     }
 
-    fn with_body(mut self, body: &[u8]) -> Self {
+    fn end_head(&mut self, body_bytes: usize) {
         // Some servers refuse a POST without a length, and some a GET with one.
-        if !body.is_empty() || !self.method.is_safe() {
-            write!(self.bytes, "content-length: {}\r\n", body.len()).expect("a vector takes all");
+        if body_bytes > 0 || !self.method.is_safe() {
+            let mut digits = itoa::Buffer::new();
+            ["content-length: ", digits.format(body_bytes), "\r\n"]
+                .iter()
+                .for_each(|part| self.bytes.extend_from_slice(part.as_bytes()));
         }
         self.bytes.extend_from_slice(b"\r\n");
-        self.bytes.extend_from_slice(body);
-        self
     }
 
     async fn exchange(mut self) -> Result<OutsideResponse, Unclear> {

@@ -13,7 +13,7 @@ use std::{
 
 use bytes::Bytes;
 use hyper::{HeaderMap, Request, Response, body::Body, service::Service};
-use tidewater_protocol::{Layout, NodeId, Recovered, RuntimeVersion, ThreadId, codec};
+use tidewater_protocol::{Recovered, RuntimeVersion, ThreadId, codec};
 use tidewater_storage::{Disk, DiskConfig, OpenError, Wake};
 
 use crate::{
@@ -21,9 +21,10 @@ use crate::{
     cluster::shape_saver::ShapeSaver,
     config::SaveShape,
     driver::{
-        Driver, Fault,
+        Driver,
         space::{self, Gauge},
     },
+    fault::Fault,
     ingress::{Door, Incoming, Ingress},
     injected_faults, memory,
     net::{open_files::Files, socket},
@@ -38,6 +39,7 @@ use crate::{
         sending::Sending,
         shards::Wiring,
     },
+    start_error::{StartError, check_file_limit},
     watchdog::{self, NewPosts, Note, Restart},
 };
 
@@ -45,33 +47,6 @@ const FIRST_BACKOFF: Duration = Duration::from_millis(100);
 const LONGEST_BACKOFF: Duration = Duration::from_secs(5);
 /// A process that was killed a moment ago may hold its port and its folder for this long.
 const PREDECESSOR_GONE: Duration = Duration::from_secs(2);
-/// Each table stays open, and a merge opens one of each run again.
-const FILES_FOR_A_REPLICA: usize = 32;
-const OTHER_FILES: usize = 128;
-
-/// Something that an operator must put right before the node can start.
-#[derive(Debug, thiserror::Error)]
-pub enum StartError {
-    #[error("{0} is in use; stop whatever listens there, which may be this very node")]
-    PortInUse(SocketAddr),
-    #[error("cannot listen on {address} ({source}); check that the address is one of this machine's")]
-    Listen { address: SocketAddr, source: io::Error },
-    #[error(
-        "this node's {replicas} replicas need {needed} open files, and it may have {limit}; raise the hard limit \
-         (`ulimit -Hn`, or systemd's `LimitNOFILE`), or use fewer shards"
-    )]
-    TooFewFiles { replicas: usize, needed: usize, limit: usize },
-    #[error(
-        "the cluster has runtime version {0}, and this build has {own}; a finished upgrade cannot be undone",
-        own = RuntimeVersion::OWN
-    )]
-    RuntimeVersion(RuntimeVersion),
-    #[error(transparent)]
-    Folder(#[from] OpenError),
-    #[error("the operating system refused a resource: {0}")]
-    System(#[from] io::Error),
-}
-
 pub struct Host {
     pub(crate) config: NodeConfig,
     pub(crate) clock: Clock,
@@ -326,13 +301,6 @@ impl Host {
 fn waker_of(poller: &Poller) -> Wake {
     let notifier = poller.notifier();
     Arc::new(move || notifier.notify())
-}
-
-/// Tables are added over minutes, and a node that ran out then would step down again and again, on every machine at once.
-pub(crate) fn check_file_limit(limit: usize, node: NodeId, layout: &Layout) -> Result<usize, StartError> {
-    let replicas = layout.shards.iter().filter(|shard| shard.founders.contains(&node)).count();
-    let needed = FILES_FOR_A_REPLICA * replicas + 2 * layout.nodes.len() + OTHER_FILES;
-    if limit < needed { Err(StartError::TooFewFiles { replicas, needed, limit }) } else { Ok(limit) }
 }
 
 fn listen(listed: SocketAddr, config: &NodeConfig) -> Result<TcpListener, StartError> {

@@ -12,6 +12,7 @@
 mod cluster;
 mod config;
 mod driver;
+mod fault;
 #[doc(hidden)]
 pub mod fuzzing;
 mod handle;
@@ -23,6 +24,7 @@ mod metrics;
 mod net;
 mod overload;
 mod runtime;
+mod start_error;
 pub mod text_log;
 mod watchdog;
 
@@ -35,7 +37,7 @@ pub use cluster::{
 pub use config::{ClusterKey, Membership, NodeConfig, Stop};
 pub use driver::Departure;
 pub use handle::Handle;
-pub use host::{Host, StartError};
+pub use host::Host;
 pub use ingress::{
     Incoming, is_authenticated, note_body_pending,
     requester::{lacks_clients_aim, may_use_encoded, on_behalf_of, with_clients_aim},
@@ -64,3 +66,4 @@ pub use runtime::{
     clock::wall_time,
     cores::busy_threads,
 };
+pub use start_error::StartError;

@@ -132,6 +132,11 @@ impl Disk {
         self.store.dispose(garbage);
     }
 
+    /// Whether io_uring has something for [`take_done`](Self::take_done). All else that is done calls the [`Wake`].
+    pub fn has_completions(&mut self) -> bool {
+        self.flusher.has_completions()
+    }
+
     /// Appends the `Flushed`, `Stored` and `Damaged` inputs that are ready. Once it fails, it always fails.
     pub fn take_done(&mut self, inputs: &mut Vec<Input>) -> Result<(), DiskError> {
         if self.failure.is_none() {

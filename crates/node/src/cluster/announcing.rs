@@ -22,7 +22,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use crate::{Counters, Handle, Topology, host::check_file_limit};
+use crate::{Counters, Handle, Topology, start_error::check_file_limit};
 
 /// A worker gives up on a node that is silent for 10 s.
 const COORDINATOR_TIMEOUT: Duration = Duration::from_secs(5);

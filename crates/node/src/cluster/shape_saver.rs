@@ -36,6 +36,10 @@ impl ShapeSaver {
         self.saved
     }
 
+    pub fn is_busy(&self) -> bool {
+        self.is_busy
+    }
+
     pub fn has_saved(&self, version: u32) -> bool {
         self.saved >= Some(version)
     }

@@ -40,7 +40,7 @@ impl Driver<'_> {
         self.links.lock().grow(&shape, &Frame::Topology(Box::new(shape.clone())));
         // Every thread has it ahead of any request that is made in its light.
         self.give(now, Input::Grow(Arc::new(shape.layout.clone())));
-        self.shards.send_envelopes();
+        self.shards.post_envelopes();
         self.host.handle.0.shapes.add(shape);
         Ok(())
     }
@@ -70,6 +70,7 @@ impl Driver<'_> {
         self.host.shape_saver.wait_for(&Arc::new(shape.clone())).map_err(Fault::Topology)?;
         config.membership.is_founded = true;
         self.host.handle.0.founded_cluster.get_or_init(|| config.key.cluster.clone());
+        self.ask_for_housekeeping();
         Ok(())
     }
 

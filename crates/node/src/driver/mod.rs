@@ -12,13 +12,13 @@ mod saving;
 pub mod space;
 mod superseding;
 
-use std::{collections::BTreeMap, io, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc};
 
 use parking_lot::Mutex;
 use tidewater_protocol::{
-    Boot, Detours, Event, Input, Message, Micros, Node, NodeId, Output, Recovered, StoreError, ThreadId,
+    Boot, Detours, Event, Input, MILLISECOND, Message, Micros, Node, NodeId, Output, Recovered, ThreadId,
 };
-use tidewater_storage::{Disk, DiskError};
+use tidewater_storage::Disk;
 
 pub use self::leaving::Departure;
 use self::{
@@ -26,7 +26,8 @@ use self::{
     space::ShortNodes,
 };
 use crate::{
-    Counters, Host, StartError,
+    Counters, Host,
+    fault::Fault,
     memory::{
         malloc_trim::MallocTrim,
         warming::{Warming, keep_memory_small, keep_memory_warm},
@@ -44,32 +45,8 @@ use crate::{
 
 /// How soon the protocol hears that the wall clock has been set.
 const WALL_CLOCK_INTERVAL: Micros = 1_000_000;
-
-#[derive(Debug, thiserror::Error)]
-pub enum Fault {
-    #[error(transparent)]
-    Start(#[from] StartError),
-    #[error(transparent)]
-    Disk(#[from] DiskError),
-    #[error(transparent)]
-    Store(#[from] StoreError),
-    #[error("the cluster's layout cannot be saved: {0}")]
-    Topology(io::Error),
-    #[error("a node has a new host, and that cannot be saved: {0}")]
-    Generations(io::Error),
-    #[error("its machine has run in another folder since this one, so it has claimed its place again")]
-    ClaimedAgain,
-    #[error(
-        "another process has spoken for this node: its machine has been copied or resumed from a snapshot, or its clock has gone back; if this recurs, switch the copy off"
-    )]
-    Superseded,
-    #[error("its machine is decommissioned, so it will run no replica; switch the machine off")]
-    Decommissioned,
-    #[error("the operating system refused a resource: {0}")]
-    System(#[from] io::Error),
-    #[error("it panicked, which is a bug; please report the message above")]
-    Panic,
-}
+/// Housekeeping that nothing has asked for joins a turn this often, and causes none.
+const HOUSEKEEPING_INTERVAL: Micros = 10 * MILLISECOND;
 
 /// Fields are dropped in this order: peers and clients hear of a failure before the disk is waited for.
 pub struct Driver<'host> {
@@ -97,6 +74,9 @@ pub struct Driver<'host> {
     shards: Shards,
     disk: Disk,
     wall_clock_due: Micros,
+    /// From when a turn does the housekeeping, and by when there must be such a turn.
+    housekeeping: (Micros, Micros),
+    last_look_at_disk: Micros,
     // The rest are empty between turns, and kept for their capacity.
     ready: Vec<Ready>,
     heard: Vec<Heard<Frame>>,
@@ -151,7 +131,11 @@ impl<'host> Driver<'host> {
         })?;
 
         let (router, channels) = (host.handle.0.router.clone(), links.channels());
-        links.sort_with(Box::new(move |encoded| Frame::addressee_in(encoded).map(|it| router.thread_at(it))));
+        // The main thread decodes its own work where the socket has put it.
+        if router.threads().len() > 1 {
+            let thread_of = move |encoded: &[u8]| Frame::addressee_in(encoded).map(|it| router.thread_at(it));
+            links.sort_with(Box::new(move |encoded| thread_of(encoded).filter(|&it| it != ThreadId::MAIN)));
+        }
         let handle = host.handle.clone();
         let seals = seals_for(&config.key, move |node| Some(handle.shape().places.get(usize::from(node.0))?.host()));
         let detours = Arc::new(Mutex::new(Detours::new(config.id, &config.settings).sealed_with(seals)));
@@ -205,6 +189,8 @@ impl<'host> Driver<'host> {
             node,
             disk,
             wall_clock_due: 0,
+            housekeeping: (0, 0),
+            last_look_at_disk: 0,
             ready: vec![],
             heard: vec![],
             inputs: vec![],
@@ -224,41 +210,66 @@ impl<'host> Driver<'host> {
     }
 
     /// Sleeps until `due` at the latest, does all that there is to do, and says when the next turn is due.
+    ///
+    /// A light node's turn has one or two messages and cold caches, so it looks at nothing that has not asked for that.
     fn turn(&mut self, due: Micros) -> Result<Micros, Fault> {
-        let clock = self.host.clock;
         let due = if self.shards.has_mail() { 0 } else { due };
-        self.rests.until(due, clock, |longest| self.host.poller.wait(longest, &mut self.ready))?;
-
-        let now = clock.now();
+        let now = self.rests.until(due, self.host.clock, |longest| self.host.poller.wait(longest, &mut self.ready))?;
+        let was_notified = self.host.poller.was_notified();
+        self.shards.begin_turn(now, &self.rests);
         if now >= self.wall_clock_due {
             self.wall_clock_due = now + WALL_CLOCK_INTERVAL;
-            self.inputs.push(Input::WallClock { ahead: clock::wall_time().wrapping_sub(clock.now()) });
+            self.give(now, Input::WallClock { ahead: clock::wall_time().wrapping_sub(self.host.clock.now()) });
         }
-        self.host.counters.bytes_flushed += self.disk.take_written_bytes();
-        self.warming.watch(now, self.logged_bytes, self.host.cores);
-        self.thrift.watch(now, self.host.memory);
-        self.disk.take_done(&mut self.inputs)?;
-        for input in self.inputs.drain(..) {
-            self.node.route(now, input, |thread, input| self.shards.deliver(thread, input));
+        if was_notified || self.disk.has_completions() || now >= self.housekeeping.0 {
+            self.read_disk(now)?;
         }
+        self.last_look_at_disk = now;
         self.read_links(now)?;
         // The other threads get going before this one turns to its own shards.
-        self.shards.send_envelopes();
-        self.shards.tell_if_busy(&self.rests);
+        self.shards.post_envelopes();
         self.read_mail(now)?;
-        self.mind_saves(now)?;
-        self.mind_disk_space(now);
+        if now >= self.housekeeping.0 || (was_notified && self.is_saving()) {
+            self.keep_house(now)?;
+        }
 
         let shards_due = self.shards.poll(&mut self.outputs)?.min(self.shards.send_envelopes());
         let mut outputs = std::mem::take(&mut self.outputs);
         outputs.drain(..).try_for_each(|output| self.carry_out(now, output))?;
         self.outputs = outputs;
         self.exchange_holdings(now);
-        let knock_due = self.knock_if_due(now);
 
         let sending_due = self.shards.write_links();
         let links_due = self.links.lock().write(now, &mut self.host.counters);
-        Ok(self.finish_polls(now).min(shards_due).min(sending_due).min(links_due).min(knock_due))
+        Ok(self.housekeeping.1.min(shards_due).min(sending_due).min(links_due))
+    }
+
+    fn read_disk(&mut self, now: Micros) -> Result<(), Fault> {
+        self.disk.take_done(&mut self.inputs)?;
+        for input in self.inputs.drain(..) {
+            if matches!(input, Input::Flushed { .. }) {
+                self.node.note_look_at_disk(self.last_look_at_disk);
+            }
+            self.node.route(now, input, |thread, input| self.shards.deliver_before_poll(thread, input));
+        }
+        Ok(())
+    }
+
+    /// Has it done in this turn, or else in one that follows at once.
+    fn ask_for_housekeeping(&mut self) {
+        self.housekeeping = (0, 0);
+    }
+
+    #[cold]
+    fn keep_house(&mut self, now: Micros) -> Result<(), Fault> {
+        self.host.counters.bytes_flushed += self.disk.take_written_bytes();
+        self.warming.watch(now, self.logged_bytes, self.host.cores);
+        self.thrift.watch(now, self.host.memory);
+        self.mind_saves(now)?;
+        self.mind_disk_space(now);
+        let due = self.knock_if_due(now).min(self.finish_polls(now));
+        self.housekeeping = (due.min(now + HOUSEKEEPING_INTERVAL), due);
+        Ok(())
     }
 
     fn give(&mut self, now: Micros, input: Input) {
@@ -279,6 +290,9 @@ impl<'host> Driver<'host> {
         self.links.lock().read(now, &self.ready, &mut self.host.counters, &mut all_heard);
         let mut estranged = vec![];
         for heard in all_heard.drain(..) {
+            if !matches!(heard, Heard::From(_, Frame::Message(_) | Frame::Work(..)) | Heard::For(..)) {
+                self.ask_for_housekeeping();
+            }
             if let Heard::From(sender, frame) = &heard
                 && let Some(why) = self.objection_to(frame)
             {
@@ -352,7 +366,10 @@ impl<'host> Driver<'host> {
         match message {
             Message::Space(message) => self.take_space_message(from, message),
             message if self.is_too_early_for(&message, now) => {}
-            message => self.give(now, Input::Message { from, message }),
+            message => {
+                let deliver = |thread, input| self.shards.deliver_before_poll(thread, input);
+                self.node.route(now, Input::Message { from, message }, deliver)
+            }
         }
         Ok(())
     }
@@ -361,6 +378,9 @@ impl<'host> Driver<'host> {
         self.shards.collect_mail();
         self.shards.read_workers(&self.ready);
         while let Some(envelope) = self.shards.read_mail() {
+            if !matches!(envelope, ForMain::Output(_)) {
+                self.ask_for_housekeeping();
+            }
             match envelope {
                 ForMain::Output(output) => self.carry_out(now, output)?,
                 ForMain::Failed(fault) => return Err(fault),

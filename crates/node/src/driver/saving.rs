@@ -39,6 +39,7 @@ impl Driver<'_> {
             self.begin_disk_work(now, output);
         } else {
             self.until_saved.disk_work.push_back((version, output));
+            self.ask_for_housekeeping();
         }
     }
 
@@ -51,6 +52,11 @@ impl Driver<'_> {
             deadline: now + LONGEST_ADOPTION,
             reply,
         });
+    }
+
+    /// If so, a wake-up may be for the end of a save.
+    pub(super) fn is_saving(&self) -> bool {
+        self.host.shape_saver.is_busy() || self.host.plan_saver.is_busy()
     }
 
     pub(super) fn mind_saves(&mut self, now: Micros) -> Result<(), Fault> {
@@ -76,6 +82,7 @@ impl Driver<'_> {
     }
 
     pub(super) fn wait_until_shape_is_saved(&mut self) -> Result<(), Fault> {
+        self.ask_for_housekeeping();
         self.host.shape_saver.wait_for(&self.host.handle.shape()).map_err(Fault::Topology)
     }
 
@@ -84,7 +91,7 @@ impl Driver<'_> {
             Output::Flush { number, bytes } => {
                 self.host.counters.flushes += 1;
                 self.logged_bytes += bytes.len() as u64;
-                let is_light = self.log_rate.is_low_before(now, bytes.len());
+                let is_light = self.log_rate.is_low_before(now, bytes.len()) && !self.host.cores.is_crowded();
                 self.disk.set_compression(is_light || self.node.is_disk_congested(now));
                 self.disk.spare_host(self.host.mailboxes().needs_main_thread_relief());
                 self.disk.flush(number, bytes);

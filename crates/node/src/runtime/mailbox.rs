@@ -15,7 +15,7 @@ use tokio::sync::Notify;
 
 use crate::{
     Topology,
-    driver::Fault,
+    fault::Fault,
     metrics::{counter_poll::Tally, counters::Sent},
     net::{links::sorting::Frames, workers::sockets::Accepted},
     runtime::{async_side::Reply, reply},
@@ -69,6 +69,10 @@ impl Mail {
     pub fn next(&mut self, has_time_for_work: impl FnOnce() -> bool) -> Option<Envelope> {
         let work = || self.work.pop_front_if(|_| has_time_for_work()).inspect(|it| self.work_count -= it.count());
         self.pressing.pop_front().or_else(work)
+    }
+
+    pub fn has_pressing(&self) -> bool {
+        !self.pressing.is_empty()
     }
 
     /// For those that the turn has had no time for.
@@ -184,6 +188,15 @@ impl Mailbox {
     /// For a thread that is about to sleep. It may miss what has just come, but not what the thread has left there.
     pub fn is_filled(&self) -> bool {
         self.is_filled.load(Relaxed)
+    }
+
+    /// For a thread that need not be told of its boot's end. It takes no lock unless envelopes have come or are left.
+    pub fn collect_if_filled(&self, boot_id: u64, own: impl IntoIterator<Item = Envelope>, mail: &mut Mail) {
+        if self.is_filled() || !mail.is_empty() {
+            _ = self.collect(boot_id, own, mail);
+        } else {
+            own.into_iter().for_each(|envelope| mail.add(envelope));
+        }
     }
 
     /// Adds to `mail`, unless this boot is over. The thread's `own` envelopes join the queues on the way.

@@ -47,6 +47,7 @@ pub struct Poller {
     poll: Poll,
     events: Events,
     notifier: Arc<Notifier>,
+    was_notified: bool,
     #[cfg(target_os = "linux")]
     has_precise_wait: bool,
 }
@@ -59,6 +60,7 @@ impl Poller {
             poll,
             events: Events::with_capacity(EVENTS_PER_WAIT),
             notifier: Arc::new(Notifier { rung: false.into(), asleep: false.into(), waker }),
+            was_notified: false,
             #[cfg(target_os = "linux")]
             has_precise_wait: true,
         })
@@ -77,6 +79,11 @@ impl Poller {
         self.notifier.clone()
     }
 
+    /// Whether the notifier was called before the last wait ended.
+    pub fn was_notified(&self) -> bool {
+        self.was_notified
+    }
+
     /// Replaces the contents of `ready`, and says whether a socket is ready or the notifier was called. Whatever a
     /// thread left before it rang must be collected after this returns.
     pub fn wait(&mut self, longest: Duration, ready: &mut Vec<Ready>) -> io::Result<bool> {
@@ -85,10 +92,10 @@ impl Poller {
         let longest = if self.notifier.rung.load(SeqCst) { Duration::ZERO } else { longest };
         let waited = self.wait_for_sockets(longest, ready);
         self.notifier.asleep.store(false, SeqCst);
-        let has_rung = self.notifier.rung.swap(false, SeqCst);
+        self.was_notified = self.notifier.rung.load(SeqCst) && self.notifier.rung.swap(false, SeqCst);
         ready.retain(|ready| ready.token != NOTIFIER);
         waited.or_else(|error| if error.kind() == io::ErrorKind::Interrupted { Ok(()) } else { Err(error) })?;
-        Ok(has_rung || !ready.is_empty())
+        Ok(self.was_notified || !ready.is_empty())
     }
 
     fn wait_for_sockets(&mut self, longest: Duration, ready: &mut Vec<Ready>) -> io::Result<()> {

@@ -36,13 +36,13 @@ impl Rests {
         Rests { polls_above, turn: 0.0, rest: 0.0, turn_began: None, spun: 0, has_polling_worker: false }
     }
 
-    /// Returns when there is work, or at `due`. `wait` waits for work for the given time, and says whether any came.
+    /// Returns when there is work, or at `due`, and gives the time. `wait` waits for work for the given time, and says whether any came.
     pub fn until(
         &mut self,
         due: Micros,
         clock: Clock,
         mut wait: impl FnMut(Duration) -> io::Result<bool>,
-    ) -> io::Result<()> {
+    ) -> io::Result<Micros> {
         let (began, spin) = (clock.now(), if self.has_polling_worker { SPIN_FOR_WORKERS } else { SPIN });
         let (spin_until, mut now, mut is_roused) =
             (if self.is_busy() { due.min(began + spin) } else { 0 }, began, false);
@@ -63,7 +63,7 @@ impl Rests {
             now = clock.now();
         }
         self.note_rest(began, now);
-        Ok(())
+        Ok(now)
     }
 
     /// How long turns have lasted lately.

@@ -16,7 +16,7 @@ use tidewater_protocol::{
 
 use crate::{
     Handle,
-    driver::Fault,
+    fault::Fault,
     net::{frames::Frame, links::sorting::Frames, workers::sockets::Sockets},
     runtime::{
         affinity,
@@ -37,6 +37,7 @@ const REQUESTS_IN_FLIGHT: usize = 100_000;
 
 /// A look at the clock costs a fair part of passing a message on.
 const WORK_BETWEEN_LOOKS: usize = 4;
+const FIRST_LOOK: usize = 2;
 
 /// As for the main thread, since applications' code runs on all of them alike.
 const STACK_BYTES: usize = 8 << 20;
@@ -68,6 +69,8 @@ pub struct Shards {
     listed_replicas: Option<usize>,
     is_leaving: bool,
     mail: Mail,
+    /// Among what the main thread has delivered to itself and not yet collected.
+    has_queued_pressing: bool,
     turn: Turn,
     utilization: Utilization,
     // These are empty between turns, and kept for their capacity.
@@ -80,19 +83,23 @@ pub struct Shards {
 #[derive(Default)]
 struct Turn {
     began: Micros,
-    /// When the first piece of work was taken, and how many have been.
-    work_began: Micros,
+    /// When the protocol gave its outputs.
+    polled: Micros,
     work_taken: usize,
+    /// When the work must end. It is set at the first look at the clock, which most turns of a light node never reach.
+    work_ends: Option<Micros>,
+    is_out_of_time: bool,
 }
 
 impl Turn {
     /// Work gets its time however long the rest has taken, or it could starve.
     fn has_time_for_work(&mut self, clock: Clock) -> bool {
-        if self.work_taken == 0 {
-            self.work_began = clock.now();
-        }
         self.work_taken += 1;
-        !self.work_taken.is_multiple_of(WORK_BETWEEN_LOOKS) || clock.now() < self.work_began + LONGEST_TURN
+        if self.work_taken == FIRST_LOOK || self.work_taken.is_multiple_of(WORK_BETWEEN_LOOKS) {
+            let now = clock.now();
+            self.is_out_of_time = now >= *self.work_ends.get_or_insert(now + LONGEST_TURN);
+        }
+        !self.is_out_of_time
     }
 }
 
@@ -120,6 +127,7 @@ impl Shards {
             replies: FxHashMap::default(),
             is_leaving: false,
             mail: Mail::default(),
+            has_queued_pressing: false,
             turn: Turn::default(),
             outputs: vec![],
         })
@@ -148,8 +156,13 @@ impl Shards {
             notifier.notify();
         };
         self.mailbox().wake_with(self.wiring.boot_id, Arc::new(wake));
-        while self.collect_mail() {
-            self.tell_if_busy(&rests);
+        let mut now = clock.now();
+        loop {
+            self.begin_turn(now, &rests);
+            let Wiring { thread, boot_id, ref mailboxes, .. } = self.wiring;
+            if !mailboxes.of(thread).collect(boot_id, self.outgoing[thread.index()].drain(..), &mut self.mail) {
+                return Ok(());
+            }
             self.read_workers(&ready);
             ready.clear();
             while self.read_mail().is_some() {}
@@ -157,7 +170,7 @@ impl Shards {
             for_main.drain(..).for_each(|output| self.outgoing[ThreadId::MAIN.index()].push(for_main_thread(output)));
             let due = due.min(self.send_envelopes()).min(self.write_links());
             rests.has_polling_worker = self.workers.has_poller();
-            rests.until(if self.has_mail() { 0 } else { due }, clock, |longest| {
+            now = rests.until(if self.has_mail() { 0 } else { due }, clock, |longest| {
                 if !self.workers.is_empty() {
                     return poller.wait(longest, &mut ready);
                 }
@@ -167,7 +180,6 @@ impl Shards {
                 Ok(self.mailbox().is_filled())
             })?;
         }
-        Ok(())
     }
 
     fn mailbox(&self) -> &Mailbox {
@@ -177,21 +189,36 @@ impl Shards {
     /// Queues an input until [`send_envelopes`](Self::send_envelopes). This thread's own wait for its next reading of
     /// mail.
     pub fn deliver(&mut self, thread: ThreadId, input: Input) {
+        self.has_queued_pressing |= thread == self.wiring.thread && !input.is_work();
         self.outgoing[thread.index()].push(Envelope::Input(input));
     }
 
-    /// Likewise.
+    /// Like [`deliver`](Self::deliver), for the main thread before it [polls](Self::poll). What is pressing and its own goes
+    /// straight to the protocol, unless it would pass something.
+    pub fn deliver_before_poll(&mut self, thread: ThreadId, input: Input) {
+        if thread != self.wiring.thread || input.is_work() || self.has_queued_pressing || self.mail.has_pressing() {
+            self.deliver(thread, input);
+        } else {
+            self.protocol.handle(self.turn.began, input);
+        }
+    }
+
+    /// As [`deliver`](Self::deliver).
     pub fn deliver_frames(&mut self, thread: ThreadId, frames: Frames) {
         self.outgoing[thread.index()].push(Envelope::Frames(frames));
     }
 
-    /// Says when to call it again at the latest.
-    pub fn send_envelopes(&mut self) -> Micros {
+    pub fn post_envelopes(&mut self) {
         for (thread, envelopes) in (0..).map(ThreadId).zip(&mut self.outgoing) {
             if thread != self.wiring.thread && !envelopes.is_empty() {
                 self.wiring.mailboxes.of(thread).post(self.wiring.boot_id, envelopes.drain(..));
             }
         }
+    }
+
+    /// Also sends to workers, and hands jobs to the other threads. Says when to call it again at the latest.
+    pub fn send_envelopes(&mut self) -> Micros {
+        self.post_envelopes();
         // After the envelopes, since each write takes as long as several steps.
         self.workers.flush();
         self.wiring.jobs.hand_over(self.turn.began).min(self.applying.hand_over(self.turn.began))
@@ -199,18 +226,23 @@ impl Shards {
 
     /// Ends a turn. Says when to call it again at the latest.
     pub fn write_links(&mut self) -> Micros {
-        let Wiring { thread, boot_id, ref mailboxes, ref mut sending, clock, .. } = self.wiring;
+        let Wiring { thread, boot_id, ref mailboxes, ref mut sending, .. } = self.wiring;
         let report = |output| mailboxes.of(ThreadId::MAIN).post(boot_id, [for_main_thread(output)]);
-        sending.write(clock.now(), &mailboxes.of(thread).progress, report)
+        sending.write(self.turn.polled, &mailboxes.of(thread).progress, report)
     }
 
     pub fn sending(&mut self) -> &mut Sending {
         &mut self.wiring.sending
     }
 
-    pub fn tell_if_busy(&mut self, rests: &Rests) {
+    pub fn begin_turn(&mut self, now: Micros, rests: &Rests) {
+        self.doorway.set_overdue(None);
+        self.turn = Turn { began: now, ..Turn::default() };
         self.wiring.sending.usual_turn = rests.usual_turn();
-        self.mailbox().progress.is_mostly_at_work.store(!rests.is_mostly_idle(), Relaxed);
+        let (shown, is_at_work) = (&self.mailbox().progress.is_mostly_at_work, !rests.is_mostly_idle());
+        if shown.load(Relaxed) != is_at_work {
+            shown.store(is_at_work, Relaxed);
+        }
         if self.utilization.is_found_busy(self.turn.began, rests.spun) {
             self.outgoing.iter_mut().for_each(|thread| thread.push(Envelope::Input(Input::Busy)));
         }
@@ -227,12 +259,11 @@ impl Shards {
         self.workers.read(ready, |input| self.protocol.handle(self.turn.began, input));
     }
 
-    /// Begins a turn. Says whether the node's boot goes on.
-    pub fn collect_mail(&mut self) -> bool {
-        let Wiring { thread, boot_id, ref mailboxes, clock, .. } = self.wiring;
-        self.doorway.set_overdue(None);
-        self.turn = Turn { began: clock.now(), ..Turn::default() };
-        mailboxes.of(thread).collect(boot_id, self.outgoing[thread.index()].drain(..), &mut self.mail)
+    /// For the main thread.
+    pub fn collect_mail(&mut self) {
+        let Wiring { thread, boot_id, ref mailboxes, .. } = self.wiring;
+        self.has_queued_pressing = false;
+        mailboxes.of(thread).collect_if_filled(boot_id, self.outgoing[thread.index()].drain(..), &mut self.mail);
     }
 
     /// Gives the protocol this turn's inputs, and stops at each envelope that is not for it.
@@ -305,6 +336,7 @@ impl Shards {
         }
         // Probes carry this time, and must not count the turn as part of their round trip.
         let now = self.wiring.clock.now();
+        self.turn.polled = now;
         for output in self.outputs.drain(..) {
             match output {
                 // The main thread must first save that the cluster has been founded.

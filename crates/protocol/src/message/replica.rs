@@ -10,16 +10,17 @@ use crate::{
     speculation::ShardDescriptor,
 };
 
+/// The large and rare ones are boxed, since every message is moved as if it were the largest.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ReplicaMessage {
     /// Sent and heeded only by replicas that may vote.
     Raft(RaftMessage),
-    Report(Report),
+    Report(Box<Report>),
     /// From the winner of a recovery election, which has entries for its voters and need not wait for their next
     /// reports.
     AskReport,
-    CatchUp(CatchUp),
-    RecoveryElection(RecoveryElection),
+    CatchUp(Box<CatchUp>),
+    RecoveryElection(Box<RecoveryElection>),
     Granted(Grant),
     /// To the one replica that is to call a recovery election without those that do not answer.
     Override(OverrideOrder),
@@ -43,7 +44,7 @@ pub enum ReplicaMessage {
     Chunk(Chunk),
     /// These members are committed, and the receiver is not among them. The cuts tell it whether its data may go, which is too
     /// grave to leave to gossip: that may be lost, or come by another route.
-    Retire(Members, Box<ShardDescriptor>),
+    Retire(Box<Members>, Box<ShardDescriptor>),
     /// From the coordinator.
     Registered(Box<Registration>),
     /// From the leader of `asker`, which has inherited the intent and wants testimony.
@@ -173,14 +174,14 @@ pub struct InitOrder {
 
 impl ReplicaMessage {
     pub(crate) fn fits(&self, layout: &Layout) -> bool {
+        let log_fits = |members: &Members, term, last: EntryId| {
+            members.fits(layout) && term < EntryId::LIMIT && last.is_plausible()
+        };
         match self {
-            ReplicaMessage::Raft(message)
-            | ReplicaMessage::Ballot(message)
-            | ReplicaMessage::CatchUp(CatchUp { append: message, .. }) => message.fits(layout),
-            ReplicaMessage::Report(Report { members, term, last, .. })
-            | ReplicaMessage::RecoveryElection(RecoveryElection { members, term, last, .. }) => {
-                members.fits(layout) && *term < EntryId::LIMIT && last.is_plausible()
-            }
+            ReplicaMessage::Raft(message) | ReplicaMessage::Ballot(message) => message.fits(layout),
+            ReplicaMessage::CatchUp(catch_up) => catch_up.append.fits(layout),
+            ReplicaMessage::Report(report) => log_fits(&report.members, report.term, report.last),
+            ReplicaMessage::RecoveryElection(election) => log_fits(&election.members, election.term, election.last),
             ReplicaMessage::Offer { term, .. } => (1..EntryId::LIMIT).contains(term),
             ReplicaMessage::Granted(grant) => grant.last.is_plausible(),
             ReplicaMessage::Override(order) => order.highest_term < EntryId::LIMIT,
@@ -202,9 +203,9 @@ impl ReplicaMessage {
     /// The term of the last override that the sender, a leader, tells of, or zero.
     pub(crate) fn tells_of_override(&self) -> Incarnation {
         match self {
-            ReplicaMessage::CatchUp(CatchUp { overridden, .. })
-            | ReplicaMessage::Offer { overridden, .. }
-            | ReplicaMessage::Retire(Members { overridden, .. }, _) => *overridden,
+            ReplicaMessage::CatchUp(catch_up) => catch_up.overridden,
+            ReplicaMessage::Offer { overridden, .. } => *overridden,
+            ReplicaMessage::Retire(members, _) => members.overridden,
             _ => 0,
         }
     }

@@ -137,6 +137,11 @@ impl Node {
         FlushQueue::lock(&self.flushes).was_congested_lately(now)
     }
 
+    /// Call it before routing an [`Input::Flushed`], with the last time at which the disk had not reported those flushes.
+    pub fn note_look_at_disk(&self, time: Micros) {
+        FlushQueue::lock(&self.flushes).note_look(time);
+    }
+
     /// Gives the input to each thread that it concerns.
     pub fn route(&self, now: Micros, input: Input, mut deliver: impl FnMut(ThreadId, Input)) {
         let (router, all) = (&self.router, self.router.threads());

@@ -28,15 +28,15 @@ impl Replica {
         let Replica { consensus, recovery, .. } = self;
         match message {
             ReplicaMessage::Raft(message) => self.take_raft_message(from, message, context),
-            ReplicaMessage::Report(report) => self.take_report(from, report, context),
+            ReplicaMessage::Report(report) => self.take_report(from, *report, context),
             ReplicaMessage::AskReport => recovery.report_to(from, consensus, context),
             ReplicaMessage::CatchUp(catch_up) => {
-                if recovery.catch_up(from, catch_up, consensus, &mut self.checkpoints, context) == Next::StartOver {
+                if recovery.catch_up(from, *catch_up, consensus, &mut self.checkpoints, context) == Next::StartOver {
                     self.start_over(context);
                 }
             }
             ReplicaMessage::RecoveryElection(election) => {
-                recovery.consider_election(from, election, consensus, &self.membership)
+                recovery.consider_election(from, *election, consensus, &self.membership)
             }
             ReplicaMessage::Granted(grant) => recovery.count_grant(from, grant, consensus, context),
             ReplicaMessage::Registered(registration) => self.take_registration(*registration, context),
@@ -63,7 +63,7 @@ impl Replica {
             ReplicaMessage::Inquire { intent, asker } => self.tell_call_status(from, intent, asker, context),
             ReplicaMessage::Retire(members, descriptor) => {
                 context.fates.learn_descriptor(*descriptor);
-                self.retire(from, members, context);
+                self.retire(from, *members, context);
             }
         }
         self.follow_consensus(context);

@@ -4,6 +4,9 @@
 //! latency is that of a flush that began with none in flight, and any time beyond it is queueing, as in TCP Vegas. Only the
 //! least of several flushes counts, as in CoDel: a queue delays them all, and a late thread or a jittery disk only some.
 //!
+//! The host sees that a flush has ended only between its turns. So a flush counts as queueing only for as long as it was seen
+//! unfinished, or a busy thread would pass for a busy disk.
+//!
 //! A little queueing widens the spacing. When a long queue seems to stand, the flushes drain and one goes alone, as in BBR. If
 //! that is quick, the window halves: on a disk that takes one write at a time, records then share the next flush instead of
 //! waiting behind sixteen. If it is as slow, the disk itself has become slower, and overlap still pays.
@@ -89,7 +92,8 @@ impl FlushPacer {
         }
     }
 
-    pub fn note_ended(&mut self, took: Micros, began_alone: bool) {
+    /// The flush took at least the first of these times, and at most the second.
+    pub fn note_ended(&mut self, (at_least, took): (Micros, Micros), began_alone: bool) {
         // One stall, or a pause of the whole process, must not slow the flushes after it.
         self.duration = (self.duration * 31 + took.min(2 * self.duration + LEAST_SPACING)) / 32;
         if began_alone {
@@ -98,11 +102,11 @@ impl FlushPacer {
         }
         self.base_latency = self.base_latency.min(self.duration.max(took));
         self.latest.rotate_right(1);
-        self.latest[0] = took;
-        let standing = self.latest.into_iter().fold(took, Micros::min).saturating_sub(self.base_latency);
+        self.latest[0] = at_least;
+        let standing = self.latest.into_iter().fold(at_least, Micros::min).saturating_sub(self.base_latency);
         self.queueing = (self.queueing * 31 + standing.min(2 * self.queueing + 400)) / 32;
         match self.probe {
-            None => self.extend_streak(took),
+            None => self.extend_streak(at_least),
             Some(Probe::Draining(_)) => {}
             Some(Probe::InFlight(took_together)) => {
                 (self.base_latency, self.probe) = (took, None);
@@ -165,7 +169,7 @@ mod tests {
     #[test]
     fn flush_that_spans_an_hours_pause_hardly_delays_the_next() {
         let mut pacer = FlushPacer::new(&Settings::default());
-        pacer.note_ended(3_600 * SECOND, true);
+        pacer.note_ended((3_600 * SECOND, 3_600 * SECOND), true);
         assert!(pacer.spacing() < SECOND / 10, "{}", pacer.spacing());
     }
 }

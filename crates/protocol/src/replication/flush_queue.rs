@@ -116,6 +116,7 @@ pub struct FlushQueue {
     congestion: Congestion,
     /// When the last flush to end started, and ended.
     last_ended: Option<(Micros, Micros)>,
+    last_look: Option<Micros>,
 }
 
 impl FlushQueue {
@@ -134,6 +135,7 @@ impl FlushQueue {
             last_start: 0,
             congestion: Congestion::default(),
             last_ended: None,
+            last_look: None,
         }
     }
 
@@ -216,15 +218,21 @@ impl FlushQueue {
         })
     }
 
+    /// The host saw no end at this time that it has not told of. One that never says so is taken to see each end at once.
+    pub fn note_look(&mut self, time: Micros) {
+        self.last_look = Some(time);
+    }
+
     /// Gives one bit for each thread that waited for these flushes.
     pub fn ended(&mut self, number: u64, now: Micros) -> u64 {
+        let seen_unfinished = self.last_look.unwrap_or(now);
         let mut waiting = 0;
         while self.ended_below() <= number
             && let Some(InFlight { started, began_alone, writers }) = self.in_flight.pop_front()
         {
             waiting |= writers;
             self.last_ended = Some((started, now));
-            self.pacer.note_ended(now.saturating_sub(started), began_alone);
+            self.pacer.note_ended((seen_unfinished.saturating_sub(started), now.saturating_sub(started)), began_alone);
         }
         if self.pacer.is_congested() {
             self.congestion.note(now);
@@ -282,6 +290,37 @@ mod tests {
         };
         assert_eq!(after_flushes_of(8_300), [false; 3]);
         assert_eq!(after_flushes_of(11_000), [true, true, false]);
+    }
+
+    /// Whether a disk that gives each flush's end from its start counts as congested, to a host whose turns take 3 ms.
+    fn seems_congested_between_long_turns(mut disk: impl FnMut(Micros) -> Micros) -> bool {
+        const TURN: Micros = 3 * MILLISECOND;
+        let (mut queue, mut ends) = (FlushQueue::new(0, 1, &Settings::default()), VecDeque::new());
+        for now in (TURN..SECOND).step_by(TURN as usize) {
+            queue.note_look(now - TURN);
+            while ends.pop_front_if(|end| *end <= now).is_some() {
+                queue.ended(queue.ended_below(), now);
+            }
+            (queue.waiting, queue.is_urgent) = (vec![1], true);
+            let turns_end = now + TURN * 2 / 3;
+            ends.extend(queue.start_if_due(turns_end).map(|_| disk(turns_end)));
+        }
+        queue.was_congested_lately(SECOND)
+    }
+
+    #[test]
+    fn long_turns_are_not_taken_for_a_queue_at_the_disk_and_do_not_hide_one() {
+        let mut flushes = 0;
+        assert!(!seems_congested_between_long_turns(|start| {
+            flushes += 1;
+            // The first goes alone, and is seen just as it ends.
+            start + if flushes == 1 { 7 } else { 8 } * MILLISECOND
+        }));
+        let mut free_at = 0;
+        assert!(seems_congested_between_long_turns(|start| {
+            free_at = free_at.max(start) + 8 * MILLISECOND;
+            free_at
+        }));
     }
 
     #[test]

@@ -157,6 +157,10 @@ impl Flusher {
         }
     }
 
+    pub fn has_completions(&mut self) -> bool {
+        self.ring.as_mut().is_some_and(Ring::has_completions)
+    }
+
     pub fn take_done(&mut self, inputs: &mut Vec<Input>) -> Result<(), DiskError> {
         self.collect_landed().map_err(DiskError::log)?;
         self.landed.sort_unstable();

@@ -19,6 +19,10 @@ impl Ring {
         match *self {}
     }
 
+    pub fn has_completions(&mut self) -> bool {
+        match *self {}
+    }
+
     pub fn reap(&mut self, _: &mut Vec<u64>, _: impl FnMut(LogWrite)) -> io::Result<()> {
         match *self {}
     }

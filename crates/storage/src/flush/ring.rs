@@ -78,6 +78,10 @@ impl Ring {
         Ok(())
     }
 
+    pub fn has_completions(&mut self) -> bool {
+        !self.ring.completion().is_empty()
+    }
+
     /// Adds the flushes that are on disk to `landed`, and hands back any that the kernel would not write in this way.
     pub fn reap(&mut self, landed: &mut Vec<u64>, mut hand_back: impl FnMut(LogWrite)) -> io::Result<()> {
         while let Some((write, result)) = self.next_completion() {

@@ -103,7 +103,7 @@ pub struct Links<T> {
     links: Slab<Link>,
     peers: Vec<Peer>,
     channels: Arc<Channels>,
-    sort: Sort,
+    sort: Option<Sort>,
     /// How many peers are being dialled.
     dials: usize,
     dials_held_until: Micros,
@@ -150,7 +150,7 @@ impl<T: Serialize + DeserializeOwned + Send + 'static> Links<T> {
             tenancies_preface: vec![],
             peers: vec![],
             channels: Arc::new(Channels::new(wake)),
-            sort: Box::new(|_| None),
+            sort: None,
             identity,
             source,
             registry,
@@ -183,7 +183,7 @@ impl<T: Serialize + DeserializeOwned + Send + 'static> Links<T> {
     }
 
     pub fn sort_with(&mut self, sort: Sort) {
-        self.sort = sort;
+        self.sort = Some(sort);
     }
 
     pub fn accept_workers(&self, port: WorkerPort) -> io::Result<()> {
@@ -292,7 +292,8 @@ impl<T: Serialize + DeserializeOwned + Send + 'static> Links<T> {
         let Some(link) = self.links.get_mut(id).filter(|link| link.is_readable()) else { return false };
         let heard_before = self.heard.len();
         let (peer, mut received) = (link.peer, 0);
-        let digest = |bytes: &mut &[u8]| sorting::sort_frames(peer, bytes, &self.sort, &mut self.heard, &mut received);
+        let digest =
+            |bytes: &mut &[u8]| sorting::sort_frames(peer, bytes, self.sort.as_ref(), &mut self.heard, &mut received);
         let read = link.read(now, &mut self.scratch, counters, digest);
         counters.messages_received += received;
         self.screen_heard(id, heard_before);

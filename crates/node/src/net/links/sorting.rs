@@ -46,7 +46,7 @@ impl Frames {
 pub fn sort_frames<T: DeserializeOwned>(
     from: NodeId,
     bytes: &mut &[u8],
-    sort: &Sort,
+    sort: Option<&Sort>,
     heard: &mut Vec<Heard<T>>,
     count: &mut u64,
 ) -> Result<(), Broken> {
@@ -54,7 +54,7 @@ pub fn sort_frames<T: DeserializeOwned>(
     while let Some(whole) = frame::split_off(bytes)? {
         let content = frame::content_of(whole);
         *count += 1;
-        let Some(thread) = sort(content).filter(|_| whole.len() <= LARGEST_SORTED_FRAME) else {
+        let Some(thread) = sort.and_then(|sort| sort(content)).filter(|_| whole.len() <= LARGEST_SORTED_FRAME) else {
             heard.push(Heard::From(from, frame::decode(content)?));
             open_from = heard.len();
             continue;

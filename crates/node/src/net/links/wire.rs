@@ -7,6 +7,7 @@ use std::{
 };
 
 use bytes::{Buf, BytesMut};
+use nix::libc::MSG_NOSIGNAL;
 use parking_lot::Mutex;
 use socket2::SockRef;
 use tidewater_protocol::Micros;
@@ -121,7 +122,11 @@ impl Wire {
 fn write_some(stream: &TcpStream, rest: &mut &mut [IoSlice]) -> io::Result<()> {
     IoSlice::advance_slices(rest, 0);
     while !rest.is_empty() {
-        match SockRef::from(stream).send_vectored_with_flags(rest, nix::libc::MSG_NOSIGNAL) {
+        let sent = match rest.iter().skip(1).all(|piece| piece.is_empty()) {
+            true => SockRef::from(stream).send_with_flags(&rest[0], MSG_NOSIGNAL),
+            false => SockRef::from(stream).send_vectored_with_flags(rest, MSG_NOSIGNAL),
+        };
+        match sent {
             Ok(count) => IoSlice::advance_slices(rest, count),
             Err(error) if error.kind() == ErrorKind::WouldBlock => break,
             Err(error) => return Err(error),

@@ -84,7 +84,7 @@ impl Recovery {
                     may_vote_at: Some(entry.index),
                     overridden: self.overrides.last(consensus),
                 };
-                context.send_to_replica(node, self.shard, ReplicaMessage::CatchUp(catch_up));
+                context.send_to_replica(node, self.shard, ReplicaMessage::CatchUp(catch_up.into()));
             }
         }
     }
@@ -107,7 +107,7 @@ impl Recovery {
         } else if !consensus.members().includes(from) {
             let descriptor = Box::new(context.fates.descriptor(self.shard).clone());
             let members = Members { overridden: self.overrides.last(consensus), ..consensus.members().clone() };
-            return context.send_to_replica(from, self.shard, ReplicaMessage::Retire(members, descriptor));
+            return context.send_to_replica(from, self.shard, ReplicaMessage::Retire(members.into(), descriptor));
         } else if report.term > term && !report.may_vote {
             // The replica will follow no leader of this term. An election lifts the group above it.
             return consensus.vote_in(report.term, context.id);
@@ -132,7 +132,7 @@ impl Recovery {
         }
         let overridden = self.overrides.last(consensus);
         let message = match append {
-            Some(append) => ReplicaMessage::CatchUp(CatchUp {
+            Some(append) => ReplicaMessage::CatchUp(Box::new(CatchUp {
                 boot: report.boot,
                 append,
                 may_vote_at: if crate::mutant("trust-before-catching-up") {
@@ -141,7 +141,7 @@ impl Recovery {
                     is_proved.then_some(entry.index)
                 },
                 overridden,
-            }),
+            })),
             None => offer(consensus, overridden),
         };
         context.send_to_replica(from, self.shard, message);

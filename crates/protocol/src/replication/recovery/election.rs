@@ -212,7 +212,7 @@ impl Recovery {
         for (&voter, voter_boot) in voters.iter().zip(boots) {
             let members = own.members.clone();
             let request = RecoveryElection { boot: self.boot, voter_boot, term, last: own.last, members, skipped };
-            consensus.once_flushed(AfterFlush::Send(voter, ReplicaMessage::RecoveryElection(request).into()));
+            consensus.once_flushed(AfterFlush::Send(voter, ReplicaMessage::RecoveryElection(request.into()).into()));
         }
         // Replicas that disagree on the members may both stand, and must not keep spoiling each other's recovery
         // elections.

@@ -57,12 +57,12 @@ impl Recovery {
         peers.dedup();
         peers.retain(|&peer| peer != context.id);
         for peer in peers {
-            context.send_to_replica(peer, self.shard, ReplicaMessage::Report(report.clone()));
+            context.send_to_replica(peer, self.shard, ReplicaMessage::Report(report.clone().into()));
         }
     }
 
     pub fn report_to(&self, peer: NodeId, consensus: &Consensus, context: &mut Context) {
-        context.send_to_replica(peer, self.shard, ReplicaMessage::Report(self.own_report(consensus, context)));
+        context.send_to_replica(peer, self.shard, ReplicaMessage::Report(self.own_report(consensus, context).into()));
     }
 
     pub fn catch_up(

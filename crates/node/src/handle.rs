@@ -33,7 +33,7 @@ use crate::{
         mailbox::{Envelope, ForMain, Mailbox, Mailboxes},
         reply,
     },
-    watchdog::RoutePost,
+    watchdog::route_post::RoutePost,
 };
 
 /// About as long as the thread itself would have let a request wait.

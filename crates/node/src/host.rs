@@ -5,7 +5,6 @@ use std::{
     error::Error,
     io,
     net::{SocketAddr, TcpListener},
-    panic::{AssertUnwindSafe, catch_unwind},
     sync::{Arc, atomic::Ordering::Relaxed},
     thread,
     time::{Duration, Instant},
@@ -17,16 +16,13 @@ use tidewater_protocol::{Recovered, RuntimeVersion, ThreadId, codec};
 use tidewater_storage::{Disk, DiskConfig, OpenError, Wake};
 
 use crate::{
-    Counters, Departure, Handle, NodeConfig, Place, Topology,
+    Counters, Handle, NodeConfig, Place, Topology,
     cluster::shape_saver::ShapeSaver,
     config::SaveShape,
-    driver::{
-        Driver,
-        space::{self, Gauge},
-    },
     fault::Fault,
     ingress::{Door, Incoming, Ingress},
     injected_faults, memory,
+    metrics::disk_gauge::{self, Gauge},
     net::{open_files::Files, socket},
     runtime::{
         affinity,
@@ -40,11 +36,9 @@ use crate::{
         shards::Wiring,
     },
     start_error::{StartError, check_file_limit},
-    watchdog::{self, NewPosts, Note, Restart},
+    watchdog::{self, Note, Restart, post::NewPosts},
 };
 
-const FIRST_BACKOFF: Duration = Duration::from_millis(100);
-const LONGEST_BACKOFF: Duration = Duration::from_secs(5);
 /// A process that was killed a moment ago may hold its port and its folder for this long.
 const PREDECESSOR_GONE: Duration = Duration::from_secs(2);
 pub struct Host {
@@ -115,7 +109,7 @@ impl Host {
             times_superseded: 0,
             restart: None,
             serving: None,
-            gauge: space::start_gauge(config.data.clone())?,
+            gauge: disk_gauge::start_gauge(config.data.clone())?,
             config,
             poller,
             counters: Counters {
@@ -191,32 +185,6 @@ impl Host {
         affinity::start_monitor(self.cores);
     }
 
-    /// Returns only when the node has been told to leave. The process must then end, or start anew, at once.
-    pub fn run(&mut self) -> Departure {
-        let mut backoff = FIRST_BACKOFF;
-        while !self.is_restarting && !self.config.stop.is_asked.load(Relaxed) {
-            let born = Instant::now();
-            // Nothing that a panic could leave half changed outlives it: the next boot starts from the disk.
-            let Err(cause) = catch_unwind(AssertUnwindSafe(|| self.live())).unwrap_or(Err(Fault::Panic)) else { break };
-            if born.elapsed() > 2 * LONGEST_BACKOFF {
-                backoff = FIRST_BACKOFF;
-            }
-            tracing::error!("the node has stepped down, and will start again in {backoff:?}: {cause}");
-            self.mailboxes().open_for(None);
-            self.counters.reboots += 1;
-            thread::sleep(backoff);
-            backoff = (2 * backoff).min(LONGEST_BACKOFF);
-        }
-        if self.config.stop.is_asked.load(Relaxed) {
-            return Departure::Stop;
-        }
-        if let Some(Err(error)) = self.kept_port.as_ref().map(socket::bequeath) {
-            tracing::warn!("the ingress's port closes for the restart: {error}");
-        }
-        affinity::stop_monitor();
-        Departure::Restart
-    }
-
     /// For any thread: a number that changes unless the main thread is stuck. Slow code that has time left is not.
     pub fn signs_of_life(&self) -> impl Fn() -> u64 + Send + use<> {
         let mailboxes = self.mailboxes().clone();
@@ -226,7 +194,8 @@ impl Host {
         }
     }
 
-    fn live(&mut self) -> Result<(), Fault> {
+    /// What a boot begins with: the port for links, and the disk with what it holds.
+    pub(crate) fn claim_for_boot(&mut self) -> Result<(TcpListener, Disk, Recovered), Fault> {
         // Between boots the port is closed, which tells peers at once that this node is not to be waited for.
         let listener = self.listener.take();
         let (mut disk, recovered) = self.disk.take().map_or_else(|| self.open_disk(), Ok)?;
@@ -234,7 +203,14 @@ impl Host {
         let address = self.place().listen;
         let listener = listener.map_or_else(|| listen(address, &self.config), Ok)?;
         tracing::info!(%address, flushes = recovered.flushes.len(), saved_shards = recovered.heads.len(), "booting");
-        Driver::boot(self, listener, disk, recovered)?.run()
+        Ok((listener, disk, recovered))
+    }
+
+    pub(crate) fn prepare_to_restart(&self) {
+        if let Some(Err(error)) = self.kept_port.as_ref().map(socket::bequeath) {
+            tracing::warn!("the ingress's port closes for the restart: {error}");
+        }
+        affinity::stop_monitor();
     }
 
     fn place(&self) -> Place {

@@ -47,17 +47,19 @@ pub use memory::{
     thread_cache::ThreadCached,
     warming::{keep_freed_memory, keep_memory_warm},
 };
-pub use metrics::{answers::Answers, counters::Counters, refusals::Refused};
+pub use metrics::{
+    answers::Answers,
+    counters::Counters,
+    endpoints::{ConnectedWorker, EndpointCounters},
+    refusals::Refused,
+};
 pub use net::{
     expiry::Expiry,
     links::probe::runs_without_tls,
     names::resolve,
     socket::make_room_for_files,
     tls::{HostName, Tls, TlsError, cryptography, trusting},
-    workers::{
-        directory::{ConnectedWorker, EndpointCounters},
-        token::WorkerKey,
-    },
+    workers::token::WorkerKey,
 };
 pub use overload::crowd::is_facing_a_crowd;
 pub use runtime::{

@@ -1,15 +1,16 @@
 //! One boot of a node's main thread: the turns that serve the links and the disk, until something fails.
 
 mod compression;
+mod counters;
 mod decommissioning;
 mod growing;
 mod holdings;
 mod knocking;
 mod leaving;
 mod new_hosts;
-mod polling;
+mod rebooting;
 mod saving;
-pub mod space;
+mod space;
 mod superseding;
 
 use std::{collections::BTreeMap, sync::Arc};
@@ -40,7 +41,7 @@ use crate::{
         workers::{handshake::WorkerPort, token::WorkerKey},
     },
     runtime::{clock, mailbox::ForMain, poller::Ready, resting::Rests, sending::Sending, shards::Shards},
-    watchdog::{NewPosts, Watchdog, Wills},
+    watchdog::{Watchdog, Wills, post::NewPosts},
 };
 
 /// How soon the protocol hears that the wall clock has been set.
@@ -399,22 +400,6 @@ impl<'host> Driver<'host> {
             }
         }
         Ok(())
-    }
-
-    fn counters(&self) -> Counters {
-        let (detours, set_aside) = (self.detours.lock().count() as u64, self.disk.set_aside());
-        let Host { config, handle, .. } = &*self.host;
-        let catalog = handle.catalog();
-        let is_remote = |service: &str| catalog.is_remote_service(service);
-        let endpoints = handle.0.workers.report(config.id, &handle.shape().layout, is_remote);
-        Counters {
-            disk: *self.host.gauge.lock(),
-            detours,
-            set_aside,
-            endpoints,
-            clock_ahead: Some(0),
-            ..self.host.counters.snapshot(&self.host.handle.0)
-        }
     }
 
     fn carry_out(&mut self, now: Micros, output: Output) -> Result<(), Fault> {

@@ -3,18 +3,13 @@
 use std::{
     collections::BTreeMap,
     sync::atomic::{AtomicU64, Ordering::Relaxed},
-    time::Instant,
 };
 
-use nix::sys::{
-    resource::{UsageWho, getrusage},
-    time::TimeValLike,
-};
 use serde::{Deserialize, Serialize};
 use tidewater_protocol::{RuntimeVersion, Unavailable, workers::RequestCounts};
 use tidewater_storage::{SetAside, Space};
 
-use crate::{Answers, EndpointCounters, Refused, handle::Shared, runtime::mailbox::Progress};
+use crate::{Answers, EndpointCounters, Refused};
 
 /// Plain numbers, kept by the main thread.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -79,7 +74,7 @@ impl Sent {
         }
     }
 
-    fn add_to(&self, counters: &mut Counters) {
+    pub fn add_to(&self, counters: &mut Counters) {
         self.0.iter().zip(counters.of_sending()).for_each(|(total, count)| *count += total.load(Relaxed));
     }
 }
@@ -88,26 +83,5 @@ impl Counters {
     fn of_sending(&mut self) -> [&mut u64; 5] {
         let Counters { messages_sent, messages_dropped, bytes_sent, tag_bytes_sent, writes, .. } = self;
         [messages_sent, messages_dropped, bytes_sent, tag_bytes_sent, writes]
-    }
-
-    /// A copy, with what each thread and the operating system count filled in.
-    pub(crate) fn snapshot(&self, Shared { mailboxes: threads, refusals, .. }: &Shared) -> Counters {
-        const MEMORY_UNIT: u64 = if cfg!(target_os = "macos") { 1 } else { 1024 };
-        let Ok(usage) = getrusage(UsageWho::RUSAGE_SELF) else { return self.clone() };
-        let sum = |count: fn(&Progress) -> &AtomicU64| threads.iter().map(|it| count(&it.progress).load(Relaxed)).sum();
-        let mut own = self.clone();
-        threads.iter().for_each(|it| it.progress.sent.add_to(&mut own));
-        Counters {
-            turns: sum(|thread| &thread.turns),
-            requests: sum(|thread| &thread.requests),
-            outside_calls: sum(|thread| &thread.outside_calls),
-            worker_requests: threads.iter().map(|it| *it.progress.worker_requests.lock()).sum(),
-            cpu_micros: (usage.user_time() + usage.system_time()).num_microseconds() as u64,
-            context_switches: (usage.voluntary_context_switches() + usage.involuntary_context_switches()) as u64,
-            peak_memory_bytes: usage.max_rss() as u64 * MEMORY_UNIT,
-            answers: Answers::so_far(),
-            refused: refusals.so_far(Instant::now()),
-            ..own
-        }
     }
 }

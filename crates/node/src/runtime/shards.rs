@@ -29,7 +29,7 @@ use crate::{
         sending::Sending,
         utilization::Utilization,
     },
-    watchdog::{NewPosts, Post},
+    watchdog::post::{NewPosts, Post},
 };
 
 /// Requests that may wait for their answers on one thread. More are refused at once.

@@ -12,8 +12,8 @@
 mod aborts;
 mod log;
 mod note;
-mod post;
-mod route_post;
+pub mod post;
+pub mod route_post;
 mod stopwatch;
 mod will;
 
@@ -31,14 +31,14 @@ use tidewater_protocol::{
     visit::{Errand, Glimpse},
 };
 
-pub use self::{
-    aborts::catch as catch_aborts,
-    note::Note,
+pub use self::{aborts::catch as catch_aborts, note::Note, will::Wills};
+use self::{
+    log::Log,
     post::{Activity, NewPosts, Post},
     route_post::RoutePost,
-    will::Wills,
+    stopwatch::Stopwatch,
+    will::Testator,
 };
-use self::{log::Log, stopwatch::Stopwatch, will::Testator};
 use crate::{
     Handle,
     net::{frames::Frame, links::Links},

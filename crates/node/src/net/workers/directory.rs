@@ -13,12 +13,11 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use slab::Slab;
 use tidewater_protocol::{Layout, NodeId, ShardId, ThreadId, WorkerInfo, frames::Endpoint};
 use tokio::{runtime, sync::watch};
 
-use crate::{Handle, Topology, runtime::async_side::start_thread};
+use crate::{ConnectedWorker, EndpointCounters, Handle, Topology, runtime::async_side::start_thread};
 
 /// One node's replicas, each with its thread.
 pub type Holdings = BTreeMap<ShardId, ThreadId>;
@@ -34,31 +33,8 @@ pub struct Directory {
     runtime: Mutex<Option<runtime::Handle>>,
 }
 
-/// One of a node's threads, as workers see it.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct EndpointCounters {
-    /// Those of which it holds a replica.
-    pub services: BTreeSet<String>,
-    pub workers: BTreeSet<ConnectedWorker>,
-}
-
-/// A worker's process, as it describes itself.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct ConnectedWorker {
-    pub services: BTreeSet<String>,
-    pub build: String,
-    pub id: String,
-    pub sdk: String,
-}
-
 /// Lists a connection in the directory, until it is dropped.
 pub struct Listing(Handle, usize);
-
-impl EndpointCounters {
-    pub fn workers_for(&self, service: &str) -> usize {
-        self.workers.iter().filter(|worker| worker.services.contains(service)).count()
-    }
-}
 
 impl Default for Directory {
     fn default() -> Directory {

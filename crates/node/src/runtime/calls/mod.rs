@@ -27,7 +27,7 @@ use self::{
     executor::{Executor, NewCall},
     threads::Threads,
 };
-use crate::{net::open_files::Files, runtime::mailbox::Mailboxes, watchdog::Activity};
+use crate::{net::open_files::Files, runtime::mailbox::Mailboxes, watchdog::post::Activity};
 
 pub struct Calls {
     executor: Arc<Executor>,

@@ -11,7 +11,7 @@ use std::{
 use tokio::runtime;
 
 use super::{Findings, executor::Executor};
-use crate::{runtime::async_side, watchdog::Post};
+use crate::{runtime::async_side, watchdog::post::Post};
 
 /// How the threads' names begin.
 pub const THREAD_NAME: &str = "calls";

@@ -3,11 +3,10 @@
 use std::process::ExitCode;
 
 use mimalloc::MiMalloc;
-use tidewater::{Application, Program, ThreadCached};
+use tidewater::{Application, Program};
 
-// SAFETY: it is the global allocator.
 #[global_allocator]
-static ALLOCATOR: ThreadCached<MiMalloc> = unsafe { ThreadCached::new(MiMalloc) };
+static ALLOCATOR: MiMalloc = MiMalloc;
 
 fn main() -> ExitCode {
     tidewater::keep_freed_memory();

@@ -6,11 +6,10 @@ use clap::Parser;
 use mimalloc::MiMalloc;
 use skylark::{commands, layout};
 use skylark_drivers::DriverCommand;
-use tidewater::{OperatorCommand, ThreadCached};
+use tidewater::OperatorCommand;
 
-// SAFETY: it is the global allocator.
 #[global_allocator]
-static ALLOCATOR: ThreadCached<MiMalloc> = unsafe { ThreadCached::new(MiMalloc) };
+static ALLOCATOR: MiMalloc = MiMalloc;
 
 /// A travel checkout across nine services, on Tidewater.
 #[derive(Parser)]

@@ -2,7 +2,6 @@
 
 pub mod malloc_trim;
 pub mod shares;
-pub mod thread_cache;
 pub mod transit;
 pub mod warming;
 

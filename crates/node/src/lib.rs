@@ -43,7 +43,10 @@ pub use ingress::{
     requester::{lacks_clients_aim, may_use_encoded, on_behalf_of, with_clients_aim},
     vouch_for,
 };
-pub use memory::warming::{keep_freed_memory, keep_memory_warm};
+pub use memory::{
+    thread_cache::ThreadCached,
+    warming::{keep_freed_memory, keep_memory_warm},
+};
 pub use metrics::{
     answers::Answers,
     counters::Counters,

@@ -45,7 +45,7 @@ pub use operator::OperatorCommand;
 pub use program::Program;
 pub use schedules::{ScheduleHandle, ScheduleReport};
 pub use tidewater_node::{
-    Answers, Counters, Refused, keep_freed_memory, keep_memory_warm, make_room_for_files, spawn_blocking,
+    Answers, Counters, Refused, ThreadCached, keep_freed_memory, keep_memory_warm, make_room_for_files, spawn_blocking,
 };
 pub use tidewater_protocol::{
     Application, Chain, ChildId, Counter, Effect, Either, Failure, Flow, Handler, Idempotent, Incarnation, Instance,

@@ -3,10 +3,11 @@
 use std::process::ExitCode;
 
 use mimalloc::MiMalloc;
-use tidewater::{Application, Program};
+use tidewater::{Application, Program, ThreadCached};
 
+// SAFETY: it is the global allocator.
 #[global_allocator]
-static ALLOCATOR: MiMalloc = MiMalloc;
+static ALLOCATOR: ThreadCached<MiMalloc> = unsafe { ThreadCached::new(MiMalloc) };
 
 fn main() -> ExitCode {
     tidewater::keep_freed_memory();

@@ -6,10 +6,11 @@ use clap::Parser;
 use mimalloc::MiMalloc;
 use skylark::{commands, layout};
 use skylark_drivers::DriverCommand;
-use tidewater::OperatorCommand;
+use tidewater::{OperatorCommand, ThreadCached};
 
+// SAFETY: it is the global allocator.
 #[global_allocator]
-static ALLOCATOR: MiMalloc = MiMalloc;
+static ALLOCATOR: ThreadCached<MiMalloc> = unsafe { ThreadCached::new(MiMalloc) };
 
 /// A travel checkout across nine services, on Tidewater.
 #[derive(Parser)]

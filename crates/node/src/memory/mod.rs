@@ -2,6 +2,7 @@
 
 pub mod malloc_trim;
 pub mod shares;
+pub mod thread_cache;
 pub mod transit;
 pub mod warming;
 

@@ -24,12 +24,13 @@ use skylark_drivers::{
     local_cluster::{LocalCluster, Scratch},
     process::megabytes,
 };
-use tidewater::{NodeArgs, run_node};
+use tidewater::{NodeArgs, ThreadCached, run_node};
 
 use self::reminders::{Batch, NOTE, PATH, REMIND, Reminder, Verb, WithBatches, note, remind};
 
+// SAFETY: it is the global allocator.
 #[global_allocator]
-static ALLOCATOR: MiMalloc = MiMalloc;
+static ALLOCATOR: ThreadCached<MiMalloc> = unsafe { ThreadCached::new(MiMalloc) };
 
 const BATCH: u64 = 250;
 const BATCHES_AT_ONCE: usize = 12;

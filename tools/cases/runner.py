@@ -33,6 +33,7 @@ BUILDERS = [
     ("workflows", "lab", "build_linked"),
     ("http", "lab", "build_rust"),
     ("reports", "lab", "install_pythons"),
+    ("stalls", "lab", "build_rust"),
 ]
 
 

@@ -11,7 +11,21 @@ import socket
 import sys
 import threading
 
-from tidewater import Client, ClientError, Cluster, Failure, Limit, Retry, RunFailed, Service, Signal, View, serve
+from tidewater import (
+    AsyncClient,
+    Client,
+    ClientError,
+    Cluster,
+    Failure,
+    Limit,
+    NotFound,
+    Retry,
+    RunFailed,
+    Service,
+    Signal,
+    View,
+    serve,
+)
 
 BUILD = os.environ.get("TIDEWATER_BUILD")
 OUTSIDE = "127.0.0.1", int(os.environ["OUTSIDE_PORT"])
@@ -366,6 +380,8 @@ def make(client, method, name, id, rest):
     match method:
         case "run" | "result" | "cancel":
             return getattr(client, method)(workflow, *rest, id=id)
+        case "run-all" | "await-all":
+            return asyncio.run(outcomes_of(workflow, id, *rest, starts=method == "run-all"))
         case "start" | "status":
             return describe(getattr(client, method)(workflow, *rest, id=id))
         case "signal":
@@ -396,6 +412,17 @@ def make(client, method, name, id, rest):
             with operator() as privileged:
                 return [run.id for run in privileged.runs(workflow=workflow, labels={rest[0]: id})]
     raise ValueError(f"there is no request `{method}`")
+
+
+async def outcomes_of(workflow, prefix, count, input, *, starts):
+    async def outcome_of(id):
+        try:
+            return await (client.run(workflow, input, id=id) if starts else client.result(workflow, id=id))
+        except NotFound:
+            return "NotFound"
+
+    async with AsyncClient(patience=int(sys.argv[2])) as client:
+        return await asyncio.gather(*(outcome_of(f"{prefix}\u2028{number}") for number in range(count)))
 
 
 def operator():

@@ -231,6 +231,13 @@ function describeSchedule({ paused, recentRuns, runsStarted, nextTimes }) {
   return { paused, recent_runs: recentRuns, runs_started: runsStarted, next_times };
 }
 
+function outcomesOf(prefix, count, request) {
+  const unlessMissing = (error) => (error instanceof tidewater.NotFound ? "NotFound" : Promise.reject(error));
+  return Promise.all(
+    Array.from({ length: count }, (_, number) => request(`${prefix}\u2028${number}`).catch(unlessMissing)),
+  );
+}
+
 function describeHistory({ run: { status, labels }, input, output = null, steps, events }) {
   const row = (it) => [it.name, it.outcome, it.attempts, it.error ?? null, it.lastCallError ?? null];
   return { status, labels, input, output, steps: steps.map(row), events: events.map((it) => it.kind) };
@@ -244,6 +251,8 @@ async function obey(patienceMs) {
     const workflow = elsewhere(name.split("/")[0]).workflow(name.split("/")[1]);
     const requests = {
       run: () => client.run(workflow, first, { id }),
+      "run-all": () => outcomesOf(id, first, (id) => client.run(workflow, second, { id })),
+      "await-all": () => outcomesOf(id, first, (id) => client.result(workflow, { id })),
       start: () => client.start(workflow, first, { id }).then(describe),
       status: () => client.status(workflow, { id }).then(describe),
       result: () => client.result(workflow, { id }),

@@ -33,6 +33,7 @@ from tidewater import (
 greet = Service.elsewhere("greeter").workflow("greet", str, str)
 SUCCEEDED = 200, {"status": "succeeded", "output": 2**64 + 1, "rollbacks": 0}
 PROXY = "marks an answer that a proxy gives by itself"
+ELSEWHERE = "marks the answer of a node that sends its clients elsewhere"
 
 
 @contextlib.contextmanager
@@ -49,7 +50,9 @@ def ingress(*answers):
                 answer = left.pop(0)
             if answer := answer() if callable(answer) else answer:
                 self.send_response(answer[0])
-                self.send_header("Retry-After", "0" if PROXY in answer else "1")
+                self.send_header("Retry-After", "0" if PROXY in answer else "600" if ELSEWHERE in answer else "1")
+                if ELSEWHERE in answer:
+                    self.send_header("Tidewater-Elsewhere", "1")
                 if PROXY not in answer:
                     self.send_header("Tidewater-Answer", "1")
                 self.end_headers()
@@ -246,13 +249,13 @@ async def test_the_client_leaves_a_real_ingress_that_has_gone_silent(cluster):
     pid = json.loads((cluster / "cluster.json").read_text())["nodes"][0]["pid"]
     async with AsyncClient(cluster, patience=120) as client:
         await client.run(greet, "Cy", id="before")
-        client._current = 0
+        client._balancer._last = client._balancer.all[-1]
         os.kill(pid, signal.SIGSTOP)
         try:
             greetings = await asyncio.gather(*(client.run(greet, "Cy", id=f"during-{n}") for n in range(10)))
         finally:
             os.kill(pid, signal.SIGCONT)
-        assert client._current != 0
+        assert client._balancer.all[0].suspect_since is not None
     assert set(greetings) == {f"Hello, Cy! This is visit {n}." for n in range(2, 12)}
 
 

@@ -6,6 +6,7 @@ import https from "node:https";
 import { text } from "node:stream/consumers";
 import { setTimeout as sleep } from "node:timers/promises";
 
+import { Balancer, Ingress } from "./balancer.js";
 import { LONGEST_TIMER_MS } from "./calls.js";
 import { type Cluster, find, tlsOptions } from "./cluster.js";
 import { type Logger, messageOf } from "./failure.js";
@@ -15,11 +16,14 @@ import { type Schedule, scheduleOf, type ScheduleSettings } from "./schedules.js
 import { type Schema, validate, write } from "./schema.js";
 import { positive, type Signal, type Step, type View, type Workflow } from "./service.js";
 import { reset, secureAgent, Turns } from "./sockets.js";
-import { ANSWER_HEADER, isSettledBy, type Purpose, wasNotSent } from "./verdicts.js";
+import { ANSWER_HEADER, ELSEWHERE_HEADER, isSettledBy, type Purpose, wasNotSent } from "./verdicts.js";
+import { MOST_HELD_STARTS, MOST_HELD_WAITS, type News, Waits } from "./waits.js";
 
 // An ingress answers within about ten seconds, even for a workflow that goes on.
 const LONGEST_ANSWER_MS = 15_000;
 const LONGEST_PAGE = 1000;
+/** A change that is repeated may get a vaguer answer than its first try would have, so it waits out a short silence. */
+const MAY_LEAVE_EARLY: readonly Purpose[] = ["read", "start", "await-started"];
 
 /** `ended` means that the run is over. An earlier try of the same request may have reached it. */
 export type Delivery = "durable" | "ended";
@@ -43,7 +47,10 @@ export interface Unsuccessful extends Ending {
 export type Status<Out> = { state: "running" } | (Ending & { state: "succeeded"; output: Out }) | Unsuccessful;
 
 export interface ClientOptions {
-  /** An ingress that is quiet for so long is asked whether it is alive, and has as long again to say. By default 1,000. */
+  /**
+   * An ingress that is quiet for so long is asked whether it is alive, and has as long again to say. By default 1,000.
+   * A start or a read leaves one after about 100 ms of silence, if another answers.
+   */
   silenceMs?: number;
   /** A request that no ingress answers for so long throws `Unavailable`. By default 30,000. */
   patienceMs?: number;
@@ -112,13 +119,6 @@ export class RunFailed extends ClientError {
   }
 }
 
-interface Ingress {
-  url: URL;
-  agent: http.Agent;
-  heardAt: number;
-  probe: Promise<unknown> | undefined;
-}
-
 interface Request {
   method: string;
   path: string;
@@ -129,11 +129,14 @@ interface Request {
   isWait?: boolean;
   /** An order or a change of a schedule acts only with an aim, which is void by the time that a late try comes. */
   aim?: string;
+  /** Is given each line of a success of the cluster's, as that comes. */
+  hearLine?: (line: string) => void;
 }
 
 interface Response {
   status: number;
   isFromCluster: boolean;
+  sendsElsewhere: boolean;
   retryAfter: string | undefined;
   body: string;
 }
@@ -161,6 +164,11 @@ function pathOf(workflow: Workflow<never, unknown>, id: string): string {
 
 function schedulePath(workflow: Workflow<never, unknown>, id: string): string {
   return `/v1/schedules/${workflow.name}/${segment(id)}`;
+}
+
+function startOf(workflow: Workflow<never, unknown>, input: unknown, id: string): (isWait: boolean) => Request {
+  const [body, path] = [stringify(write(workflow.input, input)), pathOf(workflow, id)];
+  return (isWait) => ({ isWait, method: "PUT", purpose: "start", path: isWait ? path : `${path}?wait=false`, body });
 }
 
 function answerAs<T>(schema: Schema<T> | undefined, answer: Json): T {
@@ -202,6 +210,17 @@ function rejection({ status, body }: Response): Rejected {
   return new (status === 404 ? NotFound : status === 409 ? Conflict : Rejected)(status, detail);
 }
 
+/** Gives what follows the last whole line. */
+async function readLines(response: http.IncomingMessage, hearLine: (line: string) => void): Promise<string> {
+  let rest = "";
+  for await (const piece of response.setEncoding("utf8")) {
+    const lines = (rest + (piece as string)).split("\n");
+    rest = lines.pop() ?? "";
+    for (const line of lines) hearLine(line);
+  }
+  return rest;
+}
+
 /** Calls `work` with a signal that is aborted with `outer`, at the time limit, or by `abort`. */
 async function within<T>(
   milliseconds: number,
@@ -230,12 +249,13 @@ async function within<T>(
 
 /** Starts, signals and reads workflows. */
 export class Client {
-  readonly #ingress: Ingress[];
+  readonly #balancer: Balancer;
   readonly #headers: http.OutgoingHttpHeaders;
   readonly #silenceMs: number;
   readonly #patienceMs: number;
   readonly #logger: Logger;
   readonly #turns = new Turns();
+  readonly #waits = new Waits((...batch) => this.#sendWaits(...batch));
 
   /** `cluster` may be the path that `loadCluster` takes. By default it is the path in `TIDEWATER_CLUSTER`. */
   constructor(cluster?: Cluster | string, options: ClientOptions = {}) {
@@ -248,9 +268,8 @@ export class Client {
     }
     const plain = new http.Agent({ keepAlive: true });
     const secure = secureAgent(tlsOptions(found));
-    this.#ingress = found.ingress.map((url) => {
-      return { url: new URL(url), agent: url.startsWith("https") ? secure : plain, heardAt: -1, probe: undefined };
-    });
+    const ingresses = found.ingress.map((url) => new Ingress(new URL(url), url.startsWith("https") ? secure : plain));
+    this.#balancer = new Balancer(ingresses, (ingress) => this.#probe(ingress));
     this.#headers = { authorization: `Bearer ${found.token}`, "content-type": "application/json" };
     this.#silenceMs = positive("silenceMs", options.silenceMs, LONGEST_TIMER_MS) ?? 1000;
     this.#patienceMs = positive("patienceMs", options.patienceMs, LONGEST_TIMER_MS) ?? 30_000;
@@ -259,17 +278,20 @@ export class Client {
 
   /** Closes its connections. Idle ones do not keep the process alive, so a short program need not. */
   close(): void {
-    for (const { agent } of this.#ingress) agent.destroy();
+    for (const { agent } of this.#balancer.all) agent.destroy();
   }
 
   /** Starts a run, or joins the one with this id and input, and gives its output. Throws `RunFailed`. */
   async run<In, Out>(workflow: Workflow<In, Out>, input: NoInfer<In>, options: RunOptions): Promise<Out> {
-    return this.#output(workflow, await this.#put(workflow, input, "", options), options, "await-started");
+    const start = startOf(workflow, input, options.id);
+    const send = (isHeld: boolean): Promise<Json> => this.#insist(start(isHeld), options.signal);
+    const answer = await this.#turns.take(() => this.#waits.withPlace(MOST_HELD_STARTS, send));
+    return this.#output(workflow, statusOf(workflow, answer), options, "await-started");
   }
 
   /** Like `run`, but returns once the start is durable. */
-  start<In, Out>(workflow: Workflow<In, Out>, input: NoInfer<In>, options: RunOptions): Promise<Status<Out>> {
-    return this.#put(workflow, input, "?wait=false", options);
+  async start<In, Out>(workflow: Workflow<In, Out>, input: NoInfer<In>, options: RunOptions): Promise<Status<Out>> {
+    return statusOf(workflow, await this.#request(startOf(workflow, input, options.id)(false), options.signal));
   }
 
   /** Where a run stands now. */
@@ -421,22 +443,6 @@ export class Client {
     await this.#request({ method: "DELETE", path: schedulePath(workflow, id) }, signal);
   }
 
-  async #put<Out>(
-    workflow: Workflow<never, Out>,
-    input: unknown,
-    query: string,
-    { id, signal }: RunOptions,
-  ): Promise<Status<Out>> {
-    const body = stringify(write(workflow.input, input));
-    return statusOf(
-      workflow,
-      await this.#request(
-        { isWait: query === "", method: "PUT", purpose: "start", path: pathOf(workflow, id) + query, body },
-        signal,
-      ),
-    );
-  }
-
   async #get<Out>(
     workflow: Workflow<never, Out>,
     query: string,
@@ -458,13 +464,44 @@ export class Client {
     options: RunOptions,
     purpose: Purpose,
   ): Promise<Out> {
-    while (status.state === "running") status = await this.#get(workflow, "?wait=true", options, purpose);
+    const wait = async (isHeld: boolean): Promise<Status<Out>> => {
+      if (!isHeld) await this.#awaitEnd(workflow, options);
+      return this.#get(workflow, "?wait=true", options, purpose);
+    };
+    while (status.state === "running") status = await this.#waits.withPlace(MOST_HELD_WAITS, wait);
     if (status.state !== "succeeded") throw new RunFailed(status);
     if (status.leftovers !== undefined || status.unreadSignals.length) {
       const left = status.leftovers ?? `the unread signals ${JSON.stringify(status.unreadSignals)}`;
       this.#logger.warn(`\`${workflow.name}\` "${options.id}" has succeeded, and left behind: ${left}`);
     }
     return status.output;
+  }
+
+  async #awaitEnd(workflow: Workflow<never, unknown>, { id, signal }: RunOptions): Promise<void> {
+    // An id that cannot be sent would have its whole batch refused.
+    segment(id);
+    for (let news, deadline = Infinity; (news = await this.#waits.ask(workflow.name, id, signal)) !== "ready";) {
+      if (news instanceof Error) throw new Unavailable(news.message);
+      deadline = news === "running" ? Infinity : Math.min(deadline, performance.now() + this.#patienceMs);
+      if (performance.now() > deadline) throw unavailable("no answer from the run's shard");
+      if (news !== "running") await sleep(250);
+    }
+  }
+
+  async #sendWaits(
+    workflow: string,
+    body: string,
+    hearLine: (line: string) => void,
+    signal: AbortSignal,
+  ): Promise<News> {
+    try {
+      const path = `/v1/waits/${workflow}`;
+      await this.#insist({ method: "POST", path, body, purpose: "read", isWait: true, hearLine }, signal);
+      return "unknown";
+    } catch (error) {
+      // Each run's own route says what a refusal means for it.
+      return error instanceof Unavailable ? error : "ready";
+    }
   }
 
   /** Sends a request under an id that makes it safe to repeat. A caller who is told to repeat it is told the id too. */
@@ -495,14 +532,18 @@ export class Client {
 
   async #insist(request: Request, outer: AbortSignal | undefined): Promise<Json> {
     let [cause, tries, pause] = ["no answer", 0, 0];
-    const earlier = { mayHaveActed: false };
+    const [earlier, balancer] = [{ mayHaveActed: false }, this.#balancer];
+    const { purpose = request.method === "GET" ? "read" : "change" } = request;
+    const mayLeave = MAY_LEAVE_EARLY.includes(purpose) && balancer.all.length > 1;
+    let ingress = balancer.pick(mayLeave);
     const tryNext = async (signal: AbortSignal | undefined): Promise<Response | undefined> => {
       if (tries++ > 0) await sleep(pause * (1 + Math.random() / 4), undefined, { signal });
-      const [ingress] = this.#ingress as [Ingress];
-      pause = tries % this.#ingress.length === 0 ? 250 : 0;
+      pause = tries % balancer.all.length === 0 ? 250 : 0;
       try {
-        const response = await this.#try(ingress, request, signal);
-        const { isFromCluster, status } = response;
+        const response = await this.#try(ingress, request, mayLeave, signal);
+        const { isFromCluster, sendsElsewhere, status } = response;
+        if (isFromCluster && !sendsElsewhere) balancer.noteAnswer(ingress);
+        else ingress.suspect();
         const aim = isFromCluster ? aimIn(response) : undefined;
         if (aim !== undefined) {
           [request, tries, pause] = [{ ...request, aim }, tries - 1, 0];
@@ -512,15 +553,15 @@ export class Client {
         cause = `${ingress.url.origin}: ${rejection(response).message}${isFromCluster ? "" : ", and not from the cluster"}`;
         if (isFromCluster && ![502, 503, 504].includes(status)) return response;
         earlier.mayHaveActed = true;
-        if (/^\d{1,6}$/.test(response.retryAfter ?? ""))
+        if (/^\d{1,6}$/.test(response.retryAfter ?? "") && (pause || !sendsElsewhere))
           pause = Math.min(1000 * Number(response.retryAfter), this.#patienceMs);
       } catch (error) {
         signal?.throwIfAborted();
         cause = `${ingress.url.origin}: ${messageOf(error)}`;
         earlier.mayHaveActed ||= !wasNotSent(error);
+        ingress.suspect();
       }
-      // Another request may have moved on already.
-      if (this.#ingress[0] === ingress) this.#ingress.push(...this.#ingress.splice(0, 1));
+      ingress = balancer.pickAfter(ingress);
       return undefined;
     };
     const ask = async (signal: AbortSignal): Promise<Response> => (await tryNext(signal)) ?? ask(signal);
@@ -532,19 +573,18 @@ export class Client {
       outer?.throwIfAborted();
       throw unavailable(cause);
     });
-    const { purpose = request.method === "GET" ? "read" : "change" } = request;
     if (response.status >= 300) {
       throw isSettledBy(purpose, response.status, earlier.mayHaveActed) ? rejection(response) : unavailable(cause);
     }
     try {
-      return parse(response.body);
+      return request.hearLine ? null : parse(response.body);
     } catch (error) {
       throw unavailable(`an answer that cannot be read: ${messageOf(error)}`);
     }
   }
 
   /** Aborting closes the connection, so that the ingress stops acting on a try that has been given up. */
-  #try(ingress: Ingress, request: Request, outer: AbortSignal | undefined): Promise<Response> {
+  #try(ingress: Ingress, request: Request, mayLeave: boolean, outer: AbortSignal | undefined): Promise<Response> {
     return within(LONGEST_ANSWER_MS, outer, async (signal, abort) => {
       const watch = setInterval(() => {
         const since = performance.now() - this.#silenceMs;
@@ -553,24 +593,29 @@ export class Client {
           if (ingress.heardAt < since) abort(new Error("the ingress is silent"));
         });
       }, this.#silenceMs);
+      const leave = (): void => {
+        abort(new Error("the ingress is silent, while another answers"));
+      };
+      const endWatch = mayLeave ? this.#balancer.watch(ingress, leave) : undefined;
       try {
         return await this.#exchange(ingress, request, signal);
       } finally {
         clearInterval(watch);
+        endWatch?.();
       }
     });
   }
 
-  #probe(ingress: Ingress): Promise<unknown> {
+  #probe(ingress: Ingress): Promise<boolean> {
     const request = { method: "GET", path: "/healthz" };
     ingress.probe ??= within(this.#silenceMs, undefined, (signal) => this.#exchange(ingress, request, signal))
-      .catch(() => undefined)
+      .then(Boolean, () => false)
       .finally(() => (ingress.probe = undefined));
     return ingress.probe;
   }
 
-  async #exchange(ingress: Ingress, { method, path, body, aim }: Request, signal: AbortSignal): Promise<Response> {
-    const { url, agent } = ingress;
+  async #exchange(ingress: Ingress, request: Request, signal: AbortSignal): Promise<Response> {
+    const [{ url, agent }, { method, path, body, aim, hearLine }] = [ingress, request];
     const headers = { ...this.#headers, "tidewater-aim": aim ?? "none" };
     const options = { method, path: url.pathname.replace(/\/$/, "") + path, headers, agent };
     const sending = (url.protocol === "https:" ? https : http).request(url, options);
@@ -587,10 +632,11 @@ export class Client {
       const response = await new Promise<http.IncomingMessage>((resolve, reject) => {
         sending.on("response", resolve).on("error", reject).end(body);
       });
-      const answer = await text(response);
+      const [status, said] = [response.statusCode ?? 500, response.headers];
+      const [isFromCluster, sendsElsewhere] = [ANSWER_HEADER in said, ELSEWHERE_HEADER in said];
+      const answer = await (hearLine && isFromCluster && status < 300 ? readLines(response, hearLine) : text(response));
       ingress.heardAt = performance.now();
-      const [isFromCluster, retryAfter] = [ANSWER_HEADER in response.headers, response.headers["retry-after"]];
-      return { status: response.statusCode ?? 500, isFromCluster, retryAfter, body: answer };
+      return { status, isFromCluster, sendsElsewhere, retryAfter: said["retry-after"], body: answer };
     } finally {
       signal.removeEventListener("abort", abort);
     }

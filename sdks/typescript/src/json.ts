@@ -13,7 +13,8 @@ const LONGEST_KEY = 1024;
 const TOO_LONG = 10n ** 308n;
 
 // No integer of fewer digits is rounded, so most frames take the engine's own parser and writer.
-const LONG_DIGITS = /\d{16}/;
+// Spelled out, the pattern lets the engine skip ahead by several characters at a time.
+const LONG_DIGITS = new RegExp("[0-9]".repeat(16));
 const QUOTE_OR_NUMBER = /"|-?\d+(\.\d+)?([eE][+-]?\d+)?/g;
 // A pattern for a whole string would overflow the stack on one with millions of escapes.
 const PART_OF_STRING = /[^"\\]*(?:\\.[^"\\]*){0,1000}/y;
@@ -22,7 +23,13 @@ const MARK = randomUUID();
 /** How `undefined` is sent. The white space makes no difference to any other reader of JSON. */
 const UNDEFINED_TEXT = "null\t \t";
 /** Stands for `undefined` in what is about to be sent, where `JSON.stringify` would make a plain null of it. */
-export const UNDEFINED = { toJSON: () => MARK } as unknown as Json;
+export const UNDEFINED = {
+  toJSON: () => {
+    marksMade++;
+    return MARK;
+  },
+} as unknown as Json;
+let marksMade = 0;
 
 /** A value does not fit its schema, or JSON would change it. */
 export class BadValue extends Error {
@@ -52,7 +59,7 @@ function endOfString(text: string, start: number): number {
 }
 
 export function parse(text: string): Json {
-  if (!text.includes(UNDEFINED_TEXT)) return parseExactly(text);
+  if (!text.includes("\t") || !text.includes(UNDEFINED_TEXT)) return parseExactly(text);
   return replaced(parseExactly(text.replaceAll(UNDEFINED_TEXT, `"${MARK}"`)), MARK, undefined);
 }
 
@@ -88,7 +95,9 @@ function parseExactly(text: string): Json {
 
 /** For what `copy` has checked. */
 export function stringify(value: unknown): string {
-  return stringifyMarked(value).replaceAll(`"${MARK}"`, UNDEFINED_TEXT);
+  const marksBefore = marksMade;
+  const text = stringifyMarked(value);
+  return marksMade === marksBefore ? text : text.replaceAll(`"${MARK}"`, UNDEFINED_TEXT);
 }
 
 function stringifyMarked(value: unknown): string {

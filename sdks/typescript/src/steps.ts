@@ -88,7 +88,7 @@ export class Line {
 /** A function that the handler has not awaited may be between a read and a write, and must not be logged by half. */
 async function letReadsFinish(state: State): Promise<void> {
   do {
-    await state.openRead?.catch(() => undefined);
+    if (state.openRead) await state.openRead.catch(() => undefined);
     await new Promise<void>(atRest);
   } while (state.openRead);
 }

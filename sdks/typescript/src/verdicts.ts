@@ -6,6 +6,8 @@
  */
 
 export const ANSWER_HEADER = "tidewater-answer";
+/** On the 503 of a node that is starting or cut off. Another ingress may do better at once. */
+export const ELSEWHERE_HEADER = "tidewater-elsewhere";
 
 /** A `change` has an aim, which its refusal voids. `await-started` is a wait for a run that this call has started. */
 export type Purpose = "read" | "start" | "signal-with-start" | "change" | "await-started";

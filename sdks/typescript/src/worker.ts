@@ -15,6 +15,7 @@ import { contextOf } from "./context.js";
 import { Abandoned, failureIn, type Logger, messageOf, report } from "./failure.js";
 import { Host } from "./host.js";
 import { withLocalCluster } from "./local.js";
+import { lookup } from "./names.js";
 import { Polling } from "./polling.js";
 import { type Definition, positive, Service } from "./service.js";
 import { exitIfBlocked } from "./watchdog.js";
@@ -22,6 +23,8 @@ import { exitIfBlocked } from "./watchdog.js";
 const FIRST_PAUSE_MS = 20;
 const LONGEST_PAUSE_MS = 1000;
 const DIAL_MS = 2000;
+/** A drain waits so long, then for the calls that are within their time limits, and then for their answers' recording. */
+const [GRACE_MS, RECORDING_MS] = [25_000, 5000];
 /** All connections share it, since each read is used up at once. */
 const READ_BUFFER = Buffer.allocUnsafe(64 << 10);
 
@@ -36,7 +39,7 @@ export interface WorkerOptions {
   window?: number;
   /** How many suspended workflows are kept. Any other is replayed when it is next needed. By default 10,000. */
   cachedRuns?: number;
-  /** How long `stop` waits for open work. By default 30,000. */
+  /** How long `stop` waits for open work. By default 30,000, or for as long as an open call is within its time limit. */
   graceMs?: number;
   /**
    * How long to keep looking for work after a request, in place of sleeping. It is off because it takes a whole core under
@@ -88,7 +91,7 @@ export class Worker {
   readonly #cluster: Cluster;
   readonly #seeds: readonly string[];
   readonly #secureContext: tls.SecureContext;
-  readonly #graceMs: number;
+  readonly #graceMs: number | null;
   readonly #host: Host;
   readonly #owner: Owner;
   readonly #stopping = new AbortController();
@@ -111,7 +114,7 @@ export class Worker {
       throw new Error("this cluster lists no `worker_addresses`: its server does not accept workers");
     this.#seeds.forEach(hostAndPort);
     this.#secureContext = tls.createSecureContext(tlsOptions(this.#cluster));
-    this.#graceMs = positive("graceMs", options.graceMs, LONGEST_TIMER_MS) ?? 30_000;
+    this.#graceMs = positive("graceMs", options.graceMs, LONGEST_TIMER_MS);
     const pollMs = positive("pollMs", options.pollMs, 1000);
     const polling = pollMs === null ? undefined : new Polling(pollMs);
     this.#host = new Host(definitions, options.logger ?? console, options.cachedRuns ?? 10_000, polling);
@@ -174,10 +177,15 @@ export class Worker {
       if (connection.isWelcome) connection.send(0, ["drain"]);
       else connection.close();
     }
-    const grace = setTimeout(() => {
+    const stopNow = (): void => {
       for (const giveUp of host.calls) giveUp("the worker has stopped");
       this.kill();
-    }, this.#graceMs);
+    };
+    const awaitCalls = (): void => {
+      const hasTimelyCalls = host.calls.size > host.overdueCalls.size;
+      grace = hasTimelyCalls ? setTimeout(awaitCalls, 100) : setTimeout(stopNow, RECORDING_MS);
+    };
+    let grace = this.#graceMs === null ? setTimeout(awaitCalls, GRACE_MS) : setTimeout(stopNow, this.#graceMs);
     await new Promise<void>((resolve) => {
       host.onProgress = () => {
         if (host.connections.size + host.calls.size === 0) resolve();
@@ -217,7 +225,7 @@ export class Worker {
   }
 
   async #dial(address: string, endpoint: string | null): Promise<Connection> {
-    const target = hostAndPort(address);
+    const target = { ...hostAndPort(address), lookup };
     if (needsTls(this.#cluster, target.host)) {
       const secure = { secureContext: this.#secureContext, ALPNProtocols: ["tidewater-worker"] };
       return this.#open(tls.connect({ ...target, ...secure }), endpoint);

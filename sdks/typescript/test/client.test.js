@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
-import { once } from "node:events";
+import { once, setMaxListeners } from "node:events";
 import { existsSync, mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { createServer } from "node:http";
 import { tmpdir } from "node:os";
@@ -22,6 +22,7 @@ const greet = elsewhere("greeter").workflow("greet");
 const SUCCEEDED = [200, '{"status":"succeeded","output":18446744073709551617,"rollbacks":0}'];
 const RUNNING = [202, '{"status":"running"}'];
 const PROXY = "marks an answer that a proxy gives by itself";
+const ELSEWHERE = { "retry-after": "600", "tidewater-answer": "1", "tidewater-elsewhere": "1" };
 
 /** Gives the answers in turn. Null hangs up, and a function is called for the answer. */
 async function ingress(t, ...answers) {
@@ -31,6 +32,7 @@ async function ingress(t, ...answers) {
     requests.push(`${request.method} ${request.url} ${await text(request)}`.trim());
     const next = answers.shift();
     const answer = typeof next === "function" ? await next(response) : next;
+    if (answer?.includes(ELSEWHERE)) return response.writeHead(503, ELSEWHERE).end("{}");
     const headers = answer?.includes(PROXY) ? { "retry-after": "0" } : { "retry-after": "1", "tidewater-answer": "1" };
     return answer ? response.writeHead(answer[0], headers).end(answer[1]) : response.destroy();
   });
@@ -124,6 +126,60 @@ test("a slow answer from a live ingress is waited for", LIMIT, async (t) => {
   const [first, second] = [await ingress(t, () => sleep(3500, SUCCEEDED)), await ingress(t)];
   await clientOf([first, second], { silenceMs: 1500 }).run(order, 2, { id: "w" });
   assert.deepEqual(second.requests, []);
+});
+
+async function frozenIngress(t) {
+  const server = createServer(() => undefined);
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  t.after(() => server.close().closeAllConnections());
+  return { url: `http://127.0.0.1:${server.address().port}` };
+}
+
+test("requests go to the ingresses in turn", LIMIT, async (t) => {
+  const delivering = (delivery) => ingress(t, ...Array(3).fill([200, JSON.stringify({ delivery })]));
+  const client = clientOf([await delivering("ended"), await delivering("durable")]);
+  for (let turn = 0; turn < 6; turn++) {
+    assert.equal(await client.cancel(order, { id: "w" }), turn % 2 ? "durable" : "ended");
+  }
+});
+
+test("a start leaves a silent ingress early, and a refusal after that is no verdict", LIMIT, async (t) => {
+  const run = async (answer) => {
+    const client = clientOf([await frozenIngress(t), await ingress(t, answer)], {
+      silenceMs: 600_000,
+      patienceMs: 10_000,
+    });
+    return client.start(order, 2, { id: "w" });
+  };
+  assert.equal((await run(SUCCEEDED)).state, "succeeded");
+  await assert.rejects(run([404, "{}"]), { name: "Unavailable", message: /404/ });
+});
+
+test("a change waits out a short silence", LIMIT, async (t) => {
+  const other = await ingress(t);
+  const client = clientOf([await frozenIngress(t), other], { silenceMs: 600_000, patienceMs: 1000 });
+  await assert.rejects(client.cancel(order, { id: "w" }), Unavailable);
+  assert.deepEqual(other.requests, []);
+});
+
+test("an ingress that says to go elsewhere is left without its pause", LIMIT, async (t) => {
+  const client = clientOf([await ingress(t, [ELSEWHERE]), await ingress(t, [200, "7"])]);
+  assert.equal(await client.query(balance, { key: "k" }), 7);
+});
+
+test("aborting waits that share a request closes that request", LIMIT, async (t) => {
+  const [aborter, closings] = [new AbortController(), new Queue()];
+  const hold = async (response) => {
+    if (server.requests.length === 17) aborter.abort(new Error("enough"));
+    closings.push(await once(response, "close"));
+  };
+  const server = await ingress(t, ...Array(17).fill(hold));
+  const client = clientOf([server]);
+  setMaxListeners(0, aborter.signal);
+  const wait = (_, number) => client.result(order, { id: `w${number}`, signal: aborter.signal });
+  await Promise.all(Array.from({ length: 100 }, wait).map((it) => assert.rejects(it, /enough/)));
+  assert.equal(server.requests.filter((it) => it.startsWith('POST /v1/waits/shop/order ["w16","w17",')).length, 1);
+  for (let closed = 0; closed < 17; closed++) await closings.next();
 });
 
 test("running out of patience says that the outcome is not known", LIMIT, async (t) => {

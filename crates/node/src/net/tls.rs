@@ -12,7 +12,7 @@ use rustls::{
         pem::{self, PemObject},
     },
     server::{ParsedCertificate, VerifierBuilderError, WebPkiClientVerifier},
-    version::TLS13,
+    version::{TLS12, TLS13},
 };
 use tidewater_protocol::frames;
 
@@ -57,7 +57,7 @@ pub(crate) struct Configs {
     pub accepting: Arc<ServerConfig>,
     /// Demands none: clients show a token instead.
     pub ingress: Arc<ServerConfig>,
-    /// Workers do likewise.
+    /// Workers do likewise, but only with TLS 1.3.
     pub workers: Arc<ServerConfig>,
     pub signet: Arc<Signet>,
     /// What a peer with the same authority would say of the machine's certificate.
@@ -93,8 +93,12 @@ impl Tls {
             .with_single_cert(chain.clone(), key.clone_key())?;
         // Links live long, so each may as well show its certificate afresh.
         (dialling.resumption, accepting.send_tls13_tickets) = (Resumption::disabled(), 0);
-        let mut ingress = server()?.with_no_client_auth().with_single_cert(chain, key)?;
-        let mut workers = ingress.clone();
+        let mut workers = server()?.with_no_client_auth().with_single_cert(chain.clone(), key.clone_key())?;
+        // Many proxies and load balancers dial with nothing newer than 1.2.
+        let mut ingress = ServerConfig::builder_with_provider(provider.clone())
+            .with_protocol_versions(&[&TLS13, &TLS12])?
+            .with_no_client_auth()
+            .with_single_cert(chain, key)?;
         (workers.alpn_protocols, workers.send_tls13_tickets) = (vec![frames::ALPN.into()], 0);
         ingress.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
         let (dialling, accepting) = (dialling.into(), accepting.into());

@@ -46,7 +46,7 @@ pub struct Connection {
     pub unrecorded: Arc<()>,
     has_said_bye: bool,
     busy: Busy,
-    /// By effect.
+    /// By handler, effect or workflow.
     shares: FxHashMap<HandlerId, Share>,
     pub last_heard: Micros,
     /// A ping's number is the time of its sending. One is unanswered at a time.
@@ -139,9 +139,8 @@ impl Connection {
 
     pub fn begin(&mut self, id: u32, attempt: Attempt) {
         self.open_bytes += attempt.bytes;
-        if let Kind::Call { .. } = attempt.kind {
-            self.shares.entry(attempt.code).or_default().open_calls += 1;
-        }
+        let share = self.shares.entry(attempt.code).or_default();
+        (share.requests, share.bytes) = (share.requests + 1, share.bytes + attempt.bytes);
         self.open.insert(id, attempt);
     }
 
@@ -149,9 +148,8 @@ impl Connection {
         let Some(attempt) = self.open.remove(&id) else { return };
         self.open_bytes -= attempt.bytes;
         self.turns.remove(&id);
-        if let Kind::Call { .. } = attempt.kind {
-            self.shares.entry(attempt.code).or_default().open_calls -= 1;
-        }
+        let share = self.shares.entry(attempt.code).or_default();
+        (share.requests, share.bytes) = (share.requests - 1, share.bytes - attempt.bytes);
     }
 
     pub fn pause_or_resume_replays(&mut self, now: Micros) {
@@ -242,11 +240,9 @@ impl Connection {
         }
     }
 
-    /// Only an effect can be over its share.
     pub fn has_share_for(&self, code: HandlerId, now: Micros) -> bool {
-        let calls = || self.shares.values().map(|share| share.open_calls).sum();
-        let left = || (self.worker.window.requests as usize).saturating_sub(calls());
-        self.shares.get(&code).is_none_or(|share| share.has_room(left(), now))
+        let open = (self.open.len(), self.open_bytes);
+        self.shares.get(&code).is_none_or(|share| share.has_room(self.worker.window, open, now))
     }
 
     pub fn is_backed_up(&self, effect: HandlerId, now: Micros) -> bool {

@@ -23,6 +23,8 @@ enum Mishap {
     Closed {
         may_be_reset: bool,
     },
+    /// The worker was draining, and has ended its grace. Deploys and scale-in say nothing of the code that runs long.
+    Stopped,
     Overran {
         is_worker_stalled: bool,
     },
@@ -106,15 +108,16 @@ impl Workers {
 
     pub(super) fn close(&mut self, connection: ConnectionId, why: String) {
         self.closed.push((connection, why));
-        self.forget(connection, false);
+        self.forget(connection, Mishap::Closed { may_be_reset: false });
     }
 
     pub fn lose(&mut self, connection: ConnectionId) {
-        let was_answering = self.connections.get(&connection).is_some_and(|it| self.now < it.last_heard + LONGEST_LULL);
-        self.forget(connection, was_answering);
+        let Some(lost) = self.connections.get(&connection) else { return };
+        let may_be_reset = self.now < lost.last_heard + LONGEST_LULL;
+        self.forget(connection, if lost.is_draining { Mishap::Stopped } else { Mishap::Closed { may_be_reset } });
     }
 
-    fn forget(&mut self, connection: ConnectionId, may_be_reset: bool) {
+    fn forget(&mut self, connection: ConnectionId, mishap: Mishap) {
         self.return_activations(connection);
         let Some(lost) = self.connections.remove(&connection) else { return };
         self.rank();
@@ -122,12 +125,7 @@ impl Workers {
         let mut open: Vec<_> = lost.open.iter().filter_map(|(&id, it)| Some((it.ticket?, id, it.company))).collect();
         open.sort_unstable_by_key(|&(ticket, ..)| ticket);
         for (ticket, id, company) in open {
-            self.fail_attempt(
-                ticket,
-                Address { connection, id },
-                (&lost.worker, company),
-                Mishap::Closed { may_be_reset },
-            );
+            self.fail_attempt(ticket, Address { connection, id }, (&lost.worker, company), mishap);
         }
     }
 
@@ -147,7 +145,21 @@ impl Workers {
         request.attempts.retain(|attempt| *attempt != address);
         let origin = request.origin;
         self.counts.lost += 1;
+        if !matches!(mishap, Mishap::Stopped) {
+            self.note_strike(ticket, (worker, company), mishap);
+        }
+        let why = match (origin.kind, mishap) {
+            (Kind::Call { .. }, Mishap::Closed { .. }) => "the worker's connection closed",
+            (Kind::Call { .. }, Mishap::Stopped) => "the worker was stopped",
+            (Kind::Call { .. }, Mishap::Overran { .. }) => "the worker did not answer in time",
+            (Kind::Step | Kind::Run, _) => return self.retry(ticket),
+        };
+        self.finish(ticket, Reply::Unknown(why.into()));
+    }
+
+    fn note_strike(&mut self, ticket: Ticket, (worker, company): (&WorkerInfo, Company), mishap: Mishap) {
         let request = &self.requests[&ticket];
+        let origin = request.origin;
         let time_limits = self.holders_of(origin.handler).map(|(_, it)| request.time_limit_at(&it.worker));
         let next_verdict = self.now.saturating_add(time_limits.max().unwrap_or(0));
         let alike = self.holders_of(origin.handler).filter(|(_, it)| it.worker.build == worker.build);
@@ -166,12 +178,6 @@ impl Workers {
         if let Mishap::Closed { may_be_reset: true } = mishap {
             history.doubt_strike_since(strikes, worker);
         }
-        let reply = match (origin.kind, mishap) {
-            (Kind::Call { .. }, Mishap::Closed { .. }) => Reply::Unknown("the worker's connection closed".into()),
-            (Kind::Call { .. }, Mishap::Overran { .. }) => Reply::Unknown("the worker did not answer in time".into()),
-            (Kind::Step | Kind::Run, _) => return self.retry(ticket),
-        };
-        self.finish(ticket, reply);
     }
 
     /// For a request that is known to have changed nothing. It does nothing while another attempt is open.

@@ -7,7 +7,7 @@
 //! - `choice` picks the worker, and `queues` hold what no window has room for. `recording` keeps an answer with its worker.
 //! - `failover` moves requests from workers that die, stall or overrun, and `setbacks` finds the code that causes that.
 //!   `known_harm` tells the next leader. A replay that is suspected takes `turns` with other work.
-//! - A `connection` has one worker's window, pings and unsent frames, of which effects get `shares`. `held_reads` wait until it has taken earlier answers.
+//! - A `connection` has one worker's window, pings and unsent frames, of which each name gets one of the `shares`. `held_reads` wait until it has taken earlier answers.
 //!   `host` is what the host gives and takes.
 
 mod choice;

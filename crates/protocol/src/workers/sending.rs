@@ -66,7 +66,8 @@ impl Workers {
         for (origin, step) in steps.into_iter().take(LONGEST_LINE) {
             let state = self.connections.get_mut(&connection).expect("it was chosen");
             let has_code = state.worker.time_limits.contains_key(&origin.handler);
-            if !has_code || !state.fits(1, size(&step)) || bytes >= MOST_LINE_BYTES {
+            let has_share = only.is_some() || state.has_share_for(origin.handler, self.now);
+            if !has_code || !has_share || !state.fits(1, size(&step)) || bytes >= MOST_LINE_BYTES {
                 break;
             }
             let (id, ticket) = (state.new_id(), self.add(Request::new(origin)));

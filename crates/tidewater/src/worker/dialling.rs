@@ -1,6 +1,13 @@
 //! Keeps a worker connected: to any one node as its seed, and to each endpoint that the seed lists.
 
-use std::{io, path::Path, sync::Arc, time::Duration};
+use std::{
+    io,
+    net::{SocketAddr, ToSocketAddrs},
+    path::Path,
+    sync::Arc,
+    thread,
+    time::Duration,
+};
 
 use tidewater_protocol::frames::{Endpoint, local_socket_name};
 use tokio::{
@@ -79,7 +86,7 @@ impl Dialler {
         {
             return Ok(Box::new(stream));
         }
-        set_up(TcpStream::connect(address).await?, address, self.tls.as_ref()).await
+        set_up(TcpStream::connect(&*resolve(address).await?).await?, address, self.tls.as_ref()).await
     }
 
     /// Waits while the endpoint is not listed.
@@ -102,6 +109,18 @@ impl Dialler {
     }
 }
 
+/// Looks a name up on a thread of its own. Tokio would use its blocking pool, which the application's code can fill.
+async fn resolve(address: &str) -> io::Result<Vec<SocketAddr>> {
+    if let Ok(numeric) = address.parse() {
+        return Ok(vec![numeric]);
+    }
+    let (address, (sender, found)) = (address.to_owned(), oneshot::channel());
+    thread::Builder::new().name("resolving".into()).spawn(move || {
+        _ = sender.send(address.to_socket_addrs().map(Vec::from_iter));
+    })?;
+    found.await.map_err(io::Error::other)?
+}
+
 pub(crate) fn trusting(authority: &Path) -> Result<Arc<ClientConfig>, Error> {
     let trust = || tidewater_node::trusting(&std::fs::read_to_string(authority)?).map_err(io::Error::other);
     trust().map_err(Error::file(authority))
@@ -118,4 +137,22 @@ pub(crate) async fn set_up(
     let host = address.rsplit_once(':').map_or(address, |(host, _)| host).trim_matches(['[', ']']);
     let name = ServerName::try_from(host.to_owned()).map_err(io::Error::other)?;
     Ok(Box::new(tls.connect(name, stream).await?))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{net::TcpListener, sync::mpsc};
+
+    use super::*;
+
+    #[test]
+    fn a_node_is_dialled_by_name_while_the_blocking_pool_is_full() {
+        let runtime =
+            tokio::runtime::Builder::new_current_thread().max_blocking_threads(1).enable_all().build().unwrap();
+        let (node, (_release, released)) = (TcpListener::bind("127.0.0.1:0").unwrap(), mpsc::channel::<()>());
+        runtime.spawn_blocking(move || released.recv());
+        let dialler = Dialler { seeds: vec![], tls: None, polls: false, endpoints: watch::Sender::default() };
+        let address = format!("localhost:{}", node.local_addr().unwrap().port());
+        runtime.block_on(async { timeout(Duration::from_secs(60), dialler.connect(&address)).await.unwrap().unwrap() });
+    }
 }

@@ -4,18 +4,19 @@ use std::{
     collections::{BTreeMap, HashSet},
     future::poll_fn,
     io,
-    pin::Pin,
+    pin::{Pin, pin},
     sync::Arc,
     task::{Context, Poll, ready},
     time::{Duration, Instant},
 };
 
+use futures_util::future::{Either, select};
 use tidewater_protocol::worker_core::{Closing, Progress, WorkerCore, WorkerEvent};
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
-    sync::{mpsc, oneshot},
+    sync::{mpsc, oneshot, watch},
     task::{JoinSet, coop::unconstrained, spawn_blocking},
-    time::{Interval, MissedTickBehavior, interval, sleep, timeout},
+    time::{Interval, MissedTickBehavior, interval, sleep},
 };
 
 use super::{
@@ -25,8 +26,10 @@ use super::{
 };
 use crate::Error;
 
-/// How long a worker that is stopping waits for its open work.
-const GRACE: Duration = Duration::from_secs(30);
+/// How long a worker that is stopping waits for its open work. It then waits for the calls that are within their time limits.
+const GRACE: Duration = Duration::from_secs(25);
+/// And then so long, for their answers to be recorded.
+const TIME_TO_RECORD: Duration = Duration::from_secs(5);
 /// Counting ticks, and not time, spares the connections of a worker that was itself paused.
 const MOST_SILENT_SECONDS: u32 = 10;
 /// For so long, and to the end of an activation, replays keep the thread from its sockets.
@@ -57,6 +60,8 @@ struct Worker {
     buffer: Vec<u8>,
     refusal: Option<String>,
     polling: Option<Polling>,
+    /// Each call holds a receiver until it has ended, or passed its time limit.
+    timely_calls: watch::Sender<()>,
 }
 
 pub async fn serve(
@@ -76,11 +81,17 @@ pub async fn serve(
 
     worker.dialling = None;
     worker.core.drain();
+    let timely_calls = worker.timely_calls.clone();
+    let grace = async {
+        sleep(GRACE).await;
+        timely_calls.closed().await;
+        sleep(TIME_TO_RECORD).await;
+    };
     let drained = unconstrained(poll_fn(|context| {
         worker.turn(context);
         if worker.connections.is_empty() && worker.core.is_idle() { Poll::Ready(()) } else { Poll::Pending }
     }));
-    if timeout(GRACE, drained).await.is_err() {
+    if let Either::Right(_) = select(pin!(drained), pin!(grace)).await {
         tracing::warn!("stopping with work still open, which the nodes will take up elsewhere");
     }
     worker.refusal.map_or(Ok(()), |why| Err(Error::Refused(format!("the cluster has refused this worker: {why}"))))
@@ -103,6 +114,7 @@ impl Worker {
             buffer: vec![0; READ_BYTES],
             refusal: None,
             polling,
+            timely_calls: watch::Sender::default(),
         }
     }
 
@@ -165,7 +177,12 @@ impl Worker {
                 report(job.unclear("its connection had closed"));
             }
             WorkerEvent::Call(job) => {
-                let (limit, overdue, tell) = (sleep(job.time_limit), job.overdue(), report.clone());
+                let (timer, is_timely) = (sleep(job.time_limit), self.timely_calls.subscribe());
+                let limit = async move {
+                    timer.await;
+                    drop(is_timely);
+                };
+                let (overdue, tell) = (job.overdue(), report.clone());
                 let call = overdue::until_ended(limit, move || tell(overdue()), |timer| job.run(timer));
                 tokio::spawn(async move { report(call.await) });
             }

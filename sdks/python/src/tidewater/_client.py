@@ -9,12 +9,14 @@ import json
 import os
 import random
 import threading
+import time
 import uuid
-from collections.abc import Coroutine, Iterator
+from collections.abc import AsyncIterator, Callable, Coroutine, Iterator
 from dataclasses import dataclass, field
 from typing import TYPE_CHECKING, Any, Generic, Literal, Self, TypeVar, Unpack
 from urllib.parse import quote
 
+from ._balancer import QUIET_SECONDS, Balancer, Ingress
 from ._cluster import Where, find
 from ._failure import log
 from ._history import History, RunFilter, Runs, history_of, query_of, summary_of
@@ -22,7 +24,8 @@ from ._json import BadValue, Codec, Json, dumps, text
 from ._pool import Pool
 from ._schedules import Schedule, ScheduleSettings, schedule_of
 from ._service import Signal, Step, View, Workflow
-from ._verdicts import ANSWER_HEADER, Purpose, is_settled_by
+from ._verdicts import ANSWER_HEADER, ELSEWHERE_HEADER, Purpose, is_settled_by
+from ._waits import MOST_HELD_STARTS, MOST_HELD_WAITS, News, Waits
 
 if TYPE_CHECKING:
     import httpx
@@ -39,6 +42,8 @@ Delivery = Literal["durable", "ended"]
 # An ingress answers within about ten seconds, even for a workflow that goes on.
 _LONGEST_ANSWER_SECONDS = 15
 _LONGEST_PAGE = 1000
+# A change that is repeated may get a vaguer answer than its first try would have, so it waits out a short silence.
+_MAY_LEAVE_EARLY = "read", "start", "await-started"
 # A burst is sent this many at a time, or the loop would be too busy to hear that an ingress is alive. A request makes
 # way for the next once it is answered, or has waited so long.
 _MOST_BEGINNING, _BEGINNING_SECONDS = 64, 0.1
@@ -181,27 +186,28 @@ class _OfLoop:
     """What a client has on one event loop. Neither connections nor tasks can be used from another."""
 
     http: Pool
+    waits: Waits
     turns: asyncio.Semaphore = field(default_factory=lambda: asyncio.Semaphore(_MOST_BEGINNING))
-    probes: dict[str, asyncio.Task[None]] = field(default_factory=dict)
+    probes: dict[Ingress, asyncio.Task[bool]] = field(default_factory=dict)
 
 
 class AsyncClient:
     """Starts, signals and reads workflows.
 
-    An ingress that is quiet for `silence` seconds is asked whether it is alive, and is left if it does not say so
-    within as long again. A request that no ingress answers for `patience` seconds raises `Unavailable`.
+    Requests go to the ingresses in turn. A start or a read leaves one that has been silent for about 100 ms while
+    another answers. Any request leaves an ingress that is quiet for `silence` seconds, and then does not say within as
+    long again that it is alive. A request that no ingress answers for `patience` seconds raises `Unavailable`.
     """
 
     def __init__(self, cluster: Where = None, *, silence: float = 1, patience: float = 30) -> None:
         found = find(cluster)
-        self._ingress = [url.rstrip("/") for url in found.ingress]
-        if not self._ingress or not all(url.startswith(("http://", "https://")) for url in self._ingress):
+        urls = [url.rstrip("/") for url in found.ingress]
+        if not urls or not all(url.startswith(("http://", "https://")) for url in urls):
             raise ValueError("a client needs one or more ingress URLs, which begin with http:// or https://")
         if not (found.token and found.token.isascii() and found.token.isprintable() and " " not in found.token):
             raise ValueError("the token is empty, or has a space, a line break or another character that no token has")
         self._silence, self._patience = silence, patience
-        self._current = 0
-        self._heard_at = dict.fromkeys(self._ingress, float("-inf"))
+        self._balancer = Balancer(urls)
         self._headers = {"Authorization": f"Bearer {found.token}", "Content-Type": "application/json"}
         # Imported here, so that a worker needs only the standard library.
         import httpx
@@ -217,7 +223,7 @@ class AsyncClient:
         if loop not in self._loops:
             for closed in [it for it in list(self._loops) if it.is_closed()]:
                 self._loops.pop(closed, None)
-            self._loops[loop] = _OfLoop(Pool(self._tls))
+            self._loops[loop] = _OfLoop(Pool(self._tls), Waits(self._send_waits))
         return self._loops[loop]
 
     async def __aenter__(self) -> Self:
@@ -228,6 +234,7 @@ class AsyncClient:
 
     async def close(self) -> None:
         self._is_closed, here = True, self._here
+        await here.waits.close()
         for probe in here.probes.values():
             probe.cancel()
         await asyncio.gather(*here.probes.values(), return_exceptions=True)
@@ -236,7 +243,12 @@ class AsyncClient:
     async def run(self, workflow: Workflow[In, Out], input: In = _NO_INPUT, *, id: str) -> Out:
         """Starts a run, or joins the one with this id and input, and gives its output. Raises `RunFailed`."""
         body = dumps(workflow._input.write(input, 0))
-        answer = await self._request("PUT", _path(workflow, id), body, purpose="start", is_wait=True)
+        path = _path(workflow, id)
+        async with self._turn("start"):
+            with self._here.waits.place(MOST_HELD_STARTS) as is_held:
+                answer = await self._insist(
+                    "PUT", path if is_held else f"{path}?wait=false", body, "start", is_wait=is_held
+                )
         return await self._output(workflow, id, _status(workflow, answer), "await-started")
 
     async def start(self, workflow: Workflow[In, Out], input: In = _NO_INPUT, *, id: str) -> Status[Out]:
@@ -361,9 +373,12 @@ class AsyncClient:
         await self._request("DELETE", _schedule_path(workflow, id))
 
     async def _output(self, workflow: Workflow[Any, Out], id: str, status: Status[Out], purpose: Purpose) -> Out:
+        path = f"{_path(workflow, id)}?wait=true"
         while status.state == "running":
-            path = f"{_path(workflow, id)}?wait=true"
-            status = _status(workflow, await self._request("GET", path, purpose=purpose, is_wait=True))
+            with self._here.waits.place(MOST_HELD_WAITS) as is_held:
+                if not is_held:
+                    await self._await_end(workflow, id)
+                status = _status(workflow, await self._request("GET", path, purpose=purpose, is_wait=True))
         if status.state != "succeeded":
             raise RunFailed(status)
         if status.leftovers or status.unread_signals:
@@ -371,40 +386,85 @@ class AsyncClient:
             log.warning("`%s` %r has succeeded, and left behind: %s", workflow.name, id, left)
         return status.output  # type: ignore[return-value]
 
+    async def _await_end(self, workflow: Workflow[Any, Any], id: str) -> None:
+        deadline = float("inf")
+        while (news := await self._here.waits.ask(workflow.name, id)) != "ready":
+            if isinstance(news, Exception):
+                raise Unavailable(*news.args)
+            deadline = float("inf") if news == "running" else min(deadline, time.monotonic() + self._patience)
+            if self._is_closed or time.monotonic() > deadline:
+                raise _unavailable("the closing of its client" if self._is_closed else "no answer from the run's shard")
+            if news != "running":
+                await asyncio.sleep(0.25)
+
+    async def _send_waits(self, workflow: str, ids: str, hear_line: Callable[[bytes], None]) -> News | Exception:
+        try:
+            await self._insist("POST", f"/v1/waits/{workflow}", ids, "read", is_wait=True, hear_line=hear_line)
+        except Rejected:
+            # Each run's own route says what the refusal means for it.
+            return "ready"
+        except Unavailable as error:
+            return error
+        return "unknown"
+
     async def _request(
         self, method: str, path: str, body: str | None = None, *, purpose: Purpose | None = None, is_wait: bool = False
     ) -> Json:
+        async with self._turn(purpose := purpose or ("read" if method == "GET" else "change")):
+            return await self._insist(method, path, body, purpose, is_wait=is_wait)
+
+    @contextlib.asynccontextmanager
+    async def _turn(self, purpose: Purpose) -> AsyncIterator[None]:
         if self._is_closed and purpose != "await-started":
             raise RuntimeError("this client has been closed")
-        turns, purpose = self._here.turns, purpose or ("read" if method == "GET" else "change")
+        turns = self._here.turns
         await turns.acquire()
         with contextlib.ExitStack() as turn:
             turn.callback(turns.release)
             turn.callback(asyncio.get_running_loop().call_later(_BEGINNING_SECONDS, turn.close).cancel)
-            return await self._insist(method, path, body, purpose, is_wait=is_wait)
+            yield
 
-    async def _insist(self, method: str, path: str, body: str | None, purpose: Purpose, *, is_wait: bool) -> Json:
+    async def _insist(
+        self,
+        method: str,
+        path: str,
+        body: str | None,
+        purpose: Purpose,
+        *,
+        is_wait: bool,
+        hear_line: Callable[[bytes], None] | None = None,
+    ) -> Json:
         """An ingress holds a wait for a run's end open, so the patience cuts no try of that short."""
-        cause, tries, loop = "no answer", 0, asyncio.get_running_loop()
+        cause, tries, loop, balancer = "no answer", 0, asyncio.get_running_loop(), self._balancer
         deadline, aim, may_have_acted = float("inf"), "none", False
+        may_leave = purpose in _MAY_LEAVE_EARLY and len(balancer.all) > 1
+        ingress = balancer.pick(may_be_trial=may_leave)
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(None if is_wait else self._patience):
                 while loop.time() < deadline and not self._is_closed:
-                    index, tries = self._current, tries + 1
-                    base = self._ingress[index]
-                    pause = 0.25 if tries % len(self._ingress) == 0 else 0.0
+                    tries += 1
+                    pause = 0.25 if tries % len(balancer.all) == 0 else 0.0
+                    headers = {**self._headers, "Tidewater-Aim": aim}
+                    sending = self._here.http.request(
+                        method, ingress.url + path, hear_line, content=body, headers=headers
+                    )
                     try:
-                        response = await self._try(base, method, path, body, aim)
+                        response = await self._try(ingress, sending, may_leave=may_leave)
                         is_from_cluster = ANSWER_HEADER in response.headers
+                        if is_from_cluster and ELSEWHERE_HEADER not in response.headers:
+                            balancer.note_answer(ingress)
+                        else:
+                            ingress.suspect()
                         if is_from_cluster and response.is_success:
-                            return json.loads(response.content)
+                            return None if hear_line else json.loads(response.content)
                     except Exception as error:
                         # Passing any error on would hide that the request may have been sent.
-                        cause = f"{base}: {error!r}"
+                        cause = f"{ingress.url}: {error!r}"
                         may_have_acted |= not isinstance(error, self._not_sent)
+                        ingress.suspect()
                     else:
                         status, rejection = response.status_code, _rejection(response)
-                        cause = f"{base}: {rejection}{'' if is_from_cluster else ', and not from the cluster'}"
+                        cause = f"{ingress.url}: {rejection}{'' if is_from_cluster else ', and not from the cluster'}"
                         if is_from_cluster and (needed := _aim_in(response)):
                             aim, tries = needed, tries - 1
                             continue
@@ -412,45 +472,58 @@ class AsyncClient:
                             is_settled = is_settled_by(purpose, status, may_have_acted=may_have_acted)
                             raise rejection if is_settled else _unavailable(cause)
                         may_have_acted = True
-                        if (asked := response.headers.get("Retry-After", "")).isdecimal():
+                        asked = response.headers.get("Retry-After", "")
+                        if asked.isdecimal() and (pause or ELSEWHERE_HEADER not in response.headers):
                             pause = min(int(asked), self._patience)
                     deadline = min(deadline, loop.time() + self._patience)
-                    # Another request may have moved on already.
-                    if self._current == index:
-                        self._current = (index + 1) % len(self._ingress)
                     await asyncio.sleep(pause * random.uniform(1, 1.25))
+                    ingress = balancer.pick_after(ingress)
         raise _unavailable(cause)
 
-    async def _try(self, base: str, method: str, path: str, body: str | None, aim: str) -> httpx.Response:
-        loop, headers = asyncio.get_running_loop(), {**self._headers, "Tidewater-Aim": aim}
-        sending = asyncio.create_task(self._here.http.request(method, base + path, content=body, headers=headers))
+    async def _try(
+        self, ingress: Ingress, request: Coroutine[Any, Any, httpx.Response], *, may_leave: bool
+    ) -> httpx.Response:
+        sending = asyncio.create_task(request)
+        tasks: list[asyncio.Task[Any]] = [sending]
         try:
-            async with asyncio.timeout(_LONGEST_ANSWER_SECONDS):
-                while not sending.done():
-                    began = loop.time()
-                    await asyncio.wait([sending], timeout=self._silence)
-                    if not sending.done() and self._heard_at[base] < began:
-                        await asyncio.wait([sending, self._probe(base)], return_when=asyncio.FIRST_COMPLETED)
-                        if not sending.done() and self._heard_at[base] < began:
-                            raise TimeoutError("the ingress is silent")
+            await asyncio.wait(tasks, timeout=QUIET_SECONDS)
+            if not sending.done():
+                tasks.append(asyncio.create_task(self._await_long_silence(ingress)))
+                if may_leave:
+                    tasks.append(asyncio.create_task(self._balancer.await_silence(ingress, self._probe)))
+                await asyncio.wait(tasks, timeout=_LONGEST_ANSWER_SECONDS, return_when=asyncio.FIRST_COMPLETED)
+            if not sending.done():
+                raise TimeoutError("the ingress is silent")
             response = sending.result()
-            self._heard_at[base] = loop.time()
+            ingress.hear()
             return response
         finally:
             # This closes the connection, so that the ingress stops acting on a try that has been given up.
-            sending.cancel()
+            for task in tasks:
+                task.cancel()
 
-    def _probe(self, base: str) -> asyncio.Task[None]:
-        async def probe() -> None:
+    async def _await_long_silence(self, ingress: Ingress) -> None:
+        while True:
+            began = time.monotonic()
+            await asyncio.sleep(self._silence)
+            if ingress.heard_at < began:
+                await asyncio.wait([self._probe(ingress)])
+                if ingress.heard_at < began:
+                    return
+
+    def _probe(self, ingress: Ingress) -> asyncio.Task[bool]:
+        async def probe() -> bool:
             with contextlib.suppress(Exception):
                 async with asyncio.timeout(self._silence):
-                    await self._here.http.request("GET", f"{base}/healthz")
-                self._heard_at[base] = asyncio.get_running_loop().time()
+                    await self._here.http.request("GET", f"{ingress.url}/healthz")
+                ingress.hear()
+                return True
+            return False
 
         probes = self._here.probes
-        if base not in probes or probes[base].done():
-            probes[base] = asyncio.create_task(probe())
-        return probes[base]
+        if ingress not in probes or probes[ingress].done():
+            probes[ingress] = asyncio.create_task(probe())
+        return probes[ingress]
 
 
 class Client:

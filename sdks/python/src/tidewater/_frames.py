@@ -1,8 +1,11 @@
 """Frames on a socket: a length, an id and one JSON array. Writes are batched."""
 
 import asyncio
+import contextlib
 import json
+import re
 import struct
+from collections.abc import Callable
 
 from ._failure import log
 from ._json import Json, dumps
@@ -12,7 +15,29 @@ _HEAD = struct.Struct("<II")
 # Past this many frames the node may as well begin on them, while the worker does the rest.
 _BATCH = 32
 
-_parse = json.JSONDecoder().raw_decode
+_raw_decode = json.JSONDecoder().raw_decode
+
+
+def parse_by_standard_library(body: bytearray) -> Json:
+    text = body.decode().strip()
+    message, parsed = _raw_decode(text)
+    if parsed < len(text):
+        raise ValueError("a frame has more than one value")
+    return message
+
+
+def encode_by_standard_library(message: Json) -> bytes:
+    return dumps(message).encode()
+
+
+_parse: Callable[[bytearray], Json] = parse_by_standard_library
+_encode: Callable[[Json], bytes] = encode_by_standard_library
+# msgspec takes a third of the time, and is optional. Before 0.19 it rounds or refuses integers of over 64 bits.
+with contextlib.suppress(ImportError):
+    import msgspec
+
+    if tuple(map(int, re.findall(r"\d+", msgspec.__version__)[:2])) >= (0, 19):
+        _parse, _encode = msgspec.json.Decoder().decode, msgspec.json.Encoder().encode
 
 
 class FrameTooLarge(ValueError):
@@ -54,10 +79,9 @@ class Frames(asyncio.BufferedProtocol):
                     raise FrameTooLarge(f"a frame has {length} bytes")
                 if at + 8 + length > end:
                     break
-                body = data[at + 8 : at + 8 + length].decode().strip()
+                message = _parse(data[at + 8 : at + 8 + length])
                 at += 8 + length
-                message, parsed = _parse(body)
-                if type(message) is not list or parsed < len(body):
+                if type(message) is not list:
                     raise ValueError("a frame is not one array")
                 self.receive(id, message)
         except (ValueError, TypeError, LookupError, AttributeError, RecursionError) as error:
@@ -68,7 +92,7 @@ class Frames(asyncio.BufferedProtocol):
             self._flush_queued()
 
     def send(self, id: int, message: Json) -> None:
-        body = dumps(message).encode()
+        body = _encode(message)
         if len(body) > LARGEST_FRAME:
             raise FrameTooLarge(f"a message to the node would have {len(body)} bytes")
         self._out.append(_HEAD.pack(len(body), id) + body)

@@ -1,6 +1,5 @@
 """JSON's own types, and what every conversion to and from them shares."""
 
-import contextlib
 import dataclasses
 import json
 import math
@@ -60,6 +59,8 @@ class Codec:
     """An expression about `{0}`. Where it holds, both directions give that very value, and need not be called."""
     may_vary: bool = False
     """Whether the type runs code that could fill a value in differently at each reading."""
+    record: tuple[type, tuple[str, ...]] | None = None
+    """For a finished dataclass or TypedDict: the class of its values, and its fields."""
 
 
 def mismatch(expected: str, value: object) -> BadValue:
@@ -118,8 +119,10 @@ def with_second_reading(codec: Codec, leniency: ContextVar[bool]) -> Codec:
     """The exact reading comes first, since the leniency could let a union's wrong member fit."""
 
     def read(value: Json) -> object:
-        with contextlib.suppress(BadValue):
+        try:
             return codec.read(value)
+        except BadValue:
+            pass
         token = leniency.set(True)
         try:
             return codec.read(value)

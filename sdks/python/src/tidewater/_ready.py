@@ -23,7 +23,10 @@ class ReadySteps:
         loop = asyncio.get_running_loop()
         ready: Any = getattr(loop, "_ready", ())
         if len(ready) <= _SHORT_QUEUE:
-            return any(handle._context.get(STEP) is step for handle in tuple(ready))
+            for handle in tuple(ready):  # noqa: SIM110, since a generator takes twice as long
+                if handle._context.get(STEP) is step:
+                    return True
+            return False
         if not self._will_clear:
             # A socket's callback is queued again in each turn, and would be mistaken for its earlier self.
             self._will_clear = True

@@ -85,7 +85,8 @@ class Line:
                 if not state._is_open:
                     return
                 reply = state._verdict or _reply_to(error, name, definition.settings.get("reads_outside", False))
-            if reply[0] == "done" or (reply[0] == "failed" and "keep_writes" in reply[1]):
+            has_writes = reply[0] == "done" or (reply[0] == "failed" and "keep_writes" in reply[1])
+            if has_writes and (state._answers or connection.worker._ready_steps.has(state)):
                 await _let_own_tasks_rest(state, connection.worker._ready_steps)
             if not state._is_open:
                 return

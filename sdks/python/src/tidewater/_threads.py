@@ -4,8 +4,11 @@ A thread cannot be cancelled. So a call that waits for one, as in `asyncio.to_th
 """
 
 import asyncio
+import contextlib
 import contextvars
 import functools
+import ipaddress
+import socket
 import threading
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
@@ -50,3 +53,11 @@ def on_own_thread(function: Callable[..., object], arguments: tuple[object, ...]
 
     threading.Thread(target=contextvars.copy_context().run, args=[run], name="tidewater-call", daemon=True).start()
     return asyncio.wrap_future(_count(outcome))
+
+
+async def addresses_of(host: str) -> list[str]:
+    """asyncio would look a name up in the loop's default pool, behind all of the application's `to_thread` calls."""
+    with contextlib.suppress(ValueError):
+        return [str(ipaddress.ip_address(host))]
+    found: Any = await on_own_thread(socket.getaddrinfo, (host, None, socket.AF_UNSPEC, socket.SOCK_STREAM))
+    return list(dict.fromkeys(it[4][0] for it in found))

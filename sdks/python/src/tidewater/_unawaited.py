@@ -27,6 +27,10 @@ ORIGIN_FRAMES = 2
 
 _UNSENT = "tidewater.unsent "
 _MOST_NAMED = 16
+_MOST_KNOWN_FUNCTIONS = 4096
+
+_dead_ends: dict[int, tuple[frozenset[int], CodeType]] = {}
+"""By the code's identity, since its hash goes through all its constants each time. Each entry keeps its code alive."""
 
 
 class Unsent:
@@ -80,11 +84,16 @@ def _pause(run: Any, line: int, code: CodeType) -> None:
 
 def note_made(run: Any, frame: FrameType) -> None:
     """Is called as `frame` asks for a call, a chain, a child or a signal to another run."""
-    if not run.is_replaying and frame.f_lasti in _dead_ends_in(frame.f_code):
-        _pause(run, frame.f_lineno, frame.f_code)
+    if run.is_replaying:
+        return
+    if (known := _dead_ends.get(id(code := frame.f_code))) is None:
+        if len(_dead_ends) >= _MOST_KNOWN_FUNCTIONS:
+            _dead_ends.clear()
+        known = _dead_ends[id(code)] = _dead_ends_in(code), code
+    if frame.f_lasti in known[0]:
+        _pause(run, frame.f_lineno, code)
 
 
-@functools.lru_cache(maxsize=4096)
 def _dead_ends_in(code: CodeType) -> frozenset[int]:
     """The offsets within each call whose result goes to a local variable that nothing awaits or passes on."""
     if not {"locals", "vars", "eval", "exec"}.isdisjoint(code.co_names):

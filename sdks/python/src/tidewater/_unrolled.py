@@ -37,6 +37,14 @@ def scalars_first(fields: dict[str, Codec]) -> list[str]:
     return sorted(fields, key=may_nest)
 
 
+def conversions_of_items(item: Codec) -> tuple[Any, Any]:
+    """Functions that read and write a sequence's items as a list, with no call for an item that stays as it is."""
+    kept = f"it if {item.is_unchanged.format('it')} else"
+    read = f"lambda items: [{kept} item.read(it) for it in items]"
+    write = f"lambda items, depth: [{kept} item.write(it, depth) for it in items]"
+    return eval(read, {"item": item}), eval(write, {"item": item})
+
+
 def unroll(codec: Codec, kind: type, fields: dict[str, Codec]) -> None:
     """Speeds the codec up for a value with exactly these fields. `kind` is a dataclass, or `dict` for a TypedDict."""
     if fields:

@@ -7,6 +7,7 @@ import datetime
 import decimal
 import enum
 import functools
+import math
 import types
 import typing
 import uuid
@@ -15,6 +16,7 @@ from collections.abc import Callable
 from typing import Any
 
 from ._defaults import Factory, Unfilled, is_unstable, note_unfilled, outside_workflows, read_noting_unfilled
+from ._exact import are_told_apart, by_their_keys, is_plain_model, no_short_cut, only_stores_its_fields, with_short_cut
 from ._field_defaults import can_be_changed, described_default
 from ._json import (
     OVERLOOKS_FORBID,
@@ -34,7 +36,7 @@ from ._json import (
     with_second_reading,
 )
 from ._round_trip import cannot_be_journaled, with_round_trips
-from ._unrolled import scalars_first, unroll
+from ._unrolled import conversions_of_items, scalars_first, unroll
 
 # A schema lists every combination of so many flags, so that the ingress can refuse any other number.
 _MOST_LISTED_FLAGS = 8
@@ -108,12 +110,12 @@ def _flags(kind: type[enum.Flag]) -> Codec:
 
 
 def _sequence(kind: Any, item: Codec) -> Codec:
-    is_set = kind in (set, frozenset)
+    is_set, (read_items, write_items) = kind in (set, frozenset), conversions_of_items(item)
 
     def read(value: Json) -> object:
         if type(value) is not list:
             raise mismatch("a list", value)
-        items = list(map(item.read, value))
+        items = read_items(value)
         try:
             return items if kind is list else kind(items)
         except TypeError as error:
@@ -122,8 +124,7 @@ def _sequence(kind: Any, item: Codec) -> Codec:
     def write(value: Any, depth: int) -> Json:
         if value.__class__ is not kind:
             raise mismatch(kind.__name__, value)
-        depth = deeper(depth)
-        written = [item.write(it, depth) for it in value]
+        written = write_items(value, deeper(depth))
         return sort_set(written) if is_set else written
 
     return Codec(read, write, {"type": "array", "items": item.schema})
@@ -247,6 +248,8 @@ class _Builder:
     def __init__(self, *, keeps_fields: bool, only_checks: bool = False) -> None:
         self.keeps_fields, self.only_checks = keeps_fields, only_checks
         self.has_models = self.may_vary = False
+        self.is_exact = True
+        """Whether the hints alone show that every value comes back as it was written."""
         self.begun: dict[type, Codec] = {}
 
     def build(self, hint: Any) -> Codec:
@@ -262,25 +265,31 @@ class _Builder:
         if type(hint).__name__ == "TypeAliasType":
             return self.build(hint.__value__)
         if origin in _AS_TEXT:
+            self.is_exact &= origin in (uuid.UUID, datetime.date)
             return _as_text(hint)
         if origin is typing.Literal:
+            self.is_exact &= all(type(it) in SCALARS for it in arguments)
             return _choice(arguments)
         if origin in (typing.Union, types.UnionType):
             # An integer would otherwise be read as a float that comes before it.
             others = sorted((it for it in arguments if it is not types.NoneType), key=lambda it: it is float)
             members = [self.build(it) for it in others]
-            inner = members[0] if len(members) == 1 else _union(members, keeps_fields=self.keeps_fields)
+            inner = members[0] if len(members) == 1 else self.union(members)
             return _optional(inner) if len(others) < len(arguments) else inner
         if origin is tuple and arguments and arguments[-1] is not Ellipsis:
             return _tuple([self.build(it) for it in arguments])
         if origin in (list, tuple, set, frozenset):
+            self.is_exact &= origin in (list, tuple)
             return _sequence(origin, self.build(arguments[0] if arguments else Any))
         if origin is dict:
+            self.is_exact &= not arguments or arguments[0] is str
             return _mapping(*(self.build(it) for it in arguments or (str, Any)))
         if isinstance(hint, type):
             if issubclass(hint, enum.Flag):
+                self.is_exact = False
                 return _flags(hint)
             if issubclass(hint, enum.Enum):
+                self.is_exact &= all(it.value is not None for it in hint)
                 return _choice(hint)
             if hasattr(hint, "model_validate_json"):
                 if self.only_checks:
@@ -292,6 +301,13 @@ class _Builder:
             if dataclasses.is_dataclass(hint) or typing.is_typeddict(hint):
                 return self.begun.get(hint) or self.record(hint)
         raise TypeError(f"{hint!r} has no JSON form. Use a dataclass, a pydantic model or a type that JSON has")
+
+    def union(self, members: list[Codec]) -> Codec:
+        general = _union(members, keeps_fields=self.keeps_fields)
+        is_plain = self.keeps_fields and not self.may_vary and are_told_apart(members)
+        self.is_exact &= is_plain
+        # A short cut that fails has run the types' own code once already.
+        return with_short_cut(by_their_keys(members), general) if self.is_exact else general
 
     def record(self, kind: Any) -> Codec:
         """A dataclass or a TypedDict."""
@@ -312,6 +328,7 @@ class _Builder:
                 factories = {it.name: it.default_factory for it in declared if callable(it.default_factory)}
                 unstable = {name: it for name, it in factories.items() if is_unstable(it)}
             self.may_vary |= bool(unstable) or hasattr(kind, "__post_init__")
+            self.is_exact &= only_stores_its_fields(kind)
         fields: dict[str, Codec] = {}
         retired, keeps_fields = retired_in(kind), self.keeps_fields
 
@@ -377,7 +394,48 @@ class _Builder:
             default = None if it.name in {*required, *unstable} else described_default(kind, it, fields[it.name])
             if default is not None:
                 codec.schema["properties"][it.name] = fields[it.name].schema | {"default": default}
+        self.is_exact &= not is_dict or required == set(names)
+        codec.record = dict if is_dict else kind, tuple(names)
         return codec
+
+
+class _ShortCuts(_Builder):
+    """Converts plain models like dataclasses. Its codecs refuse every value in which a field is unset or unknown."""
+
+    def __init__(self) -> None:
+        super().__init__(keeps_fields=True)
+        self.open_models: list[type] = []
+
+    def build(self, hint: Any) -> Codec:
+        if isinstance(hint, type) and hasattr(hint, "model_validate_json"):
+            return self.model(hint)
+        if self.open_models:
+            if hint is float:
+                return Codec(_finite_float, _finite_float, {}, SCALARS[float][2])
+            is_record = dataclasses.is_dataclass(hint) or typing.is_typeddict(hint)
+            has_rules = typing.get_origin(hint) is typing.Annotated or hasattr(hint, "__get_pydantic_core_schema__")
+            if is_record or has_rules or hint in (Any, object):
+                raise TypeError("pydantic may treat this otherwise")
+        return super().build(hint)
+
+    def model(self, kind: Any) -> Codec:
+        if kind in self.open_models or not is_plain_model(kind):
+            raise TypeError("this model is not plain, or holds itself")
+        self.open_models.append(kind)
+        fields = {name: self.build(it.annotation) for name, it in kind.model_fields.items()}
+        self.open_models.pop()
+        unrolled = Codec(no_short_cut, no_short_cut, {})
+        unroll(unrolled, kind, fields)
+
+        def write(value: Any, depth: int) -> Json:
+            is_whole = type(value) is kind and fields.keys() == value.__pydantic_fields_set__
+            return unrolled.write(value, depth) if is_whole else no_short_cut()
+
+        return Codec(unrolled.read, write, {"type": "object"})
+
+
+def _finite_float(value: object, _depth: int = 0) -> object:
+    return value if type(value) is float and math.isfinite(value) else no_short_cut()
 
 
 def checked_hint(hint: Any) -> Any:
@@ -399,7 +457,13 @@ def codec_of(hint: Any, *, keeps_fields: bool = True, writes_unset: bool = False
     codec = outside_workflows(lambda: builder.build(hint))
     if builder.has_models:
         codec = with_second_reading(codec, OVERLOOKS_FORBID)
-    is_json = hint in (Any, object, None, *SCALARS)
-    if is_json or not keeps_fields:
+    if not keeps_fields or (builder.is_exact and not builder.may_vary):
         return codec
-    return with_round_trips(codec, may_vary=builder.may_vary, omits_unset=builder.has_models and not writes_unset)
+    codec = with_round_trips(codec, may_vary=builder.may_vary, omits_unset=builder.has_models and not writes_unset)
+    if builder.has_models:
+        with contextlib.suppress(TypeError):
+            shorter = _ShortCuts()
+            short = outside_workflows(lambda: shorter.build(hint))
+            if shorter.is_exact and not shorter.may_vary:
+                return with_short_cut(short, codec)
+    return codec

@@ -7,6 +7,8 @@ withdrawn, since an earlier try acted.
 from typing import Literal
 
 ANSWER_HEADER = "Tidewater-Answer"
+ELSEWHERE_HEADER = "Tidewater-Elsewhere"
+"""On the 503 of a node that is starting or cut off. Another ingress may do better at once."""
 
 Purpose = Literal["read", "start", "signal-with-start", "change", "await-started"]
 """A `change` has an aim, which its refusal voids. `await-started` is a wait for a run that this call has started."""

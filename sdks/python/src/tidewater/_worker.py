@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import contextvars
 import decimal
+import functools
 import hashlib
 import inspect
 import itertools
@@ -15,7 +16,7 @@ import signal
 import sys
 import threading
 from collections import OrderedDict, defaultdict
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -31,11 +32,14 @@ from ._ready import ReadySteps
 from ._run import Run
 from ._service import Service
 from ._slices import Slices
+from ._threads import addresses_of
 from ._version import VERSION
 from ._watchdog import exiting_if_blocked
 
 _FIRST_PAUSE, _LONGEST_PAUSE, _DIAL_SECONDS = 0.02, 1.0, 2.0
 _CLEAN_UP_SECONDS = 10
+# A drain waits so long, then for the calls that are within their time limits, and then for their answers' recording.
+_GRACE_SECONDS, _RECORDING_SECONDS = 25, 5
 
 
 class Refused(Exception):
@@ -70,7 +74,8 @@ class Worker:
     """Serves services to a cluster, on the caller's event loop. `serve` is the short way to run one.
 
     `window` is how many requests one connection may have open. `cached_runs` is how many suspended workflows are kept:
-    any other is replayed when it is next needed. `grace` is how many seconds `stop` waits for open work.
+    any other is replayed when it is next needed. `grace` is how many seconds `stop` waits for open work. By
+    default it waits for 30, or for as long as an open call is within its time limit.
 
     `poll` is how many seconds to keep looking for work after a request, in place of sleeping. It is off because it
     takes a whole core under load. With a core to spare, 0.004 shortens round trips: see journal/worker-speed.md.
@@ -84,7 +89,7 @@ class Worker:
         machine: str | None = None,
         window: int = 256,
         cached_runs: int = 10_000,
-        grace: float = 30,
+        grace: float | None = None,
         poll: float = 0,
     ) -> None:
         if not all(isinstance(it, Service) for it in services):
@@ -131,19 +136,22 @@ class Worker:
         self._ready_steps = ReadySteps()
         self._stopping = asyncio.Event()
         self._refusal: str | None = None
-        self._context = contextvars.copy_context()
+        self._take_context()
 
     async def run(self) -> None:
         """Serves until `stop` has been called and the open work is done. Raises `Refused` if the cluster says so."""
-        self._context = contextvars.copy_context()
+        self._take_context()
         self._dialers[None] = asyncio.create_task(self._dial(None))
         try:
             await self._stopping.wait()
             for dialer in self._dialers.values():
                 dialer.cancel()
-            with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(self._grace):
-                    await self._drain()
+            waits = [asyncio.create_task(self._drain()), asyncio.create_task(self._await_end_of_grace())]
+            try:
+                (await asyncio.wait(waits, return_when=asyncio.FIRST_COMPLETED))[0].pop().result()
+            finally:
+                for wait in waits:
+                    wait.cancel()
         finally:
             self._stopping.set()
             connections = list(self._connections)
@@ -164,13 +172,25 @@ class Worker:
     def _is_stopping(self) -> bool:
         return self._stopping.is_set()
 
+    def _take_context(self) -> None:
+        self._context = contextvars.copy_context()
+        self._context.run(IS_REQUEST.set, True)
+        self._decimal_context = self._context.run(decimal.getcontext)
+
     def _new_context(self) -> contextvars.Context:
         """For one step, call or run, so that nothing which its code sets reaches another's."""
         context = self._context.copy()
         # `decimal` keeps one mutable object in its variable.
-        context.run(lambda: decimal.setcontext(decimal.getcontext().copy()))
-        context.run(IS_REQUEST.set, True)
+        context.run(decimal.setcontext, self._decimal_context.copy())
         return context
+
+    async def _await_end_of_grace(self) -> None:
+        if self._grace is not None:
+            return await asyncio.sleep(self._grace)
+        await asyncio.sleep(_GRACE_SECONDS)
+        while len(self._calls) > len(self._overdue_calls):
+            await asyncio.sleep(0.1)
+        return await asyncio.sleep(_RECORDING_SECONDS)
 
     async def _drain(self) -> None:
         self._give_up_unawaited_calls()
@@ -218,7 +238,14 @@ class Worker:
             with contextlib.suppress(OSError):
                 name = f"\0tidewater/{address:.<97}"
                 return (await loop.create_unix_connection(lambda: Connection(self, endpoint), name))[1]
-        return (await loop.create_connection(lambda: Connection(self, endpoint), host, port, ssl=tls))[1]
+        *first_addresses, last_address = await addresses_of(host)
+        connect: Callable[[str, int], Awaitable[tuple[object, Connection]]] = functools.partial(
+            loop.create_connection, lambda: Connection(self, endpoint), ssl=tls, server_hostname=host if tls else None
+        )
+        for numeric in first_addresses:
+            with contextlib.suppress(OSError):
+                return (await connect(numeric, port))[1]
+        return (await connect(last_address, port))[1]
 
     def _set_endpoints(self, endpoints: dict[str, str]) -> None:
         for address in endpoints.values():

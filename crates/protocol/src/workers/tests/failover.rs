@@ -163,3 +163,20 @@ fn an_overdue_call_keeps_its_place_and_is_awaited_only_if_its_worker_says_so() {
         assert!(rig.send(AT_MOST_ONCE, 3).is_some());
     }
 }
+
+#[test]
+fn requests_that_are_open_as_drained_workers_stop_are_neither_suspected_nor_blamed() {
+    let mut rig = Rig::with_workers(1);
+    let call = Kind::Call { may_repeat: true, time_limit: 600 * SECOND };
+    let (_, _) = (rig.step(1), rig.send(Kind::Run, 2));
+    for number in 1..=10 {
+        let ticket = rig.send(call, 3).unwrap();
+        let sent = Vec::from_iter(rig.take_frames().into_iter().map(|(.., body)| body));
+        assert_eq!(sent, [json!(["step", 1]), json!(["start", 2]), json!(["call", 3])]);
+        rig.say(number, 0, json!(["drain"]));
+        rig.wait(2 * SECOND);
+        rig.connect("old", 256, false);
+        rig.kill(number);
+        rig.expect_replies(&[(ticket, "Unknown")]);
+    }
+}

@@ -6,6 +6,7 @@ mod known_harm;
 mod random;
 mod replays;
 mod sending;
+mod shares;
 mod suspects;
 mod turns;
 

@@ -8,6 +8,7 @@ pub(super) mod schedules;
 mod schema;
 mod signal_check;
 mod signal_readers;
+pub(super) mod waits;
 
 use std::sync::{Arc, Mutex};
 

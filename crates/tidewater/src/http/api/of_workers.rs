@@ -25,6 +25,7 @@ use super::{
     openapi::Document,
     schedules,
     schema::Schema,
+    waits,
 };
 use crate::{
     Client, ClientError,
@@ -172,13 +173,16 @@ impl<R: Routes> WithWorkers<R> {
             .route_layer(NoParameters::layer())
             .route(&run, put(start).get(look));
         let exposed = Arc::new(Exposed::new(ingress.client.clone()));
-        let router = router.merge(schedules::routes().with_state((ingress.token.clone(), exposed.clone())));
+        let router = router
+            .merge(schedules::routes().merge(waits::routes()).with_state((ingress.token.clone(), exposed.clone())));
         let router = super::guard(router, &ingress).with_state(exposed.clone());
         WithWorkers { application, ingress, exposed, router }
     }
 
     fn owner_of(&self, path: &str) -> Owner {
-        if path.strip_prefix(schedules::PATH).is_some_and(|rest| rest.is_empty() || rest.starts_with('/')) {
+        let is_of_schedules =
+            path.strip_prefix(schedules::PATH).is_some_and(|rest| rest.is_empty() || rest.starts_with('/'));
+        if is_of_schedules || path.starts_with(waits::PATH) {
             return Owner::Workers;
         }
         let rest = path.strip_prefix(WORKFLOWS).or_else(|| path.strip_prefix(QUERIES));

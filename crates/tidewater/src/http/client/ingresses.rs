@@ -2,6 +2,7 @@
 //! silent ingress from one that is rightly waiting for a workflow.
 
 use std::{
+    future::poll_fn,
     io,
     path::{Path, PathBuf},
     sync::{
@@ -19,6 +20,7 @@ use axum::{
         header::{AUTHORIZATION, CONTENT_TYPE, RETRY_AFTER},
     },
 };
+use futures_util::{FutureExt, StreamExt};
 use hyper::client::conn::http2::{Builder, SendRequest};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use serde::Deserialize;
@@ -44,7 +46,12 @@ const SILENCE: Duration = Duration::from_secs(1);
 const LONGEST_ANSWER: Duration = Duration::from_secs(15);
 /// An ingress allows no more on one connection. A further request would wait for a stream, and that would use up its patience.
 const MOST_STREAMS: usize = 8_192;
+/// RFC 9113 advises a peer to allow no fewer.
+const STREAMS_OF_AN_UNKNOWN_PEER: usize = 100;
 const PAUSE_AFTER_A_ROUND: Duration = Duration::from_millis(250);
+
+/// Is given each line of a success of the cluster's, as that comes.
+type HearLine = Arc<dyn Fn(&[u8]) + Send + Sync>;
 
 #[derive(Deserialize)]
 struct Listed {
@@ -65,6 +72,8 @@ struct Ingress {
     address: String,
     tls: Option<TlsConnector>,
     connections: Mutex<Vec<Arc<SendRequest<Body>>>>,
+    /// How many streams its peer, which may be a proxy, has last allowed. It is zero before the first connection.
+    peers_streams: Arc<AtomicUsize>,
 }
 
 impl Ingresses {
@@ -87,12 +96,29 @@ impl Ingresses {
         Ok(Ingresses { all, current: AtomicUsize::new(0), authorization })
     }
 
+    /// How many requests one connection may have open, at the peer that allows the fewest.
+    pub fn most_streams(&self) -> usize {
+        let known = self.all.iter().map(|ingress| ingress.peers_streams.load(Relaxed)).filter(|&streams| streams > 0);
+        known.min().unwrap_or(STREAMS_OF_AN_UNKNOWN_PEER)
+    }
+
     pub async fn send(
+        &self,
+        kind: (Method, Purpose),
+        path: &str,
+        body: Bytes,
+        patience: Duration,
+    ) -> Result<Bytes, HttpError> {
+        self.stream(kind, path, body, patience, None).await
+    }
+
+    pub async fn stream(
         &self,
         (method, purpose): (Method, Purpose),
         path: &str,
         body: Bytes,
         patience: Duration,
+        hear_line: Option<HearLine>,
     ) -> Result<Bytes, HttpError> {
         let (mut cause, mut tries, mut may_have_acted) = ("no answer".to_owned(), 0, false);
         let mut aim = HeaderValue::from_static(clients_aim::NO_AIM);
@@ -103,7 +129,7 @@ impl Ingresses {
                 let request = Request::builder().method(&method).uri(format!("{}{path}", ingress.url));
                 let request =
                     request.header(AUTHORIZATION, &self.authorization).header(CONTENT_TYPE, "application/json");
-                let request = request.header(clients_aim::HEADER, &aim);
+                let request = request.header(clients_aim::HEADER, &aim).extension(hear_line.clone());
                 let request = request.body(body.clone().into()).map_err(|why| HttpError::NotSent(why.to_string()))?;
                 tries += 1;
                 let mut pause = if tries % self.all.len() == 0 { PAUSE_AFTER_A_ROUND } else { Duration::ZERO };
@@ -151,15 +177,23 @@ impl Ingress {
             _ => return Err("`ingress` URLs that begin with http:// or https://"),
         };
         let address = format!("{host}:{}", uri.port_u16().unwrap_or(default_port));
-        Ok(Ingress { url: url.trim_end_matches('/').into(), address, tls, connections: Mutex::default() })
+        let (connections, peers_streams) = Default::default();
+        Ok(Ingress { url: url.trim_end_matches('/').into(), address, tls, connections, peers_streams })
     }
 
     /// Dropping this resets the stream, so that the ingress stops acting on a try that has been given up.
     async fn exchange(&self, request: Request<Body>, is_sent: &mut bool) -> Result<Response<Bytes>, BoxError> {
         let connection = timeout(2 * SILENCE, self.connection()).await??;
         *is_sent = true;
-        let (head, body) = SendRequest::clone(&connection).send_request(request).await?.into_parts();
-        Ok(Response::from_parts(head, to_bytes(Body::new(body), usize::MAX).await?))
+        let hear_line = request.extensions().get::<Option<HearLine>>().cloned().flatten();
+        let response = SendRequest::clone(&connection).send_request(request).await?.map(Body::new);
+        let hear_line = hear_line.filter(|_| is_from_cluster(&response) && response.status().is_success());
+        let (head, body) = response.into_parts();
+        let body = match hear_line {
+            Some(hear_line) => read_lines(body, hear_line).await?,
+            None => to_bytes(body, usize::MAX).await?,
+        };
+        Ok(Response::from_parts(head, body))
     }
 
     /// A request counts against its connection for as long as it holds that.
@@ -175,12 +209,29 @@ impl Ingress {
         let stream = TokioIo::new(set_up(stream, &self.address, self.tls.as_ref()).await?);
         let mut builder = Builder::new(TokioExecutor::new());
         builder.timer(TokioTimer::new()).keep_alive_interval(SILENCE).keep_alive_timeout(SILENCE);
-        let (sender, connection) = builder.handshake(stream).await.map_err(io::Error::other)?;
-        tokio::spawn(connection);
+        let (sender, mut connection) = builder.handshake(stream).await.map_err(io::Error::other)?;
+        let peers_streams = self.peers_streams.clone();
+        tokio::spawn(poll_fn(move |context| {
+            peers_streams.store(connection.current_max_send_streams().min(MOST_STREAMS), Relaxed);
+            connection.poll_unpin(context)
+        }));
         let sender = Arc::new(sender);
         kept.push(sender.clone());
         Ok(sender)
     }
+}
+
+/// Gives what follows the last whole line.
+async fn read_lines(body: Body, hear_line: HearLine) -> Result<Bytes, axum::Error> {
+    let (mut pieces, mut rest) = (body.into_data_stream(), vec![]);
+    while let Some(piece) = pieces.next().await {
+        rest.extend_from_slice(&piece?);
+        if let Some(end) = rest.iter().rposition(|&byte| byte == b'\n') {
+            rest[..end].split(|&byte| byte == b'\n').for_each(&*hear_line);
+            rest.drain(..=end);
+        }
+    }
+    Ok(rest.into())
 }
 
 fn retry_after(response: &Response<Bytes>) -> Option<Duration> {

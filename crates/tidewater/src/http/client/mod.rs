@@ -4,6 +4,7 @@ mod ingresses;
 mod schedules;
 mod status;
 mod verdicts;
+mod waits;
 
 use std::{path::Path, sync::Arc, time::Duration};
 
@@ -13,7 +14,11 @@ use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use tidewater_protocol::value;
 
-use self::{ingresses::Ingresses, verdicts::Purpose};
+use self::{
+    ingresses::Ingresses,
+    verdicts::Purpose,
+    waits::{MOST_HELD_WAITS, Waits},
+};
 pub use self::{
     schedules::HttpSchedule,
     status::{RunState, Status},
@@ -25,6 +30,8 @@ use super::{
 use crate::{Delivery, Error, RunFilter, Signal, Step, Value, View, Workflow};
 
 const PATIENCE: Duration = Duration::from_secs(30);
+/// An ingress that is well answers a wait only after its own wait for the run's end.
+const INGRESS_WAITS: Duration = Duration::from_secs(5);
 
 /// Starts, signals and reads [exposed](super::Api) workflows. It needs a tokio runtime, and clones share their connections.
 ///
@@ -33,6 +40,7 @@ const PATIENCE: Duration = Duration::from_secs(30);
 #[derive(Clone)]
 pub struct HttpClient {
     ingresses: Arc<Ingresses>,
+    waits: Arc<Waits>,
     patience: Duration,
 }
 
@@ -66,12 +74,16 @@ pub enum HttpError {
 impl HttpClient {
     /// Reads `ingress`, `client_token` and `authority` from a cluster's `cluster.json`, given that file or its folder.
     pub fn new(cluster: impl AsRef<Path>) -> Result<HttpClient, Error> {
-        Ok(HttpClient { ingresses: Arc::new(Ingresses::listed_in(cluster.as_ref(), false)?), patience: PATIENCE })
+        Ingresses::listed_in(cluster.as_ref(), false).map(HttpClient::of)
     }
 
     /// Like [`new`](Self::new), but with the operator's `token`, which [`runs`](Self::runs) and [`history`](Self::history) need.
     pub fn as_operator(cluster: impl AsRef<Path>) -> Result<HttpClient, Error> {
-        Ok(HttpClient { ingresses: Arc::new(Ingresses::listed_in(cluster.as_ref(), true)?), patience: PATIENCE })
+        Ingresses::listed_in(cluster.as_ref(), true).map(HttpClient::of)
+    }
+
+    fn of(ingresses: Ingresses) -> HttpClient {
+        HttpClient { ingresses: Arc::new(ingresses), waits: Arc::default(), patience: PATIENCE }
     }
 
     /// How long a request is tried before it is [`Unavailable`](HttpError::Unavailable). The default is 30 s.
@@ -87,8 +99,15 @@ impl HttpClient {
         id: &str,
         input: &Input,
     ) -> Result<Output, HttpError> {
-        let answer = self.send_and_wait((Method::PUT, Purpose::Start), path_of(workflow, id)?, encode(input)?).await?;
-        self.output(workflow, id, Status::parse(&answer)?, Purpose::AwaitStarted).await
+        // A quarter of a connection's streams are kept for other requests.
+        let status = match self.waits.place(self.ingresses.most_streams() * 3 / 4) {
+            Some(_held) => {
+                let (path, body) = (path_of(workflow, id)?, encode(input)?);
+                Status::parse(&self.send_and_wait((Method::PUT, Purpose::Start), path, body).await?)?
+            }
+            None => self.start(workflow, id, input).await?,
+        };
+        self.output(workflow, id, status, Purpose::AwaitStarted).await
     }
 
     /// Like [`run`](Self::run), but returns once the start is durable.
@@ -199,9 +218,11 @@ impl HttpClient {
         id: &str,
         purpose: Purpose,
     ) -> Result<Status<Output>, HttpError> {
-        Status::parse(
-            &self.send_and_wait((Method::GET, purpose), path_of(workflow, id)? + "?wait=true", Bytes::new()).await?,
-        )
+        let (path, held) = (path_of(workflow, id)? + "?wait=true", self.waits.place(MOST_HELD_WAITS));
+        if held.is_none() {
+            self.await_end(&format!("{}/{}", workflow.service(), workflow.name()), id).await?;
+        }
+        Status::parse(&self.send_and_wait((Method::GET, purpose), path, Bytes::new()).await?)
     }
 
     async fn output<Input: Value, Output: Value>(
@@ -231,9 +252,7 @@ impl HttpClient {
         }
     }
 
-    /// An ingress that is well answers such a request only after its own wait for the run's end.
     async fn send_and_wait(&self, kind: (Method, Purpose), path: String, body: Bytes) -> Result<Bytes, HttpError> {
-        const INGRESS_WAITS: Duration = Duration::from_secs(5);
         self.ingresses.send(kind, &path, body, self.patience.saturating_add(INGRESS_WAITS)).await
     }
 

@@ -44,6 +44,24 @@ async fn make(
     let schedule = client.schedule(&workflow, &id);
     Ok(match (&*method, &*rest) {
         ("run", [input]) => client.run(&workflow, &id, input).await?,
+        ("run-all" | "await-all", [count, input]) => {
+            let mut runs = vec![];
+            for number in 0..read::<usize>(count) {
+                let (client, id, input, starts) =
+                    (client.clone(), format!("{id}\u{2028}{number}"), input.clone(), method == "run-all");
+                runs.push(tokio::spawn(async move {
+                    if starts { client.run(&workflow, &id, &input).await } else { client.result(&workflow, &id).await }
+                }));
+            }
+            let mut outcomes = vec![];
+            for run in runs {
+                outcomes.push(match run.await.expect("the client does not panic") {
+                    Err(HttpError::NotFound(_)) => "NotFound".into(),
+                    outcome => outcome?,
+                });
+            }
+            outcomes.into()
+        }
         ("start", [input]) => describe(client.start(&workflow, &id, input).await?),
         ("status", []) => describe(client.status(&workflow, &id).await?),
         ("result", []) => client.result(&workflow, &id).await?,

@@ -3,6 +3,10 @@
 // src/main.ts
 import { parseArgs } from "node:util";
 
+// ../../../../sdks/typescript/src/balancer.ts
+var PRICE_OF_LEAVING = 5;
+var [FIRST_BUDGET, LARGEST_BUDGET] = [100 * PRICE_OF_LEAVING, 1e4 * PRICE_OF_LEAVING];
+
 // ../../../../sdks/typescript/src/calls.ts
 import { AsyncResource } from "node:async_hooks";
 
@@ -74,12 +78,18 @@ import { randomUUID } from "node:crypto";
 var DEEPEST = 100;
 var LONGEST_KEY = 1024;
 var TOO_LONG = 10n ** 308n;
-var LONG_DIGITS = /\d{16}/;
+var LONG_DIGITS = new RegExp("[0-9]".repeat(16));
 var QUOTE_OR_NUMBER = /"|-?\d+(\.\d+)?([eE][+-]?\d+)?/g;
 var PART_OF_STRING = /[^"\\]*(?:\\.[^"\\]*){0,1000}/y;
 var MARK = randomUUID();
 var UNDEFINED_TEXT = "null	 	";
-var UNDEFINED = { toJSON: () => MARK };
+var UNDEFINED = {
+  toJSON: () => {
+    marksMade++;
+    return MARK;
+  }
+};
+var marksMade = 0;
 var BadValue = class extends Error {
   name = "BadValue";
   #problem;
@@ -103,7 +113,7 @@ function endOfString(text, start) {
   }
 }
 function parse(text) {
-  if (!text.includes(UNDEFINED_TEXT)) return parseExactly(text);
+  if (!text.includes("	") || !text.includes(UNDEFINED_TEXT)) return parseExactly(text);
   return replaced(parseExactly(text.replaceAll(UNDEFINED_TEXT, `"${MARK}"`)), MARK, void 0);
 }
 function replaced(value, part, other) {
@@ -134,7 +144,9 @@ function parseExactly(text) {
   );
 }
 function stringify(value) {
-  return stringifyMarked(value).replaceAll(`"${MARK}"`, UNDEFINED_TEXT);
+  const marksBefore = marksMade;
+  const text = stringifyMarked(value);
+  return marksMade === marksBefore ? text : text.replaceAll(`"${MARK}"`, UNDEFINED_TEXT);
 }
 function stringifyMarked(value) {
   try {
@@ -2829,7 +2841,7 @@ var Line = class {
 };
 async function letReadsFinish(state) {
   do {
-    await state.openRead?.catch(() => void 0);
+    if (state.openRead) await state.openRead.catch(() => void 0);
     await new Promise(atRest);
   } while (state.openRead);
 }
@@ -3157,6 +3169,41 @@ var Host = class {
   }
 };
 
+// ../../../../sdks/typescript/src/names.ts
+import { execFile } from "node:child_process";
+import dns from "node:dns";
+import { basename } from "node:path";
+import { promisify } from "node:util";
+var SLOW_MS = 250;
+var LONGEST_MS = 1e4;
+var SCRIPT = "dns.promises.lookup(process.argv[1], { all: true }).then((all) => console.log(JSON.stringify(all)))";
+var inOtherProcesses = /* @__PURE__ */ new Map();
+function lookUpInOtherProcess(host) {
+  const begin2 = async () => {
+    if (!basename(process.execPath).startsWith("node")) throw new Error("this program is not Node");
+    const options2 = { env: { ...process.env, NODE_OPTIONS: "" }, timeout: LONGEST_MS };
+    const { stdout } = await promisify(execFile)(process.execPath, ["--eval", SCRIPT, "--", host], options2);
+    return JSON.parse(stdout);
+  };
+  const found = inOtherProcesses.get(host) ?? begin2().finally(() => inOtherProcesses.delete(host));
+  inOtherProcesses.set(host, found);
+  return found;
+}
+var lookup = (host, options2, callback) => {
+  let isAnswered = false;
+  const answer = (...outcome) => {
+    clearTimeout(slow);
+    if (!isAnswered) callback(...outcome);
+    isAnswered = true;
+  };
+  const take = (all) => {
+    if (options2.all) answer(null, all);
+    else if (all[0]) answer(null, all[0].address, all[0].family);
+  };
+  const slow = setTimeout(() => void lookUpInOtherProcess(host).then(take, () => void 0), SLOW_MS).unref();
+  dns.lookup(host, options2, answer);
+};
+
 // ../../../../sdks/typescript/src/polling.ts
 var Polling = class {
   #spanMs;
@@ -3212,6 +3259,7 @@ function exitIfBlocked(limitMs) {
 var FIRST_PAUSE_MS = 20;
 var LONGEST_PAUSE_MS = 1e3;
 var DIAL_MS = 2e3;
+var [GRACE_MS, RECORDING_MS] = [25e3, 5e3];
 var READ_BUFFER = Buffer.allocUnsafe(64 << 10);
 var Refused = class extends Error {
   name = "Refused";
@@ -3258,7 +3306,7 @@ var Worker2 = class {
       throw new Error("this cluster lists no `worker_addresses`: its server does not accept workers");
     this.#seeds.forEach(hostAndPort);
     this.#secureContext = tls.createSecureContext(tlsOptions(this.#cluster));
-    this.#graceMs = positive("graceMs", options2.graceMs, LONGEST_TIMER_MS) ?? 3e4;
+    this.#graceMs = positive("graceMs", options2.graceMs, LONGEST_TIMER_MS);
     const pollMs = positive("pollMs", options2.pollMs, 1e3);
     const polling = pollMs === null ? void 0 : new Polling(pollMs);
     this.#host = new Host(definitions, options2.logger ?? console, options2.cachedRuns ?? 1e4, polling);
@@ -3315,10 +3363,15 @@ var Worker2 = class {
       if (connection.isWelcome) connection.send(0, ["drain"]);
       else connection.close();
     }
-    const grace = setTimeout(() => {
+    const stopNow = () => {
       for (const giveUp of host.calls) giveUp("the worker has stopped");
       this.kill();
-    }, this.#graceMs);
+    };
+    const awaitCalls = () => {
+      const hasTimelyCalls = host.calls.size > host.overdueCalls.size;
+      grace = hasTimelyCalls ? setTimeout(awaitCalls, 100) : setTimeout(stopNow, RECORDING_MS);
+    };
+    let grace = this.#graceMs === null ? setTimeout(awaitCalls, GRACE_MS) : setTimeout(stopNow, this.#graceMs);
     await new Promise((resolve2) => {
       host.onProgress = () => {
         if (host.connections.size + host.calls.size === 0) resolve2();
@@ -3356,7 +3409,7 @@ var Worker2 = class {
     if (endpoint !== null) this.#dialled.delete(endpoint);
   }
   async #dial(address, endpoint) {
-    const target = hostAndPort(address);
+    const target = { ...hostAndPort(address), lookup };
     if (needsTls(this.#cluster, target.host)) {
       const secure = { secureContext: this.#secureContext, ALPNProtocols: ["tidewater-worker"] };
       return this.#open(tls.connect({ ...target, ...secure }), endpoint);

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use crate::changed_rows::{ChangedRow, ChangedRows, Family, Indexes, KeyHash};
+use crate::changed_rows::{ChangedRow, ChangedRows, Family, Indexes, KeyHash, ValuePlace};
 
 #[derive(Default)]
 pub struct Unsaved {
@@ -32,6 +32,12 @@ impl Unsaved {
         self.indexes.overwrite(&mut self.changed, family, key, value);
     }
 
+    /// For a row that only this has changed since it set `place`.
+    #[inline]
+    pub fn rewrite(&mut self, place: &mut Option<ValuePlace>, family: Family, key: &[u8], value: &[&[u8]]) {
+        self.changed.rewrite(place, family, key, value);
+    }
+
     pub fn get(&self, key: &[u8]) -> Option<Option<&[u8]>> {
         self.find(Family::of(key), key, KeyHash::of(key)).map(|(_, value)| value)
     }
@@ -45,6 +51,16 @@ impl Unsaved {
     /// Takes the key of a change that [`with_prefix`](Self::with_prefix) gave, and not a copy of it.
     pub fn is_newest(&self, key: &[u8]) -> bool {
         self.find(Family::of(key), key, KeyHash::of(key)).is_some_and(|(newest, _)| std::ptr::eq(newest, key))
+    }
+
+    /// That of the changes being made. Each checkpoint begins another.
+    pub fn epoch(&self) -> u64 {
+        self.changed.epoch
+    }
+
+    /// The store has all changes of earlier epochs, unless they were forgotten.
+    pub fn oldest_epoch(&self) -> u64 {
+        self.frozen.as_ref().map_or(self.epoch(), |(frozen, _)| frozen.epoch)
     }
 
     pub fn is_frozen(&self) -> bool {
@@ -62,6 +78,7 @@ impl Unsaved {
     }
 
     pub fn take_changed(&mut self) -> (ChangedRows, Indexes) {
-        (std::mem::take(&mut self.changed), std::mem::take(&mut self.indexes))
+        let next = self.changed.successor();
+        (std::mem::replace(&mut self.changed, next), std::mem::take(&mut self.indexes))
     }
 }

@@ -154,7 +154,10 @@ impl Worker {
                 self.connections.remove(&number);
                 self.core.closed(number);
             }
-            while let Some(event) = self.core.next_event() {
+            // A node's refusal can be read without the end of its stream, and the calls before it must not begin.
+            let mut events = Vec::from_iter(std::iter::from_fn(|| self.core.next_event()));
+            events.sort_by_key(|event| !matches!(event, WorkerEvent::Close { .. }));
+            for event in events {
                 may_have_output |= matches!(event, WorkerEvent::Close { .. });
                 self.carry_out(event);
             }

@@ -20,7 +20,7 @@ use crate::{
     runtime::{
         calls::{Calls, Origin},
         coalescing::Coalescing,
-        cores, pacing, reply,
+        cores, reply,
     },
 };
 
@@ -97,15 +97,7 @@ pub struct Jobs {
 /// It runs for as long as the process. The threads for its blocking tasks have its name too.
 pub fn start_thread(kind: &str, number: usize) -> io::Result<runtime::Handle> {
     let (mut builder, name) = (runtime::Builder::new_current_thread(), format!("{kind}-{number}"));
-    let runtime = builder
-        .enable_all()
-        .thread_name(&name)
-        .on_thread_park(|| {
-            crowd::let_a_batch_form();
-            pacing::end_turn()
-        })
-        .on_thread_unpark(pacing::begin_turn)
-        .build()?;
+    let runtime = builder.enable_all().thread_name(&name).on_thread_park(crowd::let_a_batch_form).build()?;
     let handle = runtime.handle().clone();
     thread::Builder::new().name(name).spawn(move || {
         THIS_THREAD.set(Some(number));

@@ -9,7 +9,6 @@ pub mod clock;
 pub mod coalescing;
 pub mod cores;
 pub mod mailbox;
-pub mod pacing;
 pub mod poller;
 pub mod reply;
 pub mod resting;

@@ -7,7 +7,7 @@ use std::{hint, io, thread, time::Duration};
 
 use tidewater_protocol::Micros;
 
-use crate::runtime::{clock::Clock, pacing};
+use crate::runtime::clock::Clock;
 
 const SPIN: Micros = 300;
 /// A worker that polls has a core given over to latency, and its replies should not have to wake the thread.
@@ -45,7 +45,7 @@ impl Rests {
     ) -> io::Result<Micros> {
         let (began, spin) = (clock.now(), if self.has_polling_worker { SPIN_FOR_WORKERS } else { SPIN });
         let (spin_until, mut now, mut is_roused) =
-            (if self.is_busy() && !pacing::are_cores_short() { due.min(began + spin) } else { 0 }, began, false);
+            (if self.is_busy() { due.min(began + spin) } else { 0 }, began, false);
         let mut next_yield = began;
         while !is_roused && now < spin_until {
             if now >= next_yield {

@@ -24,7 +24,6 @@ use crate::{
         async_side::{Jobs, Reply},
         clock::Clock,
         mailbox::{Envelope, ForMain, Mail, Mailbox, Mailboxes},
-        pacing,
         poller::{Poller, Ready},
         resting::Rests,
         sending::Sending,
@@ -246,10 +245,6 @@ impl Shards {
         }
         if self.utilization.is_found_busy(self.turn.began, rests.spun) {
             self.outgoing.iter_mut().for_each(|thread| thread.push(Envelope::Input(Input::Busy)));
-            // A node that is one of many on its cores has too few requests to gather.
-            if self.utilization.is_short_of_cores() && !rests.is_mostly_idle() {
-                pacing::note_shortage_of_cores();
-            }
         }
     }
 

@@ -32,11 +32,6 @@ impl Utilization {
         self.share += (share - self.share) * time / (time + MEMORY);
         self.share > BUSY
     }
-
-    /// Only waits for a core can take the share past the whole.
-    pub fn is_short_of_cores(&self) -> bool {
-        self.share > 1.0
-    }
 }
 
 /// Time spent waiting for a core counts twice, since it shows that whatever more the thread took, another would lack.

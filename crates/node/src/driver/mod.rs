@@ -217,7 +217,7 @@ impl<'host> Driver<'host> {
         let due = if self.shards.has_mail() { 0 } else { due };
         let now = self.rests.until(due, self.host.clock, |longest| self.host.poller.wait(longest, &mut self.ready))?;
         let was_notified = self.host.poller.was_notified();
-        self.shards.begin_turn(now, &self.rests);
+        self.shards.begin_turn(now, &mut self.rests);
         if now >= self.wall_clock_due {
             self.wall_clock_due = now + WALL_CLOCK_INTERVAL;
             self.give(now, Input::WallClock { ahead: clock::wall_time().wrapping_sub(self.host.clock.now()) });

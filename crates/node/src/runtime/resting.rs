@@ -29,11 +29,21 @@ pub struct Rests {
     /// The time spent looking for work, in all.
     pub spun: Micros,
     pub has_polling_worker: bool,
+    /// The thread does not poll while this holds, since other threads need the time.
+    pub are_cores_short: bool,
 }
 
 impl Rests {
     pub fn new(polls_above: f32) -> Rests {
-        Rests { polls_above, turn: 0.0, rest: 0.0, turn_began: None, spun: 0, has_polling_worker: false }
+        Rests {
+            polls_above,
+            turn: 0.0,
+            rest: 0.0,
+            turn_began: None,
+            spun: 0,
+            has_polling_worker: false,
+            are_cores_short: false,
+        }
     }
 
     /// Returns when there is work, or at `due`, and gives the time. `wait` waits for work for the given time, and says whether any came.
@@ -45,7 +55,7 @@ impl Rests {
     ) -> io::Result<Micros> {
         let (began, spin) = (clock.now(), if self.has_polling_worker { SPIN_FOR_WORKERS } else { SPIN });
         let (spin_until, mut now, mut is_roused) =
-            (if self.is_busy() { due.min(began + spin) } else { 0 }, began, false);
+            (if self.is_busy() && !self.are_cores_short { due.min(began + spin) } else { 0 }, began, false);
         let mut next_yield = began;
         while !is_roused && now < spin_until {
             if now >= next_yield {

@@ -158,7 +158,7 @@ impl Shards {
         self.mailbox().wake_with(self.wiring.boot_id, Arc::new(wake));
         let mut now = clock.now();
         loop {
-            self.begin_turn(now, &rests);
+            self.begin_turn(now, &mut rests);
             let Wiring { thread, boot_id, ref mailboxes, .. } = self.wiring;
             if !mailboxes.of(thread).collect(boot_id, self.outgoing[thread.index()].drain(..), &mut self.mail) {
                 return Ok(());
@@ -235,7 +235,7 @@ impl Shards {
         &mut self.wiring.sending
     }
 
-    pub fn begin_turn(&mut self, now: Micros, rests: &Rests) {
+    pub fn begin_turn(&mut self, now: Micros, rests: &mut Rests) {
         self.doorway.set_overdue(None);
         self.turn = Turn { began: now, ..Turn::default() };
         self.wiring.sending.usual_turn = rests.usual_turn();
@@ -246,6 +246,7 @@ impl Shards {
         if self.utilization.is_found_busy(self.turn.began, rests.spun) {
             self.outgoing.iter_mut().for_each(|thread| thread.push(Envelope::Input(Input::Busy)));
         }
+        rests.are_cores_short = self.utilization.is_short_of_cores;
     }
 
     pub fn has_mail(&self) -> bool {

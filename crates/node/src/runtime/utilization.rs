@@ -8,6 +8,8 @@ const LOOK_EVERY: Micros = 50 * MILLISECOND;
 const MEMORY: f32 = (150 * MILLISECOND) as f32;
 /// A thread at two thirds may have room for five times its load, since its batches grow.
 const BUSY: f32 = 0.9;
+/// Only waits for a core can take a thread past this.
+const SHORT_OF_CORES: f32 = 1.0;
 
 pub struct Utilization {
     /// Only Linux has it. Elsewhere no thread is ever found busy.
@@ -15,12 +17,20 @@ pub struct Utilization {
     last_look: Micros,
     used: Micros,
     share: f32,
+    /// From when its share passes [`SHORT_OF_CORES`] until it is no longer busy.
+    pub is_short_of_cores: bool,
 }
 
 impl Utilization {
     pub fn of_this_thread(now: Micros) -> Utilization {
         let schedstat = Schedstat::of_this_thread();
-        Utilization { used: schedstat.as_ref().and_then(time_used).unwrap_or(0), schedstat, last_look: now, share: 0.0 }
+        Utilization {
+            used: schedstat.as_ref().and_then(time_used).unwrap_or(0),
+            schedstat,
+            last_look: now,
+            share: 0.0,
+            is_short_of_cores: false,
+        }
     }
 
     /// Says so at most once for each look. Time that it has `spun` in all, in search of work, was spare.
@@ -30,6 +40,7 @@ impl Utilization {
         let time = (now - std::mem::replace(&mut self.last_look, now)) as f32;
         let share = used.saturating_sub(std::mem::replace(&mut self.used, used)) as f32 / time;
         self.share += (share - self.share) * time / (time + MEMORY);
+        self.is_short_of_cores = self.share > if self.is_short_of_cores { BUSY } else { SHORT_OF_CORES };
         self.share > BUSY
     }
 }

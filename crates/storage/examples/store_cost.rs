@@ -21,6 +21,8 @@ const SHARD: ShardId = ShardId(1);
 const CHECKPOINT_ROWS: u64 = 40_000;
 const READS_AFTER_EACH_CHECKPOINT: usize = 1_000;
 const PARTS: u64 = 10;
+/// A large merge may wait a minute for the rows to stop coming.
+const AFTER_THE_PEAK: Duration = Duration::from_secs(65);
 
 fn main() {
     let arguments: Vec<String> = std::env::args().skip(1).collect();
@@ -32,7 +34,10 @@ fn main() {
     for part in 0..PARTS {
         store_and_read(&mut disk, part * part_rows..(part + 1) * part_rows);
     }
-    println!("CPU for a row, with merges: {:.2?}", background_cpu_once_idle() / (PARTS * part_rows) as u32);
+    let cpu_for_a_row = || background_cpu_once_idle() / (PARTS * part_rows) as u32;
+    println!("CPU for a row, with the merges of the peak: {:.2?}", cpu_for_a_row());
+    thread::sleep(AFTER_THE_PEAK);
+    println!("and with any that waited for its end: {:.2?}", cpu_for_a_row());
 
     drop(disk);
     let start = Instant::now();
@@ -74,7 +79,7 @@ fn open(folder: &std::path::Path, memory: usize) -> Disk {
 
 /// 30 bytes, in random order.
 fn key(row: u64) -> Bytes {
-    format!("rows/{:025x}", xxh3_128(&row.to_le_bytes()) >> 28).into()
+    format!("rows\0{:025x}", xxh3_128(&row.to_le_bytes()) >> 28).into()
 }
 
 fn checkpoint(disk: &mut Disk, rows: std::ops::Range<u64>) {

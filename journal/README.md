@@ -100,6 +100,7 @@ the [first](promise-check-1.md), [second](promise-check-2.md), [third](promise-c
 | [store-at-the-peak](store-at-the-peak.md) | What random ids and slow syncs cost the store, and what each change to it gained |
 | [tables](tables.md) | The store's own compressed tables, its syncs, and cold reads |
 | [store-path](store-path.md) | Rows buffered by family, what compression costs, and rebuilding a replica by its files |
+| [store-under-load](store-under-load.md) | Two ceilings on a slow disk, merges that wait out a peak, and copies that go at the pace of commits |
 | [cpu-profile](cpu-profile.md) | Where a checkout's CPU and a node's memory go, and what the allocator and a profile-guided build gain |
 | [merges-and-the-tail](merges-and-the-tail.md) | Why latency rose from the sixth minute of a run, and the first remedy |
 | [cores-for-shard-threads](cores-for-shard-threads.md) | Why busy shard threads get cores of their own, why homes get threads of their own, and what limits the highest rate |

@@ -113,5 +113,5 @@ The node whose syncs take 500 ms trims its log late, and so kept far more of it.
 | 8 MiB a second | 541; 574 | 255; 288 | 363; 521 |
 | 32 MiB a second | 542; 509; 542; 573 | 351; 383; 319; 319 | 245; 80; 157; 207 |
 
-The log is still longer than in `499d1cdc`, and that is not explained. The slow node's store was twice its peers' size, so its checkpoints and merges are the place to look.
+The log is still longer than in `499d1cdc`, and that is not explained. The slow node's store was twice its peers' size, so its checkpoints and merges are the place to look. [The cause](store-under-load.md#a-slow-disk) was found later.
 [The latest table](full-size-2.md) was made with the lower threshold. Its nodes log 25 MB a second or less in the rows of 12 and 24 nodes, which now compress, and have not been timed again.

@@ -105,6 +105,8 @@ A rebuild under load, and one of ten minutes' data, were not timed.
 
 ## What stands in the way
 
+[The store under load](store-under-load.md) takes these up.
+
 1. **Three replicas each compress the same rows.** LZ4 is 6.5 µs, and the second merge will add about 22 for zstd. Only merging once and sending the file to the followers removes that. Pieces can carry it, but the replicas' runs would have to end at the same entries.
 2. **An ending is a third of the bytes,** at 480 for each checkout, and holds the order twice.
 3. **The head is still encoded on the shard's thread** at each checkpoint, with the pools that have changed. The start of a backup or a split copies all unsaved keys there too, and those can now be eight times as many.

@@ -7,14 +7,14 @@ All figures are from a 32-core Xeon virtual machine at load averages of 60 to 10
 
 ## A slow disk
 
-There were two ceilings, each of so many bytes for one sync. We had expected checkpoints to explain the log, and they had no part in it.
+There were two ceilings, each of so many bytes for one sync. We had expected checkpoints to explain the log, and found no fault in them.
 
 | | ceiling at 500 ms a sync | what grew | now |
 |---|---|---|---|
-| The WAL removed one trimmed segment for each sync of its folder, since recovery stops at a gap. | 8 MiB a second | The log. The story writes 3 MiB a second when all is compressed, and about 10 when nothing is. | With four segments waiting, an empty file's name says below which all are trimmed. The next round removes them in any order. A start finishes the job before recovery looks. |
+| The WAL removed one trimmed segment for each sync of its folder, since recovery stops at a gap. | 8 MiB a second | The log. The story writes 3 MiB a second when all is compressed, and about 16 when nothing is. | With four segments waiting, an empty file's name says below which all are trimmed. The next round removes them in any order. A start finishes the job before recovery looks. |
 | A merge synced after each 256 KiB. | 0.5 MiB a second | The store, which stayed plain and unmerged. | A step grows with the quickest sync so far, beyond 10 ms. A copy's steps do too. |
 
-The first agrees with [the earlier runs](loop.md#the-threshold-of-compression-and-a-slow-disk): the log was long as often as compression was off. In our runs of the story it stayed on, and the old build's log was only 41 to 53 MB.
+The first explains [the earlier runs](loop.md#the-threshold-of-compression-and-a-slow-disk) without compression. For those of 80 to 245 MB we infer that bursts turned it off at times. **We could not repeat them:** in our run of the story the old build's log was 41 to 53 MB.
 So we made the syncs take 1.5 s, which brings the ceiling under the same traffic. One run each, at the same time on the same five cores, and both refused a third of the load.
 
 | the slow node, after so many seconds | 10 | 20 | 40 | 60 | 80 | segments removed a second |
@@ -22,7 +22,7 @@ So we made the syncs take 1.5 s, which brings the ceiling under the same traffic
 | log before, MB | 77 | 157 | 197 | 251 | 247 | 0.46 |
 | log now | 82 | 134 | 132 | 118 | 80 | 0.97 |
 
-In the story itself, the slow node now had 49 MB of log at the end, against a limit of 200. Its store was 1.1 to 1.6 times its peers', as merges came and went. The two changes act on different files, and were not run apart.
+In the story itself, the slow node now had 49 MB of log at the end, against a limit of 200. In the last half minute its store was 1.0 to 1.6 times its peers', as merges came and went. The two changes act on different files, and were not run apart.
 
 We did not let recovery skip a gap, which would make a lost segment pass for a trimmed one. Nor does a merge's step follow the latest sync: on a disk that lacks bandwidth a larger step takes longer, and would grow without end.
 
@@ -38,9 +38,9 @@ Three nodes saturate four cores, with three shared shards. These are shares of o
 
 **None of these changes shows in the total.** The later runs are longer, so more of their counters come from the store, and their host was busier. We keep them for what each does alone:
 
-- **Counters** had a row in the cache and another among the changed rows, each behind an index. Now one entry has the key, the sum and the row's place. `Cache::find` and `RowIndex::write` went from 1.5% of the profile to 0.4%, and the counters' own functions take 1.1%.
-  We had hoped for 2%. Of `add`, 87% is two cache misses, one for the table's control bytes and one for the entry. Even hot counters have left the cache between two turns.
-- **The sort's items** are 64 bits, where they were 128. On a real checkpoint's 127,000 keys, outside the product, the best of 40 passes took 132; 69; 61 ns a row, against 162; 94; 70 in turn with it.
+- **Counters** had a row in the cache and another among the changed rows, each behind an index. Now one entry has the key, the sum and the row's place. With all that it calls, `Rows::add` went from 6.9 µs to 5.2, in one profile of 15 s each. Pools' `mark` went from 1.3 to 1.1.
+  We had hoped to save 5 µs. Of `add`, 87% is two cache misses, one for the table's control bytes and one for the entry. Even hot counters have left the cache between two turns.
+- **The sort's items** are 64 bits, where they were 128. On a real checkpoint's 127,000 keys, outside the product, the best of 40 passes took 132; 69; 61 ns a row, against 162; 94; 70 in turn with it. In those two profiles it went from 2.9 µs to 2.4.
 - **The inspection** took up to a fiftieth of a core on each node for ever, which is 4 µs of a checkout at 15,000 a second. It now rests eight times as long. A store that is read in 0.15 s still gets its pass every 30 s.
 
 ### The second merge waits out a peak
@@ -48,7 +48,16 @@ Three nodes saturate four cores, with three shared shards. These are shares of o
 It expands LZ4 and compresses with zstd, at [22 µs](store-path.md#compression) for the compression alone. By arithmetic, ten minutes at 30,000 a second on twelve shards took nine rows in ten through it.
 Now a merge of merged runs that has 128 MB or more waits until its shard has ended no merge for a minute, or has 56 runs. Ten minutes make about 36 on each shard.
 
-STORE_COST
+`store_cost /dev/shm 640 16000` writes 25.6 million rows, which make 40 merged runs. One run:
+
+| | |
+|---|--:|
+| CPU for a row, when the rows had stopped coming | 0.71 µs |
+| and once the merge that had waited was over | 1.35 µs |
+| an absent key's median lookup, with up to 16 merged runs | 0.9 µs |
+| with up to 40 | 1.7 µs |
+
+So a peak is spared about half of the store's work, and each of a checkout's few absent keys costs up to 0.8 µs more. The old rule was not run beside it, so its cost in a peak is inferred from the second row.
 
 The price is disk. Rows stay at LZ4's ratio of 2.4 and not zstd's 3.5 until the peak is over, so the merge does not wait unless 16 times its size is free. A peak that never ends pays for zstd once a row, as before, in fewer and larger merges.
 
@@ -84,8 +93,12 @@ One node of three was killed and emptied at 4,000 checkouts a second, on four co
 | before | 380 | 3.7 | 103 | 102 | 52 | 41 |
 | before | 169 | 1.4 | 122 | 54 | 26 | 19 |
 | now | 346 | 2.3 | 150 | 45 | 38 | 1 |
-REBUILD_MORE
-The host's share differs more than the builds do, so this shows only that pacing has not made a copy slow. At that speed, the 5 GB that one node of six holds after ten minutes of the peak would take 33 s. That size was not tried.
+| now | 438 | 2.7 | 165 | 26, but for the kill's own second of 1,011 | 18 | 1 |
+| before | 350 | 2.2 | 162 | 44 | 20 | 1 |
+| now | 506 | 2.7 | 190 | 36 | 20 | 0 |
+
+The worst second is mostly that of the kill, whose clients ask again after a second. The last three runs took turns, and the two new ones also have other stages' changes.
+These show only that pacing has not made a copy slow, and not that it protects the p99. At 150 MB a second, the 5 GB that one node of six holds after ten minutes of the peak would take 33 s. That size was not tried.
 
 ## Splits and backups
 

@@ -4,7 +4,10 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use super::{EvictedRun, Eviction, Inheritance, Kill, LowWatermark, ShareChange, StepDigest, is_past_signal};
+use super::{
+    EvictedRun, Eviction, Inheritance, Kill, LowWatermark, ShareChange, StepDigest, is_past_signal,
+    repeated_input::{cut_input, restore_input},
+};
 use crate::{
     Failure, HandlerId, Leftovers, Micros, NodeId, Occurrence, Outcome, Point, Response, RunId, SECOND, Settings,
     ShardId, Slot, StepId,
@@ -394,8 +397,17 @@ impl Ending {
         }
     }
 
-    /// Takes an [`appendix`](Self::appendix), or no bytes.
-    pub fn with_appendix(mut self, mut appendix: &[u8]) -> Result<Ending, codec::DecodeError> {
+    /// Appends its encoding, without the bytes of the run's `input` if the output repeats those.
+    pub fn append_beside(&self, input: &[u8], bytes: &mut Vec<u8>) {
+        match self.outcome.as_ref().ok().and_then(|output| cut_input(output, input)) {
+            Some(cut) => codec::append(&Ending { outcome: Ok(cut), leftovers: None, marks: None, ..*self }, bytes),
+            None => codec::append(self, bytes),
+        }
+    }
+
+    /// Completes one that has just been decoded, with its run's `input`, and its [`appendix`](Self::appendix) or no bytes.
+    pub fn completed(mut self, input: &[u8], mut appendix: &[u8]) -> Result<Ending, codec::DecodeError> {
+        self.outcome.iter_mut().for_each(|output| restore_input(output, input));
         if !appendix.is_empty() {
             self.leftovers = codec::take::<Leftovers>(&mut appendix)?.boxed();
             self.marks = (!appendix.is_empty()).then(|| codec::decode(appendix)).transpose()?;
@@ -426,7 +438,7 @@ impl Ending {
 /// The row that is kept of a workflow that has ended.
 #[derive(Serialize, Deserialize)]
 pub struct EndedRun {
-    /// It comes first, so that it can be decoded alone.
+    /// It comes first, so that its stamp can be decoded alone. Only [`decode`](Self::decode) makes its output whole.
     pub ending: Ending,
     /// Whole, because a digest could not be compared with a retry from a build that has added a field.
     pub input: Bytes,
@@ -444,7 +456,7 @@ impl EndedRun {
     pub fn decode(mut row: &[u8]) -> Result<EndedRun, codec::DecodeError> {
         let mut ended: EndedRun = codec::take(&mut row)?;
         let appendix: &[u8] = if row.is_empty() { &[] } else { codec::take(&mut row)? };
-        ended.ending = ended.ending.with_appendix(appendix)?;
+        ended.ending = ended.ending.completed(&ended.input, appendix)?;
         ended.history = Bytes::copy_from_slice(row);
         Ok(ended)
     }

@@ -12,7 +12,6 @@ use super::{Run, Workflows, phase::Phase, progress::Progress, tracing::trace_adv
 use crate::{
     Outcome, RunId,
     application::Execution,
-    codec,
     context::{Context, Environment},
     history::append_lines_of,
     shard::executor::Executor,
@@ -144,7 +143,7 @@ impl Run {
         let ending =
             Ending { ended_at, outcome, rollbacks: self.discarded.count_ones(), leftovers: leftovers.boxed(), marks };
         ending.appendix().into_iter().for_each(|appendix| parts.write(&Write::Leftovers(appendix)));
-        codec::append(&ending, scratch);
+        ending.append_beside(&self.start.input, scratch);
         parts.end(scratch, &IndexFacts::encode(&self.summary));
         scratch.clear();
         progress.end(ending);

@@ -6,7 +6,7 @@
 use bytes::Bytes;
 
 use super::{
-    Workflows,
+    Run, Workflows,
     backlog::{Line, settled_lines},
     killing::Killing,
     phase::Phase,
@@ -49,14 +49,15 @@ impl Workflows {
         while (has_ended || units < context.settings.slice_units)
             && let Some((write, undecided)) = replay.lines.next()
         {
-            let progress = &mut self.run(id).progress;
+            let Run { start, progress, .. } = self.run(id);
             if let Some((number, tag)) = undecided {
                 (progress.newest, progress.tag, progress.unannounced) = (Some(number), tag, true);
             }
             if let Write::Leftovers(appendix) = write {
                 replay.appendix = appendix;
             } else if let Write::End(ending) = write {
-                let ending = codec::decode::<Ending>(&ending).and_then(|it| it.with_appendix(&replay.appendix));
+                let ending =
+                    codec::decode::<Ending>(&ending).and_then(|it| it.completed(&start.input, &replay.appendix));
                 context.store.decoded(executor.shard(), ending).into_iter().for_each(|it| progress.end(it));
             } else if !has_ended && let Some(why) = unknown_step_in(&write, progress, &context.catalog) {
                 self.pause(id, why, context);

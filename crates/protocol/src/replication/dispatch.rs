@@ -28,15 +28,15 @@ impl Replica {
         let Replica { consensus, recovery, .. } = self;
         match message {
             ReplicaMessage::Raft(message) => self.take_raft_message(from, message, context),
-            ReplicaMessage::Report(report) => self.take_report(from, report, context),
+            ReplicaMessage::Report(report) => self.take_report(from, *report, context),
             ReplicaMessage::AskReport => recovery.report_to(from, consensus, context),
             ReplicaMessage::CatchUp(catch_up) => {
-                if recovery.catch_up(from, catch_up, consensus, &mut self.checkpoints, context) == Next::StartOver {
+                if recovery.catch_up(from, *catch_up, consensus, &mut self.checkpoints, context) == Next::StartOver {
                     self.start_over(context);
                 }
             }
             ReplicaMessage::RecoveryElection(election) => {
-                recovery.consider_election(from, election, consensus, &self.membership)
+                recovery.consider_election(from, *election, consensus, &self.membership)
             }
             ReplicaMessage::Granted(grant) => recovery.count_grant(from, grant, consensus, context),
             ReplicaMessage::Registered(registration) => self.take_registration(*registration, context),
@@ -52,7 +52,8 @@ impl Replica {
             }
             ReplicaMessage::Offer { term, base, .. } => self.take_offer(from, term, base, context),
             ReplicaMessage::Pull { transfer, number, last_took } => {
-                self.snapshot_sender.serve_pull(from, transfer, number, last_took, context)
+                self.snapshot_sender.take_pull(from, transfer, number, last_took, context);
+                self.serve_pulls(context)
             }
             ReplicaMessage::StillPulling { transfer } => self.snapshot_sender.keep_sending(from, transfer, context.now),
             ReplicaMessage::Chunk(chunk) => self.take_chunk(from, chunk, context),
@@ -63,7 +64,7 @@ impl Replica {
             ReplicaMessage::Inquire { intent, asker } => self.tell_call_status(from, intent, asker, context),
             ReplicaMessage::Retire(members, descriptor) => {
                 context.fates.learn_descriptor(*descriptor);
-                self.retire(from, members, context);
+                self.retire(from, *members, context);
             }
         }
         self.follow_consensus(context);

@@ -24,16 +24,16 @@ fn confirm(state: &mut State, Paid { seats, amount, .. }: Paid) -> Result<Bookin
 pub(super) fn booking_code(RunId { home, incarnation, serial }: RunId) -> Id {
     const MORE: &[u8; 16] = b"23456789ABCDEFGH";
     const LAST: &[u8; 16] = b"JKLMNPQRSTUVWXYZ";
-    let mut code = Id::default();
+    let (mut code, mut length) = ([0; 4 + 16 + 17], 0);
     // The offset makes every code at least six characters long.
     for mut number in [home.0.into(), incarnation.into(), u128::from(serial) + 0x1000] {
         while number >= 16 {
-            code.push(MORE[(number % 16) as usize].into());
+            (code[length], length) = (MORE[(number % 16) as usize], length + 1);
             number /= 16;
         }
-        code.push(LAST[number as usize].into());
+        (code[length], length) = (LAST[number as usize], length + 1);
     }
-    code
+    Id::from_utf8(&code[..length]).expect("both alphabets are ASCII")
 }
 
 #[cfg(test)]

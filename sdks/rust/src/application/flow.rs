@@ -276,7 +276,7 @@ impl Flow {
 
     pub(super) fn poll_result(&self, position: u32, context: &mut Context) -> Poll<ChainResult> {
         let mut exchange = self.exchange();
-        if let Some(found) = exchange.results.iter().position(|(at, _)| *at == position) {
+        if let Some(found) = exchange.results.iter().rposition(|(at, _)| *at == position) {
             return Poll::Ready(exchange.results.swap_remove(found).1);
         }
         exchange.wakers.insert(position, KeptWaker::of(context));

@@ -2,7 +2,10 @@
 //!
 //! All of this follows from the journal. Where that cannot tell, a step is named: a wrong name costs someone a look.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    cell::LazyCell,
+    collections::{BTreeMap, BTreeSet},
+};
 
 use super::{
     Failure,
@@ -81,7 +84,9 @@ pub(super) enum Ground {
 impl Exchange {
     /// The steps that an ending names. It takes the run's failure, if it has failed.
     pub(super) fn steps_to_name(&self, failure: Option<&Failure>, catalog: &Catalog) -> Vec<(Ground, SentStep<'_>)> {
-        let (aims, is_stopped) = (Aims::of(self), failure.is_some_and(|failure| self.is_stopped_by(failure)));
+        // A success seldom has a step to judge.
+        let aims = LazyCell::new(|| Aims::of(self));
+        let is_stopped = failure.is_some_and(|failure| self.is_stopped_by(failure));
         let named_undos = self.debts.rare.named.iter().filter_map(|undo| Some((undo.sent_at?, undo.named_at)));
         let named_undos: BTreeMap<Moment, Moment> = named_undos.collect();
         let ground_for = |step: &SentStep| {

@@ -5,6 +5,7 @@ mod chain_encoding;
 mod coordinator;
 mod raft;
 mod raft_batch;
+mod recall;
 mod replica;
 mod replica_status;
 mod testimony;
@@ -19,6 +20,7 @@ pub use self::{
     coordinator::{Bookmark, Life, Order, Registration, Status, StatusReply},
     raft::{RaftKind, RaftMessage},
     raft_batch::RaftBatch,
+    recall::{Finding, Recall, Recalled},
     replica::{CatchUp, Chunk, Contents, Grant, InitOrder, OverrideOrder, RecoveryElection, ReplicaMessage, Report},
     replica_status::{Holdings, ReplicaStatus},
     testimony::{IntentId, Testimony},
@@ -35,7 +37,7 @@ pub use crate::{
     health::{Ping, Pong},
     log::{Entry, EntryId, Members, Payload},
     quarantine::Verdicts,
-    shard::{Recall, Recalled, Round, SplitMessage, Subscription, Unsupported},
+    shard::{Round, SplitMessage, Subscription, Unsupported},
     speculation::{ShardDescriptor, Tag},
     step_keys::Keys,
     tallies::ActionCount,

@@ -38,7 +38,6 @@ pub use self::{
     executor::ResultBytes,
     kills::Round,
     leader::Leader,
-    recall::{Recall, Recalled},
     refusals::Unsupported,
     split::SplitMessage,
     workflows::Subscription,

@@ -65,3 +65,10 @@ fn message(by: ShardId, chain: &Handoff, cause: Cause) -> LeaderMessage {
     let (run, position, handler) = (chain.trail.run, chain.trail.position, next_hop(chain).handler);
     LeaderMessage::Unsupported(Unsupported { run, position, handler, by, cause })
 }
+
+/// For a chain whose next step has a settled success. If the step has a limit, its home can give the permit back.
+pub fn report_limited_step(chain: &Handoff, context: &mut Context) {
+    if chain.ahead.len() > 1 && context.catalog.limit_on(next_hop(chain).handler).is_some() {
+        context.send_to_leader(chain.trail.run.home, LeaderMessage::StepOver(chain.step()));
+    }
+}

@@ -16,7 +16,7 @@ use crate::{
         effects::repeat_attempts,
         executor::Then,
         recall::close_step,
-        workflows::report_limited_step,
+        refusals::report_limited_step,
     },
     speculation::Fate,
     state_machine::DedupRecord,

@@ -69,7 +69,7 @@ impl Workflows {
         executor: &mut Executor,
         context: &mut Context,
     ) {
-        let (id, is_last, now) = (origin.run, outcome.is_some(), self.stamp(context));
+        let (id, is_last, now) = (origin.run, outcome.is_some(), self.searches.stamp(context));
         let Workflows { live, history_lines: lines, parts: buffer, retention, .. } = self;
         let (run, mut parts) = (live.get_mut(&id).expect("the run is live"), buffer.writer());
         let traced = context.settings.trace.then(|| {

@@ -4,11 +4,12 @@
 //! A decision that is accepted waits among the alarms, and so is logged only when the shard has room. A large one that comes
 //! while the home is short of memory is dropped: its run waits in line, and a worker is then asked again.
 
-use std::{cell::RefCell, collections::BTreeSet, rc::Rc, sync::Arc};
+use super::worker_waits::{Activations, AtWorker};
+use std::sync::Arc;
 
 use super::{Run, Workflows, phase::Phase};
 use crate::{
-    Catalog, Failure, MILLISECOND, Occurrence, RunId, StepId,
+    Failure, MILLISECOND, Occurrence, RunId, StepId,
     application::proxy::{Names, Terms},
     codec,
     context::Context,
@@ -17,35 +18,8 @@ use crate::{
     workers::{Body, Kind, Origin, Reply, Ticket, WorkerInfo},
 };
 
-#[derive(Default)]
-pub struct Activations {
-    /// The tickets of executions that have been dropped, whose workers have yet to be told.
-    ended: Rc<RefCell<Vec<Ticket>>>,
-    /// The runs whose activations wait for a place in the thread's queue, and for any worker to connect.
-    without_room: BTreeSet<RunId>,
-    without_worker: BTreeSet<RunId>,
-    /// The runs that are paused until a worker connects or the catalog changes.
-    pub(super) paused: BTreeSet<RunId>,
-    /// The catalog that those were last tried with, unless a worker has connected since.
-    tried_with: Option<Arc<Catalog>>,
-}
-
 /// With these, every leader makes the same request of one history.
 const NO_TERMS: Terms = Terms { time_ms: 0, seed: [0; 16], is_start: true };
-
-/// An execution's request to a worker, and then that worker's copy of the run. Dropping it has the worker forget the run.
-pub struct AtWorker {
-    ticket: Ticket,
-    /// Those of the request, until it is answered.
-    terms: Option<Terms>,
-    ended: Rc<RefCell<Vec<Ticket>>>,
-}
-
-impl Drop for AtWorker {
-    fn drop(&mut self) {
-        self.ended.borrow_mut().push(self.ticket);
-    }
-}
 
 /// Whether the newest of a reply's decisions is worth asking for again, in place of keeping it.
 fn is_large(decisions: &[Vec<Command>]) -> bool {
@@ -106,8 +80,8 @@ impl Workflows {
 
     /// A reply for an earlier execution of the run is ignored.
     pub fn worker_replied(&mut self, ticket: Ticket, origin: Origin, reply: Reply, context: &mut Context) {
-        if self.sleeper_checks.is_open(ticket) {
-            return self.sleeper_checks.take_reply(ticket, reply, context);
+        if self.searches.sleeper_checks.is_open(ticket) {
+            return self.searches.sleeper_checks.take_reply(ticket, reply, context);
         }
         let Some(id) = origin.step.map(|step| step.run) else { return self.trials.take_reply(ticket, reply, context) };
         let Some(Phase::Running(running)) = self.live.get_mut(&id).map(|run| &mut run.progress.phase) else { return };
@@ -208,7 +182,7 @@ impl Workflows {
         if is_new_worker {
             without_room.append(without_worker);
             *tried_with = None;
-            self.sleeper_checks.forget_results();
+            self.searches.sleeper_checks.forget_results();
         }
         // Each try encodes a history, so a workflow whose queue is full is not tried again.
         let mut full = vec![];
@@ -236,12 +210,5 @@ impl Workflows {
         let mut paused = std::mem::take(&mut self.activations.paused);
         paused.retain(|id| self.live.get(id).is_some_and(|run| matches!(run.progress.phase, Phase::Paused(_))));
         self.replay_runs(|id| paused.contains(&id), executor, context);
-    }
-
-    /// For the run's status.
-    pub(super) fn describe_missing_worker(&self, id: RunId, catalog: &Catalog) -> Option<String> {
-        let workflow = || catalog.name_of(self.live[&id].start.workflow());
-        let is_waiting = self.activations.without_worker.contains(&id);
-        is_waiting.then(|| format!("a worker that has `{}`: none is connected", workflow()))
     }
 }

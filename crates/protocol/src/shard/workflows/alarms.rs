@@ -4,10 +4,14 @@
 //! replaying. Whichever leader first sees its time pass journals that, once. Only an evicted run's is [stored](super::stored_alarms),
 //! and that row does no more than have the run reloaded.
 
-use super::Workflows;
+use super::{
+    Workflows,
+    sleepers::is_open,
+    stored_alarms::{is_stale, rows_of_a_page},
+};
 use crate::{
-    HandlerId, RunId, SECOND, ShardId, Slots, WallTime,
-    application::{Awaitable, Execution, Occurrence, longest_sleep},
+    HandlerId, RunId, SECOND, ShardId, Slots,
+    application::{Awaitable, Execution, Occurrence},
     context::{Context, Environment},
     schedules::TIMER,
     shard::executor::Executor,
@@ -16,11 +20,6 @@ use crate::{
 
 /// So that many timers for one moment do not keep the node from everything else.
 const ALARMS_IN_A_TICK: usize = 1_000;
-
-/// Whether an alarm of one of the runtime's own workflows was set by a wall clock that has since gone back. It is then due.
-pub(super) fn is_stale(workflow: HandlerId, alarm: WallTime, env: &Environment) -> bool {
-    longest_sleep(workflow).is_some_and(|sleep| alarm > env.wall_time().saturating_add(sleep + SECOND))
-}
 
 /// Whether a schedule's timer has read a later time than the wall clock now does. Its row may have times to open again.
 fn has_clock_gone_back(workflow: HandlerId, execution: &Execution, env: &Environment) -> bool {
@@ -81,6 +80,47 @@ impl Workflows {
         let value = if awaitable == Awaitable::Random { context.random.u64(..) } else { context.wall_time() };
         self.occur(id, Occurrence::Granted { number, awaitable, value }, executor, context);
         true
+    }
+
+    /// Reloads a run whose timer is due, or reads more timers. Says whether it did either.
+    fn reload_for_alarm(&mut self, open: Slots, executor: &mut Executor, context: &mut Context) -> bool {
+        let due = self.stored_alarms.due(|key| is_open(key, open, executor, context), context);
+        let due = due.map(|(workflow, key)| (self.evictions.reloaded_of(workflow), key));
+        if let Some((_, key)) = due.min().filter(|&(reloaded, _)| self.has_room_for_timer(reloaded, context)) {
+            let reloaded = self.reload(&key.clone(), executor, context);
+            return reloaded.inspect(|&id| _ = self.catch_up(id, executor, context)).is_some();
+        }
+        let has_read = self.stored_alarms.read_on(executor.state_machine(), context);
+        if has_read {
+            self.slice.spend(rows_of_a_page(context), context);
+        }
+        has_read || self.reload_unchecked(open, executor, context)
+    }
+
+    /// Reloads the next timer of a schedule that is unchecked. Says whether there was work.
+    fn reload_unchecked(&mut self, open: Slots, executor: &mut Executor, context: &mut Context) -> bool {
+        if !self.stored_alarms.has_unchecked()
+            || !self.has_room_for_timer(self.evictions.reloaded_of(TIMER.id), context)
+        {
+            return false;
+        }
+        self.slice.spend(1, context);
+        for key in self.stored_alarms.take_unchecked(executor.state_machine(), context) {
+            // The end of a split has every row checked again.
+            if is_open(&key, open, executor, context)
+                && let Some(id) = self.reload(&key, executor, context)
+            {
+                _ = self.catch_up(id, executor, context);
+            }
+        }
+        true
+    }
+
+    /// A workflow's timers stop once its `reloaded` runs have half of the room for starts, so that they keep no client out.
+    fn has_room_for_timer(&self, reloaded: usize, env: &Environment) -> bool {
+        2 * self.places_taken(env) * reloaded / self.live.len().max(1) < env.settings.live_runs
+            && !self.notifications.is_backed_up(env)
+            && self.has_room_to_reload(env)
     }
 
     /// Journals the occurrence, and lets the code go on from it.

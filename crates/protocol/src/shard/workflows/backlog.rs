@@ -4,7 +4,16 @@
 //! message or client is about goes ahead of the others. One long journal takes many slices, and what is about its run
 //! waits for the last.
 
-use std::collections::BTreeMap;
+use super::journal::{journal, undecided_actions, undecided_lines};
+use super::{
+    journal::Line,
+    killed::Killing,
+    replay::{Replay, inheritance_in, unknown_step_in},
+};
+use crate::{
+    codec,
+    state_machine::{Ending, Kill},
+};
 
 use super::{Run, Workflows, phase::Phase, progress::Progress};
 use crate::{
@@ -12,44 +21,8 @@ use crate::{
     application::KEY_BYTES,
     context::Context,
     shard::executor::Executor,
-    speculation::Tag,
-    state_machine::{Head, SavedRun, Start, Write},
+    state_machine::{Head, Start, Write},
 };
-
-/// One write of a run, with the number and tag of its action if that is undecided.
-pub type Line = (Write, Option<(u64, Tag)>);
-
-pub fn journal_of(head: &Head, id: RunId) -> Vec<Line> {
-    journal(head, id, &undecided_actions(head, |run| run == id).remove(&id).unwrap_or_default())
-}
-
-/// The numbers of those that advance each run.
-fn undecided_actions(head: &Head, wanted: impl Fn(RunId) -> bool) -> BTreeMap<RunId, Vec<u64>> {
-    let mut actions = BTreeMap::<RunId, Vec<u64>>::new();
-    for (number, action) in head.undecided.iter() {
-        if let Some(origin) = action.view().origin.filter(|it| wanted(it.run) && action.record().advances_run()) {
-            actions.entry(origin.run).or_default().push(number);
-        }
-    }
-    actions
-}
-
-/// Those of the `actions` that have settled since they were listed are in the saved part.
-fn journal(head: &Head, id: RunId, actions: &[u64]) -> Vec<Line> {
-    head.runs.get(&id).iter().flat_map(settled_lines).chain(undecided_lines(head, actions)).collect()
-}
-
-pub fn settled_lines(run: &SavedRun) -> impl Iterator<Item = Line> {
-    let first = [Write::Start(Box::new(run.start.clone())), Write::Asked(run.step_digest)];
-    first.into_iter().chain(run.journal()).map(|write| (write, None))
-}
-
-fn undecided_lines(head: &Head, actions: &[u64]) -> impl DoubleEndedIterator<Item = Line> {
-    let undecided = actions.iter().filter_map(|&number| Some((number, head.undecided.get(number)?)));
-    undecided.flat_map(|(number, action)| {
-        action.record().writes.into_iter().map(move |write| (write, Some((number, action.full_tag()))))
-    })
-}
 
 impl Workflows {
     /// Replays as many of these runs as this turn has room for, and leaves the rest in the backlog.
@@ -93,6 +66,7 @@ impl Workflows {
         run.note_discarded(*head.discarded.get(&id).unwrap_or(&0));
         (run.first_action, run.attempt) = (first_action, run.attempt.saturating_add(1));
         run.progress = Progress::default();
+        run.rare.if_used_mut().into_iter().for_each(|rare| rare.replay = None);
         self.set_alarm(id, context);
     }
 
@@ -105,11 +79,12 @@ impl Workflows {
         }
         let replay = match std::mem::take(&mut self.run(id).progress.phase) {
             Phase::Unloaded(actions) => self.begin_replay(id, journal(executor.head(), id, &actions), context),
-            Phase::Loading(replay) => replay,
+            Phase::Loading => self.run(id).rare.replay.take().expect("a run that is loading has its replay"),
             _ => unreachable!("a run that is loaded is not in the backlog"),
         };
         let Some(rest) = self.replay(id, replay, executor, context) else { return true };
-        self.run(id).progress.phase = Phase::Loading(rest);
+        let run = self.run(id);
+        (run.progress.phase, run.rare.replay) = (Phase::Loading, Some(rest));
         self.backlog.insert(id);
         false
     }
@@ -125,5 +100,68 @@ impl Workflows {
     pub fn replay_one(&mut self, executor: &mut Executor, context: &mut Context) -> bool {
         let newest = self.backlog.last().copied();
         newest.inspect(|&id| _ = self.catch_up(id, executor, context)).is_some()
+    }
+
+    fn begin_replay(&mut self, id: RunId, journal: Vec<Line>, context: &mut Context) -> Box<Replay> {
+        self.run(id).recall_history(&journal);
+        let lines = || journal.iter().map(|(write, _)| write);
+        let inheritance = inheritance_in(&journal);
+        match lines().find_map(|it| if let Write::Killed(kill) = it { Some(Kill::clone(kill)) } else { None }) {
+            // A killed run's code may be what brings nodes down, and its journal has all that is needed.
+            Some(kill) => {
+                let (phase, lineage) = (Phase::Killing(Killing::new(kill)), inheritance.map(|it| it.lineage));
+                self.run(id).progress = Progress { phase, lineage, ..Progress::default() };
+            }
+            None => self.begin(id, inheritance, context),
+        }
+        Box::new(Replay::new(journal, std::mem::take(&mut self.run(id).progress)))
+    }
+
+    /// Goes on for about a slice, and gives the replay back unless that was enough.
+    fn replay(
+        &mut self,
+        id: RunId,
+        mut replay: Box<Replay>,
+        executor: &mut Executor,
+        context: &mut Context,
+    ) -> Option<Box<Replay>> {
+        std::mem::swap(&mut self.run(id).progress, &mut replay.progress);
+        let (has_ended, mut units) = (replay.has_ended, 0);
+        // A run that has ended runs no code, and its end can settle at any time.
+        while (has_ended || units < context.settings.slice_units)
+            && let Some((write, undecided)) = replay.lines.next()
+        {
+            let Run { start, progress, .. } = self.run(id);
+            if let Some((number, tag)) = undecided {
+                (progress.newest, progress.tag, progress.unannounced) = (Some(number), tag, true);
+            }
+            if let Write::Leftovers(appendix) = write {
+                replay.appendix = appendix;
+            } else if let Write::End(ending) = write {
+                let ending =
+                    codec::decode::<Ending>(&ending).and_then(|it| it.completed(&start.input, &replay.appendix));
+                context.store.decoded(executor.shard(), ending).into_iter().for_each(|it| progress.end(it));
+            } else if !has_ended && let Some(why) = unknown_step_in(&write, progress, &context.catalog) {
+                self.pause(id, why, context);
+                self.activations.paused.insert(id);
+            } else if !has_ended && let Err(why) = replay.feed(write, progress, &context.catalog) {
+                self.pause(id, why, context);
+            }
+            units += 1 + self.run(id).progress.take_fresh_work();
+        }
+        self.slice.spend(units, context);
+        if replay.lines.len() > 0 {
+            std::mem::swap(&mut self.run(id).progress, &mut replay.progress);
+            return Some(replay);
+        }
+        let progress = &self.run(id).progress;
+        if !has_ended && progress.phase.running().is_some() && progress.journaled_digest.lines_not_run > 0 {
+            // Mended code has got past a pause. What it asks for is journaled before any of that is sent.
+            let origin = self.own_origin(id);
+            self.advance(origin, None, executor, context);
+        } else {
+            self.carry_on(id, executor, context);
+        }
+        None
     }
 }

@@ -11,9 +11,9 @@ use super::{
     Workflows,
     clients::is_same_input,
     deadlock::{report_any_cycle, report_any_permit_deadlock},
-    eviction::log,
     holders::ask_about_last_joiner,
-    subscriptions::Publisher,
+    notifications::Publisher,
+    sleepers::log,
 };
 use crate::{
     Action, Failure, HandlerId, Outcome, RunId, ShardId, StepId,

@@ -4,21 +4,8 @@
 //! The service runs the step afresh for each copy that is marked so. A copy that is not, or a recall, first makes the refusal
 //! final. So no late copy can run a step after its code has been told that it failed.
 
-use super::Workflows;
+use super::{Workflows, sent::Refusals};
 use crate::{Micros, RunId, context::Context, message::ChainResult, shard::executor::Executor};
-
-/// The tries of one step that this leader has seen refused.
-pub struct Refusals {
-    count: u32,
-    last_reason: String,
-}
-
-impl Refusals {
-    /// For an operator.
-    pub fn describe(&self) -> String {
-        format!("after {} more refusals than its journal has: {}", self.count, self.last_reason)
-    }
-}
 
 impl Workflows {
     pub(super) fn take_provisional_refusal(

@@ -1,6 +1,6 @@
 //! The lines of a run's [history](crate::history) that do not follow from its journal, which its home logs with each action.
 
-use super::{Run, Workflows, backlog};
+use super::{Run, Workflows, journal};
 use crate::{
     RunId,
     application::shorten,
@@ -60,7 +60,7 @@ impl Run {
     }
 
     /// Before a replay. A rollback that was in a discarded action is thereby logged again with the next.
-    pub(super) fn recall_history(&mut self, journal: &[backlog::Line]) {
+    pub(super) fn recall_history(&mut self, journal: &[journal::Line]) {
         self.summary = Summary::default();
         self.rare.if_used_mut().into_iter().for_each(|rare| rare.logged_rollbacks = 0);
         let logged =
@@ -88,7 +88,7 @@ impl Run {
     /// For a run that is in memory.
     pub(super) fn history(&self, id: RunId, head: &Head) -> RunHistory {
         let mut lines = vec![];
-        backlog::journal_of(head, id).iter().for_each(|(write, _)| append_lines_of(write, &mut lines));
+        journal::journal_of(head, id).iter().for_each(|(write, _)| append_lines_of(write, &mut lines));
         self.progress.unlogged_calls().for_each(|call| Line::Attempts(call.clone()).append_to(&mut lines));
         RunHistory { input: self.start.input.clone(), output: None, lines: lines.into() }
     }

@@ -6,16 +6,11 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 
-use super::{
-    Subscription, Workflows,
-    subscriptions::{Parent, send_once_saved},
-};
+use super::notifications::Subscription;
 use crate::{
-    RunId, ShardId, Slots,
+    RunId, ShardId,
     context::Context,
     message::LeaderMessage,
-    shard::executor::Executor,
-    speculation::Tag,
     state_machine::{Holder, StateMachine},
 };
 
@@ -49,33 +44,4 @@ pub fn ask_about(holder: Holder, child: Bytes, home: ShardId, context: &mut Cont
 pub fn ask_about_last_joiner(child: &Bytes, state_machine: &StateMachine, context: &mut Context) -> bool {
     let last = state_machine.holders_of(child, &mut context.store).next();
     last.map(|holder| ask_about(holder, child.clone(), state_machine.shard, context)).is_some()
-}
-
-impl Workflows {
-    /// Says nothing if it cannot tell yet. The child's home asks again.
-    pub(super) fn answer_about_holder(
-        &mut self,
-        (holder, child, home): (Holder, Bytes, ShardId),
-        open: Slots,
-        executor: &mut Executor,
-        context: &mut Context,
-    ) {
-        // A run's ids rise, and a later run with the same key starts above them all.
-        let (has_ended, tag) = match self.by_key.get(&holder.key).copied() {
-            Some(id) if self.run(id).original <= holder.run => (false, Tag::default()),
-            Some(id) if self.catch_up(id, executor, context) => (true, self.run(id).progress.tag.clone()),
-            Some(_) => return,
-            None => match self.find_evicted(&holder.key, open, executor, context) {
-                Ok(run) => (run.original > holder.run, Tag::default()),
-                Err(Parent::IsDone(tag)) => (true, *tag),
-                Err(Parent::MayWait) => return,
-                Err(Parent::HasMovedTo(heir)) => {
-                    let question = Subscription::AskHolder { holder, child, home };
-                    return send_once_saved(heir, question, Tag::default(), executor, context);
-                }
-            },
-        };
-        let answer = Subscription::HolderAnswer { child, ended: has_ended.then_some(holder.run) };
-        send_once_saved(home, answer, tag, executor, context);
-    }
 }

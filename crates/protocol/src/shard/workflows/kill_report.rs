@@ -2,13 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::backlog::journal_of;
+use super::journal::journal_of;
 use crate::{
     Catalog, Failure, HandlerId, Occurrence, RunId,
     application::{VALUE_BYTES, list, shorten},
     catalog::StepKind,
     history::{Line, StepOutcome},
-    shard::recall::Finding,
+    message::Finding,
     state_machine::{Head, Kill, Start, Write},
 };
 

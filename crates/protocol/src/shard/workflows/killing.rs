@@ -6,86 +6,22 @@
 //!
 //! Abandoning ends the run with the answers that have come. [`kills`](crate::shard::kills) then tells every shard.
 
-use std::collections::{BTreeMap, BTreeSet};
-
-use smallvec::smallvec;
-
-use super::{Workflows, children::Asker, kill_report::Steps, phase::Phase, progress::Progress};
+use super::{
+    Run, Workflows, children::Asker, kill_report::Steps, killed::Killing, phase::Phase, progress::Progress,
+    recalls::send_recalls,
+};
 use crate::{
-    Failure, HandlerId, Micros, RunId, ShardId, ShardRequest, SignalId, Slot, StartInput, StepId, Until,
+    Failure, RunId, ShardRequest, StartInput, StepId, Until,
     application::FORFEIT,
     context::{Context, Environment},
     history::Line,
-    message::{Handoff, Hop, Keys, Kin, LeaderMessage, Trail},
+    message::{Finding, Handoff, Hop, Recalled, Trail},
     shard::{
         chain::next_hop,
         executor::{Executor, Then},
-        recall::{Finding, Recall, Recalled},
     },
-    state_machine::{Address, Item, Kill, LowWatermark, Start, Stored, Write},
+    state_machine::{Address, Item, Kill, Start, Stored, Write},
 };
-
-/// A run between its kill and its end.
-pub struct Killing {
-    kill: Kill,
-    /// The steps whose answers are not all in, by position.
-    open: BTreeMap<u32, OpenStep>,
-    found: BTreeMap<u32, Finding>,
-    /// When to ask again. `None` until the kill is known to be durable.
-    due: Option<Micros>,
-    /// Its permits' tickets. Only the leader that stopped its code knows them.
-    forfeits: Vec<(u32, String)>,
-}
-
-struct OpenStep {
-    handler: HandlerId,
-    address: Option<Address>,
-    /// The positions of its chain's first step, and of the one after its last.
-    chain: (u32, u32),
-    unanswered: BTreeSet<ShardId>,
-    answered: BTreeSet<ShardId>,
-    finding: Finding,
-}
-
-impl Killing {
-    pub fn new(kill: Kill) -> Box<Killing> {
-        Box::new(Killing { kill, open: BTreeMap::new(), found: BTreeMap::new(), due: None, forfeits: vec![] })
-    }
-
-    /// Nobody knows those of a run that was paused.
-    pub fn unread_signals(&self) -> Vec<SignalId> {
-        if let Kill::OfRunningCode { unread_signals, .. } = &self.kill { unread_signals.clone() } else { vec![] }
-    }
-
-    /// For an operator.
-    pub fn waiting_for(&self, env: &Environment) -> impl Iterator<Item = String> {
-        self.open.iter().map(|(position, step)| {
-            let shards: Vec<_> = step.unanswered.iter().map(|&it| env.layout.shard(it).name.as_str()).collect();
-            format!("step {position} `{}` on {}", env.catalog.name_of(step.handler), shards.join(", "))
-        })
-    }
-
-    fn take_answer(&mut self, Recalled { step, by, finding, ask_also }: Recalled) {
-        let position = step.position;
-        let Some(open) = self.open.get_mut(&position).filter(|open| open.unanswered.contains(&by)) else { return };
-        open.answered.insert(by);
-        open.unanswered.extend(ask_also);
-        open.unanswered.retain(|shard| !open.answered.contains(shard));
-        open.finding = finding.with(open.finding.clone());
-        // No other answer could change a success.
-        if !open.unanswered.is_empty() && open.finding != Finding::Succeeded {
-            return;
-        }
-        // A step runs only if all before it in its chain have succeeded, so a stopped shard need not always be heard.
-        let OpenStep { chain: (first, end), finding, .. } = self.open.remove(&position).expect("it was just found");
-        let (others, implied) = match finding {
-            Finding::Succeeded => (first..position, Finding::Succeeded),
-            _ => (position + 1..end, Finding::NotDone),
-        };
-        self.found.extend(self.open.extract_if(others, |_, _| true).map(|(other, _)| (other, implied.clone())));
-        self.found.insert(position, finding);
-    }
-}
 
 impl Progress {
     fn describe_kill(&self) -> Kill {
@@ -111,7 +47,9 @@ impl Workflows {
         progress.reckoning = None;
         if progress.phase.killing().is_none() {
             let forfeits = progress.phase.execution().map(|execution| execution.tickets()).unwrap_or_default();
-            progress.stop_code(Phase::Killing(Box::new(Killing { forfeits, ..*Killing::new(kill) })));
+            let mut killing = Killing::new(kill);
+            killing.forfeits = forfeits;
+            progress.stop_code(Phase::Killing(killing));
             Line::Killed.append_to(&mut self.history_lines);
         }
         if line.is_some() {
@@ -135,38 +73,15 @@ impl Workflows {
 
     /// What is left goes in the run's ending, so that it is as durable as the kill, and a retry finds it.
     fn end_killed_run(&mut self, id: RunId, steps: &Steps, executor: &mut Executor, context: &mut Context) {
-        self.recalling.remove(&id);
+        self.recalls.end(id);
         let run = &self.live[&id];
         let killing = run.progress.phase.killing().expect("it has been killed");
         let reason = steps.report(&run.start, &killing.kill, &killing.found, &context.catalog, &mut self.history_lines);
         let forfeits = self.killing(id).map(|killing| std::mem::take(&mut killing.forfeits)).unwrap_or_default();
         self.end_with(id, Err(Failure::killed(reason)), executor, context);
         if !forfeits.is_empty() {
-            self.forfeit_permits(id, forfeits, executor, context);
+            forfeit_permits(&self.live[&id], forfeits, executor, context);
         }
-    }
-
-    /// Starts a run on this shard that gives them back, once the killed run's end is durable.
-    fn forfeit_permits(
-        &mut self,
-        id: RunId,
-        tickets: Vec<(u32, String)>,
-        executor: &mut Executor,
-        context: &mut Context,
-    ) {
-        let host = context.layout.services_in(self.shard).min_by_key(|it| !context.catalog.has_homes_in(&it.name));
-        let (run, Some(service)) = (&self.live[&id], host.map(|it| &it.name)) else { return };
-        let step = |position| StepId { run: run.original, position };
-        let is_at_home = |id: &String| {
-            context.layout.address_of(service, id).is_some_and(|(root, slot)| context.owner(root, slot) == self.shard)
-        };
-        let mut ids = (0..=u16::MAX).map(|number| format!("{service}/{}", step(number.into()).to_text()));
-        let Some(id) = ids.find(is_at_home) else { return };
-        let tickets = Vec::from_iter(tickets.into_iter().map(|(position, key)| (step(position), key)));
-        let input =
-            StartInput { value: Some(serde_json::to_vec(&tickets).expect("it is plain data").into()), body: None };
-        let request = ShardRequest::Start { workflow: FORFEIT.id, id, input, until: Until::Accepted };
-        executor.wait(run.progress.tag.clone(), false, Then::Forfeit(Box::new(request)), context);
     }
 
     /// A kill that may yet be rolled back must fence nothing.
@@ -175,46 +90,17 @@ impl Workflows {
     }
 
     pub fn begin_recalls(&mut self, id: RunId, executor: &mut Executor, context: &mut Context) {
-        if self.killing(id).is_none_or(|killing| killing.due.is_some()) {
+        if self.killing(id).is_none_or(|killing| killing.has_begun_recalls()) {
             return;
         }
         let steps = self.steps_of(id, executor, context);
-        let Killing { kill, open, due, .. } = self.killing(id).expect("it was just found");
-        for (first, handlers) in steps.open_chains(kill) {
-            for (position, &handler) in (first..).zip(handlers) {
-                let address = kill.address_of(position).cloned();
-                let unanswered = match &address {
-                    Some(address) => [context.owner(address.root, address.slot)].into(),
-                    None => roots_for(handler, context),
-                };
-                let (chain, answered) = ((first, first + handlers.len() as u32), BTreeSet::new());
-                let finding = Finding::NotDone;
-                open.insert(position, OpenStep { handler, address, chain, unanswered, answered, finding });
-            }
-        }
-        *due = Some(context.now + context.settings.resend_after());
-        self.recalling.insert(id);
+        self.killing(id).expect("it was just found").begin_recalls(&steps, context);
+        self.recalls.begin(id);
         self.send_recalls(id, |_| true, executor, context);
     }
 
     fn killing(&mut self, id: RunId) -> Option<&mut Killing> {
-        if let Phase::Killing(killing) = &mut self.live.get_mut(&id)?.progress.phase { Some(killing) } else { None }
-    }
-
-    pub(super) fn repeat_recalls(&mut self, executor: &Executor, context: &mut Context) {
-        for id in self.recalling.clone() {
-            let has_time = self.has_time(context);
-            match self.killing(id) {
-                Some(Killing { due: Some(due), open, .. }) if *due <= context.now && has_time => {
-                    *due = context.now + 2 * context.settings.resend_after();
-                    let silent: BTreeSet<_> = open.values().flat_map(|step| &step.unanswered).collect();
-                    silent.into_iter().for_each(|&shard| context.locate(shard));
-                    self.send_recalls(id, |_| true, executor, context);
-                }
-                Some(_) => {}
-                None => _ = self.recalling.remove(&id),
-            }
-        }
+        self.live.get_mut(&id)?.progress.phase.killing_mut()
     }
 
     /// A shard does not answer a recall while the step's call is open. The chain's return says that it is closed.
@@ -230,40 +116,15 @@ impl Workflows {
     }
 
     fn send_recalls(&mut self, id: RunId, wanted: impl Fn(u32) -> bool, executor: &Executor, context: &mut Context) {
-        let (run, watermark) = (&self.live[&id], self.plain_watermark());
-        let open = run.progress.phase.killing().into_iter().flat_map(|killing| &killing.open);
-        let mut sent = 0;
-        for (&position, step) in open.filter(|(position, _)| wanted(**position)) {
-            for &shard in &step.unanswered {
-                let (slot, key) = match &step.address {
-                    Some(address) => (address.slot, address.key.as_str()),
-                    None => (anchor_of(shard, context), ""),
-                };
-                let trail = Trail::new(id, position, &run.start, executor.action_count());
-                let mut trail = Trail { kin: Kin::of_plain_step(id, run.original), ..trail };
-                Kin::note_restore(
-                    &mut trail.kin,
-                    id,
-                    run.start.doubt.of_chain(position, false),
-                    run.start.terms.clone(),
-                );
-                // A recall reaches no rows, so it needs no service.
-                let hop = Hop { handler: step.handler, shard, slot, service: Default::default() };
-                let hop = (smallvec![hop], Keys::single(key));
-                let chain = Handoff::new(trail, hop, run.start.key.clone(), watermark);
-                let recall = Recall { chain: Box::new(chain), has_key: step.address.is_some() };
-                context.send_to_leader(shard, LeaderMessage::Recall(recall));
-                sent += 1;
-            }
-        }
+        let sent = send_recalls((id, &self.live[&id]), wanted, self.plain_watermark(), executor, context);
         self.slice.spend(sent, context);
     }
 
     pub fn take_recalled(&mut self, answer: Recalled, executor: &mut Executor, context: &mut Context) {
         let (step, has_heirs) = (answer.step, !answer.ask_also.is_empty());
-        let Some(killing) = self.killing(step.run).filter(|killing| killing.due.is_some()) else { return };
+        let Some(killing) = self.killing(step.run).filter(|killing| killing.has_begun_recalls()) else { return };
         killing.take_answer(answer);
-        if killing.open.is_empty() {
+        if killing.has_all_answers() {
             let steps = self.steps_of(step.run, executor, context);
             self.end_killed_run(step.run, &steps, executor, context);
         } else if has_heirs {
@@ -288,26 +149,20 @@ impl Workflows {
             _ => Finding::NotDone,
         })
     }
-
-    pub fn is_live(&self, id: RunId) -> bool {
-        self.live.contains_key(&id)
-    }
-
-    /// It passes every run up to `last` that is not live.
-    pub fn watermark_through(&self, last: RunId) -> LowWatermark {
-        let below = RunId { serial: last.serial + 1, ..last };
-        LowWatermark { below, except: self.live.range(..below).map(|(&id, _)| id).collect() }
-    }
 }
 
-/// The first shards of the handler's service, or of all if this build lacks it. Each names those split from it.
-fn roots_for(handler: HandlerId, env: &Environment) -> BTreeSet<ShardId> {
-    let service = env.catalog.service_of(handler).and_then(|name| env.layout.service(name));
-    let shards = service.map_or_else(|| env.layout.shard_ids().collect(), |service| service.shards.clone());
-    shards.into_iter().filter(|&shard| shard != ShardId::COORDINATOR).map(|shard| env.layout.root(shard)).collect()
-}
-
-/// The slot that a shard never gives away.
-fn anchor_of(shard: ShardId, env: &Environment) -> Slot {
-    env.layout.slots(shard, 0).anchor()
+/// Starts a run on this shard that gives them back, once the killed run's end is durable.
+fn forfeit_permits(run: &Run, tickets: Vec<(u32, String)>, executor: &mut Executor, context: &mut Context) {
+    let host = context.layout.services_in(executor.shard()).min_by_key(|it| !context.catalog.has_homes_in(&it.name));
+    let Some(service) = host.map(|it| &it.name) else { return };
+    let step = |position| StepId { run: run.original, position };
+    let is_at_home = |id: &String| {
+        context.layout.address_of(service, id).is_some_and(|(root, slot)| context.owner(root, slot) == executor.shard())
+    };
+    let mut ids = (0..=u16::MAX).map(|number| format!("{service}/{}", step(number.into()).to_text()));
+    let Some(id) = ids.find(is_at_home) else { return };
+    let tickets = Vec::from_iter(tickets.into_iter().map(|(position, key)| (step(position), key)));
+    let input = StartInput { value: Some(serde_json::to_vec(&tickets).expect("it is plain data").into()), body: None };
+    let request = ShardRequest::Start { workflow: FORFEIT.id, id, input, until: Until::Accepted };
+    executor.wait(run.progress.tag.clone(), false, Then::Forfeit(Box::new(request)), context);
 }

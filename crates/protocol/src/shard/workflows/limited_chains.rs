@@ -5,72 +5,14 @@
 //! A chain that has a step more often than its rate allows is sent cut short, and longer after each period. Dedup records answer
 //! for the steps that have run, so the journal has only the time at which each part came home, and none of its values.
 
-use std::collections::BTreeMap;
-
 use super::{Workflows, sent::Sent};
 use crate::{
-    Micros, SECOND, StepId,
+    StepId,
     application::Occurrence,
-    context::{Context, Environment},
-    message::{ChainResult, Handoff, LeaderMessage, Trail},
-    shard::{chain::next_hop, executor::Executor},
+    context::Context,
+    message::{ChainResult, Trail},
+    shard::executor::Executor,
 };
-
-/// A chain that waits for a period looks at the rate this often, since a deploy may change it.
-const LONGEST_REST: Micros = 5 * SECOND;
-
-/// The parts of a chain that have come home.
-#[derive(Default)]
-pub struct Parts {
-    /// How many steps had succeeded by which age of the shard, in order.
-    returned: Vec<(usize, Micros)>,
-    /// No copy is under way.
-    is_resting: bool,
-}
-
-/// For a chain whose next step has a settled success.
-pub fn report_limited_step(chain: &Handoff, context: &mut Context) {
-    if chain.ahead.len() > 1 && context.catalog.limit_on(next_hop(chain).handler).is_some() {
-        context.send_to_leader(chain.trail.run.home, LeaderMessage::StepOver(chain.step()));
-    }
-}
-
-impl Sent {
-    pub(super) fn note_part(&mut self, steps: u32, age: Micros) {
-        self.parts.get_or_insert_default().returned.push((steps as usize, age));
-        (self.resends, self.call) = (0, None);
-    }
-
-    fn steps_done(&self) -> usize {
-        self.parts.as_ref().and_then(|parts| parts.returned.last()).map_or(0, |&(steps, _)| steps)
-    }
-
-    pub(super) fn is_resting(&self) -> bool {
-        self.parts.as_ref().is_some_and(|parts| parts.is_resting)
-    }
-
-    /// How many of its steps to send at this age of the shard, or else how long to rest.
-    pub(super) fn next_part(&mut self, age: Micros, env: &Environment) -> Result<usize, Micros> {
-        let hops = &self.command.hops;
-        if env.catalog.limits().is_none() {
-            self.parts = None;
-            return Ok(hops.len());
-        }
-        let returned = self.parts.as_ref().map_or(&[][..], |parts| &parts.returned);
-        let (done, mut uses) = (self.steps_done(), BTreeMap::new());
-        let blocked = hops.iter().enumerate().find_map(|(step, hop)| {
-            let (most, period) = env.catalog.rate_of(hop.handler)?;
-            let ended = returned.get(returned.partition_point(|&(steps, _)| steps <= step));
-            let counts_for = ended.map_or(period, |&(_, at)| (at + period).saturating_sub(age));
-            let (count, rest) = (counts_for > 0).then(|| uses.entry(hop.handler).or_insert((0, counts_for)))?;
-            *count += 1;
-            (*count > most && step >= done).then_some(if step > done { Ok(step) } else { Err(LONGEST_REST.min(*rest)) })
-        });
-        let part = blocked.unwrap_or(Ok(hops.len()));
-        self.parts.iter_mut().for_each(|parts| parts.is_resting = part.is_err());
-        part
-    }
-}
 
 impl Workflows {
     /// Says whether the result is that of a chain which was cut short.

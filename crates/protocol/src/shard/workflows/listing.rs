@@ -1,15 +1,19 @@
 //! What an operator is told of one run, whether it is in memory, evicted or ended.
 
 use bytes::Bytes;
+use rustc_hash::FxHashMap;
 
 use super::{
-    Workflows,
-    backlog::journal_of,
+    journal::journal_of,
+    live::LiveRuns,
+    memory_lines::{Shortage, Shortages},
     phase::Phase,
     progress::{BYTES_OF_A_UNIT, Progress},
+    run::Run,
+    worker_waits::Activations,
 };
 use crate::{
-    Awaitable, Failure, JournalLine, RunId, RunReport, RunState,
+    Awaitable, Catalog, Failure, JournalLine, RunId, RunReport, RunState, SECOND, ShardId,
     application::shorten,
     backup::{Terms, unmatched_summary},
     context::{Context, Environment},
@@ -25,7 +29,47 @@ const LINE_BYTES: usize = 512;
 /// What reading an evicted run and beginning its code count for in a slice.
 const UNITS_OF_A_READ: usize = 40;
 
-impl Workflows {
+/// What can be read of a home's runs in memory.
+#[derive(Clone, Copy)]
+pub struct Listing<'a> {
+    pub shard: ShardId,
+    pub live: &'a LiveRuns<Run>,
+    pub by_key: &'a FxHashMap<Bytes, RunId>,
+    pub activations: &'a Activations,
+    pub shortages: &'a Shortages,
+}
+
+impl Listing<'_> {
+    fn describe_missing_worker(&self, id: RunId, catalog: &Catalog) -> Option<String> {
+        let workflow = || catalog.name_of(self.live[&id].start.workflow());
+        let is_waiting = self.activations.without_worker.contains(&id);
+        is_waiting.then(|| format!("a worker that has `{}`: none is connected", workflow()))
+    }
+
+    fn describe_shortage(&self, id: RunId, env: &Environment) -> Option<String> {
+        let line = self.shortages.line_of(id)?;
+        let shard = if let Shortage::Service(service) = line { service } else { self.shard };
+        let behind = self.shortages.exempt.last().map(|first| format!(", behind `{}`", self.live[first].start.id()));
+        Some(format!("memory on {}{}", env.layout.shard(shard).name, behind.unwrap_or_default()))
+    }
+
+    /// For a run that is stuck.
+    pub(super) fn why_stuck(&self, id: RunId, env: &Environment) -> String {
+        let run = &self.live[&id];
+        let chain = run.progress.sent.iter().find(|sent| sent.is_stuck(env));
+        let failing_call = chain.and_then(|sent| {
+            let (call, _) = sent.call.as_deref()?;
+            let hop = sent.command.hops.get(call.position.checked_sub(sent.position)? as usize)?;
+            let (effect, why) = (env.catalog.name_of(hop.handler), call.last_error.as_ref()?);
+            let plural = if call.attempts == 1 { "" } else { "s" };
+            Some(format!("`{effect}` has had no clear answer in {} attempt{plural}: {why}", call.attempts))
+        });
+        failing_call.unwrap_or_else(|| {
+            let seconds = (env.now - chain.map_or(run.last_progress, |sent| sent.first_sent)) / SECOND;
+            format!("it has waited {seconds} s for {}", self.waiting_for(id, env).join("; "))
+        })
+    }
+
     pub(super) fn waiting_for(&self, id: RunId, env: &Environment) -> Vec<String> {
         let lack = self.describe_missing_worker(id, &env.catalog).or_else(|| self.describe_shortage(id, env));
         self.live[&id].progress.waiting_for(lack, env)

@@ -1,5 +1,9 @@
 //! The workflows whose home is this shard. Whatever they log or wait for goes through the executor.
 //!
+//! Imports go one way, in three layers. A [`run`] and all that it holds come first. Then come the parts that keep a state of their
+//! own, such as [`sleepers`], [`recalls`], [`search`] and [`retention`]. Last are the files that add methods to [`Workflows`], which
+//! lends each part what it needs.
+//!
 //! - A run is in one [`phase`] at a time, and has an execution only while it is running.
 //! - [`runs`] starts a [`run`], gives it results and finishes it, among the [`live`] ones. [`actions`] runs its code and
 //!   logs that, [`sending`] and [`resending`] send its chains, and [`replay`] rebuilds its
@@ -22,6 +26,7 @@ mod activations;
 mod aims;
 mod alarms;
 mod backlog;
+mod beginning;
 mod census;
 mod child_room;
 mod children;
@@ -32,20 +37,28 @@ mod eviction;
 mod history;
 mod holders;
 mod inputs;
+mod inspection;
 mod joins;
+mod journal;
 mod kill_report;
+mod killed;
 mod killing;
 mod large_endings;
 mod limited_chains;
 mod listing;
 mod live;
+mod memory_lines;
 mod messages;
+mod notifications;
 mod open_chains;
 mod orders;
 mod phase;
 mod progress;
 mod quarantined;
+mod recalls;
+mod refused_orders;
 mod replay;
+mod resend_pace;
 mod resending;
 mod retention;
 mod rollback;
@@ -58,7 +71,9 @@ mod sent;
 mod shortage;
 mod signal_with_start;
 mod sleeper_checks;
+mod sleepers;
 mod slice;
+mod standing;
 mod stored_alarms;
 mod subscriptions;
 mod succession;
@@ -66,6 +81,7 @@ mod tracing;
 mod trials;
 mod unsupported;
 mod waiting_children;
+mod worker_waits;
 
 use std::collections::BTreeSet;
 
@@ -73,23 +89,24 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 
 pub use self::large_endings::LargeEndings;
-pub use self::limited_chains::report_limited_step;
-pub use self::subscriptions::Subscription;
+pub use self::notifications::Subscription;
 use self::{
-    activations::Activations,
     census::Census,
     child_room::ChildRoom,
-    eviction::Evictions,
     live::LiveRuns,
-    resending::Resending,
+    memory_lines::Shortages,
+    notifications::Notifications,
+    recalls::Recalls,
+    resend_pace::Resending,
     retention::Retention,
     room::{BYTES_OF_A_LINE, Room},
     run::{Clients, Run},
-    shortage::Shortages,
+    search::Searches,
+    sleepers::Evictions,
     slice::Slice,
     stored_alarms::StoredAlarms,
-    subscriptions::Notifications,
     trials::Trials,
+    worker_waits::Activations,
 };
 use super::{
     admission::{Admission, Waiter},
@@ -123,11 +140,10 @@ pub struct Workflows {
     suspects: BTreeSet<RunId>,
     slice: Slice,
     next_serial: u64,
-    /// Just after the latest fence that a listing has set.
-    earliest_stamp: crate::WallTime,
+    searches: Searches,
     /// How many times this leader has begun some run's code, whether to start or to replay it.
     executions: u64,
-    refused_orders: aims::RefusedOrders,
+    refused_orders: refused_orders::RefusedOrders,
     /// Runs up to this one have been waiting unusually long. No tick looks at them, unless the agenda says so.
     stalled_through: Option<RunId>,
     /// When stalled runs may have a chain to send again.
@@ -142,14 +158,12 @@ pub struct Workflows {
     stored_alarms: StoredAlarms,
     notifications: Notifications,
     trials: Trials,
-    sleeper_checks: sleeper_checks::SleeperChecks,
     child_room: ChildRoom,
     waiting_children: waiting_children::WaitingChildren,
     retention: Retention,
     admission: Admission,
     resending: Resending,
-    /// The killed runs whose steps are being recalled.
-    recalling: BTreeSet<RunId>,
+    recalls: Recalls,
     census: Census,
     /// Encoded lines of history, for the action that is about to be logged.
     history_lines: Vec<u8>,
@@ -173,7 +187,7 @@ impl Workflows {
             suspects: BTreeSet::new(),
             slice: Slice::default(),
             next_serial,
-            earliest_stamp: executor.head().resident.earliest_stamp,
+            searches: Searches::new(executor.head()),
             executions: 0,
             refused_orders: Default::default(),
             stalled_through: None,
@@ -186,13 +200,12 @@ impl Workflows {
             stored_alarms: StoredAlarms::default(),
             notifications: Notifications::default(),
             trials: Trials::default(),
-            sleeper_checks: Default::default(),
             child_room: ChildRoom::default(),
             waiting_children: Default::default(),
             retention: Retention::take_over(next_serial, executor, context),
             admission: Admission::new(executor.shard(), context),
             resending: Resending::default(),
-            recalling: BTreeSet::new(),
+            recalls: Recalls::default(),
             census: Census::default(),
             history_lines: vec![],
             parts: PartBuffer::default(),
@@ -215,9 +228,10 @@ impl Workflows {
     pub fn tick(&mut self, executor: &mut Executor, context: &mut Context) {
         self.forget_dropped_runs(context);
         self.trials.tick(context);
-        self.sleeper_checks.tick(context);
+        self.searches.sleeper_checks.tick(context);
         self.tend_shortages(executor, context);
-        self.repeat_recalls(executor, context);
+        let watermark = self.plain_watermark();
+        self.recalls.repeat((&mut self.live, watermark), &mut self.slice, executor, context);
         if !crate::mutant("never-send-again") {
             self.send_overdue_chains(executor, context);
         }
@@ -227,7 +241,7 @@ impl Workflows {
         self.alarms_rung = 0;
         self.stored_alarms.forget_the_latest(context);
         self.evictions.forget_clients_that_gave_up(context);
-        self.offer_room_to_children(context);
+        self.waiting_children.offer_room(self.shard, (&self.room, self.live.len()), context);
         self.child_room.warn_if_due(self.shard, context);
         self.warn_of_stuck_runs(context);
     }
@@ -238,7 +252,7 @@ impl Workflows {
 
     /// Whether this turn has room for more work.
     pub fn has_time(&self, env: &Environment) -> bool {
-        self.slice.left(env) > 0 && !visit::is_overdue(self.shard)
+        self.slice.has_time(self.shard, env)
     }
 
     /// Whether the last turn may have left work for the next.
@@ -325,6 +339,16 @@ impl Workflows {
             watermark.except.insert(id);
         }
         watermark
+    }
+
+    pub fn is_live(&self, id: RunId) -> bool {
+        self.live.contains_key(&id)
+    }
+
+    /// It passes every run up to `last` that is not live.
+    pub fn watermark_through(&self, last: RunId) -> LowWatermark {
+        let below = RunId { serial: last.serial + 1, ..last };
+        LowWatermark { below, except: self.live.range(..below).map(|(&id, _)| id).collect() }
     }
 
     /// No run below this one is live.

@@ -239,7 +239,7 @@ impl Workflows {
             RunOrder::SignalWithStart { .. } => unreachable!("it has become a plain signal"),
             RunOrder::Supersede { .. } => unreachable!("it concerns no run"),
             RunOrder::Describe => {
-                let report = self.describe_run(id, executor.head(), context);
+                let report = self.listing().describe_run(id, executor.head(), context);
                 self.slice.spend(report.journal.len(), context);
                 return Response::Runs { runs: vec![report], next: None, children: vec![] };
             }

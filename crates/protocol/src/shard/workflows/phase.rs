@@ -14,7 +14,7 @@
 //!
 //! A run leaves from `Ended`, `Continued` or `Evicted` when that has settled, and from any state if its start is discarded.
 
-use super::{activations::AtWorker, killing::Killing, replay::Replay};
+use super::{killed::Killing, worker_waits::AtWorker};
 use crate::{
     Outcome,
     application::Execution,
@@ -24,8 +24,8 @@ use crate::{
 pub enum Phase {
     /// Its journal is in the log, and nothing has been made of it. It holds the numbers of its undecided actions.
     Unloaded(Vec<u64>),
-    /// Its replay is between two slices, and keeps the progress so far.
-    Loading(Box<Replay>),
+    /// Its replay is between two slices, and the run keeps that beside its progress.
+    Loading,
     Running(Running),
     /// It keeps its journal and does nothing, for this reason, until it is loaded again.
     Paused(String),
@@ -72,6 +72,10 @@ impl Phase {
     }
 
     pub fn killing(&self) -> Option<&Killing> {
+        if let Phase::Killing(killing) = self { Some(killing) } else { None }
+    }
+
+    pub fn killing_mut(&mut self) -> Option<&mut Killing> {
         if let Phase::Killing(killing) = self { Some(killing) } else { None }
     }
 

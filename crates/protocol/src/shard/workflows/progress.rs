@@ -2,11 +2,11 @@
 //! holds what only some states have.
 
 use super::{
+    beginning::{Hindrance, begin_code},
     inputs::Inputs,
     joins::Joins,
     open_chains::OpenChains,
     phase::{Phase, Running},
-    quarantined::{Hindrance, begin_code},
     sent::Sent,
 };
 use crate::{

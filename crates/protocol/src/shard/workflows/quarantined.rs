@@ -1,57 +1,19 @@
 //! Runs whose code has cost a node its process. They are paused without running any of it, until an operator says so, or
 //! until it is time for a second try.
 
-use bytes::Bytes;
-
-use super::Workflows;
+use super::{
+    Workflows,
+    beginning::{Hindrance, errand},
+};
 use crate::{
-    Micros, RunId, SECOND, ShardId,
-    application::Execution,
+    Micros, RunId, SECOND,
     context::{Context, Environment},
     quarantine::Ruling,
     shard::executor::Executor,
-    state_machine::Start,
-    visit::Errand,
 };
 
 /// An order to resume is sent again to the next leader if the code brings this one down, and must not do so for ever.
 const LEAST_STAY: Micros = 10 * SECOND;
-
-fn errand(home: ShardId, start: &Start) -> Errand {
-    Errand::new(home, start.workflow(), &[&start.key, &start.input])
-}
-
-#[derive(Clone, Copy)]
-pub enum Hindrance {
-    Unknown,
-    Quarantined(Ruling),
-}
-
-/// None of the code has run yet.
-pub fn begin_code(home: ShardId, start: &Start, input: &Bytes, env: &Environment) -> Result<Execution, Hindrance> {
-    let errand = errand(home, start);
-    if env.catalog.is_remote(errand.code) {
-        return Ok(Execution::of_proxy(errand, start.id(), input.clone(), &env.layout));
-    } else if let Some(ruling) = env.quarantine.ruling_on(errand, env.now) {
-        return Err(Hindrance::Quarantined(ruling));
-    }
-    env.code.begin_run(errand, start.id(), input.clone(), &env.layout).ok_or(Hindrance::Unknown)
-}
-
-impl Hindrance {
-    pub fn why(self) -> String {
-        match self {
-            Hindrance::Unknown => "this build has no such workflow".into(),
-            Hindrance::Quarantined(Ruling { offence, is_final: true, .. }) => {
-                format!("its code {offence}, so a node had to restart; kill it, or mend the code and resume it")
-            }
-            Hindrance::Quarantined(ruling) if ruling.is_for_class => format!("its code {}", ruling.explain()),
-            Hindrance::Quarantined(Ruling { offence, .. }) => {
-                format!("its code {offence}, so a node had to restart; it will be tried once more")
-            }
-        }
-    }
-}
 
 impl Workflows {
     pub(super) fn pause_unbegun(&mut self, id: RunId, hindrance: Hindrance, context: &mut Context) {

@@ -6,85 +6,17 @@
 use bytes::Bytes;
 
 use super::{
-    Run, Workflows,
-    backlog::{Line, settled_lines},
-    killing::Killing,
+    journal::{Line, settled_lines},
     phase::Phase,
     progress::Progress,
 };
 use crate::{
-    Catalog, Occurrence, RunId, ShardId, codec,
-    context::{Context, Environment},
-    shard::executor::Executor,
-    state_machine::{Ending, Inheritance, Kill, SavedRun, Write},
+    Catalog, Occurrence, ShardId,
+    context::Environment,
+    state_machine::{Inheritance, SavedRun, Write},
 };
 
-impl Workflows {
-    pub(super) fn begin_replay(&mut self, id: RunId, journal: Vec<Line>, context: &mut Context) -> Box<Replay> {
-        self.run(id).recall_history(&journal);
-        let lines = || journal.iter().map(|(write, _)| write);
-        let inheritance = inheritance_in(&journal);
-        match lines().find_map(|it| if let Write::Killed(kill) = it { Some(Kill::clone(kill)) } else { None }) {
-            // A killed run's code may be what brings nodes down, and its journal has all that is needed.
-            Some(kill) => {
-                let (phase, lineage) = (Phase::Killing(Killing::new(kill)), inheritance.map(|it| it.lineage));
-                self.run(id).progress = Progress { phase, lineage, ..Progress::default() };
-            }
-            None => self.begin(id, inheritance, context),
-        }
-        Box::new(Replay::new(journal, std::mem::take(&mut self.run(id).progress)))
-    }
-
-    /// Goes on for about a slice, and gives the replay back unless that was enough.
-    pub(super) fn replay(
-        &mut self,
-        id: RunId,
-        mut replay: Box<Replay>,
-        executor: &mut Executor,
-        context: &mut Context,
-    ) -> Option<Box<Replay>> {
-        std::mem::swap(&mut self.run(id).progress, &mut replay.progress);
-        let (has_ended, mut units) = (replay.has_ended, 0);
-        // A run that has ended runs no code, and its end can settle at any time.
-        while (has_ended || units < context.settings.slice_units)
-            && let Some((write, undecided)) = replay.lines.next()
-        {
-            let Run { start, progress, .. } = self.run(id);
-            if let Some((number, tag)) = undecided {
-                (progress.newest, progress.tag, progress.unannounced) = (Some(number), tag, true);
-            }
-            if let Write::Leftovers(appendix) = write {
-                replay.appendix = appendix;
-            } else if let Write::End(ending) = write {
-                let ending =
-                    codec::decode::<Ending>(&ending).and_then(|it| it.completed(&start.input, &replay.appendix));
-                context.store.decoded(executor.shard(), ending).into_iter().for_each(|it| progress.end(it));
-            } else if !has_ended && let Some(why) = unknown_step_in(&write, progress, &context.catalog) {
-                self.pause(id, why, context);
-                self.activations.paused.insert(id);
-            } else if !has_ended && let Err(why) = replay.feed(write, progress, &context.catalog) {
-                self.pause(id, why, context);
-            }
-            units += 1 + self.run(id).progress.take_fresh_work();
-        }
-        self.slice.spend(units, context);
-        if replay.lines.len() > 0 {
-            std::mem::swap(&mut self.run(id).progress, &mut replay.progress);
-            return Some(replay);
-        }
-        let progress = &self.run(id).progress;
-        if !has_ended && progress.phase.running().is_some() && progress.journaled_digest.lines_not_run > 0 {
-            // Mended code has got past a pause. What it asks for is journaled before any of that is sent.
-            let origin = self.own_origin(id);
-            self.advance(origin, None, executor, context);
-        } else {
-            self.carry_on(id, executor, context);
-        }
-        None
-    }
-}
-
-fn inheritance_in(journal: &[Line]) -> Option<&Inheritance> {
+pub(super) fn inheritance_in(journal: &[Line]) -> Option<&Inheritance> {
     journal.iter().find_map(|(write, _)| if let Write::Inherit(it) = write { Some(&**it) } else { None })
 }
 
@@ -113,12 +45,12 @@ impl Progress {
 
 /// One pass of the code over a journal.
 pub struct Replay {
-    lines: std::vec::IntoIter<Line>,
-    has_ended: bool,
+    pub(super) lines: std::vec::IntoIter<Line>,
+    pub(super) has_ended: bool,
     /// That of its ending, which is the next line.
-    appendix: Bytes,
+    pub(super) appendix: Bytes,
     /// Between two slices it is kept here, so that nothing acts on a run that stands in its own past.
-    progress: Progress,
+    pub(super) progress: Progress,
     /// How many more lines earlier code has got through.
     lines_run: usize,
     /// How many steps the journal has asked for so far.
@@ -127,7 +59,7 @@ pub struct Replay {
 
 impl Replay {
     /// Takes from the journal what must be known before the code runs.
-    fn new(journal: Vec<Line>, mut progress: Progress) -> Replay {
+    pub(super) fn new(journal: Vec<Line>, mut progress: Progress) -> Replay {
         let writes = journal.iter().map(|(write, _)| write);
         let step_digest = writes
             .clone()
@@ -154,7 +86,7 @@ impl Replay {
     }
 
     /// An error says why the code does not fit.
-    fn feed(&mut self, write: Write, progress: &mut Progress, catalog: &Catalog) -> Result<(), String> {
+    pub(super) fn feed(&mut self, write: Write, progress: &mut Progress, catalog: &Catalog) -> Result<(), String> {
         progress.signals.note(&write);
         progress.joins.note(&write, |handler| catalog.is_workflow(handler));
         match write {
@@ -184,7 +116,7 @@ impl Replay {
 }
 
 /// Names a step that a worker has asked for, and that a new leader's catalog lacks so far.
-fn unknown_step_in(line: &Write, progress: &Progress, catalog: &Catalog) -> Option<String> {
+pub(super) fn unknown_step_in(line: &Write, progress: &Progress, catalog: &Catalog) -> Option<String> {
     let (Write::Occurred(occurrence), Phase::Running(_)) = (line, &progress.phase) else { return None };
     let Occurrence::Decided(decision) = &**occurrence else { return None };
     Some(format!("this node has yet to hear of {}", catalog.name_of(decision.unknown_step(catalog)?)))

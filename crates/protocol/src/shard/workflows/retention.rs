@@ -10,8 +10,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 
 use super::{
-    eviction::log,
     holders::{HolderNews, ask_about, ask_about_last_joiner},
+    sleepers::log,
 };
 use crate::{
     MILLISECOND, Micros, RunId, SECOND, codec,

@@ -2,7 +2,7 @@
 
 use smallvec::SmallVec;
 
-use super::progress::Progress;
+use super::{progress::Progress, replay::Replay};
 use crate::{
     Micros, Rare, RunId, StepId, WallTime,
     context::Environment,
@@ -49,9 +49,11 @@ pub struct Run {
     pub(super) rare: Rare<RareRunState>,
 }
 
-/// What a run has only as a child, or after a rollback, a resumption or a shortage.
+/// What a run has only as a child, or after a rollback, a resumption, a shortage or a long replay.
 #[derive(Default)]
 pub struct RareRunState {
+    /// While it is loading.
+    pub(super) replay: Option<Box<Replay>>,
     pub(super) gathered_when_full: Option<usize>,
     /// The steps of other workflows that wait for its end.
     pub(super) parents: Vec<Handoff>,

@@ -8,22 +8,21 @@ use std::{cmp::Reverse, collections::BTreeMap};
 use bytes::Bytes;
 
 use super::{
-    Workflows,
-    eviction::is_open,
-    listing::{report_ended, report_unmatched, summarise_evicted},
+    listing::{Listing, report_ended, report_unmatched, summarise_evicted},
+    sleeper_checks::SleeperChecks,
+    slice::Slice,
 };
 use crate::{
-    Micros, Response, RunId, SECOND, ShardRequest, Slots, Unavailable, WallTime,
+    Micros, Response, RunId, SECOND, WallTime,
     application::KEY_BYTES,
     backup::unmatched_summary,
     codec,
     context::{Context, Environment},
     history::{Position, Search, Standing, Summary},
-    message::ClientId,
-    shard::executor::{Executor, Then},
+    shard::executor::Executor,
     speculation::Tag,
     state_machine::{
-        Aging, Candidates, EndedRun, Item, Start, StateMachine, Stored, each_index_row, is_past_signal, key_after,
+        Aging, Candidates, EndedRun, Head, Item, Start, StateMachine, Stored, each_index_row, is_past_signal, key_after,
     },
 };
 
@@ -37,54 +36,48 @@ const BYTES_OF_A_UNIT: usize = 512;
 const MOST_CLOCK_LAG: Micros = 60 * SECOND;
 
 /// Why a page cannot be given yet.
-enum Delay {
+pub enum Delay {
     /// The evicted run with this key can be listed only from memory.
     MustReload(Bytes),
     WorkersAreReplaying,
 }
 
-impl Workflows {
-    pub fn search(
+/// A home's searches, and the fence that they have set.
+pub struct Searches {
+    /// Just after the latest fence.
+    earliest_stamp: WallTime,
+    pub sleeper_checks: SleeperChecks,
+}
+
+impl Searches {
+    pub fn new(head: &Head) -> Searches {
+        Searches { earliest_stamp: head.resident.earliest_stamp, sleeper_checks: SleeperChecks::default() }
+    }
+
+    /// Gives the page, and what must be durable before it is shown. `age` is the shard's.
+    pub fn answer(
         &mut self,
-        client: ClientId,
-        search: Box<Search>,
-        open: Slots,
+        search: &Search,
+        (runs, age): (Listing, Micros),
+        slice: &mut Slice,
         executor: &mut Executor,
         context: &mut Context,
-    ) {
-        // Only its replay tells whether a run is paused.
-        if search.wants_any(false) && !self.backlog.is_empty() {
-            return executor.ask_again_soon(client, ShardRequest::List(search), context);
-        }
-        let (fence, horizon) = (
-            search.after.as_ref().filter(|it| it.is_fence()).map(|it| it.time.0),
-            context.wall_time() + MOST_CLOCK_LAG,
-        );
+    ) -> (Result<Response, Delay>, Tag) {
+        let fence = search.after.as_ref().filter(|it| it.is_fence()).map(|it| it.time.0);
+        let horizon = context.wall_time() + MOST_CLOCK_LAG;
         if let Some(fence) = fence.filter(|&time| time < horizon) {
             // The page waits until this is durable.
             self.stamp_from(self.stamp(context).max(fence + 1), executor, context);
         }
         let is_behind = fence.unwrap_or(0).max(search.since) >= horizon;
         let mut tag = Tag::from(executor.fresh_point(context));
-        let response = match self.page(&search, &mut tag, executor.state_machine(), context) {
+        let page = match self.page(search, (runs, age), (&mut tag, slice), executor.state_machine(), context) {
             Ok(Response::Runs { runs, next, children }) if is_behind => {
-                Response::RunsOfSlowHome { runs, next, children }
+                Ok(Response::RunsOfSlowHome { runs, next, children })
             }
-            Ok(page) => page,
-            Err(Delay::WorkersAreReplaying) if !self.sleeper_checks.is_awaited_by(client, context) => return,
-            Err(Delay::WorkersAreReplaying) => {
-                return executor.ask_again_soon(client, ShardRequest::List(search), context);
-            }
-            Err(_) if !self.has_room_to_reload(context) => Response::Unavailable(Unavailable::Full),
-            Err(Delay::MustReload(key)) => {
-                if is_open(&key, open, executor, context) {
-                    self.reload(&key, executor, context).into_iter().for_each(|id| self.run(id).pin(context));
-                }
-                return executor.ask_again_soon(client, ShardRequest::List(search), context);
-            }
+            page => page,
         };
-        let request = Some(ShardRequest::List(search));
-        executor.wait(tag, false, Then::Respond { client, response, request }, context);
+        (page, tag)
     }
 
     /// It is logged, since the next leader's clock may be behind.
@@ -94,7 +87,7 @@ impl Workflows {
     }
 
     /// The time for a run's next action. A listing would miss a run that ended behind its fence.
-    pub(super) fn stamp(&self, env: &Environment) -> WallTime {
+    pub fn stamp(&self, env: &Environment) -> WallTime {
         let now = env.wall_time();
         if (now..now + MOST_CLOCK_LAG).contains(&self.earliest_stamp) { self.earliest_stamp } else { now }
     }
@@ -102,13 +95,14 @@ impl Workflows {
     fn page(
         &mut self,
         search: &Search,
-        tag: &mut Tag,
+        (memory, age): (Listing, Micros),
+        (tag, slice): (&mut Tag, &mut Slice),
         state_machine: &StateMachine,
         context: &mut Context,
     ) -> Result<Response, Delay> {
         let limit = usize::from(search.limit.clamp(1, Search::MOST));
-        let mut candidates = self.stored_candidates(search, limit + SPARE_CANDIDATES, state_machine, context);
-        let in_memory = self.found_in_memory(search, limit + 1, tag, context);
+        let mut candidates = stored_candidates(search, age, limit + SPARE_CANDIDATES, state_machine, context);
+        let in_memory = found_in_memory(memory, search, limit + 1, tag, context);
         let (checks_sleepers, mut is_checked) = (may_find_sleepers_paused(search), true);
         if checks_sleepers && in_memory.len() > limit {
             in_memory
@@ -119,7 +113,8 @@ impl Workflows {
                 .for_each(|last| candidates.stop_at(last.clone()));
         }
         // A run whose end has just settled is in both places, and a child may have taken the place of an ending.
-        let is_replaced = |key: &Bytes| self.by_key.get(key).is_some_and(|id| !self.live[id].progress.phase.has_left());
+        let is_replaced =
+            |key: &Bytes| memory.by_key.get(key).is_some_and(|id| !memory.live[id].progress.phase.has_left());
         let stored = std::mem::take(&mut candidates.found).into_iter();
         let stored = stored.filter(|position| !is_replaced(&position.key)).map(|position| (position, None));
         let all: BTreeMap<Position, Option<RunId>> = stored.chain(in_memory).collect();
@@ -137,12 +132,12 @@ impl Workflows {
             }
             let report = match live.ok_or_else(|| state_machine.stored(&position.key, &mut context.store)) {
                 Ok(id) => {
-                    tag.merge(&self.live[&id].progress.tag);
-                    let mut report = self.summarise(id, context);
+                    tag.merge(&memory.live[&id].progress.tag);
+                    let mut report = memory.summarise(id, context);
                     if checks_sleepers && report.is_sleeping {
                         units += UNITS_OF_A_READ;
                         is_checked &=
-                            self.sleeper_checks.correct(&mut report, &self.live[&id].progress, self.shard, context);
+                            self.sleeper_checks.correct(&mut report, &memory.live[&id].progress, memory.shard, context);
                     }
                     Some(report)
                 }
@@ -154,7 +149,7 @@ impl Workflows {
                     }
                     Some((mut report, progress)) => {
                         is_checked &= !checks_sleepers
-                            || self.sleeper_checks.correct(&mut report, &progress, self.shard, context);
+                            || self.sleeper_checks.correct(&mut report, &progress, memory.shard, context);
                         Some(report)
                     }
                 },
@@ -179,66 +174,66 @@ impl Workflows {
             runs.extend(report);
             passed = Some(position);
         }
-        self.slice.spend(units, context);
+        slice.spend(units, context);
         if !is_checked {
             return Err(Delay::WorkersAreReplaying);
         }
-        let children = context.layout.children(self.shard, state_machine.head.share.depth).collect();
+        let children = context.layout.children(memory.shard, state_machine.head.share.depth).collect();
         Ok(Response::Runs { runs, next: next.map(Box::new), children })
     }
+}
 
-    /// The first `most`, in no order. The `tag` gains the work by which a run has ceased to be wanted, since that may be undone.
-    fn found_in_memory(
-        &self,
-        search: &Search,
-        most: usize,
-        tag: &mut Tag,
-        env: &Environment,
-    ) -> Vec<(Position, Option<RunId>)> {
-        let found = self.live.iter().filter(|(_, run)| !run.progress.phase.has_left()).filter_map(|(&id, run)| {
-            let (time, key) = (run.summary.time(run.progress.phase.has_ended()), &run.start.key);
-            let is_wanted = search.wants_run(time, key, &run.summary.labels)
-                && (search.wants_standing(run.progress.standing(), search.standing.and_then(|_| run.detail(env)))
-                    || (may_find_sleepers_paused(search)
-                        && env.catalog.is_remote(run.start.workflow())
-                        && run.detail(env) == Some(Standing::Sleeping)));
-            if !is_wanted && run.summary.may_have_matched(search, key, || run.progress.standing()) {
-                tag.merge(&run.progress.tag);
-            }
-            is_wanted.then_some((Reverse(time), key, id))
-        });
-        let mut found: Vec<_> = found.collect();
-        if found.len() > most {
-            found.select_nth_unstable(most);
+/// The first `most`, in no order. The `tag` gains the work by which a run has ceased to be wanted, since that may be undone.
+fn found_in_memory(
+    memory: Listing,
+    search: &Search,
+    most: usize,
+    tag: &mut Tag,
+    env: &Environment,
+) -> Vec<(Position, Option<RunId>)> {
+    let found = memory.live.iter().filter(|(_, run)| !run.progress.phase.has_left()).filter_map(|(&id, run)| {
+        let (time, key) = (run.summary.time(run.progress.phase.has_ended()), &run.start.key);
+        let is_wanted = search.wants_run(time, key, &run.summary.labels)
+            && (search.wants_standing(run.progress.standing(), search.standing.and_then(|_| run.detail(env)))
+                || (may_find_sleepers_paused(search)
+                    && env.catalog.is_remote(run.start.workflow())
+                    && run.detail(env) == Some(Standing::Sleeping)));
+        if !is_wanted && run.summary.may_have_matched(search, key, || run.progress.standing()) {
+            tag.merge(&run.progress.tag);
         }
-        found.into_iter().take(most).map(|(time, key, id)| (Position::new(time.0, key.clone()), Some(id))).collect()
+        is_wanted.then_some((Reverse(time), key, id))
+    });
+    let mut found: Vec<_> = found.collect();
+    if found.len() > most {
+        found.select_nth_unstable(most);
     }
+    found.into_iter().take(most).map(|(time, key, id)| (Position::new(time.0, key.clone()), Some(id))).collect()
+}
 
-    fn stored_candidates(
-        &self,
-        search: &Search,
-        most: usize,
-        state_machine: &StateMachine,
-        context: &mut Context,
-    ) -> Candidates {
-        if let Some(id) = &search.id {
-            return Candidates { found: with_id(id, search, state_machine, context), complete_through: None };
-        }
-        let may_be_paused = may_find_sleepers_paused(search);
-        let is_wanted = |kind: Standing| match kind.has_ended() {
-            true => search.wants_standing(kind, None),
-            false => search.wants_standing(kind, Some(Standing::Sleeping)) || may_be_paused,
-        };
-        let (head, slots) = (&state_machine.head, state_machine.slots(&context.layout));
-        let mut candidates = state_machine.rows.search_index((search, slots), is_wanted, most, &mut context.store);
-        let kept_for = head.aging.retention(&context.settings).saturating_add(2 * Aging::MOST_UNLOGGED);
-        let has_unindexed =
-            head.resident.index.unindexed_through.is_some_and(|age| self.age(context) <= age.saturating_add(kept_for));
-        if has_unindexed && search.wants_any(true) && search.labels.is_empty() && search.since == 0 {
-            add_unindexed(&mut candidates, search, state_machine, context);
-        }
-        candidates
+fn stored_candidates(
+    search: &Search,
+    shards_age: Micros,
+    most: usize,
+    state_machine: &StateMachine,
+    context: &mut Context,
+) -> Candidates {
+    if let Some(id) = &search.id {
+        return Candidates { found: with_id(id, search, state_machine, context), complete_through: None };
     }
+    let may_be_paused = may_find_sleepers_paused(search);
+    let is_wanted = |kind: Standing| match kind.has_ended() {
+        true => search.wants_standing(kind, None),
+        false => search.wants_standing(kind, Some(Standing::Sleeping)) || may_be_paused,
+    };
+    let (head, slots) = (&state_machine.head, state_machine.slots(&context.layout));
+    let mut candidates = state_machine.rows.search_index((search, slots), is_wanted, most, &mut context.store);
+    let kept_for = head.aging.retention(&context.settings).saturating_add(2 * Aging::MOST_UNLOGGED);
+    let has_unindexed =
+        head.resident.index.unindexed_through.is_some_and(|age| shards_age <= age.saturating_add(kept_for));
+    if has_unindexed && search.wants_any(true) && search.labels.is_empty() && search.since == 0 {
+        add_unindexed(&mut candidates, search, state_machine, context);
+    }
+    candidates
 }
 
 /// Whether a restore's mark for this key is the one that a run would replace. Each shard that has had the id's slot has a

@@ -6,7 +6,8 @@
 //! If all waited, none would end and make room. So one of those that wait is *exempt*, and is refused nothing until it
 //! leaves memory, by ending or by falling asleep.
 
-use std::{cmp::Reverse, collections::BTreeMap};
+use super::memory_lines::Shortage;
+use std::cmp::Reverse;
 
 use super::{Workflows, sent::Sent};
 use crate::{
@@ -27,57 +28,6 @@ const RESEND_AFTER: Micros = 600 * SECOND;
 const EXEMPT_ANOTHER_AFTER: Micros = 10 * SECOND;
 const MOST_EXEMPT: usize = 8;
 const WARNING_INTERVAL: Micros = 5 * SECOND;
-
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Shortage {
-    /// Its node remembers too many large results.
-    Service(ShardId),
-    /// The home has filled two rooms, and takes no large results.
-    ForLarge,
-    /// It has filled three, and takes no small ones and rings no timers.
-    ForSmall,
-}
-
-/// A waiting run's tier, and what it has gathered.
-type Rank = (u8, usize);
-
-#[derive(Default)]
-pub struct Shortages {
-    /// With how many try next.
-    lines: BTreeMap<Shortage, (BTreeMap<RunId, Rank>, usize)>,
-    exempt: Vec<RunId>,
-    next_exemption: Micros,
-    next_try: Micros,
-    next_warning: Micros,
-}
-
-impl Shortages {
-    /// A run that waits for two things counts twice.
-    pub fn waiting(&self) -> usize {
-        self.lines.values().map(|(runs, _)| runs.len()).sum()
-    }
-
-    pub fn is_exempt(&self, id: RunId) -> bool {
-        self.exempt.contains(&id)
-    }
-
-    /// The run is leaving memory. If it was exempt, the next takes its place at once.
-    pub fn forget(&mut self, id: RunId) {
-        self.leave_lines(id);
-        if self.is_exempt(id) {
-            self.exempt.retain(|&other| other != id);
-            self.next_exemption = 0;
-        }
-    }
-
-    pub fn line_of(&self, id: RunId) -> Option<Shortage> {
-        self.lines.iter().find(|(_, (runs, _))| runs.contains_key(&id)).map(|(&line, _)| line)
-    }
-
-    pub fn leave_lines(&mut self, id: RunId) {
-        self.lines.values_mut().for_each(|(runs, _)| _ = runs.remove(&id));
-    }
-}
 
 impl Workflows {
     pub fn runs_waiting_for_memory(&self) -> usize {
@@ -192,13 +142,5 @@ impl Workflows {
             let first = self.shortages.exempt.iter().map(|id| self.live[id].start.id().into()).collect();
             context.report(Event::ShortOfMemory { shard: self.shard, runs, first });
         }
-    }
-
-    /// For an operator.
-    pub(super) fn describe_shortage(&self, id: RunId, env: &Environment) -> Option<String> {
-        let line = self.shortages.line_of(id)?;
-        let shard = if let Shortage::Service(service) = line { service } else { self.shard };
-        let behind = self.shortages.exempt.last().map(|first| format!(", behind `{}`", self.live[first].start.id()));
-        Some(format!("memory on {}{}", env.layout.shard(shard).name, behind.unwrap_or_default()))
     }
 }

@@ -3,7 +3,7 @@
 //! The protocol cannot time itself, so it counts. A unit is about one wait of a workflow, or one line of its journal.
 //! Whatever finds the slice spent stays in its queue, and one run's action is never cut in two. A replay may be.
 
-use crate::{Micros, context::Environment};
+use crate::{Micros, ShardId, context::Environment, visit};
 
 #[derive(Default)]
 pub struct Slice {
@@ -17,7 +17,12 @@ impl Slice {
         *self = Slice { turn: Some(env.now), left: self.left(env).saturating_sub(units) };
     }
 
-    pub fn left(&self, env: &Environment) -> usize {
+    /// Whether this turn has room for more of the shard's work.
+    pub fn has_time(&self, shard: ShardId, env: &Environment) -> bool {
+        self.left(env) > 0 && !visit::is_overdue(shard)
+    }
+
+    fn left(&self, env: &Environment) -> usize {
         if self.turn == Some(env.now) { self.left } else { env.settings.slice_units }
     }
 

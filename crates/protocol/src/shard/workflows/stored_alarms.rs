@@ -7,12 +7,11 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 
-use super::{Workflows, alarms::is_stale, eviction::is_open};
 use crate::{
-    HandlerId, RunId, Slots, WallTime,
+    HandlerId, RunId, SECOND, WallTime,
+    application::longest_sleep,
     context::{Context, Environment},
     schedules::TIMER,
-    shard::executor::Executor,
     state_machine::{EvictedRun, Start, StateMachine},
 };
 
@@ -36,6 +35,10 @@ struct Queue {
     unread: Option<Bytes>,
 }
 
+pub fn rows_of_a_page(env: &Environment) -> usize {
+    page_bytes(env) / ROW_BYTES
+}
+
 fn page_bytes(env: &Environment) -> usize {
     (env.settings.chunk_bytes / 8).max(ROW_BYTES)
 }
@@ -47,6 +50,11 @@ impl Queue {
         let stale = self.earliest.iter().rev().take_while(|(row, _)| is_stale_row(row, env));
         self.earliest.iter().take_while(is_due).chain(stale).map(|(_, key)| key)
     }
+}
+
+/// Whether an alarm of one of the runtime's own workflows was set by a wall clock that has since gone back. It is then due.
+pub(super) fn is_stale(workflow: HandlerId, alarm: WallTime, env: &Environment) -> bool {
+    longest_sleep(workflow).is_some_and(|sleep| alarm > env.wall_time().saturating_add(sleep + SECOND))
 }
 
 fn is_stale_row(row: &[u8], env: &Environment) -> bool {
@@ -89,8 +97,29 @@ impl StoredAlarms {
         }
     }
 
+    /// For each workflow, the key of the first run whose timer is due and that `is_open`.
+    pub fn due(&self, is_open: impl Fn(&[u8]) -> bool, env: &Environment) -> impl Iterator<Item = (HandlerId, &Bytes)> {
+        self.queues
+            .iter()
+            .filter_map(move |(&workflow, queue)| Some((workflow, queue.due(env).find(|key| is_open(key))?)))
+    }
+
+    pub fn has_unchecked(&mut self) -> bool {
+        self.unchecked.take_if(|_| !self.queues.contains_key(&TIMER.id));
+        self.unchecked.is_some()
+    }
+
+    /// Reads on among the unchecked timers, and gives the keys of their runs.
+    pub fn take_unchecked(&mut self, state_machine: &StateMachine, context: &mut Context) -> Vec<Bytes> {
+        let Some(first) = self.unchecked.take() else { return vec![] };
+        let (slots, prefix) = (state_machine.slots(&context.layout), EvictedRun::alarms_of(TIMER.id));
+        let (rows, next) = state_machine.rows.page(slots, &prefix, &first, 1, &mut context.store);
+        self.unchecked = next;
+        rows.into_iter().map(|(_, key)| key).collect()
+    }
+
     /// Refills an empty queue, or finds the next workflow that has one. Says whether it read anything.
-    fn read_on(&mut self, state_machine: &StateMachine, context: &mut Context) -> bool {
+    pub fn read_on(&mut self, state_machine: &StateMachine, context: &mut Context) -> bool {
         let most = page_bytes(context);
         let page = |prefix: &[u8], first: &[u8], bytes, context: &mut Context| {
             state_machine.rows.page(state_machine.slots(&context.layout), prefix, first, bytes, &mut context.store)
@@ -115,55 +144,5 @@ impl StoredAlarms {
             self.unseen = workflow.0.checked_add(1).map(HandlerId);
         }
         true
-    }
-}
-
-impl Workflows {
-    /// Reloads a run whose timer is due, or reads more timers. Says whether it did either.
-    pub(super) fn reload_for_alarm(&mut self, open: Slots, executor: &mut Executor, context: &mut Context) -> bool {
-        let due = self.stored_alarms.queues.iter().filter_map(|(&workflow, queue)| {
-            let key = queue.due(context).find(|key| is_open(key, open, executor, context))?;
-            Some((self.evictions.reloaded_of(workflow), key))
-        });
-        if let Some((_, key)) = due.min().filter(|&(reloaded, _)| self.has_room_for_timer(reloaded, context)) {
-            let reloaded = self.reload(&key.clone(), executor, context);
-            return reloaded.inspect(|&id| _ = self.catch_up(id, executor, context)).is_some();
-        }
-        let has_read = self.stored_alarms.read_on(executor.state_machine(), context);
-        if has_read {
-            self.slice.spend(page_bytes(context) / ROW_BYTES, context);
-        }
-        has_read || self.reload_unchecked(open, executor, context)
-    }
-
-    /// Reloads the next timer of a schedule that is unchecked. Says whether there was work.
-    fn reload_unchecked(&mut self, open: Slots, executor: &mut Executor, context: &mut Context) -> bool {
-        let alarms = &mut self.stored_alarms;
-        alarms.unchecked.take_if(|_| !alarms.queues.contains_key(&TIMER.id));
-        let Some(first) = alarms.unchecked.clone() else { return false };
-        if !self.has_room_for_timer(self.evictions.reloaded_of(TIMER.id), context) {
-            return false;
-        }
-        let (state_machine, prefix) = (executor.state_machine(), EvictedRun::alarms_of(TIMER.id));
-        let slots = state_machine.slots(&context.layout);
-        let (rows, next) = state_machine.rows.page(slots, &prefix, &first, 1, &mut context.store);
-        self.stored_alarms.unchecked = next;
-        self.slice.spend(1, context);
-        for (_, key) in rows {
-            // The end of a split has every row checked again.
-            if is_open(&key, open, executor, context)
-                && let Some(id) = self.reload(&key, executor, context)
-            {
-                _ = self.catch_up(id, executor, context);
-            }
-        }
-        true
-    }
-
-    /// A workflow's timers stop once its `reloaded` runs have half of the room for starts, so that they keep no client out.
-    fn has_room_for_timer(&self, reloaded: usize, env: &Environment) -> bool {
-        2 * self.places_taken(env) * reloaded / self.live.len().max(1) < env.settings.live_runs
-            && !self.notifications.is_backed_up(env)
-            && self.has_room_to_reload(env)
     }
 }

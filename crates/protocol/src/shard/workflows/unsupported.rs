@@ -1,29 +1,12 @@
 //! A run whose step is getting nowhere: its shard has sent a [refusal](crate::shard::refusals). The run shows as paused, and goes
 //! on sending the step.
 
-use super::Workflows;
+use super::{Workflows, sent::Obstacle};
 use crate::{
     Event,
     context::Context,
     shard::refusals::{Cause, Unsupported},
 };
-
-/// Why a chain is getting nowhere.
-pub struct Obstacle {
-    why: String,
-    was_sent_again: bool,
-}
-
-impl Obstacle {
-    pub fn why(&self) -> &str {
-        &self.why
-    }
-
-    /// Called as the chain is sent again. Says whether the copy before went unrefused, so that the obstacle is gone.
-    pub fn note_resend(&mut self) -> bool {
-        std::mem::replace(&mut self.was_sent_again, true)
-    }
-}
 
 impl Workflows {
     pub fn note_unsupported(&mut self, refusal: Unsupported, context: &mut Context) {
@@ -41,7 +24,7 @@ impl Workflows {
             }
         };
         run.summary.note_pause();
-        if sent.obstacle.replace(Box::new(Obstacle { why: why.clone(), was_sent_again: false })).is_none() {
+        if sent.obstacle.replace(Obstacle::new(why.clone())).is_none() {
             context.report(Event::Paused { run: refusal.run, id: run.start.id().into(), why });
         }
     }

@@ -7,9 +7,9 @@ use std::{cmp::Reverse, collections::BTreeMap};
 
 use bytes::Bytes;
 
-use super::{Workflows, child_room::has_room_in, subscriptions::Subscription};
+use super::{child_room::has_room_in, notifications::Subscription, room::Room};
 use crate::{
-    StepId,
+    ShardId, StepId,
     context::Context,
     message::{Handoff, LeaderMessage},
 };
@@ -61,24 +61,21 @@ impl WaitingChildren {
         self.ranks.remove(&first.step);
         Some(first)
     }
-}
 
-impl Workflows {
     /// Notifies only as many parents as there is room for, since each sends its child's input again.
-    pub(super) fn offer_room_to_children(&mut self, context: &mut Context) {
+    pub fn offer_room(&mut self, home: ShardId, (room, live): (&Room, usize), context: &mut Context) {
         let mut bytes = 0;
         for offered in 0..MOST_NOTIFIED_IN_A_TICK {
             let has_room = |tier| {
-                let by_memory =
-                    self.room.places_taken_by_starts(context) + self.room.places_of(offered, bytes, context);
-                has_room_in(tier, by_memory.max(self.live.len() + offered), context)
+                let by_memory = room.places_taken_by_starts(context) + room.places_of(offered, bytes, context);
+                has_room_in(tier, by_memory.max(live + offered), context)
             };
-            let Some(WaitingChild { step, parent, child, input_bytes }) = self.waiting_children.pop_if(has_room) else {
+            let Some(WaitingChild { step, parent, child, input_bytes }) = self.pop_if(has_room) else {
                 return;
             };
             bytes += input_bytes;
             if context.layout.has_shard(step.run.home) {
-                let notification = Subscription::ChildEnded { parent, step, child, home: self.shard };
+                let notification = Subscription::ChildEnded { parent, step, child, home };
                 context.send_to_leader(step.run.home, LeaderMessage::Subscription(notification.into()));
             }
         }

@@ -4,10 +4,13 @@
 //! A decision that is accepted waits among the alarms, and so is logged only when the shard has room. A large one that comes
 //! while the home is short of memory is dropped: its run waits in line, and a worker is then asked again.
 
-use super::worker_waits::{Activations, AtWorker};
 use std::sync::Arc;
 
-use super::{Run, Workflows, phase::Phase};
+use super::{
+    Run, Workflows,
+    phase::Phase,
+    worker_waits::{Activations, AtWorker},
+};
 use crate::{
     Failure, MILLISECOND, Occurrence, RunId, StepId,
     application::proxy::{Names, Terms},

@@ -3,10 +3,9 @@
 //! A shard's own refusals are counted here, by what was refused. An ingress refuses by its tokens and manifests, which change
 //! only with the layout, so an aim holds for one version of that.
 
-use super::refused_orders::group_of;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::Workflows;
+use super::{Workflows, refused_orders::group_of};
 use crate::{
     Aim, Micros, Response, RunId, RunOrder, Slots, Unavailable, codec,
     context::{Context, Environment},

@@ -4,24 +4,21 @@
 //! message or client is about goes ahead of the others. One long journal takes many slices, and what is about its run
 //! waits for the last.
 
-use super::journal::{journal, undecided_actions, undecided_lines};
 use super::{
-    journal::Line,
+    Run, Workflows,
+    journal::{Line, journal, undecided_actions, undecided_lines},
     killed::Killing,
+    phase::Phase,
+    progress::Progress,
     replay::{Replay, inheritance_in, unknown_step_in},
 };
 use crate::{
-    codec,
-    state_machine::{Ending, Kill},
-};
-
-use super::{Run, Workflows, phase::Phase, progress::Progress};
-use crate::{
     RunId, ShardRequest,
     application::KEY_BYTES,
+    codec,
     context::Context,
     shard::executor::Executor,
-    state_machine::{Head, Start, Write},
+    state_machine::{Ending, Head, Kill, Start, Write},
 };
 
 impl Workflows {

@@ -23,10 +23,10 @@ use crate::{
     context::Context,
     message::{Handoff, Hop, LeaderMessage, Trail},
     schedules::TIMER,
-    shard::refusals::report_refusal,
     shard::{
         chain::{next_hop, origin},
         executor::Executor,
+        refusals::report_refusal,
     },
     speculation::Tag,
     state_machine::{DedupRecord, Doubt, EndedRun, EvictedRun, Eviction, Head, Holder, Record, Start, Stored, Write},

@@ -8,8 +8,7 @@ use super::{
 };
 use crate::{
     Aim, BUILT_IN_SERVICE, Failure, HandlerId, Micros, Response, RunId, RunOrder, SECOND, ShardRequest, Unavailable,
-    application::Execution,
-    application::{KEY_BYTES, Occurrence},
+    application::{Execution, KEY_BYTES, Occurrence},
     context::{Context, Environment},
     message::ClientId,
     schedules,

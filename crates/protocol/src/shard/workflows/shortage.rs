@@ -6,10 +6,9 @@
 //! If all waited, none would end and make room. So one of those that wait is *exempt*, and is refused nothing until it
 //! leaves memory, by ending or by falling asleep.
 
-use super::memory_lines::Shortage;
 use std::cmp::Reverse;
 
-use super::{Workflows, sent::Sent};
+use super::{Workflows, memory_lines::Shortage, sent::Sent};
 use crate::{
     Event, MILLISECOND, Micros, RunId, SECOND, ShardId,
     context::{Context, Environment},

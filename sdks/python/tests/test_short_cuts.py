@@ -3,7 +3,11 @@
 import enum
 import json
 from dataclasses import dataclass
+from datetime import UTC, date, datetime, timedelta, timezone
+from decimal import Decimal
 from typing import Annotated, Literal
+from uuid import UUID
+from zoneinfo import ZoneInfo
 
 import pydantic
 import pytest
@@ -61,10 +65,49 @@ def test_a_short_cut_gives_what_the_general_codec_gives(hint, value, monkeypatch
     assert outcome(quick, value) == outcome(codec_of(hint), value)
 
 
-def test_a_whole_plain_model_is_not_dumped(monkeypatch):
+TEXTS = ["2027-01-02", "20270102", "2027-01-02T03:04:05", "2027-01-02 03:04:05.120Z", "2027-01-02T03:04+05:30", "1.10"]
+TEXTS += ["1e3", "NaN", " 1", "1_0", "", 1, "12345678123456781234567812345678", "{12345678123456781234567812345678}"]
+ZONES = [
+    None,
+    UTC,
+    ZoneInfo("UTC"),
+    ZoneInfo("Europe/Paris"),
+    timezone(timedelta(seconds=61)),
+    timezone(-timedelta(hours=2)),
+]
+VALUES = [datetime(2027, 1, 2, 3, 4, 5, 600, zone) for zone in ZONES] + [datetime.min, date.max, UUID(int=1)]
+VALUES += [Decimal("1.10"), Decimal("-0"), Decimal("1e30"), Decimal("NaN"), Decimal("Infinity"), "2027-01-02", None]
+
+
+def written(codec, value):
+    try:
+        return codec.write(value, 0)
+    except BadValue as error:
+        return str(error)
+
+
+@pytest.mark.parametrize("kind", [datetime, date, Decimal, UUID])
+def test_values_that_are_written_as_text_are_converted_alike_with_and_without_a_short_cut(kind, monkeypatch):
+    model = pydantic.create_model("Stamp", all=(list[kind], []), one=(kind | None, None))
+    quick = codec_of(model), codec_of(list[kind])
+    monkeypatch.setattr(_values, "with_short_cut", lambda _, general: general)
+    general = codec_of(model), codec_of(list[kind])
+    for text in TEXTS:
+        for codecs in zip(quick, general, strict=True):
+            for value in {"one": text}, {"all": [text]}, [text]:
+                assert len({repr(outcome(it, value)) for it in codecs}) == 1, value
+    for part in VALUES:
+        for codecs in zip(quick, general, strict=True):
+            for value in model.model_construct(one=part), model.model_construct(all=[part]), [part]:
+                assert len({repr(written(it, value)) for it in codecs}) == 1, value
+
+
+def test_a_plain_model_is_not_dumped(monkeypatch):
     codec = codec_of(Trip)
     monkeypatch.setattr(pydantic.BaseModel, "model_dump", None)
-    assert codec.write(codec.read(TRIPS[0]), 0) == TRIPS[0]
+    with_an_unset_null = {"legs": {"x": {"seats": [], "price": 0.0}}, "colour": "red", "kind": "a"}
+    for trip in TRIPS[0], with_an_unset_null:
+        assert codec.write(codec.read(trip), 0) == trip
 
 
 @dataclass

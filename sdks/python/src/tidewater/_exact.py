@@ -7,7 +7,7 @@ import keyword
 import types
 from typing import Any
 
-from ._json import BadValue, Codec, Json
+from ._json import Codec
 
 # These settings of a model change nothing for a value that has exactly its fields.
 _PLAIN_SETTINGS = ("extra", "forbid"), ("extra", "ignore"), ("frozen", True), ("frozen", False)
@@ -62,42 +62,3 @@ def are_told_apart(members: list[Codec]) -> bool:
         set(one.schema["required"]) - other.schema["properties"].keys()
         for one, other in itertools.permutations(members, 2)
     )
-
-
-def by_their_keys(members: list[Codec]) -> Codec:
-    """A short cut for a union of records that are told apart. It finds the member with one look-up."""
-    readers: dict[object, Any] = {it.record[1]: it.read for it in members if it.record}
-    writers: dict[object, Any] = {
-        (it.record[1] if it.record[0] is dict else it.record[0]): it.write for it in members if it.record
-    }
-    return Codec(
-        lambda value: readers.get(tuple(value) if type(value) is dict else (), no_short_cut)(value),
-        lambda value, depth: writers.get(tuple(value) if type(value) is dict else type(value), no_short_cut)(
-            value, depth
-        ),
-        {},
-    )
-
-
-def no_short_cut(*_: object) -> Any:
-    raise BadValue("this value needs the general codec")
-
-
-def with_short_cut(short: Codec, general: Codec) -> Codec:
-    """Whatever the short cut refuses goes to the general codec, so every error is that one's."""
-
-    def read(value: Json) -> object:
-        try:
-            return short.read(value)
-        except BadValue:
-            pass
-        return general.read(value)
-
-    def write(value: object, depth: int) -> Json:
-        try:
-            return short.write(value, depth)
-        except BadValue:
-            pass
-        return general.write(value, depth)
-
-    return Codec(read, write, general.schema)

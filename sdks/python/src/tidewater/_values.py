@@ -7,7 +7,6 @@ import datetime
 import decimal
 import enum
 import functools
-import math
 import types
 import typing
 import uuid
@@ -16,7 +15,7 @@ from collections.abc import Callable
 from typing import Any
 
 from ._defaults import Factory, Unfilled, is_unstable, note_unfilled, outside_workflows, read_noting_unfilled
-from ._exact import are_told_apart, by_their_keys, is_plain_model, no_short_cut, only_stores_its_fields, with_short_cut
+from ._exact import are_told_apart, is_plain_model, only_stores_its_fields
 from ._field_defaults import can_be_changed, described_default
 from ._json import (
     OVERLOOKS_FORBID,
@@ -36,6 +35,7 @@ from ._json import (
     with_second_reading,
 )
 from ._round_trip import cannot_be_journaled, with_round_trips
+from ._short_cuts import by_their_keys, exact_text, finite_float, plain_model, with_short_cut
 from ._unrolled import conversions_of_items, scalars_first, unroll
 
 # A schema lists every combination of so many flags, so that the ingress can refuse any other number.
@@ -247,7 +247,7 @@ def _required_keys(kind: Any) -> set[str]:
 class _Builder:
     def __init__(self, *, keeps_fields: bool, only_checks: bool = False) -> None:
         self.keeps_fields, self.only_checks = keeps_fields, only_checks
-        self.has_models = self.may_vary = False
+        self.has_models = self.has_factories = self.may_vary = False
         self.is_exact = True
         """Whether the hints alone show that every value comes back as it was written."""
         self.begun: dict[type, Codec] = {}
@@ -265,7 +265,7 @@ class _Builder:
         if type(hint).__name__ == "TypeAliasType":
             return self.build(hint.__value__)
         if origin in _AS_TEXT:
-            self.is_exact &= origin in (uuid.UUID, datetime.date)
+            self.is_exact = False
             return _as_text(hint)
         if origin is typing.Literal:
             self.is_exact &= all(type(it) in SCALARS for it in arguments)
@@ -326,6 +326,7 @@ class _Builder:
             shared = {it.name: it.default for it in declared if can_be_changed(it.default)}
             if self.keeps_fields:
                 factories = {it.name: it.default_factory for it in declared if callable(it.default_factory)}
+                self.has_factories |= any(it not in (list, dict) for it in factories.values())
                 unstable = {name: it for name, it in factories.items() if is_unstable(it)}
             self.may_vary |= bool(unstable) or hasattr(kind, "__post_init__")
             self.is_exact &= only_stores_its_fields(kind)
@@ -400,18 +401,21 @@ class _Builder:
 
 
 class _ShortCuts(_Builder):
-    """Converts plain models like dataclasses. Its codecs refuse every value in which a field is unset or unknown."""
+    """Makes codecs for only the values that are sure to come back as they were written. They refuse any other."""
 
-    def __init__(self) -> None:
+    def __init__(self, *, omits_unset: bool) -> None:
         super().__init__(keeps_fields=True)
+        self.omits_unset = omits_unset
         self.open_models: list[type] = []
 
     def build(self, hint: Any) -> Codec:
         if isinstance(hint, type) and hasattr(hint, "model_validate_json"):
             return self.model(hint)
+        if isinstance(hint, type) and hint in _AS_TEXT:
+            return exact_text(hint, _as_text(hint), is_in_model=bool(self.open_models))
         if self.open_models:
             if hint is float:
-                return Codec(_finite_float, _finite_float, {}, SCALARS[float][2])
+                return Codec(finite_float, finite_float, {}, SCALARS[float][2])
             is_record = dataclasses.is_dataclass(hint) or typing.is_typeddict(hint)
             has_rules = typing.get_origin(hint) is typing.Annotated or hasattr(hint, "__get_pydantic_core_schema__")
             if is_record or has_rules or hint in (Any, object):
@@ -424,18 +428,7 @@ class _ShortCuts(_Builder):
         self.open_models.append(kind)
         fields = {name: self.build(it.annotation) for name, it in kind.model_fields.items()}
         self.open_models.pop()
-        unrolled = Codec(no_short_cut, no_short_cut, {})
-        unroll(unrolled, kind, fields)
-
-        def write(value: Any, depth: int) -> Json:
-            is_whole = type(value) is kind and fields.keys() == value.__pydantic_fields_set__
-            return unrolled.write(value, depth) if is_whole else no_short_cut()
-
-        return Codec(unrolled.read, write, {"type": "object"})
-
-
-def _finite_float(value: object, _depth: int = 0) -> object:
-    return value if type(value) is float and math.isfinite(value) else no_short_cut()
+        return plain_model(kind, fields, omits_unset=self.omits_unset)
 
 
 def checked_hint(hint: Any) -> Any:
@@ -459,10 +452,12 @@ def codec_of(hint: Any, *, keeps_fields: bool = True, writes_unset: bool = False
         codec = with_second_reading(codec, OVERLOOKS_FORBID)
     if not keeps_fields or (builder.is_exact and not builder.may_vary):
         return codec
-    codec = with_round_trips(codec, may_vary=builder.may_vary, omits_unset=builder.has_models and not writes_unset)
-    if builder.has_models:
+    omits_unset = builder.has_models and not writes_unset
+    codec = with_round_trips(codec, may_vary=builder.may_vary, omits_unset=omits_unset)
+    # Building calls the factories of defaults, which must not happen once more for a type that has no short cut.
+    if not builder.has_factories:
         with contextlib.suppress(TypeError):
-            shorter = _ShortCuts()
+            shorter = _ShortCuts(omits_unset=omits_unset)
             short = outside_workflows(lambda: shorter.build(hint))
             if shorter.is_exact and not shorter.may_vary:
                 return with_short_cut(short, codec)

@@ -64,6 +64,8 @@ the [first](promise-check-1.md), [second](promise-check-2.md), [third](promise-c
 | [worker-protocol](worker-protocol.md) | Code in other processes: guarding a key, and what a worker must say of a race's losers |
 | [worker-connections](worker-connections.md) | Where workers dial, and getting round dead and hung ones |
 | [worker-speed](worker-speed.md) | Where a remote checkout's time goes; polling, Unix sockets, and dividing a host |
+| [worker-values](worker-values.md) | Halving a Python worker's CPU, and what is left in the workflow engine and the node |
+| [worker-stalls](worker-stalls.md) | Orderly stops, shares of a window, looking up names, and ten thousand waits in one client |
 | [workers-at-twenty-thousand.md](workers-at-twenty-thousand.md) | Why no layout of workers holds 20,000 a second, and how many queued calls a crash closes. |
 | [remote-workflows](remote-workflows.md) | The proxy that stands in for a worker's workflow, and results that its code never had |
 | [remote-steps](remote-steps.md) | Steps and effects in workers: three ways of guarding a key, measured, and checkers that were blind |

@@ -1,13 +1,14 @@
-//! Whether the WAL takes so little that compressing it is next to free.
+//! Which flushes are compressed although the disk keeps up: large ones, while the node logs little.
 //!
-//! Every commit waits for the compression, so a node that logs much pays for it only if its disk needs that.
-//! `journal/loop.md` has the cost.
+//! Every commit waits for the compression, and LZ4 costs more than all the rest of a flush. `journal/turns.md` has the cost.
 
 use tidewater_protocol::{MILLISECOND, Micros};
 
 const WINDOW: Micros = 100 * MILLISECOND;
 /// That is 32 MiB a second, which LZ4 compresses in about a twelfth of that time.
 const MOST_BYTES_IN_A_WINDOW: usize = (32 << 20) / 10;
+/// A larger flush goes to a thread of the WAL's pool anyway.
+const MOST_BYTES_OF_A_SMALL_FLUSH: usize = 256 << 10;
 
 #[derive(Default)]
 pub struct LogRate {
@@ -17,8 +18,12 @@ pub struct LogRate {
 }
 
 impl LogRate {
-    /// Counts a flush, and says whether little was logged before it.
-    pub fn is_low_before(&mut self, now: Micros, flush_bytes: usize) -> bool {
+    /// Counts the flush too.
+    pub fn is_worth_compressing(&mut self, now: Micros, flush_bytes: usize) -> bool {
+        self.is_low_before(now, flush_bytes) && flush_bytes > MOST_BYTES_OF_A_SMALL_FLUSH
+    }
+
+    fn is_low_before(&mut self, now: Micros, flush_bytes: usize) -> bool {
         match now / WINDOW - std::mem::replace(&mut self.window, now / WINDOW) {
             0 => {}
             1 => self.bytes = [0, self.bytes[0]],
@@ -35,14 +40,16 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_lone_large_flush_and_a_light_load_are_compressed_and_a_heavy_load_is_not() {
+    fn only_large_flushes_under_a_light_load_are_compressed() {
         let mut rate = LogRate::default();
-        assert!(rate.is_low_before(0, 4 << 20));
-        let mut second_of = |second: u64, bytes| -> Vec<_> {
-            (0..1_000).map(|it| rate.is_low_before((1_000 * second + it) * MILLISECOND, bytes)).collect()
+        assert!(rate.is_worth_compressing(0, 4 << 20));
+        let mut second_of = |second: u64, flushes: u64, bytes| -> Vec<_> {
+            let time_of = |flush| (1_000 * second + flush * 1_000 / flushes) * MILLISECOND;
+            (0..flushes).map(|flush| rate.is_worth_compressing(time_of(flush), bytes)).collect()
         };
-        assert!(!second_of(1, 4_000).contains(&false));
-        assert!(!second_of(2, 40_000)[100..].contains(&true));
-        assert!(!second_of(3, 4_000)[200..].contains(&false));
+        assert!(!second_of(1, 10, 400_000).contains(&false));
+        assert!(!second_of(2, 100, 400_000)[10..].contains(&true));
+        assert!(!second_of(3, 10, 400_000)[2..].contains(&false));
+        assert!(!second_of(4, 1_000, 4_000).contains(&true));
     }
 }

@@ -91,8 +91,8 @@ impl Driver<'_> {
             Output::Flush { number, bytes } => {
                 self.host.counters.flushes += 1;
                 self.logged_bytes += bytes.len() as u64;
-                let is_light = self.log_rate.is_low_before(now, bytes.len()) && !self.host.cores.is_crowded();
-                self.disk.set_compression(is_light || self.node.is_disk_congested(now));
+                let is_cheap = self.log_rate.is_worth_compressing(now, bytes.len());
+                self.disk.set_compression(is_cheap || self.node.is_disk_strained(now));
                 self.disk.spare_host(self.host.mailboxes().needs_main_thread_relief());
                 self.disk.flush(number, bytes);
             }

@@ -26,11 +26,6 @@ impl Cores {
         Cores { shard_threads: shard_threads.unwrap_or(cores.shard_threads), ..cores }
     }
 
-    /// Whether the host has fewer cores than nodes.
-    pub fn is_crowded(self) -> bool {
-        self.share < 1.0
-    }
-
     /// The utilization above which a shard thread polls for work. It never does without a core to itself.
     pub fn polls_above(self) -> f32 {
         match (self.share > self.shard_threads as f32, self.has_spare) {

@@ -132,9 +132,9 @@ impl Node {
         Ok((Node { router, flushes, pulse: pulses[0].clone() }, threads))
     }
 
-    /// Whether flushes have lately had to queue for the disk.
-    pub fn is_disk_congested(&self, now: Micros) -> bool {
-        FlushQueue::lock(&self.flushes).was_congested_lately(now)
+    /// Whether the disk is slow, or flushes have lately had to queue for it.
+    pub fn is_disk_strained(&self, now: Micros) -> bool {
+        FlushQueue::lock(&self.flushes).is_disk_strained(now)
     }
 
     /// Call it before routing an [`Input::Flushed`], with the last time at which the disk had not reported those flushes.

@@ -22,6 +22,8 @@ const FLUSHES_BEFORE_GROWTH: usize = 32;
 
 /// Queueing from which on it pays to write fewer bytes.
 const CONGESTION: Micros = 1_000;
+/// A disk whose lone flushes take this long also trims its log late, so it pays to write fewer bytes to that too.
+const SLOW_DISK: Micros = 50_000;
 /// A queue is believed once it has delayed this many flushes in a row.
 const FLUSHES_COMPARED: usize = 6;
 
@@ -84,6 +86,10 @@ impl FlushPacer {
     /// Whether the disk is given more than it takes without a queue.
     pub fn is_congested(&self) -> bool {
         self.window < self.depth || self.queueing > CONGESTION
+    }
+
+    pub fn is_disk_slow(&self) -> bool {
+        self.base_latency >= SLOW_DISK
     }
 
     pub fn note_began_alone(&mut self) {

@@ -165,7 +165,11 @@ impl FlushQueue {
         spans.map(|(started, ended)| ended.saturating_sub(started).max(1)).max().unwrap_or(0)
     }
 
-    pub fn was_congested_lately(&self, now: Micros) -> bool {
+    pub fn is_disk_strained(&self, now: Micros) -> bool {
+        self.pacer.is_disk_slow() || self.was_congested_lately(now)
+    }
+
+    fn was_congested_lately(&self, now: Micros) -> bool {
         self.congestion.is_recent(now)
     }
 
@@ -321,6 +325,24 @@ mod tests {
             free_at = free_at.max(start) + 8 * MILLISECOND;
             free_at
         }));
+    }
+
+    #[test]
+    fn a_disk_that_turns_slow_is_strained_without_a_queue_until_it_is_quick_again() {
+        let (mut queue, mut ends) = (FlushQueue::new(0, 1, &Settings::default()), VecDeque::new());
+        let mut is_strained_after = |seconds: std::ops::Range<u64>, takes: Micros| {
+            for now in (seconds.start * SECOND..seconds.end * SECOND).step_by(STEP as usize) {
+                while ends.pop_front_if(|end| *end <= now).is_some() {
+                    queue.ended(queue.ended_below(), now);
+                }
+                (queue.waiting, queue.is_urgent) = (vec![1], true);
+                ends.extend(queue.start_if_due(now).map(|_| now + takes));
+            }
+            queue.is_disk_strained(seconds.end * SECOND)
+        };
+        assert!(!is_strained_after(0..2, 8 * MILLISECOND));
+        assert!(is_strained_after(2..20, 500 * MILLISECOND));
+        assert!(!is_strained_after(20..40, 8 * MILLISECOND));
     }
 
     #[test]

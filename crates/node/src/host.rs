@@ -79,6 +79,7 @@ impl Host {
         injected_faults::watch_if_asked(&shape.layout.node(config.id).name)?;
         let file_limit = check_file_limit(socket::make_room_for_files()?, config.id, &shape.layout)?;
         let cores = Cores::of(config.id, &shape, config.threads);
+        cores.stop_preempting_if_crowded();
         let memory = memory::share(cores::nodes_on_host_of(config.id, &shape));
         let files = Files::new(file_limit, config.application.catalog());
         let runs_workflows = |service: &str| config.application.catalog().runs_workflows(service);

@@ -7,6 +7,9 @@ use tidewater_protocol::{NodeId, Router};
 use crate::Topology;
 
 const MOST_SHARD_THREADS: usize = 16;
+/// Below this share, a woken thread would mostly interrupt another node's turn.
+#[cfg(target_os = "linux")]
+const CROWDED_SHARE: f32 = 0.5;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Cores {
@@ -35,6 +38,23 @@ impl Cores {
         }
     }
 
+    /// On a crowded host, this thread and those that it starts wait for the end of another's turn when they are woken.
+    ///
+    /// That is `SCHED_BATCH`, which needs no privilege and keeps the priority. A policy that an operator has chosen stays.
+    /// `journal/turns.md` has the gain.
+    pub fn stop_preempting_if_crowded(self) {
+        #[cfg(target_os = "linux")]
+        if self.share < CROWDED_SHARE {
+            use nix::libc::{SCHED_BATCH, SCHED_OTHER, sched_getscheduler, sched_param, sched_setscheduler};
+            // SAFETY: all zeros are a valid `sched_param`, which outlives the call.
+            unsafe {
+                if sched_getscheduler(0) == SCHED_OTHER {
+                    sched_setscheduler(0, SCHED_BATCH, &std::mem::zeroed::<sched_param>());
+                }
+            }
+        }
+    }
+
     fn for_share(share: f32) -> Cores {
         let cores = share as usize;
         let async_threads = ((cores + 1) / 3).max(1);
@@ -59,18 +79,48 @@ pub fn nodes_on_host_of(node: NodeId, shape: &Topology) -> usize {
 }
 
 /// For a thread that works in short bursts. Woken onto a busy core, it then runs at once, and not milliseconds later.
-/// It needs no privilege, and kernels before 6.12 ignore it.
+/// It needs no privilege, and kernels before 6.12 ignore it. It does nothing to a thread that is not to preempt others.
 pub fn ask_for_short_slices() {
     #[cfg(target_os = "linux")]
     {
-        use nix::libc::{SYS_sched_getattr, SYS_sched_setattr, sched_attr, syscall};
+        use nix::libc::{SCHED_BATCH, SYS_sched_getattr, SYS_sched_setattr, sched_attr, syscall};
         // SAFETY: all zeros are a valid `sched_attr`, and both calls are given its true size.
         unsafe {
             let mut attributes: sched_attr = std::mem::zeroed();
-            if syscall(SYS_sched_getattr, 0, &raw mut attributes, size_of::<sched_attr>(), 0) == 0 {
+            if syscall(SYS_sched_getattr, 0, &raw mut attributes, size_of::<sched_attr>(), 0) == 0
+                && attributes.sched_policy != SCHED_BATCH as u32
+            {
                 attributes.sched_runtime = 100_000;
                 syscall(SYS_sched_setattr, 0, &raw const attributes, 0);
             }
         }
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use std::thread;
+
+    use nix::libc::{SCHED_BATCH, SCHED_OTHER, sched_getscheduler};
+
+    use super::*;
+
+    #[test]
+    fn only_on_a_crowded_host_do_a_nodes_threads_stop_preempting_others() {
+        // SAFETY: it only reads a number.
+        let policy = || unsafe { sched_getscheduler(0) };
+        let policy_of_a_later_thread = |share| {
+            let node = move || {
+                Cores::for_share(share).stop_preempting_if_crowded();
+                let later = thread::spawn(move || {
+                    ask_for_short_slices();
+                    policy()
+                });
+                later.join().unwrap()
+            };
+            thread::spawn(node).join().unwrap()
+        };
+        let when_crowded = if policy() == SCHED_OTHER { SCHED_BATCH } else { policy() };
+        assert_eq!([27.0 / 80.0, 1.0].map(policy_of_a_later_thread), [when_crowded, policy()]);
     }
 }

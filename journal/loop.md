@@ -94,6 +94,8 @@ Fat LTO with one codegen unit was not timed again. It [gave 8%](hot-path.md), an
 
 ## Next
 
+[turns.md](turns.md) has what became of these.
+
 1. Time a flush by when it was last seen unfinished. That should end the false alarm, and [the pacer's wider spacing](threads-under-load.md#against-the-release) under load.
 2. Encode a chain by hand, or keep its remaining hops encoded. Serde's passes over chains are about half of the links' time, and the kernel a quarter.
 3. For light nodes, make the code that a turn runs smaller and closer together: a profile-guided layout, and huge pages for it. Only logging the chain once removes turns.

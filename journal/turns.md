@@ -2,7 +2,7 @@
 
 The WAL, the links and the loop cost [84 µs a checkout](loop.md) at saturation, against a budget of 35. And 80 light nodes on one host were [out of CPU](full-size-2.md), with one or two messages in a turn.
 
-**At saturation the false alarm of compression is gone, which saves about a tenth of a checkout. A light node is only 4% cheaper.** What helped 80 nodes was a scheduling policy. The budget of 35 is not shown to be met.
+**A saturated node no longer compresses its WAL, which saves about a tenth of a checkout. A light node is only 4% cheaper.** What helped 80 nodes was a scheduling policy. The budget of 35 is not shown to be met.
 
 ## How it was measured
 
@@ -36,19 +36,19 @@ The steps and workflows, with the library code and allocations under all of thes
 
 | change | before | after |
 |---|---|---|
-| The first three changes below, as a saturated pair, in µs | 450, of which the WAL's writers 46 | 404, and under 2 |
+| The first four changes below, as a saturated pair, in µs | 450, of which the WAL's writers 46 | 404, and under 2 |
 | The same, alone on the cores; the first run had much time stolen | 360, and 29 | 316, and under 2 |
 | The same, as a light pair | 1,308 | 1,256 |
 | Instructions in an idle node's turn, outside the protocol | 9,300 | 6,200 |
 | `SCHED_BATCH`, on 80 nodes at 20,000 a second: p50 / p99 in three runs | 64 / 428; 32 / 60; 33 / 65 | 25 / 43; 25 / 41; 25 / 41 |
 
-- **A flush counts as queued only for as long as it was seen unfinished.** The pacer used to count until the turn that saw the end. Long turns then passed for a queue, and turned compression on. That is all of the gain at saturation:
-  the main threads took 250 µs on both sides. The base latency still goes by the later time, since a node that sleeps through a lone flush never sees it unfinished.
+- **A flush counts as queued only for as long as it was seen unfinished.** The pacer used to count until the turn that saw the end. Long turns then passed for a queue, and turned compression on.
+  This and the fourth change, which were not timed apart, are all of the gain at saturation: the main threads took 250 µs on both sides. The base latency still goes by the later time, since a node that sleeps through a lone flush never sees it unfinished.
 - **A turn looks only at what has asked for it.** Saves, knocks, counters, disk space and memory wait for a cause, or for 10 ms. Urgent messages and the ends of flushes go straight to the protocol, and the main thread decodes its own work in the socket's buffer.
   It takes its mailbox's lock only if something is there, and reads the clock four times for seven. These were not timed apart.
 - **Four rare messages are boxed,** which leaves a `Message` 128 bytes. A client's request is now the largest.
 - **Small flushes are compressed only for a disk that is slow or congested.** LZ4 had 1.5% of a light node's samples on the main thread, and its writers 1.9%. The price is about 2.7 times the bytes under a light load.
-  The light pair above already compressed nothing. The slow disk's story no longer needs its sound nodes to compress, since trimming keeps up.
+  The slow disk's story no longer needs its sound nodes to compress, since trimming keeps up.
 - **On a host with over two nodes for each core, all threads run under `SCHED_BATCH`.** The policy was set from outside for those runs. With the main threads alone, a light pair had shown nothing: 1,270 and 1,267.
   Between one and two nodes a core has not been timed, and is left as it was.
 
@@ -77,7 +77,7 @@ An entry is still copied twice on its way into a WAL: into the queue, and from t
 |---|---|---|
 | the allocator's cache | saturated pairs: 332; 342, and 313; 318, and 326; 332. Light: 1,445; 1,415 | We removed it after a switch had shown 0 and 3%. The real removal cost 2% in each pair, and we put it back. |
 | warming | saturated pairs: 320; 325, and 333; 336 | 1%. It is there for the tail, which this host could not show. |
-| polling | in turn: 282; 288, and 283; 277, and 316; 320 | It has 4% of the samples, and saves as much in wake-ups. |
+| polling | in turn: 282; 288, and 283; 277, and 244; 275, and 316; 320 | It has 4% of the samples, and seems to save as much in wake-ups. |
 | affinity | not timed | It acts only on a node with eight cores. |
 
 ## Big nodes

@@ -64,6 +64,8 @@ the [first](promise-check-1.md), [second](promise-check-2.md), [third](promise-c
 | [worker-protocol](worker-protocol.md) | Code in other processes: guarding a key, and what a worker must say of a race's losers |
 | [worker-connections](worker-connections.md) | Where workers dial, and getting round dead and hung ones |
 | [worker-speed](worker-speed.md) | Where a remote checkout's time goes; polling, Unix sockets, and dividing a host |
+| [worker-values](worker-values.md) | Halving a Python worker's CPU, and what is left in the workflow engine and the node |
+| [worker-stalls](worker-stalls.md) | Orderly stops, shares of a window, looking up names, and ten thousand waits in one client |
 | [workers-at-twenty-thousand.md](workers-at-twenty-thousand.md) | Why no layout of workers holds 20,000 a second, and how many queued calls a crash closes. |
 | [remote-workflows](remote-workflows.md) | The proxy that stands in for a worker's workflow, and results that its code never had |
 | [remote-steps](remote-steps.md) | Steps and effects in workers: three ways of guarding a key, measured, and checkers that were blind |
@@ -100,6 +102,7 @@ the [first](promise-check-1.md), [second](promise-check-2.md), [third](promise-c
 | [store-at-the-peak](store-at-the-peak.md) | What random ids and slow syncs cost the store, and what each change to it gained |
 | [tables](tables.md) | The store's own compressed tables, its syncs, and cold reads |
 | [store-path](store-path.md) | Rows buffered by family, what compression costs, and rebuilding a replica by its files |
+| [store-under-load](store-under-load.md) | Two ceilings on a slow disk, merges that wait out a peak, and copies that go at the pace of commits |
 | [cpu-profile](cpu-profile.md) | Where a checkout's CPU and a node's memory go, and what the allocator and a profile-guided build gain |
 | [merges-and-the-tail](merges-and-the-tail.md) | Why latency rose from the sixth minute of a run, and the first remedy |
 | [cores-for-shard-threads](cores-for-shard-threads.md) | Why busy shard threads get cores of their own, why homes get threads of their own, and what limits the highest rate |
@@ -116,6 +119,7 @@ the [first](promise-check-1.md), [second](promise-check-2.md), [third](promise-c
 | [latency](latency.md) | From 21 ms to under 15 |
 | [node-loop](node-loop.md) | How a node sleeps and talks |
 | [loop](loop.md) | Threads that write their own messages, why light nodes are dear, and the old tuning timed alone |
+| [turns](turns.md) | What a light node's turn costs beside the floor's, the WAL's compression, and a crowded host's scheduling |
 | [http-clients](http-clients.md) | Whether HTTP is the ceiling |
 | [shared-nodes](shared-nodes.md) | One node for each machine, and which thread does what |
 | [performance-by-process](performance-by-process.md) | The figures of the shape before that |

@@ -94,6 +94,8 @@ Fat LTO with one codegen unit was not timed again. It [gave 8%](hot-path.md), an
 
 ## Next
 
+[turns.md](turns.md) has what became of these.
+
 1. Time a flush by when it was last seen unfinished. That should end the false alarm, and [the pacer's wider spacing](threads-under-load.md#against-the-release) under load.
 2. Encode a chain by hand, or keep its remaining hops encoded. Serde's passes over chains are about half of the links' time, and the kernel a quarter.
 3. For light nodes, make the code that a turn runs smaller and closer together: a profile-guided layout, and huge pages for it. Only logging the chain once removes turns.
@@ -113,5 +115,5 @@ The node whose syncs take 500 ms trims its log late, and so kept far more of it.
 | 8 MiB a second | 541; 574 | 255; 288 | 363; 521 |
 | 32 MiB a second | 542; 509; 542; 573 | 351; 383; 319; 319 | 245; 80; 157; 207 |
 
-The log is still longer than in `499d1cdc`, and that is not explained. The slow node's store was twice its peers' size, so its checkpoints and merges are the place to look.
+The log is still longer than in `499d1cdc`, and that is not explained. The slow node's store was twice its peers' size, so its checkpoints and merges are the place to look. [The cause](store-under-load.md#a-slow-disk) was found later.
 [The latest table](full-size-2.md) was made with the lower threshold. Its nodes log 25 MB a second or less in the rows of 12 and 24 nodes, which now compress, and have not been timed again.

@@ -8,8 +8,7 @@ use super::{
 };
 use crate::{
     Aim, BUILT_IN_SERVICE, Failure, HandlerId, Micros, Response, RunId, RunOrder, SECOND, ShardRequest, Unavailable,
-    application::Execution,
-    application::{KEY_BYTES, Occurrence},
+    application::{Execution, KEY_BYTES, Occurrence},
     context::{Context, Environment},
     message::ClientId,
     schedules,
@@ -239,7 +238,7 @@ impl Workflows {
             RunOrder::SignalWithStart { .. } => unreachable!("it has become a plain signal"),
             RunOrder::Supersede { .. } => unreachable!("it concerns no run"),
             RunOrder::Describe => {
-                let report = self.describe_run(id, executor.head(), context);
+                let report = self.listing().describe_run(id, executor.head(), context);
                 self.slice.spend(report.journal.len(), context);
                 return Response::Runs { runs: vec![report], next: None, children: vec![] };
             }

@@ -16,6 +16,7 @@ the [first](promise-check-1.md), [second](promise-check-2.md), [third](promise-c
 | [hot-path](hot-path.md), [floor](floor.md) | What a checkout cost there, and what it costs when built from scratch |
 | [data-path](data-path.md) | What the rebuilt stages share |
 | [edge](edge.md) | The ingress, outside calls and the generator: what each change gained, and why the budgets were missed |
+| [direct-starts](direct-starts.md) | Starts with no task; what a wake-up costs the ingress, and why pacing it was not kept |
 | [rows](rows.md) | How an action is logged, held and settled |
 | [runs-path](runs-path.md) | A run's start, chain and end, and its values: what was gained, what stands in the way, and the plan for the engine's crate |
 | [shared-shards](shared-shards.md) | Services share shards, so that a node leads one Raft group for each busy thread |

@@ -3,6 +3,8 @@
 At `499d1cdc` the ingress took 49 µs of a checkout and outside calls 34 ([the counts](hot-path.md)). [The floor](floor.md) takes 8 and 12, and the budgets were 18 and 14.
 **Both budgets were missed.** Calls are about a third cheaper, and the ingress about a ninth: 23 and 44 µs on the scale of that table. System calls at the edge fell from 9.6 a checkout to 3.2.
 
+[direct-starts.md](direct-starts.md) has what came of the steps that this page proposes.
+
 ## What was built
 
 | part | before | now |

@@ -4,6 +4,7 @@
 
 mod attendance;
 mod incidents;
+mod leaders;
 mod placement;
 mod recoveries;
 mod reporter;

@@ -12,6 +12,10 @@ pub(super) const STATUS_INTERVAL: Micros = 500 * MILLISECOND;
 pub(super) const LEAST_ABSENCE: Micros = 5 * STATUS_INTERVAL;
 /// A disk is taken to hang while one flush takes longer than this.
 const LONGEST_FLUSH: Micros = 10 * SECOND;
+/// How long a node must have been back, with its store keeping up, before replicas are moved to it for tidiness alone.
+pub(super) const SETTLING: Micros = 5 * SECOND;
+/// A replica that has just woken has yet to learn that it is behind.
+const CAUGHT_UP_FOR: Micros = STATUS_INTERVAL / 2;
 const LOCATED_AT_ONCE: usize = 64;
 
 #[derive(Default)]
@@ -31,6 +35,8 @@ pub struct Reporter {
     /// When it began and ended.
     last_pause: Option<(Micros, Micros)>,
     caught_up_since: Option<Micros>,
+    /// A store that falls behind in each checkpoint seems well in between.
+    store_settles_at: Micros,
     /// The first and the last of an unbroken series of replies.
     steady: Option<(Micros, Micros)>,
 }
@@ -51,6 +57,9 @@ impl Reporter {
         context: &mut Context,
     ) {
         self.note_tick(replicas.clone().all(|(_, replica)| replica.is_caught_up(context)), context.now);
+        if context.is_store_behind {
+            self.store_settles_at = context.now + SETTLING;
+        }
         // A node that is leaving may be gone before its next status is due.
         if context.now < self.next_status && !context.is_leaving {
             return;
@@ -77,6 +86,8 @@ impl Reporter {
             threads: context.router.threads().len() as u8,
             is_disk_hung,
             is_store_behind: context.is_store_behind,
+            is_ready_to_lead: context.now >= self.store_settles_at
+                && self.caught_up_since.is_some_and(|since| context.now >= since + CAUGHT_UP_FOR),
             steady_for: context.now - self.steady_since(context.now),
             life: self.life(context),
             sent: context.wall_time(),

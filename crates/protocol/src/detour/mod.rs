@@ -101,10 +101,11 @@ impl Detours {
         if !may_go_round(&message) {
             return Some((to, message));
         }
+        let routes = self.routes.len();
         let route = self.routes.entry(to).or_insert_with(|| Route::new(self.patience));
         let before = route.via();
         let is_lone = route.is_quiet(now) && comes_with_a_repeat(&message);
-        let probe = route.carry(is_sign_of_trouble(&message) || is_lone, now);
+        let probe = route.carry(is_sign_of_trouble(&message) || is_lone, routes, now);
         self.watched.extend((is_lone && !self.watched.contains(&to)).then_some(to));
         let via = route.via();
         if via != before {

@@ -8,7 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Micros, NodeId, SECOND};
 
-/// A route that is in order is probed once in so many messages, and at most once in so many times the patience.
+/// A route that is in order is probed once in so many messages, and at most once in so many times the patience. On a light
+/// link an echo costs a write, so with more routes than that they share one probe for each span of the patience.
 const MESSAGES_FOR_A_PROBE: u32 = 16;
 const PROBE_INTERVAL: u64 = 5;
 /// One that goes round a link is probed more often, or a lossy link could get through its probation by luck.
@@ -84,8 +85,9 @@ impl Route {
         self.relapses = 0;
     }
 
-    /// Settles the way for a message that is about to be sent. Gives a probe, if one should go with it.
-    pub fn carry(&mut self, is_sign_of_trouble: bool, now: Micros) -> Option<Probe> {
+    /// Settles the way for a message that is about to be sent. Gives a probe, if one should go with it. The node has this
+    /// many `routes`.
+    pub fn carry(&mut self, is_sign_of_trouble: bool, routes: usize, now: Micros) -> Option<Probe> {
         if let Some((via, _)) = self.rival.filter(|&(_, wins)| now >= wins) {
             self.count_lost_race(now);
             self.switch(via);
@@ -95,7 +97,8 @@ impl Route {
         }
         self.messages = self.messages.saturating_add(1);
         let is_in_order = self.via.is_none() && self.asked.is_none() && !is_sign_of_trouble;
-        if is_in_order && self.messages < MESSAGES_FOR_A_PROBE { None } else { self.probe_if_due(now) }
+        let is_its_turn = self.messages >= MESSAGES_FOR_A_PROBE && now >= self.probed + self.patience * routes as u64;
+        if is_in_order && !is_its_turn { None } else { self.probe_if_due(now) }
     }
 
     fn next_probe(&self, now: Micros) -> Micros {

@@ -1,9 +1,14 @@
 //! Pinging the peers, and judging each against the others. What all of them do alike is nobody's fault.
+//!
+//! A peer is slow if its answers are late now, and over the last minute have lost several times as much as the other
+//! peers'. Among quiet machines that takes a fraction of a second. Among crowded ones it takes a difference that lasts.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Range,
 };
+
+use smallvec::SmallVec;
 
 use super::{
     Health, HealthFault, Ping, Pong,
@@ -20,6 +25,12 @@ const IDLE_SLOWDOWN: u64 = 5;
 /// On a crowded host or a bad network, patience grows to this many times the longest harmless wait, up to a limit.
 const MARGIN: u64 = 3;
 const MOST_STRETCH: u64 = 15;
+/// Where answers are often late, the next delay may be far longer than any so far. So this part of the other peers'
+/// lateness is added.
+const PART_OF_LATENESS: u64 = 4;
+
+/// How many times the others' lateness makes a peer slow. Half as much keeps it so.
+const MUCH_WORSE: u64 = 4;
 
 /// A stall of this node's own that is longer says nothing about the usual ways of its host.
 const LONGEST_STALL: Micros = SECOND / 2;
@@ -32,7 +43,7 @@ const HUNG_AFTER: Micros = 20 * SECOND;
 /// The usual back-off of elections is too short for a disk that is so slow.
 pub const VERY_SLOW_FLUSH: Micros = 5 * SECOND;
 
-/// How many times as patient a busy node is.
+/// How many times as long a busy node waits for the answer of a peer that still sends, and so is neither dead nor paused.
 const BUSY_STRETCH: u64 = 5;
 
 pub struct Detector {
@@ -94,7 +105,7 @@ impl Detector {
         // What an unwell node sees is its own doing, and no reason to be more patient with others.
         if self.peers.values().filter(|peer| peer.complaint.is_some()).count() > self.peers.len() / 2 {
             self.own_stall = 0;
-            self.peers.values_mut().for_each(|peer| peer.longest = 0);
+            self.peers.values_mut().for_each(|peer| (peer.longest, peer.lateness) = (0, 0));
         }
         // Slow code can hold a flush back for one round, and the news of its end for another.
         let own_wait = self.own_disk.waited(in_flight, time).saturating_sub(2 * self.interval);
@@ -104,16 +115,18 @@ impl Detector {
                 peer.own_disk_lost = (peer.own_disk_lost + time).min(DISK_PATIENCE * 3 / 2);
             }
             if is_busy && peer.ailment.is_none_or(|it| it == HealthFault::Recovering) {
-                peer.answers_lost = 0;
+                (peer.answers_lost, peer.last_late_answer) = (0, 0);
             }
             if own_flush > 0 && peer.flush > 4 * own_flush + self.interval && !peer.is_unreachable() {
                 peer.disk_lost = (peer.disk_lost + time).min(DISK_PATIENCE * 9 / 8);
             }
         }
-        let verdicts: Vec<_> = self.peers.iter().map(|(&node, peer)| self.judge(node, peer, now)).collect();
-        let reachable = verdicts.iter().filter(|verdict| !verdict.is_some_and(HealthFault::is_unreachable)).count();
-
-        self.peers.values_mut().zip(verdicts).for_each(|(peer, verdict)| peer.diagnose(verdict, reachable > 0, now));
+        let verdicts = self.peers.iter().map(|(&node, peer)| (self.judge(node, peer, now), self.usual_lateness(node)));
+        let verdicts: Vec<_> = verdicts.collect();
+        let is_any_reachable = verdicts.iter().any(|(verdict, _)| !verdict.is_some_and(HealthFault::is_unreachable));
+        for (peer, (verdict, usual_lateness)) in self.peers.values_mut().zip(verdicts) {
+            peer.diagnose(verdict, is_any_reachable, usual_lateness.unwrap_or(0), now);
+        }
         let unwell = self.peers.values().filter(|peer| peer.ailment.is_some()).count();
 
         let (mut pings, idle_interval) = (vec![], self.idle_interval());
@@ -150,8 +163,11 @@ impl Detector {
         if let Some(wait) = peer.take_pong(pong, self.interval, now) {
             let usual = usual.max(2 * peer.distance());
             // Less than an interval is what a few long turns and an uneven network add.
-            let lost = if wait > usual + self.interval { (wait - usual).min(limit * 2 / 3) } else { 0 };
-            peer.answers_lost = (peer.answers_lost + lost).min(limit * 3 / 2);
+            if wait > usual + self.interval {
+                let lost = (wait - usual).min(limit * 2 / 3);
+                peer.answers_lost = (peer.answers_lost + lost).min(limit * 9 / 8);
+                (peer.lateness, peer.last_late_answer) = (peer.lateness + lost, now);
+            }
         }
         self.rest_if_idle();
     }
@@ -182,21 +198,25 @@ impl Detector {
     }
 
     fn judge(&self, node: NodeId, peer: &Peer, now: Micros) -> Option<HealthFault> {
-        let patience = self.patience(self.usual_hiccup(node).max(peer.longest).max(peer.last_round_trip));
+        let usual_lateness = self.usual_lateness(node);
+        let hiccup = self.usual_hiccup(node).max(peer.longest).max(peer.last_round_trip);
+        let still_sends = peer.still_sends(now.saturating_sub(2 * self.idle_interval()), self.least_patience / 2);
+        let least = if self.is_busy && still_sends { BUSY_STRETCH * self.least_patience } else { 0 };
+        let patience = self.patience(MARGIN * hiccup + usual_lateness.unwrap_or(0) / PART_OF_LATENESS).max(least);
         if peer.silence >= patience || (peer.is_unreachable() && peer.answered < Some(self.last_round)) {
-            let lately = now.saturating_sub(2 * self.idle_interval());
-            let still_sends = peer.still_sends(lately, self.least_patience / 2);
             return Some(if still_sends { HealthFault::Unanswering } else { HealthFault::Silent });
         }
         // Slowness is relative to a peer that is fit to lead. So at most one node of three is shunned at a time, and
         // overload, which follows the leaders wherever they go, cannot drive them all onto one.
-        let stands_out = |lost: fn(&Peer) -> Micros, limit: Micros, ailment| {
-            let limit = if peer.ailment == Some(ailment) { limit / 2 } else { limit };
-            let is_much_better = |other: &Peer| 4 * lost(other) <= lost(peer);
-            (lost(peer) >= limit && self.well_peers_besides(node).any(is_much_better)).then_some(ailment)
-        };
-        stands_out(|peer| peer.answers_lost, self.slowness_limit(node), HealthFault::SlowAnswers)
-            .or_else(|| stands_out(|peer| peer.disk_lost, DISK_PATIENCE, HealthFault::SlowDisk))
+        let is_worse = |times| usual_lateness.is_some_and(|usual| peer.lateness >= times * usual);
+        let answers_slowly = (peer.answers_lost >= self.slowness_limit(node) && is_worse(MUCH_WORSE))
+            || (peer.is_still_late(now) && is_worse(MUCH_WORSE / 2));
+        let disk_limit = if peer.ailment == Some(HealthFault::SlowDisk) { DISK_PATIENCE / 2 } else { DISK_PATIENCE };
+        let has_slow_disk = peer.disk_lost >= disk_limit
+            && self.well_peers_besides(node).any(|other| MUCH_WORSE * other.disk_lost <= peer.disk_lost);
+        answers_slowly
+            .then_some(HealthFault::SlowAnswers)
+            .or(has_slow_disk.then_some(HealthFault::SlowDisk))
             .or(peer.is_stopping.then_some(HealthFault::Stopping))
             .or((peer.has_blocked_call && self.well_peers_besides(node).next().is_some())
                 .then_some(HealthFault::BlockedCall))
@@ -224,13 +244,19 @@ impl Detector {
         self.well_peers_besides(node).map(|peer| peer.longest).fold(self.own_stall, Micros::max)
     }
 
-    fn patience(&self, hiccup: Micros) -> Micros {
-        let least = if self.is_busy { BUSY_STRETCH * self.least_patience } else { self.least_patience };
-        (MARGIN * hiccup).clamp(least, MOST_STRETCH * self.least_patience)
+    /// The median [lateness](Peer::lateness) of the well peers other than this one.
+    fn usual_lateness(&self, node: NodeId) -> Option<Micros> {
+        let mut all: SmallVec<[Micros; 8]> = self.well_peers_besides(node).map(|peer| peer.lateness).collect();
+        all.sort_unstable();
+        all.get(all.len().checked_sub(1)? / 2).copied()
+    }
+
+    fn patience(&self, wanted: Micros) -> Micros {
+        wanted.clamp(self.least_patience, MOST_STRETCH * self.least_patience)
     }
 
     /// How much time a peer's answers must have lost for it to be called slow.
     fn slowness_limit(&self, node: NodeId) -> Micros {
-        self.patience(self.usual_hiccup(node))
+        self.patience(MARGIN * self.usual_hiccup(node))
     }
 }

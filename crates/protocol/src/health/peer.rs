@@ -3,15 +3,16 @@
 use super::{HealthFault, Ping, Pong, pace::PaceMeter};
 use crate::{Micros, SECOND};
 
-/// A node that has been unwell must stay well for this long. Each relapse doubles it, which is what ends flapping.
-const PROBATION: Micros = 2 * SECOND;
-const MOST_DOUBLINGS: u32 = 5;
+/// A node that is back from a crash or a long silence must stay well for this long. Slowness or a short silence doubles
+/// that, and so does each relapse, which is what ends flapping.
+const PROBATION: Micros = SECOND;
+const MOST_DOUBLINGS: u32 = 6;
 /// Falling ill again this long after a probation is no relapse.
-const FORGIVEN_AFTER: Micros = 15 * SECOND;
+const FORGIVEN_AFTER: Micros = 60 * SECOND;
 
 const OUTAGE: Micros = 2 * SECOND;
 
-/// A long wait is half forgotten after about two thirds of this.
+/// A late answer is half forgotten after about two thirds of this.
 const MEMORY: Micros = 60 * SECOND;
 
 /// A peer may lose this share of the time, for ever, without being called slow.
@@ -42,6 +43,9 @@ pub struct Peer {
     /// Leaky buckets: the time that its answers, and its disk, have lost against those of others.
     pub answers_lost: Micros,
     pub disk_lost: Micros,
+    /// The time that its answers have lost over the last minute or so, and when the last late one came.
+    pub lateness: Micros,
+    pub last_late_answer: Micros,
     /// Likewise what this node's own disk has lost against that one.
     pub own_disk_lost: Micros,
     /// As in its last answer.
@@ -55,7 +59,7 @@ pub struct Peer {
     is_behind: bool,
     /// Every other peer has been well since this one was last found unwell.
     is_singled_out: bool,
-    relapses: u32,
+    doublings: u32,
     probation_ends: Option<Micros>,
 }
 
@@ -132,25 +136,34 @@ impl Peer {
         self.answers_lost = self.answers_lost.saturating_sub(time / TOLERATED_SHARE);
         self.disk_lost = self.disk_lost.saturating_sub(time / TOLERATED_SHARE);
         self.own_disk_lost = self.own_disk_lost.saturating_sub(time / TOLERATED_SHARE);
-        self.longest = fade(self.longest, time);
+        (self.longest, self.lateness) = (fade(self.longest, time), fade(self.lateness, time));
     }
 
     fn is_on_probation(&self, now: Micros) -> bool {
         self.probation_ends.is_some_and(|ends| now < ends)
     }
 
-    /// `is_alone` says that the fault is this peer's own, and not one that all peers seem to share.
-    pub fn diagnose(&mut self, ailment: Option<HealthFault>, is_alone: bool, now: Micros) {
+    /// Whether it has lost its leaders by being slow or stalling, and has been late again within the shortest probation.
+    pub fn is_still_late(&self, now: Micros) -> bool {
+        self.doublings > 0 && self.is_on_probation(now) && now < self.last_late_answer + PROBATION
+    }
+
+    /// `is_alone` says that the fault is this peer's own, and not one that all peers seem to share. `usual_lateness` is
+    /// that of the well peers.
+    pub fn diagnose(&mut self, ailment: Option<HealthFault>, is_alone: bool, usual_lateness: Micros, now: Micros) {
         let is_on_probation = self.is_on_probation(now);
         if ailment.is_some() && is_alone && self.answered.is_some() {
-            if !is_on_probation {
+            if self.silence >= PROBATION || ailment == Some(HealthFault::Stopping) {
+                // An outage says nothing of how well the node will lead once it is back.
+                self.doublings = 0;
+            } else if !is_on_probation {
                 let has_relapsed = self.probation_ends.is_some_and(|ended| now - ended < FORGIVEN_AFTER);
-                self.relapses = if has_relapsed { (self.relapses + 1).min(MOST_DOUBLINGS) } else { 0 };
+                self.doublings = if has_relapsed { (self.doublings + 1).min(MOST_DOUBLINGS) } else { 1 };
             }
-            self.probation_ends = Some(now + (PROBATION << self.relapses));
+            self.probation_ends = Some(now + (PROBATION << self.doublings));
         } else if self.ailment == Some(HealthFault::Recovering) && !is_on_probation {
-            // What it did while unwell says nothing of how patient to be from now on.
-            self.longest = 0;
+            // What it did while unwell says nothing of how patient to be from now on, with it or with others.
+            (self.longest, self.lateness) = (0, self.lateness.min(usual_lateness));
         }
         let is_catching_up = self.is_behind && self.ailment == Some(HealthFault::Recovering);
         self.ailment = ailment.or((is_on_probation || is_catching_up).then_some(HealthFault::Recovering));
@@ -158,6 +171,6 @@ impl Peer {
     }
 }
 
-pub fn fade(longest: Micros, time: Micros) -> Micros {
-    longest - longest * time.min(MEMORY) / MEMORY
+pub fn fade(span: Micros, time: Micros) -> Micros {
+    span - span * time.min(MEMORY) / MEMORY
 }

@@ -61,6 +61,8 @@ pub struct Status {
     /// A node that saves nothing is of no more use to a shard than a dead one.
     pub is_disk_hung: bool,
     pub is_store_behind: bool,
+    /// Its replicas have caught up, and its store has not fallen behind lately.
+    pub is_ready_to_lead: bool,
     /// How long coordinators have answered this thread without a break, while its store kept up. A new one cannot know.
     pub steady_for: Micros,
     pub life: Life,

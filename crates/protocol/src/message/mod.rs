@@ -216,7 +216,7 @@ impl Message {
         match self {
             Message::ForReplica { message: ReplicaMessage::Raft(message), .. } => message.may_wait,
             Message::RaftBatch(batch) => batch.may_wait,
-            Message::PullNotices { .. } => true,
+            Message::PullNotices { .. } | Message::Ping(_) | Message::Pong(_) => true,
             Message::Parcel(parcel) => parcel.may_wait,
             _ => false,
         }

@@ -16,6 +16,11 @@ const COMPLAINTS_LAST: Micros = 15 * SECOND;
 /// followers take eight times as long to forget the delay.
 const COMPLAINTS_FOR_AN_EXCUSE: Micros = 640 * MILLISECOND;
 
+/// An unwell node hands its shards over in this many batches, so that the others take the load in steps.
+const BATCHES: usize = 4;
+/// Time for a handover, and for the work that it held up.
+const BETWEEN_BATCHES: Micros = 60 * MILLISECOND;
+
 /// A disk that takes longer counts as hung.
 pub(super) const LONGEST_COMMIT: Micros = 10 * SECOND;
 
@@ -54,7 +59,9 @@ impl Replica {
             let last_heard = self.consensus.answering_followers().map(|follower| context.last_heard(follower)).max();
             last_heard.into_iter().for_each(|time| self.note_contact(time));
         }
-        if self.is_unfit_to_lead(context) {
+        let due = || self.gives_way_at.unwrap_or_else(|| context.now + turn_to_give_way(self.shard, context));
+        self.gives_way_at = self.is_unfit_to_lead(context).then(due);
+        if self.gives_way_at.is_some_and(|due| context.now >= due) {
             self.hand_over_to_a_well_voter(context);
         }
     }
@@ -146,6 +153,15 @@ impl Replica {
         });
         voters
     }
+}
+
+/// How long after the first complaints this shard is handed over. Those that are meant for other nodes go first.
+fn turn_to_give_way(shard: ShardId, context: &Context) -> Micros {
+    let layout = &context.layout;
+    let order = |shard| (layout.shard(shard).preferred[0] == context.id, layout.partner(shard));
+    let led = layout.shard_ids().filter(|&it| it == shard || context.fates.descriptor(it).leader == context.id);
+    let (earlier, all) = (led.clone().filter(|&it| order(it) < order(shard)).count(), led.count());
+    (earlier / all.div_ceil(BATCHES)) as u64 * BETWEEN_BATCHES
 }
 
 /// Numbers the shards that one node is meant to lead, so that they can be dealt out. Partners stay together.

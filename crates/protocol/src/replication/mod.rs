@@ -87,6 +87,8 @@ pub struct Replica {
     excused: Option<(NodeId, Micros)>,
     /// Until when that code may make this node's answers and flushes seem slow.
     seems_slow_until: Micros,
+    /// When its turn comes to hand over, while its followers complain of this node.
+    gives_way_at: Option<Micros>,
     handover: Handover,
     recovery: Recovery,
     membership: Membership,
@@ -140,6 +142,7 @@ impl Replica {
             last_service: LastService::default(),
             excused: None,
             seems_slow_until: 0,
+            gives_way_at: None,
             stop: None,
             is_preserving: is_stranded,
             handover: Handover::default(),

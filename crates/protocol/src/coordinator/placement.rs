@@ -33,6 +33,7 @@ struct Pulse {
     alive_for: Micros,
     /// By thread: whether it has been ready to lead since the node was last away or behind.
     has_been_ready: Vec<bool>,
+    is_leaving: bool,
     short_of_space_for: Micros,
 }
 
@@ -73,6 +74,7 @@ impl Health {
             pulse.alive_for = 0;
             pulse.has_been_ready.fill(false);
         }
+        pulse.is_leaving = status.life.is_leaving;
         pulse.has_been_ready.get_mut(status.thread.index()).into_iter().for_each(|it| *it |= status.is_ready_to_lead);
         pulse.silences.get_mut(status.thread.index()).into_iter().for_each(|silence| *silence = 0);
         pulse.silent_for = if crate::mutant("one-thread-vouches-for-all") {
@@ -149,8 +151,9 @@ impl Health {
 
     /// A replica whose shard has no leader never catches up, so a node that has long been back counts too.
     pub(super) fn is_ready_to_lead(&self, node: NodeId) -> bool {
-        let has_caught_up = self.pulses[usize::from(node.0)].has_been_ready.iter().all(|&it| it);
-        self.is_steady(node) || (self.is_welcome(node) && has_caught_up)
+        let pulse = &self.pulses[usize::from(node.0)];
+        let has_caught_up = pulse.has_been_ready.iter().all(|&it| it);
+        !pulse.is_leaving && (self.is_steady(node) || (self.is_welcome(node) && has_caught_up))
     }
 
     pub(super) fn must_go(&self, node: NodeId, context: &Context) -> bool {

@@ -15,7 +15,7 @@ const LONGEST_FLUSH: Micros = 10 * SECOND;
 /// How long a node must have been back, with its store keeping up, before replicas are moved to it for tidiness alone.
 pub(super) const SETTLING: Micros = 5 * SECOND;
 /// A replica that has just woken has yet to learn that it is behind.
-const CAUGHT_UP_FOR: Micros = STATUS_INTERVAL / 2;
+const CAUGHT_UP_FOR: Micros = SECOND;
 const LOCATED_AT_ONCE: usize = 64;
 
 #[derive(Default)]

@@ -18,8 +18,8 @@ const COMPLAINTS_FOR_AN_EXCUSE: Micros = 640 * MILLISECOND;
 
 /// An unwell node hands its shards over in this many batches, so that the others take the load in steps.
 const BATCHES: usize = 4;
-/// Time for a handover, and for the work that it held up.
-const BETWEEN_BATCHES: Micros = 60 * MILLISECOND;
+/// Time for a handover.
+const BETWEEN_BATCHES: Micros = 25 * MILLISECOND;
 
 /// A disk that takes longer counts as hung.
 pub(super) const LONGEST_COMMIT: Micros = 10 * SECOND;

@@ -125,7 +125,7 @@ impl Detector {
         let verdicts: Vec<_> = verdicts.collect();
         let is_any_reachable = verdicts.iter().any(|(verdict, _)| !verdict.is_some_and(HealthFault::is_unreachable));
         for (peer, (verdict, usual_lateness)) in self.peers.values_mut().zip(verdicts) {
-            peer.diagnose(verdict, is_any_reachable, usual_lateness.unwrap_or(0), now);
+            peer.diagnose(verdict, is_any_reachable, usual_lateness, now);
         }
         let unwell = self.peers.values().filter(|peer| peer.ailment.is_some()).count();
 
@@ -211,8 +211,7 @@ impl Detector {
         let is_worse = |times| usual_lateness.is_some_and(|usual| peer.lateness >= times * usual);
         let answers_slowly = (peer.answers_lost >= self.slowness_limit(node) && is_worse(MUCH_WORSE))
             || (peer.is_still_late(now) && is_worse(MUCH_WORSE / 2));
-        let disk_limit = if peer.ailment == Some(HealthFault::SlowDisk) { DISK_PATIENCE / 2 } else { DISK_PATIENCE };
-        let has_slow_disk = peer.disk_lost >= disk_limit
+        let has_slow_disk = peer.disk_lost >= DISK_PATIENCE
             && self.well_peers_besides(node).any(|other| MUCH_WORSE * other.disk_lost <= peer.disk_lost);
         answers_slowly
             .then_some(HealthFault::SlowAnswers)

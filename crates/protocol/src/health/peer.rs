@@ -150,7 +150,13 @@ impl Peer {
 
     /// `is_alone` says that the fault is this peer's own, and not one that all peers seem to share. `usual_lateness` is
     /// that of the well peers.
-    pub fn diagnose(&mut self, ailment: Option<HealthFault>, is_alone: bool, usual_lateness: Micros, now: Micros) {
+    pub fn diagnose(
+        &mut self,
+        ailment: Option<HealthFault>,
+        is_alone: bool,
+        usual_lateness: Option<Micros>,
+        now: Micros,
+    ) {
         let is_on_probation = self.is_on_probation(now);
         if ailment.is_some() && is_alone && self.answered.is_some() {
             if self.silence >= PROBATION || ailment == Some(HealthFault::Stopping) {
@@ -163,7 +169,7 @@ impl Peer {
             self.probation_ends = Some(now + (PROBATION << self.doublings));
         } else if self.ailment == Some(HealthFault::Recovering) && !is_on_probation {
             // What it did while unwell says nothing of how patient to be from now on, with it or with others.
-            (self.longest, self.lateness) = (0, self.lateness.min(usual_lateness));
+            (self.longest, self.lateness) = (0, self.lateness.min(usual_lateness.unwrap_or(Micros::MAX)));
         }
         let is_catching_up = self.is_behind && self.ailment == Some(HealthFault::Recovering);
         self.ailment = ailment.or((is_on_probation || is_catching_up).then_some(HealthFault::Recovering));

@@ -69,6 +69,25 @@ fn one_in_three(others: Crowding) -> impl Fn(NodeId, Micros) -> Crowding {
 }
 
 #[test]
+fn leaders_stay_when_every_machine_is_starved_in_its_turn() {
+    let mut hosts = Hosts::new(6, 1);
+    hosts.run(12, in_bursts);
+    let changes = hosts.run(48, in_bursts);
+    assert!(changes <= 4, "{changes} changes of leader");
+}
+
+#[test]
+fn a_machine_that_stays_starved_hands_over_once_and_is_not_tried_again() {
+    for others in [QUIET, CROWDED] {
+        let mut hosts = Hosts::new(6, 1);
+        hosts.run(30, one_in_three(others));
+        let changes = hosts.run(30, one_in_three(others));
+        assert_eq!([0, 3].map(|node| hosts.peak.led_by(NodeId(node)).len()), [0, 0]);
+        assert!(changes <= 2, "{changes} changes of leader");
+    }
+}
+
+#[test]
 #[ignore = "prints the table in journal/placement.md, which takes minutes"]
 fn changes_of_leader_on_crowded_hosts() {
     let hosts: [(&str, &dyn Fn(NodeId, Micros) -> Crowding); 5] = [

@@ -130,6 +130,8 @@ impl ShardThread {
             Input::Decommissioned(nodes) => self.decommissioned = nodes,
             Input::Leave => {
                 context.begin_leaving();
+                // The coordinator must hear of this before it hears of the new leaders, or it would hand the shards back.
+                self.reporter.tick(self.replicas.iter(), context.flush_takes, context);
                 self.replicas.for_each(|replica| replica.hand_over_if_leaving(context));
             }
         }

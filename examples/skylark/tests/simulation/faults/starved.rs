@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use tidewater::NodeId;
-use tidewater_protocol::{MILLISECOND, Micros, SECOND, Settings};
+use tidewater_protocol::{MILLISECOND, Micros, SECOND};
 use tidewater_simulator::Dice;
 
 use super::peak::Peak;
@@ -30,7 +30,7 @@ struct Hosts {
 
 impl Hosts {
     fn new(machines: usize, seed: u64) -> Hosts {
-        let peak = Peak::with_shared_shards(machines, seed, Settings::default());
+        let peak = Peak::with_shared_shards(machines, 1, seed);
         let next_change = peak.nodes().into_iter().map(|node| (node, (0, false))).collect();
         Hosts { peak, dice: Dice::new(seed), next_change }
     }

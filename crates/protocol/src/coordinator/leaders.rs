@@ -8,7 +8,7 @@
 use super::placement::Health;
 use crate::{NodeId, ShardId, context::Context, speculation::ShardDescriptor};
 
-/// A node is handed this part of its usual shards in a round.
+/// A round moves this part of the cluster's shards at most, and hands a node this part of its usual ones.
 const BATCHES: usize = 4;
 const SMALLEST_BATCH: usize = 2;
 
@@ -36,7 +36,9 @@ pub(super) fn plan_handovers(
         *planner.load_mut(context.fates.descriptor(shard).leader) += layout.weight_of(shard);
         room[usize::from(layout.shard(shard).preferred[0].0)] += 1;
     }
-    room.iter_mut().for_each(|room| *room = room.div_ceil(BATCHES).max(SMALLEST_BATCH));
+    let batch_of = |shards: usize| shards.div_ceil(BATCHES).max(SMALLEST_BATCH);
+    room.iter_mut().for_each(|room| *room = batch_of(*room));
+    let mut left = batch_of(layout.shards.len());
     shards.retain(|it| it.leader != layout.shard(it.shard).preferred[0]);
     shards.sort_by_key(|it| layout.partner(it.shard));
     let first = (round * STRIDE).checked_rem(shards.len()).unwrap_or(0);
@@ -54,10 +56,11 @@ pub(super) fn plan_handovers(
             Some(to) => (Some(to), None),
             None => (planner.preferred(descriptor), planner.less_loaded(descriptor)),
         };
-        let Some(room) = best.or(less_loaded).map(|to| &mut room[usize::from(to.0)]).filter(|it| **it > 0) else {
+        let Some(room) = best.or(less_loaded).map(|to| &mut room[usize::from(to.0)]).filter(|it| **it > 0 && left > 0)
+        else {
             continue;
         };
-        *room -= 1;
+        (*room, left) = (*room - 1, left - 1);
         if let Some(to) = less_loaded {
             *planner.load_mut(from) -= layout.weight_of(shard);
             *planner.load_mut(to) += layout.weight_of(shard);

@@ -34,7 +34,8 @@ fn a_machine_leads_again_within_three_seconds_however_often_it_has_crashed() {
     let victim = peak.pick_victim();
     for crash in 1..=5 {
         peak.kill(victim);
-        assert_eq!(peak.watch(victim, 1, 10 * MILLISECOND, SECOND / 2).last(), Some(&0));
+        peak.pass(SECOND / 5);
+        assert_eq!(peak.shards_led_by(victim), 0);
         peak.restart(victim);
         assert_eq!(peak.watch(victim, 1, 10 * MILLISECOND, 3 * SECOND).last(), Some(&1), "after crash {crash}");
     }

@@ -6,12 +6,15 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Micros, NodeId, SECOND};
+use crate::{Micros, NodeId, SECOND, message::LONGEST_WAIT};
 
 /// A route that is in order is probed once in so many messages, and at most once in so many times the patience. On a light
 /// link an echo costs a write, so with more routes than that they share one probe for each span of the patience.
 const MESSAGES_FOR_A_PROBE: u32 = 16;
 const PROBE_INTERVAL: u64 = 5;
+/// The host also paces a link's writes by its echoes. So after one that was this much late, the route has probes of its own.
+const QUEUEING: Micros = 2 * LONGEST_WAIT;
+const QUEUEING_REMEMBERED: Micros = 2 * SECOND;
 /// One that goes round a link is probed more often, or a lossy link could get through its probation by luck.
 const PROBE_INTERVAL_ON_PROBATION: u64 = 2;
 
@@ -45,6 +48,8 @@ pub struct Route {
     /// When the first probe that the way in use has yet to answer was sent.
     asked: Option<Micros>,
     round_trip: Micros,
+    least_round_trip: Option<Micros>,
+    is_queueing_until: Micros,
     /// Another way that has answered meanwhile, and when it will have won.
     rival: Option<(Via, Micros)>,
     /// The first and the last of the probes that the direct link has answered promptly, with none missing between.
@@ -97,7 +102,8 @@ impl Route {
         }
         self.messages = self.messages.saturating_add(1);
         let is_in_order = self.via.is_none() && self.asked.is_none() && !is_sign_of_trouble;
-        let is_its_turn = self.messages >= MESSAGES_FOR_A_PROBE && now >= self.probed + self.patience * routes as u64;
+        let is_its_turn = self.messages >= MESSAGES_FOR_A_PROBE
+            && (now < self.is_queueing_until || now >= self.probed + self.patience * routes as u64);
         if is_in_order && !is_its_turn { None } else { self.probe_if_due(now) }
     }
 
@@ -124,6 +130,10 @@ impl Route {
 
     pub fn take_echo(&mut self, via: Via, probe: Probe, now: Micros) {
         let Some(round_trip) = now.checked_sub(probe.sent) else { return };
+        let least = *self.least_round_trip.insert(round_trip.min(self.least_round_trip.unwrap_or(Micros::MAX)));
+        if round_trip > least + QUEUEING {
+            self.is_queueing_until = now + QUEUEING_REMEMBERED;
+        }
         if via.is_none() && round_trip <= self.round_trip + self.patience {
             let unbroken = self.streak.filter(|(_, last)| last.number.wrapping_add(1) == probe.number);
             self.streak = Some((unbroken.map_or(probe, |(first, _)| first), probe));

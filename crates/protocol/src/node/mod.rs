@@ -137,6 +137,11 @@ impl Node {
         FlushQueue::lock(&self.flushes).was_congested_lately(now)
     }
 
+    /// Call it before routing an [`Input::Flushed`], with the last time at which the disk had not reported those flushes.
+    pub fn note_look_at_disk(&self, time: Micros) {
+        FlushQueue::lock(&self.flushes).note_look(time);
+    }
+
     /// Gives the input to each thread that it concerns.
     pub fn route(&self, now: Micros, input: Input, mut deliver: impl FnMut(ThreadId, Input)) {
         let (router, all) = (&self.router, self.router.threads());
@@ -150,9 +155,10 @@ impl Node {
                 all.filter(|it| waiting & it.bit() != 0).for_each(|thread| deliver(thread, Input::Flushed { number }));
             }
             Input::Appended | Input::Echo { .. } => deliver(ThreadId::MAIN, input),
-            Input::Stored { shard } | Input::Fetched { shard, .. } | Input::Damaged { shard, .. } => {
-                deliver(router.thread_of(shard), input)
-            }
+            Input::Stored { shard }
+            | Input::CopyRead { shard }
+            | Input::Fetched { shard, .. }
+            | Input::Damaged { shard, .. } => deliver(router.thread_of(shard), input),
             Input::OutsideAnswered { ticket, .. } => deliver(router.thread_of(shard_of_ticket(ticket)), input),
             Input::Worker { connection, .. } => deliver(connection.thread, input),
             Input::LinkLost(peer) => all.for_each(|thread| deliver(thread, Input::LinkLost(peer))),

@@ -18,6 +18,7 @@ mod recycler;
 mod ring;
 mod segments;
 mod tail;
+mod trimmed;
 mod witness;
 mod writers;
 
@@ -155,6 +156,10 @@ impl Flusher {
         if let Some(flushed) = self.reported {
             self.tail.trim(before.min(flushed));
         }
+    }
+
+    pub fn has_completions(&mut self) -> bool {
+        self.ring.as_mut().is_some_and(Ring::has_completions)
     }
 
     pub fn take_done(&mut self, inputs: &mut Vec<Input>) -> Result<(), DiskError> {

@@ -1,18 +1,18 @@
 //! Which of a shard's replicas should lead it: the preferred one, as soon as it has caught up, or else the least loaded.
 //!
 //! With a leader zone, each shard is led from the first zone in [one order](crate::Layout::leader_rank) that has a well
-//! replica. A node is handed a few shards in each round, so that it takes the load in steps.
+//! replica. A node is handed a few shards at a time, so that it takes the load in steps.
 //!
 //! These are only proposals. The leader refuses a node that its own pings find [unhealthy](crate::health).
 
 use super::placement::Health;
 use crate::{NodeId, ShardId, context::Context, speculation::ShardDescriptor};
 
-/// A round moves this part of the cluster's shards at most, and hands a node this part of its usual ones.
+/// A batch moves this part of the cluster's shards at most, and hands a node this part of its usual ones.
 const BATCHES: usize = 4;
 const SMALLEST_BATCH: usize = 2;
 
-/// Each round begins at another shard, so that those whose handovers fail keep no other waiting. It is a prime.
+/// Each batch begins at another shard, so that those whose handovers fail keep no other waiting. It is a prime.
 const STRIDE: usize = 7_919;
 
 struct Planner<'a> {
@@ -23,10 +23,13 @@ struct Planner<'a> {
 }
 
 /// Gives each shard's better leaders, best first. Its leader obeys the first that it can.
+///
+/// Only a batch that `evens_out` looks at the loads, which must show the outcome of the last one that did.
 pub(super) fn plan_handovers(
     health: &Health,
-    mut shards: Vec<&ShardDescriptor>,
-    round: usize,
+    shards: &[ShardId],
+    batch: usize,
+    evens_out: bool,
     context: &Context,
 ) -> Vec<(ShardId, NodeId)> {
     let layout = &context.layout;
@@ -39,10 +42,13 @@ pub(super) fn plan_handovers(
     let batch_of = |shards: usize| shards.div_ceil(BATCHES).max(SMALLEST_BATCH);
     room.iter_mut().for_each(|room| *room = batch_of(*room));
     let mut left = batch_of(layout.shards.len());
+    let mut shards = Vec::from_iter(shards.iter().map(|&shard| context.fates.descriptor(shard)));
     shards.retain(|it| it.leader != layout.shard(it.shard).preferred[0]);
     shards.sort_by_key(|it| layout.partner(it.shard));
-    let first = (round * STRIDE).checked_rem(shards.len()).unwrap_or(0);
+    let first = (batch * STRIDE).checked_rem(shards.len()).unwrap_or(0);
     shards.rotate_left(first);
+    // A node gets its own shards before any guest.
+    shards.sort_by_key(|it| planner.preferred(it).is_none());
 
     let mut handovers = vec![];
     for descriptor in shards {
@@ -54,7 +60,7 @@ pub(super) fn plan_handovers(
                 continue;
             }
             Some(to) => (Some(to), None),
-            None => (planner.preferred(descriptor), planner.less_loaded(descriptor)),
+            None => (planner.preferred(descriptor), planner.less_loaded(descriptor).filter(|_| evens_out)),
         };
         let Some(room) = best.or(less_loaded).map(|to| &mut room[usize::from(to.0)]).filter(|it| **it > 0 && left > 0)
         else {

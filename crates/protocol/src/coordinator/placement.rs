@@ -44,7 +44,11 @@ pub struct Health {
     /// Those that the layout gives no more.
     left_out: BTreeSet<NodeId>,
     next_round: Micros,
-    rounds: usize,
+    /// The shards whose members the last round left alone.
+    settled: Vec<ShardId>,
+    /// Leaders are also handed back halfway between two rounds.
+    next_half_round: Micros,
+    batches: usize,
 }
 
 impl Health {
@@ -54,7 +58,9 @@ impl Health {
             drained: BTreeSet::new(),
             left_out: BTreeSet::new(),
             next_round: 0,
-            rounds: 0,
+            settled: vec![],
+            next_half_round: Micros::MAX,
+            batches: 0,
         }
     }
 
@@ -86,10 +92,11 @@ impl Health {
 
     pub fn tick(&mut self, context: &Context) -> Vec<(ShardId, Order)> {
         if context.now < self.next_round {
-            return vec![];
+            let is_due = context.now >= self.next_half_round;
+            self.next_half_round = if is_due { Micros::MAX } else { self.next_half_round };
+            return if is_due { self.handovers(false, context) } else { vec![] };
         }
-        self.next_round = context.now + STATUS_INTERVAL;
-        self.rounds += 1;
+        (self.next_round, self.next_half_round) = (context.now + STATUS_INTERVAL, context.now + STATUS_INTERVAL / 2);
         self.left_out = context.layout.left_out_nodes();
         // One may have been undrained while its decommissioning was on its way to the log.
         self.drained.extend(&context.fates.descriptor(ShardId::COORDINATOR).members.decommissioned);
@@ -119,12 +126,20 @@ impl Health {
             } else if self.should_give_up_newcomer(&descriptor.members, context) {
                 orders.push((descriptor.shard, Order::GiveUp(descriptor.members.version)));
             } else {
-                settled.push(descriptor);
+                settled.push(descriptor.shard);
             }
         }
-        let handovers = leaders::plan_handovers(self, settled, self.rounds, context);
-        orders.extend(handovers.into_iter().map(|(shard, to)| (shard, Order::HandOver { to })));
+        self.settled = settled;
+        orders.extend(self.handovers(true, context));
         orders
+    }
+
+    fn handovers(&mut self, evens_out: bool, context: &Context) -> Vec<(ShardId, Order)> {
+        // The layout may have grown since the last round.
+        self.pulses.resize(context.layout.nodes.len(), Pulse::default());
+        self.batches += 1;
+        let handovers = leaders::plan_handovers(self, &self.settled, self.batches, evens_out, context);
+        handovers.into_iter().map(|(shard, to)| (shard, Order::HandOver { to })).collect()
     }
 
     pub fn silent_for(&self, node: NodeId) -> Micros {

@@ -37,6 +37,7 @@ pub struct Reporter {
     caught_up_since: Option<Micros>,
     /// A store that falls behind in each checkpoint seems well in between.
     store_settles_at: Micros,
+    was_ready_to_lead: bool,
     /// The first and the last of an unbroken series of replies.
     steady: Option<(Micros, Micros)>,
 }
@@ -60,8 +61,11 @@ impl Reporter {
         if context.is_store_behind {
             self.store_settles_at = context.now + SETTLING;
         }
+        let is_ready_to_lead = context.now >= self.store_settles_at
+            && self.caught_up_since.is_some_and(|since| context.now >= since + CAUGHT_UP_FOR);
+        let has_become_ready = !std::mem::replace(&mut self.was_ready_to_lead, is_ready_to_lead) && is_ready_to_lead;
         // A node that is leaving may be gone before its next status is due.
-        if context.now < self.next_status && !context.is_leaving {
+        if context.now < self.next_status && !context.is_leaving && !has_become_ready {
             return;
         }
         let empty: Vec<ShardId> =
@@ -86,8 +90,7 @@ impl Reporter {
             threads: context.router.threads().len() as u8,
             is_disk_hung,
             is_store_behind: context.is_store_behind,
-            is_ready_to_lead: context.now >= self.store_settles_at
-                && self.caught_up_since.is_some_and(|since| context.now >= since + CAUGHT_UP_FOR),
+            is_ready_to_lead,
             steady_for: context.now - self.steady_since(context.now),
             life: self.life(context),
             sent: context.wall_time(),

@@ -112,8 +112,9 @@ impl Consensus {
         let has_leader = self.is_leader() || self.other_leader().is_some_and(|it| !context.health.is_unreachable(it));
         if haste.term == self.term() && !has_leader && self.raw.raft.promotable() {
             self.raw.campaign().expect("a voter may campaign");
-            // The other follower refuses until it too has noticed, which is within a ping or so.
-            let next = Haste { at: context.now + Self::turn_length(context) / 3, ..haste };
+            // The other follower refuses until it too has noticed, which is within a ping or so. A turn is no whole number
+            // of these pauses, or the next follower would ask at the same moment, and they would split the vote.
+            let next = Haste { at: context.now + Self::turn_length(context) * 3 / 10, ..haste };
             self.timers.haste = Some(next).filter(|next| next.at < next.ends);
         }
     }

@@ -90,7 +90,8 @@ fn a_machine_that_stays_starved_hands_over_once_and_is_not_tried_again() {
 #[test]
 #[ignore = "prints the table in journal/placement.md, which takes minutes"]
 fn changes_of_leader_on_crowded_hosts() {
-    let hosts: [(&str, &dyn Fn(NodeId, Micros) -> Crowding); 5] = [
+    type Pattern<'a> = &'a dyn Fn(NodeId, Micros) -> Crowding;
+    let hosts: [(&str, Pattern); 5] = [
         ("all crowded", &|_, _| CROWDED),
         ("starved in bursts", &in_bursts),
         ("one in three starved, the rest crowded", &one_in_three(CROWDED)),

@@ -3,17 +3,22 @@
 //! A table of four bytes a slot points to the newest value of each slot, and each value to the one before it. Values leave at the
 //! front with no work in the table, since a pointer to before the front ends its chain. That suits what is indexed for a few
 //! milliseconds, in the order of the log, and nearly always sought in vain.
+//!
+//! A slot is seldom in the processor's cache. So values are linked to the table apart from being queued: many at once, whose misses
+//! overlap, or never, by an owner that does not search.
 
 use std::collections::VecDeque;
+
+use crate::prefetch::{prefetch, prefetch_following};
 
 /// The table has at least this many slots for each value, so that most searches end at their slot.
 const SLOTS_A_VALUE: usize = 4;
 const LEAST_SLOTS: usize = 64;
-/// A larger table is made anew once it is nearly empty.
-const FEW_SLOTS: usize = 8_192;
+/// A larger table, or a queue with room for one, is made anew once it is nearly empty.
+const FEW_SLOTS: usize = 16_384;
 
 /// In place of a distance, for a value that has been taken out of its chain.
-const UNLINKED: u32 = u32::MAX;
+const TAKEN_OUT: u32 = u32::MAX;
 
 #[derive(Debug)]
 pub struct HashChains<T> {
@@ -23,6 +28,8 @@ pub struct HashChains<T> {
     links: VecDeque<Link<T>>,
     /// The sequence number of the link at the front.
     first: u32,
+    /// How many at the front have been linked. A search goes through the rest one by one.
+    linked: usize,
 }
 
 #[derive(Debug)]
@@ -35,14 +42,14 @@ struct Link<T> {
 
 impl<T> Default for HashChains<T> {
     fn default() -> Self {
-        HashChains { newest: vec![], links: VecDeque::new(), first: 1 }
+        HashChains { newest: vec![], links: VecDeque::new(), first: 1, linked: 0 }
     }
 }
 
 impl<T> HashChains<T> {
     /// Oldest first.
     pub fn iter(&self) -> impl Iterator<Item = &T> {
-        self.links.iter().filter(|link| link.distance != UNLINKED).map(|link| &link.value)
+        self.links.iter().filter(|link| link.distance != TAKEN_OUT).map(|link| &link.value)
     }
 
     #[inline]
@@ -53,7 +60,7 @@ impl<T> HashChains<T> {
     #[inline]
     fn start_of_chain(&self, hash: u32) -> Option<usize> {
         let place = self.newest.get(self.slot_of(hash))?.wrapping_sub(self.first) as usize;
-        (place < self.links.len()).then_some(place)
+        (place < self.linked).then_some(place)
     }
 
     #[inline]
@@ -71,26 +78,35 @@ impl<T> HashChains<T> {
         Some((place, newer))
     }
 
+    /// For a search or a push that is soon to come.
+    #[inline]
+    pub fn prefetch(&self, hash: u32) {
+        self.newest.get(self.slot_of(hash)).into_iter().for_each(prefetch);
+    }
+
     /// The newest value with this hash that `is_sought`.
     #[inline]
-    pub fn find(&self, hash: u32, is_sought: impl FnMut(&T) -> bool) -> Option<&T> {
-        self.search(hash, is_sought).map(|(place, _)| &self.links[place].value)
+    pub fn find(&self, hash: u32, mut is_sought: impl FnMut(&T) -> bool) -> Option<&T> {
+        let unlinked = (self.linked..self.links.len())
+            .rfind(|&place| self.links[place].hash == hash && is_sought(&self.links[place].value));
+        unlinked.or_else(|| Some(self.search(hash, is_sought)?.0)).map(|place| &self.links[place].value)
     }
 
     /// Like [`find`](Self::find), but nothing gives the value again.
     #[inline]
-    pub fn unlink(&mut self, hash: u32, is_sought: impl FnMut(&T) -> bool) -> Option<&mut T> {
+    pub fn take_out(&mut self, hash: u32, is_sought: impl FnMut(&T) -> bool) -> Option<&mut T> {
+        self.link();
         let (place, newer) = self.search(hash, is_sought)?;
         let (older, slot) = (self.next_in_chain(place), self.slot_of(hash));
         match newer {
             Some(newer) => self.links[newer].distance = older.map_or(0, |older| (newer - older) as u32),
             None => self.newest[slot] = self.first.wrapping_add(older.map_or(u32::MAX, |older| older as u32)),
         }
-        self.links[place].distance = UNLINKED;
+        self.links[place].distance = TAKEN_OUT;
         Some(&mut self.links[place].value)
     }
 
-    /// If so, the owner must call [`retain`](Self::retain) before it pushes.
+    /// Whether one more value would need a larger table.
     #[inline]
     pub fn is_full(&self) -> bool {
         self.links.len() * SLOTS_A_VALUE >= self.newest.len()
@@ -98,39 +114,55 @@ impl<T> HashChains<T> {
 
     #[inline]
     pub fn push(&mut self, hash: u32, value: T) {
-        let distance = self.link_last(hash, self.links.len());
-        self.links.push_back(Link { hash, distance, value });
+        self.links.push_back(Link { hash, distance: 0, value });
+        // The ring is long, and its next places have left the cache since they were last used.
+        self.links.back().into_iter().for_each(prefetch_following);
     }
 
-    /// Makes the link at `place` the start of its chain, and gives its distance.
+    /// Links the values that have been pushed since this was last called.
     #[inline]
-    fn link_last(&mut self, hash: u32, place: usize) -> u32 {
-        let (slot, place) = (self.slot_of(hash), place as u32);
-        let older = std::mem::replace(&mut self.newest[slot], self.first.wrapping_add(place));
-        place.saturating_sub(older.wrapping_sub(self.first))
+    pub fn link(&mut self) {
+        if self.links.len() * SLOTS_A_VALUE > self.newest.len() {
+            self.make_table();
+        }
+        for place in self.linked..self.links.len() {
+            let slot = self.slot_of(self.links[place].hash);
+            let older = std::mem::replace(&mut self.newest[slot], self.first.wrapping_add(place as u32));
+            self.links[place].distance = (place as u32).saturating_sub(older.wrapping_sub(self.first));
+        }
+        self.linked = self.links.len();
+    }
+
+    /// It has room for as many values again.
+    #[cold]
+    fn make_table(&mut self) {
+        self.links.retain(|link| link.distance != TAKEN_OUT);
+        (self.first, self.linked) = (1, 0);
+        self.newest = vec![0; (2 * SLOTS_A_VALUE * self.links.len()).next_power_of_two().max(LEAST_SLOTS)];
     }
 
     /// Drops values from the front for as long as they `may_go`.
     #[inline]
     pub fn pop_while(&mut self, mut may_go: impl FnMut(&T) -> bool) {
-        while self.links.front().is_some_and(|link| link.distance == UNLINKED || may_go(&link.value)) {
+        while self.links.front().is_some_and(|link| link.distance == TAKEN_OUT || may_go(&link.value)) {
             self.links.pop_front();
-            self.first = self.first.wrapping_add(1);
+            (self.first, self.linked) = (self.first.wrapping_add(1), self.linked.saturating_sub(1));
         }
-        if self.newest.len() > FEW_SLOTS.max(16 * SLOTS_A_VALUE * self.links.len()) {
+        if (SLOTS_A_VALUE * self.links.capacity()).max(self.newest.len())
+            > FEW_SLOTS.max(16 * SLOTS_A_VALUE * self.links.len())
+        {
             self.retain(|_| true);
         }
     }
 
-    /// Drops the other values wherever they are, and makes room for as many again as are left.
+    /// Drops the other values wherever they are. Those that are left are linked again only if they were before.
     #[cold]
     pub fn retain(&mut self, mut is_kept: impl FnMut(&T) -> bool) {
-        self.links.retain(|link| link.distance != UNLINKED && is_kept(&link.value));
-        let slots = (2 * SLOTS_A_VALUE * self.links.len()).next_power_of_two().max(LEAST_SLOTS);
-        self.links.shrink_to(slots / SLOTS_A_VALUE);
-        (self.newest, self.first) = (vec![0; slots], 1);
-        for place in 0..self.links.len() {
-            self.links[place].distance = self.link_last(self.links[place].hash, place);
+        self.links.retain(|link| link.distance != TAKEN_OUT && is_kept(&link.value));
+        self.links.shrink_to(2 * self.links.len());
+        if !self.newest.is_empty() {
+            self.make_table();
+            self.link();
         }
     }
 }
@@ -150,7 +182,7 @@ mod tests {
             match dice.u8(..100) {
                 0..10 => {
                     let newest = plain.iter().rposition(|&(held, _)| held == key).and_then(|it| plain.remove(it));
-                    assert_eq!(chains.unlink(hash_of(key), |it| it.0 == key).copied(), newest);
+                    assert_eq!(chains.take_out(hash_of(key), |it| it.0 == key).copied(), newest);
                 }
                 10..20 => {
                     chains.pop_while(|it| it.1 + longest < turn);
@@ -166,6 +198,9 @@ mod tests {
                     }
                     chains.push(hash_of(key), (key, turn));
                     plain.push_back((key, turn));
+                    if dice.bool() {
+                        chains.link();
+                    }
                 }
             }
             let sought = dice.u32(..300);

@@ -4,6 +4,6 @@ mod barrier;
 mod fates;
 mod tag;
 
-pub use barrier::Barrier;
+pub use barrier::{Barrier, Released};
 pub use fates::{Fate, Fates, ShardDescriptor};
 pub use tag::{Point, Tag};

@@ -7,6 +7,7 @@ use crate::{
     Failure, HandlerId, RunId,
     codec::{self, DecodeError},
     history::{Standing, Summary, append_lines_of},
+    prefetch,
 };
 
 const SHORT_HISTORY_BYTES: usize = 160;
@@ -14,15 +15,18 @@ const SHORT_HISTORY_BYTES: usize = 160;
 const SENT: u8 = 3;
 
 impl StateMachine {
+    /// The `last_line` of the journal came with the end, and was not appended to it.
+    ///
     /// An end that an earlier release logged, or that a restore has rewritten, has no `index_facts`. They follow from the history.
     pub(super) fn end_run(
         &mut self,
         run: RunId,
-        (ending, leftovers): (&[u8], &[u8]),
+        (last_line, ending, leftovers): (&[u8], &[u8], &[u8]),
         index_facts: &[u8],
         context: &ApplyContext,
     ) -> Result<(), Nonsense> {
         let Some(run) = self.head.remove_run(run) else { return Ok(()) };
+        [run.start(), run.journal()].into_iter().for_each(prefetch);
         let key = run.key()?;
         let slot = self.label_of_key(key, context)?;
         let mut row = Vec::with_capacity(ending.len() + run.start().len() + leftovers.len() + SHORT_HISTORY_BYTES);
@@ -32,6 +36,7 @@ impl StateMachine {
         codec::append_bytes(leftovers, &mut row);
         let history_at = row.len();
         append_history(run.journal(), &mut row)?;
+        append_history(last_line, &mut row)?;
 
         let of_history = || IndexFacts::encode(&Summary::of(&row[history_at..]));
         debug_assert!(index_facts.is_empty() || *index_facts == *of_history(), "the leader's summary was wrong");

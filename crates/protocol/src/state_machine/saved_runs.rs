@@ -13,9 +13,6 @@ use crate::{
     value::BodyDigest,
 };
 
-/// A journal begins with room for the history of a plain end.
-const SPARE_JOURNAL_BYTES: usize = 64;
-
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SavedRun {
     pub start: Start,
@@ -121,7 +118,7 @@ impl SavedRuns {
 
     /// For a run whose encoded `start` has settled, in an action with about `journal_bytes` more.
     pub(super) fn begin(&mut self, id: RunId, start: &[u8], journal_bytes: usize) {
-        let mut bytes = Vec::with_capacity(start.len() + journal_bytes + SPARE_JOURNAL_BYTES);
+        let mut bytes = Vec::with_capacity(start.len() + journal_bytes);
         bytes.extend_from_slice(start);
         self.0.insert(id, EncodedRun { bytes, start_bytes: start.len(), step_digest: StepDigest::default() });
     }

@@ -42,7 +42,7 @@ impl StateMachine {
     ) -> Result<(), Nonsense> {
         let Outline { run, slot, mut parts } = Outline::of(action)?;
         let run = || run.ok_or(Nonsense::NoRun);
-        let mut leftovers: &[u8] = &[];
+        let (mut leftovers, mut last_line): (&[u8], &[u8]) = (&[], &[]);
         while let Some(part) = parts.try_next()? {
             match part {
                 Part::Row(row @ RowWrite { key, is_own, change }) => {
@@ -62,6 +62,7 @@ impl StateMachine {
                 Part::DedupRecord { position, encoded } => {
                     self.head.dedup_records.push(StepId { run: run()?, position }, entry, encoded);
                 }
+                Part::JournalLine(line) if parts.is_at_an_end() => last_line = line,
                 // A line after the end would be a leader's mistake, but once committed it must not stop every replica.
                 Part::JournalLine(line) => self.head.runs.get_mut(run()?).into_iter().for_each(|run| run.append(line)),
                 Part::RunChange([variant::START, start @ ..]) => {
@@ -73,7 +74,9 @@ impl StateMachine {
                     self.head.runs.get_mut(run()?).into_iter().for_each(|run| run.step_digest = digest);
                 }
                 Part::RunChange(encoded) => self.change_run(run()?, encoded, &mut leftovers, context)?,
-                Part::End { ending, index_facts } => self.end_run(run()?, (ending, leftovers), index_facts, context)?,
+                Part::End { ending, index_facts } => {
+                    self.end_run(run()?, (last_line, ending, leftovers), index_facts, context)?
+                }
             }
         }
         Ok(())

@@ -15,7 +15,11 @@ use super::{
     Item, Record,
     action::{AS_ENCODED, ActionView, Dependencies, Header, Part, PartWriter, Parts, put_with_length},
 };
-use crate::{Micros, Point, codec, prefetch, speculation::Tag};
+use crate::{
+    Micros, Point, codec,
+    prefetch::{prefetch, prefetch_following},
+    speculation::Tag,
+};
 
 /// So many decided places are always tolerated behind the cursor.
 const FEW_PLACES: usize = 256;
@@ -230,6 +234,7 @@ impl Tail {
             self.entries.push_back(HeldEntry { point, items: None, undecided: 0 });
         }
         self.add_place(number, start, self.open.len() - start, now);
+        prefetch(self.open.spare_capacity_mut());
         size
     }
 
@@ -243,6 +248,7 @@ impl Tail {
         self.undecided_places += 1;
         let entry = self.dropped_entries.wrapping_add(last as u32);
         self.places.push_back(Place { entry, start: start as u32, length: length as u32, is_decided: false, since });
+        self.places.back().into_iter().for_each(prefetch_following);
     }
 
     /// For a leader: writes an item that is no action into the open entry.

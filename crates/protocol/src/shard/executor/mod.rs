@@ -81,7 +81,8 @@ pub struct Executor {
 
 impl Executor {
     /// The state machine must reflect the whole log, which must end in a committed entry of this incarnation.
-    pub fn new(state_machine: StateMachine, context: &mut Context) -> Executor {
+    pub fn new(mut state_machine: StateMachine, context: &mut Context) -> Executor {
+        state_machine.head.dedup_records.index();
         let (last, versions) = (state_machine.head.last, Versions::of(&state_machine.head.undecided));
         let mut executor = Executor {
             shard: state_machine.shard,

@@ -171,6 +171,7 @@ impl Executor {
         } else {
             run(&mut transaction)
         };
+        transaction.build_on_overwritten_rows();
         let written = transaction.written;
         if let Some(Withheld { why, consequence }) = withheld {
             *footprint = Footprint::of_refusal(input, &outcome, context);

@@ -171,10 +171,19 @@ impl<'a> Transaction<'a> {
     }
 
     fn write(&mut self, key: &[u8], is_own: bool, value: Option<&[u8]>) {
-        // A write also depends on its key's undecided versions, which keeps them in one line. It never reads the store.
-        self.read_version(key);
+        self.versions.prefetch_row(key);
         self.footprint.writes.writer().set(key, is_own, value);
         self.written += key.len() + value.map_or(0, <[u8]>::len);
+    }
+
+    /// For when the handler has returned. A write depends on its row's undecided versions too, which keeps them in one line. The
+    /// handler sees nothing of those, so it does not wait for the index's cache miss.
+    pub fn build_on_overwritten_rows(&mut self) {
+        let writes = std::mem::take(&mut self.footprint.writes);
+        for row in writes.parts().rows().filter(|row| matches!(row.change, Change::Set(_))) {
+            self.read_version(row.key);
+        }
+        self.footprint.writes = writes;
     }
 }
 

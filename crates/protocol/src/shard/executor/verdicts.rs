@@ -101,7 +101,7 @@ impl Executor {
             }
             _ => self.settle_due(context),
         }
-        self.versions.catch_up_with(&self.state_machine.head.undecided);
+        self.versions.catch_up_with(&self.state_machine.head);
         if context.now >= self.sweeps.next_question {
             self.sweeps.next_question = context.now + QUESTION_INTERVAL;
             self.ask_about_undecided(context);
@@ -195,6 +195,7 @@ impl Executor {
         self.state_machine
             .settle((first, last), |number, write| self.versions.release(number, write), &mut context.for_applying())
             .expect("this leader holds them");
+        self.state_machine.head.dedup_records.index();
         self.write_item(&Item::Settled { first, more: last - first }, context.now);
     }
 

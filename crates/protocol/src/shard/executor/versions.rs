@@ -4,8 +4,9 @@
 //! order of the log, so settling only moves its front. Only [counters and pools](super::writers) cost work when they settle.
 //! After a rollback the index is built anew.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, hash::BuildHasher};
 
+use rustc_hash::FxBuildHasher;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
@@ -15,12 +16,19 @@ use super::{
 use crate::{
     Micros, RunId, StepId,
     hash_chains::HashChains,
-    state_machine::{Change, Part, Parts, RowWrite, Tail, hash_of_step},
+    state_machine::{Change, Head, Part, Parts, RowWrite, Tail, hash_of_step},
 };
+
+const GROUPS: usize = 32;
 
 #[derive(Default)]
 pub struct Versions {
     parts: HashChains<Version>,
+    /// For each [group](group_of) of rows, the number after that of the last action which wrote one. Most reads are of tables that
+    /// are seldom written, and need no search.
+    written_until: [u64; GROUPS],
+    /// No undecided action is older.
+    oldest: u64,
     escrow: Escrow,
 }
 
@@ -38,6 +46,12 @@ pub struct Version {
 #[inline]
 fn hash_of_row(key: &[u8]) -> u32 {
     xxh3_64(key) as u32
+}
+
+/// It goes by the start of the key, which is the table's name.
+#[inline]
+fn group_of(key: &[u8]) -> usize {
+    key.first_chunk().map_or(0, |&start| FxBuildHasher.hash_one(u64::from_le_bytes(start)) as usize % GROUPS)
 }
 
 impl Version {
@@ -83,7 +97,13 @@ impl Versions {
     /// The undecided versions of a table's row, if it has any.
     #[inline]
     pub fn of_row(&self, key: &[u8], tail: &Tail) -> Option<&Version> {
-        self.parts.find(hash_of_row(key), |version| version.is_of_row(key, tail))
+        let may_have_any = self.written_until[group_of(key)] > self.oldest;
+        may_have_any.then(|| self.parts.find(hash_of_row(key), |version| version.is_of_row(key, tail)))?
+    }
+
+    #[inline]
+    pub fn prefetch_row(&self, key: &[u8]) {
+        self.parts.prefetch(hash_of_row(key));
     }
 
     #[inline]
@@ -107,6 +127,7 @@ impl Versions {
             let (hash, earlier) = match (part, run) {
                 (Part::Row(RowWrite { key, change: Change::Set(_), .. }), _) => {
                     let hash = hash_of_row(key);
+                    self.written_until[group_of(key)] = number + 1;
                     (hash, self.take_versions((hash, key), number, tail))
                 }
                 (Part::Row(write), _) => {
@@ -120,6 +141,7 @@ impl Versions {
                 self.parts.retain(|version| tail.contains(version.newest));
             }
             self.parts.push(hash, Version { newest: number, from_end, earlier });
+            self.parts.link();
         }
     }
 
@@ -127,7 +149,7 @@ impl Versions {
     #[expect(clippy::box_collection, reason = "a version keeps it")]
     #[inline]
     fn take_versions(&mut self, (hash, key): (u32, &[u8]), number: u64, tail: &Tail) -> Option<Box<VecDeque<u64>>> {
-        let replaced = self.parts.unlink(hash, |version| version.is_of_row(key, tail))?;
+        let replaced = self.parts.take_out(hash, |version| version.is_of_row(key, tail))?;
         if replaced.newest != number {
             let earlier = replaced.earlier.get_or_insert_default();
             while earlier.pop_front_if(|number| !tail.contains(*number)).is_some() {}
@@ -143,8 +165,8 @@ impl Versions {
     }
 
     /// Drops all that is older than the oldest undecided action.
-    pub fn catch_up_with(&mut self, tail: &Tail) {
-        let oldest = tail.first_from(0).unwrap_or(u64::MAX);
-        self.parts.pop_while(|version| version.newest < oldest);
+    pub fn catch_up_with(&mut self, head: &Head) {
+        self.oldest = head.undecided.first_from(0).unwrap_or(head.next_number);
+        self.parts.pop_while(|version| version.newest < self.oldest);
     }
 }

@@ -7,7 +7,7 @@ use crate::{
     Message, NodeId, Response, RunId, Scan, ShardId, ShardRequest, StepId,
     context::Context,
     message::{ClientId, Handoff, LeaderMessage, Recall},
-    speculation::{Fate, Fates, Tag},
+    speculation::{Fates, Released, Tag},
 };
 
 /// What happens when a wait at the barrier is over.
@@ -131,9 +131,9 @@ impl Executor {
     }
 
     /// The waits that are over, each with its tag's fate.
-    pub fn take_released(&mut self) -> Vec<(Then, Fate)> {
+    pub fn take_released(&mut self) -> Released<Then> {
         let released = self.barrier.take_released();
-        for (then, _) in &released {
+        for then in released.iter() {
             if let Then::Step(chain) = then {
                 self.parked.remove(chain);
             }

@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 
 use hashbrown::HashTable;
+use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::touched::TouchedItems;
@@ -25,7 +26,7 @@ pub struct Escrow {
 /// The undecided actions that changed one counter or pool.
 #[derive(Default)]
 pub struct Writers {
-    key: Vec<u8>,
+    key: SmallVec<[u8; 32]>,
     /// Oldest first.
     pub writes: VecDeque<Written>,
     /// How much they take, and how much they give back.
@@ -44,15 +45,15 @@ pub struct Written {
 impl Escrow {
     #[inline]
     pub fn get(&self, key: &[u8]) -> Option<&Writers> {
-        self.by_key.find(xxh3_64(key), |writers| writers.key == key).map(|writers| &**writers)
+        self.by_key.find(xxh3_64(key), |writers| *writers.key == *key).map(|writers| &**writers)
     }
 
     /// An action `is_large` if it marks too many items to index each.
     pub fn insert(&mut self, number: u64, RowWrite { key, change, .. }: RowWrite, is_large: bool) {
-        let entry = self.by_key.entry(xxh3_64(key), |writers| writers.key == key, |writers| xxh3_64(&writers.key));
+        let entry = self.by_key.entry(xxh3_64(key), |writers| *writers.key == *key, |writers| xxh3_64(&writers.key));
         let reused = || {
             let mut writers = self.spare.pop().unwrap_or_default();
-            key.clone_into(&mut writers.key);
+            writers.key = SmallVec::from_slice(key);
             writers
         };
         let writers = entry.or_insert_with(reused).into_mut();
@@ -65,7 +66,7 @@ impl Escrow {
 
     pub fn remove(&mut self, number: u64, RowWrite { key, change, .. }: RowWrite) {
         let mut entry =
-            self.by_key.find_entry(xxh3_64(key), |writers| writers.key == key).ok().expect("it was indexed");
+            self.by_key.find_entry(xxh3_64(key), |writers| *writers.key == *key).ok().expect("it was indexed");
         let writers = entry.get_mut();
         if writers.writes.len() == 1 {
             let (mut writers, _) = entry.remove();

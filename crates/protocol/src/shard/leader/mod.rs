@@ -11,7 +11,7 @@ mod workers;
 use super::{
     backup::Backup,
     effects::Effects,
-    executor::Executor,
+    executor::{Executor, Then},
     kills::{self, Kills},
     queue::Queue,
     recall::close_step,
@@ -142,11 +142,11 @@ impl Leader {
         self.workflows.note_open_slots(self.split.open_slots(), context.now);
 
         let released = self.executor.take_released();
-        let mut has_worked = !released.is_empty();
-        if released.iter().any(|(then, _)| then.reads_again()) {
+        let mut has_worked = released.iter().next().is_some();
+        if released.iter().any(Then::reads_again) {
             self.workflows.sweep(&mut self.executor, context);
         }
-        for (then, fate) in released {
+        for (then, fate) in released.with_fates() {
             self.pass_barrier(then, fate == Fate::Durable, context);
         }
         has_worked |= self.work_off_queues(context);

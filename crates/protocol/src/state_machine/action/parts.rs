@@ -104,6 +104,12 @@ impl<'a> Parts<'a> {
         self.0.len()
     }
 
+    /// Whether the next part ends a run.
+    #[inline]
+    pub fn is_at_an_end(self) -> bool {
+        self.0.first() == Some(&operation::END)
+    }
+
     #[inline(always)]
     pub fn try_next(&mut self) -> Result<Option<Part<'a>>, Malformed> {
         let Some(operation) = varint::take_byte(&mut self.0) else { return Ok(None) };

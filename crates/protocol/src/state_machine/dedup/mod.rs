@@ -44,9 +44,11 @@ struct Queued {
     looks: u32,
 }
 
+/// The steps of a home's consecutive runs get neighbouring slots, so that a table of them is used a cache line at a time.
 #[inline]
-pub fn hash_of_step(step: StepId) -> u32 {
-    FxBuildHasher.hash_one(step) as u32
+pub fn hash_of_step(StepId { run, position }: StepId) -> u32 {
+    let offset = FxBuildHasher.hash_one((run.home, run.incarnation, position >> 4));
+    offset.wrapping_add(run.serial) as u32 ^ position << 28
 }
 
 fn decode(encoded: &[u8]) -> DedupRecord {
@@ -121,10 +123,16 @@ impl DedupRecords {
     /// For a run that is not over. The `encoded` record is a part of the `entry`.
     #[inline]
     pub(super) fn push(&mut self, step: StepId, entry: &Bytes, encoded: &[u8]) {
-        if self.queue.is_full() || self.entries.bytes() > 2 * self.least_bytes + FEW_BYTES {
+        if self.entries.bytes() > 2 * self.least_bytes + FEW_BYTES {
             self.clean();
         }
         self.queue.push(hash_of_step(step), Queued { step, at: self.entries.keep(entry, encoded), looks: self.looks });
+    }
+
+    /// A leader calls this after it has pushed, to keep [`get`](Self::get) quick. A follower looks up no record, and keeps no table.
+    #[inline]
+    pub fn index(&mut self) {
+        self.queue.link();
     }
 
     /// Drops what only the queue's order has kept.
@@ -147,7 +155,7 @@ impl DedupRecords {
 
     pub(super) fn remove(&mut self, step: StepId) {
         self.lasting.remove(&step);
-        while self.queue.unlink(hash_of_step(step), |record| record.step == step).is_some() {}
+        while self.queue.take_out(hash_of_step(step), |record| record.step == step).is_some() {}
     }
 
     /// Drops the records of the runs that are over.
@@ -234,6 +242,9 @@ mod tests {
                 }
             }
             records.release_old_entries(turn * 400);
+            if turn % 7 == 0 {
+                records.index();
+            }
             assert_eq!(codec::encode(&records.get(&step)), codec::encode(&plain.get(&step)));
             if turn % 50 == 0 {
                 assert_eq!(codec::encode(&records), codec::encode(&plain));

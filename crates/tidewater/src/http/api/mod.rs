@@ -9,6 +9,7 @@ mod schema;
 mod signal_check;
 mod signal_readers;
 mod starts;
+pub(super) mod waits;
 
 use std::sync::{Arc, Mutex};
 

@@ -2,11 +2,11 @@
 //! holds what only some states have.
 
 use super::{
+    beginning::{Hindrance, begin_code},
     inputs::Inputs,
     joins::Joins,
     open_chains::OpenChains,
     phase::{Phase, Running},
-    quarantined::{Hindrance, begin_code},
     sent::Sent,
 };
 use crate::{
@@ -15,8 +15,7 @@ use crate::{
     backup::Reckoning,
     context::{Context, Environment},
     history::CallAttempts,
-    message::ChainResult,
-    message::Hop,
+    message::{ChainResult, Hop},
     shard::admission::Trip,
     speculation::Tag,
     state_machine::{Ending, Inheritance, Lineage, PartWriter, Signals, Start, StepDigest, Write},

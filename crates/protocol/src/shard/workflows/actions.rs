@@ -12,7 +12,6 @@ use super::{Run, Workflows, phase::Phase, progress::Progress, tracing::trace_adv
 use crate::{
     Outcome, RunId,
     application::Execution,
-    codec,
     context::{Context, Environment},
     history::append_lines_of,
     shard::executor::Executor,
@@ -70,7 +69,7 @@ impl Workflows {
         executor: &mut Executor,
         context: &mut Context,
     ) {
-        let (id, is_last, now) = (origin.run, outcome.is_some(), self.stamp(context));
+        let (id, is_last, now) = (origin.run, outcome.is_some(), self.searches.stamp(context));
         let Workflows { live, history_lines: lines, parts: buffer, retention, .. } = self;
         let (run, mut parts) = (live.get_mut(&id).expect("the run is live"), buffer.writer());
         let traced = context.settings.trace.then(|| {
@@ -144,7 +143,7 @@ impl Run {
         let ending =
             Ending { ended_at, outcome, rollbacks: self.discarded.count_ones(), leftovers: leftovers.boxed(), marks };
         ending.appendix().into_iter().for_each(|appendix| parts.write(&Write::Leftovers(appendix)));
-        codec::append(&ending, scratch);
+        ending.append_beside(&self.start.input, scratch);
         parts.end(scratch, &IndexFacts::encode(&self.summary));
         scratch.clear();
         progress.end(ending);

@@ -11,9 +11,9 @@ use super::{
     Workflows,
     clients::is_same_input,
     deadlock::{report_any_cycle, report_any_permit_deadlock},
-    eviction::log,
     holders::ask_about_last_joiner,
-    subscriptions::Publisher,
+    notifications::Publisher,
+    sleepers::log,
 };
 use crate::{
     Action, Failure, HandlerId, Outcome, RunId, ShardId, StepId,
@@ -23,10 +23,10 @@ use crate::{
     context::Context,
     message::{Handoff, Hop, LeaderMessage, Trail},
     schedules::TIMER,
-    shard::refusals::report_refusal,
     shard::{
         chain::{next_hop, origin},
         executor::Executor,
+        refusals::report_refusal,
     },
     speculation::Tag,
     state_machine::{DedupRecord, Doubt, EndedRun, EvictedRun, Eviction, Head, Holder, Record, Start, Stored, Write},

@@ -93,6 +93,7 @@ the [first](promise-check-1.md), [second](promise-check-2.md), [third](promise-c
 | [replica-owners](replica-owners.md) | Splitting `Replica` into parts with private state |
 | [receipts](receipts.md) | Why no replica keeps its vote through a restart, and what one with lost commits does |
 | [gray-failure](gray-failure.md) | Noticing a dead, silent or slow machine, and what it costs |
+| [placement](placement.md) | When leaders move and go back, crowded machines, what pings and probes cost, and how uneven the load is |
 | [bad-links](bad-links.md) | Going round one bad link between two well machines |
 | [catching-up](catching-up.md) | Snapshots of any size, and what `caught_up` means |
 | [cut-off](cut-off.md) | A machine that only its clients can reach |

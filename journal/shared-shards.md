@@ -70,4 +70,4 @@ The tests of `crates/tidewater/tests/processes` ask for shards of their own. Run
 - **A home's bound on its runs is one for all workflows in the shard,** so slow workers of one service's *workflows* take places from another's. Steps are not affected.
 - **`remote/rollback.rs` goes by slot alone,** so a rollback in one service may give another's failed attempt in a worker one more try. Nothing that is logged is discarded for it.
 - **Placement counts instances, not load.** The hot flight's instance shares its thread with its node's others, as it did before. Since a slot is a byte of the hash, a hot key can get a shard to itself only by eight splits of one shard, and splits go in order.
-  The next step is to let any one shard split, by storing each shard's parent and depth, and then to move leaders by measured load.
+  [Measured](placement.md#is-the-load-uneven), that limits nothing yet. If it does, let any one shard split, by storing each shard's parent and depth.

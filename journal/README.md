@@ -18,6 +18,7 @@ the [first](promise-check-1.md), [second](promise-check-2.md), [third](promise-c
 | [edge](edge.md) | The ingress, outside calls and the generator: what each change gained, and why the budgets were missed |
 | [rows](rows.md) | How an action is logged, held and settled |
 | [runs-path](runs-path.md) | A run's start, chain and end, and its values: what was gained, what stands in the way, and the plan for the engine's crate |
+| [runs-path-2](runs-path-2.md) | A derive that proves a value's type, chains on the wire, logging an input once, and parents of many children |
 | [shared-shards](shared-shards.md) | Services share shards, so that a node leads one Raft group for each busy thread |
 | [one-stop](one-stop.md) | Why this release links with no earlier one, and what a step's owner is |
 | [log-once](log-once.md) | The rules by which a shard recovers steps that only another group has logged, and their model |

@@ -48,7 +48,7 @@ A throwaway program encoded and decoded 21 values shaped like one checkout's, in
 | Prove a type by watching what its `Serialize` and `Deserialize` do | Serde shows no trace of a skipped field, and a hand-written impl may do anything for the next value. |
 | Skip the check for losses when the reader met only typed fields | It misses a string that a type reads and then throws away. |
 | Carry "this build's very type wrote it" with a chain | Sound, but it spares only five more writings, about 1 µs (*estimated*), and needs an identity for a build. |
-| A derive of our own, which proves a type when it is compiled and refuses serde's attributes | The only real proof. It would drop all 40 checks, and could use a binary form between linked steps. It needs a macro crate, and applications must ask for it. Not built. |
+| A derive of our own, which proves a type when it is compiled and refuses serde's attributes | The only real proof. It would drop all 40 checks, and could use a binary form between linked steps. It needs a macro crate, and applications must ask for it. [Built later](runs-path-2.md#values). |
 
 So no type is proved once. Every value is still checked when it is written, and when it is read from anywhere but that copy.
 

@@ -23,6 +23,7 @@ So we made the syncs take 1.5 s, which brings the ceiling under the same traffic
 | log now | 82 | 134 | 132 | 118 | 80 | 0.97 |
 
 In the story itself, the slow node now had 49 MB of log at the end, against a limit of 200. In the last half minute its store was 1.0 to 1.6 times its peers', as merges came and went. The two changes act on different files, and were not run apart.
+Once [only a strained disk's small flushes were compressed](turns.md), another run had 89 MB at most, and 57 from its 32nd second on.
 
 We did not let recovery skip a gap, which would make a lost segment pass for a trimmed one. Nor does a merge's step follow the latest sync: on a disk that lacks bandwidth a larger step takes longer, and would grow without end.
 

@@ -17,6 +17,7 @@ the [first](promise-check-1.md), [second](promise-check-2.md), [third](promise-c
 | [data-path](data-path.md) | What the rebuilt stages share |
 | [edge](edge.md) | The ingress, outside calls and the generator: what each change gained, and why the budgets were missed |
 | [rows](rows.md) | How an action is logged, held and settled |
+| [rows-indexes](rows-indexes.md) | Indexes that stay in the cache, and what an entry holds |
 | [speculation-bound](speculation-bound.md) | Why late commits still stop a leader, and a patch that bounds them by bytes |
 | [runs-path](runs-path.md) | A run's start, chain and end, and its values: what was gained, what stands in the way, and the plan for the engine's crate |
 | [runs-path-2](runs-path-2.md) | A derive that proves a value's type, chains on the wire, logging an input once, and parents of many children |

@@ -11,8 +11,8 @@ An entry is one buffer, which the leader fills in place. The same bytes are the 
 
 | part of an action | has | who reads it |
 |---|---|---|
-| header | its length, run, position, attempt and slot | a replica, to skip or to index the action |
-| tag, and the actions that it built on | | a leader, after a cut or for an action that waits |
+| header | its length, slot and run | a replica, to skip or to index the action |
+| attempt, tag, and the actions that it built on | | a leader, after a cut or for an action that waits |
 | rows | a flat list of operation, key and value, with keys as the store has them | a replica, which copies them to the store |
 | outcome | the dedup record | a leader, when a step is sent again. Until then it is an offset into the log |
 | a run's lines | start, journal, history and end | the home's replicas |

@@ -1,7 +1,7 @@
 # Rows: how an action is logged, held and settled
 
 At `499d1cdc`, running a checkout's steps took 52 µs, settling them on the leaders 35, and applying them on the followers 44 ([the counts](hot-path.md)). The budgets were 22, 5 and 15.
-**The new path is the only one, and misses all three.** Logging, settling and following together fell by about a third. No byte was saved in the log.
+**The new path is the only one, and misses all three.** Logging, settling and following together fell by about a third. No byte was saved in the log. [The next page](rows-indexes.md) takes up what stood in the way.
 
 ## The problem
 

@@ -62,7 +62,7 @@ Bytes for one checkout and one copy at `b50c0255`, from the simulator's trials a
 |--:|--:|--:|--:|--:|--:|--:|--:|
 | 1,475 | 538 | 262 | 380 | 228 | 219 | 178 | 130 |
 
-The new header, less the endings' facts, took three copies from 10,068 bytes to 10,006 at 4 shards, and from 10,765 to 10,600 at 40. The chain's line and the end repeated the run's input, which [the runs' path](runs-path.md) deals with.
+The new header, less the endings' facts, took three copies from 10,068 bytes to 10,006 at 4 shards, and from 10,765 to 10,600 at 40. The chain's line and the end repeated the run's input, which [the runs' path](runs-path-2.md) deals with.
 
 **6 KB cannot be had while outcomes are logged whole.** As differences from their steps' inputs they would take about 500 bytes (estimated). But a recall, a restore and a step whose upstream work an override has lost all read an outcome
 without that input. A dictionary of field names for each handler would halve them, but an action could then not be read apart from its shard. Neither was built.

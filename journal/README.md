@@ -17,7 +17,10 @@ the [first](promise-check-1.md), [second](promise-check-2.md), [third](promise-c
 | [data-path](data-path.md) | What the rebuilt stages share |
 | [edge](edge.md) | The ingress, outside calls and the generator: what each change gained, and why the budgets were missed |
 | [rows](rows.md) | How an action is logged, held and settled |
+| [rows-indexes](rows-indexes.md) | Indexes that stay in the cache, and what an entry holds |
+| [speculation-bound](speculation-bound.md) | Why late commits still stop a leader, and a patch that bounds them by bytes |
 | [runs-path](runs-path.md) | A run's start, chain and end, and its values: what was gained, what stands in the way, and the plan for the engine's crate |
+| [runs-path-2](runs-path-2.md) | A derive that proves a value's type, chains on the wire, logging an input once, and parents of many children |
 | [shared-shards](shared-shards.md) | Services share shards, so that a node leads one Raft group for each busy thread |
 | [one-stop](one-stop.md) | Why this release links with no earlier one, and what a step's owner is |
 | [log-once](log-once.md) | The rules by which a shard recovers steps that only another group has logged, and their model |
@@ -102,6 +105,7 @@ the [first](promise-check-1.md), [second](promise-check-2.md), [third](promise-c
 | [store-at-the-peak](store-at-the-peak.md) | What random ids and slow syncs cost the store, and what each change to it gained |
 | [tables](tables.md) | The store's own compressed tables, its syncs, and cold reads |
 | [store-path](store-path.md) | Rows buffered by family, what compression costs, and rebuilding a replica by its files |
+| [store-under-load](store-under-load.md) | Two ceilings on a slow disk, merges that wait out a peak, and copies that go at the pace of commits |
 | [cpu-profile](cpu-profile.md) | Where a checkout's CPU and a node's memory go, and what the allocator and a profile-guided build gain |
 | [merges-and-the-tail](merges-and-the-tail.md) | Why latency rose from the sixth minute of a run, and the first remedy |
 | [cores-for-shard-threads](cores-for-shard-threads.md) | Why busy shard threads get cores of their own, why homes get threads of their own, and what limits the highest rate |
@@ -118,6 +122,7 @@ the [first](promise-check-1.md), [second](promise-check-2.md), [third](promise-c
 | [latency](latency.md) | From 21 ms to under 15 |
 | [node-loop](node-loop.md) | How a node sleeps and talks |
 | [loop](loop.md) | Threads that write their own messages, why light nodes are dear, and the old tuning timed alone |
+| [turns](turns.md) | What a light node's turn costs beside the floor's, the WAL's compression, and a crowded host's scheduling |
 | [http-clients](http-clients.md) | Whether HTTP is the ceiling |
 | [shared-nodes](shared-nodes.md) | One node for each machine, and which thread does what |
 | [performance-by-process](performance-by-process.md) | The figures of the shape before that |

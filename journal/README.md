@@ -18,7 +18,10 @@ the [first](promise-check-1.md), [second](promise-check-2.md), [third](promise-c
 | [edge](edge.md) | The ingress, outside calls and the generator: what each change gained, and why the budgets were missed |
 | [direct-starts](direct-starts.md) | Starts with no task; what a wake-up costs the ingress, and why pacing it was not kept |
 | [rows](rows.md) | How an action is logged, held and settled |
+| [rows-indexes](rows-indexes.md) | Indexes that stay in the cache, and what an entry holds |
+| [speculation-bound](speculation-bound.md) | Why late commits still stop a leader, and a patch that bounds them by bytes |
 | [runs-path](runs-path.md) | A run's start, chain and end, and its values: what was gained, what stands in the way, and the plan for the engine's crate |
+| [runs-path-2](runs-path-2.md) | A derive that proves a value's type, chains on the wire, logging an input once, and parents of many children |
 | [shared-shards](shared-shards.md) | Services share shards, so that a node leads one Raft group for each busy thread |
 | [one-stop](one-stop.md) | Why this release links with no earlier one, and what a step's owner is |
 | [log-once](log-once.md) | The rules by which a shard recovers steps that only another group has logged, and their model |
@@ -93,6 +96,7 @@ the [first](promise-check-1.md), [second](promise-check-2.md), [third](promise-c
 | [replica-owners](replica-owners.md) | Splitting `Replica` into parts with private state |
 | [receipts](receipts.md) | Why no replica keeps its vote through a restart, and what one with lost commits does |
 | [gray-failure](gray-failure.md) | Noticing a dead, silent or slow machine, and what it costs |
+| [placement](placement.md) | When leaders move and go back, crowded machines, what pings and probes cost, and how uneven the load is |
 | [bad-links](bad-links.md) | Going round one bad link between two well machines |
 | [catching-up](catching-up.md) | Snapshots of any size, and what `caught_up` means |
 | [cut-off](cut-off.md) | A machine that only its clients can reach |

@@ -28,9 +28,9 @@ use crate::{
     net::workers::directory::Directory,
     overload::{Shedding, crowd},
     runtime::{
-        async_side::{Answer, Reply, look_for_a_hang_up},
+        async_side::{Reply, look_for_a_hang_up},
         clock::Clock,
-        mailbox::{Envelope, ForMain, Mailboxes},
+        mailbox::{Envelope, ForMain, Mailbox, Mailboxes},
         reply,
     },
     watchdog::route_post::RoutePost,
@@ -45,9 +45,6 @@ const AGE_MARGIN: Duration = Duration::from_micros(RunOrder::AGE_MARGIN);
 
 #[derive(Clone)]
 pub struct Handle(pub(crate) Arc<Shared>);
-
-/// A request that is on its way, or was refused at once.
-pub struct Posted(Result<(ThreadId, oneshot::Receiver<Answer>), Unavailable>);
 
 /// What all of a process's threads share. It outlasts the boots of the node.
 pub(crate) struct Shared {
@@ -177,41 +174,24 @@ impl Handle {
 
     /// It sends at once, so that the future does not carry the request.
     fn pass_on(&self, request: Request) -> impl Future<Output = Response> {
-        self.wait_for_response(self.post_request(request, requester::token()))
-    }
-
-    /// The first half of [`request`](Self::request), for a start. Shards refuse it once they know that the client's token with
-    /// this id is revoked.
-    pub fn post_start(&self, start: Request, token: Option<u32>) -> Posted {
-        debug_assert!(matches!(start, Request::Shard(_, ShardRequest::Start { .. })));
-        self.post_request(start, token)
-    }
-
-    /// The second half.
-    pub fn response_to(&self, posted: Posted) -> impl Future<Output = Response> {
-        self.wait_for_response(posted).map(|response| self.counted(response))
-    }
-
-    fn post_request(&self, request: Request, token: Option<u32>) -> Posted {
-        Posted(self.0.requests.take_request(&request, token).ok_or(Unavailable::Overloaded).and_then(|load| {
+        let token = requester::token();
+        let waiting = self.0.requests.take_request(&request, token).ok_or(Unavailable::Overloaded).and_then(|load| {
             let ((reply, response), thread) = (Reply::new(load, token), self.thread_for(&request));
             let request = match (request, token) {
                 (Request::Shard(shard, request), Some(token)) => Request::WithToken { token, shard, request },
                 (request, _) => request,
             };
             Ok((self.post(thread, Envelope::Request(request, reply))?, response))
-        }))
+        });
+        self.wait(waiting).map(|answer| answer.map_or_else(Response::Unavailable, |(response, _)| response))
     }
 
-    fn wait_for_response(&self, Posted(posted): Posted) -> impl Future<Output = Response> {
-        self.wait(posted).map(|answer| answer.map_or_else(Response::Unavailable, |(response, _)| response))
-    }
-
-    /// Gives the thread that took it, which is the main one if that thread is stalled.
-    fn post(&self, thread: ThreadId, envelope: Envelope) -> Result<ThreadId, Unavailable> {
-        let is_running = |&thread: &ThreadId| !self.0.mailboxes.of(thread).progress.is_stalled.load(Relaxed);
-        let thread = [thread, ThreadId::MAIN].into_iter().find(is_running).ok_or(Unavailable::NodeDown)?;
-        self.0.mailboxes.of(thread).ask(envelope).map(|()| thread)
+    /// Gives the mailbox that took it, which is the main thread's if that thread is stalled.
+    fn post(&self, thread: ThreadId, envelope: Envelope) -> Result<&Mailbox, Unavailable> {
+        let mailboxes = [thread, ThreadId::MAIN].map(|thread| self.0.mailboxes.of(thread));
+        let mailbox = mailboxes.into_iter().find(|it| !it.progress.is_stalled.load(Relaxed));
+        let mailbox = mailbox.ok_or(Unavailable::NodeDown)?;
+        mailbox.ask(envelope).map(|()| mailbox)
     }
 
     /// The main thread passes on requests for other nodes, since no slow code holds it up, for as long as it has the time.
@@ -223,13 +203,13 @@ impl Handle {
     }
 
     /// It uses no timer, since an application's own threads may have none.
-    async fn wait<T>(&self, posted: Result<(ThreadId, oneshot::Receiver<T>), Unavailable>) -> Result<T, Unavailable> {
-        let ((thread, mut answer), asked) = (posted?, Instant::now());
+    async fn wait<T>(&self, posted: Result<(&Mailbox, oneshot::Receiver<T>), Unavailable>) -> Result<T, Unavailable> {
+        let ((mailbox, mut answer), asked) = (posted?, Instant::now());
         loop {
             tokio::select! {
                 biased;
                 answer = &mut answer => return answer.map_err(|_| Unavailable::NodeDown),
-                () = self.0.mailboxes.of(thread).progress.stall.notified() => {
+                () = mailbox.progress.stall.notified() => {
                     if asked.elapsed() >= *self.0.last_patience.get().unwrap_or(&PATIENCE_WITH_A_STALL) {
                         return Err(Unavailable::TimedOut);
                     }
@@ -323,7 +303,7 @@ impl Handle {
     async fn ask<T>(&self, envelope: impl FnOnce(reply::Sender<T>) -> ForMain) -> Result<T, Unavailable> {
         let (reply, answer) = reply::channel();
         let posted = self.post(ThreadId::MAIN, Envelope::ForMain(envelope(reply)));
-        self.wait(posted.map(|thread| (thread, answer))).await
+        self.wait(posted.map(|mailbox| (mailbox, answer))).await
     }
 }
 

@@ -36,7 +36,7 @@ pub use cluster::{
 };
 pub use config::{ClusterKey, Membership, NodeConfig, Stop};
 pub use driver::Departure;
-pub use handle::{Handle, Posted};
+pub use handle::Handle;
 pub use host::Host;
 pub use ingress::{
     DirectRoutes, Incoming, WholeAnswer, is_authenticated, note_body_pending,

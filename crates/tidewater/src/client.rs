@@ -80,10 +80,6 @@ impl Client {
         Client { tracer, ..self }
     }
 
-    pub(crate) fn is_traced(&self) -> bool {
-        self.tracer.is_some()
-    }
-
     pub(crate) fn node(&self) -> &Handle {
         &self.node
     }

@@ -60,7 +60,7 @@ pub struct Reply {
     _request: Load,
 }
 
-pub type Answer = (Response, Load);
+type Answer = (Response, Load);
 
 impl Reply {
     pub fn new(request: Load, token: Option<u32>) -> (Reply, oneshot::Receiver<Answer>) {

@@ -9,7 +9,7 @@ use axum::body::to_bytes;
 use bytes::Bytes;
 use futures_util::FutureExt;
 use hyper::header::{CONTENT_ENCODING, HeaderValue, ORIGIN};
-use tidewater_node::{Answers, DirectRoutes, WholeAnswer};
+use tidewater_node::{Answers, DirectRoutes, WholeAnswer, on_behalf_of};
 use tidewater_protocol::door::{self, Guarded};
 
 use super::{
@@ -18,7 +18,7 @@ use super::{
     start::whole,
     token::OPERATORS_ID,
 };
-use crate::telemetry::TraceHeaders;
+use crate::telemetry::{self, TraceHeaders};
 
 impl<R: Routes> DirectRoutes for Server<R> {
     fn begin(self: Arc<Self>, request: &WholeRequest) -> Option<(u32, WholeAnswer)> {
@@ -39,10 +39,10 @@ impl<R: Routes> DirectRoutes for Server<R> {
         };
         drop(visit);
         self.token.surely_allows(token, &unsent.service, &unsent.name).then_some(())?;
-        let caller = if self.client.is_traced() { TraceHeaders::of(headers) } else { None };
-        let sent = unsent.send(&self.client, Some(token).filter(|&id| id != OPERATORS_ID), caller);
+        let caller = if self.is_traced { TraceHeaders::of(headers) } else { None };
         let answering = async move {
-            let outcome = sent.outcome(&self.client).await;
+            let sending = telemetry::on_call_from(caller, async { unsent.send(&self.client).await });
+            let outcome = on_behalf_of(Some(token).filter(|&id| id != OPERATORS_ID), sending).await;
             let written = {
                 let _visit = self.node.visit(errand);
                 write.consume(|write| write(&self.client, outcome))

@@ -32,6 +32,7 @@ pub(super) struct Server<R> {
     pub node: Handle,
     pub token: Token,
     pub cors: Option<tower_http::cors::CorsLayer>,
+    pub is_traced: bool,
 }
 
 /// The library's routes and the application's together. It is public only for `tidewater-fuzzing`.
@@ -52,6 +53,7 @@ pub fn answerer<R: Routes, Make: FnOnce(Ingress) -> R>(
     token.follow(&node);
     tokio::spawn(operator::tokens::revoke_expired(Client::new(node.clone())));
     let tracer = Tracer::from_environment(Client::new(node.clone()));
+    let is_traced = tracer.is_some();
     let ingress = Ingress { client: Client::new(node.clone()).traced_by(tracer), token: token.clone() };
     let server = Arc::new(Server {
         operator: operator::routes(ingress.clone()).layer(axum::Extension(plan)),
@@ -60,6 +62,7 @@ pub fn answerer<R: Routes, Make: FnOnce(Ingress) -> R>(
         node,
         token,
         cors: cors::layer(cors_origins),
+        is_traced,
     });
     let direct = server.clone();
     (service_fn(move |request: hyper::Request<Incoming>| server.answer(request)), direct)
@@ -135,7 +138,7 @@ impl<R: Routes> Server<R> {
         }
         Box::pin(async move {
             let token = self.token.id_of(request.headers());
-            let caller = if self.client.is_traced() { TraceHeaders::of(request.headers()) } else { None };
+            let caller = if self.is_traced { TraceHeaders::of(request.headers()) } else { None };
             let response = match guarded::admit(&self.node, &request, token) {
                 Ok(errand) => {
                     // The layers around the route hold only a pointer to it, and so copy nothing.

@@ -7,20 +7,12 @@ use axum::{
     response::IntoResponse,
 };
 use bytes::Bytes;
-use futures_util::{TryFutureExt, future::BoxFuture};
+use futures_util::{FutureExt, TryFutureExt};
 use serde::Serialize;
-use tidewater_node::{Posted, on_behalf_of};
 use tidewater_protocol::{Request, ShardRequest};
 
-use super::{
-    Body, Problem, Response, StatusCode,
-    api::{report_after, start_and_report},
-};
-use crate::{
-    Client, ClientError, Progress, Until, Value, Workflow,
-    client::report,
-    telemetry::{TraceHeaders, on_call_from},
-};
+use super::{Body, Problem, Response, StatusCode, api::start_and_report};
+use crate::{Client, ClientError, Progress, Until, Value, Workflow, client::report};
 
 /// Enough for a usual answer.
 const ANSWER_BYTES: usize = 512;
@@ -36,24 +28,11 @@ pub struct Start {
     pub(super) write: Write,
 }
 
-#[derive(Clone)]
 pub(super) struct Unsent {
     pub service: Cow<'static, str>,
     pub name: Cow<'static, str>,
     request: Request,
     asks_again: bool,
-}
-
-/// A start that waits for the cluster's answer.
-pub(super) enum Sent {
-    Posted {
-        posted: Posted,
-        token: Option<u32>,
-        /// What to send if the wait times out.
-        again: Option<Box<Unsent>>,
-    },
-    /// It goes the long way, where it may be traced.
-    Asking(BoxFuture<'static, Outcome>),
 }
 
 /// A status, and a value as its body.
@@ -92,34 +71,21 @@ impl Start {
 
     /// Sends it from an ordinary route.
     pub async fn answer(self, client: &Client) -> Response {
-        let outcome = self.unsent.ask(client).await;
+        let outcome = self.unsent.send(client).await;
         whole((self.write)(client, outcome)).map(Body::from)
     }
 }
 
 impl Unsent {
-    /// Sends it for a request that has no task, and so must be told its token and its caller's trace.
-    pub fn send(self, client: &Client, token: Option<u32>, caller: Option<TraceHeaders>) -> Sent {
-        if client.is_traced() {
-            let client = client.clone();
-            return Sent::Asking(Box::pin(on_call_from(
-                caller,
-                on_behalf_of(token, async move { self.ask(&client).await }),
-            )));
+    pub fn send(self, client: &Client) -> impl Future<Output = Outcome> + use<'_> {
+        match self.request {
+            // Boxed, so that other starts do not carry the room for it.
+            Request::Shard(_, ShardRequest::Start { until, .. }) if self.asks_again => {
+                Box::pin(async move { start_and_report(|until| self.try_once(client, until), until).await })
+                    .left_future()
+            }
+            request => client.send_start((&self.service, &self.name), request).right_future(),
         }
-        let again = self.asks_again.then(|| Box::new(self.clone()));
-        Sent::Posted { posted: client.node().post_start(self.request, token), token, again }
-    }
-
-    async fn ask(self, client: &Client) -> Outcome {
-        if !self.asks_again {
-            return client.send_start((&self.service, &self.name), self.request).await;
-        }
-        start_and_report(|until| self.try_once(client, until), self.until()).await
-    }
-
-    fn until(&self) -> Until {
-        if let Request::Shard(_, ShardRequest::Start { until, .. }) = self.request { until } else { Until::Accepted }
     }
 
     fn try_once<'a>(&self, client: &'a Client, wait: Until) -> impl Future<Output = Outcome> + use<'a> {
@@ -131,22 +97,6 @@ impl Unsent {
             tidewater_protocol::Response::Conflict => Err(ClientError::Conflict),
             response => Ok(response),
         })
-    }
-}
-
-impl Sent {
-    pub async fn outcome(self, client: &Client) -> Outcome {
-        let (posted, token, again) = match self {
-            Sent::Posted { posted, token, again } => (posted, token, again),
-            Sent::Asking(asking) => return asking.await,
-        };
-        let first = match client.node().response_to(posted).await {
-            tidewater_protocol::Response::Unavailable(why) => Err(why.into()),
-            response => return Ok(response),
-        };
-        let Some(again) = again else { return first };
-        // Boxed, so that other starts do not carry the room for it.
-        Box::pin(on_behalf_of(token, report_after(first, |until| again.try_once(client, until), again.until()))).await
     }
 }
 

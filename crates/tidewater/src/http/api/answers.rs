@@ -210,15 +210,6 @@ pub async fn start_and_report<T, Sending: Future<Output = Result<T, ClientError>
     until: Until,
 ) -> Result<T, ClientError> {
     let first = start(until).await;
-    report_after(first, start, until).await
-}
-
-/// The part of [`start_and_report`] that follows the first try.
-pub async fn report_after<T, Sending: Future<Output = Result<T, ClientError>>>(
-    first: Result<T, ClientError>,
-    start: impl Fn(Until) -> Sending,
-    until: Until,
-) -> Result<T, ClientError> {
     if !is_timeout(&first) || until == Until::Accepted {
         return first;
     }

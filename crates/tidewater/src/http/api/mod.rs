@@ -31,7 +31,7 @@ use tidewater_protocol::{
 pub use self::answers::ViewReport;
 pub(crate) use self::{answers::show_view, body::WithStart, of_workers::WithWorkers};
 pub(super) use self::{
-    answers::{checked, report_after, start_and_report},
+    answers::{checked, start_and_report},
     body::{Body, Sent},
 };
 use self::{

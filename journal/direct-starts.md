@@ -7,7 +7,7 @@ It was built, and saves about 5. **Both budgets are still missed:** the ingress 
 
 | part | before | now |
 |---|---|---|
-| a start over HTTP/2 | a task, five layers, three task-locals, and a body that is polled | [`Routes::start`](../docs/http.md#a-short-cut-for-starts): the connection posts it, and keeps one small future in a slab |
+| a start over HTTP/2 | a task, the server's layers, and a body that is polled | [`Routes::start`](../docs/http.md#a-short-cut-for-starts): the connection posts it, and keeps one small future in a slab |
 | a start over HTTP/1.1 | hyper, and the same layers | `httparse`, one read and one write. hyper keeps every other request, and the two pass the connection back and forth |
 | the memory budget | two updates under a lock for each request | a reference count, reported once a turn |
 | a connection's turn | polled its timer and two notifications | polls each only after it was woken |
@@ -30,8 +30,10 @@ The yardstick is the followers' thread, whose code was the same within each grou
 | HTTP/1.1, in turn | 57.6; 57.0 | 53.9; 50.4 | 2.32 to 2.06 |
 | 12 nodes at 2,000 a second, one run each | 174 | 169 | no change that can be measured |
 
-So the raw times fell by a sixth over HTTP/2, but by only a sixteenth against the yardstick. Posting the start at once, with no task-locals, and the call's JSON came later. They were not timed alone.
-Nor were TLS without pacing, and the p99 of HTTP/1.1.
+So the raw times fell by a sixth over HTTP/2, but by only a sixteenth against the yardstick. The call's JSON was not timed alone. Nor were TLS without pacing, and the p99 of HTTP/1.1.
+
+[`direct-starts.patch`](direct-starts.patch) posts a start at once, with no task-locals and a smaller future. By the profile that saves about 1 µs, and it passed the tests of routes and of Skylark's contract.
+It passes by `Handle::request`, so it is sound only once the ingress decides nothing about admission there. The runs below that are marked as later, and those at a fixed rate, had it.
 
 ## A wake-up costs ten requests
 
@@ -86,7 +88,7 @@ With turns 4 ms apart, so that little is cold, and before values could be declar
 |---|--:|---|--:|
 | `h2` | 9 | kernel: the write, which on loopback also delivers; the read; polls | 8.5 |
 | Skylark's two functions, with their JSON and values | 8 | values and JSON | 2.3 |
-| the short cut itself, before it lost its task-locals | 5 | the client, the executor and tokio | 6 |
+| the short cut itself | 5 | the client, the executor and tokio | 6 |
 | kernel | 3.5 | | |
 | follow-ups, which go the long way, and the rest | 4.5 | | |
 

@@ -120,7 +120,6 @@ impl Host {
             handle.0.founded_cluster.get_or_init(|| config.key.cluster.clone());
         }
         let listener = Some(listen(place.listen, &config)?);
-        let kept_port = place.ingress.map(|address| listen(address, &config)).transpose()?;
         // A draft is not saved, since that would mark it as founded.
         let (poller, draft) = (Poller::new()?, (!config.membership.is_founded).then_some(shape.layout.version));
         let saver = |name, save: &SaveShape| ShapeSaver::start(name, save.clone(), draft, waker_of(&poller));
@@ -128,8 +127,8 @@ impl Host {
             shape_saver: saver("shape-saver", &config.membership.save_shape)?,
             plan_saver: saver("plan-saver", &config.membership.save_plan)?,
             listener,
-            ingress: kept_port.as_ref().map(TcpListener::try_clone).transpose()?,
-            kept_port,
+            ingress: None,
+            kept_port: None,
             clock: handle.0.clock,
             handle,
             async_side: AsyncSide::start(cores.async_threads, memory, &config.application, &files)?,
@@ -155,7 +154,10 @@ impl Host {
             Err(StartError::Folder(error)) if error.is_retryable() => None,
             opened => Some(opened?),
         };
-        // Requests that come while the node boots wait for it, so that a restart turns none away.
+        // Only now, or clients would wait unheard while the disk is opened.
+        host.kept_port = place.ingress.map(|address| listen(address, &host.config)).transpose()?;
+        host.ingress = host.kept_port.as_ref().map(TcpListener::try_clone).transpose()?;
+        // The first requests that come while the node boots wait for it.
         host.mailboxes().open_for(Some(host.boot_id()));
         Ok(host)
     }

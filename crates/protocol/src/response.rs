@@ -166,6 +166,8 @@ pub enum Unavailable {
     Paused,
     #[error("this query's code has just cost a node a restart, and is held back; try again later")]
     Quarantined,
+    #[error("this node has just started or woken, and is catching up; send the same request to another node")]
+    Recovering,
 }
 
 /// How one shard stands, as its replicas tell it.

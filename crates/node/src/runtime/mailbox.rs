@@ -9,7 +9,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use tidewater_protocol::{Input, NodeId, Output, Request, ThreadId, Unavailable, workers::RequestCounts};
+use tidewater_protocol::{Input, NodeId, Output, Request, ShardRequest, ThreadId, Unavailable, workers::RequestCounts};
 use tidewater_storage::Wake;
 use tokio::sync::Notify;
 
@@ -23,6 +23,8 @@ use crate::{
 
 /// Clients' requests are refused at once while this much work waits.
 const ROOM_FOR_REQUESTS: usize = 16_384;
+/// So many wait for a thread that is still booting, so that a restart turns no lone client away. The rest go to other nodes.
+const ROOM_WHILE_BOOTING: usize = 128;
 /// Past this in one queue, the thread is stuck or swamped. Messages are lost, as on a full link, and are sent again.
 const ROOM_FOR_MESSAGES: usize = 16 * ROOM_FOR_REQUESTS;
 
@@ -135,7 +137,15 @@ struct Contents {
     mail: Mail,
     /// The boot that is reading, if the node is up.
     boot_id: Option<u64>,
+    has_been_read: bool,
     wake: Option<Wake>,
+}
+
+fn is_start(envelope: &Envelope) -> bool {
+    let Envelope::Request(Request::Shard(_, request) | Request::WithToken { request, .. }, _) = envelope else {
+        return false;
+    };
+    matches!(request, ShardRequest::Start { .. })
 }
 
 impl Mailboxes {
@@ -192,6 +202,7 @@ impl Mailbox {
         let mut contents = self.contents.lock();
         let is_alive = contents.boot_id == Some(boot_id);
         if is_alive {
+            contents.has_been_read = true;
             let waiting = &mut contents.mail;
             own.into_iter().for_each(|envelope| waiting.add(envelope));
             if mail.pressing.is_empty() {
@@ -213,6 +224,8 @@ impl Mailbox {
             return Err(Unavailable::NodeDown);
         } else if contents.mail.work_count >= ROOM_FOR_REQUESTS {
             return Err(Unavailable::Overloaded);
+        } else if !contents.has_been_read && contents.mail.work_count >= ROOM_WHILE_BOOTING && is_start(&envelope) {
+            return Err(Unavailable::Recovering);
         }
         self.push(contents, [envelope]);
         Ok(())

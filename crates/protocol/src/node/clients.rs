@@ -2,8 +2,9 @@
 
 use rustc_hash::FxHashMap;
 
+use super::fitness::Fitness;
 use crate::{
-    Micros, Output, Response, RunOrder, SECOND, ShardId, ShardRequest, Unavailable,
+    Micros, Output, Response, RunOrder, ShardId, ShardRequest, Unavailable,
     context::Context,
     message::{ClientId, LeaderMessage},
     resend_budget::ResendBudget,
@@ -11,18 +12,10 @@ use crate::{
 
 const MOST_PENDING: usize = 100_000;
 
-/// A node that was frozen or cut off for this long has a backlog of requests. Let in all at once, they would delay
-/// everyone else's, so for a while it takes only a few at a time, and sends the others elsewhere.
-const ABSENCE: Micros = SECOND / 2;
-const MOST_PENDING_AFTER_ABSENCE: usize = 128;
-const WARY_FOR: Micros = SECOND;
-
 #[derive(Default)]
 pub struct Clients {
     pending: FxHashMap<u64, Pending>,
-    /// When this thread last ran while some peer could be reached.
-    present: Option<Micros>,
-    wary_until: Micros,
+    fitness: Fitness,
     budget: ResendBudget,
 }
 
@@ -47,24 +40,18 @@ impl Clients {
     ) {
         if let Err(failure) = request.check_size() {
             return context.emit(Output::Respond { ticket, response: Response::Answer(Err(failure)) });
-        } else if self.pending.len() >= self.most_pending(context.now) {
-            let response = Response::Unavailable(Unavailable::Overloaded);
-            return context.emit(Output::Respond { ticket, response });
+        } else if let Some(why) = self.objection_to(&request, context) {
+            return context.emit(Output::Respond { ticket, response: Response::Unavailable(why) });
         }
         let mut pending = Pending { shard, request, token, since: context.now, sent: 0, copies: 0 };
         pending.send(ticket, context);
         self.pending.insert(ticket, pending);
     }
 
-    fn most_pending(&mut self, now: Micros) -> usize {
-        self.note_absence(now);
-        if now < self.wary_until { MOST_PENDING_AFTER_ABSENCE } else { MOST_PENDING }
-    }
-
-    fn note_absence(&mut self, now: Micros) {
-        if self.present.is_some_and(|present| now - present >= ABSENCE) {
-            self.wary_until = now + WARY_FOR;
-        }
+    fn objection_to(&mut self, request: &ShardRequest, context: &Context) -> Option<Unavailable> {
+        let pending = self.pending.len();
+        let unfit = self.fitness.objection(pending, context).filter(|_| may_go_elsewhere(request));
+        unfit.or((pending >= MOST_PENDING).then_some(Unavailable::Overloaded))
     }
 
     pub fn is_idle(&self) -> bool {
@@ -89,18 +76,18 @@ impl Clients {
         moved.for_each(|(&ticket, pending)| pending.send(ticket, context));
     }
 
-    pub fn tick(&mut self, context: &mut Context) {
-        self.note_absence(context.now);
-        if !context.health.is_isolated() {
-            self.present = Some(context.now);
-        }
+    /// `is_behind` says whether one of the node's replicas is catching up.
+    pub fn tick(&mut self, is_behind: bool, context: &mut Context) {
+        self.fitness.tick(is_behind, context);
         self.budget.tick();
         if self.is_idle() {
             return;
         }
         let ((timeout, why), resend_after) = (time_limit(context), context.settings.resend_after());
         self.pending.retain(|&ticket, pending| {
-            if context.now - pending.since >= timeout {
+            let is_sent_away = self.fitness.is_cut_off() && may_go_elsewhere(&pending.request);
+            if is_sent_away || context.now - pending.since >= timeout {
+                let why = if is_sent_away { Unavailable::CutOff } else { why };
                 context.emit(Output::Respond { ticket, response: Response::Unavailable(why) });
                 return false;
             }
@@ -115,6 +102,11 @@ impl Clients {
             true
         });
     }
+}
+
+/// Starts and looks at runs, which are nearly all of the clients' requests.
+fn may_go_elsewhere(request: &ShardRequest) -> bool {
+    matches!(request, ShardRequest::Start { .. })
 }
 
 /// A machine that is cut off gives up early. Held for their full time, requests would fill their clients' connections,

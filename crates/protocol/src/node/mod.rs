@@ -4,6 +4,7 @@
 mod clients;
 mod dispatch;
 mod distance;
+mod fitness;
 mod inspection;
 mod overrides;
 mod pinging;

@@ -213,7 +213,7 @@ impl ShardThread {
         context.set_flush_takes(flush_takes);
         context.forget_watches();
         context.judge_disk_space();
-        self.clients.tick(context);
+        self.clients.tick(self.pulses.iter().any(|pulse| pulse.is_behind()), context);
         self.reporter.tick(self.replicas.iter(), flush_takes, context);
         self.remind_coordinator();
         self.with_coordinator(Coordinator::tick);

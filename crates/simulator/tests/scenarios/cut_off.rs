@@ -1,6 +1,6 @@
 //! A machine that its clients still reach, and the other machines do not.
 
-use tidewater_protocol::{NodeId, SECOND, ShardId, Unavailable};
+use tidewater_protocol::{MILLISECOND, NodeId, SECOND, ShardId, Unavailable};
 use tidewater_simulator::{Link, Response, generated::Operation::*};
 
 use crate::stage::*;
@@ -21,6 +21,22 @@ fn a_machine_that_is_cut_off_soon_sends_its_clients_elsewhere_and_serves_them_ag
     stage.set_links_between(&inside, &outside, Link::Open);
     let again = stage.start("stranded", [step(ALPHA, [Put(1)])]);
     assert!(stage.await_end(again).0.is_ok());
+    stage.heal_and_check_every_promise();
+}
+
+#[test]
+fn nobody_waits_at_a_node_that_has_been_cut_off_for_half_a_second() {
+    let mut stage = Stage::new();
+    let (ingress, mut others) = (stage.ingress, stage.nodes());
+    others.retain(|&node| node != ingress);
+    stage.set_links_between(&[ingress], &others, Link::Cut);
+    let early = stage.start("early", [step(ALPHA, [Put(1)])]);
+    stage.run_for(SECOND / 2);
+    let late = stage.start("late", [step(ALPHA, [Put(2)])]);
+    stage.run_for(MILLISECOND);
+
+    let refusal = Response::Unavailable(Unavailable::CutOff);
+    assert_eq!([early, late].map(|ticket| stage.response(ticket)), [Some(&refusal); 2]);
     stage.heal_and_check_every_promise();
 }
 

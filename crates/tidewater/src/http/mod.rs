@@ -48,7 +48,7 @@ pub(crate) use api::{WithStart, WithWorkers};
 pub use axum::{body::Body, http::StatusCode, response::Response};
 pub use cors::Origin;
 pub use outside::{BaseUrl, Method, OutsideClient, OutsideRequest, OutsideResponse};
-pub use problem::Problem;
+pub use problem::{ELSEWHERE_HEADER, Problem};
 pub use request_body::{RequestBody, body_text};
 pub use tidewater_node::{look_for_a_hang_up, vouch_for};
 pub use token::{Caller, Token};

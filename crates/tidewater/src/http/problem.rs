@@ -1,6 +1,6 @@
 //! Errors as `application/problem+json` (RFC 9457).
 
-use std::borrow::Cow;
+use std::{borrow::Cow, sync::LazyLock};
 
 use axum::{
     extract::rejection::{PathRejection, QueryRejection},
@@ -8,7 +8,16 @@ use axum::{
     response::{IntoResponse, Response},
 };
 
-use crate::ClientError;
+use crate::{ClientError, Unavailable};
+
+/// Marks a 503 whose cause is this node alone. A client that knows another ingress need not wait for `Retry-After`.
+pub const ELSEWHERE_HEADER: &str = "tidewater-elsewhere";
+
+/// The details of those refusals. A route may pass a [`Problem`] on in any way, and its fields are all that it keeps.
+static OF_THIS_NODE_ALONE: LazyLock<[String; 3]> = LazyLock::new(|| {
+    [Unavailable::NodeDown, Unavailable::CutOff, Unavailable::Recovering]
+        .map(|it| ClientError::Unavailable(it).to_string())
+});
 
 /// A 503 also gets `Retry-After`, and a 401 `WWW-Authenticate`.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -79,6 +88,9 @@ impl IntoResponse for Problem {
         headers.insert(header::CONTENT_TYPE, HeaderValue::from_static("application/problem+json"));
         if status == StatusCode::SERVICE_UNAVAILABLE {
             headers.insert(header::RETRY_AFTER, super::retry_after::book().into());
+            if OF_THIS_NODE_ALONE.iter().any(|it| *it == detail) {
+                headers.insert(ELSEWHERE_HEADER, HeaderValue::from_static("1"));
+            }
         } else if status == StatusCode::UNAUTHORIZED {
             headers.insert(header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
         }

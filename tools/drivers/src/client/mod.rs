@@ -73,13 +73,16 @@ impl Call {
 pub struct Answer {
     pub status: StatusCode,
     pub retry_after: Option<Duration>,
+    /// A refusal by this ingress alone, which is booting, cut off or just woken.
+    pub sends_elsewhere: bool,
     pub body: Vec<u8>,
 }
 
 impl Answer {
     fn new<B>(response: &Response<B>, body: Vec<u8>) -> Answer {
         let seconds = response.headers().get(header::RETRY_AFTER).and_then(|value| value.to_str().ok()?.parse().ok());
-        Answer { status: response.status(), retry_after: seconds.map(Duration::from_secs), body }
+        let sends_elsewhere = response.headers().contains_key(tidewater::http::ELSEWHERE_HEADER);
+        Answer { status: response.status(), retry_after: seconds.map(Duration::from_secs), sends_elsewhere, body }
     }
 
     pub fn is_retryable(&self) -> bool {

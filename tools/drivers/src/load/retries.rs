@@ -15,6 +15,9 @@ pub struct Retries {
     /// After a 503 too, try again a second after the last attempt began, whatever `Retry-After` says
     #[arg(long)]
     pub ignore_retry_after: bool,
+    /// Behave as the SDKs' clients do: leave an ingress that has been silent for about 100 ms, and avoid it until it answers
+    #[arg(long)]
+    pub leave_silent: bool,
 }
 
 fn attempts(text: &str) -> Result<u32, &'static str> {
@@ -23,7 +26,8 @@ fn attempts(text: &str) -> Result<u32, &'static str> {
 }
 
 impl Retries {
-    pub const NONE: Retries = Retries { timeout: TIMEOUT, attempts: 1, ignore_retry_after: false };
+    pub const NONE: Retries = Retries { timeout: TIMEOUT, attempts: 1, ignore_retry_after: false, leave_silent: false };
     /// Clients that make an overload worse. If they obeyed `Retry-After`, a cluster could put them off until after the run.
-    pub const IMPATIENT: Retries = Retries { timeout: Duration::from_secs(2), attempts: 3, ignore_retry_after: true };
+    pub const IMPATIENT: Retries =
+        Retries { timeout: Duration::from_secs(2), attempts: 3, ignore_retry_after: true, ..Retries::NONE };
 }

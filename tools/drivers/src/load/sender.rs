@@ -10,8 +10,9 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use futures_util::future::join;
+use futures_util::{FutureExt, future::join};
 use parking_lot::Mutex;
+use tidewater::http::client::Balancer;
 use tokio::{
     sync::Semaphore,
     task::{JoinHandle, JoinSet},
@@ -27,7 +28,7 @@ use super::{
 };
 use crate::{
     check::{Ledger, Rule},
-    client::{Answer, Call, Client},
+    client::{Answer, Call, Client, NoAnswer},
     workload::Order,
 };
 
@@ -84,6 +85,7 @@ impl Senders {
             let numbers = (first..traffic.timetable.checkouts()).step_by(count);
             let sender = Arc::new(Sender {
                 traffic: traffic.clone(),
+                balancer: traffic.retries.leave_silent.then(|| Balancer::new(Client::ingresses(&client))),
                 client,
                 start,
                 threads: count,
@@ -130,6 +132,8 @@ struct Checkout {
 struct Sender {
     traffic: Arc<Traffic>,
     client: Client,
+    /// For clients that leave a silent ingress.
+    balancer: Option<Balancer>,
     start: Instant,
     threads: usize,
     abandoned: Arc<AtomicBool>,
@@ -236,16 +240,49 @@ impl Sender {
         }
     }
 
-    /// Like any client, it goes on to the next ingress when one is closed. The detour counts towards its latency.
+    /// Like any client, it goes on to the next ingress when one is closed or sends it elsewhere. The detour counts towards
+    /// its latency.
     async fn send(&self, number: usize, first: usize, call: &Call) -> Option<Answer> {
+        if let Some(balancer) = &self.balancer {
+            return Box::pin(self.send_by(balancer, number, first, call)).await;
+        }
+        let mut refusal = None;
         for ingress in (first..self.client.ingresses()).chain(0..first) {
             self.traffic.timetable.set_ingress(number, ingress);
             match self.client.send(ingress, call.clone()).await {
-                Err(why) if why.was_turned_away() => self.traffic.routes.iter().for_each(|routes| routes.doubt()),
+                Err(why) if why.was_turned_away() => {}
+                Ok(answer) if answer.sends_elsewhere => refusal = Some(answer),
                 answer => return answer.ok(),
             }
+            self.traffic.routes.iter().for_each(Routes::doubt);
         }
-        None
+        refusal
+    }
+
+    /// It also goes on when an ingress is silent, or its connection breaks.
+    async fn send_by(&self, balancer: &Balancer, number: usize, first: usize, call: &Call) -> Option<Answer> {
+        let probe = |ingress| self.client.send(ingress, Call::get("/healthz")).map(|answer| answer.is_ok());
+        let (mut ingress, mut refusal) = (if balancer.may_try(first) { first } else { balancer.pick() }, None);
+        for _ in 0..self.client.ingresses() {
+            self.traffic.timetable.set_ingress(number, ingress);
+            tokio::select! {
+                biased;
+                answer = self.client.send(ingress, call.clone()) => match answer {
+                    Ok(answer) if answer.sends_elsewhere => refusal = Some(answer),
+                    Ok(answer) => {
+                        balancer.note_answer(ingress);
+                        return Some(answer);
+                    }
+                    Err(NoAnswer::TimedOut) => return None,
+                    Err(_) => {}
+                },
+                () = balancer.await_silence(ingress, probe) => {}
+            }
+            self.traffic.routes.iter().for_each(Routes::doubt);
+            balancer.suspect(ingress);
+            ingress = balancer.pick_after(ingress);
+        }
+        refusal
     }
 
     fn prepare(&self, number: usize) -> Checkout {

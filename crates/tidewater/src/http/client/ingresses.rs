@@ -4,10 +4,7 @@
 use std::{
     io,
     path::{Path, PathBuf},
-    sync::{
-        Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
-    },
+    sync::Arc,
     time::Duration,
 };
 
@@ -30,12 +27,12 @@ use tokio::{
 use tokio_rustls::TlsConnector;
 
 use super::{
-    HttpError,
+    Balancer, HttpError,
     verdicts::{Purpose, is_from_cluster},
 };
 use crate::{
     Error,
-    http::clients_aim,
+    http::{ELSEWHERE_HEADER, clients_aim},
     worker::{read_cluster_json, set_up, trusting},
 };
 
@@ -56,7 +53,7 @@ struct Listed {
 
 pub struct Ingresses {
     all: Vec<Ingress>,
-    current: AtomicUsize,
+    balancer: Balancer,
     authorization: HeaderValue,
 }
 
@@ -84,7 +81,7 @@ impl Ingresses {
             .and_then(|token| HeaderValue::try_from(format!("Bearer {token}")).ok())
             .ok_or_else(|| wrong(&format!("a `{field}` with no line break in it")))?;
         authorization.set_sensitive(true);
-        Ok(Ingresses { all, current: AtomicUsize::new(0), authorization })
+        Ok(Ingresses { balancer: Balancer::new(all.len()), all, authorization })
     }
 
     pub async fn send(
@@ -97,8 +94,8 @@ impl Ingresses {
         let (mut cause, mut tries, mut may_have_acted) = ("no answer".to_owned(), 0, false);
         let mut aim = HeaderValue::from_static(clients_aim::NO_AIM);
         let trying = async {
+            let mut index = self.balancer.pick();
             loop {
-                let index = self.current.load(Relaxed);
                 let ingress = &self.all[index];
                 let request = Request::builder().method(&method).uri(format!("{}{path}", ingress.url));
                 let request =
@@ -108,8 +105,14 @@ impl Ingresses {
                 tries += 1;
                 let mut pause = if tries % self.all.len() == 0 { PAUSE_AFTER_A_ROUND } else { Duration::ZERO };
                 let mut is_sent = false;
-                let answer = timeout(LONGEST_ANSWER, ingress.exchange(request, &mut is_sent)).await;
-                match answer.unwrap_or_else(|late| Err(late.into())) {
+                let answer = self.try_at(index, request, purpose, &mut is_sent).await;
+                let is_unfit = answer.as_ref().map_or(true, |it| !is_from_cluster(it) || sends_elsewhere(it));
+                if is_unfit {
+                    self.balancer.suspect(index)
+                } else {
+                    self.balancer.note_answer(index)
+                }
+                match answer {
                     Ok(response) if !is_from_cluster(&response) => {
                         cause = format!("{}: {}, and not from the cluster", ingress.url, response.status());
                         pause = retry_after(&response).unwrap_or(pause);
@@ -125,19 +128,37 @@ impl Ingresses {
                         if !matches!(status, 502..=504) {
                             let is_settled = purpose.is_settled_by(status, may_have_acted);
                             return Err(if is_settled { rejection } else { HttpError::Unavailable(cause.clone()) });
+                        } else if !is_unfit || !pause.is_zero() {
+                            pause = retry_after(&response).unwrap_or(pause);
                         }
-                        pause = retry_after(&response).unwrap_or(pause);
                     }
                     Err(error) => cause = format!("{}: {error}", ingress.url),
                 }
                 may_have_acted |= is_sent;
-                // Another request may have moved on already.
-                self.current.compare_exchange(index, (index + 1) % self.all.len(), Relaxed, Relaxed).ok();
                 sleep(pause.mul_f64(1.0 + f64::from(getrandom::u32().unwrap_or(0) % 250) / 1000.0)).await;
+                index = self.balancer.pick_after(index);
             }
         };
         let answer = timeout(patience, trying).await;
         answer.unwrap_or(Err(HttpError::Unavailable(cause)))
+    }
+
+    /// A change that is repeated may get a vaguer answer than its first try would have, so it waits out a short silence.
+    async fn try_at(
+        &self,
+        index: usize,
+        request: Request<Body>,
+        purpose: Purpose,
+        is_sent: &mut bool,
+    ) -> Result<Response<Bytes>, BoxError> {
+        let may_leave = matches!(purpose, Purpose::Start | Purpose::Read | Purpose::AwaitStarted);
+        tokio::select! {
+            biased;
+            answer = timeout(LONGEST_ANSWER, self.all[index].exchange(request, is_sent)) => answer?,
+            () = self.balancer.await_silence(index, |index| self.all[index].probe()), if may_leave => {
+                Err("it is silent, while another ingress answers".into())
+            }
+        }
     }
 }
 
@@ -162,6 +183,12 @@ impl Ingress {
         Ok(Response::from_parts(head, to_bytes(Body::new(body), usize::MAX).await?))
     }
 
+    /// Whether it answers anything.
+    async fn probe(&self) -> bool {
+        let Ok(request) = Request::get(format!("{}/healthz", self.url)).body(Body::empty()) else { return false };
+        self.exchange(request, &mut false).await.is_ok()
+    }
+
     /// A request counts against its connection for as long as it holds that.
     async fn connection(&self) -> io::Result<Arc<SendRequest<Body>>> {
         let mut kept = self.connections.lock().await;
@@ -181,6 +208,10 @@ impl Ingress {
         kept.push(sender.clone());
         Ok(sender)
     }
+}
+
+fn sends_elsewhere(response: &Response<Bytes>) -> bool {
+    response.headers().contains_key(ELSEWHERE_HEADER)
 }
 
 fn retry_after(response: &Response<Bytes>) -> Option<Duration> {

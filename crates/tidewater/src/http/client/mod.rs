@@ -1,5 +1,6 @@
 //! A client of the generated routes, for programs outside the cluster.
 
+mod balancer;
 mod ingresses;
 mod schedules;
 mod status;
@@ -13,11 +14,12 @@ use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use tidewater_protocol::value;
 
-use self::{ingresses::Ingresses, verdicts::Purpose};
 pub use self::{
+    balancer::Balancer,
     schedules::HttpSchedule,
     status::{RunState, Status},
 };
+use self::{ingresses::Ingresses, verdicts::Purpose};
 use super::{
     WithStart,
     reports::{ViewReport, WorkflowReport, WorkflowsReport},
@@ -28,8 +30,8 @@ const PATIENCE: Duration = Duration::from_secs(30);
 
 /// Starts, signals and reads [exposed](super::Api) workflows. It needs a tokio runtime, and clones share their connections.
 ///
-/// Every request is safe to repeat, so it goes to the next ingress if one fails, answers 503, or is silent for two seconds.
-/// So it does if a proxy answers by itself.
+/// Requests go to the ingresses in turn. Each is safe to repeat, so it goes on to the next if one fails or answers 503, or
+/// if a proxy answers by itself. A start or a read leaves a silent ingress after about 100 ms, and any other after 2 s.
 #[derive(Clone)]
 pub struct HttpClient {
     ingresses: Arc<Ingresses>,

@@ -13,8 +13,8 @@ use std::{
 use futures_util::FutureExt;
 use parking_lot::Mutex;
 use tidewater_protocol::{
-    Layout, NodeId, Offence, Quarantine, Request, Response, Router, RunOrder, ShardId, ShardRequest, StartDigest,
-    ThreadId, Unavailable,
+    Layout, NodeId, Offence, Quarantine, Request, Response, Router, RunOrder, ShardId, ShardRequest, ThreadId,
+    Unavailable,
     visit::{Doorway, Errand},
 };
 use tokio::sync::oneshot;
@@ -26,7 +26,7 @@ use crate::{
     memory::transit::Transit,
     metrics::refusals::Refusals,
     net::workers::directory::Directory,
-    overload::{Shedding, crowd},
+    overload,
     runtime::{
         async_side::{Reply, look_for_a_hang_up},
         clock::Clock,
@@ -53,7 +53,6 @@ pub(crate) struct Shared {
     pub shapes: Shapes,
     pub announcer: Announcer,
     pub refusals: Refusals,
-    shedding: Shedding,
     requests: Arc<Transit>,
     pub clock: Clock,
     /// The ingress needs it before the first boot, or a client's retry could bring the node down again.
@@ -80,14 +79,13 @@ impl Handle {
     ) -> Handle {
         let router = Arc::new(Router::new(&shape.layout, node, threads, runs_workflows));
         let mailboxes = Mailboxes::new(router.threads().len());
-        let (refusals, shedding, quarantine, route_posts) = Default::default();
+        let (refusals, quarantine, route_posts) = Default::default();
         Handle(Arc::new(Shared {
             router,
             mailboxes,
             shapes: Shapes::new(shape),
             announcer: Announcer::default(),
             refusals,
-            shedding,
             requests: Transit::of_requests(memory),
             clock: Clock::start(),
             quarantine,
@@ -113,21 +111,7 @@ impl Handle {
         if matches!(request, Request::Shard(_, ShardRequest::Order { .. } | ShardRequest::AimedDrain { .. })) {
             return self.counted(Box::pin(self.give_order(request)).await);
         }
-        let Request::Shard(root, ShardRequest::Start { workflow, ref id, .. }) = request else {
-            return self.counted(self.pass_on(request).await);
-        };
-        let (came, home) = (Instant::now(), self.home_of(root, id));
-        let mut response = Response::Unavailable(Unavailable::Saturated);
-        if let Some(pass) = self.0.shedding.admit(home, StartDigest::of(workflow, id), came) {
-            response = self.pass_on(request).await;
-            self.0.shedding.note(pass, &response, Instant::now);
-        }
-        // Before it is held, since its client may not wait.
-        let response = self.counted(response);
-        if let Some(hold) = crowd::count(response == Response::Unavailable(Unavailable::Saturated)) {
-            Box::pin(tokio::time::sleep_until((came + hold).into())).await;
-        }
-        response
+        self.counted(self.pass_on(request).await)
     }
 
     /// It is aimed here, in the future that is dropped when its client hangs up. Without an aim it can never act.
@@ -160,16 +144,11 @@ impl Handle {
     }
 
     fn counted(&self, response: Response) -> Response {
+        overload::count(&response);
         if let Response::Unavailable(why) = response {
             self.0.refusals.count(why, Instant::now());
         }
         response
-    }
-
-    /// Requests name a root, but each shard that was split from it admits for itself.
-    fn home_of(&self, root: ShardId, id: &str) -> ShardId {
-        let layout = self.placement();
-        if layout.has_shard(root) { layout.owner_of(layout.root(root), layout.slot_of(root, id)) } else { root }
     }
 
     /// It sends at once, so that the future does not carry the request.
@@ -330,20 +309,6 @@ mod tests {
         Handle::new(NodeId(0), Topology { layout, places: vec![] }, 1, MEMORY, |_| true)
     }
 
-    /// An ingress that sheds every start for the shop's only home.
-    fn ingress_of_a_saturated_home() -> Handle {
-        let handle = ingress();
-        let home = handle.shape().layout.shard_of("shop", "id").unwrap();
-        let stays_saturated = || Instant::now() + Duration::from_secs(60);
-        let pass = handle.0.shedding.admit(home, StartDigest::of(BUY.id, "first"), Instant::now()).unwrap();
-        handle.0.shedding.note(pass, &Response::Unavailable(Unavailable::Saturated), stays_saturated);
-        handle
-    }
-
-    async fn buy(handle: &Handle, id: &str) -> Response {
-        handle.request(BUY.start(&handle.shape().layout, id, &(), Until::Ended)).await
-    }
-
     async fn next_request(handle: &Handle) -> (ShardRequest, Reply) {
         let mut mail = Mail::default();
         while mail.is_empty() {
@@ -355,16 +320,8 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_start_for_a_saturated_home_is_refused_without_reaching_a_shard_thread() {
-        let handle = ingress_of_a_saturated_home();
-        handle.0.mailboxes.open_for(Some(1));
-        assert_eq!(buy(&handle, "newcomer").await, Response::Unavailable(Unavailable::Saturated));
-        assert!(!handle.0.mailboxes.of(ThreadId::MAIN).is_filled());
-    }
-
-    #[tokio::test(start_paused = true)]
     async fn an_order_is_aimed_only_while_its_client_waits() {
-        let handle = ingress_of_a_saturated_home();
+        let handle = ingress();
         handle.0.mailboxes.open_for(Some(1));
         let aim = tidewater_protocol::codec::decode(&[0; 32]).unwrap();
         let cancel = || handle.request(BUY.cancel(&handle.shape().layout, "id"));
@@ -384,7 +341,7 @@ mod tests {
 
     #[test]
     fn nor_if_the_aim_comes_before_its_thread_has_heard_of_the_hang_up() {
-        let (handle, (told, heard)) = (ingress_of_a_saturated_home(), std::sync::mpsc::channel());
+        let (handle, (told, heard)) = (ingress(), std::sync::mpsc::channel());
         handle.0.mailboxes.open_for(Some(1));
         start_thread("async", 0).unwrap().spawn(async move {
             let take_mail = || {
@@ -438,22 +395,5 @@ mod tests {
 
         assert!(handle.0.mailboxes.of(ThreadId::MAIN).collect(1, [], &mut Mail::default()));
         assert_eq!(send_and_hang_up(64 << 10), None);
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_refusal_that_is_held_is_counted_though_its_client_does_not_wait_for_it() {
-        let shop = ServicePlan { name: "shop".into(), shards: 1, nodes: 1, beside: None };
-        let layout = Layout::plan(&["a", "b", "c"].map(String::from), &[shop]).unwrap();
-        let (request, home) = (BUY.start(&layout, "id", &(), Until::Ended), layout.shard_of("shop", "id").unwrap());
-        let handle = Handle::new(NodeId(0), Topology { layout, places: vec![] }, 1, MEMORY, |_| true);
-        crowd::watch_on_this_thread();
-        (0..3_000).for_each(|_| _ = crowd::count(true));
-        let stays_saturated = || Instant::now() + Duration::from_secs(60);
-        let pass = handle.0.shedding.admit(home, StartDigest::of(BUY.id, "first"), Instant::now()).unwrap();
-        handle.0.shedding.note(pass, &Response::Unavailable(Unavailable::Saturated), stays_saturated);
-
-        assert!(tokio::time::timeout(Duration::from_secs(1), handle.request(request)).await.is_err());
-        let counted = handle.0.refusals.so_far(Instant::now());
-        assert_eq!(counted.get(&Unavailable::Saturated).map(|refused| refused.total), Some(1));
     }
 }

@@ -181,6 +181,10 @@ impl Host {
     {
         let Some(listener) = self.ingress.take() else { return Ok(()) };
         let (most_connections, runtimes) = (self.files.most_clients(), self.async_side.for_http());
+        let cores = self.cores.share / runtimes.len() as f32;
+        runtimes
+            .iter()
+            .for_each(|runtime| drop(runtime.spawn(async move { crate::overload::begin_on_this_thread(cores) })));
         let first = runtimes[0].clone();
         let _inside = first.enter();
         let door = Door {

@@ -57,7 +57,7 @@ pub use net::{
         token::WorkerKey,
     },
 };
-pub use overload::crowd::is_facing_a_crowd;
+pub use overload::affordable_refusals;
 pub use runtime::{
     async_side::look_for_a_hang_up,
     calls::{BlockingWork, spawn_blocking},

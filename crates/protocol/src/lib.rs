@@ -73,7 +73,6 @@ pub use replication::{Applier, Batch};
 pub use response::*;
 pub use router::{Router, ThreadId};
 pub use settings::*;
-pub use shard::{RetryAges, StartDigest};
 pub use speculation::Point;
 pub use stalls::{Loss, NotOverridden};
 pub use tidewater_sdk::*;

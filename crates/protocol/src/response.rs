@@ -141,7 +141,7 @@ pub enum Unavailable {
     NodeDown,
     #[error("this node hears from no other machine; send the same request to another node")]
     CutOff,
-    /// The home is refusing workflows wherever they are bound, so its ingresses may do so for it.
+    /// The home is refusing workflows wherever they are bound.
     #[error("the cluster has more work than it can take; try again shortly")]
     Saturated,
     #[error("a shard that this workflow needs has more work than it can take; try again shortly")]

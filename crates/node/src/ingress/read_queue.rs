@@ -4,6 +4,7 @@
 //! would hear an answer or a `Retry-After`, all would send again, and the thread would never catch up. So it reads in
 //! short rounds, and leaves the rest in the sockets. Half of a round goes to the connections that fell behind last, as in
 //! adaptive LIFO, so those catch up and their clients are answered in time. The other half goes round-robin, so none starves.
+//! A thread that has spent its [budget for refusals](crate::overload) reads in rounds too, and pauses between them.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -12,7 +13,9 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use tokio::{runtime, task::yield_now};
+use tokio::{runtime, task::yield_now, time::sleep_until};
+
+use crate::overload;
 
 /// Some hundreds of small requests, which are some milliseconds of work.
 const ROUND_BYTES: usize = 64 << 10;
@@ -99,6 +102,9 @@ impl ReadQueue {
             // One pass of the run queue is for the connections that were called, and one for the requests that they read.
             yield_now().await;
             yield_now().await;
+            if let Some(paid_at) = overload::pause_until() {
+                sleep_until(paid_at.into()).await;
+            }
             let mut queue = self.state.lock();
             if queue.by_ticket.is_empty() {
                 queue.read = 0;

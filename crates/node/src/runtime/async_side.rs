@@ -16,7 +16,6 @@ use crate::{
     ingress::line::Line,
     memory::transit::{Load, Transit},
     net::open_files::Files,
-    overload::crowd,
     runtime::{
         calls::{Calls, Origin},
         coalescing::Coalescing,
@@ -97,11 +96,10 @@ pub struct Jobs {
 /// It runs for as long as the process. The threads for its blocking tasks have its name too.
 pub fn start_thread(kind: &str, number: usize) -> io::Result<runtime::Handle> {
     let (mut builder, name) = (runtime::Builder::new_current_thread(), format!("{kind}-{number}"));
-    let runtime = builder.enable_all().thread_name(&name).on_thread_park(crowd::let_a_batch_form).build()?;
+    let runtime = builder.enable_all().thread_name(&name).build()?;
     let handle = runtime.handle().clone();
     thread::Builder::new().name(name).spawn(move || {
         THIS_THREAD.set(Some(number));
-        crowd::watch_on_this_thread();
         cores::ask_for_short_slices();
         runtime.block_on(pending::<()>())
     })?;

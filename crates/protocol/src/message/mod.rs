@@ -185,6 +185,8 @@ pub enum LeaderMessage {
     },
     /// To a workflow whose chain is still under way: this limited step has succeeded for good.
     StepOver(StepId),
+    /// To a home: these runs only wait for a slow external system.
+    SlowCalls(Vec<RunId>),
 }
 
 /// The point, and all before it in its incarnation, is durable.
@@ -311,6 +313,7 @@ impl LeaderMessage {
             LeaderMessage::Split(message) => message.fits(layout),
             LeaderMessage::Status(status) => status.fits(layout),
             LeaderMessage::Testimony(_) | LeaderMessage::KillsHeard { .. } | LeaderMessage::StepOver(_) => true,
+            LeaderMessage::SlowCalls(_) => true,
             LeaderMessage::Kills(kills) => layout.has_shard(kills.1.below.home),
             LeaderMessage::Recalled(answer) => answer.ask_also.iter().all(|&shard| layout.has_shard(shard)),
             LeaderMessage::Subscription(message) => message.fits(layout),

@@ -33,7 +33,6 @@ mod watermarks;
 mod workflows;
 
 pub use self::{
-    admission::{RetryAges, StartDigest},
     effects::PastCalls,
     executor::ResultBytes,
     kills::Round,

@@ -5,6 +5,10 @@ use std::iter::Sum;
 use serde::{Deserialize, Serialize};
 
 use super::Workers;
+use crate::{Micros, SECOND, ShardId};
+
+/// A home that has said nothing for so long has another leader.
+const WAITING_RUNS_COUNT_FOR: Micros = SECOND;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RequestCounts {
@@ -32,6 +36,19 @@ impl Sum for RequestCounts {
 impl Workers {
     pub fn counts(&self) -> Option<RequestCounts> {
         let open = || self.connections.values().map(|connection| connection.open.len() as u64).sum();
-        (self.last_ticket > 0).then(|| RequestCounts { open: open(), queued: self.queues.len() as u64, ..self.counts })
+        let waiting_runs = self.waiting_runs.values().filter(|(_, at)| self.now - at < WAITING_RUNS_COUNT_FOR);
+        let queued = (self.queues.len() + waiting_runs.map(|(runs, _)| runs).sum::<usize>()) as u64;
+        (self.last_ticket > 0 || !self.waiting_runs.is_empty()).then(|| RequestCounts {
+            open: open(),
+            queued,
+            ..self.counts
+        })
+    }
+
+    /// So many of this home's runs wait for a worker to connect, or for a place in the queues.
+    pub fn note_waiting_runs(&mut self, home: ShardId, runs: usize) {
+        if runs > 0 || self.waiting_runs.contains_key(&home) {
+            self.waiting_runs.insert(home, (runs, self.now));
+        }
     }
 }

@@ -55,6 +55,8 @@ pub struct Workers {
     requests: FxHashMap<Ticket, Request>,
     last_ticket: u64,
     counts: RequestCounts,
+    /// By home: its runs that wait for a worker outside the queues, and when it last said so.
+    waiting_runs: BTreeMap<ShardId, (usize, Micros)>,
     queues: Queues,
     setbacks: Setbacks,
     quarantine: Arc<Quarantine>,
@@ -86,6 +88,7 @@ impl Workers {
             requests: FxHashMap::default(),
             last_ticket: 0,
             counts: RequestCounts::default(),
+            waiting_runs: BTreeMap::new(),
             queues: Queues::default(),
             setbacks: Setbacks::default(),
             quarantine: Arc::default(),

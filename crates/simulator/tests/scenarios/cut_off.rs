@@ -25,13 +25,14 @@ fn a_machine_that_is_cut_off_soon_sends_its_clients_elsewhere_and_serves_them_ag
 }
 
 #[test]
-fn nobody_waits_at_a_node_that_has_been_cut_off_for_half_a_second() {
+fn nobody_waits_at_a_node_that_has_found_itself_cut_off() {
     let mut stage = Stage::new();
     let (ingress, mut others) = (stage.ingress, stage.nodes());
     others.retain(|&node| node != ingress);
     stage.set_links_between(&[ingress], &others, Link::Cut);
     let early = stage.start("early", [step(ALPHA, [Put(1)])]);
-    stage.run_for(SECOND / 2);
+    // An idle node pings its peers seldom.
+    stage.run_for(2 * SECOND);
     let late = stage.start("late", [step(ALPHA, [Put(2)])]);
     stage.run_for(MILLISECOND);
 

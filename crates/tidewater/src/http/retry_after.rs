@@ -2,21 +2,14 @@
 //!
 //! If all came back after a second, a backlog of half a million would be half a million requests a second. Refusing
 //! those takes the processor from the admitted, so the backlog would only grow. Instead each thread books its refused
-//! clients into the first second that has room.
+//! clients into the first second that has room: for half as many as it could afford to refuse again.
 
-use std::{
-    cell::Cell,
-    time::{Duration, Instant},
-};
+use std::{cell::Cell, time::Instant};
 
-use tidewater_node::is_facing_a_crowd;
+use tidewater_node::affordable_refusals;
 
-/// A thread refuses so many in about a tenth of a second, and would be busy with as many workflows.
+/// For a thread that is not an ingress's, and so has no budget for refusals.
 const BOOKED_A_SECOND: u32 = 2_500;
-/// That tenth may be all that the cluster has to spare, and then the backlog never goes. So once it has been saturated
-/// for a while, fewer are booked. After an outage alone there may be room for all, so they are not kept away.
-const BOOKED_IN_A_LASTING_OVERLOAD: u32 = BOOKED_A_SECOND / 4;
-const LASTING: Duration = Duration::from_secs(4);
 /// In seconds. A home remembers for about this long who has been trying.
 const LONGEST: usize = 10;
 
@@ -27,7 +20,8 @@ thread_local! {
 /// Books one more client, and gives its pause in seconds.
 pub fn book() -> u32 {
     let mut calendar = CALENDAR.get();
-    let pause = calendar.book(Instant::now(), is_facing_a_crowd());
+    let pause =
+        calendar.book(Instant::now(), affordable_refusals().map_or(BOOKED_A_SECOND, |refusals| refusals / 2).max(1));
     CALENDAR.set(calendar);
     pause
 }
@@ -36,20 +30,16 @@ pub fn book() -> u32 {
 struct Calendar {
     opened: Instant,
     second: u64,
-    saturated_since: Option<Instant>,
     /// How many are due in each of the seconds after this one.
     due: [u32; LONGEST],
 }
 
 impl Calendar {
     fn new(now: Instant) -> Calendar {
-        Calendar { opened: now, second: 0, saturated_since: None, due: [0; LONGEST] }
+        Calendar { opened: now, second: 0, due: [0; LONGEST] }
     }
 
-    fn book(&mut self, now: Instant, is_saturated: bool) -> u32 {
-        self.saturated_since = is_saturated.then(|| self.saturated_since.unwrap_or(now));
-        let has_lasted = self.saturated_since.is_some_and(|since| now - since >= LASTING);
-        let room = if has_lasted { BOOKED_IN_A_LASTING_OVERLOAD } else { BOOKED_A_SECOND };
+    fn book(&mut self, now: Instant, room: u32) -> u32 {
         let second = (now - self.opened).as_secs();
         let passed = (second - std::mem::replace(&mut self.second, second)).min(LONGEST as u64) as usize;
         self.due.rotate_left(passed);
@@ -63,6 +53,8 @@ impl Calendar {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use super::*;
 
     #[test]
@@ -70,7 +62,10 @@ mod tests {
         let start = Instant::now();
         let mut calendar = Calendar::new(start);
         let mut longest_pause = |clients: u32, after| {
-            (0..clients).map(|_| calendar.book(start + Duration::from_secs(after), false)).max().expect("some came")
+            (0..clients)
+                .map(|_| calendar.book(start + Duration::from_secs(after), BOOKED_A_SECOND))
+                .max()
+                .expect("some came")
         };
 
         assert_eq!(longest_pause(BOOKED_A_SECOND, 0), 1);
@@ -82,14 +77,15 @@ mod tests {
 
     /// A thread can serve 2,200 a second, and a refusal costs it a tenth of that. Gives when it last refused anyone.
     fn seconds_to_work_off(backlog: u32, usual_load: u32) -> usize {
+        // Half of what a sixteenth of its time pays for.
+        const ROOM: u32 = 2_200 * 10 / 16 / 2;
         let (start, mut last_refusal) = (Instant::now(), 0);
         let (mut calendar, mut coming) = (Calendar::new(start), [usual_load; 300 + LONGEST]);
         coming[..3].iter_mut().for_each(|clients| *clients += backlog / 3);
         for second in 0..300 {
             let refused = (coming[second].saturating_sub(2_200) * 10 / 9).min(coming[second]);
-            let is_saturated = refused > coming[second] / 16;
             for _ in 0..refused {
-                coming[second + calendar.book(start + Duration::from_secs(second as u64), is_saturated) as usize] += 1;
+                coming[second + calendar.book(start + Duration::from_secs(second as u64), ROOM) as usize] += 1;
                 last_refusal = second;
             }
         }
@@ -107,7 +103,7 @@ mod tests {
     fn a_long_outage_that_saturates_nothing_keeps_nobody_away_for_long() {
         let start = Instant::now();
         let mut calendar = Calendar::new(start);
-        let book = |millis| calendar.book(start + Duration::from_millis(millis), false);
+        let book = |millis| calendar.book(start + Duration::from_millis(millis), BOOKED_A_SECOND);
         assert_eq!((0..20_000).map(book).max(), Some(1));
     }
 }

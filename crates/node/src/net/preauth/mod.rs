@@ -16,7 +16,7 @@ use std::{
     time::Duration,
 };
 
-pub use budget::Budget;
+pub use budget::{Budget, cpu_time};
 #[cfg(all(test, feature = "slow"))]
 pub use room::{HEAD_BYTES, ROOM_BYTES};
 pub use room::{Holding, Room, Visit};

@@ -57,10 +57,6 @@ impl<const SLOTS: u64> RetryAges<SLOTS> {
         self.last_refusal = now;
     }
 
-    pub fn forget(&mut self, start: StartDigest) {
-        self.sets.entry(Self::set_of(start)).and_modify(|set| set.retain(|it| it.start != start));
-    }
-
     fn set_of(start: StartDigest) -> u64 {
         start.0 % (SLOTS / SLOTS_IN_A_SET as u64)
     }

@@ -1,4 +1,4 @@
-//! Whether a shard, or the outside behind one of its effects, has stopped answering, and who goes to find out if it is back.
+//! A circuit breaker: whether a shard has stopped answering one of its steps, and who goes to find out if it is back.
 
 use crate::{HandlerId, Micros, Settings};
 
@@ -8,7 +8,7 @@ const PROBES_IN_A_SILENCE: Micros = 256;
 #[derive(Default)]
 pub struct Silence {
     /// When a chain last came back through it, and when a later one became overdue.
-    pub heard: Micros,
+    heard: Micros,
     pub since: Option<Micros>,
     probes: Vec<Probe>,
 }
@@ -25,9 +25,10 @@ impl Silence {
         (self.heard, self.since) = (now, None);
     }
 
-    /// A chain that was `sent` this way is overdue.
-    pub fn miss(&mut self, sent: Micros, now: Micros) {
+    /// A chain that was `sent` this way is overdue. Says whether none has come back since.
+    pub fn miss(&mut self, sent: Micros, now: Micros) -> bool {
         self.since = self.since.or((self.heard <= sent).then_some(now));
+        self.since.is_some()
     }
 
     pub fn length(&self, now: Micros) -> Micros {

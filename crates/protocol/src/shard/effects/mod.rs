@@ -20,6 +20,7 @@ mod recording;
 mod refused;
 mod remote;
 mod rooms;
+mod slow_calls;
 mod splitting;
 mod takeover;
 
@@ -35,7 +36,7 @@ use self::{
     remote::{Unsent, check_input},
     rooms::Rooms,
 };
-pub use self::{attempts::repeat_attempts, past::PastCalls};
+pub use self::{attempts::repeat_attempts, past::PastCalls, slow_calls::REPORTED_AFTER};
 use super::{
     chain::{listener, next_hop, origin},
     executor::{Executor, Footprint, Then},
@@ -73,6 +74,8 @@ pub struct Effects {
     tallies: BTreeMap<HandlerId, Tally>,
     /// The longest that a call has taken to be answered at its first attempt, since a split last began.
     longest: Micros,
+    /// Homes have been told of the slow calls that began before this.
+    reported_before: Micros,
     /// The leader or its quorum is about to stop, so a step that needs an intent is dropped. It will be sent again.
     is_withdrawn: bool,
     /// It has given up an intent, and an incarnation logs no second one for a step.

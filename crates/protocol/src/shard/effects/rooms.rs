@@ -175,6 +175,14 @@ impl Rooms {
         }
     }
 
+    pub fn has_backlog(&self) -> bool {
+        self.0.values().any(|room| !room.backlog.is_empty())
+    }
+
+    pub fn backlog_of(&self, effect: HandlerId) -> impl Iterator<Item = &Handoff> {
+        self.0.get(&effect).into_iter().flat_map(|room| room.backlog.iter()).map(|chain| &**chain)
+    }
+
     pub fn waiting_runs(&self) -> BTreeSet<RunId> {
         self.0.values().flat_map(|room| room.backlog.iter()).map(|chain| chain.trail.run).collect()
     }

@@ -10,7 +10,7 @@ mod workers;
 
 use super::{
     backup::Backup,
-    effects::Effects,
+    effects::{Effects, REPORTED_AFTER},
     executor::Executor,
     kills::{self, Kills},
     queue::Queue,
@@ -85,6 +85,7 @@ impl Leader {
             LeaderMessage::NoMemory { run, position, by } => {
                 workflows.put_off_at_service((run, position), by, executor, context);
             }
+            LeaderMessage::SlowCalls(runs) => workflows.note_slow_calls(&runs, REPORTED_AFTER, context),
             LeaderMessage::AskWatermark { asker } => workflows.tell_watermark(asker, context),
             // It may pass a run that is still live in its own shard's capture. Low watermarks are sent again.
             LeaderMessage::LowWatermark(_) | LeaderMessage::Kills(_) if backup.is_holding() => {}
@@ -187,6 +188,7 @@ impl Leader {
         self.workflows.expire_endings(self.takes_work(context), &mut self.executor, context);
         self.effects.resolve_unclear_calls(&mut self.executor, context);
         self.effects.warn_of_failing_calls(self.executor.shard(), context);
+        self.effects.report_slow_calls(context);
         self.effects.forget_saved_answers(&self.executor, context);
         self.effects.tend_unsent(&mut self.executor, context);
         self.executor.tend_remote_steps(context);

@@ -30,6 +30,21 @@ pub struct Activations {
     tried_with: Option<Arc<Catalog>>,
 }
 
+impl Activations {
+    pub fn lacks_worker(&self, id: RunId) -> bool {
+        self.without_worker.contains(&id)
+    }
+
+    pub fn forget(&mut self, id: RunId) {
+        self.without_worker.remove(&id);
+    }
+
+    /// The runs that wait for a worker, and are in no queue of the thread's.
+    pub fn waiting(&self) -> usize {
+        self.without_worker.len() + self.without_room.len()
+    }
+}
+
 /// With these, every leader makes the same request of one history.
 const NO_TERMS: Terms = Terms { time_ms: 0, seed: [0; 16], is_start: true };
 
@@ -71,7 +86,8 @@ impl Workflows {
         } else if !context.workers.has_worker(handler) {
             running.at_worker = None;
             self.activations.without_worker.insert(id);
-            return;
+            // It is no work for the cluster until a worker connects.
+            return self.leave_place(id, context);
         }
         let time_ms = context.wall_time().max(running.execution.latest_time()) / MILLISECOND;
         let mut terms = Terms { time_ms, seed: context.random.u128(..).to_be_bytes(), is_start: false };
@@ -189,7 +205,7 @@ impl Workflows {
         self.pause(id, why, context);
         self.set_alarm(id, context);
         self.shortages.leave_lines(id);
-        self.run(id).place.take().into_iter().for_each(|place| self.admission.leave(place, context.now));
+        self.leave_place(id, context);
     }
 
     fn pause_until_deploy(&mut self, id: RunId, why: String, context: &mut Context) {

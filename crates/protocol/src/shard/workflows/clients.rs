@@ -12,7 +12,7 @@ use crate::{
     message::ClientId,
     schedules::CHANGE_SCHEDULE,
     shard::{
-        admission::{Decision, Route, Waiter, route_of},
+        admission::{Decision, Route, Waiter},
         executor::{Executor, Then},
     },
     speculation::Tag,
@@ -127,7 +127,7 @@ impl Workflows {
         };
         match self.admission.decide(start.workflow(), self.places_taken(context), hops, context) {
             Decision::Start if needs_trial && let Some(ticket) = Trials::send(self.shard, &start, context) => {
-                self.trials.wait(ticket, start.key.clone(), waiter(start, Route::new()));
+                self.trials.wait(ticket, start.key.clone(), waiter(start, Route::default()));
             }
             Decision::Start => {
                 let tried = self.trials.hops_of(&start);
@@ -136,7 +136,7 @@ impl Workflows {
                 if let Some((hops, place)) =
                     tried.and_then(|hops| Some((hops, self.live.get_mut(&run)?.place.as_mut()?)))
                 {
-                    self.admission.add_route(place, || route_of(hops.into_iter()), context);
+                    self.admission.places.change_route(place, hops.into_iter(), context);
                 }
                 self.join(client, run, until, executor, context);
             }

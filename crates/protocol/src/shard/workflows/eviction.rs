@@ -176,7 +176,7 @@ impl Workflows {
 
     /// The eviction is durable, so no leader will use this id of the run again, and low watermarks may pass it.
     pub fn finish_eviction(&mut self, id: RunId, env: &Environment) {
-        self.remove_run(id, env.now);
+        self.remove_run(id, env);
     }
 
     /// The runs in memory never wait for an evicted one, so they make room in time. Their children have the room above this.

@@ -86,7 +86,7 @@ impl Workflows {
         let Some(sent) = self.sent_at(id, chain).filter(is_cut_short) else { return false };
         let is_news = sent.steps_done() < steps as usize;
         let visited = Vec::from_iter(sent.command.hops[..steps as usize].iter().map(|&hop| context.routed(hop)));
-        self.admission.chain_returned(visited.into_iter(), context.now);
+        self.admission.places.lanes.hear(visited.into_iter(), context);
         let progress = &mut self.run(id).progress;
         if is_news && progress.phase.running().is_some() {
             progress.tag.merge(&trail.tag);

@@ -42,6 +42,7 @@ mod live;
 mod messages;
 mod orders;
 mod phase;
+mod places;
 mod progress;
 mod quarantined;
 mod replay;
@@ -219,7 +220,8 @@ impl Workflows {
         if !crate::mutant("never-send-again") {
             self.send_overdue_chains(executor, context);
         }
-        self.strand_waiting_ends(context);
+        self.note_waiting_ends(context);
+        context.workers.note_waiting_runs(self.shard, self.activations.waiting());
         self.admission.tick(context);
         self.room.follow_layout(self.shard, context);
         self.alarms_rung = 0;
@@ -288,7 +290,7 @@ impl Workflows {
     }
 
     /// Its end is settled, its eviction durable or its start discarded, so low watermarks may pass it.
-    fn remove_run(&mut self, id: RunId, now: Micros) -> Option<Box<Run>> {
+    fn remove_run(&mut self, id: RunId, env: &Environment) -> Option<Box<Run>> {
         let mut run = self.live.remove(&id)?;
         if !run.progress.phase.has_left() {
             self.by_key.remove(&run.start.key);
@@ -298,7 +300,8 @@ impl Workflows {
         self.shortages.forget(id);
         self.extra_places -= run.extra_places;
         self.room.leave(run.start.input.len(), run.start.tier, run.gathered);
-        run.place.take().into_iter().for_each(|place| self.admission.leave(place, now));
+        run.place.take().into_iter().for_each(|place| self.admission.places.leave(place, env));
+        self.activations.forget(id);
         run.alarm.into_iter().for_each(|time| _ = self.alarms.remove(&(time, id)));
         Some(run)
     }

@@ -18,7 +18,6 @@ use crate::{
     history::CallAttempts,
     message::ChainResult,
     message::Hop,
-    shard::admission::Trip,
     speculation::Tag,
     state_machine::{Ending, Inheritance, Lineage, PartWriter, Signals, Start, StepDigest, Write},
 };
@@ -127,12 +126,6 @@ impl Progress {
     pub fn hops(&self, context: &Context) -> impl Iterator<Item = Hop> {
         let chains = self.sent.iter().filter(|sent| !sent.is_child(context));
         chains.flat_map(|sent| &sent.command.hops).map(|&hop| context.routed(hop))
-    }
-
-    /// Chains go side by side, so only one of those that are `wanted` counts.
-    pub fn longest_trip(&self, wanted: impl Fn(&Sent) -> bool, env: &Environment) -> Option<Trip> {
-        let chains = self.sent.iter().filter(|sent| wanted(sent) && !sent.is_child(env));
-        chains.map(|sent| Trip::along(&sent.command.hops, env)).max()
     }
 
     /// Runs the code as far as it goes. An error says why it cannot go on.

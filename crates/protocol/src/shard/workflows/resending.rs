@@ -62,25 +62,13 @@ impl Workflows {
             let overdue =
                 run.progress.sent.iter().find(|sent| sent.due <= now && !sent.is_child(context) && !sent.is_resting());
             if let Some((chain, place)) = overdue.zip(run.place.as_mut()) {
-                self.admission.strand(place, chain.first_sent, now);
-                let hops = chain.command.hops.iter().map(|&hop| context.routed(hop));
-                self.admission.miss_outsides(hops, chain.first_sent, context);
+                self.admission.places.note_overdue(place, chain.first_sent, now);
             }
             if overdue.is_none_or(|chain| self.resending.budget.spend(chain.first_sent, chain.due, now)) {
                 self.send_chains(id, count_resend, executor, context);
             } else {
                 let pause = context.settings.resend_after();
                 self.agenda.insert((now + context.random.u64(pause..2 * pause), id));
-            }
-        }
-    }
-
-    /// A chain that came back on speculation is never overdue, though one of its shards has stopped since.
-    pub(super) fn strand_waiting_ends(&mut self, env: &Environment) {
-        if self.admission.is_sweep_due(env) {
-            let ended = self.live.values_mut().filter(|run| run.progress.phase.has_ended());
-            for place in ended.filter_map(|run| run.place.as_mut()) {
-                self.admission.strand_end_if_overdue(place, env);
             }
         }
     }

@@ -50,7 +50,7 @@ impl Workflows {
         };
         executor.decide(on_discard, context);
         // Only a child has a start that can be discarded. Its parent, if it still wants it, starts another.
-        unborn.into_iter().for_each(|run| drop(self.remove_run(run, context.now)));
+        unborn.into_iter().for_each(|run| drop(self.remove_run(run, context)));
         rewound
     }
 

@@ -10,7 +10,7 @@ use crate::{
     history::{Line, Standing},
     message::{Handoff, Return},
     shard::{
-        admission::{Trip, route_of},
+        admission,
         chain::origin,
         executor::{Executor, Then},
     },
@@ -52,16 +52,6 @@ impl Workflows {
         self.room.enter(start.input.len(), start.tier);
         self.live.get_or_insert_with(id, || run);
         id
-    }
-
-    /// A run that wakes never waits for a place, but it takes one, or work that begins with a wait would have no bound.
-    pub(super) fn take_place(&mut self, id: RunId, context: &Context) {
-        let run = self.live.get_mut(&id).expect("the run is live");
-        if run.place.is_none() && run.is_busy(context) {
-            let is_remote = run.progress.phase.execution().is_some_and(|execution| execution.history().is_some());
-            let trip = run.progress.longest_trip(|_| true, context).or((!is_remote).then(Trip::default));
-            run.place = Some(self.admission.enter(route_of(run.progress.hops(context)), trip, context));
-        }
     }
 
     pub(super) fn begin(&mut self, id: RunId, inheritance: Option<&Inheritance>, context: &mut Context) {
@@ -110,13 +100,10 @@ impl Workflows {
         if !context.catalog.is_workflow(result.last) {
             let hops = &sent.command.hops;
             let visited = &hops[..hops.len().min(result.succeeded as usize + 1)];
-            run.place.iter_mut().for_each(|place| place.has_turned_back |= result.outcome.is_err());
             let through = visited.iter().map(|&hop| context.routed(hop));
-            self.admission.chain_returned(through, context.now);
-            if !run.progress.sent.iter().any(|other| other.first_sent == sent.first_sent && !other.is_child(context)) {
-                let took = (context.now as u32).wrapping_sub(trail.sent_at);
-                self.admission.end_trip(Trip::along(hops, context), took.into(), trail.outside.into(), context);
-            }
+            let took = (context.now as u32).wrapping_sub(trail.sent_at).into();
+            let back = admission::Return { took, outside: trail.outside.into(), has_passed: result.outcome.is_ok() };
+            self.admission.places.note_return(run.place.as_mut(), through, back, context);
             self.resending.chain_returned(&sent, trail.sent_at, context.now);
         }
         if let Some(kin) = trail.kin.take() {
@@ -141,15 +128,10 @@ impl Workflows {
             let stay = self.evictions.stay(&self.shortages, context);
             self.evictions.look_again(id, run, Some(context.now.saturating_add(stay)));
         }
-        if let Some(mut place) = run.place.take_if(|_| !is_busy) {
-            // If its worker's first answer is to wait, this is all that it earns for the time that the answer took.
-            self.admission.go_on(&mut place, None, context);
-            self.admission.leave(place, context.now);
-        } else if let Some(place) = &mut run.place {
-            if run.progress.phase.execution().is_some_and(|execution| execution.history().is_some()) {
-                self.admission.add_route(place, || route_of(run.progress.hops(context)), context);
-            }
-            self.admission.go_on(place, run.progress.longest_trip(|sent| sent.due == 0, context), context);
+        if is_busy {
+            self.keep_place(id, context)
+        } else {
+            self.leave_place(id, context)
         }
         let Run { progress, rare, .. } = self.run(id);
         let announced = !progress.unannounced;
@@ -176,7 +158,7 @@ impl Workflows {
 
     pub fn finish(&mut self, id: RunId, end: u64, executor: &mut Executor, context: &mut Context) {
         executor.settle_released(id, end, context);
-        let Some(mut run) = self.remove_run(id, context.now).filter(|run| !run.progress.phase.has_left()) else {
+        let Some(mut run) = self.remove_run(id, context).filter(|run| !run.progress.phase.has_left()) else {
             return;
         };
         let Phase::Ended { ending, .. } = std::mem::take(&mut run.progress.phase) else {

@@ -135,7 +135,7 @@ impl Workflows {
         *tries = 0;
         // It must not keep out new runs that need little, nor make its shards seem silent.
         if !run.is_busy(context) {
-            run.place.take().into_iter().for_each(|place| self.admission.leave(place, context.now));
+            self.leave_place(id, context);
         }
     }
 

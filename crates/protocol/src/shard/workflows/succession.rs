@@ -33,7 +33,7 @@ impl Workflows {
         let mut start = Start { doubt, ..run.start.clone() };
         reckoning.into_iter().for_each(|it| it.hand_over(&mut start, &context.catalog));
         run.progress = Progress { phase: Phase::Continued, signals, lineage, ..Progress::default() };
-        run.place.take().into_iter().for_each(|place| self.admission.leave(place, context.now));
+        run.place.take().into_iter().for_each(|place| self.admission.places.leave(place, context));
         self.set_alarm(id, context);
         self.shortages.forget(id);
 

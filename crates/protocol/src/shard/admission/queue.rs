@@ -1,14 +1,17 @@
-//! Requests that wait for a place. Nothing of them is logged, so they cost the other shards nothing.
+//! The requests that wait for a permit, until a deadline. Nothing of them is logged, so they cost other shards nothing.
 //!
-//! While the list shrinks, all will get in, so the oldest goes first. While it grows, the newest does: then those who
+//! While the queue shrinks, all will get in, so the oldest goes first. While it grows, the newest does: then those who
 //! get in have hardly waited, and those who have waited are the ones refused. It is Maurer's adaptive LIFO (2015).
-//! That orders requests of equal seniority. A client that has been retrying for seconds longer goes ahead of them all.
+//! A client that has been retrying for seconds longer goes ahead of them all.
 
-use std::{collections::BTreeMap, iter::successors, ops::Bound};
+use std::{collections::BTreeMap, ops::Bound};
 
 use rustc_hash::FxHashSet;
 
-use super::{LaneId, Route, StartDigest};
+use super::{
+    lanes::{LaneId, Route},
+    retry_ages::{RetryAges, StartDigest},
+};
 use crate::{
     MILLISECOND, Micros, SECOND, ShardRequest,
     message::ClientId,
@@ -16,9 +19,11 @@ use crate::{
 };
 
 /// Enough for a backlog that takes about a second to work off, and less than a client is likely to wait.
-pub const PATIENCE: Micros = 1_500 * MILLISECOND;
+pub const DEADLINE: Micros = 1_500 * MILLISECOND;
 /// A client gains one step of seniority for each such span since its first refusal.
 const SENIORITY_STEP: Micros = 3 * SECOND;
+/// They take about 4 MB.
+const REMEMBERED_STARTS: u64 = 100_000;
 
 pub struct Waiter {
     pub client: ClientId,
@@ -30,7 +35,7 @@ pub struct Waiter {
 }
 
 impl Waiter {
-    pub fn start(&self) -> Option<StartDigest> {
+    fn start(&self) -> Option<StartDigest> {
         self.request.subject().map(|(workflow, id)| StartDigest::of(workflow, id))
     }
 }
@@ -39,34 +44,31 @@ impl Waiter {
 pub type Rank = (u64, u64);
 
 #[derive(Default)]
-pub struct Waitlist {
-    /// By the lane that is full. No line is empty.
+pub struct Queue {
+    /// By the lane that is full, so that nobody waits behind a request for another. No line is empty.
     lines: BTreeMap<LaneId, BTreeMap<Rank, Box<Waiter>>>,
     clients: FxHashSet<ClientId>,
     bytes: usize,
     added: u64,
-    /// Its mean over the last few ticks. A list that is longer than that is growing.
+    /// Its mean over the last few ticks. A queue that is longer than that is growing.
     recent_length: f32,
+    retry_ages: RetryAges<REMEMBERED_STARTS>,
 }
 
-impl Waitlist {
-    pub fn add(&mut self, lane: LaneId, retry_age: Micros, waiter: Waiter) {
-        self.added += 1;
-        self.put_back(lane, (retry_age / SENIORITY_STEP, self.added), waiter);
+impl Queue {
+    /// A copy that its ingress has sent again is dropped.
+    pub fn add(&mut self, lane: LaneId, waiter: Waiter, now: Micros) {
+        if !self.clients.contains(&waiter.client) {
+            let retry_age = waiter.start().map_or(0, |start| self.retry_ages.of(start, now));
+            self.added += 1;
+            self.put_back(lane, (retry_age / SENIORITY_STEP, self.added), waiter);
+        }
     }
 
     pub fn put_back(&mut self, lane: LaneId, rank: Rank, waiter: Waiter) {
         self.bytes += waiter.bytes;
         self.clients.insert(waiter.client);
         self.lines.entry(lane).or_default().insert(rank, Box::new(waiter));
-    }
-
-    pub fn holds(&self, client: ClientId) -> bool {
-        self.clients.contains(&client)
-    }
-
-    pub fn has_any_for(&self, lane: LaneId) -> bool {
-        self.lines.contains_key(&lane)
     }
 
     /// The next lane that someone waits for.
@@ -84,29 +86,32 @@ impl Waitlist {
         (rank, self.take(lane, rank))
     }
 
-    /// The last in line, if more than so many wait for this lane or the whole list is too long.
+    /// The last in line, if more than so many wait for this lane or the whole queue is too long.
     pub fn take_last_beyond(&mut self, most: usize, lane: LaneId) -> Option<Waiter> {
         let line = self.lines.get(&lane)?;
-        let last @ (seniority, _) = *line.keys().next()?;
-        // However short a line must be, it has room for one senior.
-        let most = most.max(usize::from(seniority > 0));
         let is_too_long = line.len() > most || self.clients.len() > MOST_WAITING || self.bytes > MOST_BYTES;
-        is_too_long.then(|| self.take(lane, last))
+        let last = *line.keys().next().filter(|_| is_too_long)?;
+        Some(self.take(lane, last))
     }
 
-    /// Gives those who have waited too long.
+    pub fn note_refusal(&mut self, waiter: &Waiter, now: Micros) {
+        waiter.start().into_iter().for_each(|start| self.retry_ages.note_refusal(start, now));
+    }
+
+    /// Gives those whose deadline has passed.
     pub fn tick(&mut self, now: Micros) -> Vec<(LaneId, Waiter)> {
+        self.retry_ages.tick(now);
         self.recent_length += (self.clients.len() as f32 - self.recent_length) / 4.0;
-        let expired = self.lines.iter().flat_map(|(&lane, line)| {
-            let seniority_from = |least| line.range((least, 0)..).next().map(|(&(seniority, _), _)| seniority);
-            successors(seniority_from(0), move |seniority| seniority_from(seniority + 1))
-                .flat_map(move |seniority| {
-                    line.range((seniority, 0)..(seniority + 1, 0))
-                        .take_while(move |(_, waiter)| now - waiter.since >= PATIENCE)
-                })
-                .map(move |(&rank, _)| (lane, rank))
-        });
-        Vec::from_iter(expired).into_iter().map(|(lane, rank)| (lane, self.take(lane, rank))).collect()
+        let mut expired = vec![];
+        for (&lane, line) in &self.lines {
+            let mut from = 0;
+            while let Some((&(seniority, _), _)) = line.range((from, 0)..).next() {
+                from = seniority + 1;
+                let late = line.range((seniority, 0)..(from, 0)).take_while(|(_, it)| now - it.since >= DEADLINE);
+                expired.extend(late.map(|(&rank, _)| (lane, rank)));
+            }
+        }
+        expired.into_iter().map(|(lane, rank)| (lane, self.take(lane, rank))).collect()
     }
 
     fn take(&mut self, lane: LaneId, rank: Rank) -> Waiter {

@@ -1,0 +1,138 @@
+//! A concurrency limit that settles where runs queue for [`TARGET`], whatever the cluster's speed.
+//!
+//! Each run that ends adds up to one permit if it waited less, and takes up to one if it waited more. So the limit doubles
+//! in a run's time while nothing queues, as in TCP's slow start, and a queue that is twice too long halves it.
+//!
+//! A long wait may also be a distance, a stall or a slow external system, which fewer runs would not shorten. So a limit
+//! that is far from being reached ignores waits, unless they keep rising: only a queue does that.
+
+use crate::{MILLISECOND, Micros};
+
+/// Long enough to keep every queue on a route busy, and to ride out a failover.
+pub const TARGET: Micros = 300 * MILLISECOND;
+const LEAST_PERMITS: f32 = 4.0;
+/// So many runs in a row that met the smallest limit and were still late show that the wait is no queue.
+const LATE_AT_THE_LEAST: u8 = 8;
+const ROUND: Micros = 20 * MILLISECOND;
+const LEAST_RUNS_IN_A_ROUND: u32 = 2;
+/// A rise counts only by so much in each round, so that neither one jump nor noise adds up to the target.
+const LARGEST_STEP: Micros = TARGET / 10;
+/// A rise is forgotten at this part of the time that passes, so that a slow drift does not add up either.
+const DRIFT: Micros = 16;
+
+pub struct Limit {
+    /// Permits are taken in sixteenths, which add up exactly.
+    used: f32,
+    size: f32,
+    first_size: f32,
+    /// The part of a wait that has proved to be no queue.
+    base: Micros,
+    late_at_the_least: u8,
+    trend: Trend,
+}
+
+/// The least wait of each round, as in CoDel, and a cumulative sum of its changes.
+#[derive(Default)]
+struct Trend {
+    least: Micros,
+    rise: Micros,
+    began: Micros,
+    runs: u32,
+    least_so_far: Option<Micros>,
+}
+
+/// A run that has been through.
+#[derive(Clone, Copy)]
+pub struct Sample {
+    pub wait: Micros,
+    pub permits: f32,
+}
+
+impl Limit {
+    pub fn new(size: f32) -> Limit {
+        let size = size.max(LEAST_PERMITS);
+        Limit { used: 0.0, size, first_size: size, base: 0, late_at_the_least: 0, trend: Trend::default() }
+    }
+
+    /// Takes permits, or gives them back.
+    pub fn add(&mut self, permits: f32) {
+        self.used += permits;
+    }
+
+    pub fn used(&self) -> f32 {
+        self.used
+    }
+
+    pub fn is_reached(&self) -> bool {
+        self.used >= self.size
+    }
+
+    pub fn size(&self) -> f32 {
+        self.size
+    }
+
+    pub fn first_size(&self) -> f32 {
+        self.first_size
+    }
+
+    /// Of the last round.
+    pub fn least_wait(&self) -> Micros {
+        self.trend.least
+    }
+
+    /// Goes by each run's own wait.
+    pub fn follow_mean(&mut self, sample: Sample, now: Micros) {
+        self.watch_trend(sample.wait, now);
+        self.adjust(sample);
+    }
+
+    /// Goes by the quickest runs, so that those which go on to wait somewhere else are not held against it.
+    pub fn follow_least(&mut self, sample: Sample, now: Micros) {
+        self.watch_trend(sample.wait, now);
+        self.adjust(Sample { wait: sample.wait.min(self.trend.least), ..sample });
+    }
+
+    fn watch_trend(&mut self, wait: Micros, now: Micros) {
+        if !self.trend.add(wait, now) {
+            return;
+        }
+        self.base = self.base.min(self.trend.least);
+        if self.trend.rise >= TARGET && !self.is_in_use() {
+            self.base = self.trend.least.saturating_sub(std::mem::take(&mut self.trend.rise));
+            self.size = self.used.max(LEAST_PERMITS);
+        }
+    }
+
+    fn adjust(&mut self, Sample { wait, permits }: Sample) {
+        let (queue, target) = (wait.saturating_sub(self.base) as f32, TARGET as f32);
+        // The last term is the same for every home that shares a queue, and so evens out their shares.
+        let change = permits * ((target - queue) / target.max(queue) + 1.0 / self.size);
+        if self.is_in_use() || (change > 0.0 && self.size < self.first_size) {
+            self.size = (self.size + change).max(LEAST_PERMITS);
+        }
+        let is_at_the_least = self.size == LEAST_PERMITS && self.used <= LEAST_PERMITS && queue > target;
+        self.late_at_the_least = if is_at_the_least { self.late_at_the_least + 1 } else { 0 };
+        if self.late_at_the_least >= LATE_AT_THE_LEAST {
+            (self.base, self.size) = (wait, self.first_size);
+        }
+    }
+
+    fn is_in_use(&self) -> bool {
+        2.0 * self.used >= self.size
+    }
+}
+
+impl Trend {
+    /// Says whether that has ended a round.
+    fn add(&mut self, wait: Micros, now: Micros) -> bool {
+        let least = self.least_so_far.map_or(wait, |least| least.min(wait));
+        (self.least_so_far, self.runs) = (Some(least), self.runs + 1);
+        if self.runs < LEAST_RUNS_IN_A_ROUND || now - self.began < ROUND {
+            return false;
+        }
+        let risen = self.rise + least.min(self.least + LARGEST_STEP);
+        let rise = risen.saturating_sub(self.least + (now - self.began) / DRIFT);
+        *self = Trend { least, rise, began: now, runs: 0, least_so_far: None };
+        true
+    }
+}

@@ -14,7 +14,7 @@ async fn remind(flow: Flow, (): ()) -> Result<(), Failure> {
     flow.sleep(Duration::from_secs(3_600)).await
 }
 
-/// Some 300 runs are with the workers at any time, and the home lets only 134 queue.
+/// Some 300 runs are with the workers at any time, and the home's limit begins at 134.
 fn missed_at(flush: Micros) -> usize {
     let machines = ["a", "b", "c"].map(String::from);
     let services = [ServicePlan { name: "home".into(), shards: 1, nodes: 1, beside: None }];
@@ -48,7 +48,6 @@ fn a_slow_flush_makes_room_for_runs_whose_workers_first_answer_is_to_wait() {
 }
 
 #[test]
-#[should_panic(expected = "it was refused with room")] // Known issue: journal/bugs/far-workers-refused.md
 fn a_quick_flush_leaves_room_for_far_workers_too() {
     assert_eq!(missed_at(8 * MILLISECOND), 0, "it was refused with room");
 }

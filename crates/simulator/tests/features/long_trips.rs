@@ -92,7 +92,6 @@ fn a_cold_start_is_refused_nothing_though_the_outside_takes_seconds() {
 }
 
 #[test]
-#[should_panic(expected = "right: 0")] // Known issue: journal/bugs/cold-start-refused.md
 fn nor_is_it_if_the_bound_has_long_been_full_when_the_first_answers_come() {
     let mut crowd = Crowd::at(1);
     crowd.cluster.conditions.outside_time = 3 * SECOND;
@@ -101,9 +100,7 @@ fn nor_is_it_if_the_bound_has_long_been_full_when_the_first_answers_come() {
     assert_eq!(crowd.figures(&span, &crowd.stock()).refused, 0);
 }
 
-/// Until its first answer, nobody can know that it is not dead.
 #[test]
-#[should_panic(expected = "it was refused with room")] // Known issue: journal/bugs/slow-outside-refused.md
 fn a_small_home_refuses_nobody_once_an_outside_that_has_turned_slow_has_answered() {
     let mut crowd = Crowd::at_a_small_home();
     crowd.retries = (u8::MAX, SECOND);
@@ -154,4 +151,24 @@ fn disks_that_all_turn_very_slow_are_not_taken_for_heavy_steps() {
 #[test]
 fn nor_are_they_after_a_minute() {
     assert_eq!(refused_once_every_flush_takes_700_ms(500, 60), 0);
+}
+
+#[test]
+fn a_small_home_refuses_nobody_from_cold_though_each_call_takes_half_a_minute() {
+    let mut crowd = Crowd::at_a_small_home();
+    crowd.retries = (1, SECOND);
+    crowd.cluster.delay_outside(30 * SECOND);
+    let span = crowd.come(500, 33);
+
+    assert_eq!(crowd.figures(&span, &crowd.stock()).refused, 0);
+}
+
+/// It needs ten times the limit that it begins with.
+#[test]
+fn a_small_home_refuses_nobody_however_quick_its_cluster_is() {
+    let mut crowd = Crowd::at_a_small_home();
+    crowd.cluster.set_throttle(Throttle { shards: crowd.stock(), step_time: 0, distance: 50 * MILLISECOND });
+    let span = crowd.come(20_000, 3);
+
+    assert_eq!(crowd.figures(&span, &crowd.stock()).refused, 0);
 }

@@ -262,3 +262,35 @@ fn a_full_home_lets_in_a_client_that_has_been_trying_ahead_of_newcomers_before_a
     assert!(stage.await_end(second_try).0.is_ok());
     stage.heal_and_check_every_promise();
 }
+
+#[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
+fn a_client_keeps_its_seniority_when_it_changes_its_ingress() {
+    let mut stage = Stage::new();
+    overload_home(&mut stage, 4 * SECOND);
+    let first_try = stage.start("patient", [step(ALPHA, [])]);
+    overload_home(&mut stage, 3 * SECOND + SECOND / 2);
+    assert_eq!(stage.response(first_try), Some(&Response::Unavailable(Unavailable::Saturated)));
+
+    stage.ingress = stage.nodes().into_iter().find(|&node| node != stage.ingress).unwrap();
+    let second_try = stage.start("patient", [step(ALPHA, [])]);
+    start_many(&mut stage, 200, ALPHA);
+    assert!(stage.await_end(second_try).0.is_ok());
+    stage.heal_and_check_every_promise();
+}
+
+#[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
+fn a_full_home_refuses_no_repeated_start_of_a_run_that_it_has() {
+    let mut stage = Stage::new();
+    let first_try = stage.start("known", [step(ALPHA, [])]);
+    assert!(stage.await_end(first_try).0.is_ok());
+    overload_home(&mut stage, 4 * SECOND);
+
+    let [newcomer, repeat] = ["newcomer", "known"].map(|id| stage.start(id, [step(ALPHA, [])]));
+    start_many(&mut stage, 200, ALPHA);
+    stage.run_for(A_MOMENT);
+    assert_eq!(stage.response(newcomer), Some(&Response::Unavailable(Unavailable::Saturated)));
+    assert!(stage.await_end(repeat).0.is_ok());
+    stage.heal_and_check_every_promise();
+}

@@ -136,3 +136,48 @@ impl Trend {
         true
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::VecDeque;
+
+    use super::*;
+    use crate::SECOND;
+
+    /// For 30 s, so many runs a second ask for one queue of this `capacity`, and then take a `delay` that is no queue. Gives
+    /// how many a second were let in during the last 10 s, and the last one's wait.
+    fn settle(first_size: f32, offer: u64, capacity: u64, delay: Micros) -> (u64, Micros) {
+        let (mut limit, mut runs) = (Limit::new(first_size), VecDeque::new());
+        let (mut free_at_nanos, mut admitted, mut last_wait) = (0, 0, 0);
+        for now in (0..30 * offer).map(|number| number * SECOND / offer) {
+            while let Some((began, ended)) = runs.pop_front_if(|(_, ended)| *ended <= now) {
+                last_wait = ended - began;
+                limit.follow_mean(Sample { wait: last_wait, permits: 1.0 }, ended);
+                limit.add(-1.0);
+            }
+            if !limit.is_reached() {
+                limit.add(1.0);
+                free_at_nanos = free_at_nanos.max(1_000 * now) + 1_000 * SECOND / capacity;
+                runs.push_back((now, free_at_nanos / 1_000 + delay));
+                admitted += u64::from(now >= 20 * SECOND);
+            }
+        }
+        (admitted / 10, last_wait)
+    }
+
+    #[test]
+    fn an_overload_keeps_its_bottleneck_busy_and_its_queue_near_the_target_at_any_speed() {
+        for (first_size, capacity) in [(128.0, 50), (128.0, 50_000), (100_000.0, 50), (100_000.0, 5_000)] {
+            let (rate, wait) = settle(first_size, 2 * capacity, capacity, 0);
+            assert!(rate >= capacity * 97 / 100, "{first_size} {capacity}: {rate}");
+            assert!((TARGET / 2..2 * TARGET).contains(&wait), "{first_size} {capacity}: {wait}");
+        }
+    }
+
+    #[test]
+    fn a_long_delay_that_is_no_queue_keeps_nobody_out_for_long() {
+        for first_size in [128.0, 100_000.0] {
+            assert_eq!(settle(first_size, 1_000, 1_000_000, 2 * TARGET).0, 1_000, "{first_size}");
+        }
+    }
+}

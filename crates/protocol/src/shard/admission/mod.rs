@@ -47,6 +47,8 @@ pub struct Admission {
     queue: Queue,
     /// How many more runs the home may hold, as of the last start.
     room: usize,
+    /// Starts of this tick whose runs began by waiting, and so took no permit.
+    idle_starts: u32,
     next_sweep: Micros,
 }
 
@@ -62,7 +64,7 @@ impl Admission {
     pub fn new(home: ShardId, env: &Environment) -> Admission {
         let first_limit = LEAST_FIRST_LIMIT.max(FIRST_LIMIT_FOR_A_CORE * env.cores) / homes_beside(home, env) as f32;
         let places = Places::new(first_limit);
-        Admission { places, queue: Queue::default(), room: env.settings.live_runs, next_sweep: 0 }
+        Admission { places, queue: Queue::default(), room: env.settings.live_runs, idle_starts: 0, next_sweep: 0 }
     }
 
     /// Whether a workflow may start beside `live` others. Its first `hops` are dear to find, and seldom asked for.
@@ -102,8 +104,17 @@ impl Admission {
         }
     }
 
+    /// The run that was just let in has taken no permit.
+    pub fn note_idle_start(&mut self) {
+        self.idle_starts += 1;
+    }
+
     /// Someone for whom there is room now.
     pub fn next_waiter(&mut self, now: Micros) -> Option<Waiter> {
+        // One free permit must not let in a whole queue of runs that sleep for a moment, and then all need one.
+        if self.idle_starts as f32 >= self.places.lanes[LaneId::HOME].limit.size() {
+            return None;
+        }
         let mut after = None;
         while let Some(id) = self.queue.next_lane(after).filter(|_| !self.is_full(LaneId::HOME)) {
             if self.is_full(id) {
@@ -125,6 +136,7 @@ impl Admission {
     }
 
     pub fn tick(&mut self, context: &mut Context) {
+        self.idle_starts = 0;
         for (id, waiter) in self.queue.tick(context.now) {
             self.refuse(id, waiter, context);
         }
@@ -168,7 +180,9 @@ impl Admission {
         let why = match id {
             LaneId::HOME => Unavailable::Saturated,
             _ if self.places.lanes[id].silence.since.is_some() => Unavailable::SilentShard,
-            _ => Unavailable::SlowShard,
+            _ if self.is_full(id) => Unavailable::SlowShard,
+            // It has since been kept out by the home's own limit.
+            _ => Unavailable::Saturated,
         };
         context.respond(waiter.client, Response::Unavailable(why));
     }

@@ -132,11 +132,11 @@ impl Workflows {
             Decision::Start => {
                 let tried = self.trials.hops_of(&start);
                 let run = self.start_run(start, None, executor, context);
-                // Were its lanes entered only at its first decision, one free place would let in a whole line of starts.
-                if let Some((hops, place)) =
-                    tried.and_then(|hops| Some((hops, self.live.get_mut(&run)?.place.as_mut()?)))
-                {
-                    self.admission.places.change_route(place, hops.into_iter(), context);
+                match (self.live.get_mut(&run).and_then(|run| run.place.as_mut()), tried) {
+                    // Were its lanes entered only at its first decision, one free place would let in a whole line of starts.
+                    (Some(place), Some(hops)) => self.admission.places.change_route(place, hops.into_iter(), context),
+                    (Some(_), None) => {}
+                    (None, _) => self.admission.note_idle_start(),
                 }
                 self.join(client, run, until, executor, context);
             }

@@ -24,7 +24,7 @@ use crate::{
         Driver, Fault,
         space::{self, Gauge},
     },
-    ingress::{Door, Incoming, Ingress},
+    ingress::{DirectRoutes, Door, Incoming, Ingress},
     injected_faults, memory,
     net::{open_files::Files, socket},
     runtime::{
@@ -172,7 +172,7 @@ impl Host {
     pub fn serve_http<S, B>(
         &mut self,
         token_in: impl Fn(&HeaderMap) -> Option<u32> + Send + Sync + 'static,
-        service: impl FnOnce(Handle) -> S,
+        service: impl FnOnce(Handle) -> (S, Option<Arc<dyn DirectRoutes>>),
     ) -> Result<(), StartError>
     where
         S: Service<Request<Incoming>, Response = Response<B>, Error = Infallible>,
@@ -187,7 +187,9 @@ impl Host {
             .for_each(|runtime| drop(runtime.spawn(async move { crate::overload::begin_on_this_thread(cores) })));
         let first = runtimes[0].clone();
         let _inside = first.enter();
+        let (service, direct) = service(self.handle.clone());
         let door = Door {
+            direct,
             tls: self.config.key.tls.clone(),
             credentials: Arc::new(token_in),
             runtimes,
@@ -195,7 +197,7 @@ impl Host {
             memory: self.memory,
             files: self.files.clone(),
         };
-        self.serving = Some(Ingress::open(listener, door, service(self.handle.clone()))?);
+        self.serving = Some(Ingress::open(listener, door, service)?);
         Ok(())
     }
 

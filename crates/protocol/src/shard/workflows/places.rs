@@ -19,7 +19,7 @@ impl Workflows {
     pub(super) fn keep_place(&mut self, id: RunId, context: &Context) {
         let run = self.live.get_mut(&id).expect("the run is live");
         let Some(place) = &mut run.place else { return };
-        let mut chains = run.progress.sent.iter().filter(|sent| !sent.is_child(context)).peekable();
+        let mut chains = run.progress.sent.of_steps(&context.catalog).peekable();
         let has_chains = chains.peek().is_some();
         self.admission.places.go_on(place, has_chains, context);
         if has_chains && chains.all(|sent| sent.due == 0) {

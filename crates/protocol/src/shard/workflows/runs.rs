@@ -150,7 +150,9 @@ impl Workflows {
                 executor.wait(progress.tag.clone(), announced, Then::Continue(id), context)
             }
             _ => {
-                self.send_chains(id, |sent| sent.due == 0, executor, context);
+                if let Some(first) = progress.sent.take_first_unsent() {
+                    self.send_chains_at((id, first..=u32::MAX), &mut |sent| sent.due == 0, executor, context);
+                }
                 self.activate(id, context);
             }
         }

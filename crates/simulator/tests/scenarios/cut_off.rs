@@ -27,12 +27,13 @@ fn a_machine_that_is_cut_off_soon_sends_its_clients_elsewhere_and_serves_them_ag
 #[test]
 fn nobody_waits_at_a_node_that_has_found_itself_cut_off() {
     let mut stage = Stage::new();
+    stage.ingress = stage.leader_of(ALPHA);
     let (ingress, mut others) = (stage.ingress, stage.nodes());
     others.retain(|&node| node != ingress);
     stage.set_links_between(&[ingress], &others, Link::Cut);
     let early = stage.start("early", [step(ALPHA, [Put(1)])]);
     // An idle node pings its peers seldom.
-    stage.run_for(2 * SECOND);
+    stage.run_for(SECOND);
     let late = stage.start("late", [step(ALPHA, [Put(2)])]);
     stage.run_for(MILLISECOND);
 

@@ -70,6 +70,10 @@ impl Places {
         self.outside > 0
     }
 
+    pub fn silent_lane_of(&self, place: &Place) -> Option<LaneId> {
+        place.route.lanes.iter().copied().rfind(|&id| self.lanes[id].silence.since.is_some())
+    }
+
     pub fn enter(&mut self, hops: impl Iterator<Item = Hop>, env: &Environment) -> Place {
         let route = self.lanes.route(hops, env);
         let is_doomed = route.lanes.iter().any(|&id| self.lanes[id].silence.since.is_some());

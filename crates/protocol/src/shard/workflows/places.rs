@@ -11,7 +11,10 @@ impl Workflows {
     pub(super) fn take_place(&mut self, id: RunId, context: &Context) {
         let run = self.live.get_mut(&id).expect("the run is live");
         if run.place.is_none() && run.is_busy(context) && !self.activations.lacks_worker(id) {
-            run.place = Some(self.admission.places.enter(run.progress.hops(context), context));
+            let place = run.place.insert(self.admission.places.enter(run.progress.hops(context), context));
+            if run.since < context.now {
+                self.admission.note_waking(run.start.workflow(), place);
+            }
         }
     }
 

@@ -12,6 +12,7 @@
 mod cluster;
 mod config;
 mod driver;
+mod fault;
 #[doc(hidden)]
 pub mod fuzzing;
 mod handle;
@@ -23,6 +24,7 @@ mod metrics;
 mod net;
 mod overload;
 mod runtime;
+mod start_error;
 pub mod text_log;
 mod watchdog;
 
@@ -35,7 +37,7 @@ pub use cluster::{
 pub use config::{ClusterKey, Membership, NodeConfig, Stop};
 pub use driver::Departure;
 pub use handle::Handle;
-pub use host::{Host, StartError};
+pub use host::Host;
 pub use ingress::{
     DirectRoutes, Incoming, WholeAnswer, is_authenticated, note_body_pending,
     requester::{lacks_clients_aim, may_use_encoded, on_behalf_of, with_clients_aim},
@@ -45,17 +47,19 @@ pub use memory::{
     thread_cache::ThreadCached,
     warming::{keep_freed_memory, keep_memory_warm},
 };
-pub use metrics::{answers::Answers, counters::Counters, refusals::Refused};
+pub use metrics::{
+    answers::Answers,
+    counters::Counters,
+    endpoints::{ConnectedWorker, EndpointCounters},
+    refusals::Refused,
+};
 pub use net::{
     expiry::Expiry,
     links::probe::runs_without_tls,
     names::resolve,
     socket::make_room_for_files,
     tls::{HostName, Tls, TlsError, cryptography, trusting},
-    workers::{
-        directory::{ConnectedWorker, EndpointCounters},
-        token::WorkerKey,
-    },
+    workers::token::WorkerKey,
 };
 pub use overload::affordable_refusals;
 pub use runtime::{
@@ -64,3 +68,4 @@ pub use runtime::{
     clock::wall_time,
     cores::busy_threads,
 };
+pub use start_error::StartError;

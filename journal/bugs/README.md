@@ -22,13 +22,11 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Hang | [Runs that cannot end keep the room from those that can](stuck-runs-hold-the-room.md) |
 | Hang | [A new shard that has never served halts if two of its founders' logs are damaged first](unfounded-shard-halts.md) |
 | Broken promise | [A schedule that is changed all the time keeps a distant client's change out](busy-schedule-starves-far-client.md) |
-| Broken promise | [A home whose workers are far away refuses starts while it has room](far-workers-refused.md) |
 | Broken promise | [An incident's length is wrong by the difference between two coordinators' clocks](incident-spans-two-clocks.md) |
 | Broken promise | [A child that loses a race during its last step is not undone](losing-child-stands.md) |
 | Broken promise | [A mistyped value gives exit code 1, not 2](mistyped-value-exits-with-1.md) |
 | Broken promise | [A cut that rejects packets closes the calls of a live leader](rejected-leader-closes-calls.md) |
 | Broken promise | [With one replica down and a second restarted, a shard waits for an operator](second-restart-waits.md) |
-| Broken promise | [When the outside turns slow by seconds, a small cluster refuses with room for a quarter of a minute](slow-outside-refused.md) |
 | Broken promise | [A node that is told to stop can take longer than 4 s](stop-outlasts-its-limit.md) |
 | Broken promise | [With two of its disks emptied at once, a shard waits for an operator](two-empty-disks-wait.md) |
 
@@ -73,17 +71,14 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Hang | [Under TLS, a machine's new host is refused until the others restart](new-host-is-refused-under-tls.md) |
 | Hang | [Three restarted members waited for the newcomer of a move](old-three-wait-for-a-fourth.md) |
 | Hang | [Runs that wait for one another's permits are not shown as deadlocked](permit-deadlock.md) |
-| Hang | [After a slow spell of the outside, a home let in one workflow at a time](shut-window.md) |
 | Hang | [A step that was tried again in place kept its permit, and passed its rate](tries-in-place-share-a-permit.md) |
 | Broken promise | [An abandoned run's open call no longer counts against its limit](abandon-beats-limit.md) |
-| Broken promise | [A cold start is refused with room to spare, if the outside takes seconds to answer](cold-start-refused.md) |
 | Broken promise | [Crashes can fail more than one checkout in a hundred as `payment_unresolved`](crashes-leave-many-unresolved.md) |
 | Broken promise | [A cluster file that is edited by hand can put two replicas of a shard on one host](edited-host-is-two-domains.md) |
 | Broken promise | [A leader whose steps were sometimes slow never gave way, however unwell its node](excused-for-everything.md) |
 | Broken promise | [In an overload, an outage of the outside of about 3 s let a flood in afterwards](flood-after-outage.md) |
 | Broken promise | [An outside that takes only so many calls a second is flooded in an overload](narrow-outside.md) |
 | Broken promise | [Near its highest rate, a cluster goes on refusing after an overload has ended](refusals-outlast-cause.md) |
-| Broken promise | [In an overload, a client that had been trying for long got in no sooner than a new one](seniority.md) |
 | Broken promise | [An idempotent call with one attempt was made twice in a deploy](unfit-record-repeats-call.md) |
 
 ## Mended
@@ -342,6 +337,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Crash | [Signals ignored the shard's bound, so nodes ran out of memory again after every restart](signal-memory.md) |
 | Crash | [A node whose store fell behind grew without bound](store-falls-behind.md) |
 | Crash | [One value or one run ended a whole worker](worker-ends-over-one-value.md) |
+| Hang | [After a slow spell of the outside, a home let in one workflow at a time](shut-window.md) |
 | Hang | [A restart after an abort could wait for ever for the affinity monitor's lock](abort-waits-for-affinity-lock.md) |
 | Hang | [An awaited checkout never ended under Skylark's mixed workers](awaited-checkout-never-ends-in-mixed.md) |
 | Hang | [With one of four voters dead and one link cut, a shard could not elect a leader](best-log-behind-a-cut.md) |
@@ -515,6 +511,10 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Hang | [A client's wrong number paused a worker's run for good at a linked step](wrong-number-pauses-linked-step.md) |
 | Hang | [One stall could cut a home's bound to zero, and an idle cluster then refused everyone](zero-bound.md) |
 | Hang | [The loss of a zone during a move within it stopped the shard](zone-lost-during-a-move.md) |
+| Broken promise | [A home whose workers are far away refuses starts while it has room](far-workers-refused.md) |
+| Broken promise | [When the outside turns slow by seconds, a small cluster refuses with room for a quarter of a minute](slow-outside-refused.md) |
+| Broken promise | [A cold start is refused with room to spare, if the outside takes seconds to answer](cold-start-refused.md) |
+| Broken promise | [In an overload, a client that had been trying for long got in no sooner than a new one](seniority.md) |
 | Broken promise | [An abandon took back steps that the history showed as succeeded](abandon-takes-back-steps.md) |
 | Broken promise | [Two refusals came with a remedy that could not work](advice-that-fails.md) |
 | Broken promise | [A setting that was appended to the cluster file was ignored](appended-setting-is-ignored.md) |

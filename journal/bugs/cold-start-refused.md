@@ -1,6 +1,6 @@
 # A cold start is refused with room to spare, if the outside takes seconds to answer
 
-**Partly mended.** Broken promise.
+**Mended.** Broken promise. Effects now report their slow calls, and those runs take no room: see [the gate](../gate.md). The rest of this page is from before that.
 
 ## How it showed
 

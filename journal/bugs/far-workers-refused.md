@@ -1,6 +1,6 @@
 # A home whose workers are far away refuses starts while it has room
 
-**Open.** Broken promise.
+**Mended.** Broken promise. The limit now grows for as long as runs do not queue: see [the gate](../gate.md). The rest of this page is from before that.
 
 Found by [an independent test of admission with workers](../finds/admission-with-workers.md).
 

@@ -1,6 +1,6 @@
 # In an overload, a client that had been trying for long got in no sooner than a new one
 
-**Partly mended.** Broken promise.
+**Mended.** Broken promise. Only homes refuse now, so a client has one retry age whatever its ingress: see [the gate](../gate.md). The rest of this page is from before that.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # After a slow spell of the outside, a home let in one workflow at a time
 
-**Partly mended.** Hang.
+**Mended.** Hang. Windows are gone, and a limit that is far from being reached ignores waits: see [the gate](../gate.md). The rest of this page is from before that.
 
 ## How it showed
 

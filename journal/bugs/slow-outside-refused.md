@@ -1,6 +1,6 @@
 # When the outside turns slow by seconds, a small cluster refuses with room for a quarter of a minute
 
-**Open.** Broken promise.
+**Mended.** Broken promise. Effects now report their slow calls, and those runs take no room: see [the gate](../gate.md). The rest of this page is from before that.
 
 ## How it showed
 

@@ -7,7 +7,7 @@ use crate::crowd::Crowd;
 
 const CAPACITY: u64 = 8_000;
 /// In an overload, those that get in are promised some hundreds of milliseconds.
-const ADMITTED_P99_MILLIS: u64 = 1_000;
+const ADMITTED_P99_MILLIS: u64 = 800;
 
 /// All its stock shards share one processor. It has been working at half of what that can do.
 fn half_busy(homes: usize) -> Crowd {

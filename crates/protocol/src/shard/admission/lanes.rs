@@ -83,7 +83,8 @@ impl Lanes {
         }
         let external = env.catalog.is_effect(hop.handler).then(|| {
             // No number of calls is too many until their waits rise.
-            let lane = Lane { is_external: true, ..Lane::new(env.settings.live_runs as f32 * 2.0) };
+            let limit = Limit::with_unknown_base(env.settings.live_runs as f32 * 2.0);
+            let lane = Lane { limit, is_external: true, ..Lane::new(0.0) };
             self.find_or_add((None, hop.handler), lane)
         });
         let share = SHARE_OF_ONE_SHARD * self[LaneId::HOME].limit.first_size();

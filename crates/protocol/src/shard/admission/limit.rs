@@ -27,6 +27,8 @@ pub struct Limit {
     first_size: f32,
     /// The part of a wait that has proved to be no queue.
     base: Micros,
+    /// Waits include a time that nothing measures, so the base is taken from where a rise began.
+    has_unknown_base: bool,
     late_at_the_least: u8,
     trend: Trend,
 }
@@ -51,7 +53,20 @@ pub struct Sample {
 impl Limit {
     pub fn new(size: f32) -> Limit {
         let size = size.max(LEAST_PERMITS);
-        Limit { used: 0.0, size, first_size: size, base: 0, late_at_the_least: 0, trend: Trend::default() }
+        Limit {
+            used: 0.0,
+            size,
+            first_size: size,
+            base: 0,
+            has_unknown_base: false,
+            late_at_the_least: 0,
+            trend: Trend::default(),
+        }
+    }
+
+    /// For the calls to an external system.
+    pub fn with_unknown_base(size: f32) -> Limit {
+        Limit { has_unknown_base: true, ..Limit::new(size) }
     }
 
     /// Takes permits, or gives them back.
@@ -98,7 +113,8 @@ impl Limit {
         }
         self.base = self.base.min(self.trend.least);
         if self.trend.rise >= TARGET && !self.is_in_use() {
-            self.base = self.trend.least.saturating_sub(std::mem::take(&mut self.trend.rise));
+            let before = self.trend.least.saturating_sub(std::mem::take(&mut self.trend.rise));
+            self.base = if self.has_unknown_base { before } else { self.base };
             self.size = self.used.max(LEAST_PERMITS);
         }
     }

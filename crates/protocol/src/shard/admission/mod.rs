@@ -51,8 +51,8 @@ pub struct Admission {
     room: usize,
     /// Starts of this tick whose runs began by waiting, and so took no permit.
     idle_starts: u32,
-    /// For each workflow, the silent lane that one of its runs last met on waking.
-    met_on_waking: FxHashMap<HandlerId, LaneId>,
+    /// For each workflow, the full lane that one of its runs last met after a wait, or after its first chains.
+    met_later: FxHashMap<HandlerId, LaneId>,
     next_sweep: Micros,
 }
 
@@ -68,7 +68,14 @@ impl Admission {
     pub fn new(home: ShardId, env: &Environment) -> Admission {
         let first_limit = LEAST_FIRST_LIMIT.max(FIRST_LIMIT_FOR_A_CORE * env.cores) / homes_beside(home, env) as f32;
         let places = Places::new(first_limit);
-        Admission { places, queue: Queue::default(), room: env.settings.live_runs, idle_starts: 0, met_on_waking: FxHashMap::default(), next_sweep: 0 }
+        Admission {
+            places,
+            queue: Queue::default(),
+            room: env.settings.live_runs,
+            idle_starts: 0,
+            met_later: FxHashMap::default(),
+            next_sweep: 0,
+        }
     }
 
     /// Whether a workflow may start beside `live` others. Its first `hops` are dear to find, and seldom asked for.
@@ -88,10 +95,9 @@ impl Admission {
             return Decision::Start;
         }
         let mut route = self.places.lanes.route(hops().into_iter(), env);
-        // A run that begins by waiting shows no route, and its kind could otherwise pile up behind a silent shard.
-        if route.lanes.is_empty() {
-            route.lanes.extend(self.met_on_waking.get(&workflow).copied());
-        }
+        // Runs cannot be held back once they have begun, so they would pile up at a slow shard that comes later.
+        let later = self.met_later.get(&workflow).filter(|&&id| self.places.lanes[id].limit.is_reached());
+        route.lanes.extend(later.copied());
         // Of several silent shards the last is to blame, since the others may only be on the way to it.
         let Some(&id) = route.lanes.iter().rfind(|&&id| self.is_shut(id)) else {
             return self.first_full(&route).map_or(Decision::Start, |id| Decision::Wait(id, route));
@@ -112,9 +118,11 @@ impl Admission {
         }
     }
 
-    /// A run of this workflow has woken, and taken that place.
-    pub fn note_waking(&mut self, workflow: HandlerId, place: &Place) {
-        self.met_on_waking.extend(self.places.silent_lane_of(place).map(|id| (workflow, id)));
+    /// A run of this workflow has entered a route.
+    pub fn note_route(&mut self, workflow: HandlerId, place: &Place) {
+        if place.is_later && self.places.may_have_full_lane {
+            self.met_later.extend(self.places.full_lane_of(place).map(|id| (workflow, id)));
+        }
     }
 
     /// The run that was just let in has taken no permit.
@@ -149,7 +157,6 @@ impl Admission {
     }
 
     pub fn tick(&mut self, context: &mut Context) {
-        if std::env::var_os("GATE_DEBUG").is_some() && context.now / 50_000 % 4 == 0 { let l = &self.places.lanes[LaneId::HOME].limit; if l.used() > 0.0 || self.idle_starts > 0 { eprintln!("DBG {:?} {} size {} used {} least {} idle {} enough {}", context.id, context.now / 1000, l.size(), l.used(), l.least_wait(), self.idle_starts, self.places.has_enough_overdue()); } } // DEBUG
         self.idle_starts = 0;
         for (id, waiter) in self.queue.tick(context.now) {
             self.refuse(id, waiter, context);

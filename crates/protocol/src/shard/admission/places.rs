@@ -20,6 +20,8 @@ pub struct Place {
     permits: f32,
     /// When it last got on.
     since: Micros,
+    /// The route is not the run's first, and so was not known when the run was let in.
+    pub is_later: bool,
     has_chains_out: bool,
     /// A chain has gone all its way, and so has met every queue on the route.
     has_passed: bool,
@@ -70,8 +72,8 @@ impl Places {
         self.outside > 0
     }
 
-    pub fn silent_lane_of(&self, place: &Place) -> Option<LaneId> {
-        place.route.lanes.iter().copied().rfind(|&id| self.lanes[id].silence.since.is_some())
+    pub fn full_lane_of(&self, place: &Place) -> Option<LaneId> {
+        place.route.lanes.iter().copied().find(|&id| self.lanes[id].limit.is_reached())
     }
 
     pub fn enter(&mut self, hops: impl Iterator<Item = Hop>, env: &Environment) -> Place {
@@ -83,6 +85,7 @@ impl Places {
             has_chains_out: !route.lanes.is_empty(),
             route,
             since: env.now,
+            is_later: false,
             has_passed: false,
             wait: 0,
             wait_with_calls: 0,
@@ -96,7 +99,8 @@ impl Places {
     pub fn change_route(&mut self, place: &mut Place, hops: impl Iterator<Item = Hop>, env: &Environment) {
         self.tell_lanes(place, env.now);
         self.count(place, false);
-        *place = Place { longest_wait: place.longest_wait, ..self.enter(hops, env) };
+        let is_later = place.is_later || place.has_passed;
+        *place = Place { longest_wait: place.longest_wait, is_later, ..self.enter(hops, env) };
     }
 
     /// The run has got on, and may or may not be left with chains to wait for.

@@ -12,9 +12,8 @@ impl Workflows {
         let run = self.live.get_mut(&id).expect("the run is live");
         if run.place.is_none() && run.is_busy(context) && !self.activations.lacks_worker(id) {
             let place = run.place.insert(self.admission.places.enter(run.progress.hops(context), context));
-            if run.since < context.now {
-                self.admission.note_waking(run.start.workflow(), place);
-            }
+            place.is_later = run.since < context.now;
+            self.admission.note_route(run.start.workflow(), place);
         }
     }
 
@@ -27,6 +26,7 @@ impl Workflows {
         self.admission.places.go_on(place, has_chains, context);
         if has_chains && chains.all(|sent| sent.due == 0) {
             self.admission.places.change_route(place, run.progress.hops(context), context);
+            self.admission.note_route(run.start.workflow(), place);
         }
     }
 

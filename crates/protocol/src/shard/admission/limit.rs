@@ -15,8 +15,10 @@ const LEAST_PERMITS: f32 = 4.0;
 const LATE_AT_THE_LEAST: u8 = 8;
 const ROUND: Micros = 20 * MILLISECOND;
 const LEAST_RUNS_IN_A_ROUND: u32 = 2;
-/// A rise counts only by so much in each round, so that neither one jump nor noise adds up to the target.
-const LARGEST_STEP: Micros = TARGET / 10;
+/// A rise of so much shows a queue. Those that enter it then wait longer than those that leave, so it is below the target.
+const RISE: Micros = TARGET * 2 / 3;
+/// A rise counts only by so much in each round, so that neither one jump nor noise adds up to that.
+const LARGEST_STEP: Micros = RISE / 9;
 /// A rise is forgotten at this part of the time that passes, so that a slow drift does not add up either.
 const DRIFT: Micros = 16;
 
@@ -112,7 +114,7 @@ impl Limit {
             return;
         }
         self.base = self.base.min(self.trend.least);
-        if self.trend.rise >= TARGET && !self.is_in_use() {
+        if self.trend.rise >= RISE && !self.is_in_use() {
             let before = self.trend.least.saturating_sub(std::mem::take(&mut self.trend.rise));
             self.base = if self.has_unknown_base { before } else { self.base };
             self.size = self.used.max(LEAST_PERMITS);

@@ -49,7 +49,7 @@ pub struct Admission {
     queue: Queue,
     /// How many more runs the home may hold, as of the last start.
     room: usize,
-    /// Starts of this tick whose runs began by waiting, and so took no permit.
+    /// Starts of this tick whose runs began by waiting, and so hold no permit.
     idle_starts: u32,
     /// For each workflow, the full lane that one of its runs last met after a wait, or after its first chains.
     met_later: FxHashMap<HandlerId, LaneId>,
@@ -125,7 +125,7 @@ impl Admission {
         }
     }
 
-    /// The run that was just let in has taken no permit.
+    /// A run that was just let in waits for something, and holds no permit meanwhile.
     pub fn note_idle_start(&mut self) {
         self.idle_starts += 1;
     }

@@ -3,12 +3,14 @@
 use super::{
     base_latency,
     lanes::{LaneId, Lanes, Route},
-    limit::Sample,
+    limit::{Sample, TARGET},
 };
 use crate::{Micros, SECOND, context::Environment, message::Hop};
 
 /// A run that is late for longer waits for something other than its turn, even if all its shards answer others.
 const LONGEST_QUEUE: Micros = 2 * SECOND;
+/// For so long after a late run, the home is taken to have a queue.
+const QUEUED_FOR: Micros = SECOND;
 /// Less than the queue's deadline, so that nobody is refused for runs that only wait to end.
 pub const LONGEST_END: Micros = SECOND;
 
@@ -53,13 +55,14 @@ pub struct Places {
     pub lanes: Lanes,
     overdue: usize,
     outside: usize,
+    queued_until: Micros,
     /// Some lane other than the home's may be full. Until then, a start's route need not be known.
     pub may_have_full_lane: bool,
 }
 
 impl Places {
     pub fn new(first_limit: f32) -> Places {
-        Places { lanes: Lanes::new(first_limit), overdue: 0, outside: 0, may_have_full_lane: false }
+        Places { lanes: Lanes::new(first_limit), overdue: 0, outside: 0, queued_until: 0, may_have_full_lane: false }
     }
 
     /// In a bad enough overload every shard seems silent. If that let runs in freely, it would never end.
@@ -163,7 +166,21 @@ impl Places {
         }
     }
 
-    /// The run has done what it set out to do, or waits for something that is no work of the cluster's.
+    /// The run waits for something that is no work of the cluster's. Says whether it has met no queue, though there is one.
+    ///
+    /// Its real work is then still to come. If its promptness counted, that would make up for any lateness of the work.
+    pub fn leave_to_wait(&mut self, place: Place, env: &Environment) -> bool {
+        let has_met_no_queue =
+            env.now < self.queued_until && place.route.lanes.is_empty() && env.now - place.since < TARGET;
+        if has_met_no_queue {
+            self.count(&place, false)
+        } else {
+            self.leave(place, env)
+        }
+        has_met_no_queue
+    }
+
+    /// The run has done what it set out to do.
     pub fn leave(&mut self, mut place: Place, env: &Environment) {
         self.go_on(&mut place, false, env);
         if place.state != State::Outside {
@@ -174,6 +191,9 @@ impl Places {
     }
 
     fn tell_home(&mut self, place: &Place, now: Micros) {
+        if place.longest_wait > TARGET {
+            self.queued_until = now + QUEUED_FOR;
+        }
         self.lanes[LaneId::HOME].limit.follow_mean(Sample { wait: place.longest_wait, permits: place.permits }, now);
     }
 

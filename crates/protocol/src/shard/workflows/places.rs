@@ -31,8 +31,10 @@ impl Workflows {
     }
 
     pub(super) fn leave_place(&mut self, id: RunId, env: &Environment) {
-        if let Some(place) = self.live.get_mut(&id).and_then(|run| run.place.take()) {
-            self.admission.places.leave(place, env);
+        if let Some(place) = self.live.get_mut(&id).and_then(|run| run.place.take())
+            && self.admission.places.leave_to_wait(place, env)
+        {
+            self.admission.note_idle_start();
         }
     }
 

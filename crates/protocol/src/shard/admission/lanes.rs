@@ -6,7 +6,7 @@ use smallvec::SmallVec;
 use super::{limit::Limit, silence::Silence};
 use crate::{HandlerId, Micros, ShardId, context::Environment, message::Hop};
 
-/// One shard may begin with this part of its home's limit. The rest is kept for the runs that do not need that shard.
+/// One of several shards may begin with this part of its home's limit. The rest is kept for the runs that do not need that shard.
 const SHARE_OF_ONE_SHARD: f32 = 0.75;
 
 /// An index into [`Lanes`].
@@ -87,7 +87,8 @@ impl Lanes {
             let lane = Lane { limit, is_external: true, ..Lane::new(0.0) };
             self.find_or_add((None, hop.handler), lane)
         });
-        let share = SHARE_OF_ONE_SHARD * self[LaneId::HOME].limit.first_size();
+        let has_siblings = env.layout.service_tagged(hop.shard, hop.service).shards.len() > 1;
+        let share = if has_siblings { SHARE_OF_ONE_SHARD } else { 1.0 } * self[LaneId::HOME].limit.first_size();
         self.find_or_add((Some(hop.shard), hop.handler), Lane { external, ..Lane::new(share) })
     }
 

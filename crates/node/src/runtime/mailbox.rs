@@ -24,7 +24,7 @@ use crate::{
 /// Clients' requests are refused at once while this much work waits.
 const ROOM_FOR_REQUESTS: usize = 16_384;
 /// So many wait for a thread that is still booting, so that a restart turns no lone client away. The rest go to other nodes.
-const ROOM_WHILE_BOOTING: usize = 128;
+const ROOM_WHILE_BOOTING: usize = 256;
 /// Past this in one queue, the thread is stuck or swamped. Messages are lost, as on a full link, and are sent again.
 const ROOM_FOR_MESSAGES: usize = 16 * ROOM_FOR_REQUESTS;
 

@@ -106,7 +106,7 @@ impl Clients {
 
 /// Starts and looks at runs, which are nearly all of the clients' requests.
 fn may_go_elsewhere(request: &ShardRequest) -> bool {
-    matches!(request, ShardRequest::Start { .. })
+    matches!(request, ShardRequest::Start { .. } | ShardRequest::Look { .. })
 }
 
 /// A machine that is cut off gives up early. Held for their full time, requests would fill their clients' connections,

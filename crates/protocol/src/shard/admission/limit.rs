@@ -13,6 +13,8 @@ pub const TARGET: Micros = 300 * MILLISECOND;
 const LEAST_PERMITS: f32 = 4.0;
 /// So many runs in a row that met the smallest limit and were still late show that the wait is no queue.
 const LATE_AT_THE_LEAST: u8 = 8;
+/// With a longer one, a mistake would let every client time out.
+const LONGEST_BASE: Micros = 1_000 * MILLISECOND;
 const ROUND: Micros = 20 * MILLISECOND;
 const LEAST_RUNS_IN_A_ROUND: u32 = 2;
 /// A rise of so much shows a queue. Those that enter it then wait longer than those that leave, so it is below the target.
@@ -131,7 +133,11 @@ impl Limit {
         let is_at_the_least = self.size == LEAST_PERMITS && self.used <= LEAST_PERMITS && queue > target;
         self.late_at_the_least = if is_at_the_least { self.late_at_the_least + 1 } else { 0 };
         if self.late_at_the_least >= LATE_AT_THE_LEAST {
-            (self.base, self.size) = (wait, self.first_size);
+            // In the cluster, others' runs or copies may have made that wait. While the limit grows again, the base can fall.
+            (self.base, self.size) = match self.has_unknown_base {
+                true => (wait, self.first_size),
+                false => (wait.min(LONGEST_BASE), self.size),
+            };
         }
     }
 

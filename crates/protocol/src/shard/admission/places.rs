@@ -138,6 +138,12 @@ impl Places {
             let allowed = there_for + base_latency::allowed_to_chain(place.route.length(), env);
             let wait = (env.now - place.since).saturating_sub(allowed);
             place.note_wait(wait, 0);
+            for &id in &place.route.lanes {
+                if self.lanes[id].is_external {
+                    break;
+                }
+                self.lanes[id].silence.hear(env.now);
+            }
             self.tell_home(place, env.now);
             self.tell_lanes_where(place, false, env.now);
             self.change_state(place, State::Outside);

@@ -76,7 +76,6 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Broken promise | [Crashes can fail more than one checkout in a hundred as `payment_unresolved`](crashes-leave-many-unresolved.md) |
 | Broken promise | [A cluster file that is edited by hand can put two replicas of a shard on one host](edited-host-is-two-domains.md) |
 | Broken promise | [A leader whose steps were sometimes slow never gave way, however unwell its node](excused-for-everything.md) |
-| Broken promise | [In an overload, an outage of the outside of about 3 s let a flood in afterwards](flood-after-outage.md) |
 | Broken promise | [An outside that takes only so many calls a second is flooded in an overload](narrow-outside.md) |
 | Broken promise | [Near its highest rate, a cluster goes on refusing after an overload has ended](refusals-outlast-cause.md) |
 | Broken promise | [An idempotent call with one attempt was made twice in a deploy](unfit-record-repeats-call.md) |
@@ -511,6 +510,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Hang | [A client's wrong number paused a worker's run for good at a linked step](wrong-number-pauses-linked-step.md) |
 | Hang | [One stall could cut a home's bound to zero, and an idle cluster then refused everyone](zero-bound.md) |
 | Hang | [The loss of a zone during a move within it stopped the shard](zone-lost-during-a-move.md) |
+| Broken promise | [In an overload, an outage of the outside of about 3 s let a flood in afterwards](flood-after-outage.md) |
 | Broken promise | [A home whose workers are far away refuses starts while it has room](far-workers-refused.md) |
 | Broken promise | [When the outside turns slow by seconds, a small cluster refuses with room for a quarter of a minute](slow-outside-refused.md) |
 | Broken promise | [A cold start is refused with room to spare, if the outside takes seconds to answer](cold-start-refused.md) |

@@ -1,6 +1,6 @@
 # In an overload, an outage of the outside of about 3 s let a flood in afterwards
 
-**Partly mended.** Broken promise.
+**Mended.** Broken promise. A report of slow calls now also shows that the shards before them answer: see [the gate](../gate.md). The rest of this page is from before that.
 
 ## How it showed
 

@@ -374,7 +374,6 @@ fn such_an_outage_lets_no_flood_in_afterwards() {
 }
 
 #[test]
-#[should_panic(expected = "it was left a backlog")] // Known issue: journal/bugs/flood-after-outage.md
 fn nor_does_it_leave_three_homes_a_backlog() {
     let mut crowd = overload_and_hold_calls(Crowd::at(3), 3_000);
     crowd.come(2_000, 2);

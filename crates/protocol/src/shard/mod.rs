@@ -33,13 +33,7 @@ mod watermarks;
 mod workflows;
 
 pub use self::{
-    admission::{RetryAges, StartDigest},
-    effects::PastCalls,
-    executor::ResultBytes,
-    kills::Round,
-    leader::Leader,
-    refusals::Unsupported,
-    split::SplitMessage,
-    workflows::Subscription,
+    effects::PastCalls, executor::ResultBytes, kills::Round, leader::Leader, refusals::Unsupported,
+    split::SplitMessage, workflows::Subscription,
 };
 pub use workflows::LargeEndings;

@@ -48,7 +48,8 @@ impl Workflows {
         } else if !context.workers.has_worker(handler) {
             running.at_worker = None;
             self.activations.without_worker.insert(id);
-            return;
+            // It is no work for the cluster until a worker connects.
+            return self.leave_place(id, context);
         }
         let time_ms = context.wall_time().max(running.execution.latest_time()) / MILLISECOND;
         let mut terms = Terms { time_ms, seed: context.random.u128(..).to_be_bytes(), is_start: false };
@@ -166,7 +167,7 @@ impl Workflows {
         self.pause(id, why, context);
         self.set_alarm(id, context);
         self.shortages.leave_lines(id);
-        self.run(id).place.take().into_iter().for_each(|place| self.admission.leave(place, context.now));
+        self.leave_place(id, context);
     }
 
     fn pause_until_deploy(&mut self, id: RunId, why: String, context: &mut Context) {

@@ -12,7 +12,7 @@ use crate::{
     message::ClientId,
     schedules::CHANGE_SCHEDULE,
     shard::{
-        admission::{Decision, Route, Waiter, route_of},
+        admission::{Decision, Route, Waiter},
         executor::{Executor, Then},
     },
     speculation::Tag,
@@ -127,16 +127,16 @@ impl Workflows {
         };
         match self.admission.decide(start.workflow(), self.places_taken(context), hops, context) {
             Decision::Start if needs_trial && let Some(ticket) = Trials::send(self.shard, &start, context) => {
-                self.trials.wait(ticket, start.key.clone(), waiter(start, Route::new()));
+                self.trials.wait(ticket, start.key.clone(), waiter(start, Route::default()));
             }
             Decision::Start => {
                 let tried = self.trials.hops_of(&start);
                 let run = self.start_run(start, None, executor, context);
-                // Were its lanes entered only at its first decision, one free place would let in a whole line of starts.
-                if let Some((hops, place)) =
-                    tried.and_then(|hops| Some((hops, self.live.get_mut(&run)?.place.as_mut()?)))
-                {
-                    self.admission.add_route(place, || route_of(hops.into_iter()), context);
+                match (self.live.get_mut(&run).and_then(|run| run.place.as_mut()), tried) {
+                    // Were its lanes entered only at its first decision, one free place would let in a whole line of starts.
+                    (Some(place), Some(hops)) => self.admission.places.change_route(place, hops.into_iter(), context),
+                    (Some(_), None) => {}
+                    (None, _) => self.admission.note_idle_start(),
                 }
                 self.join(client, run, until, executor, context);
             }

@@ -42,7 +42,7 @@ pub struct Listing<'a> {
 impl Listing<'_> {
     fn describe_missing_worker(&self, id: RunId, catalog: &Catalog) -> Option<String> {
         let workflow = || catalog.name_of(self.live[&id].start.workflow());
-        let is_waiting = self.activations.without_worker.contains(&id);
+        let is_waiting = self.activations.lacks_worker(id);
         is_waiting.then(|| format!("a worker that has `{}`: none is connected", workflow()))
     }
 

@@ -17,6 +17,21 @@ pub struct Activations {
     pub(super) tried_with: Option<Arc<Catalog>>,
 }
 
+impl Activations {
+    pub fn lacks_worker(&self, id: RunId) -> bool {
+        self.without_worker.contains(&id)
+    }
+
+    pub fn forget(&mut self, id: RunId) {
+        self.without_worker.remove(&id);
+    }
+
+    /// The runs that wait for a worker, and are in no queue of the thread's.
+    pub fn waiting(&self) -> usize {
+        self.without_worker.len() + self.without_room.len()
+    }
+}
+
 /// An execution's request to a worker, and then that worker's copy of the run. Dropping it has the worker forget the run.
 pub struct AtWorker {
     pub(super) ticket: Ticket,

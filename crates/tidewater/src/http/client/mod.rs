@@ -1,5 +1,6 @@
 //! A client of the generated routes, for programs outside the cluster.
 
+mod balancer;
 mod ingresses;
 mod schedules;
 mod status;
@@ -14,14 +15,15 @@ use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use tidewater_protocol::value;
 
+pub use self::{
+    balancer::Balancer,
+    schedules::HttpSchedule,
+    status::{RunState, Status},
+};
 use self::{
     ingresses::Ingresses,
     verdicts::Purpose,
     waits::{MOST_HELD_WAITS, Waits},
-};
-pub use self::{
-    schedules::HttpSchedule,
-    status::{RunState, Status},
 };
 use super::{
     WithStart,
@@ -35,8 +37,8 @@ const INGRESS_WAITS: Duration = Duration::from_secs(5);
 
 /// Starts, signals and reads [exposed](super::Api) workflows. It needs a tokio runtime, and clones share their connections.
 ///
-/// Every request is safe to repeat, so it goes to the next ingress if one fails, answers 503, or is silent for two seconds.
-/// So it does if a proxy answers by itself.
+/// Requests go to the ingresses in turn. Each is safe to repeat, so it goes on to the next if one fails or answers 503, or
+/// if a proxy answers by itself. A start or a read leaves a silent ingress after about 100 ms, and any other after 2 s.
 #[derive(Clone)]
 pub struct HttpClient {
     ingresses: Arc<Ingresses>,

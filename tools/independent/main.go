@@ -50,7 +50,8 @@ func main() {
 	case "remote":
 		err = checkRemote()
 	case "list":
-		fmt.Println(strings.Join(slices.Sorted(maps.Keys(scenarios)), "\n"))
+		cannotRun := func(name string) bool { return strings.HasPrefix(name, "upgrade") && os.Getenv("OLD_SKYLARK") == "" }
+		fmt.Println(strings.Join(slices.DeleteFunc(slices.Sorted(maps.Keys(scenarios)), cannotRun), "\n"))
 		return
 	case "judge":
 		err = judgeFile(flag.Arg(1))
@@ -86,12 +87,21 @@ func checkScenario(name string) error {
 		host.AllowInjectedFaults(*folder)
 	}
 	flags := fmt.Sprintf("%s %s --no-restart --flush-ms %d --gateway %s", scenario.flags, os.Getenv("UP_FLAGS"), scenario.flushMs, gateway.URL)
+	newProgram := *program
+	if strings.HasPrefix(name, "upgrade") {
+		if *program = os.Getenv("OLD_SKYLARK"); *program == "" {
+			return errors.New("set OLD_SKYLARK to the program of an earlier release")
+		}
+	}
 	cluster, client, err := start("cluster", strings.Fields(flags)...)
 	if err != nil {
 		return err
 	}
+	if strings.Contains(name, "odd") {
+		client.BeOdd()
+	}
 	load := traffic.StartLoad(client, cmp.Or(*rate, scenario.rate), demandIn(name))
-	saboteur := &host.Saboteur{Cluster: cluster, Client: client, Load: load, Gateway: gateway}
+	saboteur := &host.Saboteur{Cluster: cluster, Client: client, Load: load, Gateway: gateway, NewProgram: newProgram}
 	isHealthy := saboteur.AwaitHealth()
 	// Uneven leaders fail the scenario, but its faults are still worth trying.
 	wasEven := isHealthy && saboteur.AwaitRest()
@@ -103,6 +113,7 @@ func checkScenario(name string) error {
 		saboteur.AwaitRest()
 	}
 	r := load.Audit(gateway)
+	client.PrintCounts()
 	r.Flush, r.Faults = time.Duration(scenario.flushMs)*time.Millisecond, saboteur.Log
 	if err := judgeAndKeep(r); err != nil || saboteur.BackupBegan == 0 {
 		return err

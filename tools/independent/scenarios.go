@@ -212,6 +212,37 @@ var scenarios = map[string]scenario{
 	"backup":            {1000, 8, "--shards 2", []Fault{Backup, KillMachine}},
 	"workers-rust":      {300, 8, "--shards 1 --workers rust", workerFaults},
 	"workers-mixed":     {300, 8, "--shards 1 --workers mixed", workerFaults},
+	// Those with "odd" in their names have the clients of traffic/oddities.go and traffic/pipeline.go.
+	"odd-sale": {1000, 8, "--shards 3 --threads 2", []Fault{
+		ReadHistories, KillMachine, PauseLeader("checkout", 2*time.Second), WithBadGateway(KillEverything), ReadHistories, EmptyInTurn,
+		ReadHistories,
+	}},
+	"odd-sale-handbacks": {1000, 8, "--shards 4 --threads 2", []Fault{
+		DuringHandback(KillIt), DuringHandback(KillAnother), DuringHandback(PauseIt), ReadHistories, DuringHandback(KillAll),
+		DuringHandback(KillAnother), ReadHistories,
+	}},
+	"odd-rebuilds": {1500, 8, "--shards 2 --threads 2", []Fault{
+		KillEverything, ReadHistories, DuringRebuild(KillIt), DuringRebuild(KillAnother), DuringRebuild(PauseIt), DuringRebuild(KillAll),
+		EmptyInTurn, ReadHistories,
+	}},
+	"odd-sale-six": {700, 40, six + " --shards 6 --threads 1", []Fault{
+		KillDuringRollback("seat-hold", "checkout"), ReadHistories, DuringHandback(KillAnother), CutMachine, DuringRebuild(KillAnother),
+		ReadHistories,
+	}},
+	"odd-workers": {300, 8, "--shards 1 --workers rust", []Fault{
+		ReadHistories, BehindSlowGateway(DeployWorkers), KillWorkersInTurn, DuringHandback(KillIt), KillNodesAndWorkers, ReadHistories,
+	}},
+	// Syncs this slow let trimmed segments of the WAL pile up, so that they are removed in batches.
+	"slow-syncs": {2500, 100, "--shards 2 --threads 2", []Fault{
+		ReadHistories, ReadHistories, KillEverything, ReadHistories, KillEverythingAndEmptyMachine, ReadHistories, KillEverything, ReadHistories,
+	}},
+	// These begin on OLD_SKYLARK.
+	"upgrade-odd-sale": {1000, 8, "--shards 2", []Fault{
+		KillMachine, ReadHistories, WithBadGateway(Upgrade), ReadHistories, EmptyInTurn, KillEverything, ReadHistories,
+	}},
+	"upgrade-workers": {300, 8, "--shards 1 --workers rust", []Fault{
+		ReadHistories, BehindSlowGateway(Upgrade), ReadHistories, DuringRebuild(KillAnother), WhileSplitting(2, KillMachine), ReadHistories,
+	}},
 	// Each of these has one core for its whole cluster.
 	"overload-room":   {200, 8, "--shards 2", []Fault{FindHighest, Surge("burst"), Surge("burst"), Surge("steady"), Surge("burst")}},
 	"overload-alone":  {200, 8, "--shards 2", []Fault{FindHighest, Surge("overload"), Surge("flood"), Surge("siege")}},

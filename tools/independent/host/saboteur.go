@@ -20,6 +20,8 @@ type Saboteur struct {
 	Load    *traffic.Load
 	Gateway *traffic.Gateway
 	Log     []record.Fault
+	// NewProgram is what Upgrade starts.
+	NewProgram string
 	// BackupBegan is zero unless a backup was made.
 	BackupBegan record.Time
 	shards      []record.Shard // as of the last time that all had caught up

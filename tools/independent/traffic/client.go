@@ -36,8 +36,10 @@ type Client struct {
 	Access
 	part    Part
 	pools   []*http.Transport // the first speaks HTTP/1.1, the others HTTP/2
+	odd     *pipeliner        // nil unless BeOdd was called
 	mutex   sync.Mutex
 	defects []string
+	counts  map[string]int
 }
 
 type request struct {
@@ -62,7 +64,7 @@ func NewClient(access Access, part Part) (*Client, error) {
 		}
 		roots.AppendCertsFromPEM(pem)
 	}
-	client := &Client{Access: access, part: part}
+	client := &Client{Access: access, part: part, counts: map[string]int{}}
 	for index := range 10 {
 		protocols := new(http.Protocols)
 		protocols.SetHTTP1(index == 0)
@@ -100,10 +102,19 @@ func (c *Client) sendTo(ingress int, r request, patience time.Duration) answer {
 	if r.async {
 		header.Set("Prefer", "respond-async")
 	}
-	return c.sendVia(pick(c.pools), c.Ingress[ingress%len(c.Ingress)], header, r, patience)
+	var pool http.RoundTripper = pick(c.pools)
+	if c.odd != nil && strings.HasPrefix(r.path, "/v1/checkouts/") {
+		if r.body != "" {
+			r.body = oddJSON(r.body)
+		}
+		if chance(50) && c.odd.open.Load() < mostPipelines {
+			pool = c.odd
+		}
+	}
+	return c.sendVia(pool, c.Ingress[ingress%len(c.Ingress)], header, r, patience)
 }
 
-func (c *Client) sendVia(pool *http.Transport, ingress string, header http.Header, r request, patience time.Duration) answer {
+func (c *Client) sendVia(pool http.RoundTripper, ingress string, header http.Header, r request, patience time.Duration) answer {
 	deadline, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
 	outgoing, err := http.NewRequestWithContext(deadline, r.method, ingress+r.path, strings.NewReader(r.body))
@@ -130,6 +141,9 @@ func (c *Client) sendVia(pool *http.Transport, ingress string, header http.Heade
 func (c *Client) checkForm(r request, response *http.Response, body []byte) {
 	if response.StatusCode < 400 {
 		return
+	}
+	if response.Header.Get("Tidewater-Elsewhere") != "" {
+		c.count("503s with Tidewater-Elsewhere")
 	}
 	var problem struct{ Detail string }
 	isProblem := strings.HasPrefix(response.Header.Get("Content-Type"), "application/problem+json")

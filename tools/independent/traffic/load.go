@@ -32,6 +32,8 @@ type Load struct {
 	mutex    sync.Mutex
 	record   *record.Record
 	waiting  map[*shopper]record.Time
+	ended    []ended // whose histories have not been read
+	watched  []*watched
 }
 
 func StartLoad(client *Client, rate int, demand Demand) *Load {
@@ -50,10 +52,20 @@ func StartLoad(client *Client, rate int, demand Demand) *Load {
 	l.every(20*time.Millisecond, l.readBusyBalance)
 	for _, path := range l.paths {
 		if strings.Contains(path, "repriced") {
-			l.every(200*time.Millisecond, func() { l.writePrice(path, 1000+rand.Int64N(1_000_000)) })
+			l.every(200*time.Millisecond, func() { l.writePrice(path, l.newPrice()) })
 		}
 	}
+	if client.odd != nil {
+		l.every(20*time.Millisecond, client.intrude)
+	}
 	return l
+}
+
+func (l *Load) newPrice() int64 {
+	if l.client.odd != nil {
+		return oddPrice()
+	}
+	return 1000 + rand.Int64N(1_000_000)
 }
 
 // every does not wait for one turn before the next, so that a paused ingress holds nothing else up.
@@ -84,14 +96,21 @@ func (l *Load) admitShopper() {
 	}
 	number := len(l.record.Checkouts)
 	s := &shopper{load: l, checkout: &record.Checkout{ID: l.client.part.name("k", number)}}
+	if l.client.odd != nil {
+		s.checkout.ID = oddID(s.checkout.ID)
+	}
 	l.record.Checkouts = append(l.record.Checkouts, s.checkout)
 	l.waiting[s] = record.Now()
 	l.workers.Go(func() {
 		s.checkout.Orders = []record.Order{l.client.part.newOrder(l.demand, number, l.batches)}
+		if l.client.odd != nil {
+			s.checkout.Orders[0] = oddOrder(s.checkout.ID, s.checkout.Orders[0])
+		}
 		s.shop()
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
 		delete(l.waiting, s)
+		l.noteEnd(s.checkout)
 	})
 }
 

@@ -35,7 +35,7 @@ Three additions were needed, each for one kind of load:
 
 ## In the simulator
 
-One seed each. Goodput, refusals and the isolation of other shards meet the same assertions as before.
+One seed each, and not all from the last build. Goodput, refusals and the isolation of other shards meet the same assertions as before.
 
 | | before | the gate |
 |---|--:|--:|
@@ -45,12 +45,46 @@ One seed each. Goodput, refusals and the isolation of other shards meet the same
 | a small home at 20,000 a second, 50 ms away: refused | not run | none |
 | workers 200 ms away, 2,000 a second: refused | some | none |
 | a rise in load after a slow spell: refused | some, for 20 s | none |
+| three homes in an overload, 2 s after an external outage: answered of 1,000 | under 700 | 859 |
 | twice the capacity: p99 of the admitted in the first second; in the next five | under 500; under 60 | **755; 688** |
-| a lasting loss of capacity: the same | under 80 | **509** |
-| one overloaded shard: the same, for its own runs; for the others | under 100; under 25 | **512**; 22 |
-| an overload 60 ms away: the same | under 200 | **386** |
+| the same with 40 homes | under 500; under 60 | **652; 577** |
+| a lasting loss of capacity: p99 of the admitted, with 3 homes; with 40 | under 80 | **377; 452** |
+| one overloaded shard: p99 of its own runs; of the others | under 100; under 25 | **509**; 22 |
+| an overload 60 ms away: p99 of the admitted | under 200 | **386** |
 
 **So the admitted wait longer behind one clean queue.** On real machines, where the windows never opened, they waited 600 to 1,050 ms already.
+
+**It is hardly smaller:** 1,370 lines with their unit tests, against 1,520. What went is the number of rules for a limit, from four to one. The counts for each shard, the circuit breaker and seniority stay, since the guarantees promise what they do.
+A start still costs a lookup and a counter for each step of its chains, and not one counter. Its CPU was not measured.
+
+## The budget for refusals
+
+| option | verdict |
+|---|---|
+| Shedding at the ingress, with refusals held and batched | Removed. It gained nothing against clients that try every second, and refused repeats of runs that exist. |
+| So many refusals for each answer | Not built. Behind a dead shard nothing is answered, and clients should still hear. |
+| **A leaky bucket of each HTTP thread's CPU time** | Taken. It follows the cost of a refusal, whatever that becomes. Debt pauses the thread's rounds of reads. |
+
+Three nodes shared four cores, whose highest rate was 10,000 a second. The load was 3,000 a second, with 25,000 for some seconds, and clients tried every second until answered.
+**These runs show little.** The physical host took a large and changing part of the cores, they were not made in turn, and the gate was an early build.
+
+| build | surge | charges a second behind the backlog | backlog gone after |
+|---|--:|--:|--:|
+| before | 6 s | 5,100 to 8,800 | 31 s |
+| the gate | 6 s | **1,800 to 5,400** | **not in 45 s** |
+| the gate, minutes later | 6 s | 8,300 to 12,500 | stopped after 20 s |
+| the gate | 4 s | 5,400 to 12,800 | 22 s |
+
+The bad run is not explained. The time that the host took was not recorded for it. That build also had the fault in lifting a limit that is described below.
+In the good run the HTTP threads took 30% of the four cores, for answers and about 35,000 refusals a second. The four stories of overload passed on that build.
+
+## Leaving an unfit ingress
+
+- **A wait alone is no sign,** since a workflow may be long. The trial left an ingress that was quiet while another answered, which would leave every long wait. So the client probes both.
+- **A recovering node still takes 128 requests, and a booting one 256.** Refusing all would turn away a lone client that has no other ingress. The rest now go elsewhere at once, where they were told to wait a second.
+- **A header, and not `Retry-After: 0` or GOAWAY.** A plain client with one ingress would spin on the first, and the operator needs the port that the second closes.
+
+A storm of faults with `--leave-silent` has not been run.
 
 ## What failed on the way
 

@@ -98,5 +98,6 @@ A storm of faults with `--leave-silent` has not been run.
 - A home refuses for all ingresses, and each of those has its own budget. So many ingresses can still send one hot home more refusals than its thread has time for.
 - An ingress that has spent its budget pauses all its reads, and not only those of the refused clients.
 - An external system whose answers slow down steadily, by over 0.3 s within a few seconds, looks like a queue. Its runs are then refused until the limit has reached its least, and has been lifted.
+- A lasting delay of over 1.3 s that no ping, flush or call explains holds a busy home to four runs at a time.
 - An effect still makes only 1,024 calls on a shard until one has been answered. The others wait, and are not refused.
 - A node that hosts no replica has no peers to ping, and finds that it is cut off only after 2.5 s.

@@ -133,6 +133,7 @@ impl Limit {
         let is_at_the_least = self.size == LEAST_PERMITS && self.used <= LEAST_PERMITS && queue > target;
         self.late_at_the_least = if is_at_the_least { self.late_at_the_least + 1 } else { 0 };
         if self.late_at_the_least >= LATE_AT_THE_LEAST {
+            self.late_at_the_least = 0;
             // In the cluster, others' runs or copies may have made that wait. While the limit grows again, the base can fall.
             (self.base, self.size) = match self.has_unknown_base {
                 true => (wait, self.first_size),
@@ -203,5 +204,13 @@ mod tests {
         for first_size in [128.0, 100_000.0] {
             assert_eq!(settle(first_size, 1_000, 1_000_000, 2 * TARGET).0, 1_000, "{first_size}");
         }
+    }
+
+    #[test]
+    fn a_delay_that_is_too_long_for_a_base_still_lets_some_runs_in() {
+        let mut limit = Limit::new(LEAST_PERMITS);
+        limit.add(LEAST_PERMITS);
+        (1..1_000).for_each(|second| limit.follow_mean(Sample { wait: 5 * SECOND, permits: 1.0 }, second * SECOND));
+        assert_eq!(limit.size(), LEAST_PERMITS);
     }
 }

@@ -1564,3 +1564,41 @@ These are by a model that wrote neither change. It read the code and ran nothing
 
 - **`admitted/backups_share_damage` waits until a trial backup has a file of rows: as strict.** The old set-up watched one machine's store, but a backup reads the leader, and replicas save at their own times, so a first backup with no `.rows` file fits the failure (the log does not show who led). That is no defect: rows that the leader has not saved go into the `.shard` file, and a restore reads them. The old condition, the 60 s, the workload, the flipped bit and the demand that both later backups restore all remain, and the trial is no backup's base.
 - **`forger::an_action_that_only_a_leader_would_read…` forges variant 12, not 0: as strict.** `Item::Action` is now 12 and is still held unread, while 0 is `OldAction`, which every replica decodes as it applies it, so only 12 stages an action that a leader alone reads. The payload, the steps and the assertions are the same. Two neighbours still use the old numbers: `[1, 1, 99]` now forges `OldSettled` and not `Settled`, and the random forger's favoured bytes, `..12`, leave out the new variants 12 and 13.
+
+## A reader's verdicts on the changes since `b50c0255`
+
+These verdicts are model-made, by a reader that wrote none of the changes. They cover the diffs up to `fc067c9b`, and come from reading alone: nothing was built or run.
+The figures are [the gate's own](gate.md). No story, seed, checker of the simulator or ceiling changed, and no existing case.
+
+### Eased
+
+| what changed | why | verdict |
+|---|---|---|
+| Four tests in `features/overload.rs` hold the p99 of the admitted to 800 ms. Their limits were 60 (500 at the onset), 80, 100 and 200. | Only the adaptive windows gave those figures, and issue 65 removes them. | **Eased, openly, and by more than the mechanism needs.** The guarantees promised only "some hundreds of milliseconds", and the changelog states the loss. Workloads, goodput and the other shards' 25 ms are unchanged. But three of the tests measure 386 to 509, so their wait could grow by half unseen. To restore what can be: give each a limit just over its own figure. The goal of 100 ms in `performance.md` is now met in no test. |
+| `skylark load` goes to the next ingress at a 503 with `Tidewater-Elsewhere`, by default, and counts no refusal. | An unfit node sends its clients elsewhere. | **Eased.** A 503 from a node that was cut off or restarting was a miss. The bench's faults and the contract's loads no longer see one, nor a well node that wrongly says so. Only the detour's time counts. To restore: follow the header only with `--leave-silent`. |
+| `nobody_in_a_standing_backlog_waits_for_more_than_four_times_the_mean` is gone. | It tested shedding at the ingress. | **Eased: the promise stays, and has a weaker test.** The scenarios and the story set patient clients against newcomers who try once. None bounds the wait when thousands all retry. To restore: run the same backlog against the home's queue. |
+| `a_long_outage_that_saturates_nothing_keeps_nobody_away_for_long` passes the calendar a room of 2,500 a second. | The room now comes from the budget for refusals. | **Eased.** No ingress uses that number. One books about 1,250 for each core, so a small node would keep this test's clients away for up to 10 s. To restore: book fewer only while the budget is spent, and test that choice. |
+
+Two promises are weaker in the manual, and the changelog does not say so. A slow or lossy link takes 20 ms for each node to be noticed, and a reset does not drop an HTTP/1 start that takes the short cut.
+
+### Went with its mechanism
+
+| what changed | why | verdict |
+|---|---|---|
+| Three more tests of `shedding`, both of `crowd`, and two of `handle` | An ingress no longer sheds, holds or batches refusals. | Went with it, and the guarantees say so. The stories of a backlog are unchanged, and `watching.rs` still sees a refusal counted. The new budget is tested as arithmetic: no test sees reads pause. Nor does one see a real node send `Tidewater-Elsewhere`, or refuse as `recovering`. |
+| The test of the WAL's compression uses flushes of 400 KB, and demands that small ones are not compressed. | Small flushes are compressed only on a slow or congested disk. | Went with it, and the changelog says so. The three phases keep their rates, and the slow disk's story is unchanged. |
+| The map test of dedup records no longer compares each entry's count of records. | Those counts are gone. | Went with them. It now demands that no bytes are kept at the end, and a new test bounds them meanwhile. |
+
+### As strict
+
+| what changed | why | verdict |
+|---|---|---|
+| Five expected failures of admission lost their marks. | The gate mends them. | Stricter. Their bodies are unchanged. |
+| `a_client_keeps_its_seniority_when_it_changes_its_ingress` is a scenario, and must pass. | Only homes refuse. | Stricter. Its neighbour shows that newcomers are refused in that place. |
+| The other two tests of `Retry-After` pass the room as a number. Two tests of orders use a plain ingress. | The flag and shedding are gone. | As strict. The backlog's room is worked out by the product's rule, and its limit is the same. |
+| Python's test of a silent ingress sets the balancer's turn, and demands that the ingress is suspect. | The client has no current ingress. | As strict. The first request still goes to the frozen node. |
+| The forger uses the new `Settled`, and all 14 variants. | It forged a form that only old logs have. | As strict, and it closes the gap noted above. |
+| A simulated copy of cold rows is sometimes not ready, and so is the one in the test of chunks. | A copy is read by another thread. | Stricter. |
+| The ingress's tests pass no direct routes, and the HTTP fuzzer passes some. | Starts have a short cut. | As strict. The short cut has its own tests of memory, half-closes, slow clients and tokens. |
+| The tests of actions, varints, the tail, saved runs, the pacer, exports, refused orders and costs, and the set-up of `Peak` | Signatures and files changed. | As strict, with the same inputs or more. |
+| Five deliberate bugs' switches moved with their code. | Files were split. | As strict: each makes the same break. The list of names is unchanged. |

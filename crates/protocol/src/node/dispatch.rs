@@ -2,7 +2,7 @@
 
 use super::{ShardThread, inspection::Inspection};
 use crate::{
-    Message, NodeId, Output, Request, Response, ShardId, Unavailable,
+    Message, NodeId, Output, Request, Response, ShardId, ShardRequest, Unavailable,
     context::Context,
     coordinator::Coordinator,
     log::EntryId,
@@ -151,6 +151,12 @@ impl ShardThread {
     pub(super) fn take_request(&mut self, ticket: u64, request: Request) {
         let context = &mut self.context;
         match request {
+            // Only its parent can have named the shard, so this node has yet to hear of a growth.
+            Request::Shard(shard, ShardRequest::List(_) | ShardRequest::Scan(_))
+                if !context.layout.has_shard(shard) =>
+            {
+                context.emit(Output::Respond { ticket, response: Response::Unavailable(Unavailable::Recovering) });
+            }
             Request::Shard(shard, _)
             | Request::WithToken { shard, .. }
             | Request::Override(shard)

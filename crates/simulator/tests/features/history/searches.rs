@@ -107,6 +107,16 @@ fn sleepers_are_found_and_counted_once_through_a_split_and_a_power_cut() {
 }
 
 #[test]
+fn a_node_that_has_not_heard_of_a_split_does_not_deny_the_new_shard() {
+    let (mut cluster, _) = start(Settings::default());
+    cluster.grow(&Growth { shards: [("home".into(), 2)].into(), ..Growth::default() }, NodeId(0)).unwrap();
+    let (child, uninformed) = (cluster.layout().service("home").unwrap().shards[1], cluster.members(BANK)[0]);
+    let page = cluster.submit(uninformed, Request::Shard(child, ShardRequest::List(Search::default().into())));
+    cluster.run_for(SECOND);
+    assert!(matches!(cluster.response(page), Some(Response::Unavailable(_))), "{:?}", cluster.response(page));
+}
+
+#[test]
 fn a_search_leaves_no_run_out_for_an_end_or_a_label_that_is_not_durable() {
     for (last, search) in
         [(vec![], Search::unfinished()), (vec![label("status", "paid"), Listen], labelled("status", "open"))]

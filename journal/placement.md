@@ -22,8 +22,17 @@ Among quiet machines the others have lost nothing, so the verdict is as quick as
 | changes of leader on 24 simulated nodes: the first 10 s + the next minute, for three seeds | before | after |
 |---|---|---|
 | all crowded | 3 + 11; 1 + 7; 12 + 2 | 2 + 4; 1 + 3; 8 + 0 |
-| each starved for 2 s in 12 | 29 + 59; 23 + 62; 21 + 81 | 15 + 4; 18 + 8; 22 + 4 |
-| one in three starved, the rest crowded (8 moves are right) | 19 + 19; 10 + 23; 28 + 17 | 18 + 16; 8 + 21; 11 + 14 |
+| each starved for 2 s in 12 | 29 + 59; 23 + 62; 21 + 81 | **15 + 4; 16 + 4; 21 + 4** |
+| one in three starved, the rest crowded (8 moves are right) | 19 + 19; 10 + 23; 28 + 17 | 18 + 12; 8 + 19; 12 + 14 |
+| one in three starved, the rest quiet (likewise) | 8 + 0; 8 + 2; 8 + 2 | 8 + 0; 10 + 2; 8 + 4 |
+| one in three crowded, the rest quiet | 2 + 12; 4 + 6; 5 + 16 | 2 + 11; 3 + 7; 4 + 9 |
+
+So it ends the flapping among machines that are alike. **Where one machine is only somewhat worse, it gains little,** and why has not been traced.
+
+| each part left out: 12 simulated nodes, one seed | all parts | the minute's record | staying slow while late | the added patience |
+|---|---|---|---|---|
+| each starved for 2 s in 12 | 4 + 0 | 5 + 12 | 4 + 0 | 4 + 2 |
+| one in three starved, the rest crowded (4 moves are right) | 4 + 0 | 4 + 4 | 7 + 11 | 4 + 0 |
 
 | 24 real nodes on four cores, each starved for 2 s in 12; 500 checkouts a second for 50 s, in turn | before | after |
 |---|---|---|
@@ -67,6 +76,8 @@ Elections still favour the follower that is sent entries first. Making each shar
 - The 5 s had hidden a race in young clusters: the coordinator heard of a stopping node's successor before it heard of the stop, and handed the shard back. A node now reports its stop before it hands over.
 - A slow disk's verdict outlasted the fault by 5 s, which with batches broke the limit on the whole return. Its own threshold for recovery is gone.
 - Evening out first used up the batches that a node's own shards needed.
+- The new timing met an old flaw. A follower repeated its pre-vote each third of a turn, so it asked at the very moment that its rival's turn began, and they split the vote. It is three tenths now.
+- It met another: a node that had not heard of a growth answered a search of the new shard with "not found". It now sends the client elsewhere.
 
 ## What watching costs
 

@@ -33,7 +33,7 @@ The yardstick is the followers' thread, whose code was the same within each grou
 So the raw times fell by a sixth over HTTP/2, but by only a sixteenth against the yardstick. The call's JSON was not timed alone. Nor were TLS without pacing, and the p99 of HTTP/1.1.
 
 [`direct-starts.patch`](direct-starts.patch) posts a start at once, with no task-locals and a smaller future. By the profile that saves about 1 µs, and it passed the tests of routes and of Skylark's contract.
-It passes by `Handle::request`, which shed starts until [the gate](gate.md) replaced that, so it can now be applied. The runs below that are marked as later, and those at a fixed rate, had it.
+It passes by `Handle::request`, which shed starts until [the gate](gate.md) replaced that. It applies to `a533e68d`, and can now be brought forward. The runs below that are marked as later, and those at a fixed rate, had it.
 
 ## A wake-up costs ten requests
 

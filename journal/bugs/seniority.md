@@ -49,4 +49,4 @@ Up to 9 MB for an ingress that has been flooded, and 1 MB for a home until a min
 ## Test
 
 `tools/stories/run get_in_first`. The two `…lets_in_a_client_that_has_been_trying…` in the simulator's `scenarios/bottlenecks.rs` are as they were before the withdrawal.
-`nobody_in_a_standing_backlog_waits_…` in `crates/node/src/overload/shedding.rs`.
+`nobody_in_a_standing_backlog_waits_…` in `crates/protocol/src/shard/admission/queue.rs`.

@@ -20,6 +20,8 @@ const SHARE: f32 = 1.0 / 16.0;
 const BURST: Duration = Duration::from_secs(1);
 /// Any more debt is forgiven, so that an operator's request is soon read, and no home runs out of work.
 const LONGEST_PAUSE: Duration = Duration::from_millis(100);
+/// The longest `Retry-After`, for which a crowd may be away.
+const CROWD_RETURNS_IN: Duration = Duration::from_secs(10);
 /// The thread's clock is read once for so many requests, and only while some are refused.
 const MEASURED_TOGETHER: u32 = 64;
 /// Until one has been measured.
@@ -36,6 +38,7 @@ struct Budget {
     share: f32,
     /// When the share will have paid for all refusals so far.
     paid_at: Instant,
+    last_debt: Option<Instant>,
     /// Of one refusal, lately.
     cost: Duration,
     batch: Option<Batch>,
@@ -69,14 +72,25 @@ pub fn pause_until() -> Option<Instant> {
     BUDGET.get().map(|budget| budget.paid_at).filter(|&paid_at| paid_at > Instant::now())
 }
 
-/// How many refusals a second this thread can make without a pause, if it serves HTTP.
+/// How many refusals a second this thread can make without a pause, if it has lately had to pause for them.
 pub fn affordable_refusals() -> Option<u32> {
-    BUDGET.get().map(|budget| (budget.share / budget.cost.as_secs_f32()) as u32)
+    BUDGET.get()?.affordable_refusals(Instant::now())
 }
 
 impl Budget {
     fn new(cores: f32, now: Instant) -> Budget {
-        Budget { share: SHARE * cores, paid_at: now.checked_sub(BURST).unwrap_or(now), cost: USUAL_COST, batch: None }
+        Budget {
+            share: SHARE * cores,
+            paid_at: now.checked_sub(BURST).unwrap_or(now),
+            last_debt: None,
+            cost: USUAL_COST,
+            batch: None,
+        }
+    }
+
+    fn affordable_refusals(&self, now: Instant) -> Option<u32> {
+        self.last_debt.filter(|&debt| now - debt < CROWD_RETURNS_IN)?;
+        Some((self.share / self.cost.as_secs_f32()) as u32)
     }
 
     /// The thread's time is divided evenly among its requests, whatever their answers.
@@ -90,6 +104,7 @@ impl Budget {
         let cost = (cpu - batch.began) / batch.requests;
         let owed = (cost * batch.refusals).div_f32(self.share);
         self.paid_at = (self.paid_at.max(now.checked_sub(BURST).unwrap_or(now)) + owed).min(now + LONGEST_PAUSE);
+        self.last_debt = if self.paid_at > now { Some(now) } else { self.last_debt };
         self.cost = (15 * self.cost + cost) / 16;
         self.batch = (batch.refusals > 0).then_some(Batch { began: cpu, requests: 0, refusals: 0 });
     }
@@ -125,6 +140,17 @@ mod tests {
             let (refusing, _) = shares(one_in);
             assert!((0.9 * SHARE..1.1 * SHARE).contains(&refusing), "one in {one_in}: {refusing}");
         }
+    }
+
+    #[test]
+    fn clients_are_spread_by_the_budget_only_while_it_has_lately_been_in_debt() {
+        let now = Instant::now();
+        let mut budget = Budget::new(1.0, now);
+        assert_eq!(budget.affordable_refusals(now), None);
+
+        (0..10_000).for_each(|number| budget.count(true, || (now, COST * number)));
+        assert!(budget.affordable_refusals(now).is_some_and(|refusals| (1_500..1_650).contains(&refusals)));
+        assert_eq!(budget.affordable_refusals(now + CROWD_RETURNS_IN), None);
     }
 
     #[test]

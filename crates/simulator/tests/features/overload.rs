@@ -6,8 +6,6 @@ use tidewater_simulator::Throttle;
 use crate::crowd::Crowd;
 
 const CAPACITY: u64 = 8_000;
-/// In an overload, those that get in are promised some hundreds of milliseconds.
-const ADMITTED_P99_MILLIS: u64 = 800;
 
 /// All its stock shards share one processor. It has been working at half of what that can do.
 fn half_busy(homes: usize) -> Crowd {
@@ -27,8 +25,8 @@ fn twice_the_capacity_costs_only_refusals_with_three_homes_and_with_forty() {
         let after = crowd.come(CAPACITY / 2, 1);
 
         let [onset, overload, after] = [onset, overload, after].map(|span| crowd.figures(&span, &crowd.stock()));
-        assert!(onset.p99_millis < ADMITTED_P99_MILLIS && onset.goodput > CAPACITY * 85 / 100, "{onset:?}");
-        assert!(overload.p99_millis < ADMITTED_P99_MILLIS && overload.goodput > CAPACITY * 95 / 100, "{overload:?}");
+        assert!(onset.p99_millis < 800 && onset.goodput > CAPACITY * 85 / 100, "{onset:?}");
+        assert!(overload.p99_millis < 750 && overload.goodput > CAPACITY * 95 / 100, "{overload:?}");
         assert!(after.p99_millis < 25 && after.refused == 0, "{after:?}");
     }
 }
@@ -42,7 +40,7 @@ fn a_lasting_loss_of_capacity_is_an_overload_too() {
         let settled = crowd.come(CAPACITY / 2, 3);
 
         let settled = crowd.figures(&settled, &crowd.stock());
-        assert!(settled.p99_millis < ADMITTED_P99_MILLIS && settled.goodput > CAPACITY / 3 * 95 / 100, "{settled:?}");
+        assert!(settled.p99_millis < 500 && settled.goodput > CAPACITY / 3 * 95 / 100, "{settled:?}");
     }
 }
 
@@ -147,7 +145,7 @@ fn one_overloaded_shard_does_what_it_can_and_the_others_notice_nothing() {
         let others = crowd.figures(&(onset.start..settled.end), others);
         assert!(others.refused == 0 && others.p99_millis < 25, "{others:?}");
         let slow = crowd.figures(&settled, slow);
-        assert!(slow.goodput > can_do * 95 / 100 && slow.p99_millis < ADMITTED_P99_MILLIS, "{slow:?}");
+        assert!(slow.goodput > can_do * 95 / 100 && slow.p99_millis < 550, "{slow:?}");
     }
 }
 
@@ -229,7 +227,7 @@ fn an_overload_far_away_is_held_to_its_capacity_and_not_to_the_delay_that_a_near
     let settled = crowd.come(8_000, 2);
 
     let settled = crowd.figures(&settled, &crowd.stock());
-    assert!(settled.goodput > 3_800 && settled.p99_millis < ADMITTED_P99_MILLIS, "{settled:?}");
+    assert!(settled.goodput > 3_800 && settled.p99_millis < 450, "{settled:?}");
 }
 
 #[test]

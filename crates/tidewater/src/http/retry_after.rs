@@ -2,13 +2,13 @@
 //!
 //! If all came back after a second, a backlog of half a million would be half a million requests a second. Refusing
 //! those takes the processor from the admitted, so the backlog would only grow. Instead each thread books its refused
-//! clients into the first second that has room: for half as many as it could afford to refuse again.
+//! clients into the first second that has room. In an overload that is for half as many as it could afford to refuse again.
 
 use std::{cell::Cell, time::Instant};
 
 use tidewater_node::affordable_refusals;
 
-/// For a thread that is not an ingress's, and so has no budget for refusals.
+/// Until refusals have used up the thread's budget. After an outage alone there may be room for all, so they are not kept away.
 const BOOKED_A_SECOND: u32 = 2_500;
 /// In seconds. A home remembers for about this long who has been trying.
 const LONGEST: usize = 10;
@@ -20,10 +20,13 @@ thread_local! {
 /// Books one more client, and gives its pause in seconds.
 pub fn book() -> u32 {
     let mut calendar = CALENDAR.get();
-    let pause =
-        calendar.book(Instant::now(), affordable_refusals().map_or(BOOKED_A_SECOND, |refusals| refusals / 2).max(1));
+    let pause = calendar.book(Instant::now(), room());
     CALENDAR.set(calendar);
     pause
+}
+
+fn room() -> u32 {
+    affordable_refusals().map_or(BOOKED_A_SECOND, |refusals| (refusals / 2).max(1))
 }
 
 #[derive(Clone, Copy)]
@@ -103,7 +106,7 @@ mod tests {
     fn a_long_outage_that_saturates_nothing_keeps_nobody_away_for_long() {
         let start = Instant::now();
         let mut calendar = Calendar::new(start);
-        let book = |millis| calendar.book(start + Duration::from_millis(millis), BOOKED_A_SECOND);
+        let book = |millis| calendar.book(start + Duration::from_millis(millis), room());
         assert_eq!((0..20_000).map(book).max(), Some(1));
     }
 }

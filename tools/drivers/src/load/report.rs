@@ -38,6 +38,9 @@ pub struct Report {
     pub admitted: Latencies,
     /// Of every attempt that was refused.
     pub to_refusal: Latencies,
+    /// The 503s with which an unfit ingress sent a checkout to another. The client goes on at once, so they are no misses.
+    #[serde(default)]
+    pub sent_elsewhere: u64,
     pub send_lag: Latencies,
     /// By when the checkouts were due. In a merged report, each is that of the worst part.
     pub series: Vec<Bucket>,
@@ -214,6 +217,7 @@ impl Report {
         self.to_reply.merge_with(&other.to_reply, Latencies::merge);
         self.admitted.merge(&other.admitted);
         self.to_refusal.merge(&other.to_refusal);
+        self.sent_elsewhere += other.sent_elsewhere;
         self.send_lag.merge(&other.send_lag);
         for (bucket, other) in self.series.iter_mut().zip(&other.series) {
             bucket.to_gateway.merge_with(&other.to_gateway, |one, other| *one = one.worse(*other));
@@ -251,11 +255,12 @@ impl Report {
         };
         format!(
             "rate={rate} p50={p50} p99={p99} p99.9={p999} worst_p99={worst} reply_p99={reply} refused={} unanswered={} \
-             follow_ups_missed={} cpu_ms={:.3} writes={writes} messages={messages} memory_mb={} \
+             follow_ups_missed={} sent_elsewhere={} cpu_ms={:.3} writes={writes} messages={messages} memory_mb={} \
              elections={elections} stolen_s={:.1} late_p99={late} check={check}",
             counts.refused,
             counts.unanswered,
             self.follow_ups.missed,
+            self.sent_elsewhere,
             self.node_cpu_millis(),
             usage.all_nodes_megabytes,
             usage.stolen_seconds,
@@ -334,6 +339,13 @@ impl fmt::Display for Report {
         writeln!(out, "{sent} checkouts in {} s, at {} a second", self.seconds, self.rate)?;
         writeln!(out, "  {confirmed} confirmed, {} failed {failed:?}", failed.values().sum::<u64>())?;
         writeln!(out, "  {refused} refused and {unanswered} unanswered at first (misses), {rewound} rewound")?;
+        if self.sent_elsewhere > 0 {
+            writeln!(
+                out,
+                "  {} more 503s sent a checkout on to another ingress, and are no misses",
+                self.sent_elsewhere
+            )?;
+        }
         if deferred > refused {
             writeln!(out, "  {deferred} did not get in at their first attempt")?;
         }

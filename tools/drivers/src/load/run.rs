@@ -154,10 +154,20 @@ impl<'a> Run<'a> {
         let view_at_start = client.first_view().await?;
         let ledger = Ledger::new(workload, plan.part.index, timetable.capacity()).allowing_growth(&view_at_start);
         routes.iter().for_each(|routes| _ = routes.update(&view_at_start));
-        let (send_lag, refusals) = Default::default();
+        let (send_lag, refusals, sent_elsewhere) = Default::default();
         let (follow_ups, traced) = (FollowUps::new(plan.follow_up_share, timetable.capacity()), plan.traced);
         let retries = plan.retries;
-        let traffic = Arc::new(Traffic { timetable, ledger, follow_ups, routes, traced, retries, send_lag, refusals });
+        let traffic = Arc::new(Traffic {
+            timetable,
+            ledger,
+            follow_ups,
+            routes,
+            traced,
+            retries,
+            send_lag,
+            refusals,
+            sent_elsewhere,
+        });
 
         plan.part.meet(&client, &format!("{}-ready", plan.run)).await?;
         let start = Instant::now() + HEAD_START;
@@ -225,7 +235,7 @@ impl<'a> Run<'a> {
         self.audit().await?;
         self.progress.finish_and_clear();
 
-        let Traffic { ledger, follow_ups, send_lag, refusals, .. } = &*self.traffic;
+        let Traffic { ledger, follow_ups, send_lag, refusals, sent_elsewhere, .. } = &*self.traffic;
         let Tally { counts, to_gateway, to_reply, admitted } = self.traffic.tally(self.plan.measured());
         let seconds = self.plan.length.as_secs_f64();
         Ok(Report {
@@ -239,6 +249,7 @@ impl<'a> Run<'a> {
             to_reply,
             admitted: admitted.all,
             to_refusal: refusals.lock().clone(),
+            sent_elsewhere: *sent_elsewhere.lock(),
             send_lag: send_lag.lock().clone(),
             series: self.traffic.series(self.plan.measured()),
             intervals: self.traffic.intervals(self.plan.measured(), self.plan.interval),

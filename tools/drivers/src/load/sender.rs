@@ -57,6 +57,8 @@ pub struct Traffic {
     pub send_lag: Mutex<Latencies>,
     /// How long refusals took to come.
     pub refusals: Mutex<Latencies>,
+    /// How often an unfit ingress has sent a checkout to another.
+    pub sent_elsewhere: Mutex<u64>,
 }
 
 /// Clients that each send their next checkout as soon as the last has ended.
@@ -251,7 +253,7 @@ impl Sender {
             self.traffic.timetable.set_ingress(number, ingress);
             match self.client.send(ingress, call.clone()).await {
                 Err(why) if why.was_turned_away() => {}
-                Ok(answer) if answer.sends_elsewhere => refusal = Some(answer),
+                Ok(answer) if answer.sends_elsewhere => refusal = Some(self.count_detour(answer)),
                 answer => return answer.ok(),
             }
             self.traffic.routes.iter().for_each(Routes::doubt);
@@ -268,7 +270,7 @@ impl Sender {
             tokio::select! {
                 biased;
                 answer = self.client.send(ingress, call.clone()) => match answer {
-                    Ok(answer) if answer.sends_elsewhere => refusal = Some(answer),
+                    Ok(answer) if answer.sends_elsewhere => refusal = Some(self.count_detour(answer)),
                     Ok(answer) => {
                         balancer.note_answer(ingress);
                         return Some(answer);
@@ -282,6 +284,11 @@ impl Sender {
             balancer.suspect(ingress);
             ingress = balancer.pick_after(ingress);
         }
+        refusal
+    }
+
+    fn count_detour(&self, refusal: Answer) -> Answer {
+        *self.traffic.sent_elsewhere.lock() += 1;
         refusal
     }
 

@@ -125,3 +125,54 @@ impl Queue {
         *waiter
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::{
+        collections::VecDeque,
+        hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
+    };
+
+    use super::*;
+    use crate::{HandlerId, NodeId, ThreadId, Until};
+
+    /// An eighth of the limit of a home that takes one start a millisecond.
+    const LINE: usize = 38;
+
+    fn waiter(number: u64, now: Micros) -> Waiter {
+        let client = ClientId { node: NodeId(0), thread: ThreadId::MAIN, boot: 0, ticket: number };
+        let request = ShardRequest::Look { workflow: HandlerId(1), id: number.to_string().into(), until: Until::Ended };
+        Waiter { client, request, bytes: 0, route: Route::default(), since: now }
+    }
+
+    /// A home takes one start a millisecond, and as many new clients come. A backlog of 10,000 tries once a second. So the
+    /// mean wait is 10 s whoever goes first, and a lottery keeps some for 90 s.
+    #[test]
+    fn nobody_in_a_standing_backlog_waits_for_more_than_four_times_the_mean() {
+        const BACKLOG: u64 = 1_000_000;
+        let came = |number: u64| if number < BACKLOG { number } else { (number - BACKLOG) / 10 };
+        let mut due: VecDeque<Vec<_>> =
+            (0..1_000).map(|millis| (0..10).map(|it| BACKLOG + 10 * millis + it).collect()).collect();
+        let (mut queue, mut longest_wait, mut taken) = (Queue::default(), 0, 0);
+        for millis in 0..60_000 {
+            let (now, mut clients, mut refused) = (millis * MILLISECOND, due.pop_front().unwrap(), vec![]);
+            clients.push(millis);
+            clients.sort_by_cached_key(|&it| BuildHasherDefault::<DefaultHasher>::default().hash_one((it, millis)));
+            for number in clients {
+                queue.add(LaneId::HOME, waiter(number, now), now);
+                refused.extend(queue.take_last_beyond(LINE, LaneId::HOME));
+            }
+            if millis % 50 == 0 {
+                refused.extend(queue.tick(now).into_iter().map(|(_, waiter)| waiter));
+            }
+            let admitted = queue.next_lane(None).map(|lane| queue.take_first(lane, true).1);
+            taken += admitted.iter().count();
+            for waiter in refused.iter().chain(&admitted) {
+                longest_wait = longest_wait.max(millis - came(waiter.client.ticket));
+            }
+            refused.iter().for_each(|waiter| queue.note_refusal(waiter, now));
+            due.push_back(refused.iter().map(|waiter| waiter.client.ticket).collect());
+        }
+        assert!(longest_wait <= 40_000 && taken > 54_000, "{taken} were taken, and one waited {longest_wait} ms");
+    }
+}

@@ -141,7 +141,7 @@ mod tests {
 
     fn waiter(number: u64, now: Micros) -> Waiter {
         let client = ClientId { node: NodeId(0), thread: ThreadId::MAIN, boot: 0, ticket: number };
-        let request = ShardRequest::Look { workflow: HandlerId(1), id: number.to_string().into(), until: Until::Ended };
+        let request = ShardRequest::Look { workflow: HandlerId(1), id: number.to_string(), until: Until::Ended };
         Waiter { client, request, bytes: 0, route: Route::default(), since: now }
     }
 

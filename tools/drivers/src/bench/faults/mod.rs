@@ -79,6 +79,8 @@ async fn run_through(fault: Fault, name: String, bench: &mut Bench<'_>) -> Resul
     if !report.verdict.is_clean() {
         print!("{}", report.verdict);
     }
+    let sent_elsewhere = Some(report.sent_elsewhere as f64);
+    bench.results.add(format!("{name}: 503s that sent a client elsewhere"), sent_elsewhere, "", Limit::None);
     bench.results.runs.push(Measured { name, arguments, report, crash: None });
     Ok(cost)
 }

@@ -22,8 +22,8 @@ use crate::{
 pub const DEADLINE: Micros = 1_500 * MILLISECOND;
 /// A client gains one step of seniority for each such span since its first refusal.
 const SENIORITY_STEP: Micros = 3 * SECOND;
-/// They take about 4 MB.
-const REMEMBERED_STARTS: u64 = 100_000;
+/// They take up to 9 MB. A start that got in stays among them, and a client that it pushes out loses its seniority.
+const REMEMBERED_STARTS: u64 = 220_000;
 
 pub struct Waiter {
     pub client: ClientId,
@@ -173,6 +173,7 @@ mod tests {
             refused.iter().for_each(|waiter| queue.note_refusal(waiter, now));
             due.push_back(refused.iter().map(|waiter| waiter.client.ticket).collect());
         }
+        println!("{longest_wait} ms at most");
         assert!(longest_wait <= 40_000 && taken > 54_000, "{taken} were taken, and one waited {longest_wait} ms");
     }
 }

@@ -23,6 +23,8 @@ pub struct Recalled {
     pub finding: Finding,
     /// The shards that have been split from this one, and may have the step.
     pub ask_also: Vec<ShardId>,
+    /// The run's attempts that this shard has discarded work of, which a chain would have brought home.
+    pub discarded: u64,
 }
 
 /// What became of a step. Several shards may answer for one, and [`Finding::with`] combines their answers.

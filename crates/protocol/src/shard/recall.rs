@@ -85,7 +85,8 @@ pub fn close_step(
     if finding == Finding::ChildRunning {
         workflows.forget_recalled_waiter(&recall.chain, executor, context);
     }
-    let answer = Recalled { step, by: shard, finding, ask_also: heirs };
+    let discarded = *executor.head().discarded.get(&step.run).unwrap_or(&0);
+    let answer = Recalled { step, by: shard, finding, ask_also: heirs, discarded };
     context.send_to_leader(step.run.home, LeaderMessage::Recalled(Box::new(answer)));
 }
 

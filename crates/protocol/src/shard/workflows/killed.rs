@@ -90,7 +90,7 @@ impl Killing {
         self.open.is_empty()
     }
 
-    pub fn take_answer(&mut self, Recalled { step, by, finding, ask_also }: Recalled) {
+    pub fn take_answer(&mut self, Recalled { step, by, finding, ask_also, .. }: Recalled) {
         let position = step.position;
         let Some(open) = self.open.get_mut(&position).filter(|open| open.unanswered.contains(&by)) else { return };
         open.answered.insert(by);

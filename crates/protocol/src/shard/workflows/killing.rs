@@ -122,6 +122,9 @@ impl Workflows {
 
     pub fn take_recalled(&mut self, answer: Recalled, executor: &mut Executor, context: &mut Context) {
         let (step, has_heirs) = (answer.step, !answer.ask_also.is_empty());
+        if let Some(run) = self.live.get_mut(&step.run) {
+            run.note_discarded(answer.discarded);
+        }
         let Some(killing) = self.killing(step.run).filter(|killing| killing.has_begun_recalls()) else { return };
         killing.take_answer(answer);
         if killing.has_all_answers() {

@@ -91,7 +91,7 @@ A storm of faults with `--leave-silent` has not been run.
 - **Workflows that begin by sleeping ran away:** nobody was refused, and 6 s after the overload nobody was answered. We first blamed the queue, which let all such starts in at once, and then false silences. A trace showed the limit rising for ever: each run's brief wait for its timer added a permit, and its late chain took less than one. Having a start wait for the full lane that its workflow's runs last met further on was not enough, though it stays for the sake of later chains. While some runs are late, such a brief wait now adds nothing.
 - **With 40 homes the admitted waited 1,065 ms.** Each took the wait at which its own rise began for its base, so those that noticed late kept a longer queue. Only external systems now get a base that way.
 - **An outage of the external system in an overload let a flood in:** 243 of 1,000 a second were answered afterwards. No chain came back during it, so well shards seemed silent; and a limit that had fallen to its least was lifted all at once. With both mended together it is 1,000.
-- **With 100,000 retry ages, one of 10,000 retrying clients waited 41 s,** where the limit is 40. A home now remembers 220,000, as each ingress did.
+- **With 100,000 retry ages, one of 10,000 retrying clients waited 41 s,** where the limit is 40. A home now remembers 220,000, as each ingress did, and it is 29 s.
 - **A popular shard was blamed** for 6% of the refusals of a saturated home. Its waiters had been kept out by the home's limit since. The reason is now judged at the refusal.
 
 ## What is left

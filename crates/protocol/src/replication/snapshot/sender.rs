@@ -59,10 +59,10 @@ impl Sending {
         consensus.is_leader() && commit < consensus.last().index && self.sent_at_commit == Some(commit)
     }
 
-    /// The chunk that has been asked for, if it may go now.
-    fn make_chunk(&mut self, consensus: &Consensus, context: &mut Context) -> Option<Chunk> {
+    /// The chunk that has been asked for, if it may go now. It `yields` to commits that can do without the copy.
+    fn make_chunk(&mut self, yields: bool, consensus: &Consensus, context: &mut Context) -> Option<Chunk> {
         let size = self.wanted?;
-        if self.awaits_a_commit(consensus) || !self.splitter.is_ready() {
+        if (yields && self.awaits_a_commit(consensus)) || !self.splitter.is_ready() {
             return None;
         }
         self.wanted = None;
@@ -154,8 +154,13 @@ impl SnapshotSender {
 
     #[inline]
     pub fn serve_waiting(&mut self, consensus: &Consensus, context: &mut Context) {
+        if self.sending.is_empty() {
+            return;
+        }
+        let can_save = |voter| !self.is_sending_to(voter) && !context.health.is_unreachable(voter);
+        let yields = consensus.members().is_quorum(&context.layout, can_save);
         for (&to, sending) in &mut self.sending {
-            if let Some(chunk) = sending.make_chunk(consensus, context) {
+            if let Some(chunk) = sending.make_chunk(yields, consensus, context) {
                 context.send_to_replica(to, self.shard, ReplicaMessage::Chunk(chunk));
             }
         }

@@ -26,6 +26,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Broken promise | [A child that loses a race during its last step is not undone](losing-child-stands.md) |
 | Broken promise | [A mistyped value gives exit code 1, not 2](mistyped-value-exits-with-1.md) |
 | Broken promise | [A cut that rejects packets closes the calls of a live leader](rejected-leader-closes-calls.md) |
+| Hang | [A replica wins one recovery election after another, and commits nothing](recovery-winner-never-commits.md) |
 | Broken promise | [With one replica down and a second restarted, a shard waits for an operator](second-restart-waits.md) |
 | Broken promise | [A node that is told to stop can take longer than 4 s](stop-outlasts-its-limit.md) |
 | Broken promise | [With two of its disks emptied at once, a shard waits for an operator](two-empty-disks-wait.md) |

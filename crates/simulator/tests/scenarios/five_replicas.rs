@@ -338,3 +338,29 @@ fn overrides_of_five_sound_replicas_keep_every_promise() {
     let Some(coverage) = sweep::<Overridden<Five>>(0..20) else { return };
     assert!(coverage.count("override ordered") > 0);
 }
+
+/// Two of five are dead, and only the one that restarts reaches both of the others.
+fn restart_the_only_replica_that_reaches_the_rest(sync: Micros) {
+    let (mut stage, [leader, cut, slow, dead, late]) = with_nodes_of_their_own();
+    do_work(&mut stage);
+    stage.crash(dead);
+    stage.run_for(15 * SECOND);
+    do_work(&mut stage);
+    stage.crash(late);
+    stage.set_flaw_between(leader, cut, Some(Flaw::Cut));
+    stage.crash(slow);
+    stage.set_handicap(slow, Some(Handicap::SlowDisk(sync)));
+    stage.restart(slow);
+    assert!(crate::stalls::serves(&mut stage), "three of five are up, and none serves for a minute");
+}
+
+#[test]
+#[should_panic(expected = "three of five are up")] // Known issue: journal/bugs/recovery-winner-never-commits.md
+fn three_of_five_serve_though_the_one_that_joins_a_cut_link_restarts_with_a_slow_disk() {
+    restart_the_only_replica_that_reaches_the_rest(900 * MILLISECOND);
+}
+
+#[test]
+fn control_three_of_five_serve_though_the_one_that_joins_a_cut_link_restarts() {
+    restart_the_only_replica_that_reaches_the_rest(0);
+}

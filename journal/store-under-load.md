@@ -83,7 +83,7 @@ Three nodes with two shard threads each were saturated for six minutes, on five 
 
 - **Each copy has a thread** that reads and checks three pieces ahead. A pull that finds none waits, and the store says when there is one.
 - **A leader sends one chunk for each step of its commit index,** unless nothing is uncommitted. A congested disk or a busy thread makes commits fewer, and the copy slows with them. The rule has no threshold.
-  A tick also lets a chunk go, since the commits may need that very replica.
+  A tick also lets a chunk go. **We first thought that enough for a shard whose commits need that very replica.** A seed of the simulation showed that the copy was then too slow, so it no longer waits if the other reachable voters are no quorum.
 - **A former leader goes on sending,** as before. But its successor could trim its log past the checkpoint with which that copy ends, and the replica then needed a second one. While a live follower awaits another node's copy, a leader now keeps one more checkpoint's log.
   That follows from the code, and was not seen to happen. If the sender dies the copy begins again, since no other replica has the same files.
 

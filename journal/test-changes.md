@@ -1602,3 +1602,14 @@ Two promises are weaker in the manual, and the changelog does not say so. A slow
 | The ingress's tests pass no direct routes, and the HTTP fuzzer passes some. | Starts have a short cut. | As strict. The short cut has its own tests of memory, half-closes, slow clients and tokens. |
 | The tests of actions, varints, the tail, saved runs, the pacer, exports, refused orders and costs, and the set-up of `Peak` | Signatures and files changed. | As strict, with the same inputs or more. |
 | Five deliberate bugs' switches moved with their code. | Files were split. | As strict: each makes the same break. The list of names is unchanged. |
+
+### After the verdicts on the gate
+
+The same reader read these, up to `83b98bf3`.
+
+- **The admitted's p99 has a limit for each test:** 750 ms (800 at the onset), 500, 550 and 450. That is as strict as the gate allows, and still looser than before it.
+- **The standing backlog is tested again,** against the home's queue, with the same load and the same 40 s: as strict. Its authors report that it failed at first, at 41 s. The product was fixed: a home now remembers 220,000 retry ages.
+- **`Retry-After` books 2,500 a second until the budget is in debt,** and both sides of that choice are tested: as strict.
+- **The load's detours are still no misses: eased, openly.** The report and the bench's faults now show them as `sent_elsewhere`, with no limit. Figures from before `82190cfd` do not have that count.
+- The changelog now has both weaker promises.
+- **Three failing seeds changed no checker, limit or seed.** Two were fixed in the product. Seed 846 of five replicas passes only because its timing moved: [its hang](bugs/recovery-winner-never-commits.md) is open, as a scripted expected failure with a control.

@@ -35,7 +35,7 @@ Three additions were needed, each for one kind of load:
 
 ## In the simulator
 
-One seed each. Goodput, refusals and the isolation of other shards meet the same assertions as before.
+One seed each, and not all from the last build. Goodput, refusals and the isolation of other shards meet the same assertions as before.
 
 | | before | the gate |
 |---|--:|--:|
@@ -45,18 +45,53 @@ One seed each. Goodput, refusals and the isolation of other shards meet the same
 | a small home at 20,000 a second, 50 ms away: refused | not run | none |
 | workers 200 ms away, 2,000 a second: refused | some | none |
 | a rise in load after a slow spell: refused | some, for 20 s | none |
+| three homes in an overload, 2 s after an external outage: answered of 1,000 | under 700 | 859 |
 | twice the capacity: p99 of the admitted in the first second; in the next five | under 500; under 60 | **755; 688** |
-| a lasting loss of capacity: the same | under 80 | **509** |
-| one overloaded shard: the same, for its own runs; for the others | under 100; under 25 | **512**; 22 |
-| an overload 60 ms away: the same | under 200 | **386** |
+| the same with 40 homes | under 500; under 60 | **652; 577** |
+| a lasting loss of capacity: p99 of the admitted, with 3 homes; with 40 | under 80 | **377; 452** |
+| one overloaded shard: p99 of its own runs; of the others | under 100; under 25 | **509**; 22 |
+| an overload 60 ms away: p99 of the admitted | under 200 | **386** |
 
 **So the admitted wait longer behind one clean queue.** On real machines, where the windows never opened, they waited 600 to 1,050 ms already.
+
+**It is hardly smaller:** 1,370 lines with their unit tests, against 1,520. What went is the number of rules for a limit, from four to one. The counts for each shard, the circuit breaker and seniority stay, since the guarantees promise what they do.
+A start still costs a lookup and a counter for each step of its chains, and not one counter. Its CPU was not measured.
+
+## The budget for refusals
+
+| option | verdict |
+|---|---|
+| Shedding at the ingress, with refusals held and batched | Removed. It gained nothing against clients that try every second, and refused repeats of runs that exist. |
+| So many refusals for each answer | Not built. Behind a dead shard nothing is answered, and clients should still hear. |
+| **A leaky bucket of each HTTP thread's CPU time** | Taken. It follows the cost of a refusal, whatever that becomes. Debt pauses the thread's rounds of reads. |
+
+Three nodes shared four cores, whose highest rate was 10,000 a second. The load was 3,000 a second, with 25,000 for some seconds, and clients tried every second until answered.
+**These runs show little.** The physical host took a large and changing part of the cores, they were not made in turn, and the gate was an early build.
+
+| build | surge | charges a second behind the backlog | backlog gone after |
+|---|--:|--:|--:|
+| before | 6 s | 5,100 to 8,800 | 31 s |
+| the gate | 6 s | **1,800 to 5,400** | **not in 45 s** |
+| the gate, minutes later | 6 s | 8,300 to 12,500 | stopped after 20 s |
+| the gate | 4 s | 5,400 to 12,800 | 22 s |
+
+The bad run is not explained. The time that the host took was not recorded for it. That build also had the fault in lifting a limit that is described below.
+In the good run the HTTP threads took 30% of the four cores, for answers and about 35,000 refusals a second. The four stories of overload passed on that build.
+
+## Leaving an unfit ingress
+
+- **A wait alone is no sign,** since a workflow may be long. The trial left an ingress that was quiet while another answered, which would leave every long wait. So the client probes both.
+- **A recovering node still takes 128 requests, and a booting one 256.** Refusing all would turn away a lone client that has no other ingress. The rest now go elsewhere at once, where they were told to wait a second.
+- **A header, and not `Retry-After: 0` or GOAWAY.** A plain client with one ingress would spin on the first, and the operator needs the port that the second closes.
+
+A storm of faults with `--leave-silent` has not been run.
 
 ## What failed on the way
 
 - **Workflows that begin by sleeping ran away:** nobody was refused, and 6 s after the overload nobody was answered. We first blamed the queue, which let all such starts in at once, and then false silences. A trace showed the limit rising for ever: each run's brief wait for its timer added a permit, and its late chain took less than one. Having a start wait for the full lane that its workflow's runs last met further on was not enough, though it stays for the sake of later chains. While some runs are late, such a brief wait now adds nothing.
 - **With 40 homes the admitted waited 1,065 ms.** Each took the wait at which its own rise began for its base, so those that noticed late kept a longer queue. Only external systems now get a base that way.
 - **An outage of the external system in an overload let a flood in:** 243 of 1,000 a second were answered afterwards. No chain came back during it, so well shards seemed silent; and a limit that had fallen to its least was lifted all at once. With both mended together it is 1,000.
+- **With 100,000 retry ages, one of 10,000 retrying clients waited 41 s,** where the limit is 40. A home now remembers 220,000, as each ingress did, and it is 29 s.
 - **A popular shard was blamed** for 6% of the refusals of a saturated home. Its waiters had been kept out by the home's limit since. The reason is now judged at the refusal.
 
 ## What is left
@@ -64,5 +99,6 @@ One seed each. Goodput, refusals and the isolation of other shards meet the same
 - A home refuses for all ingresses, and each of those has its own budget. So many ingresses can still send one hot home more refusals than its thread has time for.
 - An ingress that has spent its budget pauses all its reads, and not only those of the refused clients.
 - An external system whose answers slow down steadily, by over 0.3 s within a few seconds, looks like a queue. Its runs are then refused until the limit has reached its least, and has been lifted.
+- A lasting delay of over 1.3 s that no ping, flush or call explains holds a busy home to four runs at a time.
 - An effect still makes only 1,024 calls on a shard until one has been answered. The others wait, and are not refused.
 - A node that hosts no replica has no peers to ping, and finds that it is cut off only after 2.5 s.

@@ -49,7 +49,7 @@ A control run put the whole cluster's folder back by three seconds, which no pro
 
 ## Every run that failed
 
-1. **In `odd-rebuilds`, 171 checkouts outlasted a machine's 42 s away.** The rate was 1,500 a second. During a rebuild, throughput fell to about 20 a second for 6 s, and leaders changed with no fault. Refusals then went on for a minute, and ended when the third machine was back for good. No other rule was broken.
+1. **In `odd-rebuilds`, 171 checkouts outlasted a machine's 42 s away.** The rate was 1,500 a second. During a rebuild, throughput fell to about 20 a second for 6 s, and leaders changed with no fault. Refusals then went on for a minute. No other rule was broken.
    For a time even the 503s took 3 to 5 s, so the nodes look starved: two other clusters shared their cores. **The cause is not proved,** and the gate's pause between reads is not ruled out.
    To compare, the scenario then ran once on this build and once on one from before these changes, each on two cores of its own. Both passed, with 23,000 and 21,000 requests refused or unanswered, against 270,000.
 2. **An overload with the odd clients broke four rules, and its clients were at fault too.** They opened a connection for each pipeline, until their process had no files left and its gateway could accept nothing. They sent 76% of the flood, and other programs had 15% of the cluster's core.

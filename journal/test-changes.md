@@ -1605,7 +1605,7 @@ Two promises are weaker in the manual, and the changelog does not say so. A slow
 
 ### After the verdicts on the gate
 
-The same reader read these, up to `83b98bf3`.
+The same reader read these, up to `bc5e2845`.
 
 - **The admitted's p99 has a limit for each test:** 750 ms (800 at the onset), 500, 550 and 450. That is as strict as the gate allows, and still looser than before it.
 - **The standing backlog is tested again,** against the home's queue, with the same load and the same 40 s: as strict. Its authors report that it failed at first, at 41 s. The product was fixed: a home now remembers 220,000 retry ages.
@@ -1613,3 +1613,4 @@ The same reader read these, up to `83b98bf3`.
 - **The load's detours are still no misses: eased, openly.** The report and the bench's faults now show them as `sent_elsewhere`, with no limit. Figures from before `82190cfd` do not have that count.
 - The changelog now has both weaker promises.
 - **Three failing seeds changed no checker, limit or seed.** Two were fixed in the product. Seed 846 of five replicas passes only because its timing moved: [its hang](bugs/recovery-winner-never-commits.md) is open, as a scripted expected failure with a control.
+- Seven ceilings came down, and none rose. The independent check gained scenarios, and its old ones keep their load and rules. The list of tests loses only those that are judged above.

@@ -1,13 +1,14 @@
 # The promises, checked a thirteenth time
 
 A model that wrote none of the code checked the release build of **b1f67a2d** on real processes. That build has the admission gate, the short cut for starts and the quicker handback of leaders.
-What clients and the gateway sent and got back was recorded and judged. **Later commits were not checked.**
+What clients and the gateway sent and got back was recorded and judged. Fifteen runs were then made on [**acf7eaee**](#the-later-build). **No other commit was checked.**
 
-**No run lost confirmed data, gave a wrong answer or charged twice.** Three of 23 runs failed on throughput or waiting time. They are [listed below](#every-run-that-failed).
+**No run lost confirmed data, gave a wrong answer or charged twice.** On b1f67a2d, four of 25 runs failed on throughput or waiting time, and are [listed below](#every-run-that-failed).
+**In a heavy overload that build keeps less of its highest rate than the check demands.** All runs on acf7eaee passed, but none was an overload.
 
 ## The promises and their verdicts
 
-*Held* means that these runs did not break it, and no more. The numbers are those of [the guarantees](../docs/guarantees.md#the-promises).
+The figures are of b1f67a2d, without the two later runs of failure 4. *Held* means that these runs did not break it, and no more. The numbers are those of [the guarantees](../docs/guarantees.md#the-promises).
 
 | promise | how it was checked | verdict |
 |---|---|---|
@@ -23,11 +24,11 @@ What clients and the gateway sent and got back was recorded and judged. **Later 
 | **New:** a start may take the short cut, and is answered as any other | Over HTTP/2, and by a handwritten client of HTTP/1.1. That got 830,000 answers behind another in a pipeline, 54,000 after a half-close, and about 41,000 each for chunks, gzip and `Expect`. | Held. |
 | A wrong token or a malformed order changes nothing | 97,000 such requests, among good ones on the same connections. None got past a 400, a 401 or a 503, or reached the books. | Held. |
 | **New:** a sick ingress sends its clients elsewhere | 41,000 refusals had `Tidewater-Elsewhere`. All had the contract's form. | Held. |
-| **New:** an overload ends by itself | Two sieges at 1.5 times the highest rate. One met the kill of a machine, and one the kill of all. Their backlogs went in 6 and 12 s. | Held there, but see failures 1 and 2. |
-| More load never gets much less done | `overload-alone` | **Not shown:** failure 3. |
+| **New:** an overload ends by itself | Two sieges at 1.5 times the highest rate. One met the kill of a machine, and one the kill of all. Their backlogs went in 6 and 12 s. | Held there, but see failures 1, 2 and 4. |
+| More load never gets much less done | `overload-alone`, three times. | **Broken in two:** failures 3 and 4. |
 | **New:** a repeated start is not refused for lack of room | 695 repeats in a flood. 665 got 200, 30 got no answer in 10 s, and none got 503. | Held. |
 | **New:** leaders go back about 2 s after their node returns | In `odd-sale-handbacks` the first came back after 1.4 to 1.5 s, five times. Each time a second fault struck at that moment. | Held, but see failure 2. |
-| **New:** `POST /v1/waits` has one true line for each id | 2,305 lines in a storm. No ended run was `running`, and 840 that had turned `ready` were read at once. | Held. |
+| **New:** `POST /v1/waits` has one true line for each id | 2,305 lines in a storm. No ended run was `running`, and 840 that had turned `ready` were read at once. Streams that broke off, as when a node died, were not judged. | Held. |
 | A worker's orderly stop fails nothing | Rust, Python and TypeScript workers were replaced with charges open. One storm had only planned stops. | Held. |
 | The data of 499d1cdc opens after a crash, with its runs | Two clusters of that release were killed under load and started on the new build, one of them with workers. One record spans both lives. | Held. |
 
@@ -57,13 +58,32 @@ A control run put the whole cluster's folder back by three seconds, which no pro
    The books were right. The client now keeps to 2,000 pipelines. The run does not show how much of this the cluster would have done by itself.
 3. **In `overload-alone`, goodput was 77% at 1.5 times the highest rate, where 85% is demanded.** No other program had a tenth of the cluster's core. **The cause is not known.**
    The flood passed, with 72%. The siege had 36% where 70% is demanded, but other programs filled the rest of the host just as it began.
+4. **`overload-alone` then ran twice beside b50c0255, the build before these changes. The new build failed once more, and the old one passed both times.** The two swapped cores for the second pair.
+   The new build answered more checkouts in every surge, at about twice the offered load. But it kept a smaller share of its highest rate, and those it admitted waited about twice as long. The books were right.
+   The virtual machine lost processor time in bursts. That lowered the highest rates in the first pair, so those passes prove less. **The cause is not known.**
+
+   | build | highest rate | goodput in the overload, flood and siege | p99 of the admitted | verdict |
+   |---|--:|---|---|---|
+   | demanded | | 85, 70 and 70% | | |
+   | b50c0255 | 2,360 | 115, 104 and 124% | 0.5 to 0.9 s | passed |
+   | b1f67a2d | 4,178 | 115, 84 and 110% | 1.4 to 1.7 s | passed |
+   | b50c0255 | 2,879 | 113, 92 and 96% | 0.8 to 0.9 s | passed |
+   | b1f67a2d | 6,047 | 88, **57** and **58%** | 1.7 to 2.6 s | **failed;** the siege's backlog also took 27 s, where 21 were allowed |
 
 Four rehearsals ran on the earlier build: three passed, and the control failed as it should. `overload-room` was left out, since the host had filled.
+
+## The later build
+
+On **acf7eaee**, all 15 runs passed, each at its first try. Each had three or four cores, which simulations of low priority shared. They have 1.5 million requests, 335,000 confirmed checkouts and 128 faults.
+
+They were the eight new scenarios, the one with sick ingresses, `rules`, `exact-rollback-six`, `planned-six`, `short-five`, and storms with seeds 1306 and 1307.
+194 checkouts were rightly rolled back, and none of 848 bystanders. The control failed as it should, with 2,176 things undone and 180 second charges.
 
 ## Not reached
 
 - A large second merge, and so its postponement. No store grew that far.
 - Real disks: lost page caches, and hung or full disks. The runs do not show how many WAL segments went in one batch.
 - A worker's stop that waits over 30 s for a call, and the SDKs' own clients.
-- Faults with TLS or zones, five replicas, more than seven machines, and malformed HTTP/2 frames.
+- Overloads on acf7eaee.
+- Faults with TLS, more than seven machines, and malformed HTTP/2 frames.
 - Which requests took the short cut. A client cannot see that.

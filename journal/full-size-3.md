@@ -23,6 +23,14 @@ No real machines were borrowed, since one host still shows what gives way.
 
 **An overload now waits longer and takes more memory:** 4.2 GB at 100,000 a second, against 2.9. [The gate](gate.md) admits more runs than the adaptive limits did.
 
+After the last fixes, `acf7eaee` took turns with `499d1cdc` in the same way. The generator now counts the requests that are sent elsewhere, and there were none.
+
+| | `499d1cdc` | `acf7eaee` |
+|---|---|---|
+| µs a checkout, saturated | 373; 398; 380 | 220; 212; 233 |
+| on 80 nodes: p99 | 35; 37; 25% refused | 89; 94; 99, with none refused |
+| Rust workers at 20,000 a second: p99, against a goal of 15 | 71; 280; 80 | 27; 43; 36 |
+
 ## Phases, in the first run of the new build
 
 | ms at 30,000 a second | 3 nodes | 12 | 24 | 80 |

@@ -31,6 +31,20 @@ After the last fixes, `acf7eaee` took turns with `499d1cdc` in the same way. The
 | on 80 nodes: p99 | 35; 37; 25% refused | 89; 94; 99, with none refused |
 | Rust workers at 20,000 a second: p99, against a goal of 15 | 71; 280; 80 | 27; 43; 36 |
 
+## By stage
+
+**No one profile of the last build was divided by stage.** These come from each stage's page, and so from different builds and runs on a busy host, without link-time optimisation. Those pages have each change's own gain.
+
+| µs a checkout | before | now | budget |
+|---|--:|--:|--:|
+| [steps; leaders settle; followers](rows-indexes.md) | 39; 15; 24 | 30; 9; 13 | 22; 5; 15 |
+| [store](store-under-load.md) | 23 | 22 | 17 |
+| [workflow; values](runs-path-2.md) | 19; 15 | 20; 10 | 16; 8 |
+| [ingress; outside calls](direct-starts.md) | 44; 23 | 39; 22 | 18; 14 |
+| [WAL and Raft, links and the loop](turns.md) | 84 | about 55: not measured, but what is left of 220 | 35 |
+
+By thread, two runs of `acf7eaee` for 25 s on another, quiet host took 234 and 212 µs: 133 and 118 on the shards' threads, 41 and 36 for HTTP, 21 and 18 for calls, 17 and 15 on the followers' threads, and 23 and 25 in the store and the rest.
+
 ## Phases, in the first run of the new build
 
 | ms at 30,000 a second | 3 nodes | 12 | 24 | 80 |

@@ -1614,3 +1614,5 @@ The same reader read these, up to `bc5e2845`.
 - The changelog now has both weaker promises.
 - **Three failing seeds changed no checker, limit or seed.** Two were fixed in the product. Seed 846 of five replicas passes only because its timing moved: [its hang](bugs/recovery-winner-never-commits.md) is open, as a scripted expected failure with a control.
 - Seven ceilings came down, and none rose. The independent check gained scenarios, and its old ones keep their load and rules. The list of tests loses only those that are judged above.
+
+**Without a verdict:** two tests that were added after `b50c0255` had an assertion changed before that reader saw them. They are `test_short_cuts.py` in `80111623`, and `faults/even_leaders.rs` in `702c80fd`.

@@ -1615,4 +1615,7 @@ The same reader read these, up to `bc5e2845`.
 - **Three failing seeds changed no checker, limit or seed.** Two were fixed in the product. Seed 846 of five replicas passes only because its timing moved: [its hang](bugs/recovery-winner-never-commits.md) is open, as a scripted expected failure with a control.
 - Seven ceilings came down, and none rose. The independent check gained scenarios, and its old ones keep their load and rules. The list of tests loses only those that are judged above.
 
-**Without a verdict:** two tests that were added after `b50c0255` had an assertion changed before that reader saw them. They are `test_short_cuts.py` in `80111623`, and `faults/even_leaders.rs` in `702c80fd`.
+Two tests that were added after `b50c0255` had an assertion changed before that reader saw them. Another model judged those, from reading alone.
+
+- **`test_short_cuts.py`, in `80111623`: stricter.** It keeps its round trip, and also demands it of a model with an unset field.
+- **`faults/even_leaders.rs`, in `702c80fd`: a wrong assertion gave way to a stricter one.** The old line could not pass, since a killed node counts as the leader until a successor leads. It meant 500 ms, and the new one allows 200 under more load.

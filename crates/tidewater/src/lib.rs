@@ -59,6 +59,7 @@ pub use tidewater_protocol::{
     schedules::{Missed, Overlap, Schedule},
     shard_number, shared_instance_number,
 };
+pub use tidewater_protocol::{Call, FailureClass, PlainFunction, PlainStep};
 pub use up::{Up, UpArgs};
 pub use worker::{WorkerArgs, run_worker};
 

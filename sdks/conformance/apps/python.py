@@ -24,6 +24,7 @@ from tidewater import (
     Service,
     Signal,
     View,
+    current_call,
     serve,
 )
 
@@ -57,6 +58,16 @@ def accepted(answer, *, keep_writes=False):
     if answer in ("busy", "declined", "closed"):
         raise Failure(answer, retryable=answer == "busy", keep_writes=keep_writes)
     return answer
+
+
+class Declined(Failure):
+    def __init__(self, code: int) -> None:
+        super().__init__("declined")
+        self.code = code
+
+
+class CardExpired(Declined):
+    pass
 
 
 @dataclasses.dataclass
@@ -160,6 +171,8 @@ async def act(state, operation):
             return await state.taken(seats)
         case ["fail" | "fail-keeping-writes" as how, reason]:
             raise Failure(reason, keep_writes=how != "fail")
+        case ["decline", code]:
+            raise Declined(code)
         case ["fail-in-task"]:
             return await fail_in_task()
         case ["by-build", operations]:
@@ -203,6 +216,27 @@ for effect, most in ("send", 3), ("send-for-ever", None):
         effect, call=lambda name, call: accepted(request("send", name, call.idempotency_key)), attempts=most
     )
 bank.idempotent("send-slowly", call=lambda name: request("send", name, None), limit=Limit(rate=2, per=0.2))
+
+
+def post(name: str, amount: int) -> object:
+    answer = request("post", name, [amount, current_call().idempotency_key])
+    if answer == "declined":
+        raise CardExpired(amount)
+    if answer == "broken" or (answer == "needs the new build" and BUILD != "new"):
+        raise RuntimeError("a bug")
+    return answer
+
+
+@bank.step
+async def unpost(name: str, amount: int) -> None:
+    await asyncio.to_thread(request, "unpost", name, amount)
+
+
+PLAIN_STEPS = {
+    "post": bank.step(retry=Retry(None, 0.001, 0.05))(post),
+    "post-thrice": bank.step(name="post-thrice", retry=Retry(3, 0.001), undo=unpost)(post),
+    "post-patiently": bank.step(name="post-patiently", retry=Retry(None, 3600, 3600))(post),
+}
 
 flows = Service("flows")
 note = Signal("note", object)
@@ -299,6 +333,15 @@ async def run(flow, operation):
             return await run(flow, awaited)
         case ["chain", *details]:
             return await build_chain(flow, *details)
+        case ["step", which, name, amount]:
+            return await flow.step(PLAIN_STEPS[which], name, amount)
+        case ["function", which, name, amount]:
+            return await PLAIN_STEPS[which](name, amount=amount)
+        case ["unless-declined", work]:
+            try:
+                return await run(flow, work)
+            except Declined as declined:
+                return {"declined": declined.code}
         case ["undo", name, key, input]:
             return flow.undo_with(step(name), input, key=key)
         case ["compensate"]:

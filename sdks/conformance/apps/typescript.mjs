@@ -58,6 +58,15 @@ function accepted(answer, keepWrites = false) {
   throw new Failure(answer, { retryable: answer === "busy", keepWrites });
 }
 
+class Declined extends Failure {
+  constructor(code) {
+    super("declined");
+    this.code = code;
+  }
+}
+
+class CardExpired extends Declined {}
+
 const Person = z.object({
   name: z.string(),
   serial: z.union([z.int(), z.bigint()]),
@@ -110,6 +119,7 @@ store.handler(
     "take-these": (state, items) => state.takeThese(seats, items),
     "put-back": (state, items) => state.putBack(seats, items) ?? null,
     taken: (state) => state.taken(seats),
+    decline: (_, code) => Promise.reject(new Declined(code)),
     "fail-keeping-writes": (_, reason) => Promise.reject(new Failure(reason, { keepWrites: true })),
   }),
 );
@@ -133,6 +143,23 @@ bank.atMostOnce("charge-briefly", { ...charge, timeLimitMs: 500 });
 bank.idempotent("send", { call: send, attempts: 3 });
 bank.idempotent("send-for-ever", { call: send });
 bank.idempotent("send-slowly", { call: send, limit: { rate: 2, perMs: 200 } });
+
+async function post(name, amount) {
+  const { idempotencyKey, signal } = tidewater.currentCall();
+  const answer = await request(["post", name, [amount, idempotencyKey]], signal);
+  if (answer === "declined") throw new CardExpired(amount);
+  if (answer === "broken" || (answer === "needs the new build" && BUILD !== "new")) throw new Error("a bug");
+  return answer;
+}
+
+const unpost = bank.step("unpost", async (name, amount) => void (await request(["unpost", name, amount])));
+const PLAIN_STEPS = Object.fromEntries(
+  Object.entries({
+    post: { retry: { attempts: Infinity, firstPauseMs: 1, longestPauseMs: 50 } },
+    "post-thrice": { retry: { attempts: 3, firstPauseMs: 1 }, undo: unpost },
+    "post-patiently": { retry: { attempts: Infinity, firstPauseMs: 3_600_000, longestPauseMs: 3_600_000 } },
+  }).map(([name, options]) => [name, bank.step(name, options, post)]),
+);
 
 const flows = service("flows");
 const note = signal("note");
@@ -186,6 +213,9 @@ const run = interpreter({
     return run(flow, awaited);
   },
   chain: buildChain,
+  step: (flow, which, name, amount) => flow.step(PLAIN_STEPS[which], name, amount),
+  function: (_, which, name, amount) => PLAIN_STEPS[which](name, amount),
+  "unless-declined": (flow, work) => run(flow, work).catch(only(Declined, ({ code }) => ({ declined: code }))),
   undo: (flow, name, key, input) => flow.undoWith(step(name), input, { key }) ?? null,
   compensate: (flow) => flow.compensate(),
   catch: (flow, work) =>
@@ -221,8 +251,10 @@ flows.workflow("hold", { expose: true, signals: [note], input: Person, output: P
   return person;
 });
 
-function describe({ state, output = null, reason, inDoubt = false, unreadSignals = [], leftovers, rollbacks = 0 }) {
+function describe(status) {
+  const { state, output = null, reason, inDoubt = false, unreadSignals = [], leftovers, rollbacks = 0 } = status;
   const left = { unread_signals: unreadSignals.map(({ name, id }) => [name, id]), leftovers: leftovers ?? "" };
+  left.failure_class = status.failureClass ?? null;
   return { state, output, reason: state === "failed" ? reason : null, in_doubt: inDoubt, rollbacks, ...left };
 }
 

@@ -30,7 +30,7 @@ pub use handshake::{
     EffectKind, EffectManifest, Endpoint, HandlerManifest, Hello, Limit, Manifest, Rate, SIGNAL_CHECK, ServiceManifest,
     Welcome, Window, WorkflowManifest, is_name, local_socket_name,
 };
-pub use messages::{Failure, FailureKind, ToNode, ToWorker};
+pub use messages::{Failure, FailureClass, FailureKind, ToNode, ToWorker};
 pub use steps::{Amount, Found, Hints, LineStep, Question, Use};
 pub use value::{Text, Value};
 pub use workflows::{Activation, Command, CommandResult, Flags, Hop, Retry};

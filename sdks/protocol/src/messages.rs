@@ -81,7 +81,28 @@ pub struct Failure<'a> {
     pub keep_writes: bool,
     #[serde(default, skip_serializing_if = "Not::not")]
     pub new_key: bool,
+    #[serde(borrow, default, skip_serializing_if = "Option::is_none")]
+    pub class: Option<Box<FailureClass<'a>>>,
 }
+
+/// What the application's code knows a failure by, in any language.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct FailureClass<'a> {
+    /// The class's name, and then those of the classes that it extends.
+    #[serde(borrow)]
+    pub names: Vec<Text<'a>>,
+    #[serde(borrow)]
+    pub data: Value<'a>,
+}
+
+impl PartialEq for FailureClass<'_> {
+    fn eq(&self, other: &Self) -> bool {
+        self.names == other.names && self.data.as_str() == other.data.as_str()
+    }
+}
+
+impl Eq for FailureClass<'_> {}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]

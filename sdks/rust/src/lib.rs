@@ -26,6 +26,7 @@ pub use application::{
     Idempotent, Leftovers, LinkedCode, Occurrence, Outside, Pool, Purpose, Retry, Signal, SignalId, State, Step, Table,
     Transcript, Unclear, Use, WorkerRuns, Workflow, queued,
 };
+pub use application::{Call, FailureClass, PlainFunction, PlainStep};
 pub use application::{Envelope, LIMIT_QUEUES, Limit, LimitQueue, Limiter, Permit, RunMessage, View, schedules};
 pub use chain_result::ChainResult;
 pub use labels::Labels;

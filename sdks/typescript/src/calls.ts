@@ -3,7 +3,7 @@
 import { AsyncResource } from "node:async_hooks";
 
 import type { Connection } from "./connection.js";
-import { Abandoned, defect, Failure, type Logger, messageOf, report, shorten, toWire } from "./failure.js";
+import { Abandoned, asFailure, defect, Failure, type Logger, messageOf, report, shorten, toWire } from "./failure.js";
 import { type Json, wholeKey } from "./json.js";
 import { atRest } from "./rest.js";
 import { LossyValue, readStable, write } from "./schema.js";
@@ -146,6 +146,7 @@ async function replyOf(definition: Definition, code: () => unknown, logger: Logg
   try {
     value = await new AsyncResource("call").runInAsyncScope(code);
   } catch (error) {
+    if (definition.isPlain) return ["failed", [], toWire(asFailure(logger, name, error))];
     return error instanceof Failure ? ["failed", [], toWire(error)] : ["unclear", report(logger, name, error)];
   }
   try {

@@ -9,7 +9,8 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { Balancer, Ingress } from "./balancer.js";
 import { LONGEST_TIMER_MS } from "./calls.js";
 import { type Cluster, find, tlsOptions } from "./cluster.js";
-import { type Logger, messageOf } from "./failure.js";
+import type { WireClass } from "./failure-classes.js";
+import { type Failure, fromWire, type Logger, messageOf } from "./failure.js";
 import { type History, historyOf, queryOf, type RunFilter, type Runs, summaryOf } from "./history.js";
 import { checkedText, type Json, parse, stringify } from "./json.js";
 import { type Schedule, scheduleOf, type ScheduleSettings } from "./schedules.js";
@@ -41,6 +42,8 @@ export interface Unsuccessful extends Ending {
   reason: string;
   /** Some of its work may stand, so do not just do it again under another id. */
   inDoubt: boolean;
+  /** The `names` and the `data` of a failure that has a class. */
+  failureClass?: WireClass;
 }
 
 /** Where a run stands. */
@@ -111,11 +114,15 @@ export class RunFailed extends ClientError {
   override name = "RunFailed";
   readonly reason: string;
   readonly inDoubt: boolean;
+  /** What the workflow threw. `instanceof` knows its class. */
+  readonly failure: Failure;
 
   constructor(readonly status: Unsuccessful) {
     super(`${status.reason}${status.inDoubt ? " (in doubt)" : ""}`);
     this.reason = status.reason;
     this.inDoubt = status.inDoubt;
+    const kind = status.state === "cancelled" ? "cancelled" : "terminal";
+    this.failure = fromWire({ kind, reason: this.reason, in_doubt: this.inDoubt, class: status.failureClass });
   }
 }
 
@@ -148,6 +155,7 @@ interface WireStatus {
   in_doubt?: boolean;
   unread_signals?: Ending["unreadSignals"];
   leftovers?: string;
+  class?: WireClass;
   rollbacks: number;
 }
 
@@ -189,7 +197,14 @@ function statusOf<Out>(workflow: Workflow<never, Out>, answer: unknown): Status<
   const ending = { unreadSignals: unread_signals ?? [], leftovers, rollbacks };
   // A client writes nothing back, so its schema may leave out fields.
   if (state === "succeeded") return { state, output: answerAs(workflow.output, output), ...ending };
-  return { state, reason: reason ?? state, inDoubt: in_doubt ?? false, ...ending };
+  const failureClass = (answer as WireStatus).class;
+  return {
+    state,
+    reason: reason ?? state,
+    inDoubt: in_doubt ?? false,
+    ...ending,
+    ...(failureClass && { failureClass }),
+  };
 }
 
 function aimIn({ status, body }: Response): string | undefined {

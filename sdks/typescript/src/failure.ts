@@ -2,6 +2,8 @@
 
 import { inspect } from "node:util";
 
+import { dataOf, giveClass, isInstance, namesOf, type WireClass } from "./failure-classes.js";
+
 export type FailureKind = "terminal" | "retryable" | "defect" | "cancelled" | "over-limit" | "killed";
 
 export interface WireFailure {
@@ -10,6 +12,7 @@ export interface WireFailure {
   in_doubt?: boolean;
   keep_writes?: boolean;
   new_key?: boolean;
+  class?: WireClass | undefined;
 }
 
 /** `console` fits, and so do most logging libraries. */
@@ -30,8 +33,15 @@ export interface FailureOptions extends ErrorOptions {
   newKey?: boolean;
 }
 
-/** A refusal by a handler, an effect or a workflow. It is remembered like any result, and stops a chain. */
+/**
+ * A refusal by a handler, an effect or a workflow. It is remembered like any result, and stops a chain.
+ * A subclass reaches the workflow, its parent and the client as itself, with its public fields.
+ */
 export class Failure extends Error {
+  static override [Symbol.hasInstance]<T>(this: { name: string; prototype: T }, value: unknown): value is T {
+    return isInstance(value, this as { name: string; prototype: object });
+  }
+
   override name = "Failure";
   readonly kind: FailureKind;
   readonly keepWrites: boolean;
@@ -48,6 +58,11 @@ export class Failure extends Error {
 
   get reason(): string {
     return this.message;
+  }
+
+  /** The names of the class that was thrown and of its bases, even if this program lacks them. */
+  get classNames(): string[] {
+    return namesOf(this, [Failure.prototype, Cancelled.prototype, TimedOut.prototype]);
   }
 }
 
@@ -74,8 +89,15 @@ export function defect(reason: string): WireFailure {
   return { kind: "defect", reason: shorten(reason) };
 }
 
-export function fromWire({ kind, reason, in_doubt: inDoubt = false }: WireFailure): Failure {
-  return Object.assign(new (kind === "cancelled" ? Cancelled : Failure)(reason), { kind, inDoubt });
+export function fromWire({ kind, reason, in_doubt: inDoubt = false, class: named }: WireFailure): Failure {
+  return giveClass(Object.assign(new (kind === "cancelled" ? Cancelled : Failure)(reason), { kind, inDoubt }), named);
+}
+
+/** Any other exception of a plain step is a retryable failure, which has the names of its classes. */
+export function asFailure(logger: Logger, name: string, error: unknown): Failure {
+  const names = error instanceof Error ? namesOf(error, [Error.prototype]) : [];
+  const named = names.length > 0 ? { names, data: null } : undefined;
+  return failureIn(error) ?? giveClass(new Failure(report(logger, name, error), { retryable: true }), named);
 }
 
 export function toWire(failure: Failure): WireFailure {
@@ -83,6 +105,8 @@ export function toWire(failure: Failure): WireFailure {
   if (failure.inDoubt) wire.in_doubt = true;
   if (failure.keepWrites) wire.keep_writes = true;
   if (failure.newKey) wire.new_key = true;
+  const names = failure.classNames;
+  if (names.length > 0) wire.class = { names, data: dataOf(failure) };
   return wire;
 }
 

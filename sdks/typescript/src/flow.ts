@@ -17,6 +17,7 @@ import {
   toWire,
 } from "./failure.js";
 import { checkedText, type Json } from "./json.js";
+import type { PlainStep } from "./plain.js";
 import { Run } from "./run.js";
 import { LossyValue, type Schema, write } from "./schema.js";
 import {
@@ -115,6 +116,9 @@ function isOptions({ name, takesNoInput }: Partial<Workflow<never, unknown>>, ar
 
 /** For callers whom no compiler checks. */
 function checkStep(step: { kind?: string; name?: string } | undefined, key: unknown): void {
+  if (step && "declared" in Object(step)) {
+    throw new TypeError(`\`${String(step.name)}\` is a plain step, and takes no key. Call it as a function`);
+  }
   if (step?.kind !== "step") {
     throw new TypeError("this is no handler or effect. Declare it in a service, or for a workflow use `child`");
   }
@@ -201,6 +205,11 @@ export class Flow {
     return this.chain(input as In, options)
       .step(step, options)
       .run();
+  }
+
+  /** The same as calling a plain step, but through this handle, which may be `shielded` or `accountedFor`. */
+  step<Arguments extends unknown[], Out>(step: PlainStep<Arguments, Out>, ...parameters: Arguments): Task<Out> {
+    return step.send(this, parameters);
   }
 
   /** Begins a chain of steps. It takes half the hops of calling each in turn, and one activation in all. */
@@ -453,7 +462,7 @@ export function begin(definition: Definition, [id, seed, sent, journaledPatches]
       return;
     }
     try {
-      value = await code?.(new Flow(shared, 0), value);
+      value = await code?.((run.flow = new Flow(shared, 0)), value);
     } catch (error) {
       const failure = failureIn(error);
       if (failure) run.end(["fail", toWire(failure)]);

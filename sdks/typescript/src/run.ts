@@ -8,6 +8,7 @@ import { OWN } from "./ambient.js";
 import { Branch } from "./branch.js";
 import { addResults, currentContext, resultsReceived, runAs } from "./context.js";
 import { Abandoned, fromWire, type Logger, messageOf, shorten, type WireFailure } from "./failure.js";
+import type { Flow } from "./flow.js";
 import { hasUndefined, type Json, replaced } from "./json.js";
 import { pin, withPinned } from "./pinned.js";
 import { Receipts, type Steps } from "./receipts.js";
@@ -51,6 +52,8 @@ export class Run {
   isReplaying = false;
   isOver = false;
   unfit: string | undefined;
+  /** A plain step is sent through it. */
+  flow: Flow | undefined;
   #isActive = false;
   #isReading = false;
   #draws = 0;

@@ -3,6 +3,14 @@
 import type { Flow } from "./flow.js";
 import { checkedText } from "./json.js";
 import { checkNullDefaults } from "./null-defaults.js";
+import {
+  attemptWith,
+  ENDLESS,
+  type FunctionOptions,
+  type PlainStep,
+  plainStep,
+  type PlainStepOptions,
+} from "./plain.js";
 import { bareDescription, describe, type Schema } from "./schema.js";
 import { SIGNAL_CHECK, SignalCheck } from "./signal-check.js";
 import { checkedCode, checkedOutside, checkResult, type Code } from "./signatures.js";
@@ -147,6 +155,7 @@ export interface Definition extends Declared<never, unknown> {
   readonly resolve?: Code | undefined;
   readonly answer?: Schema<unknown> | undefined;
   readonly hasLimit?: boolean;
+  readonly isPlain?: boolean;
 }
 
 export function checkedName(name: string): string {
@@ -189,6 +198,15 @@ export class Elsewhere {
   /** One of its handlers or effects. */
   step<In = unknown, Out = unknown>(name: string, schemas: Schemas<In, Out> = {}): Step<In, Out> {
     return { kind: "step", ...this.#declared(name, schemas) };
+  }
+
+  /** One of its plain steps. */
+  function<Arguments extends unknown[] = unknown[], Out = unknown>(
+    name: string,
+    options: FunctionOptions<Arguments, Out> = {},
+  ): PlainStep<Arguments, Out> {
+    checkOptions(name, options, ["input", "output", "retry", "undo"]);
+    return plainStep(this.step<unknown, Out>(name, options), options);
   }
 
   /** One of its workflows. */
@@ -255,6 +273,42 @@ export class Service {
     const limiter = this.#names.limiter(name);
     this.#reserve(limiter.name, { ...limit });
     return limiter;
+  }
+
+  /**
+   * Makes any function a step, which a workflow calls as it would the function. It runs at least once.
+   * A `Failure` that it throws goes to the workflow. Any other exception is tried again by `retry`.
+   */
+  step<Arguments extends unknown[], Out>(
+    name: string,
+    code: (...parameters: Arguments) => Awaitable<Out>,
+  ): PlainStep<Arguments, Out>;
+  step<Arguments extends unknown[], Out>(
+    name: string,
+    options: PlainStepOptions<Arguments, Out>,
+    code: (...parameters: Arguments) => Awaitable<Out>,
+  ): PlainStep<Arguments, Out>;
+  step(name: string, second: unknown, third?: unknown): PlainStep<unknown[], unknown> {
+    // A minifier changes a function's own name, and with it the name that journals have.
+    if (typeof name !== "string") throw new TypeError('a step needs a name first, as in `step("charge", charge)`');
+    const options = (third ? second : {}) as PlainStepOptions<unknown[], unknown>;
+    checkOptions(name, options, ["input", "output", "retry", "undo", "timeLimitMs", "limit"]);
+    const type: unknown = options.input && Reflect.get(bareDescription(options.input) ?? {}, "type");
+    if (type !== undefined && type !== "array") {
+      throw new TypeError(`the \`input\` of \`${name}\` is of all its arguments, so write \`z.tuple([...])\``);
+    }
+    const code = checkedCode(name, third ?? second, Infinity);
+    const step = plainStep(this.#names.step<unknown, unknown>(name, options), options, code);
+    // Without a time limit only a crash leaves an attempt unanswered, and that is not the function's failure.
+    const { attempts = 10 } = options.timeLimitMs ? (options.retry ?? ENDLESS) : ENDLESS;
+    const settings = {
+      kind: "idempotent",
+      attempts: attempts === Infinity ? null : positive("attempts", attempts),
+      deadline_ms: null,
+      may_repeat_after_restore: true,
+    };
+    this.#effect<unknown, unknown, unknown>(name, { ...options, call: attemptWith(code) }, undefined, settings, true);
+    return step;
   }
 
   /** A handler may run several times, so it must change nothing outside its state. */
@@ -348,6 +402,7 @@ export class Service {
     effect: EffectOptions<In, Answer, Out> & { call: unknown },
     resolve: Code | undefined,
     settings: Record<string, unknown>,
+    isPlain = false,
   ): Step<In, Out> {
     const step = this.#names.step<In, Out>(name, effect);
     for (const schema of [effect.answer, effect.output]) checkResult(name, schema);
@@ -364,6 +419,7 @@ export class Service {
         code: effect.record && checkedCode("record", effect.record, 3),
         call: checkedOutside("call", effect.call),
         resolve,
+        isPlain,
         answer: effect.answer ?? (effect.record ? undefined : effect.output),
       },
       effect.limit,

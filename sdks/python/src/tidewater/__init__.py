@@ -19,6 +19,7 @@ from ._flow import Chain, Flow, Retry
 from ._history import History, RunEvent, RunFilter, Runs, RunSummary, StepRecord
 from ._json import BadValue
 from ._local import local_cluster
+from ._plain import PlainStep, current_call
 from ._schedules import Schedule, ScheduleSettings
 from ._service import Call, Elsewhere, Limit, Limiter, Service, Signal, Step, View, Workflow
 from ._state import Counter, Pool, Row, State, Table
@@ -44,6 +45,7 @@ __all__ = [
     "Limiter",
     "Mismatch",
     "NotFound",
+    "PlainStep",
     "Pool",
     "Refused",
     "Rejected",
@@ -67,6 +69,7 @@ __all__ = [
     "View",
     "Worker",
     "Workflow",
+    "current_call",
     "local_cluster",
     "serve",
 ]

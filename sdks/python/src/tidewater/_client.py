@@ -18,7 +18,7 @@ from urllib.parse import quote
 
 from ._balancer import QUIET_SECONDS, Balancer, Ingress
 from ._cluster import Where, find
-from ._failure import log
+from ._failure import from_wire, log
 from ._history import History, RunFilter, Runs, history_of, query_of, summary_of
 from ._json import BadValue, Codec, Json, dumps, text
 from ._pool import Pool
@@ -122,6 +122,8 @@ class Status(Generic[Out]):
     leftovers: str | None = None
     """What the run has left for someone to mend, such as an undo that failed."""
     rollbacks: int = 0
+    failure_class: Json = None
+    """The `names` and the `data` of a failure that has a class."""
 
 
 class RunFailed(ClientError):
@@ -130,6 +132,11 @@ class RunFailed(ClientError):
     def __init__(self, status: Status[Any]) -> None:
         super().__init__(f"{status.reason or status.state}{' (in doubt)' if status.in_doubt else ''}")
         self.status, self.reason, self.in_doubt = status, status.reason or status.state, status.in_doubt
+        kind = "cancelled" if status.state == "cancelled" else "terminal"
+        self.failure = from_wire(
+            {"kind": kind, "reason": self.reason, "in_doubt": self.in_doubt, "class": status.failure_class}
+        )
+        """What the workflow raised, as an instance of its class if this program has that."""
 
 
 def _segment(name: str) -> str:
@@ -162,6 +169,7 @@ def _status(workflow: Workflow[Any, Out], answer: Json) -> Status[Out]:
         unread_signals=tuple((it["name"], it["id"]) for it in answer.get("unread_signals", ())),
         leftovers=answer.get("leftovers"),
         rollbacks=answer.get("rollbacks", 0),
+        failure_class=answer.get("class"),
     )
 
 

@@ -3,6 +3,7 @@
 import logging
 from typing import TYPE_CHECKING
 
+from ._failure_classes import class_named, data_of, give_data, names_of, register
 from ._json import Json
 
 log = logging.getLogger("tidewater")
@@ -22,7 +23,13 @@ class Failure(Exception):
 
     The next try of an idempotent call has the same idempotency key. Ask for a `new_key` only if the external system has
     said that it did nothing, and would give that key the same refusal again.
+
+    A subclass reaches the workflow, its parent and the client as itself, with its public attributes.
     """
+
+    def __init_subclass__(cls, **options: object) -> None:
+        super().__init_subclass__(**options)
+        register(cls)
 
     def __init__(
         self, reason: str, *, retryable: bool = False, keep_writes: bool = False, new_key: bool = False
@@ -35,6 +42,12 @@ class Failure(Exception):
         self.new_key = new_key
         self.in_doubt = False
         """Whether some of the work may have been done all the same."""
+
+    @property
+    def class_names(self) -> tuple[str, ...]:
+        """The names of the class that was raised and of its bases, even if this program lacks them."""
+        names: tuple[str, ...] = vars(self).get("_class_names") or names_of(type(self))
+        return names
 
     if not TYPE_CHECKING:
         # For a subclass with a constructor of its own. A dataclass would take class attributes for defaults.
@@ -55,8 +68,13 @@ def defect(reason: str) -> Failure:
 
 
 def from_wire(wire: Json) -> Failure:
-    failure = (Cancelled if wire["kind"] == "cancelled" else Failure)(wire["reason"])
-    failure.kind, failure.in_doubt = wire["kind"], wire.get("in_doubt", False)
+    named = wire.get("class")
+    kind = Cancelled if wire["kind"] == "cancelled" else (named and class_named(named["names"])) or Failure
+    failure: Failure = Exception.__new__(kind, wire["reason"])
+    vars(failure).update(_DEFAULTS, kind=wire["kind"], in_doubt=wire.get("in_doubt", False), reason=wire["reason"])
+    if named:
+        vars(failure)["_class_names"] = tuple(named["names"])
+        give_data(failure, named["data"])
     return failure
 
 
@@ -68,6 +86,8 @@ def to_wire(failure: Failure) -> Json:
         wire["keep_writes"] = True
     if failure.new_key:
         wire["new_key"] = True
+    if names := failure.class_names:
+        wire["class"] = {"names": names, "data": data_of(failure)}
     return wire
 
 

@@ -10,7 +10,7 @@ from collections.abc import Coroutine, Generator
 from contextlib import AbstractAsyncContextManager
 from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
-from typing import Any, Generic, NoReturn, TypeVar, overload
+from typing import TYPE_CHECKING, Any, Generic, NoReturn, ParamSpec, TypeVar, overload
 
 from ._ambient import replace_clocks_and_draws
 from ._failure import INTERRUPTIONS, Failure, defect, failure_in, from_wire, report, to_wire
@@ -22,6 +22,10 @@ from ._unawaited import Origin, note_made, note_unawaited, watch_coroutines
 from ._values import codec_of
 from ._wait_for import replace_wait_for
 
+if TYPE_CHECKING:
+    from ._plain import PlainStep
+
+P = ParamSpec("P")
 T = TypeVar("T")
 First = TypeVar("First")
 Last = TypeVar("Last")
@@ -93,6 +97,8 @@ class Chain(Generic[First, Last]):
     def step(self, step: Step[Last, Next], *, key: str, undo: Step[First, Any] | None = None) -> Chain[First, Next]:
         """Adds a step. If that succeeds, `undo` is owed: it runs on the same key, with the chain's first input."""
         if not isinstance(step, Step):
+            if hasattr(step, "_chain"):
+                raise TypeError(f"`{step.name}` is a plain step, and takes no key. Call it as a function")
             raise TypeError(f"{step!r} is no handler or effect. Declare it in a service, or for a workflow use `child`")
         if type(key) is not str:
             raise TypeError(f"the key of `{step.name}` must be a str, and is {key!r}")
@@ -194,6 +200,10 @@ class Flow:
         """Runs one step on the state of `key`. If the wait is cancelled, the step finishes and its `undo` runs."""
         note_made(self._run, sys._getframe(1))
         return self.chain(input, retry=retry).step(step, key=key, undo=undo).run()
+
+    def step(self, step: PlainStep[P, T], /, *positional: P.args, **named: P.kwargs) -> Coroutine[Any, Any, T]:
+        """The same as calling a plain step, but through this handle, which may be `shielded` or `accounted_for`."""
+        return step._chain(self, sys._getframe(1), positional, named).run()
 
     def chain(self, input: T, *, retry: Retry | None = None) -> Chain[T, T]:
         """Begins a chain of steps. It takes half the hops of calling each in turn, and one activation in all."""
@@ -376,7 +386,8 @@ def begin(definition: Definition, id: str, seed: str, input: Json, patches: list
     replace_clocks_and_draws()
     run = Run(definition.declared.name, seed, patches, time_ms)  # type: ignore[abstract]
     run.package = getattr(definition.code and definition.code.function, "__module__", "").partition(".")[0]
-    run.create_task(_main(definition, Flow(_Shared(run, id, definition.declared._input)), input))
+    run.shared = _Shared(run, id, definition.declared._input)
+    run.create_task(_main(definition, Flow(run.shared), input))
     return run
 
 

@@ -49,6 +49,11 @@ def _names(hint: Any, name: str) -> bool:
     return any(getattr(it, "__name__", "") == name and it.__module__.startswith(f"{__package__}.") for it in members)
 
 
+def names_sdk_class(annotation: Any, name: str) -> bool:
+    """Likewise for a hint as it was written. As text it may name the application's own class, unless it says whose."""
+    return annotation == f"{__package__}.{name}" if isinstance(annotation, str) else _names(annotation, name)
+
+
 def _refusal(code: Callable[..., Any], parameter: Parameter, name: str) -> TypeError:
     function = getattr(code, "__name__", code)
     return TypeError(

@@ -71,6 +71,9 @@ class _Timer(asyncio.TimerHandle):
 
 
 class Run(Ambient, asyncio.AbstractEventLoop):
+    shared: Any
+    """What its flows share. A plain step makes a flow of it."""
+
     def __init__(self, name: str, seed: str, patches: list[str], time_ms: int) -> None:
         Ambient.__init__(self, seed, time_ms)
         self.name, self.draws = name, 0
@@ -406,7 +409,7 @@ class Run(Ambient, asyncio.AbstractEventLoop):
         self._given_up.clear()
         self._just_cancelled.clear()
         self.completions.clear()
-        self._main = None
+        self._main = self.shared = None
         self._waits.clear()
         self._ready.clear()
 

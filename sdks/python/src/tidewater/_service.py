@@ -9,7 +9,7 @@ import re
 from collections.abc import Awaitable, Callable, Iterable
 from dataclasses import dataclass, field
 from datetime import timedelta
-from typing import TYPE_CHECKING, Any, Generic, Protocol, TypeAlias, TypeVar, overload
+from typing import TYPE_CHECKING, Any, Generic, ParamSpec, Protocol, TypeAlias, TypeVar, overload
 
 from ._json import BadValue, Codec, Json, agree_in, taking_whole_floats, whole_key
 from ._null_defaults import check_null_defaults
@@ -20,8 +20,10 @@ from ._untyped_rows import ADVICE, declares_no_fields
 from ._values import checked_hint, codec_of, later_codec_of
 
 if TYPE_CHECKING:
-    from ._flow import Flow
+    from ._flow import Flow, Retry
+    from ._plain import PlainStep, StepDecorator
 
+P = ParamSpec("P")
 T = TypeVar("T")
 In = TypeVar("In")
 Out = TypeVar("Out")
@@ -241,7 +243,8 @@ class Definition:
 
     def describe(self) -> Json:
         if self.call:
-            self.answer = codec_of(hints_of(self.call.function)[1], writes_unset=True)
+            hint = hints_of(self.call.function)[1] if self.code else self.declared._types()[1]
+            self.answer = codec_of(hint, writes_unset=True)
         entry = {"input": self.declared._input.schema, "output": self.declared._output.schema, **self.settings}
         check_null_defaults(*self.declared._types(), *(signal._type for signal in self.signals))
         if self.section == "workflows":
@@ -289,6 +292,17 @@ class Elsewhere:
     def step(self, name: str, input: object = Any, output: object = Any) -> Step[Any, Any]:
         """One of its handlers or effects."""
         return Step(self.name, name, lambda: (input, output), is_elsewhere=True)
+
+    def function(
+        self, *, name: str | None = None, retry: Retry | None = None, undo: PlainStep[Any, Any] | None = None
+    ) -> StepDecorator:
+        """One of its plain steps. Put this on a function that has its name and signature, and `...` as its body."""
+        from ._plain import ENDLESS, PlainStep
+
+        def declare(function: Callable[..., Any]) -> Any:
+            return PlainStep(self.name, function, name, retry or ENDLESS, undo, is_elsewhere=True)
+
+        return declare
 
     @overload
     def workflow(self, name: str, input: type[In], output: type[Out]) -> Workflow[In, Out]: ...
@@ -351,6 +365,47 @@ class Service:
         limiter = Elsewhere(self.name).limiter(name)
         self._reserve(limiter.name, limit)
         return limiter
+
+    @overload
+    def step(self, function: Callable[P, Awaitable[Out]], /) -> PlainStep[P, Out]: ...
+    @overload
+    def step(self, function: Callable[P, Out], /) -> PlainStep[P, Out]: ...
+    @overload
+    def step(
+        self,
+        /,
+        *,
+        name: str | None = ...,
+        retry: Retry | None = ...,
+        undo: PlainStep[Any, Any] | None = ...,
+        time_limit: Span | None = ...,
+        limit: Limit | None = ...,
+    ) -> StepDecorator: ...
+    def step(
+        self,
+        function: Any = None,
+        /,
+        *,
+        name: str | None = None,
+        retry: Retry | None = None,
+        undo: PlainStep[Any, Any] | None = None,
+        time_limit: Span | None = None,
+        limit: Limit | None = None,
+    ) -> Any:
+        """Makes any function a step, which a workflow awaits as `function(...)`. It runs at least once.
+
+        A `Failure` that it raises goes to the workflow. Any other exception is tried again by `retry`: by default
+        without end, after pauses that grow from a second to a minute. Once the step has succeeded `undo` is owed, with
+        the same arguments. A function that is not async runs on a thread.
+        """
+        from ._plain import ENDLESS, PlainStep, define
+
+        def declare(function: Callable[..., Any]) -> Any:
+            step: PlainStep[Any, Any] = PlainStep(self.name, function, name, retry or ENDLESS, undo, is_elsewhere=False)
+            define(self, step, time_limit, limit)
+            return step
+
+        return declare if function is None else declare(function)
 
     @overload
     def handler(self, code: Callable[[State], Awaitable[Out]], /) -> Step[Any, Out]: ...

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::child_twins::Undone;
+use super::{FailureClass, child_twins::Undone};
 use crate::{
     CallKey, Value,
     door::{self, Guarded},
@@ -22,10 +22,35 @@ pub(super) const NOT_SENT_BY_SDK: &str = "not sent, since an undo";
 /// A refusal. It is remembered like any result, and stops a chain.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[error("{reason}")]
+#[serde(from = "Stored", into = "Stored")]
 pub struct Failure {
-    reason: String,
+    reason: Box<str>,
     keeps_writes: bool,
     kind: Kind,
+    pub(super) class: Option<Box<FailureClass>>,
+}
+
+/// Earlier releases stored these fields and no other, so a class travels inside the kind.
+#[derive(Serialize, Deserialize)]
+#[serde(rename = "Failure")]
+struct Stored {
+    reason: Box<str>,
+    keeps_writes: bool,
+    kind: Kind,
+}
+
+impl From<Failure> for Stored {
+    fn from(Failure { reason, keeps_writes, kind, class }: Failure) -> Stored {
+        let kind = if let Some(class) = class { Kind::Classed(Box::new((kind, class))) } else { kind };
+        Stored { reason, keeps_writes, kind }
+    }
+}
+
+impl From<Stored> for Failure {
+    fn from(Stored { reason, keeps_writes, kind }: Stored) -> Failure {
+        let (kind, class) = if let Kind::Classed(inner) = kind { (inner.0, Some(inner.1)) } else { (kind, None) };
+        Failure { reason, keeps_writes, kind, class }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,12 +76,15 @@ enum Kind {
     AfterUndos(Box<(Kind, Undone)>),
     /// An idempotent call's refusal, with the key for the next try. `None` asks for a new key. No workflow's code sees it.
     WithNextKey(Box<(Kind, Option<CallKey>)>),
+    /// Only in a [`Stored`] failure.
+    Classed(Box<(Kind, Box<FailureClass>)>),
 }
 
 impl Failure {
     /// A final refusal, which drops whatever the handler wrote. A reason is cut short at 4 KiB.
     pub fn new(reason: impl Into<String>) -> Failure {
-        Failure { reason: shorten(reason.into(), REASON_BYTES), keeps_writes: false, kind: Kind::Terminal }
+        let reason = shorten(reason.into(), REASON_BYTES).into();
+        Failure { reason, keeps_writes: false, kind: Kind::Terminal, class: None }
     }
 
     /// A refusal that may pass, so that [`Flow::retry`](super::Flow::retry) tries again.
@@ -129,7 +157,7 @@ impl Failure {
     /// Its reason is not cut short, since it lists what an operator must mend.
     #[doc(hidden)]
     pub fn killed(reason: String) -> Failure {
-        Failure { reason, keeps_writes: false, kind: Kind::Killed }
+        Failure { reason: reason.into(), keeps_writes: false, kind: Kind::Killed, class: None }
     }
 
     /// The outcome of a step that was closed before it ran. No workflow's code sees it.
@@ -183,6 +211,10 @@ impl Failure {
     fn kind(&self) -> &Kind {
         let kind = if let Kind::AfterUndos(inner) = &self.kind { &inner.0 } else { &self.kind };
         if let Kind::WithNextKey(inner) = kind { &inner.0 } else { kind }
+    }
+
+    pub(super) fn with_reason(self, reason: String) -> Failure {
+        Failure { reason: reason.into(), ..self }
     }
 
     /// Keeps the key for the next try.
@@ -284,7 +316,7 @@ impl Failure {
 
     pub(crate) fn size(&self) -> usize {
         let value = if let Kind::HalfDone(value) | Kind::DoneInDoubt(value) = self.kind() { value.len() } else { 0 };
-        self.reason.len() + value
+        self.reason.len() + value + self.class().map_or(0, FailureClass::size)
     }
 
     /// Too late to say that the step did not happen.
@@ -312,9 +344,9 @@ impl Failure {
             _ => Kind::InDoubt,
         };
         let undone = self.take_undone().unwrap_or_default();
-        let own = shorten(self.reason, REASON_BYTES);
-        Failure { reason: format!("{}.{lists}", own.trim_end_matches('.')), keeps_writes: false, kind }
-            .after_undos(undone)
+        let own = shorten(self.reason.into(), REASON_BYTES);
+        let reason = format!("{}.{lists}", own.trim_end_matches('.')).into();
+        Failure { reason, keeps_writes: false, kind, class: self.class }.after_undos(undone)
     }
 
     /// For a cancellation that [`leaving`](Self::leaving) has put in doubt. Runtime version 22 cannot read it.
@@ -331,7 +363,7 @@ impl Failure {
     pub(crate) fn to_frame(&self) -> frames::Failure<'_> {
         let kind = match self.kind() {
             Kind::Terminal | Kind::InDoubt | Kind::HalfDone(_) | Kind::DoneInDoubt(_) => FailureKind::Terminal,
-            Kind::AfterUndos(_) | Kind::WithNextKey(_) => FailureKind::Terminal,
+            Kind::AfterUndos(_) | Kind::WithNextKey(_) | Kind::Classed(_) => FailureKind::Terminal,
             Kind::Retryable | Kind::Provisional => FailureKind::Retryable,
             Kind::Defect | Kind::DefectAfterCall => FailureKind::Defect,
             Kind::Cancelled | Kind::CancelledInDoubt => FailureKind::Cancelled,
@@ -339,13 +371,14 @@ impl Failure {
             Kind::Killed => FailureKind::Killed,
         };
         let (in_doubt, keep_writes) = (self.is_in_doubt(), self.keeps_writes);
-        frames::Failure { kind, reason: self.reason().into(), in_doubt, keep_writes, new_key: self.asks_for_new_key() }
+        let (new_key, class) = (self.asks_for_new_key(), self.class().and_then(FailureClass::to_frame));
+        frames::Failure { kind, reason: self.reason().into(), in_doubt, keep_writes, new_key, class }
     }
 }
 
 #[doc(hidden)]
 impl From<frames::Failure<'_>> for Failure {
-    fn from(frames::Failure { kind, reason, in_doubt, keep_writes, new_key }: frames::Failure) -> Failure {
+    fn from(frames::Failure { kind, reason, in_doubt, keep_writes, new_key, class }: frames::Failure) -> Failure {
         let kind = match (kind, in_doubt) {
             (FailureKind::Killed, _) => Kind::Killed,
             (FailureKind::Defect, true) => Kind::DefectAfterCall,
@@ -358,6 +391,10 @@ impl From<frames::Failure<'_>> for Failure {
             (FailureKind::OverLimit, false) => Kind::OverLimit,
         };
         let failure = Failure { kind, keeps_writes: keep_writes, ..Failure::new(reason.0) };
+        let failure = match class {
+            Some(class) => failure.with_class_as_written(class.names.iter().map(|it| &**it), class.data.as_str()),
+            None => failure,
+        };
         if new_key { failure.with_new_key() } else { failure }
     }
 }

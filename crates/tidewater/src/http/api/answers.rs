@@ -58,6 +58,9 @@ pub enum Status<Output> {
         /// Some of its work may have been done and not undone, so doing it again under another id may do that twice.
         #[serde(default, skip_serializing_if = "std::ops::Not::not")]
         in_doubt: bool,
+        /// Only if the code gave its failure one.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        class: Option<Box<Class>>,
         rollbacks: u32,
     },
     Cancelled {
@@ -69,6 +72,17 @@ pub enum Status<Output> {
         in_doubt: bool,
         rollbacks: u32,
     },
+}
+
+/// What code knows a failure by.
+#[derive(Serialize, JsonSchema)]
+#[schemars(inline)]
+pub struct Class {
+    /// The class's name, and then those of the classes that it extends.
+    names: Vec<String>,
+    /// Its fields.
+    #[schemars(with = "serde_json::Value")]
+    data: Option<Box<serde_json::value::RawValue>>,
 }
 
 /// A workflow's [`Status`], with what it has left behind if it has ended.
@@ -243,7 +257,10 @@ pub fn json_of<Output: Serialize>((progress, leftovers): (Progress<Output>, Left
         }
         Err(failure) => {
             let in_doubt = failure.is_in_doubt() || failure.is_killed();
-            Status::Failed { reason: failure.reason().into(), in_doubt, rollbacks }
+            let class = failure
+                .class()
+                .map(|it| Box::new(Class { names: it.names().into(), data: serde_json::from_str(it.json()).ok() }));
+            Status::Failed { reason: failure.reason().into(), in_doubt, class, rollbacks }
         }
     };
     let unread_signals = leftovers.unread_signals.into_iter().map(|it| UnreadSignal { name: it.name, id: it.id });

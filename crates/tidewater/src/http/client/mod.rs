@@ -235,7 +235,7 @@ impl HttpClient {
         purpose: Purpose,
     ) -> Result<Output, HttpError> {
         loop {
-            let Status { state, rollbacks, leftovers } = status;
+            let Status { state, rollbacks, leftovers, class } = status;
             let state = match state {
                 RunState::Running => {
                     status = self.wait(workflow, id, purpose).await?;
@@ -250,7 +250,7 @@ impl HttpClient {
                 RunState::Failed { reason, in_doubt } => RunState::Failed { reason, in_doubt },
                 RunState::Cancelled => RunState::Cancelled,
             };
-            return Err(HttpError::RunFailed(Status { state, rollbacks, leftovers }));
+            return Err(HttpError::RunFailed(Status { state, rollbacks, leftovers, class }));
         }
     }
 

@@ -2,10 +2,10 @@
 
 use serde::Deserialize;
 use serde_json::value::RawValue;
-use tidewater_protocol::value;
+use tidewater_protocol::{frames, value};
 
 use super::{HttpError, mismatch};
-use crate::{Leftovers, SignalId, Value};
+use crate::{FailureClass, Leftovers, SignalId, Value};
 
 /// Where a run stands. All of it is durable.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -17,6 +17,8 @@ pub struct Status<Output> {
     pub rollbacks: u32,
     /// What an ended run has left behind.
     pub leftovers: Leftovers,
+    /// That of the run's failure, if its code gave it one.
+    pub class: Option<Box<FailureClass>>,
 }
 
 /// Whether a run has ended, and how.
@@ -61,11 +63,12 @@ struct Report<'a> {
     rollbacks: u32,
     unread_signals: Vec<SignalId>,
     leftovers: String,
+    class: Option<frames::FailureClass<'a>>,
 }
 
 impl<Output: Value> Status<Output> {
     pub(super) fn parse(answer: &[u8]) -> Result<Status<Output>, HttpError> {
-        let Report { status, output, reason, in_doubt, rollbacks, unread_signals, leftovers } =
+        let Report { status, output, reason, in_doubt, rollbacks, unread_signals, leftovers, class } =
             serde_json::from_slice(answer).map_err(mismatch)?;
         let output = output.map_or("null", RawValue::get).as_bytes();
         let state = match status {
@@ -75,6 +78,7 @@ impl<Output: Value> Status<Output> {
             "failed" | "cancelled" => RunState::Failed { reason, in_doubt },
             other => return Err(mismatch(format!("`{other}` is not a run's status"))),
         };
-        Ok(Status { state, rollbacks, leftovers: Leftovers { unread_signals, notes: leftovers } })
+        let class = class.map(|it| Box::new(FailureClass::new(it.names.iter().map(|it| &**it), it.data.as_str())));
+        Ok(Status { state, rollbacks, leftovers: Leftovers { unread_signals, notes: leftovers }, class })
     }
 }

@@ -129,5 +129,6 @@ fn describe(status: Status<impl Into<Value>>) -> Value {
     json!({
         "state": state, "output": output, "reason": reason, "in_doubt": in_doubt, "rollbacks": status.rollbacks,
         "unread_signals": unread, "leftovers": status.leftovers.notes,
+        "failure_class": status.class.map(|it| json!({"names": it.names(), "data": it.data::<Value>()})),
     })
 }

@@ -9,7 +9,7 @@ use std::{
 use serde_json::{Value, json};
 use tidewater::{Either, Elsewhere, Failure, Flow, Limit, Limiter, Retry, Signal, View, Workflow};
 
-use crate::{build, misbehave, parts, read, text};
+use crate::{build, misbehave, parts, plain, read, text};
 
 pub static SCRIPT: Workflow<Value, Value> = Workflow::new("flows", "script");
 pub static NOTE: Signal<Value> = Signal::new("note");
@@ -68,6 +68,10 @@ async fn interpret(flow: &Flow, operation: &Value) -> Outcome {
             result?
         }
         ("chain", [input, steps, attempts]) => chain(flow, input, read(steps), read(attempts)).await?,
+        ("step" | "function", [which, name, amount]) => {
+            flow.step(plain::named(text(which)), (read(name), read(amount))).await?
+        }
+        ("unless-declined", [work]) => run(flow, work).await.or_else(plain::unless_declined)?,
         ("undo", [name, key, input]) => flow.undo_with(&step::<Value>(text(name)), text(key), input).into(),
         ("compensate", []) => flow.compensate().await?.into(),
         ("fail", [reason]) => return Err(Failure::new(text(reason))),

@@ -5,6 +5,7 @@
 mod client;
 mod flows;
 mod outside;
+mod plain;
 mod store;
 
 use std::{env, process::ExitCode};
@@ -34,6 +35,7 @@ fn main() -> ExitCode {
         return client::obey();
     }
     let application = outside::add_to(store::add_to(Application::new().workflow(&SCRIPT, flows::script)));
+    let application = plain::add_to(application);
     let application =
         application.workflow(&SINGLE, flows::script).limit_workflow(&SINGLE, Limit::concurrency(1)).limiter(&KEYS);
     let program = if build() == "new" { typed::<NewPerson>(application) } else { typed::<Person>(application) };

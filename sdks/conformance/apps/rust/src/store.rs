@@ -58,6 +58,7 @@ fn act(state: &mut State, operation: &Value) -> Result<Value, Failure> {
         ("take-these", [items]) => state.take_these(&SEATS, key, &read::<Vec<_>>(items)).into(),
         ("put-back", [items]) => state.put_back(&SEATS, key, &read::<Vec<_>>(items)).into(),
         ("taken", []) => state.taken(&SEATS, key).into(),
+        ("decline", [code]) => return Err(crate::plain::declined(read(code))),
         ("fail", [reason]) => return Err(Failure::new(text(reason))),
         ("fail-keeping-writes", [reason]) => return Err(Failure::new(text(reason)).keeping_writes()),
         ("by-build", [operations]) => act(state, &operations[build()])?,

@@ -116,8 +116,8 @@ function isOptions({ name, takesNoInput }: Partial<Workflow<never, unknown>>, ar
 
 /** For callers whom no compiler checks. */
 function checkStep(step: { kind?: string; name?: string } | undefined, key: unknown): void {
-  if (step && "declared" in Object(step)) {
-    throw new TypeError(`\`${String(step.name)}\` is a plain step, and takes no key. Call it as a function`);
+  if (typeof step === "function" && "declared" in step) {
+    throw new TypeError("this is a plain step, which takes no key. Call it as a function");
   }
   if (step?.kind !== "step") {
     throw new TypeError("this is no handler or effect. Declare it in a service, or for a workflow use `child`");

@@ -82,7 +82,7 @@ def test_the_loser_of_a_race_is_undone(app: App, key: str) -> None:
     run = app.start(seq(["race", post(key, 3, "post-thrice"), SIGNAL], ["label", "status", "raced"]))
     app.outside.wait_for("post", key)
     run.signal("first")
-    eventually(run.history, lambda history: history.status == "raced")
+    eventually(run.history, lambda history: history.labels == {"status": "raced"})
     app.outside.answer("post", key, "done")
     assert (run.output(), app.outside.requests("unpost", key)) == (["first", None], [3])
 

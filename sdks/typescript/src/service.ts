@@ -298,7 +298,8 @@ export class Service {
       throw new TypeError(`the \`input\` of \`${name}\` is of all its arguments, so write \`z.tuple([...])\``);
     }
     const code = checkedCode(name, third ?? second, Infinity);
-    const step = plainStep(this.#names.step(name, options), options, code);
+    const declared = this.#names.step(name, options as Schemas<unknown, unknown>);
+    const step = plainStep(declared, options, code);
     // Without a time limit only a crash leaves an attempt unanswered, and that is not the function's failure.
     const { attempts = 10 } = options.timeLimitMs ? (options.retry ?? ENDLESS) : ENDLESS;
     const settings = {

@@ -97,10 +97,20 @@ impl ChangedRows {
     /// The change is also given the buffer's number.
     #[inline]
     fn change_buffer(&mut self, family: Family, is_deletion: bool, change: impl FnOnce(usize, &mut Packed) -> Offset) {
-        let number = self.number_of(family).unwrap_or_else(|| self.add_buffer(family));
+        let number = self.buffer_for(family);
+        self.change_numbered_buffer(number, is_deletion, |rows| change(number, rows));
+    }
+
+    #[inline(always)]
+    fn buffer_for(&mut self, family: Family) -> usize {
+        self.number_of(family).unwrap_or_else(|| self.add_buffer(family))
+    }
+
+    #[inline(always)]
+    fn change_numbered_buffer(&mut self, number: usize, is_deletion: bool, change: impl FnOnce(&mut Packed) -> Offset) {
         let buffer = &mut self.buffers[number].rows;
         let (rows, bytes) = (buffer.rows(), buffer.bytes());
-        change(number, buffer);
+        change(buffer);
         self.rows += buffer.rows() - rows;
         self.bytes += buffer.bytes() - bytes;
         self.deletions += usize::from(is_deletion);
@@ -173,7 +183,7 @@ impl Indexes {
     }
 
     /// Like [`write`](Self::write), and gives the family an index if it has none.
-    #[inline]
+    #[inline(never)]
     pub fn overwrite(&mut self, rows: &mut ChangedRows, family: Family, key: &[u8], value: Option<&[&[u8]]>) {
         rows.change_buffer(family, value.is_none(), |number, rows| {
             index_among(self.0.get_mut(), number).write(rows, key, KeyHash::of(key), value)
@@ -183,14 +193,11 @@ impl Indexes {
     /// The value is its parts, joined. In a family that has an index, it may take the place of the key's last value.
     #[inline]
     pub fn write(&mut self, rows: &mut ChangedRows, family: Family, key: &[u8], value: Option<&[&[u8]]>) {
-        let indexes = self.0.get_mut();
-        rows.change_buffer(family, value.is_none(), |number, rows| {
-            if indexes.get(number).is_some_and(Option::is_some) || value.map_or(0, length_of) >= LARGE_VALUE_BYTES {
-                index_among(indexes, number).write(rows, key, KeyHash::of(key), value)
-            } else {
-                rows.push(key, value)
-            }
-        });
+        let (number, indexes) = (rows.buffer_for(family), self.0.get_mut());
+        if indexes.get(number).is_some_and(Option::is_some) || value.map_or(0, length_of) >= LARGE_VALUE_BYTES {
+            return self.overwrite(rows, family, key, value);
+        }
+        rows.change_numbered_buffer(number, value.is_none(), |rows| rows.push(key, value));
     }
 }
 

@@ -36,7 +36,7 @@ impl Packed {
     }
 
     /// The value is its parts, joined. Gives where the row begins.
-    #[inline]
+    #[inline(always)]
     pub fn push(&mut self, key: &[u8], value: Option<&[&[u8]]>) -> Offset {
         let length = value.map(length_of);
         let size = HEADER_BYTES + key.len() + length.unwrap_or(0);
@@ -48,8 +48,15 @@ impl Packed {
         let header = key.len() as u64 | u64::from(length.map_or(DELETED, |length| length as u32)) << 32;
         block.extend_from_slice(&header.to_le_bytes());
         block.extend_from_slice(key);
-        value.unwrap_or_default().iter().for_each(|part| block.extend_from_slice(part));
-        crate::prefetch(block.spare_capacity_mut());
+        for part in value.unwrap_or_default() {
+            // A label is not worth a call to copy.
+            match **part {
+                [only] => block.push(only),
+                [first, second] => block.extend_from_slice(&[first, second]),
+                _ => block.extend_from_slice(part),
+            }
+        }
+        crate::prefetch::prefetch_room(block, size);
         self.rows += 1;
         self.bytes += size;
         Offset { block: self.blocks.len() as u32 - 1, byte }

@@ -19,8 +19,9 @@ impl LowWatermark {
         LowWatermark { below, except: BTreeSet::new() }
     }
 
+    #[inline]
     pub fn passes(&self, run: RunId) -> bool {
-        run < self.below && !self.except.contains(&run)
+        run < self.below && (self.except.is_empty() || !self.except.contains(&run))
     }
 
     /// Whether `other` is plain and stuck behind a run that this one has stepped over. It is quick however many it has.
@@ -43,9 +44,12 @@ impl LowWatermark {
 pub struct HeardWatermarks(Vec<RunId>);
 
 impl HeardWatermarks {
+    #[inline]
     pub fn note(&mut self, below: RunId) {
         let home = usize::from(below.home.0);
-        self.0.extend((self.0.len()..=home).map(|home| RunId::first(ShardId(home as u16))));
+        if home >= self.0.len() {
+            self.0.extend((self.0.len()..=home).map(|home| RunId::first(ShardId(home as u16))));
+        }
         self.0[home] = self.0[home].max(below);
     }
 

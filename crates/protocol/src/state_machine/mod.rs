@@ -208,6 +208,11 @@ impl StateMachine {
                     if variant == Item::ACTION {
                         rest = after;
                         self.hold((items, action::take_bytes(&mut rest).ok_or(action::Malformed)?), point, context.now);
+                    } else if variant == Item::SETTLED {
+                        rest = after;
+                        let (first, more) =
+                            action::take(&mut rest).zip(action::take(&mut rest)).ok_or(action::Malformed)?;
+                        self.settle_stretch(first, more, context)?;
                     } else {
                         self.apply(codec::take(&mut rest)?, point, context)?;
                     }
@@ -235,7 +240,7 @@ impl StateMachine {
                 let copy = Bytes::copy_from_slice(action);
                 self.hold((&copy, &copy), point, context.now);
             }
-            Item::Settled { first, more } => self.settle((first, first.saturating_add(more)), |_, _| {}, context)?,
+            Item::Settled { first, more } => self.settle_stretch(first, more, context)?,
             Item::OldAction(old) => {
                 self.apply(Item::Action(&old_formats::convert_action(old, point)?), point, context)?
             }
@@ -267,6 +272,11 @@ impl StateMachine {
             Item::EarliestStamp(time) => self.head.resident.earliest_stamp = time,
         }
         Ok(())
+    }
+
+    #[inline(never)]
+    fn settle_stretch(&mut self, first: u64, more: u64, context: &mut ApplyContext) -> Result<(), Nonsense> {
+        self.settle((first, first.saturating_add(more)), |_, _| {}, context)
     }
 
     fn label_of_key(&self, key: &[u8], context: &ApplyContext) -> Result<Slot, Nonsense> {

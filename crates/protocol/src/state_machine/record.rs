@@ -56,6 +56,8 @@ pub enum Item<'a> {
 impl Item<'_> {
     /// What the encoding of an [`Item::Action`] begins with.
     pub(super) const ACTION: u8 = 12;
+    /// Likewise for [`Item::Settled`].
+    pub(super) const SETTLED: u8 = 13;
 }
 
 /// How far a shard has got with forgetting old endings.
@@ -347,7 +349,7 @@ impl Start {
     }
 
     pub fn try_id_in(key: &[u8]) -> Option<&str> {
-        std::str::from_utf8(key.get(5..)?).ok()
+        crate::text_of(key.get(5..)?)
     }
 }
 

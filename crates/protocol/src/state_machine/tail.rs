@@ -5,8 +5,9 @@
 //! its entry nor the cursor.
 
 use std::{
+    cell::OnceCell,
     collections::{BTreeMap, VecDeque},
-    ops::RangeInclusive,
+    ops::{Range, RangeInclusive},
 };
 
 use bytes::Bytes;
@@ -17,7 +18,7 @@ use super::{
 };
 use crate::{
     Micros, Point, codec,
-    prefetch::{prefetch, prefetch_following},
+    prefetch::{prefetch, prefetch_following, prefetch_lines},
     speculation::Tag,
 };
 
@@ -26,7 +27,7 @@ const FEW_PLACES: usize = 256;
 /// A walk asks for the action this many places on, so that their cache misses overlap.
 const PLACES_AHEAD: usize = 3;
 /// A usual step's header and rows. Nobody reads its dedup record.
-const PREFETCHED_BYTES: usize = 192;
+const PREFETCHED_LINES: usize = 3;
 
 /// An action that is in the log and has no verdict yet.
 #[derive(Clone, Copy)]
@@ -194,12 +195,17 @@ impl Tail {
         Some(Undecided { point: entry.point, since: place.since, bytes })
     }
 
+    /// For an action that is about to settle alone.
+    pub fn prefetch(&self, number: u64) {
+        self.get(number).into_iter().for_each(|action| prefetch(action.bytes));
+    }
+
     /// For a walk that has got to this number.
     #[inline]
     pub fn prefetch_after(&self, number: u64) {
         let offset = number.wrapping_sub(self.cursor).wrapping_add(PLACES_AHEAD as u64) as usize;
         if let Some(action) = self.places.get(offset).and_then(|place| self.action_in(place)) {
-            prefetch(&action.bytes[..action.bytes.len().min(PREFETCHED_BYTES)]);
+            prefetch_lines::<PREFETCHED_LINES, _>(action.bytes);
         }
     }
 
@@ -278,42 +284,61 @@ impl Tail {
         numbers: RangeInclusive<u64>,
         mut each: impl FnMut(u64, &Bytes, &[u8]) -> Result<(), Error>,
     ) -> Result<(), Error> {
-        let mut next = self.first_from(*numbers.start());
-        while let Some(number) = next.filter(|next| next <= numbers.end()) {
-            let (copy, offset);
-            let (entry, range) = match number.checked_sub(self.cursor) {
-                Some(from_cursor) => {
-                    offset = Some(from_cursor as usize);
-                    let place = &self.places[from_cursor as usize];
-                    let entry = match &self.entries[self.entry_of(place)].items {
-                        Some(items) => items,
-                        None => {
-                            copy = Bytes::copy_from_slice(&self.open);
-                            &copy
-                        }
-                    };
-                    (entry, place.start as usize..(place.start + place.length) as usize)
-                }
-                None => {
-                    (copy, offset) = (self.exceptions.remove(&number).expect("it was just found").bytes, None);
-                    (&copy, 0..copy.len())
-                }
-            };
-            next = if number < *numbers.end() { self.first_from(number + 1) } else { None };
-            next.into_iter().for_each(|_| self.prefetch_after(number));
-            each(number, entry, &entry[range])?;
-            offset.into_iter().for_each(|offset| self.vacate(offset));
+        let (first, last) = numbers.clone().into_inner();
+        if first < self.cursor {
+            self.remove_exceptions(numbers, &mut each)?;
+        }
+        let place_of = |number: u64| number.saturating_sub(self.cursor).min(self.places.len() as u64) as usize;
+        let (mut offset, end) = (place_of(first), place_of(last.saturating_add(1)));
+        while offset < end {
+            offset = self.remove_from_one_entry(offset..end, &mut each)?;
         }
         self.advance();
         Ok(())
     }
 
+    #[cold]
+    fn remove_exceptions<Error>(
+        &mut self,
+        numbers: RangeInclusive<u64>,
+        each: &mut impl FnMut(u64, &Bytes, &[u8]) -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        self.exceptions.extract_if(numbers, |_, _| true).try_for_each(|(number, it)| each(number, &it.bytes, &it.bytes))
+    }
+
+    /// Goes through these places for as long as they are of the first one's entry, and says where it has got to.
     #[inline]
-    fn vacate(&mut self, offset: usize) {
-        self.places[offset].is_decided = true;
-        let entry = self.entry_of(&self.places[offset]);
+    fn remove_from_one_entry<Error>(
+        &mut self,
+        Range { start: mut offset, end }: Range<usize>,
+        each: &mut impl FnMut(u64, &Bytes, &[u8]) -> Result<(), Error>,
+    ) -> Result<usize, Error> {
+        let first = self.places[offset];
+        if first.is_decided {
+            return Ok(offset + 1);
+        }
+        let (entry, mut removed, copy) = (self.entry_of(&first), 0, OnceCell::new());
+        let items = self.entries[entry].items.as_ref();
+        let items = items.unwrap_or_else(|| copy.get_or_init(|| Bytes::copy_from_slice(&self.open)));
+        while let Some(place) = self.places.get_mut(offset).filter(|place| offset < end && place.entry == first.entry) {
+            let (number, Place { start, length, is_decided, .. }) = (self.cursor + offset as u64, *place);
+            (place.is_decided, offset) = (true, offset + 1);
+            if !is_decided {
+                if offset + PLACES_AHEAD <= end {
+                    self.prefetch_after(number);
+                }
+                removed += 1;
+                each(number, items, &items[start as usize..][..length as usize])?;
+            }
+        }
+        self.note_decided(entry, removed);
+        Ok(offset)
+    }
+
+    #[inline]
+    fn note_decided(&mut self, entry: usize, count: u32) {
         let HeldEntry { items, undecided, .. } = &mut self.entries[entry];
-        (*undecided, self.undecided_places) = (*undecided - 1, self.undecided_places - 1);
+        (*undecided, self.undecided_places) = (*undecided - count, self.undecided_places - count as usize);
         if *undecided == 0 {
             *items = Some(Bytes::new());
         }
@@ -329,7 +354,7 @@ impl Tail {
                 }
                 let Undecided { point, since, bytes } = self.at(self.cursor);
                 self.exceptions.insert(self.cursor, Exception { point, since, bytes: Bytes::copy_from_slice(bytes) });
-                self.vacate(0);
+                self.note_decided(self.entry_of(&self.places[0]), 1);
             }
             self.places.pop_front();
             self.cursor += 1;

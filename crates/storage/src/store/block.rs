@@ -28,6 +28,8 @@ impl Entry<'_> {
         let (rest, value) = (&self.key[shared..], self.value.map_or(0, |value| value.len() + 1));
         if shared | rest.len() | value < 0x80 {
             block.extend_from_slice(&[shared as u8, rest.len() as u8, value as u8]);
+        } else if shared | rest.len() | value >> 7 < 0x80 {
+            block.extend_from_slice(&[shared as u8, rest.len() as u8, value as u8 | 0x80, (value >> 7) as u8]);
         } else {
             let lengths = [shared, rest.len(), value];
             block.extend_from_slice(postcard::to_slice(&lengths, &mut [0; 30]).expect("three varints fit"));
@@ -69,15 +71,17 @@ struct Stored<'a> {
 }
 
 impl Stored<'_> {
-    #[inline]
+    #[inline(always)]
     fn at(block: &[u8], start: usize) -> Result<Stored<'_>, Fault> {
-        let (lengths, after) = match &block[start..] {
-            [shared, rest, value, after @ ..] if shared | rest | value < 0x80 => {
-                ([*shared, *rest, *value].map(u32::from), after)
+        let ([shared, rest, value], after) = match block[start..] {
+            [shared, rest, value, ref after @ ..] if shared | rest | value < 0x80 => {
+                ([shared.into(), rest.into(), value.into()], after)
             }
-            long => postcard::take_from_bytes::<[u32; 3]>(long)?,
+            [shared, rest, low, high, ref after @ ..] if shared | rest | high < 0x80 => {
+                ([shared.into(), rest.into(), usize::from(low & 0x7f) | usize::from(high) << 7], after)
+            }
+            _ => long_lengths_in(&block[start..])?,
         };
-        let [shared, rest, value] = lengths.map(|length| length as usize);
         let start = block.len() - after.len() + rest;
         let end = start + value.saturating_sub(1);
         if end > block.len() {
@@ -85,6 +89,12 @@ impl Stored<'_> {
         }
         Ok(Stored { shared, rest_of_key: &after[..rest], value: start..end, is_deletion: value == 0 })
     }
+}
+
+#[cold]
+fn long_lengths_in(entry: &[u8]) -> Result<([usize; 3], &[u8]), Fault> {
+    let (lengths, after) = postcard::take_from_bytes::<[u32; 3]>(entry)?;
+    Ok((lengths.map(|length| length as usize), after))
 }
 
 #[cold]

@@ -45,7 +45,8 @@ impl Front {
             self.cursor.enter(block?);
         }
         let bytes: [u8; 32] = abbreviated(self.cursor.key());
-        self.abbreviation = [0, 1].map(|half| u128::from_be_bytes(bytes.as_chunks().0[half]));
+        let halves = bytes.as_chunks().0;
+        self.abbreviation = [u128::from_be_bytes(halves[0]), u128::from_be_bytes(halves[1])];
         Ok(())
     }
 }

@@ -15,7 +15,7 @@ mod parts;
 mod varint;
 
 pub use parts::{Change, Part, PartBuffer, PartWriter, Parts, RowWrite};
-pub(super) use varint::{put_with_length, take_bytes};
+pub(super) use varint::{put_with_length, take, take_bytes};
 
 use super::{Origin, Record};
 use crate::{Incarnation, Point, RunId, ShardId, Slot, speculation::Tag};

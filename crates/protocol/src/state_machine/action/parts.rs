@@ -154,7 +154,7 @@ fn take_part<'a>(operation: u8, bytes: &mut &'a [u8]) -> Option<Part<'a>> {
     let change = match operation & !operation::OWN_ROW {
         operation::PUT => Change::Set(Some(varint::take_bytes(bytes)?)),
         operation::DELETE => Change::Set(None),
-        operation::ADD => Change::Add(codec::take(bytes).ok()?),
+        operation::ADD => Change::Add(varint::take_signed(bytes)?),
         mark @ (operation::TAKE_ITEMS | operation::RETURN_ITEMS) => {
             let items = EncodedItems { count: varint::take(bytes)?, bytes: varint::take_bytes(bytes)? };
             Change::Mark { items, taken: mark == operation::TAKE_ITEMS }
@@ -202,7 +202,7 @@ impl PartWriter<'_> {
 
     pub fn add(&mut self, key: &[u8], is_own: bool, amount: i64) {
         self.begin_row(operation::ADD, key, is_own);
-        codec::append(&amount, self.0);
+        varint::put_signed(self.0, amount);
     }
 
     pub fn mark(&mut self, key: &[u8], is_own: bool, items: &[u32], taken: bool) {

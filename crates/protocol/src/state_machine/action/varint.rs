@@ -20,6 +20,17 @@ fn put_long(bytes: &mut Vec<u8>, mut number: u64) {
     bytes.push(number as u8);
 }
 
+/// In zigzag form: the sign is the lowest bit.
+#[inline]
+pub fn put_signed(bytes: &mut Vec<u8>, number: i64) {
+    put(bytes, (number << 1 ^ number >> 63).cast_unsigned());
+}
+
+#[inline]
+pub fn take_signed(bytes: &mut &[u8]) -> Option<i64> {
+    take(bytes).map(|zigzag: u64| (zigzag >> 1).cast_signed() ^ -(zigzag & 1).cast_signed())
+}
+
 /// The greatest number of five bytes, which says that a varint follows.
 const TOO_WIDE: u64 = (1 << 40) - 1;
 

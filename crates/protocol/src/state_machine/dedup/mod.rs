@@ -45,10 +45,11 @@ struct Queued {
 }
 
 /// The steps of a home's consecutive runs get neighbouring slots, so that a table of them is used a cache line at a time.
+/// Those of one run share a slot, and differ in its filter.
 #[inline]
 pub fn hash_of_step(StepId { run, position }: StepId) -> u32 {
     let offset = FxBuildHasher.hash_one((run.home, run.incarnation, position >> 4));
-    offset.wrapping_add(run.serial) as u32 ^ position << 28
+    offset.wrapping_add(run.serial) as u32 ^ position << 27
 }
 
 fn decode(encoded: &[u8]) -> DedupRecord {

@@ -30,6 +30,7 @@ struct Generation {
     families: [u64; 4],
 }
 
+#[inline]
 fn bit_of(family: Family) -> (usize, u64) {
     (family.hash as usize / 64 % 4, 1 << (family.hash % 64))
 }
@@ -98,11 +99,14 @@ impl Cache {
     /// Every change of a row must pass through here. Says whether it has the row.
     #[inline]
     pub fn update(&mut self, family: Family, key: &[u8], value: Option<&[&[u8]]>) -> bool {
-        let hash = (self.young.may_have(family) || self.old.may_have(family)).then(|| KeyHash::of(key));
-        hash.is_some_and(|hash| {
-            [&mut self.young, &mut self.old].into_iter().any(|generation| {
-                generation.find(family, key, hash).map(|offset| generation.replace(offset, key, value)).is_some()
-            })
+        (self.young.may_have(family) || self.old.may_have(family)) && self.update_if_held(family, key, value)
+    }
+
+    #[inline(never)]
+    fn update_if_held(&mut self, family: Family, key: &[u8], value: Option<&[&[u8]]>) -> bool {
+        let hash = KeyHash::of(key);
+        [&mut self.young, &mut self.old].into_iter().any(|generation| {
+            generation.find(family, key, hash).map(|offset| generation.replace(offset, key, value)).is_some()
         })
     }
 

@@ -44,6 +44,7 @@ impl Counter {
     }
 }
 
+#[inline]
 pub fn is_counter(family: Family) -> bool {
     family.name.last() == Some(&(Kind::Counter as u8))
 }

@@ -42,6 +42,7 @@ impl Label {
         }
     }
 
+    #[inline]
     pub(super) fn with_bytes<T>(self, reader: impl FnOnce(&[u8]) -> T) -> T {
         reader(&[OWN, self.slot][usize::from(!self.is_own)..])
     }

@@ -15,15 +15,13 @@ use std::{fmt, ops::Range};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
 
 use crate::{HandlerId, Slot};
 
 /// The longest name or key. The store has a limit of its own, and must never be the one to find it.
 pub const KEY_BYTES: usize = 1024;
 
-/// A stored key, on the stack unless it is long.
-pub type RowKey = SmallVec<[u8; INLINE_BYTES]>;
+/// A stored key is built on the stack, unless it is longer.
 const INLINE_BYTES: usize = 128;
 
 /// No UTF-8 has this byte, so it ends a name, and sorts after every step key.
@@ -74,29 +72,47 @@ impl Prefix {
 
     /// The row that the key names is flat however its table is declared, so that builds that differ in that can take turns.
     pub fn row(self, table: &str, kind: Kind, name: &str, slot: Slot, key: &str) -> Bytes {
-        Bytes::copy_from_slice(&self.inline_row(table, kind, name, slot, key))
+        self.with_row((table, kind), name, (slot, key), Bytes::copy_from_slice)
     }
 
-    /// Like [`row`](Self::row), with no allocation for a key of the usual length.
+    /// Lends what [`row`](Self::row) would give, with no allocation for a key of the usual length.
     #[inline]
-    pub fn inline_row(self, table: &str, kind: Kind, name: &str, slot: Slot, key: &str) -> RowKey {
+    pub fn with_row<T>(
+        self,
+        (table, kind): (&str, Kind),
+        name: &str,
+        (slot, key): (Slot, &str),
+        borrower: impl FnOnce(&[u8]) -> T,
+    ) -> T {
+        let (mut short, mut long) = ([0; INLINE_BYTES], vec![]);
+        borrower(self.write_row((&mut short, &mut long), (table, kind), name, (slot, key)))
+    }
+
+    /// Uses the `long` buffer only if the `short` one is too small.
+    #[inline(never)]
+    fn write_row<'a>(
+        self,
+        (short, long): (&'a mut [u8; INLINE_BYTES], &'a mut Vec<u8>),
+        (table, kind): (&str, Kind),
+        name: &str,
+        (slot, key): (Slot, &str),
+    ) -> &'a [u8] {
         let is_nested = name != key && !crate::mutant("nested-rows-forget-their-key");
         let (prefix, nesting) = (self.as_bytes().len(), if is_nested { 2 + key.len() } else { 0 });
-        let mut row = match prefix + table.len() + 1 + name.len() + nesting {
-            length @ ..=INLINE_BYTES => RowKey::from_buf_and_len([0; INLINE_BYTES], length),
-            length => RowKey::from_elem(0, length),
-        };
-        let mut rest = &mut row[..];
-        let mut put = |part: &[u8]| rest.split_off_mut(..part.len()).expect("it was counted").copy_from_slice(part);
+        let (kind_at, name_end) = (prefix + table.len(), prefix + table.len() + 1 + name.len());
+        let row = short.get_mut(..name_end + nesting).unwrap_or_else(|| {
+            long.resize(name_end + nesting, 0);
+            long
+        });
         if prefix > 0 {
-            put(&self.0);
+            row[..2].copy_from_slice(&self.0);
         }
-        put(table.as_bytes());
-        put(&[kind as u8]);
-        put(name.as_bytes());
-        if is_nested {
-            put(&[NESTING, slot]);
-            put(key.as_bytes());
+        row[prefix..kind_at].copy_from_slice(table.as_bytes());
+        row[kind_at] = kind as u8;
+        row[kind_at + 1..name_end].copy_from_slice(name.as_bytes());
+        if let [separator, label, rest @ ..] = &mut row[name_end..] {
+            (*separator, *label) = (NESTING, slot);
+            rest.copy_from_slice(key.as_bytes());
         }
         row
     }
@@ -108,9 +124,15 @@ impl Prefix {
 
 /// With a kind's byte in its name, a table could write to a counter's row, which no replica could then add to.
 #[inline]
-pub fn is_usable_table_name(table: &str) -> bool {
-    table.bytes().next().is_some_and(|first| first.is_ascii_graphic())
-        && table.bytes().all(|byte| byte > Kind::Pool as u8)
+pub const fn is_usable_table_name(table: &str) -> bool {
+    let mut rest = table.as_bytes();
+    let is_begun = matches!(rest, [first, ..] if first.is_ascii_graphic());
+    while let [next, later @ ..] = rest
+        && *next > Kind::Pool as u8
+    {
+        rest = later;
+    }
+    is_begun && rest.is_empty()
 }
 
 /// Says why a step of this key cannot use such a row, if it cannot.

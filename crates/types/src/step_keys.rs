@@ -60,7 +60,7 @@ impl Keys {
     /// The key of the next step.
     #[inline]
     pub fn first(&self) -> &str {
-        codec::take_bytes(&mut &self.0[..]).and_then(|key| str::from_utf8(key).ok()).unwrap_or_default()
+        codec::take_bytes(&mut &self.0[..]).and_then(crate::text_of).unwrap_or_default()
     }
 
     #[inline]

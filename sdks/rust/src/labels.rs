@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{application::shorten, codec};
+use crate::{application::shorten, codec, text_of};
 
 const NAME_BYTES: usize = 40;
 /// Of a label's value, a reason or an id. A history may have ten thousand of them.
@@ -51,7 +51,7 @@ impl Labels {
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (&str, &str)> {
-        self.pairs().map_while(|(name, value)| str::from_utf8(name).ok().zip(str::from_utf8(value).ok()))
+        self.pairs().map_while(|(name, value)| text_of(name).zip(text_of(value)))
     }
 
     pub fn count(&self) -> usize {

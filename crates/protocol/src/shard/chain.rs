@@ -8,6 +8,7 @@ use crate::{
     state_machine::{Origin, Start},
 };
 
+#[inline]
 pub fn next_hop(chain: &Handoff) -> Hop {
     *chain.ahead.last().expect("a chain on its way has a step ahead")
 }

@@ -19,12 +19,21 @@ fn confirm(state: &mut State, Paid { seats, amount, .. }: Paid) -> Result<Bookin
     Ok(Booking { code: record.booking, seats, amount })
 }
 
+fn booking_code(run: RunId) -> Id {
+    let mut code = String::with_capacity(CODE_BYTES);
+    append_booking_code(run, &mut code);
+    code.as_str().into()
+}
+
+/// The most letters that a booking code has.
+pub(super) const CODE_BYTES: usize = 4 + 16 + 17;
+
 /// Spells out the run's id, so codes are unique with no shared counter and no luck. Each of the id's three numbers is
 /// written in base 16, with its last digit from a second alphabet, so a code can be read back in only one way.
-pub(super) fn booking_code(RunId { home, incarnation, serial }: RunId) -> Id {
+pub(super) fn append_booking_code(RunId { home, incarnation, serial }: RunId, text: &mut String) {
     const MORE: &[u8; 16] = b"23456789ABCDEFGH";
     const LAST: &[u8; 16] = b"JKLMNPQRSTUVWXYZ";
-    let (mut code, mut length) = ([0; 4 + 16 + 17], 0);
+    let (mut code, mut length) = ([0; CODE_BYTES.next_multiple_of(16)], 0);
     // The offset makes every code at least six characters long.
     for mut number in [home.0.into(), incarnation.into(), u128::from(serial) + 0x1000] {
         while number >= 16 {
@@ -33,7 +42,7 @@ pub(super) fn booking_code(RunId { home, incarnation, serial }: RunId) -> Id {
         }
         (code[length], length) = (LAST[number as usize], length + 1);
     }
-    Id::from_utf8(&code[..length]).expect("both alphabets are ASCII")
+    text.push_str(str::from_utf8(&code).map(|all| &all[..length]).expect("both alphabets are ASCII"));
 }
 
 #[cfg(test)]

@@ -5,14 +5,17 @@
 
 use tidewater::{RowName, State};
 
-use super::confirmation::booking_code;
+use super::confirmation::{CODE_BYTES, append_booking_code};
 
 /// No id has it.
 const SEPARATOR: &str = "/";
 
 pub(super) fn record_name(state: &State, checkout: &str) -> String {
-    let run = booking_code(state.step().expect("only a workflow keeps records").run);
-    [checkout, SEPARATOR, &run].concat()
+    let mut name = String::with_capacity(checkout.len() + SEPARATOR.len() + CODE_BYTES);
+    name.push_str(checkout);
+    name.push_str(SEPARATOR);
+    append_booking_code(state.step().expect("only a workflow keeps records").run, &mut name);
+    name
 }
 
 /// For a step whose key is the checkout's id, which the name then need not repeat.

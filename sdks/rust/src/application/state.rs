@@ -10,7 +10,7 @@ use crate::{
     RowName, Scan, Slot, StepId,
     access::{Access, Refusal},
     door,
-    row_key::{self, KEY_BYTES, Kind, Prefix, RowKey},
+    row_key::{self, KEY_BYTES, Kind, Prefix},
     value,
 };
 
@@ -31,17 +31,25 @@ struct Declared {
     table: &'static str,
     kind: Kind,
     is_nested: bool,
+    /// The name is judged once, and not at each use.
+    is_usable: bool,
+}
+
+impl Declared {
+    const fn new(table: &'static str, kind: Kind, is_nested: bool) -> Declared {
+        Declared { table, kind, is_nested, is_usable: row_key::is_usable_table_name(table) && table.len() <= KEY_BYTES }
+    }
 }
 
 impl<V: Value> Table<V> {
     /// Declares a table with one row for each key. A step may name only the row of its own key: any other pauses its run.
     pub const fn new(name: &'static str) -> Self {
-        Table { declared: Declared { table: name, kind: Kind::Table, is_nested: false }, values: PhantomData }
+        Table { declared: Declared::new(name, Kind::Table, false), values: PhantomData }
     }
 
     /// Declares a table in which each key has rows of its own, under any names. Two keys that use one name have a row each.
     pub const fn nested(name: &'static str) -> Self {
-        Table { declared: Declared { table: name, kind: Kind::Table, is_nested: true }, values: PhantomData }
+        Table { declared: Declared::new(name, Kind::Table, true), values: PhantomData }
     }
 
     /// The name that it was declared with, and that its rows are stored under.
@@ -59,24 +67,24 @@ impl<V: Value> Table<V> {
 impl Counter {
     /// Declares one counter for each key. A step may name only that of its own key: any other pauses its run.
     pub const fn new(name: &'static str) -> Counter {
-        Counter(Declared { table: name, kind: Kind::Counter, is_nested: false })
+        Counter(Declared::new(name, Kind::Counter, false))
     }
 
     /// Declares counters of which each key has its own, under any names. Two keys that use one name have a counter each.
     pub const fn nested(name: &'static str) -> Counter {
-        Counter(Declared { table: name, kind: Kind::Counter, is_nested: true })
+        Counter(Declared::new(name, Kind::Counter, true))
     }
 }
 
 impl Pool {
     /// Declares one pool for each key. A step may name only that of its own key: any other pauses its run.
     pub const fn new(name: &'static str) -> Pool {
-        Pool(Declared { table: name, kind: Kind::Pool, is_nested: false })
+        Pool(Declared::new(name, Kind::Pool, false))
     }
 
     /// Declares pools of which each key has its own, under any names. Two keys that use one name have a pool each.
     pub const fn nested(name: &'static str) -> Pool {
-        Pool(Declared { table: name, kind: Kind::Pool, is_nested: true })
+        Pool(Declared::new(name, Kind::Pool, true))
     }
 }
 
@@ -114,8 +122,7 @@ impl<'a> State<'a> {
 
     /// Reads a row. If it is not settled yet, this action comes to depend on whoever wrote it.
     pub fn get<V: Value>(&mut self, table: &Table<V>, name: &str) -> Option<V> {
-        let row = self.row(table.declared, name);
-        let bytes = self.access.get(&row)?;
+        let bytes = self.with_row(&table.declared, name, |access, row| access.get(row))?;
         match value::decode_row(&bytes) {
             Ok(value) => Some(value),
             // Some build has written the row, and so can read it.
@@ -126,61 +133,55 @@ impl<'a> State<'a> {
     /// Writes a row, in place of any that has this name.
     pub fn put<V: Value>(&mut self, table: &Table<V>, name: &str, value: &V) {
         let written = value::with_encoded(value, |json| {
-            let row = self.row(table.declared, name);
-            self.access.set(&row, Some(json));
+            self.with_row(&table.declared, name, |access, row| access.set(row, Some(json)));
         });
         written.unwrap_or_else(|error| panic!("cannot write to `{}`: {error}", table.name()));
     }
 
     /// Removes a row, if there is one.
     pub fn delete<V: Value>(&mut self, table: &Table<V>, name: &str) {
-        let row = self.row(table.declared, name);
-        self.access.set(&row, None);
+        self.with_row(&table.declared, name, |access, row| access.set(row, None));
     }
 
     /// Adds `amount` to what is in use, unless that would pass `limit`.
     #[must_use]
     pub fn take(&mut self, counter: &Counter, name: &str, amount: u64, limit: u64) -> bool {
-        let (row, limit) = (self.row(counter.0, name), i64::try_from(limit).unwrap_or(i64::MAX));
-        i64::try_from(amount).is_ok_and(|amount| self.access.take(&row, amount, limit))
+        let (amount, limit) = (i64::try_from(amount), i64::try_from(limit).unwrap_or(i64::MAX));
+        self.with_row(&counter.0, name, |access, row| amount.is_ok_and(|amount| access.take(row, amount, limit)))
     }
 
     /// Subtracts `amount` from what is in use, which may go below zero.
     pub fn give_back(&mut self, counter: &Counter, name: &str, amount: u64) {
-        let row = self.row(counter.0, name);
-        self.access.give_back(&row, i64::try_from(amount).expect("an amount fits 63 bits"));
+        self.with_row(&counter.0, name, |access, row| {
+            access.give_back(row, i64::try_from(amount).expect("an amount fits 63 bits"))
+        });
     }
 
     /// The exact amount in use. This depends on every unsettled take, so it suits queries best.
     pub fn used(&mut self, counter: &Counter, name: &str) -> i64 {
-        let row = self.row(counter.0, name);
-        self.access.used(&row)
+        self.with_row(&counter.0, name, |access, row| access.used(row))
     }
 
     /// Takes `count` free items from 1 to `capacity`, all or none.
     #[must_use]
     pub fn take_any(&mut self, pool: &Pool, name: &str, count: usize, capacity: u32) -> Option<Vec<u32>> {
-        let row = self.row(pool.0, name);
-        self.access.take_any(&row, count, capacity)
+        self.with_row(&pool.0, name, |access, row| access.take_any(row, count, capacity))
     }
 
     /// Takes exactly these items, all or none.
     #[must_use]
     pub fn take_these(&mut self, pool: &Pool, name: &str, items: &[u32]) -> bool {
-        let row = self.row(pool.0, name);
-        self.access.take_these(&row, items)
+        self.with_row(&pool.0, name, |access, row| access.take_these(row, items))
     }
 
     /// Frees those of the items that are taken.
     pub fn put_back(&mut self, pool: &Pool, name: &str, items: &[u32]) {
-        let row = self.row(pool.0, name);
-        self.access.put_back(&row, items);
+        self.with_row(&pool.0, name, |access, row| access.put_back(row, items));
     }
 
     /// How many items are taken. This depends on every unsettled take, so it suits queries best.
     pub fn taken(&mut self, pool: &Pool, name: &str) -> u64 {
-        let row = self.row(pool.0, name);
-        self.access.taken(&row)
+        self.with_row(&pool.0, name, |access, row| access.taken(row))
     }
 
     /// Ends the handler with no outcome, for what only another build can do right. A step's run pauses, and a query fails.
@@ -191,19 +192,26 @@ impl<'a> State<'a> {
         match door::pass_on::<std::convert::Infallible>(failure) {}
     }
 
-    fn row(&mut self, Declared { table, kind, is_nested }: Declared, name: &str) -> RowKey {
+    /// Lends the stored key of a row that the step may use.
+    #[inline]
+    fn with_row<T>(&mut self, declared: &Declared, name: &str, user: impl FnOnce(&mut dyn Access, &[u8]) -> T) -> T {
+        let (&Declared { table, kind, is_nested, is_usable }, key) = (declared, self.key);
+        let key = if crate::mutant("any-key-may-name-a-row") && !is_nested { name } else { key };
+        if !is_usable || name.len().max(self.key.len()) > KEY_BYTES || !(is_nested || name == key) {
+            self.refuse_row(declared, name);
+        }
+        self.prefix.with_row((table, kind), name, (self.slot, key), |row| user(self.access, row))
+    }
+
+    #[cold]
+    fn refuse_row(&mut self, &Declared { table, kind, .. }: &Declared, name: &str) -> ! {
         let key = self.key;
         row_key::check(table, name, key).unwrap_or_else(|why| panic!("{why}"));
-        let key = if crate::mutant("any-key-may-name-a-row") && !is_nested { name } else { key };
-        if is_nested || name == key {
-            self.prefix.inline_row(table, kind, name, self.slot, key)
-        } else {
-            let why = format!(
-                "was sent to the key `{key}`, and uses the row `{name}` of `{table}`, which is another key's. If keys share \
-                 that row, send all of its steps to the key `{name}`. If each key has rows of its own, declare `{table}` \
-                 with `{kind:?}::nested`"
-            );
-            self.refuse(Refusal { why, is_loss: false })
-        }
+        let why = format!(
+            "was sent to the key `{key}`, and uses the row `{name}` of `{table}`, which is another key's. If keys share \
+             that row, send all of its steps to the key `{name}`. If each key has rows of its own, declare `{table}` \
+             with `{kind:?}::nested`"
+        );
+        self.refuse(Refusal { why, is_loss: false })
     }
 }

@@ -1,6 +1,7 @@
 //! Finds the bytes that a JSON string must escape, eight at a time: quotes, backslashes and control characters.
 
 const ONES: u64 = u64::MAX / 0xff;
+const SHORT_BYTES: usize = 32;
 
 /// The lowest bit that is set is the top bit of the first such byte. Higher bits mean nothing.
 #[inline(always)]
@@ -49,6 +50,40 @@ pub(super) fn take_plain_string<'a>(text: &mut &'a [u8]) -> Option<&'a str> {
     let (string, rest) = split_plain_ascii(text.strip_prefix(b"\"")?);
     *text = rest.strip_prefix(b"\"")?;
     Some(string)
+}
+
+/// Appends the string in quotes, unless it needs an escape.
+#[inline(always)]
+pub(super) fn append_plain_string(string: &str, text: &mut Vec<u8>) -> Option<()> {
+    let (string, start) = (string.as_bytes(), text.len());
+    is_plain(string).then_some(())?;
+    if string.len() <= SHORT_BYTES {
+        text.extend_from_slice(&[b'"'; SHORT_BYTES + 2]);
+        copy_short(string, &mut text[start + 1..][..string.len()]);
+        text.truncate(start + string.len() + 2);
+    } else {
+        text.reserve(string.len() + 2);
+        [b"\"", string, b"\""].into_iter().for_each(|part| text.extend_from_slice(part));
+    }
+    Some(())
+}
+
+/// Copies up to [`SHORT_BYTES`] as two pieces that overlap, which is quicker than a call.
+#[inline(always)]
+fn copy_short(from: &[u8], to: &mut [u8]) {
+    #[inline(always)]
+    fn copy_ends<const BYTES: usize>(from: &[u8], to: &mut [u8]) -> Option<()> {
+        *to.first_chunk_mut::<BYTES>()? = *from.first_chunk()?;
+        *to.last_chunk_mut::<BYTES>()? = *from.last_chunk()?;
+        Some(())
+    }
+    _ = match from.len() {
+        16.. => copy_ends::<16>(from, to),
+        8.. => copy_ends::<8>(from, to),
+        4.. => copy_ends::<4>(from, to),
+        2.. => copy_ends::<2>(from, to),
+        _ => copy_ends::<1>(from, to),
+    };
 }
 
 /// Whether no byte needs an escape. A short text is looked at in pieces that overlap.

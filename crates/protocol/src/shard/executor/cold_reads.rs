@@ -51,6 +51,7 @@ impl ColdReads {
         *self.counts.entry(subject).or_default() += 1;
     }
 
+    #[cold]
     pub fn learn(&mut self, job: &Job, waited_for: Vec<Bytes>) {
         for row in waited_for.into_iter().filter(|row| row_key::flat_name(row) == Some(job.key)) {
             let (tables, table) = (self.tables.entry(job.handler).or_default(), row.slice(..row.len() - job.key.len()));

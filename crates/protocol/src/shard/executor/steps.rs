@@ -140,7 +140,10 @@ impl Executor {
         context.store.list_cold_keys();
         let code = |access: &mut dyn Access, env: &Environment| env.code.run_step(call, access, env);
         let outcome = self.transact((&job, made), (input, answer), context, code);
-        self.cold_reads.learn(&job, context.store.take_cold_keys());
+        let cold_keys = context.store.take_cold_keys();
+        if !cold_keys.is_empty() {
+            self.cold_reads.learn(&job, cold_keys);
+        }
         outcome
     }
 

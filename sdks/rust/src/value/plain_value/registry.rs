@@ -14,19 +14,22 @@ use rustc_hash::FxBuildHasher;
 use super::PlainValue;
 use crate::value::Value;
 
+#[repr(C)]
 pub(super) struct Codec<T> {
     pub write: fn(&T, &mut Vec<u8>, usize) -> Option<()>,
     pub read: fn(&mut &[u8], usize) -> Option<T>,
 }
 
-type Slot = OnceLock<&'static (dyn Any + Send + Sync)>;
+/// Holds the [`Codec`] of that type, so that a lookup reads one cache line and calls nothing. It is never used as one of `()`.
+#[repr(align(64))]
+struct Slot(OnceLock<(TypeId, Codec<()>)>);
 
-const HOMES: usize = 4096;
+const HOMES: usize = 2048;
 /// A type that finds so many slots taken stays on the usual path.
 const PROBES: usize = 16;
 
-/// A hash table with linear probing, from which nothing is removed. Each slot holds a [`Codec`].
-static SLOTS: [Slot; HOMES + PROBES] = [const { Slot::new() }; HOMES + PROBES];
+/// A hash table with linear probing, from which nothing is removed.
+static SLOTS: [Slot; HOMES + PROBES] = [const { Slot(OnceLock::new()) }; HOMES + PROBES];
 
 #[inline(always)]
 fn slots_of<T: Any>() -> &'static [Slot] {
@@ -35,11 +38,14 @@ fn slots_of<T: Any>() -> &'static [Slot] {
 
 #[inline(never)]
 pub fn register<T: PlainValue>() {
-    let codec: &'static Codec<T> = const { &Codec { write: T::write, read: T::read } };
-    slots_of::<T>().iter().any(|slot| slot.get_or_init(|| codec).is::<Codec<T>>());
+    // SAFETY: all function pointers have one layout, and `find` gives these their own types back before they are called.
+    let codec = || unsafe { std::mem::transmute::<Codec<T>, Codec<()>>(Codec { write: T::write, read: T::read }) };
+    slots_of::<T>().iter().any(|slot| slot.0.get_or_init(|| (TypeId::of::<T>(), codec())).0 == TypeId::of::<T>());
 }
 
 #[inline]
 pub(super) fn find<T: Value>() -> Option<&'static Codec<T>> {
-    slots_of::<T>().iter().map_while(Slot::get).find_map(|codec| codec.downcast_ref())
+    let (_, codec) = slots_of::<T>().iter().map_while(|slot| slot.0.get()).find(|(id, _)| *id == TypeId::of::<T>())?;
+    // SAFETY: the id says that it was a `Codec<T>` when it was entered.
+    Some(unsafe { &*std::ptr::from_ref(codec).cast::<Codec<T>>() })
 }

@@ -9,7 +9,7 @@ use super::{
     skip,
 };
 use crate::value::{
-    plain_text::{is_plain, take_plain_string},
+    plain_text::{append_plain_string, take_plain_string},
     quick_reader::take_small_number,
 };
 
@@ -20,6 +20,7 @@ macro_rules! integers {
             fn write(&self, text: &mut Vec<u8>, _: usize) -> Option<()> {
                 match u8::try_from(*self) {
                     Ok(digit @ 0..10) => text.push(b'0' + digit),
+                    Ok(number @ 10..100) => text.extend_from_slice(&[b'0' + number / 10, b'0' + number % 10]),
                     _ => text.extend_from_slice(itoa::Buffer::new().format(*self).as_bytes()),
                 }
                 Some(())
@@ -37,14 +38,7 @@ integers! { u8 u16 u32 u64 usize i8 i16 i32 i64 isize }
 
 #[inline(never)]
 fn write_string(string: &str, text: &mut Vec<u8>) -> Option<()> {
-    if !is_plain(string.as_bytes()) {
-        return append(string, text, 0);
-    }
-    text.reserve(string.len() + 2);
-    text.push(b'"');
-    text.extend_from_slice(string.as_bytes());
-    text.push(b'"');
-    Some(())
+    append_plain_string(string, text).or_else(|| append(string, text, 0))
 }
 
 macro_rules! strings {

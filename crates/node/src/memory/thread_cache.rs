@@ -10,6 +10,8 @@ use std::{
     ptr,
 };
 
+use tidewater_protocol::prefetch::prefetch_line;
+
 /// Sizes are rounded up to a multiple of this, and each multiple is a class.
 const STEP_BYTES: usize = 16;
 const CLASSES: usize = 64;
@@ -105,7 +107,10 @@ unsafe impl<A: GlobalAlloc> GlobalAlloc for ThreadCached<A> {
                 return unsafe { self.0.alloc(layout_of(class)) };
             }
             room.update(|room| room + 1);
-            first.replace(unsafe { first.get().cast::<*mut u8>().read() })
+            let next = unsafe { first.get().cast::<*mut u8>().read() };
+            // Blocks come back in bursts, after a flush, and have then left the cache.
+            prefetch_line(next);
+            first.replace(next)
         })
     }
 

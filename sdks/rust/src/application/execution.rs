@@ -26,6 +26,7 @@ use crate::{
     Catalog, ChainResult, HandlerId, Labels, Layout, Outcome, WallTime,
     door::{self, Guarded},
     frames,
+    prefetch::prefetch_whole,
     visit::Errand,
 };
 
@@ -71,6 +72,12 @@ impl Execution {
     ) -> Execution {
         let flow = Flow::new(errand.code, id, errand.shard, Some(layout));
         Execution { errand, future: Some(Guarded::new(begin(flow.clone()))), flow, panic: None }
+    }
+
+    /// For one that is about to go on after a wait, and has left the processor's cache meanwhile.
+    pub fn prefetch(&self) {
+        prefetch_whole(&*self.flow.shared);
+        self.future.iter().for_each(|future| _ = future.with(|future| prefetch_whole(&**future)));
     }
 
     pub fn deliver(&mut self, position: u32, command: &Command, mut result: ChainResult) {

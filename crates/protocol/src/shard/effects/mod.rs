@@ -411,12 +411,18 @@ impl Effects {
         self.give_up(step, Failure::in_doubt(why), executor, context);
     }
 
+    /// For a call that is about to be made.
+    pub fn prefetch_call(&self, step: StepId) {
+        self.open.get(&step).into_iter().for_each(|call| crate::prefetch(&*call.chain));
+    }
+
     /// Gives a clear answer back, as work that is ready to be recorded. Does nothing if the ticket is not this
     /// leader's.
     #[must_use]
     pub fn outside_answered(&mut self, ticket: u64, answer: CallAnswer, context: &mut Context) -> Option<Then> {
         let step = self.tickets.remove(&ticket)?;
         let call = self.open.get_mut(&step).expect("a call stays open until its answer is logged");
+        crate::prefetch(&*call.chain);
         match answer {
             Ok(Ok(answer)) => {
                 self.tallies.entry(next_hop(&call.chain).handler).or_default().count_answer();

@@ -198,6 +198,21 @@ impl Leader {
         }
     }
 
+    /// What has waited for a flush has left the processor's cache. Waits end together, so their misses can overlap.
+    pub(super) fn prefetch_for(&self, then: &Then) {
+        match then {
+            Then::Call { step, intent } => {
+                self.effects.prefetch_call(*step);
+                self.executor.head().undecided.prefetch(*intent);
+            }
+            Then::Finish { run, end } => {
+                self.workflows.prefetch_run(*run);
+                self.executor.head().undecided.prefetch(*end);
+            }
+            _ => {}
+        }
+    }
+
     pub(super) fn pass_barrier(&mut self, then: Then, is_durable: bool, context: &mut Context) {
         let Leader { executor, workflows, effects, split, .. } = self;
         match (then, is_durable) {

@@ -28,6 +28,9 @@ use crate::{
     state_machine::StateMachine,
 };
 
+/// So many runs and chains fit the processor's cache together.
+const PREFETCHED_WAITERS: usize = 64;
+
 pub struct Leader {
     executor: Executor,
     workflows: Workflows,
@@ -147,6 +150,7 @@ impl Leader {
         if released.iter().any(Then::reads_again) {
             self.workflows.sweep(&mut self.executor, context);
         }
+        released.iter().take(PREFETCHED_WAITERS).for_each(|then| self.prefetch_for(then));
         for (then, fate) in released.with_fates() {
             self.pass_barrier(then, fate == Fate::Durable, context);
         }

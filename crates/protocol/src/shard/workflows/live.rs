@@ -42,7 +42,14 @@ impl<R> LiveRuns<R> {
     #[inline(never)]
     fn search(&self, id: &RunId) -> Result<usize, usize> {
         let place = match self.entries.back() {
-            Some((last, _)) if last >= id => self.entries.binary_search_by(|(other, _)| other.cmp(id)),
+            Some((last, _)) if last >= id => {
+                // Serial numbers seldom skip, and the runs that are asked for most are the latest.
+                let guess = (self.entries.len() - 1).wrapping_sub(last.serial.wrapping_sub(id.serial) as usize);
+                match self.entries.get(guess) {
+                    Some((guessed, _)) if guessed == id => Ok(guess),
+                    _ => self.entries.binary_search_by(|(other, _)| other.cmp(id)),
+                }
+            }
             _ => Err(self.entries.len()),
         };
         self.last_found.set(place.unwrap_or_else(|free| free));

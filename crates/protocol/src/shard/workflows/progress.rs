@@ -16,6 +16,7 @@ use crate::{
     context::{Context, Environment},
     history::CallAttempts,
     message::{ChainResult, Hop},
+    prefetch::prefetch_whole,
     speculation::Tag,
     state_machine::{Ending, Inheritance, Lineage, PartWriter, Signals, Start, StepDigest, Write},
 };
@@ -181,6 +182,12 @@ impl Progress {
     /// Why one of its chains is getting nowhere. A run that is running then shows as paused.
     pub fn obstacle(&self) -> Option<&str> {
         self.sent.iter().find_map(|sent| Some(sent.obstacle.as_ref()?.why()))
+    }
+
+    /// For a result that is about to be [accepted](Self::accept), which is usually the oldest chain's.
+    pub fn prefetch(&self) {
+        self.phase.execution().into_iter().for_each(Execution::prefetch);
+        self.sent.first().into_iter().for_each(|first| prefetch_whole(&**first));
     }
 
     /// Gives the code a result, if it is one that the code is waiting for. Returns the chain that it answers.

@@ -9,6 +9,7 @@ use crate::{
     context::Context,
     history::{Line, Standing},
     message::{Handoff, Return},
+    prefetch::prefetch_whole,
     shard::{
         admission,
         chain::origin,
@@ -65,8 +66,14 @@ impl Workflows {
         self.slice.spend(input_bytes / BYTES_OF_A_UNIT, context);
     }
 
+    /// For a run that is about to be used, and has waited for long enough to leave the processor's cache.
+    pub fn prefetch_run(&self, id: RunId) {
+        self.live.get(&id).into_iter().for_each(prefetch_whole);
+    }
+
     pub fn take_result(&mut self, mut back: Box<Return>, executor: &mut Executor, context: &mut Context) {
         let Return { trail, result } = &mut *back;
+        self.prefetch_run(trail.run);
         if let Fate::Lost(lost) = context.fates.prune(&mut trail.tag) {
             // Until a child's home knows the cut, it would answer each retry with the same orphan.
             context.tell_descriptor(context.leader_of(trail.previous), lost.shard);
@@ -77,6 +84,7 @@ impl Workflows {
             return;
         }
         let Some(run) = self.live.get(&trail.run) else { return };
+        run.progress.prefetch();
         if run.progress.phase.killing().is_some() {
             let calls = trail.kin.take().into_iter().flat_map(|kin| kin.calls);
             self.run(trail.run).progress.stopped_calls.extend(calls);

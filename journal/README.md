@@ -28,6 +28,7 @@ the [first](promise-check-1.md), [second](promise-check-2.md), [third](promise-c
 | [log-once](log-once.md) | The rules by which a shard recovers steps that only another group has logged, and their model |
 | [safe-defaults](safe-defaults.md) | Warnings for those who write applications that became defaults |
 | [safe-operation](safe-operation.md) | Warnings for operators that became defaults |
+| [questions](questions.md) | How a client asks a run, and where the answer is kept |
 
 ## Speculation
 

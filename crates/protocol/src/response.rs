@@ -126,6 +126,8 @@ pub enum Response {
         next: Option<Box<Position>>,
         children: Vec<ShardId>,
     },
+    /// What a run has made of a question.
+    Answered(crate::Answer),
 }
 
 /// Why a request got no answer. It may be sent again.

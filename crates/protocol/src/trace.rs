@@ -44,6 +44,11 @@ pub enum Trace {
     },
     /// The action just traced is a step's provisional refusal, so the step may run again.
     RefusedProvisionally,
+    /// The action just traced has answered the question that came as the signal with this name and id.
+    Answered {
+        question: (String, String),
+        answer: crate::Answer,
+    },
     /// By its original id.
     Evicted(RunId),
     /// An evicted run goes on under this id.

@@ -40,6 +40,7 @@ impl Display for Brief<&Trace> {
             Trace::Queried { point, transcript, .. } => write!(out, "reads {}: {}", Brief(point), Brief(&**transcript)),
             Trace::Conflict(handler) => write!(out, "finds a conflict in a run of {:08x}", handler.0),
             Trace::CalledWorker { call, .. } => write!(out, "gives a worker the call of step {}", Brief(&call.step)),
+            Trace::Answered { question: (name, id), answer } => write!(out, "answers `{name}` `{id}`: {answer:?}"),
             Trace::RefusedProvisionally => write!(out, "may run that step again"),
             Trace::Evicted(run) => write!(out, "evicts run {}", Brief(run)),
             Trace::Reloaded { run, original } => write!(out, "reloads run {} as {}", Brief(original), Brief(run)),

@@ -16,7 +16,7 @@ use tidewater_protocol::{
     application::proxy::Names, value,
 };
 
-use crate::telemetry::Tracer;
+use crate::{questions::are_equal, telemetry::Tracer};
 
 /// Every answer shows only durable state, and every request is safe to send again. Clones are cheap.
 #[derive(Clone)]
@@ -57,7 +57,7 @@ pub enum ClientError {
     /// The outcome is not known. The same request may be sent again.
     #[error(transparent)]
     Unavailable(#[from] Unavailable),
-    /// The id was started with another input, or a signal's id was used for another value.
+    /// The id was started with another input, or a signal's or a question's id was used for another value.
     #[error("this id belongs to a workflow with another input, or to a signal with another value; pick a new id")]
     Conflict,
     /// No workflow has this id.
@@ -192,10 +192,7 @@ impl Client {
 
     /// The run's home compares only bytes, which differ for equal values that hold a set. So the type decides here.
     pub(crate) async fn deliver_signal<V: Value>(&self, signal: Request) -> Result<Delivery, ClientError> {
-        let is_equal = |first: &[u8], sent: Option<&[u8]>| {
-            let first: V = value::decode(first).map_err(|_| Unavailable::UnreadableInput)?;
-            Ok(sent.is_some_and(|sent| value::decode::<V>(sent).is_ok_and(|sent| sent == first)))
-        };
+        let is_equal = |first: &[u8], sent: Option<&[u8]>| are_equal::<V>(first, sent.unwrap_or_default());
         self.deliver_signal_with(signal, is_equal).await
     }
 
@@ -383,7 +380,7 @@ impl<V: Value> Scan<V> {
 
 fn delivery(response: Response) -> Result<Delivery, ClientError> {
     match response {
-        Response::Done => Ok(Delivery::Durable),
+        Response::Done | Response::Answered(_) => Ok(Delivery::Durable),
         Response::Ended { .. } => Ok(Delivery::Ended),
         Response::NotFound => Err(ClientError::NotFound),
         Response::Answer(Err(failure)) => Err(ClientError::Refused(failure)),
@@ -421,7 +418,7 @@ pub(crate) fn report_with<Output>(
     }
 }
 
-fn decode<V: Value>(bytes: &[u8]) -> Result<V, ClientError> {
+pub(crate) fn decode<V: Value>(bytes: &[u8]) -> Result<V, ClientError> {
     value::decode(bytes)
         .map_err(|why| if why.is_loss() { Unavailable::UnknownField.into() } else { ClientError::Mismatch })
 }

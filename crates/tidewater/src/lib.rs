@@ -24,6 +24,7 @@ mod outbound;
 mod own_path;
 mod printable;
 mod program;
+mod questions;
 mod remote;
 mod rerun;
 mod schedules;
@@ -43,6 +44,7 @@ pub use http::server::answerer;
 pub use node::{NodeArgs, run_node};
 pub use operator::OperatorCommand;
 pub use program::Program;
+pub use questions::Answered;
 pub use schedules::{ScheduleHandle, ScheduleReport};
 pub use tidewater_node::{
     Answers, Counters, Refused, ThreadCached, keep_freed_memory, keep_memory_warm, make_room_for_files, spawn_blocking,
@@ -59,6 +61,7 @@ pub use tidewater_protocol::{
     schedules::{Missed, Overlap, Schedule},
     shard_number, shared_instance_number,
 };
+pub use tidewater_protocol::{Asked, Question};
 pub use tidewater_protocol::{Call, FailureClass, PlainFunction, PlainStep};
 pub use up::{Up, UpArgs};
 pub use worker::{WorkerArgs, run_worker};
@@ -70,6 +73,10 @@ struct Tutorial;
 #[cfg(doctest)]
 #[doc = include_str!("../../../docs/workflows.md")]
 struct Workflows;
+
+#[cfg(doctest)]
+#[doc = include_str!("../../../docs/questions.md")]
+struct Questions;
 
 #[cfg(doctest)]
 #[doc = include_str!("../../../docs/schedules.md")]

@@ -67,6 +67,15 @@ impl Program {
         Program { api: self.api.view(workflow, view), ..self }
     }
 
+    /// See [`Api::question`].
+    pub fn expose_question<Input: Json, Output: Json, V: Json, Reply: Json>(
+        self,
+        workflow: &Workflow<Input, Output>,
+        question: &crate::Question<V, Reply>,
+    ) -> Program {
+        Program { api: self.api.question(workflow, question), ..self }
+    }
+
     /// See [`Api::query`].
     pub fn expose_query<Output: Json>(self, handler: &'static Handler<String, Output>) -> Program {
         Program { api: self.api.query(handler), ..self }

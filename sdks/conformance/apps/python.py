@@ -5,6 +5,7 @@ import asyncio
 import contextlib
 import contextvars
 import dataclasses
+import ipaddress
 import json
 import os
 import socket
@@ -13,12 +14,16 @@ import threading
 
 from tidewater import (
     AsyncClient,
+    Cancelled,
     Client,
     ClientError,
     Cluster,
     Failure,
+    Flow,
     Limit,
+    NoReply,
     NotFound,
+    Question,
     Retry,
     RunFailed,
     Service,
@@ -241,10 +246,34 @@ PLAIN_STEPS = {
 flows = Service("flows")
 note = Signal("note", object)
 progress = View("progress")
+
+
+@dataclasses.dataclass
+class Host:
+    address: str
+
+    def __post_init__(self) -> None:
+        ipaddress.IPv4Address(self.address)
+
+
+do = Question("do", object, object)
+block = Question("block", Host, str)
+
+
+async def answer(flow: Flow) -> None:
+    asked = await flow.question(do)
+    try:
+        asked.reply(await run(flow, asked.value))
+    except Cancelled:
+        raise
+    except Failure as failure:
+        asked.refuse(failure)
+
+
 keys = flows.limiter("keys", Limit(concurrency=1))
 
 
-@flows.workflow(expose=True, signals=[note], views=[progress])
+@flows.workflow(expose=True, signals=[note], views=[progress], questions=[do, block])
 async def script(flow, operation):
     return await run(flow, operation)
 
@@ -378,6 +407,11 @@ async def run(flow, operation):
             return await run(flow.shielded(), work)
         case ["accounted-for", work]:
             return await run(flow.accounted_for(), work)
+        case ["answer"]:
+            return await answer(flow)
+        case ["block-host"]:
+            asked = await flow.question(block)
+            return asked.reply(asked.value.address)
         case ["label", name, value]:
             return flow.label(name, value)
         case ["id"]:
@@ -431,6 +465,12 @@ def make(client, method, name, id, rest):
             return client.signal(workflow, note, rest[1], id=id, signal_id=rest[0])
         case "signal-with-start":
             return client.signal_with_start(workflow, rest[0], note, rest[2], id=id, signal_id=rest[1])
+        case "ask" | "ask-to-block":
+            question = do if method == "ask" else Question("block", object, str)
+            try:
+                return "replied", client.ask(workflow, question, rest[1], id=id, question_id=rest[0])
+            except NoReply as error:
+                return error.state, None if error.state == "ended" else error.reason
         case "view":
             return client.view(workflow, progress, id=id)
         case "put-schedule":

@@ -164,6 +164,25 @@ const PLAIN_STEPS = Object.fromEntries(
 const flows = service("flows");
 const note = signal("note");
 const progress = view("progress");
+const doIt = tidewater.question("do");
+const block = tidewater.question("block", { value: z.object({ address: z.string().refine(net.isIPv4) }) });
+
+async function answer(flow) {
+  const asked = await flow.question(doIt);
+  try {
+    asked.reply(await run(flow, asked.value));
+  } catch (error) {
+    if (!(error instanceof Failure) || error instanceof tidewater.Cancelled) throw error;
+    asked.refuse(error);
+  }
+  return null;
+}
+
+async function blockHost(flow) {
+  const asked = await flow.question(block);
+  return asked.reply(asked.value.address) ?? null;
+}
+
 const keys = flows.limiter("keys", { concurrency: 1 });
 
 /** Gives a handler for `catch` that passes other errors on. */
@@ -232,6 +251,8 @@ const run = interpreter({
   "continue-as": (flow, input) => flow.continueAs(input),
   shielded: (flow, work) => run(flow.shielded(), work),
   "accounted-for": (flow, work) => run(flow.accountedFor(), work),
+  answer,
+  "block-host": blockHost,
   label: (flow, name, value) => flow.label(name, value) ?? null,
   id: (flow) => flow.id,
   now: (flow) => flow.now().getTime(),
@@ -244,7 +265,11 @@ const run = interpreter({
   stray: () => new Promise(() => {}),
 });
 
-const script = flows.workflow("script", { expose: true, signals: [note], views: [progress] }, run);
+const script = flows.workflow(
+  "script",
+  { expose: true, signals: [note], views: [progress], questions: [doIt, block] },
+  run,
+);
 flows.workflow("single", { expose: true, signals: [note], limit: { concurrency: 1 } }, run);
 flows.workflow("hold", { expose: true, signals: [note], input: Person, output: Person }, async (flow, person) => {
   await flow.signal(note);
@@ -281,7 +306,14 @@ async function obey(patienceMs) {
   for await (const line of createInterface({ input: process.stdin })) {
     const [method, name, id, [first, second, third, fourth]] = parse(line);
     const workflow = elsewhere(name.split("/")[0]).workflow(name.split("/")[1]);
+    const ask = (question) =>
+      client.ask(workflow, question, second, { id, questionId: first }).then(
+        (reply) => ["replied", reply],
+        only(tidewater.NoReply, ({ state, reason }) => [state, state === "ended" ? null : reason]),
+      );
     const requests = {
+      ask: () => ask(doIt),
+      "ask-to-block": () => ask(tidewater.question("block")),
       run: () => client.run(workflow, first, { id }),
       "run-all": () => outcomesOf(id, first, (id) => client.run(workflow, second, { id })),
       "await-all": () => outcomesOf(id, first, (id) => client.result(workflow, { id })),

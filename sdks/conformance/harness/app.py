@@ -135,5 +135,9 @@ class Run:
         """Waits until the run is paused with these words in its reason, and returns that."""
         return eventually(self.shown, lambda shown: shown["state"] == "paused" and words in shown["reason"])["reason"]
 
+    def request(self, method: str, *rest: object) -> object:
+        """Any of the client's requests about this run."""
+        return self._request(method, *rest)
+
     def _request(self, method, *rest):
         return self._app.client.request(method, self._workflow, self.id, *rest)

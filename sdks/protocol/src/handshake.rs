@@ -129,6 +129,15 @@ pub struct WorkflowManifest {
     pub signals: BTreeMap<String, Schema>,
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub views: BTreeMap<String, Schema>,
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub questions: BTreeMap<String, QuestionManifest>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct QuestionManifest {
+    pub value: Schema,
+    pub reply: Schema,
 }
 
 /// The handler by which an ingress asks whether a signal can be read, if the service has it.

@@ -27,8 +27,8 @@ mod workflows;
 
 pub use frame::{Error, Frame, HEAD, LARGEST_FRAME, LARGEST_HELLO, LARGEST_MANIFEST, alone, write_body, write_frame};
 pub use handshake::{
-    EffectKind, EffectManifest, Endpoint, HandlerManifest, Hello, Limit, Manifest, Rate, SIGNAL_CHECK, ServiceManifest,
-    Welcome, Window, WorkflowManifest, is_name, local_socket_name,
+    EffectKind, EffectManifest, Endpoint, HandlerManifest, Hello, Limit, Manifest, QuestionManifest, Rate,
+    SIGNAL_CHECK, ServiceManifest, Welcome, Window, WorkflowManifest, is_name, local_socket_name,
 };
 pub use messages::{Failure, FailureClass, FailureKind, ToNode, ToWorker};
 pub use steps::{Amount, Found, Hints, LineStep, Question, Use};

@@ -48,6 +48,8 @@ tagged! {
         "compensate" => Compensate { number: u32 },
         "undo" => Undo { name: Text<'a>, key: Text<'a>, input: Value<'a> },
         "publish" => Publish { name: Text<'a>, value: Value<'a> },
+        "reply" => Reply { number: u32, value: Value<'a> },
+        "refuse" => Refuse { number: u32, reason: Text<'a> },
         "drop" => Drop { number: u32 },
         "lost" => Lost { number: u32 },
         "patch" => Patch { name: Text<'a>, is_required: bool },

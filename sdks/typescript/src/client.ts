@@ -13,6 +13,7 @@ import type { WireClass } from "./failure-classes.js";
 import { type Failure, fromWire, type Logger, messageOf } from "./failure.js";
 import { type History, historyOf, queryOf, type RunFilter, type Runs, summaryOf } from "./history.js";
 import { checkedText, type Json, parse, stringify } from "./json.js";
+import { checkQuestion, type Question } from "./questions.js";
 import { type Schedule, scheduleOf, type ScheduleSettings } from "./schedules.js";
 import { type Schema, validate, write } from "./schema.js";
 import { positive, type Signal, type Step, type View, type Workflow } from "./service.js";
@@ -78,6 +79,8 @@ export class Unavailable extends ClientError {
   override name = "Unavailable";
   /** With this id, any client can send the signal again, and the run takes it once. */
   signalId?: string;
+  /** With this id, any client can ask the question again, and gets its one answer. */
+  questionId?: string;
   /** With this id, any client can send the trigger again, and it queues one run. */
   triggerId?: string;
 }
@@ -107,6 +110,19 @@ export class Conflict extends Rejected {
 /** The request was carried out, but the schema does not take the answer. */
 export class Mismatch extends ClientError {
   override name = "Mismatch";
+}
+
+/** The run will never reply to this question. The same question id throws the same again. */
+export class NoReply extends ClientError {
+  override name = "NoReply";
+
+  constructor(
+    /** The workflow has said no; it had ended; or it may have acted on the question, and has given no answer. */
+    readonly state: "refused" | "ended" | "unanswered",
+    readonly reason = "the workflow has ended without taking the question",
+  ) {
+    super(`${state}: ${reason}`);
+  }
 }
 
 /** The run failed or was cancelled. */
@@ -335,6 +351,25 @@ export class Client {
     return (receipt as { delivery: Delivery }).delivery;
   }
 
+  /**
+   * Asks a running workflow, and gives its reply or throws `NoReply`. A run answers once for each `questionId`. Pass your
+   * own if you may ask this again.
+   */
+  async ask<T, Reply>(
+    workflow: Workflow<never, unknown>,
+    question: Question<T, Reply>,
+    value: NoInfer<T>,
+    { id, signal, questionId }: RunOptions & { questionId?: string },
+  ): Promise<Reply> {
+    checkQuestion(question);
+    const [route, body] = [`/questions/${question.name}/{id}`, stringify(write(question.value, value))];
+    const request = { target: pathOf(workflow, id), route, body, isWait: true };
+    const answer = (await this.#putOnce(request, "questionId", questionId, signal)) as
+      { status: "replied"; reply: Json } | { status: NoReply["state"]; reason?: string };
+    if (answer.status !== "replied") throw new NoReply(answer.status, answer.reason);
+    return answerAs(question.reply, answer.reply);
+  }
+
   /** Asks a run to stop and undo its steps. */
   async cancel(workflow: Workflow<never, unknown>, { id, signal }: RunOptions): Promise<Delivery> {
     const receipt = await this.#request({ method: "POST", path: `${pathOf(workflow, id)}/cancel` }, signal);
@@ -521,8 +556,12 @@ export class Client {
 
   /** Sends a request under an id that makes it safe to repeat. A caller who is told to repeat it is told the id too. */
   async #putOnce(
-    { target, route, ...content }: { target: string; route: string; body?: string; purpose?: Purpose },
-    option: "signalId" | "triggerId",
+    {
+      target,
+      route,
+      ...content
+    }: { target: string; route: string; body?: string; purpose?: Purpose; isWait?: boolean },
+    option: "signalId" | "questionId" | "triggerId",
     given: string | undefined,
     signal: AbortSignal | undefined,
   ): Promise<Json> {

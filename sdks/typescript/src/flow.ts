@@ -18,6 +18,7 @@ import {
 } from "./failure.js";
 import { checkedText, type Json } from "./json.js";
 import type { PlainStep } from "./plain.js";
+import { Asked, checkQuestion, type Question } from "./questions.js";
 import { Run } from "./run.js";
 import { LossyValue, type Schema, write } from "./schema.js";
 import {
@@ -262,6 +263,17 @@ export class Flow {
   /** Takes the oldest unread signal of this kind, waiting for one if need be. */
   signal<T>(signal: Signal<T>): Task<T> {
     return this.#run.open("signal", [this.#flags, signal.name], signal.name, signal.schema);
+  }
+
+  /**
+   * Takes the oldest question of this kind, waiting for one if need be. A wait that loses a race takes none. A question
+   * whose value does not fit its schema is refused, and the wait goes on.
+   */
+  question<T, Reply>(question: Question<T, Reply>): Task<Asked<T, Reply>> {
+    checkQuestion(question);
+    const { name, value: schema } = question;
+    const present = (value: T, number: number): Asked<T, Reply> => new Asked(this.#run, question, number, value);
+    return this.#run.open<unknown>("signal", [this.#flags, `?${name}`], name, schema, present) as Task<Asked<T, Reply>>;
   }
 
   /** Sends a signal to another workflow, once. It fails if that has ended, and retryably if it has not started. */

@@ -1,6 +1,16 @@
 /** Tidewater's SDK for TypeScript: services, workflows, a worker to serve them, and a client of the HTTP API. */
 
-export { Client, ClientError, Conflict, Mismatch, NotFound, Rejected, RunFailed, Unavailable } from "./client.js";
+export {
+  Client,
+  ClientError,
+  Conflict,
+  Mismatch,
+  NoReply,
+  NotFound,
+  Rejected,
+  RunFailed,
+  Unavailable,
+} from "./client.js";
 export type { ClientOptions, Delivery, RunOptions, Status, Unsuccessful } from "./client.js";
 export { type Cluster, loadCluster } from "./cluster.js";
 export { Cancelled, Failure, TimedOut } from "./failure.js";
@@ -11,9 +21,10 @@ export { BadValue, type Integer, type Json } from "./json.js";
 export { withLocalCluster } from "./local.js";
 export { currentCall, type FunctionOptions, type PlainStep, type PlainStepOptions } from "./plain.js";
 export type { Task } from "./task.js";
+export type { Asked, Question } from "./questions.js";
 export { retiring, type Schema } from "./schema.js";
 export type { Schedule, ScheduleSettings } from "./schedules.js";
-export { elsewhere, service, signal, view } from "./service.js";
+export { elsewhere, question, service, signal, view } from "./service.js";
 export type {
   AtMostOnce,
   Call,

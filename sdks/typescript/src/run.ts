@@ -9,11 +9,11 @@ import { Branch } from "./branch.js";
 import { addResults, currentContext, resultsReceived, runAs } from "./context.js";
 import { Abandoned, fromWire, type Logger, messageOf, shorten, type WireFailure } from "./failure.js";
 import type { Flow } from "./flow.js";
-import { hasUndefined, type Json, replaced } from "./json.js";
+import { BadValue, hasUndefined, type Json, replaced } from "./json.js";
 import { pin, withPinned } from "./pinned.js";
 import { Receipts, type Steps } from "./receipts.js";
 import { afterTurns, atRest } from "./rest.js";
-import { keptChanges, read, type Schema, stabilized } from "./schema.js";
+import { keptChanges, LossyValue, read, type Schema, stabilized } from "./schema.js";
 import { awaitTurn, endTurn, hasTime } from "./slices.js";
 import { type Access, Task } from "./task.js";
 
@@ -36,7 +36,13 @@ interface Wait {
   kind: string;
   /** Only a chain has any. */
   steps: Steps;
+  /** Only a wait for a question has these. */
+  present: Present | undefined;
+  sendAgain: () => void;
 }
+
+/** Makes what the code gets of a question, from its value and the number of the command that took it. */
+type Present = (value: never, number: number) => unknown;
 
 interface Held {
   isWork: boolean;
@@ -218,8 +224,15 @@ export class Run {
     if (hasSucceeded && wait.kind === "acquire") (this.#permits ??= new Set()).add(number);
     try {
       const result = hasSucceeded ? this.read(number, wait.schema, value) : fromWire(value as unknown as WireFailure);
-      wait.task.settle(hasSucceeded, result);
+      wait.task.settle(hasSucceeded, hasSucceeded && wait.present ? wait.present(result as never, number) : result);
     } catch (error) {
+      // A question with a field that this build lacks waits for another build.
+      if (wait.present && error instanceof BadValue && !(error instanceof LossyValue)) {
+        this.#held.delete(number);
+        this.command(["refuse", number, shorten(`the question is malformed: ${error.message}`)]);
+        wait.sendAgain();
+        return true;
+      }
       // A failure would tell the code that nothing was done.
       this.pause(`what came from \`${wait.name}\` cannot be read: ${messageOf(error)}`);
     }
@@ -290,11 +303,11 @@ export class Run {
   }
 
   /** Sends a command that has a result. `name` says what the result comes from. */
-  open<T>(kind: string, details: unknown[], name: string, schema?: Schema<T>): Task<T> {
+  open<T>(kind: string, details: unknown[], name: string, schema?: Schema<T>, present?: Present): Task<T> {
     const task = new Task<T>();
     task.giveUp = () => undefined;
     if (this.hasLost) return task;
-    const number = ++this.#number;
+    let number = ++this.#number;
     const steps = kind === "chain" ? (details[2] as Steps) : [];
     for (const receipt of this.#receipts.before(steps, resultsReceived())) {
       this.command(["patch", receipt, false]);
@@ -302,7 +315,12 @@ export class Run {
     this.command([kind, number, ...details]);
     // A chain may have done something before the step that failed.
     const isWork: Wait["isWork"] = [WORK.has(kind), steps.length > 1];
-    const wait = { name, schema, task, isWork, kind, steps };
+    const sendAgain = (): void => {
+      number = ++this.#number;
+      this.command([kind, number, ...details]);
+      this.#waits.set(number, wait);
+    };
+    const wait = { name, schema, task, isWork, kind, steps, present, sendAgain };
     this.#waits.set(number, wait);
     task.giveUp = (isAwaitedElsewhere) => {
       const abandoned = (): Error => new Abandoned(`the wait for \`${name}\` has lost a race`);

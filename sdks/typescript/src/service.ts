@@ -11,6 +11,7 @@ import {
   plainStep,
   type PlainStepOptions,
 } from "./plain.js";
+import { checkQuestion, type Question } from "./questions.js";
 import { bareDescription, describe, type Schema } from "./schema.js";
 import { SIGNAL_CHECK, SignalCheck } from "./signal-check.js";
 import { checkedCode, checkedOutside, checkResult, type Code } from "./signatures.js";
@@ -100,6 +101,8 @@ export interface WorkflowOptions<In, Out> extends CodeOptions<In, Out> {
   expose?: boolean;
   /** Those that clients can send it. */
   signals?: readonly Signal<unknown>[];
+  /** Those that clients can ask it. */
+  questions?: readonly Question<unknown, unknown>[];
   /** Those that clients can read. */
   views?: readonly View<unknown>[];
 }
@@ -344,13 +347,15 @@ export class Service {
   ): Workflow<In, Out>;
   workflow(name: string, second: unknown, third?: unknown): Workflow<unknown, unknown> {
     const options = (third ? second : {}) as WorkflowOptions<unknown, unknown>;
-    checkOptions(name, options, ["input", "output", "limit", "expose", "signals", "views"]);
+    checkOptions(name, options, ["input", "output", "limit", "expose", "signals", "views", "questions"]);
     const code = checkedCode(name, third ?? second, 2);
     const workflow = { ...this.#names.workflow(name, options), takesNoInput: code.length < 2 && !options.input };
     for (const it of options.signals ?? []) checkNullDefaults(it.name, it.schema);
     const signals = Object.fromEntries((options.signals ?? []).map((it) => [it.name, describe(it.schema)]));
     const views = options.views?.map((it) => [it.name, describe(it.schema)] as const);
     const settings = { exposed: Boolean(options.expose), signals, ...(views && { views: Object.fromEntries(views) }) };
+    if (options.questions)
+      Object.assign(settings, { questions: Object.fromEntries(options.questions.map(describeQuestion)) });
     this.#define({ ...workflow, section: "workflows", settings, code }, options.limit);
     for (const it of options.signals ?? []) this.#signalCheck.add(name, it.name, it.schema, signals[it.name] ?? {});
     if (this.#signalCheck.isNeeded && !this.definitions.has(`${this.name}/${SIGNAL_CHECK}`)) {
@@ -475,6 +480,21 @@ export function elsewhere(name: string): Elsewhere {
 /** Declares a signal. */
 export function signal<T = void>(name: string, schema?: Schema<T>): Signal<T> {
   return { name: checkedName(name), schema };
+}
+
+/** Declares a question, with the schemas of its value and of its reply. */
+export function question<T = void, Reply = unknown>(
+  name: string,
+  schemas: { value?: Schema<T>; reply?: Schema<Reply> } = {},
+): Question<T, Reply> {
+  checkOptions(name, schemas, ["value", "reply"]);
+  return { kind: "question", name: checkedName(name), value: schemas.value, reply: schemas.reply };
+}
+
+function describeQuestion(it: Question<unknown, unknown>): [string, object] {
+  checkQuestion(it);
+  checkNullDefaults(it.name, it.value);
+  return [it.name, { value: describe(it.value), reply: describe(it.reply) }];
 }
 
 /** Declares a view. */

@@ -34,6 +34,7 @@ mod saved_tail;
 mod settling;
 mod share;
 mod step_digest;
+mod stored_answers;
 mod succession;
 mod tail;
 
@@ -55,6 +56,7 @@ pub use saved_runs::{SavedRun, SavedRuns};
 use serde::{Deserialize, Serialize};
 pub use share::{Attempt, Piece, Share, ShareChange};
 pub use step_digest::StepDigest;
+pub use stored_answers::{Lifetime, StoredAnswer};
 pub use succession::{Inheritance, Lineage, SentSignal, Signals, is_past_signal};
 pub use tail::{Tail, Undecided};
 

@@ -6,12 +6,12 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::{Aging, ApplyContext, Start, StateMachine, Write};
 use crate::{
-    HandlerId, Occurrence, RunId, SECOND, WallTime, application::Handover, codec, store_reader::StoreReader,
+    HandlerId, Occurrence, RunId, RunOrder, SECOND, WallTime, application::Handover, codec, store_reader::StoreReader,
     value::BodyDigest,
 };
 
@@ -42,6 +42,15 @@ pub struct SentSignal {
     pub body: Option<BodyDigest>,
 }
 
+impl SentSignal {
+    /// Whether the order sends the same bytes, or was read from the same JSON.
+    pub fn is_repeated_by(&self, order: &RunOrder) -> bool {
+        let (RunOrder::Signal { body, .. } | RunOrder::UnreadableSignal { body, .. }) = order else { return false };
+        (body.is_some() && *body == self.body)
+            || matches!(order, RunOrder::Signal { value, .. } if *value == self.value)
+    }
+}
+
 impl Signals {
     /// Takes any line of the run's journal.
     pub fn note(&mut self, line: &Write) {
@@ -69,8 +78,21 @@ const NO_OUTCOME: u32 = 3;
 
 impl Lineage {
     fn key_of_signal(&self, name: &str, id: &str) -> Bytes {
-        Start::key(PAST_SIGNALS, &format!("{:032x}", xxh3_128(&codec::encode(&(self.first, name, id)))))
+        key_of_kept(&(self.first, name, id))
     }
+}
+
+/// The key of a past signal, or of any other row that is kept in the same way.
+pub(super) fn key_of_kept(name: &impl Serialize) -> Bytes {
+    Start::key(PAST_SIGNALS, &format!("{:032x}", xxh3_128(&codec::encode(name))))
+}
+
+pub(super) fn encode_kept(stamp: u32, contents: &impl Serialize) -> Bytes {
+    codec::encode(&(stamp, NO_OUTCOME, contents))
+}
+
+pub(super) fn decode_kept<T: DeserializeOwned>(row: &[u8]) -> Result<T, codec::DecodeError> {
+    codec::decode(row).map(|(_stamp, _outcome, contents): (u32, u32, T)| contents)
 }
 
 /// Whether a key among those of the endings is that of a signal.
@@ -87,7 +109,7 @@ impl StateMachine {
         let mut signals = Signals::default();
         predecessor.decode().journal().for_each(|line| signals.note(&line));
         for ((name, id), signal) in signals.0 {
-            let row = codec::encode(&(stamp, NO_OUTCOME, signal));
+            let row = encode_kept(stamp, &signal);
             self.rows.set(&lineage.key_of_signal(&name, &id), Some(&row), slot);
         }
     }
@@ -95,7 +117,6 @@ impl StateMachine {
     /// A signal that was sent to a retired run of this lineage.
     pub fn past_signal(&self, lineage: Lineage, name: &str, id: &str, store: &mut StoreReader) -> Option<SentSignal> {
         let row = self.rows.get_once(&lineage.key_of_signal(name, id), store)?;
-        let (_stamp, _outcome, signal): (u32, u32, _) = store.decoded(self.shard, codec::decode(&row))?;
-        Some(signal)
+        store.decoded(self.shard, decode_kept(&row))
     }
 }

@@ -44,6 +44,8 @@ pub(super) struct Act<'a> {
     pub is_lost: bool,
     /// A refusal, after which its step may run again.
     pub is_provisional: bool,
+    /// Each with the name and id of its question's signal.
+    pub answers: Vec<(&'a (String, String), &'a tidewater_protocol::Answer)>,
     pub rulings: Vec<Ruling>,
     pub lineage: Lineage,
 }
@@ -172,6 +174,7 @@ fn gather_acts<'a>(history: &'a History, layout: &Layout, logs: &Logs) -> Vec<Ac
                 is_durable,
                 is_lost,
                 is_provisional: false,
+                answers: vec![],
                 rulings: vec![],
                 lineage: Lineage::default(),
             }
@@ -185,6 +188,9 @@ fn gather_acts<'a>(history: &'a History, layout: &Layout, logs: &Logs) -> Vec<Ac
             Event::Trace(Trace::RefusedProvisionally) => {
                 let is_step = |act: &&mut Act| matches!(act.action(), Some(Action::Step { .. }));
                 acts.iter_mut().rfind(is_step).expect("its step was traced first").is_provisional = true;
+            }
+            Event::Trace(Trace::Answered { question, answer }) => {
+                acts.last_mut().expect("its action was traced first").answers.push((question, answer));
             }
             Event::Trace(Trace::Queried { point, handler, transcript }) => {
                 acts.push(act(*point, Work::Query(*handler, transcript)));

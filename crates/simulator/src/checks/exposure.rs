@@ -9,6 +9,7 @@ use super::{
     evidence::{Act, ActId, Exchange, Work},
     is_same_input,
     lineage::Source,
+    one_answer::question_in,
 };
 use crate::{History, Moment, Observation};
 
@@ -59,6 +60,13 @@ pub(super) fn find_exposures(
             (ShardRequest::Order { id, order, .. }, Response::Done) if **order != RunOrder::Resume => {
                 let advances = by_workflow.get(id.as_str()).map_or(&[][..], Vec::as_slice);
                 expose(moment, advances, &|act| carries_out(act, order));
+            }
+            (ShardRequest::Order { id, order, .. }, Response::Answered(answer)) => {
+                let (advances, asked) =
+                    (by_workflow.get(id.as_str()).map_or(&[][..], Vec::as_slice), question_in(order));
+                expose(moment, advances, &|act| {
+                    act.answers.iter().any(|it| (Some(it.0), it.1) == (asked.as_ref(), answer))
+                });
             }
             (ShardRequest::Query { handler, input, .. }, Response::Answer(outcome)) => {
                 expose(moment, &queries, &|act| {

@@ -12,6 +12,7 @@ mod never_undone;
 mod no_orphan_survives;
 mod nothing_early;
 mod nothing_revives;
+mod one_answer;
 mod only_time_is_lost;
 mod refusals;
 mod replay;
@@ -76,11 +77,12 @@ impl fmt::Display for Violation {
 /// An error describes the first breach found.
 type Checker = fn(&Evidence) -> Result<(), String>;
 
-const CHECKERS: [(Promise, Checker); 12] = [
+const CHECKERS: [(Promise, Checker); 13] = [
     (Promise::NeverUndone, never_undone::check),
     (Promise::NeverUndone, true_histories::check),
     (Promise::FinishesOnce, finishes_once::check),
     (Promise::FinishesOnce, true_kills::check),
+    (Promise::FinishesOnce, one_answer::check),
     (Promise::NoOrphanSurvives, no_orphan_survives::check),
     (Promise::NoOrphanSurvives, validation::check),
     (Promise::SavedStaysSaved, saved_stays_saved::check),

@@ -80,6 +80,7 @@ fn tally_act(act: &Act, evidence: &Evidence, coverage: &mut Coverage) {
             _ => "other workflow action undone",
         });
     }
+    coverage.add("answer undone", if act.is_lost || act.was(Verdict::Discarded) { act.answers.len() } else { 0 });
     if act.is_lost {
         coverage.mark("action lost");
     } else if act.was(Verdict::Discarded) {

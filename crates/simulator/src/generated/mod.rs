@@ -9,6 +9,7 @@ mod interpreter;
 mod outside;
 mod sagas;
 mod script;
+mod tills;
 
 use tidewater_protocol::{
     Application, Layout, Request, RunOrder, ShardRequest, Until,
@@ -23,6 +24,7 @@ pub use self::{
     outside::Witness,
     sagas::GeneratedSagas,
     script::{Baton, Ending, Operation, Script, Stage, Task},
+    tills::GeneratedTills,
 };
 use self::{
     author::{Author, ROUTES},

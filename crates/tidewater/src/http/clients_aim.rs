@@ -36,7 +36,7 @@ pub fn sent_with(request: &Request) -> Option<String> {
 /// Only the library's own routes are known to change nothing else.
 fn gives_one_order(path: &str) -> bool {
     let word = |prefix, place| path.strip_prefix(prefix)?.split('/').nth(place);
-    matches!(word("/v1/workflows/", 3), Some("signals" | "cancel"))
+    matches!(word("/v1/workflows/", 3), Some("signals" | "questions" | "cancel"))
         || matches!(word("/v1/runs/", 3), Some("signals" | "cancel" | "kill" | "resume"))
         || matches!(word("/v1/machines/", 1), Some("drain" | "undrain"))
         || word("/v1/schedules/", 2).is_some()

@@ -69,7 +69,8 @@ impl Catalog {
             return Err(ManifestError::Linked(service.into()));
         }
         let signals_and_views = manifest.workflows.values().flat_map(|it| it.signals.keys().chain(it.views.keys()));
-        signals_and_views.chain(manifest.limits.keys()).try_for_each(|name| check_name(name))?;
+        let questions = manifest.workflows.values().flat_map(|it| it.questions.keys());
+        signals_and_views.chain(questions).chain(manifest.limits.keys()).try_for_each(|name| check_name(name))?;
         self.set_limits_in(service, &manifest.limits);
         declarations(service, manifest).try_for_each(|declaration| self.redeclare(declaration))
     }
@@ -102,8 +103,9 @@ impl Catalog {
                     continue;
                 }
                 StepKind::Workflow => {
-                    let (signals, views) = Default::default();
-                    workflows.insert(name, WorkflowManifest { input, output, exposed: false, signals, views });
+                    let (signals, views, questions) = Default::default();
+                    workflows
+                        .insert(name, WorkflowManifest { input, output, exposed: false, signals, views, questions });
                     continue;
                 }
                 StepKind::AtMostOnce => EffectKind::AtMostOnce,

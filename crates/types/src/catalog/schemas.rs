@@ -22,7 +22,9 @@ pub fn without_defaults(manifest: &ServiceManifest) -> (ServiceManifest, BTreeSe
     let of_handlers = handlers.values_mut().flat_map(|it| [&mut it.input, &mut it.output]);
     let of_effects = effects.values_mut().flat_map(|it| [&mut it.input, &mut it.output]);
     let of_workflows = workflows.values_mut().flat_map(|it| {
-        [&mut it.input, &mut it.output].into_iter().chain(it.signals.values_mut()).chain(it.views.values_mut())
+        let of_questions = it.questions.values_mut().flat_map(|it| [&mut it.value, &mut it.reply]);
+        let named = it.signals.values_mut().chain(it.views.values_mut()).chain(of_questions);
+        [&mut it.input, &mut it.output].into_iter().chain(named)
     });
     let mut unvisited: Vec<&mut Schema> = of_handlers.chain(of_effects).chain(of_workflows).collect();
     while let Some(schema) = unvisited.pop() {

@@ -7,6 +7,7 @@ from ._client import (
     Conflict,
     Delivery,
     Mismatch,
+    NoReply,
     NotFound,
     Rejected,
     RunFailed,
@@ -20,12 +21,14 @@ from ._history import History, RunEvent, RunFilter, Runs, RunSummary, StepRecord
 from ._json import BadValue
 from ._local import local_cluster
 from ._plain import PlainStep, current_call
+from ._questions import Asked, Question
 from ._schedules import Schedule, ScheduleSettings
 from ._service import Call, Elsewhere, Limit, Limiter, Service, Signal, Step, View, Workflow
 from ._state import Counter, Pool, Row, State, Table
 from ._worker import Refused, Worker, serve
 
 __all__ = [
+    "Asked",
     "AsyncClient",
     "BadValue",
     "Call",
@@ -44,9 +47,11 @@ __all__ = [
     "Limit",
     "Limiter",
     "Mismatch",
+    "NoReply",
     "NotFound",
     "PlainStep",
     "Pool",
+    "Question",
     "Refused",
     "Rejected",
     "Retry",

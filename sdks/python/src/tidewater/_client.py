@@ -22,6 +22,7 @@ from ._failure import from_wire, log
 from ._history import History, RunFilter, Runs, history_of, query_of, summary_of
 from ._json import BadValue, Codec, Json, dumps, text
 from ._pool import Pool
+from ._questions import Question, checked_question
 from ._schedules import Schedule, ScheduleSettings, schedule_of
 from ._service import Signal, Step, View, Workflow
 from ._verdicts import ANSWER_HEADER, ELSEWHERE_HEADER, Purpose, is_settled_by
@@ -61,6 +62,8 @@ class Unavailable(ClientError):
 
     signal_id: str | None = None
     """With this id, any client can send the signal again, and the run takes it once."""
+    question_id: str | None = None
+    """With this id, any client can ask the question again, and gets its one answer."""
     trigger_id: str | None = None
     """With this id, any client can send the trigger again, and it queues one run."""
 
@@ -137,6 +140,16 @@ class RunFailed(ClientError):
             {"kind": kind, "reason": self.reason, "in_doubt": self.in_doubt, "class": status.failure_class}
         )
         """What the workflow raised, as an instance of its class if this program has that."""
+
+
+class NoReply(ClientError):
+    """The run will never reply to this question. The same question id raises the same again."""
+
+    def __init__(self, answer: Json) -> None:
+        self.state: Literal["refused", "ended", "unanswered"] = answer["status"]
+        """The workflow has said no; it had ended; or it may have acted on the question, and has given no answer."""
+        self.reason: str = answer.get("reason", "the workflow has ended without taking the question")
+        super().__init__(f"{self.state}: {self.reason}")
 
 
 def _segment(name: str) -> str:
@@ -281,6 +294,27 @@ class AsyncClient:
             path = _signal_path(workflow, id, signal, signal_id)
             delivery: Delivery = (await self._request("PUT", path, body))["delivery"]
         return delivery
+
+    async def ask(
+        self,
+        workflow: Workflow[Any, Any],
+        question: Question[T, Out],
+        value: T = _NO_INPUT,
+        *,
+        id: str,
+        question_id: str | None = None,
+    ) -> Out:
+        """Asks a running workflow, and gives its reply or raises `NoReply`.
+
+        A run answers once for each `question_id`. Pass your own if you may ask this again.
+        """
+        body = dumps(checked_question(question)._signal._codec.write(value, 0))
+        with _id_for("question_id", question_id) as question_id:
+            path = f"{_path(workflow, id)}/questions/{question.name}/{_segment(question_id)}"
+            answer = await self._request("PUT", path, body, is_wait=True)
+        if answer["status"] != "replied":
+            raise NoReply(answer)
+        return _read(question._reply_for_clients, answer["reply"])  # type: ignore[no-any-return]
 
     async def cancel(self, workflow: Workflow[Any, Any], *, id: str) -> Delivery:
         """Asks a run to stop and undo its steps."""
@@ -602,6 +636,18 @@ class Client:
     ) -> Delivery:
         """See `AsyncClient.signal`."""
         return self._wait(self._inner.signal(workflow, signal, value, id=id, signal_id=signal_id))
+
+    def ask(
+        self,
+        workflow: Workflow[Any, Any],
+        question: Question[T, Out],
+        value: T = _NO_INPUT,
+        *,
+        id: str,
+        question_id: str | None = None,
+    ) -> Out:
+        """See `AsyncClient.ask`."""
+        return self._wait(self._inner.ask(workflow, question, value, id=id, question_id=question_id))
 
     def cancel(self, workflow: Workflow[Any, Any], *, id: str) -> Delivery:
         """See `AsyncClient.cancel`."""

@@ -16,6 +16,7 @@ from ._ambient import replace_clocks_and_draws
 from ._failure import INTERRUPTIONS, Failure, defect, failure_in, from_wire, report, to_wire
 from ._groups import watch_groups
 from ._json import BadValue, Codec, Json, LossyValue, text
+from ._questions import Asked, Question, checked_question, take_question
 from ._run import ACCOUNTED_FOR, JOINING, SHIELDED, Run
 from ._service import Definition, Limiter, Signal, Span, Step, View, Workflow, checked_count, checked_name, milliseconds
 from ._unawaited import Origin, note_made, note_unawaited, watch_coroutines
@@ -240,6 +241,13 @@ class Flow:
             return await self._run.result_of("signal", self._flags, signal.name, codec=signal._codec)  # type: ignore[no-any-return]
         except BadValue as error:
             await self._pause(f"the signal `{signal.name}` cannot be read: {error}")
+
+    async def question(self, question: Question[T, Next]) -> Asked[T, Next]:
+        """Takes the oldest question of this kind, waiting for one if need be. A cancelled wait takes none.
+
+        A question whose value is not of the declared type is refused, and the wait goes on.
+        """
+        return await take_question(self._run, self._flags, checked_question(question))
 
     def send_signal(
         self, workflow: Workflow[Any, Any], signal: Signal[T], value: T, *, id: str

@@ -219,6 +219,11 @@ class Run(Ambient, asyncio.AbstractEventLoop):
 
         return Codec(read, codec.write, codec.schema, may_vary=codec.may_vary)
 
+    @property
+    def next_number(self) -> int:
+        """That of the next command that has a result."""
+        return self._number + 1
+
     def _open(self, wait: asyncio.Future[Json] | _Timer, kind: str, *details: Json) -> int:
         self.command(kind, self._number + 1, *details)
         self._number += 1

@@ -22,6 +22,7 @@ from ._values import checked_hint, codec_of, later_codec_of
 if TYPE_CHECKING:
     from ._flow import Flow, Retry
     from ._plain import PlainStep, StepDecorator
+    from ._questions import Question
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -238,6 +239,7 @@ class Definition:
     resolve: Code | None = None
     signals: list[Signal[Any]] = field(default_factory=list)
     views: list[View[Any]] = field(default_factory=list)
+    questions: list[Question[Any, Any]] = field(default_factory=list)
     answer: Codec | None = None
     has_limit: bool = False
 
@@ -249,6 +251,9 @@ class Definition:
         check_null_defaults(*self.declared._types(), *(signal._type for signal in self.signals))
         if self.section == "workflows":
             entry["signals"] = {signal.name: signal._codec.schema for signal in self.signals}
+        if self.questions:
+            check_null_defaults(*(question._signal._type for question in self.questions))
+            entry["questions"] = {question.name: question._describe() for question in self.questions}
         if self.views:
             entry["views"] = {view.name: view._codec.schema for view in self.views}
         return entry
@@ -458,6 +463,7 @@ class Service:
         expose: bool = ...,
         signals: Iterable[Signal[Any]] = ...,
         views: Iterable[View[Any]] = ...,
+        questions: Iterable[Question[Any, Any]] = ...,
         limit: Limit | None = ...,
     ) -> _WorkflowDecorator: ...
     def workflow(
@@ -469,11 +475,12 @@ class Service:
         expose: bool = False,
         signals: Iterable[Signal[Any]] = (),
         views: Iterable[View[Any]] = (),
+        questions: Iterable[Question[Any, Any]] = (),
         limit: Limit | None = None,
     ) -> Any:
         """Declares `async def name(flow, input)`.
 
-        With `expose`, clients can start it. They can send `signals`, and read `views`.
+        With `expose`, clients can start it. They can send `signals`, ask `questions`, and read `views`.
         """
 
         def declare(function: Callable[..., Any]) -> Any:
@@ -483,6 +490,11 @@ class Service:
                 signal._note_read_here()
                 self._check_at_ingress(name or function.__name__, signal)
             definition.views.extend(views)
+            for question in questions:
+                if not hasattr(question, "_reply_type"):
+                    raise TypeError(f"`questions` has {question!r}. Give it a `Question(name, value_type, reply_type)`")
+                question._signal._note_read_here()
+                definition.questions.append(question)
             return definition.declared
 
         return declare(code) if code else declare

@@ -16,6 +16,7 @@ use smallvec::SmallVec;
 
 use super::{
     Awaitable, Command, Failure, Flow, Handover, Leftovers, Occurrence, SignalId, StandingMarks,
+    answers::Answers,
     flow::Exchange,
     inbox::Inbox,
     proxy::{History, Names, Terms},
@@ -313,6 +314,7 @@ impl Execution {
     pub fn begin_replay<'a>(&mut self, journal: impl Iterator<Item = &'a Occurrence>) {
         let exchange = &mut *self.flow.exchange();
         exchange.patches.begin_replay(journal.inspect(|line| {
+            Answers::expect(&mut exchange.inbox, line);
             exchange.permits.expect(line);
             exchange.rare.undo_inputs.expect(line);
             exchange.draws.expect(line);
@@ -338,7 +340,7 @@ impl Execution {
     /// Fails if the journal has a patch that the code lacks, or another number of draws.
     pub fn end_replay(&mut self) -> Result<(), String> {
         let exchange = &mut *self.flow.exchange();
-        exchange.patches.end_replay().and(exchange.draws.end_replay())
+        exchange.patches.end_replay().and(exchange.draws.end_replay()).and(exchange.inbox.answers.check_replay())
     }
 
     /// The patches that the code has met and the journal lacks.
@@ -371,7 +373,8 @@ impl Execution {
         let polled = self.panic.take().map_or_else(|| Pin::new(future).poll(&mut context), |it| Poll::Ready(Err(*it)));
         let Poll::Ready(ending) = polled else { return Ok(None) };
         self.future = None;
-        let (outcome, exchange) = (ending?, self.flow.exchange());
+        let (outcome, mut exchange) = (ending?, self.flow.exchange());
+        exchange.close_questions();
         let has_ended = exchange.next_input.is_none();
         Ok(has_ended.then(|| outcome.map_err(|failure| exchange.with_leftovers(failure, catalog))))
     }

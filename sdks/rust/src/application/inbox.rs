@@ -15,7 +15,10 @@ use std::{
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{Failure, Flow, SignalId, branch::Holder, flow::Exchange, proxy::Decision, shorten, wakers::KeptWaker};
+use super::{
+    Answer, Failure, Flow, SignalId, answers::Answers, branch::Holder, flow::Exchange, proxy::Decision,
+    question_in_signal, shorten, wakers::KeptWaker,
+};
 use crate::{StepId, WallTime, row_key::KEY_BYTES};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -90,6 +93,12 @@ pub enum Occurrence {
     Drew {
         count: u32,
     },
+    /// The code has answered the question that came as the signal with this name and id. It wakes no code.
+    Answered {
+        name: String,
+        id: String,
+        answer: Answer,
+    },
 }
 
 impl Occurrence {
@@ -102,6 +111,7 @@ impl Occurrence {
                 | Occurrence::CancelledAt { .. }
                 | Occurrence::UndoNamed { .. }
                 | Occurrence::Drew { .. }
+                | Occurrence::Answered { .. }
         )
     }
 
@@ -138,6 +148,7 @@ pub(super) struct Inbox {
     pub is_cancelled: bool,
     /// Of the signals that linked code has waited for.
     readers: Vec<(&'static str, ReadSignal)>,
+    pub(super) answers: Answers,
 }
 
 type ReadSignal = fn(&[u8]) -> Result<(), String>;
@@ -200,6 +211,7 @@ impl Inbox {
             | Occurrence::PartOver { .. }
             | Occurrence::CancelledAt { .. }
             | Occurrence::UndoNamed { .. }
+            | Occurrence::Answered { .. }
             | Occurrence::Drew { .. } => {}
         }
         true
@@ -266,11 +278,15 @@ impl Inbox {
 
     pub fn unread_ids(&self) -> Vec<SignalId> {
         let unread = self.held.iter().map(|(_, signal)| signal).chain(&self.unread);
-        self.discarded.iter().cloned().chain(unread.map(UnreadSignal::to_id)).collect()
+        let ids = self.discarded.iter().cloned().chain(unread.map(UnreadSignal::to_id));
+        // No question is acknowledged. Its client is told what became of it.
+        ids.filter(|signal| question_in_signal(&signal.name).is_none()).collect()
     }
 
     pub(super) fn add(&mut self, signal: UnreadSignal) {
-        self.unread.push_back(UnreadSignal { arrival: self.arrivals, ..signal });
+        let signal = UnreadSignal { arrival: self.arrivals, ..signal };
+        self.answers.note_arrival(&signal);
+        self.unread.push_back(signal);
         self.arrivals += 1;
     }
 
@@ -293,6 +309,11 @@ impl Inbox {
 
     pub(super) fn hold(&mut self, join: Holder, signal: UnreadSignal) {
         self.held.push((join, signal));
+    }
+
+    /// No join can give this signal back any more.
+    pub(super) fn release(&mut self, arrival: u32) {
+        self.held.retain(|(_, signal)| signal.arrival != arrival);
     }
 
     fn put_in_front(&mut self, signals: Vec<UnreadSignal>) {
@@ -363,6 +384,9 @@ impl fmt::Display for Awaitable {
             Awaitable::Time => write!(formatter, "the time"),
             Awaitable::Random => write!(formatter, "a random number"),
             Awaitable::Alarm(time) => write!(formatter, "a timer for Unix time {}", time / crate::SECOND),
+            Awaitable::Signal(name) if let Some(name) = question_in_signal(name) => {
+                write!(formatter, "question `{name}`")
+            }
             Awaitable::Signal(name) => write!(formatter, "signal `{name}`"),
             Awaitable::Decision => write!(formatter, "a worker's decision"),
             Awaitable::Permit(queue) => write!(formatter, "its turn under the limit `{queue}`"),
@@ -375,6 +399,7 @@ impl fmt::Display for Occurrence {
         match self {
             Occurrence::Granted { awaitable, .. } => awaitable.fmt(formatter),
             Occurrence::Signal { name, id, .. } => write!(formatter, "signal `{name}` with id `{id}`"),
+            Occurrence::Answered { id, .. } => write!(formatter, "the answer to the question with id `{id}`"),
             Occurrence::Drew { count } => write!(formatter, "a count of {count} random numbers"),
             Occurrence::UndoNamed { .. } => write!(formatter, "an undo's input"),
             Occurrence::Cancelled { .. } | Occurrence::CancelledAt { .. } => write!(formatter, "cancellation"),

@@ -108,7 +108,8 @@ impl Exchange {
     }
 
     pub(super) fn lists_for_successor(&self, catalog: &Catalog) -> String {
-        let signals = self.inbox.discarded.iter().map(|signal| format!("`{}` with id `{}`", signal.name, signal.id));
+        let signals = self.inbox.discarded.iter().filter(|signal| super::question_in_signal(&signal.name).is_none());
+        let signals = signals.map(|signal| format!("`{}` with id `{}`", signal.name, signal.id));
         let signals = list("Signals that only a dropped join had", signals);
         let lists = shorten(self.own_lists(catalog) + &signals + self.inherited_lists(), INHERITED_BYTES);
         let stands = self.leaves_work_standing(catalog);

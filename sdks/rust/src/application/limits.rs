@@ -76,7 +76,11 @@ pub(super) struct Usage {
 
 impl Usage {
     pub fn has_room_for_line(&self, bytes: usize) -> bool {
-        self.lines < JOURNAL_LINES + self.overhead.excused().lines && self.journal_bytes + bytes <= JOURNAL_BYTES
+        self.lines < JOURNAL_LINES + self.overhead.excused().lines && self.has_room_for_bytes(bytes)
+    }
+
+    pub(super) fn has_room_for_bytes(&self, bytes: usize) -> bool {
+        self.journal_bytes + bytes <= JOURNAL_BYTES
     }
 
     /// Whether a retry without end can afford to give up its permit, which puts its next try in the journal.

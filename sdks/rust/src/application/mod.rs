@@ -1,5 +1,6 @@
 //! What an application is written with: handlers, effects, workflows and state. None of it shows a tag.
 
+mod answers;
 mod branch;
 mod built_in;
 mod call_queue;
@@ -34,6 +35,7 @@ mod permits;
 mod plain_step;
 #[doc(hidden)]
 pub mod proxy;
+mod question;
 mod receipts;
 mod refused_calls;
 mod registry;
@@ -56,6 +58,7 @@ mod view;
 mod wakers;
 mod workflow;
 
+pub use answers::{Answer, NewAnswer};
 pub(crate) use branch::Relation;
 pub use built_in::{
     limits::{Conditions, DISPATCHER, FORFEIT, PERMIT_DEADLOCK, QUEUE_STEP},
@@ -91,6 +94,7 @@ pub use linked::LinkedCode;
 pub use parallel::Either;
 pub use permits::Permit;
 pub use plain_step::{PlainFunction, PlainStep};
+pub use question::{Asked, Question, question_in_signal, signal_of_question};
 pub use registry::Application;
 pub(crate) use registry::written_answer;
 pub use retry::Retry;

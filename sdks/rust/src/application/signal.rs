@@ -2,8 +2,10 @@
 
 use std::marker::PhantomData;
 
+use bytes::Bytes;
+
 use super::{Awaitable, Failure, Flow, SignalId, Value, branch::SignalWait, flow::Exchange, inbox::UnreadSignal};
-use crate::{Outcome, door, value};
+use crate::{door, value};
 
 /// Names a kind of message that a workflow can wait for.
 pub struct Signal<V> {
@@ -29,13 +31,11 @@ impl Flow {
     pub fn signal<V: Value>(&self, signal: &Signal<V>) -> impl Future<Output = Result<V, Failure>> {
         let name = signal.name;
         let future = async move {
-            let sent = if self.is_in_worker() {
-                Box::pin(self.ask_for_signal(name)).await?
-            } else {
+            if !self.is_in_worker() {
                 let read = |sent: &[u8]| value::decode_stored::<V>(sent).map(drop).map_err(|error| error.to_string());
                 self.exchange().inbox.note_reader(name, read);
-                self.take_signal(name).await?
-            };
+            }
+            let (_, sent) = self.receive_signal(name).await?;
             Ok(self
                 .decode_sent(&sent)
                 .unwrap_or_else(|error| door::pass_on(Failure::defect(format!("signal `{name}` is {error}")))))
@@ -43,13 +43,17 @@ impl Flow {
         SignalWait { future }
     }
 
-    async fn take_signal(&self, name: &str) -> Outcome {
+    /// Gives the signal's value, after the number of its arrival or, in a worker, of the command that took it.
+    pub(super) async fn receive_signal(&self, name: &str) -> Result<(u32, Bytes), Failure> {
+        if self.is_in_worker() {
+            return Box::pin(self.ask_for_signal(name)).await;
+        }
         self.awaitable(Awaitable::Signal(name.into()), |inbox, _| inbox.has_to_take(name).then_some(())).await?;
         let exchange = &mut *self.exchange();
         let signal = exchange.inbox.take_signal(name).expect("it was there in this poll");
-        let value = signal.value.clone();
+        let taken = (signal.arrival, signal.value.clone());
         exchange.hand_over_signal(signal);
-        Ok(value)
+        Ok(taken)
     }
 }
 

@@ -239,6 +239,11 @@ impl Leader {
             }
             (Then::Recall(recall), _) => close_step(recall, (split, workflows), effects, executor, context),
             (Then::Respond { client, response, .. }, true) => context.respond(client, response),
+            (Then::Respond { client, response: response @ Response::Answered(_), .. }, false)
+                if crate::mutant("answer-outlives-its-rollback") =>
+            {
+                context.respond(client, response)
+            }
             (Then::Respond { client, request: Some(request), .. }, false) => {
                 self.pass_barrier(Then::Ask { client, request }, false, context);
             }

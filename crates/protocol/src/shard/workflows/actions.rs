@@ -103,6 +103,8 @@ impl Workflows {
                 parts.write(line);
             }
         }
+        let answers = run.progress.phase.execution().and_then(Execution::take_new_answers);
+        answers.iter().for_each(|it| run.write_answers(it, (is_last, retention.stamp(context)), &mut parts));
         match outcome {
             Some(outcome) => run.end(outcome, retention.stamp(context), (&mut parts, lines), context),
             None => run.progress.record_digest(&mut parts, context),
@@ -116,6 +118,7 @@ impl Workflows {
         lines.shrink_to(SPARE_BYTES);
         let fresh = progress.sent.unsent();
         executor.timeline.note_chains(id, returned, fresh.map(|it| (it.position, &it.command.hops[..])), context);
+        answers.into_iter().for_each(|answers| self.send_answers(id, answers, executor, context));
         self.carry_on(id, executor, context);
     }
 }

@@ -16,6 +16,7 @@
 //! - [`activations`] go to the workers of a run whose code is not linked, and [`trials`] ask them about a new one.
 //! - [`clients`] start and await them, while there is [`room`]. In a [`shortage`] of memory, most of them wait.
 //! - Operators [`search`] for them, and read a [`listing`] of each with its [`history`]. A [`census`] counts them.
+//! - A client that asks one of them [`questions`] waits for its answers.
 //! - A run that sleeps leaves memory, by [`eviction`]. Its [`stored_alarms`] and [`subscriptions`] bring it back.
 //! - A run that continues hands its id on, in a [`succession`].
 //! - [`unsupported`] steps and a [`deadlock`] pause them, [`retention`] forgets them once their [`holders`] have ended,
@@ -56,6 +57,7 @@ mod phase;
 mod places;
 mod progress;
 mod quarantined;
+mod questions;
 mod recalls;
 mod refused_orders;
 mod replay;
@@ -166,6 +168,7 @@ pub struct Workflows {
     resending: Resending,
     recalls: Recalls,
     census: Census,
+    askers: questions::Askers,
     /// Encoded lines of history, for the action that is about to be logged.
     history_lines: Vec<u8>,
     /// What that action writes. Kept for its capacity.
@@ -208,6 +211,7 @@ impl Workflows {
             resending: Resending::default(),
             recalls: Recalls::default(),
             census: Census::default(),
+            askers: Default::default(),
             history_lines: vec![],
             parts: PartBuffer::default(),
         };
@@ -243,6 +247,7 @@ impl Workflows {
         self.alarms_rung = 0;
         self.stored_alarms.forget_the_latest(context);
         self.evictions.forget_clients_that_gave_up(context);
+        self.askers.forget_those_that_gave_up(context);
         self.waiting_children.offer_room(self.shard, (&self.room, self.live.len()), context);
         self.child_room.warn_if_due(self.shard, context);
         self.warn_of_stuck_runs(context);

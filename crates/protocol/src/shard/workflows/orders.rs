@@ -4,7 +4,12 @@
 //! The answer waits at the barrier. If a rollback takes the order with it, the order is carried out again.
 
 use super::{
-    BYTES_OF_A_PLACE, Workflows, large_endings::stored_for, listing::describe_ended, phase::Phase, progress::Progress,
+    BYTES_OF_A_PLACE, Workflows,
+    large_endings::stored_for,
+    listing::describe_ended,
+    phase::Phase,
+    progress::Progress,
+    questions::{answer_of_ended, question_in},
 };
 use crate::{
     Aim, BUILT_IN_SERVICE, Failure, HandlerId, Micros, Response, RunId, RunOrder, SECOND, ShardRequest, Unavailable,
@@ -56,7 +61,10 @@ impl Workflows {
                     let runs = vec![describe_ended(&key, *ended, context)];
                     context.respond(client, Response::Runs { runs, next: None, children: vec![] })
                 }
-                Some(Stored::Ended(ended)) => context.respond(client, ended.ending.into_response()),
+                Some(Stored::Ended(ended)) => {
+                    let answer = answer_of_ended((&key, &ended), &order, executor, context);
+                    context.respond(client, answer.unwrap_or_else(|| ended.ending.into_response()))
+                }
                 Some(Stored::Nothing(_)) => {
                     self.refused_orders.note(&key, &order, &Response::NotFound, context.now);
                     executor.vouch(client, Response::NotFound, context);
@@ -118,6 +126,9 @@ impl Workflows {
         executor: &mut Executor,
         context: &mut Context,
     ) {
+        if response == Response::Done && request.run_order().and_then(question_in).is_some() {
+            return self.await_answer(run, (client, request), executor, context);
+        }
         let point = executor.fresh_point(context);
         let tag = self.run(run).progress.tag.clone().with(point);
         executor.wait(tag, false, Then::Respond { client, response, request: Some(request) }, context);
@@ -152,13 +163,11 @@ impl Workflows {
         executor: &Executor,
         context: &mut Context,
     ) -> Option<Response> {
-        let (RunOrder::Signal { name, id, body, .. } | RunOrder::UnreadableSignal { name, id, body }) = order else {
+        let (RunOrder::Signal { name, id, .. } | RunOrder::UnreadableSignal { name, id, .. }) = order else {
             return None;
         };
         let first = self.earlier_signal(run, (name, id), executor, context)?;
-        let is_same = (body.is_some() && *body == first.body)
-            || matches!(order, RunOrder::Signal { value, .. } if *value == first.value);
-        Some(if is_same { Response::Done } else { Response::SignalIdTaken(first.value) })
+        Some(if first.is_repeated_by(order) { Response::Done } else { Response::SignalIdTaken(first.value) })
     }
 
     /// Signals stay in journals, so they count against the shard's room as starts do. They get more of it, and small

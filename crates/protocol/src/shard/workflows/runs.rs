@@ -180,6 +180,7 @@ impl Workflows {
         for (&(client, _), response) in run.clients.iter().zip(repeat_n(ending.into_response(), run.clients.len())) {
             context.respond(client, response);
         }
+        self.askers.reconsider(&run.start.key, executor, context);
         if executor.head().resident.subscribers.contains_key(&run.start.key) {
             self.notifications.add(context.now, run.start.key, 0);
         }

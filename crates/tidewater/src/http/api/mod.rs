@@ -4,6 +4,7 @@ mod answers;
 mod body;
 mod of_workers;
 mod openapi;
+mod questions;
 pub(super) mod schedules;
 mod schema;
 mod signal_check;

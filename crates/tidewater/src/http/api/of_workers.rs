@@ -16,6 +16,7 @@ use percent_encoding::percent_decode_str;
 use serde_json::value::RawValue;
 use tidewater_protocol::{
     Catalog, HandlerId, RunOrder, ShardRequest, StartInput, StoredManifests,
+    application::{proxy::Names, signal_of_question},
     frames::{HandlerManifest, WorkflowManifest},
 };
 
@@ -128,6 +129,10 @@ impl Manifests<'_> {
         self.any_workflow(service, name)?.0.signals.get(signal)
     }
 
+    fn question(&self, service: &str, name: &str, question: &str) -> Option<&Schema> {
+        Some(&self.any_workflow(service, name)?.0.questions.get(question)?.value)
+    }
+
     fn has_view(&self, service: &str, name: &str, view: &str) -> bool {
         self.any_workflow(service, name).is_some_and(|(workflow, _)| workflow.views.contains_key(view))
     }
@@ -172,6 +177,7 @@ impl<R: Routes> WithWorkers<R> {
             .route(&format!("{run}/cancel"), post(cancel))
             .route(&format!("{run}/signals/{{signal}}/{{signal_id}}"), put(signal))
             .route(&format!("{run}/signals/{{signal}}/{{signal_id}}/with-start"), put(signal_with_start))
+            .route(&format!("{run}/questions/{{question}}/{{question_id}}"), put(ask))
             .route(&format!("{run}/views/{{view}}"), get(view))
             .route(&format!("{QUERIES}{{service}}/{{name}}/{{key}}"), get(query))
             .route_layer(NoParameters::layer())
@@ -196,6 +202,7 @@ impl<R: Routes> WithWorkers<R> {
         let is_exposed = match (segments.nth(1).as_deref(), segments.next()) {
             _ if path.starts_with(QUERIES) => self.exposed.manifests().query(&service, &name).is_some(),
             (Some("signals"), Some(signal)) => self.exposed.manifests().signal(&service, &name, &signal).is_some(),
+            (Some("questions"), Some(it)) => self.exposed.manifests().question(&service, &name, &it).is_some(),
             (Some("views"), Some(view)) => self.exposed.manifests().has_view(&service, &name, &view),
             _ => self.exposed.manifests().workflow(&service, &name).is_some(),
         };
@@ -353,6 +360,25 @@ async fn signal_with_start(
     let order = sent.as_signal_with_start(exposed.read_input(&service, &name, input), &signal, checked(signal_id)?);
     let delivery = run.client.deliver_json_signal(run.order(order)).await;
     Ok(axum::Json(Receipt { delivery: sent.explain_by_manifest(delivery, judged).await? }).into_response())
+}
+
+/// No worker checks the value first, as one does a signal's, since that would take a flush. The run refuses what it cannot read.
+async fn ask(
+    State(exposed): State<Arc<Exposed>>,
+    path: Segments<(String, String, String, String, String)>,
+    body: Body,
+) -> Answer {
+    let Path((service, name, id, question, question_id)) = path?;
+    let (judged, manifests) = (Judged::now(&exposed.client), exposed.manifests());
+    let schema = manifests.question(&service, &name, &question).ok_or_else(super::no_route)?;
+    let (run, sent) = (Run::new(&exposed, &service, &name, id)?, Sent::check(body, schema)?);
+    let signal = signal_of_question(&question);
+    let is_same = |first: &[u8], sent: &[u8]| {
+        let names = Names { catalog: &exposed.catalog(), layout: &manifests.shape.layout };
+        Ok(names.is_same_signal(run.workflow, &signal, first, sent))
+    };
+    let answered = run.client.send_question(run.order(sent.as_signal(&signal, checked(question_id)?)), is_same).await;
+    super::questions::report(sent.explain_by_manifest(answered, judged).await?)
 }
 
 async fn view(State(exposed): State<Arc<Exposed>>, path: Segments<(String, String, String, String)>) -> Answer {

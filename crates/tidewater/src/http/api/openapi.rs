@@ -89,6 +89,13 @@ impl Document {
         self.add(path, json!({"put": send}));
     }
 
+    pub fn add_question<V: JsonSchema, Reply: JsonSchema>(&mut self, path: &str) {
+        let mut ask =
+            self.operation::<crate::Answered<Reply>>("Ask a question, once for each id", "Its durable answer");
+        ask["requestBody"] = self.body::<V>();
+        self.add(path, json!({"put": ask}));
+    }
+
     pub fn add_query<Output: JsonSchema>(&mut self, path: &str) {
         let read = self.operation::<Output>("Read durable state", "The handler's answer");
         self.add(path, json!({"get": read}));
@@ -111,6 +118,12 @@ impl Document {
                 self.fill_in::<'i'>(&path, "input", &workflow.input);
                 self.fill_in::<'v'>(&path, "value", schema);
             }
+        }
+        for (name, question) in &workflow.questions {
+            let path = format!("{path}/questions/{name}/{{question_id}}");
+            self.add_question::<Blank<'v'>, Blank<'o'>>(&path);
+            self.fill_in::<'v'>(&path, "value", &question.value);
+            self.fill_in::<'o'>(&path, "reply", &question.reply);
         }
         for (view, schema) in &workflow.views {
             let path = format!("{path}/views/{view}");

@@ -2,6 +2,7 @@
 
 mod balancer;
 mod ingresses;
+mod questions;
 mod schedules;
 mod status;
 mod verdicts;

@@ -4,7 +4,7 @@ use std::{env, io, process::ExitCode, time::Duration};
 
 use serde_json::{Value, json};
 use tidewater::{
-    HttpClient, HttpError, RunFilter, Schedule, ScheduleReport, Workflow,
+    Answered, HttpClient, HttpError, Question, RunFilter, Schedule, ScheduleReport, Workflow,
     http::client::{RunState, Status},
 };
 
@@ -69,6 +69,15 @@ async fn make(
         ("cancel", []) => json!(client.cancel(&workflow, &id).await?),
         ("signal-with-start", [input, signal_id, value]) => {
             json!(client.signal_with_start(&workflow, &id, input, &NOTE, text(signal_id), value).await?)
+        }
+        ("ask" | "ask-to-block", [question_id, value]) => {
+            let question = Question::<Value, Value>::new(if method == "ask" { "do" } else { "block" });
+            match client.ask(&workflow, &id, &question, text(question_id), value).await? {
+                Answered::Replied { reply } => json!(["replied", reply]),
+                Answered::Refused { reason } => json!(["refused", reason]),
+                Answered::Ended => json!(["ended", null]),
+                Answered::Unanswered { reason } => json!(["unanswered", reason]),
+            }
         }
         ("view", []) => client.view(&workflow, &id, &PROGRESS).await?.into(),
         ("put-schedule", [input, cron, zone, overlap]) => {

@@ -7,15 +7,22 @@ use std::{
 };
 
 use serde_json::{Value, json};
-use tidewater::{Either, Elsewhere, Failure, Flow, Limit, Limiter, Retry, Signal, View, Workflow};
+use tidewater::{Either, Elsewhere, Failure, Flow, Limit, Limiter, Question, Retry, Signal, View, Workflow};
 
 use crate::{build, misbehave, parts, plain, read, text};
 
 pub static SCRIPT: Workflow<Value, Value> = Workflow::new("flows", "script");
 pub static NOTE: Signal<Value> = Signal::new("note");
 pub static PROGRESS: View<Value> = View::new("progress");
+pub static DO: Question<Value, Value> = Question::new("do");
+pub static BLOCK: Question<Host, String> = Question::new("block");
 pub static SINGLE: Workflow<Value, Value> = Workflow::new("flows", "single");
 pub static KEYS: Limiter = Limiter::new("flows", "keys", Limit::concurrency(1));
+
+#[derive(PartialEq, serde::Serialize, serde::Deserialize, schemars::JsonSchema)]
+pub struct Host {
+    address: std::net::Ipv4Addr,
+}
 
 type Outcome = Result<Value, Failure>;
 
@@ -78,6 +85,19 @@ async fn interpret(flow: &Flow, operation: &Value) -> Outcome {
         ("catch", [work]) => run(flow, work).await.unwrap_or_else(|failure| describe(&failure)),
         ("sleep", [span]) => flow.sleep(Duration::from_millis(read(span))).await?.into(),
         ("signal", []) => flow.signal(&NOTE).await?,
+        ("answer", []) => {
+            let asked = flow.question(&DO).await?;
+            match run(flow, &asked.value).await {
+                Ok(result) => asked.reply(&result).into(),
+                Err(failure) if failure.is_cancelled() => return Err(failure),
+                Err(failure) => asked.refuse(failure).into(),
+            }
+        }
+        ("block-host", []) => {
+            let asked = flow.question(&BLOCK).await?;
+            let address = asked.value.address.to_string();
+            asked.reply(&address).into()
+        }
         ("child", [id, script]) => flow.child(&SCRIPT, id.as_str(), script).await?,
         ("join-child", [id, script]) => flow.joining().child(&SCRIPT, text(id), script).await?,
         ("spawn", [id, script]) => flow.spawn(&SCRIPT, id.as_str(), script).await?.into(),

@@ -43,6 +43,8 @@ fn main() -> ExitCode {
         .expose(&SCRIPT)
         .expose_signal(&SCRIPT, &NOTE)
         .expose_view(&SCRIPT, &PROGRESS)
+        .expose_question(&SCRIPT, &flows::DO)
+        .expose_question(&SCRIPT, &flows::BLOCK)
         .expose(&SINGLE)
         .expose_signal(&SINGLE, &NOTE)
         .expose_query(&store::TOTAL)

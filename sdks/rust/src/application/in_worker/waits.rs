@@ -268,7 +268,16 @@ impl Flow {
         self.commands().push(&publish);
     }
 
-    pub(in crate::application) async fn ask_for_signal(&self, name: &str) -> Outcome {
+    pub(in crate::application) fn tell_of_answer(&self, number: u32, answer: &crate::Answer) {
+        self.commands().push(&match answer {
+            crate::Answer::Replied(reply) => Command::Reply { number, value: value(reply) },
+            crate::Answer::Refused(why) | crate::Answer::Unanswered(why) => {
+                Command::Refuse { number, reason: why.as_str().into() }
+            }
+        });
+    }
+
+    pub(in crate::application) async fn ask_for_signal(&self, name: &str) -> Result<(u32, bytes::Bytes), Failure> {
         self.begin_wait().await;
         self.check_cancelled()?;
         let (number, outcome) = self.ask(|number, flags| Command::Signal { number, flags, name: name.into() }).await;
@@ -277,7 +286,7 @@ impl Flow {
             commands.signals.insert(number, TakenSignal::new(Source::Command(number), value));
             exchange.hand_over([number]);
         }
-        outcome
+        outcome.map(|value| (number, value))
     }
 
     pub(in crate::application) async fn ask_for_alarm(&self, time: WallTime) -> Result<(), Failure> {

@@ -10,7 +10,8 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::{
-    BUILT_IN_SERVICE, Catalog, Envelope, Failure, HandlerId, Hop, Hops, Keys, Labels, Layout, Purpose, Retry, frames,
+    Answer, BUILT_IN_SERVICE, Catalog, Envelope, Failure, HandlerId, Hop, Hops, Keys, Labels, Layout, Purpose, Retry,
+    frames,
     step_keys::{KeysBuilder, carried_part},
 };
 
@@ -69,6 +70,11 @@ pub enum Command {
     },
     /// How many random values the code has drawn so far, from its flow and by other means.
     Drew([u64; 2]),
+    /// To the question that the wait with this number has taken.
+    Answer {
+        number: u32,
+        answer: Answer,
+    },
 }
 
 /// A command that has a result.
@@ -155,6 +161,9 @@ impl Command {
             (Command::Undo { hop, key, input }, Command::Undo { hop: hop_again, key: key_again, input: again }) => {
                 (hop, key) == (hop_again, key_again) && names.is_same_input(hop.handler, input, again)
             }
+            (Command::Answer { number, answer }, Command::Answer { number: number_again, answer: again }) => {
+                (number, answer.is_refusal()) == (number_again, again.is_refusal())
+            }
             _ => self == replayed,
         }
     }
@@ -167,7 +176,9 @@ impl Command {
             Command::Ask(_, Wait::Chain(_)) => format!("a chain of `{steps}`"),
             Command::Ask(_, Wait::Child { .. }) => format!("a child `{steps}`"),
             Command::Ask(_, Wait::Sleep { until_ms }) => format!("a timer for {until_ms} ms"),
-            Command::Ask(_, Wait::Signal(name)) => format!("a wait for signal `{name}`"),
+            Command::Ask(_, Wait::Signal(name)) => format!("a wait for {}", crate::Awaitable::Signal(name.clone())),
+            Command::Answer { number, answer: Answer::Refused(_) } => format!("the refusal of question {number}"),
+            Command::Answer { number, .. } => format!("the reply to question {number}"),
             Command::Ask(_, Wait::Compensate) => "a compensation".into(),
             Command::Ask(_, Wait::Acquire { limiter, .. }) => format!("a permit of `{limiter}`"),
             Command::Undo { .. } => format!("an undo `{steps}`"),
@@ -221,6 +232,12 @@ impl<'a> Names<'a> {
                 (number, flags, Wait::Acquire { limiter: name.0.into(), key: key.0.into() })
             }
             Sent::Publish { name, value } => return Ok(Command::Publish { name: name.0.into(), value: copy(value) }),
+            Sent::Reply { number, value } => {
+                return Ok(Command::Answer { number, answer: Answer::Replied(copy(value)) });
+            }
+            Sent::Refuse { number, reason } => {
+                return Ok(Command::Answer { number, answer: Answer::Refused(reason.0.into()) });
+            }
             Sent::Compensate { number } => (number, frames::Flags::default(), Wait::Compensate),
             Sent::Undo { name, key, input } => {
                 let (hop, key) = (self.hop(&name, &key, false)?.1, carried_part(&key).into());

@@ -27,7 +27,11 @@ impl Names<'_> {
     pub fn is_same_signal(&self, workflow: HandlerId, signal: &str, first: &[u8], sent: &[u8]) -> bool {
         let full_name = self.catalog.name_of(workflow);
         let schema = full_name.split_once('/').and_then(|(service, name)| {
-            self.layout.manifests.get(service)?.current().workflows.get(name)?.signals.get(signal)
+            let workflow = self.layout.manifests.get(service)?.current().workflows.get(name)?;
+            match crate::application::question_in_signal(signal) {
+                Some(question) => workflow.questions.get(question).map(|it| &it.value),
+                None => workflow.signals.get(signal),
+            }
         });
         is_same_but_for_defaults(schema, first, sent)
     }

@@ -127,6 +127,8 @@ struct Proxy<'a> {
     signal_waits: BTreeMap<String, BTreeSet<u32>>,
     /// The signals that the worker has been given, by their waits' numbers, each with its activation's.
     signals_given: BTreeMap<u32, (usize, UnreadSignal)>,
+    /// The arrivals of those that are questions, until they are answered or given back. One that is lost may still be answered.
+    questions_given: BTreeMap<u32, u32>,
     /// Whether the worker has decided on an activation that says that the run is cancelled.
     has_told_of_cancellation: bool,
     /// The numbers of the chains that have undos, and of the children.
@@ -153,6 +155,7 @@ impl<'a> Proxy<'a> {
         Proxy {
             flow,
             perhaps_held: vec![],
+            questions_given: BTreeMap::new(),
             waits,
             applied,
             signal_waits,
@@ -237,6 +240,8 @@ impl<'a> Proxy<'a> {
     /// From now on a kill does not list it as unread.
     fn note_any_signal_given(&mut self, number: u32) {
         let signal = self.flow.exchange().inbox.take_held_by(Holder::of_command(number)).pop();
+        let question = signal.as_ref().filter(|signal| super::question_in_signal(&signal.name).is_some());
+        self.questions_given.extend(question.map(|question| (number, question.arrival)));
         self.signals_given.extend(signal.map(|signal| (number, (self.applied, signal))));
     }
 
@@ -272,6 +277,11 @@ impl<'a> Proxy<'a> {
                     }
                     self.give_up(*number);
                     given_back.extend(self.signals_given.remove(number));
+                    self.questions_given.remove(number);
+                }
+                Command::Answer { number, answer } if let Some(arrival) = self.questions_given.remove(number) => {
+                    self.signals_given.remove(number);
+                    self.flow.exchange().answer(arrival, answer.clone());
                 }
                 Command::Label { name, value } => self.flow.label(name, value),
                 Command::Unlabel(name) => self.flow.exchange().labels.remove(name),

@@ -1,0 +1,32 @@
+# Asking a run
+
+**The problem.** To validate an approval took a signal, a row, two handlers and a polling loop, and 90 to 280 ms. A signal is acknowledged whatever the workflow makes of it.
+
+## What peers do
+
+Temporal's *update* has a validator, which may not block or change state, and whose rejection leaves nothing in the history. An accepted update is in the history, with its result.
+Restate and DBOS were not read for this. Their users call a shared handler, or send a message and poll for an event.
+
+## The options
+
+| for | option | verdict |
+|---|---|---|
+| the way in | A new order, line and wait | Signals have some 15 rules on ids, room, aims, order, races, joins and succession, in the node and three SDKs. All would be written twice. |
+| | **A signal named `?NAME`** | Chosen. The worker protocol gains two commands, and no wait. |
+| naming the question in a reply | Its id, in an envelope around the value | Each SDK's rules on defaults and dropped fields would have to look inside the envelope. |
+| | **The number of the wait that took it** | Chosen. The node's proxy knows which signal that was. |
+| keeping answers | Only in the journal, with rows written at the run's end | Every end would have to look for answers, and one end could write 10,000 rows. |
+| | **A line and a row, in the action that answers** | Chosen. The state machine is unchanged: the row lies among the past signals, which already follow splits and expire. It is keyed by the workflow's id and its start time, because an ending lacks its run's id. |
+| a refusal | A validator that leaves no trace, as Temporal's | It could run no handler, and a repeat of the id could get another answer. |
+| | **An answer like any other** | Chosen. It costs a line of the journal, and undoes no step. To undo the steps since the question was taken, the node would have to know which of them were for it, and it cannot when questions are handled side by side. |
+| a value that only the worker's type rules out | Ask a worker first, as for a signal | That is a query, and so a second flush. |
+| | **The run refuses it** | Chosen. |
+
+A replay compares only the kind of an answer. A different value is harmless, since the journal's holds. A refusal that became a reply would leave the code in a state that its client was told had not come about.
+
+## Figures
+
+In the simulator, a question with one step takes less than one and a half times as long as a signal, which is one flush.
+On real nodes, with the host at a load of 75 on 32 cores, 5,000 a second had a p50 of 26 ms and a p99 of 121 ms. The goal is a p99 of 15 ms.
+
+Each of the three deliberate bugs is caught by a scripted story, and by the sweep of generated workflows within 46 seeds.

@@ -69,6 +69,7 @@ the [first](promise-check-1.md), [second](promise-check-2.md), [third](promise-c
 | [live-catalog](live-catalog.md) | Keeping workers' manifests in the layout, and which one is in force |
 | [worker-protocol](worker-protocol.md) | Code in other processes: guarding a key, and what a worker must say of a race's losers |
 | [worker-connections](worker-connections.md) | Where workers dial, and getting round dead and hung ones |
+| [tests-without-a-cluster](tests-without-a-cluster.md) | The simulator behind the SDKs' tests, and when its time passes |
 | [plain-steps](plain-steps.md) | An ordinary function as a step, and failures that keep their class |
 | [worker-speed](worker-speed.md) | Where a remote checkout's time goes; polling, Unix sockets, and dividing a host |
 | [worker-values](worker-values.md) | Halving a Python worker's CPU, and what is left in the workflow engine and the node |

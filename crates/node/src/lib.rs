@@ -24,6 +24,7 @@ mod metrics;
 mod net;
 mod overload;
 mod runtime;
+mod stand_in;
 mod start_error;
 pub mod text_log;
 mod watchdog;
@@ -68,4 +69,6 @@ pub use runtime::{
     clock::wall_time,
     cores::busy_threads,
 };
+#[doc(hidden)]
+pub use stand_in::{Asker, StandIn};
 pub use start_error::StartError;

@@ -25,7 +25,7 @@ mod workload;
 pub use checks::{Promise, Violation, check};
 pub use cluster::{
     Backup, Blueprint, Cluster, Conditions, Conduct, DiskCopy, DiskKind, Flaw, Handicap, Link, Narration, Occasion,
-    Throttle, Work, WorkerId, WorkerPlan,
+    RealConnection, Throttle, Work, WorkerId, WorkerPlan,
 };
 pub use coverage::Coverage;
 pub use dice::Dice;

@@ -44,6 +44,8 @@ interface Declared<In, Out> {
 /** A handler or an effect, which a workflow can call. */
 export interface Step<in In, out Out> extends Declared<In, Out> {
   readonly kind: "step";
+  /** @internal Is set only if this program has its code. */
+  readonly isOwn?: boolean;
 }
 
 /** A workflow, which a client or another workflow can start. */
@@ -301,7 +303,7 @@ export class Service {
       throw new TypeError(`the \`input\` of \`${name}\` is of all its arguments, so write \`z.tuple([...])\``);
     }
     const code = checkedCode(name, third ?? second, Infinity);
-    const declared = this.#names.step(name, options as Schemas<unknown, unknown>);
+    const declared = { ...this.#names.step(name, options as Schemas<unknown, unknown>), isOwn: true };
     const step = plainStep(declared, options, code);
     // Without a time limit only a crash leaves an attempt unanswered, and that is not the function's failure.
     const { attempts = 10 } = options.timeLimitMs ? (options.retry ?? ENDLESS) : ENDLESS;
@@ -325,7 +327,7 @@ export class Service {
   handler(name: string, second: unknown, third?: unknown): Step<unknown, unknown> {
     const options = (third ? second : {}) as HandlerOptions<unknown, unknown>;
     checkOptions(name, options, ["input", "output", "limit", "query", "readsOutside", "timeLimitMs"]);
-    const step = this.#names.step(name, options);
+    const step = { ...this.#names.step(name, options), isOwn: true };
     const settings = {
       query: Boolean(options.query),
       reads_outside: Boolean(options.readsOutside),
@@ -410,7 +412,7 @@ export class Service {
     settings: Record<string, unknown>,
     isPlain = false,
   ): Step<In, Out> {
-    const step = this.#names.step<In, Out>(name, effect);
+    const step = { ...this.#names.step<In, Out>(name, effect), isOwn: true };
     for (const schema of [effect.answer, effect.output]) checkResult(name, schema);
     this.#define(
       {

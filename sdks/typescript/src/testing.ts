@@ -1,4 +1,4 @@
-/** A temporary cluster of real nodes, which takes an application's tests through crashes and rollbacks. */
+/** For an application's tests: a `Simulation`, and a temporary cluster of real nodes. */
 
 import { spawn } from "node:child_process";
 import { once } from "node:events";
@@ -9,8 +9,12 @@ import { setTimeout as sleep } from "node:timers/promises";
 
 import { Client } from "./client.js";
 import { server, startedBy } from "./local.js";
-import { type Definition, Service, type Step } from "./service.js";
+import type { Mockable } from "./mocks.js";
+import { type Definition, Service } from "./service.js";
 import { Worker } from "./worker.js";
+
+export type { Mock, Mockable } from "./mocks.js";
+export { Simulation, type SimulationOptions, type Span, Stuck } from "./simulation.js";
 
 const PATIENCE_MS = 60_000;
 
@@ -130,7 +134,7 @@ export class TemporaryCluster {
    * step has not run by the end of `work`.
    */
   async crashAfter<T>(
-    step: Step<never, unknown>,
+    step: Mockable,
     work: () => Promise<T>,
     { of = "nodes" }: { of?: "nodes" | "worker" } = {},
   ): Promise<T> {

@@ -67,7 +67,6 @@ impl Reply {
         (Reply { thread: this_thread(), sender, token, _request: request }, receiver)
     }
 
-    #[cfg(test)]
     pub fn send(self, response: Response) {
         self.sender.send((response, Load::default()));
     }

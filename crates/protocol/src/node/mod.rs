@@ -11,6 +11,7 @@ mod pinging;
 mod replicas;
 mod reshaping;
 mod thread;
+mod timers;
 mod workers;
 
 use std::{

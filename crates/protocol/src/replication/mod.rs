@@ -167,7 +167,7 @@ impl Replica {
         self.leading.as_deref_mut().filter(|_| !self.handover.is_under_way())
     }
 
-    fn working_leader(&self) -> Option<&Leader> {
+    pub fn working_leader(&self) -> Option<&Leader> {
         self.leading.as_deref().filter(|_| !self.handover.is_under_way())
     }
 

@@ -225,6 +225,17 @@ impl Cluster {
         host.process.iter_mut().flat_map(|it| &mut it.threads).for_each(|thread| thread.told_wall_clock = false);
     }
 
+    /// What the node's wall clock shows.
+    pub fn wall_clock(&self, node: NodeId) -> WallTime {
+        self.now + self.host(node).wall_clock_base
+    }
+
+    /// When the next sleeping run wakes, by its leader's wall clock.
+    pub fn next_timer(&self) -> Option<WallTime> {
+        let threads = self.hosts.iter().flat_map(|host| &host.process).flat_map(|process| &process.threads);
+        threads.filter_map(|thread| thread.shards.next_timer()).min()
+    }
+
     /// Nodes run this code from their next start on.
     pub fn deploy(&mut self, application: Application) {
         self.application = application.into();

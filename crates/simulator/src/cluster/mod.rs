@@ -20,6 +20,7 @@ mod narration;
 mod network;
 mod outputs;
 mod outside;
+mod real_workers;
 mod roster;
 mod shard_copy;
 mod store;
@@ -46,6 +47,7 @@ pub use self::{
     narration::Narration,
     network::Link,
     outputs::Occasion,
+    real_workers::RealConnection,
     throttle::Throttle,
     work::Work,
     workers::{Conduct, WorkerId, WorkerPlan},
@@ -102,6 +104,7 @@ pub struct Cluster {
     agenda: Agenda<Due>,
     hosts: Vec<Host>,
     workers: Workers,
+    real_workers: real_workers::RealWorkers,
     /// By sender and receiver.
     wires: FxHashMap<(NodeId, NodeId), Wire>,
     flaws: FxHashMap<(NodeId, NodeId), Flaw>,
@@ -171,6 +174,7 @@ impl Cluster {
         let mut cluster = Cluster {
             hosts: layout.node_ids().map(|_| Host::new(&mut dice, layout.clone())).collect(),
             workers: Workers::new(workers),
+            real_workers: Default::default(),
             wires: FxHashMap::default(),
             flaws: FxHashMap::default(),
             leaders: vec![None; layout.shards.len()],

@@ -98,6 +98,9 @@ impl Cluster {
                     let at = self.now + self.dice.magnitude(10..=400_000);
                     self.agenda.add(at, super::Due::Apply(boot_id, batch));
                 }
+                Output::Worker { connection, action } if connection.number >= super::real_workers::FIRST_NUMBER => {
+                    self.keep_for_real_worker(connection, action);
+                }
                 Output::Worker { connection, action } => self.send_to_worker(connection, action),
                 Output::Event(_) | Output::Dispose(_) => {}
             }

@@ -4,8 +4,10 @@ asyncio stores a task's `SystemExit` for its awaiters, as it does any exception,
 """
 
 import asyncio
+import contextlib
+import threading
 import traceback
-from collections.abc import Coroutine
+from collections.abc import Coroutine, Iterator
 from contextvars import ContextVar
 from typing import Any
 
@@ -28,3 +30,21 @@ def _is_from_request(error: SystemExit) -> bool:
     frames = (frame for frame, _ in traceback.walk_tb(error.__traceback__))
     handle = next((it.f_locals["self"] for it in frames if it.f_code is asyncio.Handle._run.__code__), None)
     return handle is not None and bool(handle._context.get(IS_REQUEST))
+
+
+@contextlib.contextmanager
+def loop_on_a_thread() -> Iterator[asyncio.AbstractEventLoop]:
+    runner, done = asyncio.Runner(loop_factory=asyncio.new_event_loop), asyncio.Event()
+    loop = runner.get_loop()
+
+    def run() -> None:
+        with runner:
+            run_past_exits(loop, done.wait())
+
+    thread = threading.Thread(target=run, name="tidewater-worker", daemon=True)
+    thread.start()
+    try:
+        yield loop
+    finally:
+        loop.call_soon_threadsafe(done.set)
+        thread.join()

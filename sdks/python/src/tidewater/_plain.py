@@ -181,4 +181,4 @@ def define(service: Service, step: PlainStep[Any, Any], time_limit: Span | None,
         "small_results": False,
         "time_limit_ms": _limit(time_limit),
     }
-    service._define(Definition(step._step, "effects", settings, None, step._code(step._function)), limit)
+    service._define(Definition(step._step, "effects", settings, None, step._code(step._function), plain=step), limit)

@@ -242,6 +242,7 @@ class Definition:
     questions: list[Question[Any, Any]] = field(default_factory=list)
     answer: Codec | None = None
     has_limit: bool = False
+    plain: PlainStep[..., Any] | None = None
 
     def describe(self) -> Json:
         if self.call:

@@ -1,4 +1,4 @@
-"""A temporary cluster of real nodes, which takes an application's tests through crashes and rollbacks."""
+"""For an application's tests: a `Simulation`, and a temporary cluster of real nodes."""
 
 import asyncio
 import concurrent.futures
@@ -8,23 +8,24 @@ import os
 import signal
 import subprocess
 import tempfile
-import threading
 import time
 from collections.abc import Callable, Iterator
 from dataclasses import replace
 from pathlib import Path
-from typing import Any, Literal, Self
+from typing import Literal, Self
 
 import httpx
 
 from ._calls import make_call
 from ._client import Client
-from ._exits import run_past_exits
+from ._exits import loop_on_a_thread
 from ._local import find_server, started_by
-from ._service import Code, Definition, Service, Step
+from ._mocks import Mockable, Mocks, declared_in
+from ._service import Code, Definition, Service
+from ._simulation import Simulation, Stuck
 from ._worker import Worker
 
-__all__ = ["TemporaryCluster"]
+__all__ = ["Simulation", "Stuck", "TemporaryCluster"]
 
 _PATIENCE_SECONDS = 60
 
@@ -38,6 +39,12 @@ def _wait_until(is_so: Callable[[], bool], what: str) -> None:
         if time.monotonic() > deadline:
             raise TimeoutError(f"waited {_PATIENCE_SECONDS} s for {what}")
         time.sleep(0.02)
+
+
+def _is_step_of(step: object, services: tuple[Service, ...]) -> bool:
+    with contextlib.suppress(TypeError):
+        return any(declared_in(step).name in it._definitions for it in services)
+    return False
 
 
 class _Node:
@@ -99,7 +106,7 @@ class TemporaryCluster:
             self._operator = stack.enter_context(httpx.Client(headers=headers, trust_env=False))
             self.client = stack.enter_context(Client(self._cluster))
 
-            self._loop = stack.enter_context(_loop_on_a_thread())
+            self._loop = stack.enter_context(loop_on_a_thread())
             self.restart_worker()
             _wait_until(self._is_ready, "the services' shards")
             self._stack = stack.pop_all()
@@ -115,7 +122,7 @@ class TemporaryCluster:
         self._stack.close()
 
     @contextlib.contextmanager
-    def crash_after(self, step: Step[Any, Any], *, of: Literal["nodes", "worker"] = "nodes") -> Iterator[None]:
+    def crash_after(self, step: Mockable, *, of: Literal["nodes", "worker"] = "nodes") -> Iterator[None]:
         """Kills and restarts every node, or the worker, when this handler or this effect's `call` next ends.
 
         The result never reaches a node. A crash of the nodes also discards all work that is not yet saved. Raises
@@ -123,7 +130,7 @@ class TemporaryCluster:
         """
         if of not in ("nodes", "worker"):
             raise ValueError(f'`of` must be "nodes" or "worker", and is {of!r}')
-        if not isinstance(step, Step) or not any(step.name in it._definitions for it in self._services):
+        if not _is_step_of(step, self._services):
             raise ValueError("`crash_after` needs a handler or an effect of this cluster's services")
         self._crashes[step.name] = of
         try:
@@ -153,7 +160,8 @@ class TemporaryCluster:
         """Starts a new worker, after killing any that is running."""
         self.kill_worker()
         worker = Worker(*self._services, cluster=self._cluster)
-        worker._definitions = {name: self._with_crash(it) for name, it in worker._definitions.items()}
+        mocks = Mocks(self._services, {})
+        worker._definitions = {name: self._with_crash(mocks.wrap(it)) for name, it in worker._definitions.items()}
         self._serving = asyncio.run_coroutine_threadsafe(worker.run(), self._loop)
 
     def _is_ready(self) -> bool:
@@ -194,21 +202,3 @@ class TemporaryCluster:
             case "worker":
                 self.restart_worker()
                 await asyncio.Future()
-
-
-@contextlib.contextmanager
-def _loop_on_a_thread() -> Iterator[asyncio.AbstractEventLoop]:
-    runner, done = asyncio.Runner(loop_factory=asyncio.new_event_loop), asyncio.Event()
-    loop = runner.get_loop()
-
-    def run() -> None:
-        with runner:
-            run_past_exits(loop, done.wait())
-
-    thread = threading.Thread(target=run, name="tidewater-worker", daemon=True)
-    thread.start()
-    try:
-        yield loop
-    finally:
-        loop.call_soon_threadsafe(done.set)
-        thread.join()

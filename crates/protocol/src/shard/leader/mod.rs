@@ -50,6 +50,10 @@ pub struct Leader {
 }
 
 impl Leader {
+    pub fn next_timer(&self) -> Option<crate::WallTime> {
+        self.workflows.next_timer()
+    }
+
     /// The state machine must reflect the whole log, which must end in a committed entry of this incarnation.
     pub fn new(state_machine: StateMachine, context: &mut Context) -> Leader {
         let split = Split::new(&state_machine, context);

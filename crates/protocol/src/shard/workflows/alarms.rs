@@ -43,6 +43,12 @@ impl Workflows {
         }
     }
 
+    /// When the next sleeping run wakes.
+    pub fn next_timer(&self) -> Option<crate::WallTime> {
+        let live = self.alarms.range((1, RunId::first(ShardId(0)))..).next().map(|&(time, _)| time);
+        live.into_iter().chain(self.stored_alarms.earliest()).min()
+    }
+
     /// Says whether there was work. Timers go first, as many as a tick allows, since runs that ask for the time or a
     /// random number may never stop coming.
     pub fn ring_an_alarm(&mut self, open: Slots, executor: &mut Executor, context: &mut Context) -> bool {

@@ -104,6 +104,11 @@ impl StoredAlarms {
             .filter_map(move |(&workflow, queue)| Some((workflow, queue.due(env).find(|key| is_open(key))?)))
     }
 
+    /// Of those that have been read.
+    pub fn earliest(&self) -> Option<WallTime> {
+        self.queues.values().filter_map(|queue| Some(EvictedRun::alarm_in(queue.earliest.keys().next()?)?.1)).min()
+    }
+
     pub fn has_unchecked(&mut self) -> bool {
         self.unchecked.take_if(|_| !self.queues.contains_key(&TIMER.id));
         self.unchecked.is_some()

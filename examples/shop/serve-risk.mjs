@@ -1,0 +1,5 @@
+import { serve } from "tidewater";
+
+import { risk } from "./risk.mjs";
+
+await serve(risk);

@@ -13,7 +13,7 @@ import inspect
 import sys
 from collections.abc import Awaitable, Callable, Coroutine
 from types import FrameType, GenericAlias
-from typing import TYPE_CHECKING, Any, Generic, ParamSpec, Protocol, TypeVar, overload
+from typing import TYPE_CHECKING, Any, Generic, ParamSpec, Protocol, TypeVar, cast, overload
 
 from ._arguments import Arguments
 from ._failure import Failure, failure_in, report
@@ -42,10 +42,18 @@ _INSTEAD = {
 }
 
 
-def current_call() -> Call:
+class PlainCall(Protocol):
+    """One attempt of a plain step."""
+
+    @property
+    def idempotency_key(self) -> str:
+        """The same in every attempt of this step, and in no other step."""
+
+
+def current_call() -> PlainCall:
     """The attempt that this plain step's function is making. Raises `LookupError` anywhere else."""
     if call := _CALL.get(None):
-        return call
+        return cast(PlainCall, call)
     raise LookupError("no plain step is being run here for a workflow")
 
 

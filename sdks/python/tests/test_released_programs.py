@@ -54,7 +54,8 @@ def test_a_dataclass_of_failure_inherits_no_defaults():
         in_doubt: bool
         code: int
 
-    assert to_wire(Declined("no", "terminal", False, False, 51)) == REFUSAL
+    named = {"names": ("Declined",), "data": {"code": 51}}
+    assert to_wire(Declined("no", "terminal", False, False, 51)) == REFUSAL | {"class": named}
 
 
 class Capture(pydantic.BaseModel):

@@ -26,7 +26,6 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Broken promise | [A child that loses a race during its last step is not undone](losing-child-stands.md) |
 | Broken promise | [A mistyped value gives exit code 1, not 2](mistyped-value-exits-with-1.md) |
 | Broken promise | [A cut that rejects packets closes the calls of a live leader](rejected-leader-closes-calls.md) |
-| Hang | [A replica wins one recovery election after another, and commits nothing](recovery-winner-never-commits.md) |
 | Broken promise | [With one replica down and a second restarted, a shard waits for an operator](second-restart-waits.md) |
 | Broken promise | [A node that is told to stop can take longer than 4 s](stop-outlasts-its-limit.md) |
 | Broken promise | [With two of its disks emptied at once, a shard waits for an operator](two-empty-disks-wait.md) |
@@ -506,6 +505,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Hang | [A blocked TypeScript worker that was process 1 did not end itself](watchdog-fails-in-a-container.md) |
 | Hang | [In a move, a slow link and another bad one stopped a shard once the leaving voter had restarted](winner-gives-up-in-a-move.md) |
 | Hang | [With a slow link between its followers, a shard stopped once its leader had restarted](winner-gives-up-on-a-slow-link.md) |
+| Hang | [A replica won one recovery election after another, and committed nothing](recovery-winner-never-commits.md) |
 | Hang | [The winner of every recovery election declined to lead](winner-outside-the-members.md) |
 | Hang | [In a Rust worker, a retry without end repeated its first try for ever](worker-repeats-first-try.md) |
 | Hang | [A client's wrong number paused a worker's run for good at a linked step](wrong-number-pauses-linked-step.md) |

@@ -355,9 +355,16 @@ fn restart_the_only_replica_that_reaches_the_rest(sync: Micros) {
 }
 
 #[test]
-#[should_panic(expected = "three of five are up")] // Known issue: journal/bugs/recovery-winner-never-commits.md
 fn three_of_five_serve_though_the_one_that_joins_a_cut_link_restarts_with_a_slow_disk() {
     restart_the_only_replica_that_reaches_the_rest(900 * MILLISECOND);
+}
+
+#[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
+fn three_of_five_serve_across_a_cut_link_however_slow_the_restarted_disk_is() {
+    [100, 300, 600, 1_500, 3_000]
+        .into_iter()
+        .for_each(|sync| restart_the_only_replica_that_reaches_the_rest(sync * MILLISECOND));
 }
 
 #[test]

@@ -41,6 +41,8 @@ pub(super) struct Elections {
     /// The last from each replica, and when it came.
     pub reports: BTreeMap<NodeId, (Report, Micros)>,
     open: Option<OpenElection>,
+    /// The term of the last one that this replica won, and when its voters will have had time to save its first entry.
+    won: Option<(Incarnation, Micros)>,
     /// The coordinator has never heard of a leader of this shard.
     pub may_bootstrap: bool,
     /// Why this replica, which has the best log, last did not stand, and when.
@@ -62,6 +64,7 @@ struct Pledge {
 
 struct OpenElection {
     term: Incarnation,
+    called: Micros,
     span: Micros,
     closes: Micros,
     is_override: bool,
@@ -99,6 +102,12 @@ impl Elections {
         let least = context.settings.election_span();
         let just_failed = self.open.as_ref().filter(|last| context.now < last.closes + least);
         just_failed.map_or(least, |last| (2 * last.span).min(128 * least))
+    }
+
+    /// A winner that cannot commit soon steps down. Its voters still regain their votes as they save its entry, and one of them
+    /// may reach a quorum. Another recovery election before then would void that.
+    fn awaits_its_voters(&self, consensus: &Consensus, now: Micros) -> bool {
+        self.won.is_some_and(|(term, until)| now < until && consensus.last_committed().term < term)
     }
 
     /// A voter whose disk hangs goes on reporting, and shows only by this. If it is the caller, nobody has been asked.
@@ -166,6 +175,7 @@ impl Recovery {
         } else if order.is_some()
             || ((crate::mutant("recovery-election-without-the-register")
                 || self.are_still_members(&voters, consensus, membership, context))
+                && !self.elections.awaits_its_voters(consensus, context.now)
                 && !self.lacks_init(&voters, consensus, context))
         {
             self.call_election(own, voters, order, consensus, context);
@@ -220,7 +230,7 @@ impl Recovery {
         let closes = context.now + context.random.u64(span..span * 3 / 2);
         let voters = voters.into_iter().map(|it| (it, None)).collect();
         let is_override = order.is_some();
-        self.elections.open = Some(OpenElection { term, span, closes, is_override, voters });
+        self.elections.open = Some(OpenElection { term, called: context.now, span, closes, is_override, voters });
     }
 
     pub fn consider_election(
@@ -270,7 +280,9 @@ impl Recovery {
         if open.voters.values().any(Option::is_none) || !consensus.is_flushed() {
             return;
         }
-        let OpenElection { voters, is_override, .. } = self.elections.open.take().expect("it was just counted");
+        let OpenElection { voters, is_override, called, .. } = self.elections.open.take().expect("it was just counted");
+        // The slowest grant took one sync of the slowest disk, and the entry may have to wait behind another.
+        self.elections.won = Some((grant.term, context.now + 2 * (context.now - called)));
         let is_bad = |voter| self.elections.reports.get(voter).is_none_or(|(report, _)| report.is_damaged);
         let is_any_bad = voters.keys().any(is_bad);
         let ends = voters.values().flatten().map(|grant| grant.last).collect();

@@ -136,7 +136,9 @@ pub enum Event {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum SplitStage {
     Copying,
-    /// The parent has a new leader, which cannot know what the last one sent.
+    /// The parent goes on from where an earlier attempt had got to.
+    Resumed,
+    /// The parent no longer knows which rows have changed since the child was given them.
     StartedOver,
     /// The parent holds the moving keys' work back.
     Frozen,

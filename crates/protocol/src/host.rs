@@ -9,8 +9,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use crate::{
-    CallAnswer, ChangedRows, ConnectionId, Event, Layout, Message, Micros, NodeId, OutsideCall, Request, Response,
-    ShardId, ThreadId, WallTime, WorkerAction, WorkerEvent, health::Health,
+    BlockPacker, BlocksOfView, CallAnswer, ChangedRows, ConnectionId, Event, Layout, Message, Micros, NodeId,
+    OutsideCall, Request, Response, RowBlocks, RowQuery, ShardId, ThreadId, WallTime, WorkerAction, WorkerEvent,
+    health::Health,
 };
 
 #[derive(Debug)]
@@ -39,7 +40,7 @@ pub enum Input {
     Stored { shard: ShardId },
     /// The answer to an [`Output::Fetch`].
     Fetched { shard: ShardId, ticket: u64 },
-    /// A copy of the shard that was not [ready](ShardCopy::is_ready) has another piece.
+    /// A copy of the shard that was not [ready](ShardCopy::is_ready) has another piece, or its [`RowBlocks`] another block.
     CopyRead { shard: ShardId },
     /// The store has met damage in the shard's rows. It answers that shard's checkpoints without saving them, until an
     /// install has replaced the rows.
@@ -168,6 +169,11 @@ pub trait Store {
 
     /// One consistent view of a shard, unaffected by later changes: its head, and its rows from `first` upward.
     fn view(&self, shard: ShardId, first: &[u8]) -> Result<StoreView, StoreError>;
+
+    /// Begins to read many of the shard's rows, as they were last saved. `None` if it cannot just now.
+    fn read_ahead(&self, shard: ShardId, query: RowQuery) -> Result<Option<Box<dyn RowBlocks>>, StoreError> {
+        Ok(Some(Box::new(BlocksOfView(self.view(shard, query.start())?, BlockPacker::new(query)))))
+    }
 
     /// Begins a copy of the shard as it was last saved. `None` if it never was.
     fn begin_copy(&self, _: ShardId) -> Result<Option<Box<dyn ShardCopy>>, StoreError> {

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 
-use crate::{ShardCopy, ShardId, Store, StoreError, StoreView, codec::DecodeError, visit};
+use crate::{RowBlocks, RowQuery, ShardCopy, ShardId, Store, StoreError, StoreView, codec::DecodeError, visit};
 
 /// Reads the store, and keeps its failures for the thread to find. Until it has, it logs and sends nothing.
 ///
@@ -50,6 +50,11 @@ impl StoreReader {
     pub fn view(&mut self, shard: ShardId, first: &[u8]) -> StoreView {
         let view = self.store.view(shard, first);
         self.check(view).unwrap_or_else(|| StoreView { head: None, entries: Box::new(std::iter::empty()) })
+    }
+
+    pub fn read_ahead(&mut self, shard: ShardId, query: RowQuery) -> Option<Box<dyn RowBlocks>> {
+        let blocks = self.store.read_ahead(shard, query);
+        self.check(blocks).flatten()
     }
 
     pub fn begin_copy(&mut self, shard: ShardId) -> Option<Box<dyn ShardCopy>> {

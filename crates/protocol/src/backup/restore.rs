@@ -305,6 +305,8 @@ impl ShardRestoration<'_> {
             );
         }
         doubt_live_runs(&mut head, &self.in_doubt, self.legacies);
+        // This changes rows behind a split's back, so one that was under way starts over.
+        head.resident.split = Default::default();
         // The captured incarnation ends here. Its undecided actions stay, for the other shards' cuts to decide.
         head.cuts.push((head.last.term, head.last.index));
         head.last = EntryId { term: self.term, index: head.last.index + 1 };

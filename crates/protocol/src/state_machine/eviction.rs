@@ -16,7 +16,10 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use super::{ApplyContext, EndedRun, Ending, Holder, Nonsense, SavedRun, Start, StateMachine, run_index::IndexState};
+use super::{
+    ApplyContext, EndedRun, Ending, Holder, Nonsense, SavedRun, SplitProgress, Start, StateMachine,
+    run_index::IndexState,
+};
 use crate::{
     HandlerId, RunId, Slot, StepId, WallTime,
     backup::Terms,
@@ -100,6 +103,9 @@ pub struct Resident {
     /// Just after the latest fence of a listing. It is stored after the rest, once runtime version 23 has set it.
     #[serde(skip)]
     pub earliest_stamp: WallTime,
+    /// It is stored after that. Heads of format 14 lack it.
+    #[serde(skip)]
+    pub split: SplitProgress,
 }
 
 impl Resident {
@@ -107,9 +113,7 @@ impl Resident {
     pub(super) fn write<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let mut bytes = vec![];
         codec::append(self, &mut bytes);
-        if self.earliest_stamp > 0 {
-            codec::append(&self.earliest_stamp, &mut bytes);
-        }
+        codec::append(&(self.earliest_stamp, &self.split), &mut bytes);
         serializer.serialize_bytes(&bytes)
     }
 
@@ -121,7 +125,8 @@ impl Resident {
             return Ok(resident);
         };
         let resident = codec::take(&mut encoded).map_err(serde::de::Error::custom)?;
-        Ok(Resident { earliest_stamp: codec::decode(encoded).unwrap_or(0), ..resident })
+        let earliest_stamp = codec::take(&mut encoded).unwrap_or(0);
+        Ok(Resident { earliest_stamp, split: codec::take(&mut encoded).unwrap_or_default(), ..resident })
     }
 
     pub fn subscribers_of(&self, key: &[u8]) -> &[Subscriber] {

@@ -15,7 +15,7 @@
 //! - An [`eviction`] moves a sleeping run from the head to the rows.
 //! - An ending's [`holders`] keep it from expiring.
 //! - The [`run_index`] finds runs that are rows.
-//! - [`share`] says which keys are this shard's.
+//! - [`share`] says which keys are this shard's, and [`split_progress`] how far their copy to another has got.
 
 mod action;
 mod dedup;
@@ -33,6 +33,7 @@ mod saved_runs;
 mod saved_tail;
 mod settling;
 mod share;
+mod split_progress;
 mod step_digest;
 mod stored_answers;
 mod succession;
@@ -55,6 +56,7 @@ use saved_runs::EncodedRun;
 pub use saved_runs::{SavedRun, SavedRuns};
 use serde::{Deserialize, Serialize};
 pub use share::{Attempt, Piece, Share, ShareChange};
+pub use split_progress::{Bookmark, SplitProgress};
 pub use step_digest::StepDigest;
 pub use stored_answers::{Lifetime, StoredAnswer};
 pub use succession::{Inheritance, Lineage, SentSignal, Signals, is_past_signal};
@@ -201,6 +203,7 @@ impl StateMachine {
 
     fn try_to_apply(&mut self, entry: &Entry, context: &mut ApplyContext) -> Result<(), Nonsense> {
         assert_eq!(entry.id.index, self.head.last.index + 1, "entries are applied in order");
+        self.watch_moving_rows(context.layout);
         match &entry.payload {
             Payload::Members(members) => self.head.members = (**members).clone(),
             Payload::Items(items) => {
@@ -227,6 +230,7 @@ impl StateMachine {
     }
 
     pub fn close_entry(&mut self, entry: EntryId) {
+        self.gather_changed_keys();
         let last = std::mem::replace(&mut self.head.last, entry);
         if last.term != entry.term && last.index > 0 {
             if crate::mutant("forget-a-cut") {

@@ -5,12 +5,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{ApplyContext, DedupRecord, EndedRun, LowWatermark, StateMachine, Subscriber};
+use super::{ApplyContext, Bookmark, DedupRecord, EndedRun, LowWatermark, StateMachine, Subscriber};
 use crate::{
-    Depth, HandlerId, Incarnation, Layout, Micros, RunId, ShardId, Slot, Slots, StepId, codec, message::IntentId,
+    Depth, HandlerId, Incarnation, Layout, Micros, PackedRows, RunId, ShardId, Slot, Slots, StepId, codec,
+    message::IntentId,
 };
 
-/// One try at filling a new shard: its parent's incarnation, and a count. A later one starts the new shard over.
+/// One try at filling a new shard: its parent's incarnation, and a count. The new shard takes batches only of the latest.
 pub type Attempt = (Incarnation, u64);
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -47,15 +48,20 @@ pub enum Piece {
     Subscriber(Bytes, Subscriber),
     /// How many of the runs that it is given are evicted.
     Evicted(BTreeMap<(HandlerId, Slot), u64>),
+    /// With their labels.
+    Rows(PackedRows),
+    /// The last piece of each batch.
+    Bookmark(Bookmark),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ShareChange {
-    /// In the new shard.
+    /// In the new shard, which drops what it has been given.
     Begin(Attempt),
     Import(Vec<Piece>),
     Serve,
-    /// In the parent. Once this is durable the split has happened. `kept` are the endings of delegated workflows.
+    /// In the parent. Once this is durable the split has happened. The rows that changed in the last round stay,
+    /// since only delegated workflows can have written them. Logs of format 14 have no rounds, and list those as `kept`.
     Release {
         kept: Vec<Bytes>,
     },
@@ -69,6 +75,14 @@ pub enum ShareChange {
     RetiredReset,
     /// In the parent, after its release: these steps' intents are the child's now. From runtime version 23.
     Forget(Vec<StepId>),
+    /// In the new shard, which keeps its rows.
+    Resume(Attempt),
+    /// In the parent, whose child has saved the changes from before the round `saved`.
+    BeginRound {
+        saved: u64,
+    },
+    /// In the parent, which forgets the changed keys.
+    StopRounds,
 }
 
 impl Piece {
@@ -90,7 +104,8 @@ impl Piece {
             Piece::DedupRecord(_, DedupRecord::Attempts(_) | DedupRecord::Calling { .. }) | Piece::Evicted(_) => {
                 codec::size(self)
             }
-            Piece::Discarded(..) | Piece::Age { .. } => 0,
+            Piece::Rows(rows) => rows.bytes(),
+            Piece::Discarded(..) | Piece::Age { .. } | Piece::Bookmark(_) => 0,
         }
     }
 }
@@ -119,44 +134,60 @@ impl StateMachine {
             // deleted.
             ShareChange::Begin(attempt) => {
                 *share = Share { attempt, has_strays: share.has_strays || share.rows > 0, ..Share::default() };
+                self.head.resident.split.bookmark = None;
             }
+            ShareChange::Resume(attempt) => {
+                (share.attempt, share.batches) = (attempt, 0);
+                // The attempt's last batch will say which runs stay behind.
+                share.delegated.clear();
+            }
+            ShareChange::BeginRound { saved } => self.begin_round(saved),
+            ShareChange::StopRounds => drop(self.stop_noting_keys()),
             ShareChange::Import(pieces) => {
                 share.batches += 1;
                 pieces.into_iter().for_each(|piece| self.import(piece));
             }
-            ShareChange::Serve => share.depth = context.layout.parent(self.shard).map_or(0, |(_, depth)| depth + 1),
+            ShareChange::Serve => {
+                share.depth = context.layout.parent(self.shard).map_or(0, |(_, depth)| depth + 1);
+                self.head.resident.split.bookmark = None;
+            }
             ShareChange::Release { kept } => {
                 (share.depth, share.has_strays) = (share.depth.saturating_add(1), true);
                 let slots = self.slots(context.layout);
                 self.head.resident.index.evicted.retain(|&(_, slot), _| slots.contains(slot));
-                for key in kept {
+                for key in self.stop_noting_keys().into_iter().chain(kept) {
                     let ending = self.rows.get_once(&key, context.store);
                     self.rows.set(&key, ending.as_deref(), slots.anchor());
                 }
             }
             ShareChange::Purge { keys, is_last } => {
                 share.has_strays = !is_last;
-                keys.into_iter().for_each(|key| self.rows.set_labelled(key, None));
+                keys.into_iter().for_each(|key| self.rows.set_labelled(&key, None));
             }
             ShareChange::Forget(steps) => steps.into_iter().for_each(|step| self.head.dedup_records.remove(step)),
             ShareChange::RetiredNote(_) | ShareChange::RetiredReset => {}
         }
+        self.watch_moving_rows(context.layout);
+    }
+
+    fn import_row(&mut self, key: &[u8], value: Option<&[u8]>) {
+        self.head.share.rows += 1;
+        // A workflow that has ended since it was delegated comes here after all.
+        self.head.share.delegated.remove(key);
+        if let Some([row @ .., _label]) = value
+            && EndedRun::is_without_history(key, row)
+        {
+            self.head.resident.index.note_unindexed_ending();
+        }
+        self.rows.set_labelled(key, value);
     }
 
     fn import(&mut self, piece: Piece) {
         let head = &mut self.head;
         match piece {
-            Piece::Row(key, value) => {
-                head.share.rows += 1;
-                // A workflow that has ended since it was delegated comes here after all.
-                head.share.delegated.remove(&key);
-                if let Some([row @ .., _label]) = value.as_deref()
-                    && EndedRun::is_without_history(&key, row)
-                {
-                    head.resident.index.note_unindexed_ending();
-                }
-                self.rows.set_labelled(key, value);
-            }
+            Piece::Row(key, value) => self.import_row(&key, value.as_deref()),
+            Piece::Rows(rows) => rows.iter().for_each(|(key, value)| self.import_row(key, Some(value))),
+            Piece::Bookmark(bookmark) => head.resident.split.bookmark = Some(bookmark),
             Piece::DedupRecord(StepId { run, .. }, _) | Piece::Discarded(run, _) if head.is_over(run) => {}
             Piece::DedupRecord(step, dedup) => head.dedup_records.insert(step, &dedup),
             Piece::Discarded(run, attempts) => *head.discarded.entry(run).or_default() |= attempts,

@@ -39,6 +39,7 @@ pub(super) fn tally(evidence: &Evidence) -> Coverage {
             Observation::Reported(Event::Trace(Trace::Reloaded { .. })) => "run reloaded",
             Observation::Reported(Event::Split { child, stage }) => match stage {
                 SplitStage::StartedOver => "split started over",
+                SplitStage::Resumed => "split resumed",
                 SplitStage::Thawed => "split thawed",
                 SplitStage::Released if !released.insert(*child) => "split released again",
                 SplitStage::Serving if !split.insert(*child) => "split served again",

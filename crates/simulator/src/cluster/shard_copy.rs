@@ -4,10 +4,11 @@ use std::{
     cell::RefCell,
     collections::{BTreeMap, VecDeque},
     rc::{Rc, Weak},
+    task::Poll,
 };
 
 use bytes::Bytes;
-use tidewater_protocol::{ChangedRows, ShardCopy, StoreError, codec};
+use tidewater_protocol::{BlocksOfView, ChangedRows, RowBlock, RowBlocks, ShardCopy, StoreError, codec};
 
 const LOOKS_FOR_A_WAIT: usize = 23;
 
@@ -51,6 +52,19 @@ pub(super) fn row_in(piece: &[u8]) -> (Bytes, Option<Bytes>) {
 /// Whether the piece is of a checkpoint that was saved after its copy began.
 pub(super) fn is_amendment(piece: &[u8]) -> bool {
     piece[0] != 0
+}
+
+/// Blocks of rows that are sometimes not ready. As with a copy, no input follows.
+pub(super) struct ColdBlocks {
+    pub blocks: BlocksOfView,
+    pub looks: usize,
+}
+
+impl RowBlocks for ColdBlocks {
+    fn next_block(&mut self) -> Poll<Result<RowBlock, StoreError>> {
+        self.looks += 1;
+        if self.looks % LOOKS_FOR_A_WAIT == 2 { Poll::Pending } else { self.blocks.next_block() }
+    }
 }
 
 struct MemoryCopy {

@@ -8,9 +8,12 @@ use std::{
 };
 
 use bytes::Bytes;
-use tidewater_protocol::{ChangedRows, ShardCopy, ShardId, Store, StoreChange, StoreError, StoreView};
+use tidewater_protocol::{
+    BlockPacker, BlocksOfView, ChangedRows, RowBlocks, RowQuery, ShardCopy, ShardId, Store, StoreChange, StoreError,
+    StoreView,
+};
 
-use super::shard_copy::{Feeds, row_in};
+use super::shard_copy::{ColdBlocks, Feeds, row_in};
 use crate::Dice;
 
 /// As in the real store, deleted rows stay in view for a while.
@@ -220,6 +223,12 @@ impl Store for MemoryStore {
             Some(Ok((key.clone(), value.clone())))
         });
         Ok(StoreView { head, entries: Box::new(entries) })
+    }
+
+    fn read_ahead(&self, shard: ShardId, query: RowQuery) -> Result<Option<Box<dyn RowBlocks>>, StoreError> {
+        let blocks = BlocksOfView(self.view(shard, query.start())?, BlockPacker::new(query));
+        let is_cold = self.page_cache.borrow().is_some();
+        Ok(Some(if is_cold { Box::new(ColdBlocks { blocks, looks: 0 }) } else { Box::new(blocks) }))
     }
 
     fn begin_copy(&self, shard: ShardId) -> Result<Option<Box<dyn ShardCopy>>, StoreError> {

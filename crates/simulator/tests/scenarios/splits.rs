@@ -156,7 +156,6 @@ fn an_outside_that_never_answers_does_not_make_freezes_grow_without_end() {
 }
 
 #[test]
-#[should_panic(expected = "it started over")] // Known issue: journal/bugs/long-copies-start-over.md
 fn a_split_goes_on_under_its_parents_next_leader() {
     let mut stage = Stage::with(Settings { chunk_bytes: 128, ..Settings::default() });
     for route in 0..250 {

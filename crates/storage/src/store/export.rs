@@ -9,22 +9,20 @@ use std::{
     iter,
     sync::{
         Arc, OnceLock,
-        atomic::{AtomicBool, Ordering},
-        mpsc::{self, Receiver, Sender, TryRecvError},
+        mpsc::{self, Sender},
     },
-    thread,
 };
 
 use bytes::Bytes;
 
 use super::{
-    PRIORITY_STEPS,
     overlay::Blocks,
+    read_ahead::ReadAhead,
     run::Run,
     snapshot::Snapshot,
     table::{Table, flatten},
 };
-use crate::{error::Fault, system::lower_thread_priority};
+use crate::error::Fault;
 
 /// About how large a piece is.
 pub const PIECE_BYTES: usize = 128 << 10;
@@ -107,11 +105,7 @@ impl NextCheckpoint {
 pub struct Export {
     /// To the thread that reads them.
     runs: Sender<Arc<Run>>,
-    pieces: Receiver<Result<Vec<u8>, Fault>>,
-    /// The next piece, if it has been taken from the thread already.
-    next: Option<Result<Vec<u8>, Fault>>,
-    /// The thread is to say when it has another piece.
-    is_awaited: Arc<AtomicBool>,
+    pieces: ReadAhead<Vec<u8>>,
     unfinished_runs: usize,
     next_checkpoint: NextCheckpoint,
     /// That of the last run.
@@ -124,27 +118,10 @@ impl Export {
     /// after [`is_ready`](Self::is_ready) has found none.
     pub fn of(snapshot: &Snapshot, on_ready: impl Fn() + Send + 'static) -> Option<Export> {
         let head = snapshot.head.clone()?;
-        let ((runs, to_read), (read, pieces)) = (mpsc::channel(), mpsc::sync_channel(PIECES_AHEAD));
-        let is_awaited = Arc::new(AtomicBool::new(false));
-        let to_tell = is_awaited.clone();
-        // The thread ends with the export, or at a fault, since going on would leave rows out.
-        let read_ahead = move || {
-            lower_thread_priority(PRIORITY_STEPS);
-            for piece in to_read.into_iter().flat_map(pieces_of_run) {
-                let is_last = piece.is_err() | read.send(piece).is_err();
-                if to_tell.swap(false, Ordering::SeqCst) {
-                    on_ready();
-                }
-                if is_last {
-                    break;
-                }
-            }
-        };
-        thread::Builder::new().name("store-copy".into()).spawn(read_ahead).ok()?;
-        let (next, unfinished_runs, unsent_bytes) = Default::default();
+        let (runs, to_read) = mpsc::channel();
+        let pieces = ReadAhead::start(PIECES_AHEAD, || to_read.into_iter().flat_map(pieces_of_run), on_ready).ok()?;
         let next_checkpoint = snapshot.next_checkpoint.clone();
-        let mut export =
-            Export { runs, pieces, next, is_awaited, unfinished_runs, next_checkpoint, head, unsent_bytes };
+        let mut export = Export { runs, pieces, unfinished_runs: 0, next_checkpoint, head, unsent_bytes: 0 };
         snapshot.runs.iter().for_each(|run| export.add(run.clone()));
         Some(export)
     }
@@ -158,24 +135,14 @@ impl Export {
 
     /// Whether [`next_piece`](Self::next_piece) would not wait.
     pub fn is_ready(&mut self) -> bool {
-        self.has_next() || {
-            self.is_awaited.swap(true, Ordering::SeqCst);
-            self.has_next()
-        }
-    }
-
-    fn has_next(&mut self) -> bool {
-        self.unfinished_runs == 0
-            || self.next.is_some()
-            || self.pieces.try_recv().map(|piece| self.next = Some(piece)) != Err(TryRecvError::Empty)
+        self.unfinished_runs == 0 || self.pieces.is_ready()
     }
 
     pub fn next_piece(&mut self) -> Result<Option<Bytes>, Fault> {
         if self.unfinished_runs == 0 {
             return Ok(None);
         }
-        let piece = self.next.take().or_else(|| self.pieces.recv().ok());
-        let piece = piece.ok_or_else(|| Fault::Damage("a copy has lost its place".into()))??;
+        let piece = self.pieces.take()?;
         self.unfinished_runs -= usize::from(piece.last() == Some(&END_OF_RUN));
         self.unsent_bytes = self.unsent_bytes.saturating_sub(piece.len() as u64);
         Ok(Some(piece.into()))

@@ -14,6 +14,7 @@ mod jobs;
 mod memory;
 mod merge;
 mod overlay;
+mod read_ahead;
 mod reader;
 mod run;
 mod screen;

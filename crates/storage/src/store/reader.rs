@@ -3,18 +3,21 @@
 use std::{
     io::ErrorKind,
     sync::{Arc, mpsc::Sender},
+    task::Poll,
 };
 
 use arc_swap::ArcSwap;
 use bytes::Bytes;
 use rustc_hash::{FxHashMap, FxHashSet};
-use tidewater_protocol::{Input, ShardCopy, ShardId, Store, StoreError, StoreView};
+use tidewater_protocol::{Input, RowBlock, RowBlocks, RowQuery, ShardCopy, ShardId, Store, StoreError, StoreView};
 
-use super::{copies::Copies, export::Export, snapshot::Snapshot, table::Probe};
+use super::{copies::Copies, export::Export, read_ahead::ReadAhead, snapshot::Snapshot, table::Probe};
 use crate::{
     Wake,
     error::{DiskError, Fault},
 };
+
+const BLOCKS_AHEAD: usize = 8;
 
 /// What the protocol must hear, or the failure that has ended the store.
 pub type Outcome = Result<Input, DiskError>;
@@ -75,6 +78,13 @@ impl Store for Reader {
         Ok(StoreView { head: snapshot.head.clone(), entries })
     }
 
+    fn read_ahead(&self, shard: ShardId, query: RowQuery) -> Result<Option<Box<dyn RowBlocks>>, StoreError> {
+        let (snapshot, reader) = (self.published.load().get(&shard).cloned().unwrap_or_default(), self.clone());
+        let on_ready = move || reader.answer(Ok(Input::CopyRead { shard }));
+        let blocks = ReadAhead::start(BLOCKS_AHEAD, move || snapshot.row_blocks(query), on_ready).ok();
+        Ok(blocks.map(|blocks| Box::new(BlocksAhead { shard, blocks, reader: self.clone() }) as _))
+    }
+
     fn begin_copy(&self, shard: ShardId) -> Result<Option<Box<dyn ShardCopy>>, StoreError> {
         let reader = self.clone();
         let on_ready = move || reader.answer(Ok(Input::CopyRead { shard }));
@@ -92,6 +102,21 @@ impl Store for Reader {
 
     fn is_unchecked(&self, shard: ShardId) -> bool {
         self.unchecked.load().contains(&shard)
+    }
+}
+
+struct BlocksAhead {
+    shard: ShardId,
+    blocks: ReadAhead<RowBlock>,
+    reader: Reader,
+}
+
+impl RowBlocks for BlocksAhead {
+    fn next_block(&mut self) -> Poll<Result<RowBlock, StoreError>> {
+        if !self.blocks.is_ready() {
+            return Poll::Pending;
+        }
+        Poll::Ready(self.blocks.take().map_err(|fault| self.reader.report(self.shard, fault)))
     }
 }
 

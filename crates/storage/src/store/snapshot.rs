@@ -5,7 +5,7 @@ use std::{fs, io, iter, sync::Arc};
 use bytes::Bytes;
 use itertools::Itertools;
 use serde::Deserialize;
-use tidewater_protocol::{ShardId, StoredEntry};
+use tidewater_protocol::{BlockPacker, RowBlock, RowQuery, ShardId, StoredEntry};
 
 use super::{
     export::NextCheckpoint,
@@ -84,11 +84,30 @@ impl Snapshot {
         Ok(found.and_then(|found| found.value().map(Bytes::copy_from_slice)))
     }
 
+    fn overlay_from(&self, first: &[u8]) -> Result<Overlay, Fault> {
+        Overlay::new(self.runs.iter().map(|run| run.clone().blocks_from(first)), first)
+    }
+
+    pub fn row_blocks(&self, query: RowQuery) -> impl Iterator<Item = Result<RowBlock, Fault>> + use<> {
+        let mut overlay = Some(self.overlay_from(query.start()));
+        let mut packer = BlockPacker::new(query);
+        iter::from_fn(move || {
+            Some(overlay.take()?.and_then(|mut entries| {
+                loop {
+                    if let Some(block) = packer.add(entries.next()?.map(|entry| (entry.key, entry.value))) {
+                        overlay = block.next.is_some().then_some(Ok(entries));
+                        return Ok(block);
+                    }
+                }
+            }))
+        })
+    }
+
     pub fn entries_from(
         &self,
         first: &[u8],
     ) -> Result<impl Iterator<Item = Result<StoredEntry, Fault>> + use<>, Fault> {
-        let mut overlay = Overlay::new(self.runs.iter().map(|run| run.clone().blocks_from(first)), first)?;
+        let mut overlay = self.overlay_from(first)?;
         let copy = Bytes::copy_from_slice;
         Ok(iter::from_fn(move || Some(overlay.next().transpose()?.map(|it| (copy(it.key), it.value.map(copy))))))
     }

@@ -26,6 +26,12 @@ impl Slots {
         slot & self.mask == self.bits
     }
 
+    /// Those that a shard with these gives away in its next split.
+    pub fn second_half(self) -> Slots {
+        let next_bit = self.mask.wrapping_add(1);
+        Slots { mask: self.mask | next_bit, bits: self.bits | next_bit }
+    }
+
     /// The one slot that a shard never gives away.
     pub fn anchor(self) -> Slot {
         self.bits

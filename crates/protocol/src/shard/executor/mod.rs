@@ -47,7 +47,7 @@ pub use self::{
     waiting::Then,
 };
 use crate::{
-    Action, Incarnation, Micros, NodeId, Point, ShardId, Slots, Trace, codec,
+    Action, Incarnation, Micros, NodeId, Point, ShardId, Trace, codec,
     context::{Context, Environment},
     log::EntryId,
     message::{ActionCount, IntentId},
@@ -128,8 +128,7 @@ impl Executor {
         &mut self.state_machine
     }
 
-    pub fn into_state_machine(mut self) -> StateMachine {
-        self.watch_rows(None);
+    pub fn into_state_machine(self) -> StateMachine {
         self.state_machine
     }
 
@@ -250,14 +249,5 @@ impl Executor {
         let head = codec::encode(&self.state_machine.head);
         self.state_machine.head.last = sealed;
         head
-    }
-
-    /// Starts or stops noting which keys these slots change.
-    pub fn watch_rows(&mut self, slots: Option<Slots>) {
-        self.state_machine.rows.watch(slots);
-    }
-
-    pub fn take_changed_keys(&mut self) -> impl Iterator<Item = Bytes> + use<> {
-        self.state_machine.rows.take_watched_changes()
     }
 }

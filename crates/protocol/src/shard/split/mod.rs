@@ -1,11 +1,14 @@
 //! Splitting a shard while it serves. `docs/growing.md` tells the whole story.
 //!
-//! The child is founded empty and asks its parent for rows ([`taking`]). The parent copies them, holds the moving
-//! slots' work back for a moment, sends the rest of the [`pieces`], and logs a release ([`giving`]). That one item
-//! decides the split: until it is durable the child has served nothing, and whichever side crashes, the work is only
-//! done again. Meanwhile the [`gate`] takes each piece of work to the shard that owns it, and afterwards [`purge`]
-//! tidies up.
+//! The child is founded empty and asks its parent for rows ([`taking`]). The parent is [`giving`]: it sends them in
+//! [`batches`] ([`copying`]), holds the moving slots' work back for a moment ([`freezing`]), sends the rest of the
+//! [`pieces`], and logs a release. That one item decides the split: until it is durable the child has served nothing.
+//! Both sides log how far they have got, so a new leader of either goes on from there. Meanwhile the [`gate`] takes each
+//! piece of work to the shard that owns it, and afterwards [`purge`] tidies up.
 
+mod batches;
+mod copying;
+mod freezing;
 mod gate;
 mod giving;
 mod pieces;
@@ -22,17 +25,25 @@ use crate::{
     context::{Context, Environment},
     message::LeaderMessage,
     speculation::Fates,
-    state_machine::{Attempt, Item, Piece, ShareChange, Start, StateMachine, Walk},
+    state_machine::{Attempt, Bookmark, Item, Piece, ShareChange, Start, StateMachine, Walk},
 };
+
+/// From the child, whose log durably holds this many of the attempt's batches.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Want {
+    child: ShardId,
+    attempt: Attempt,
+    batches: u64,
+    has_rows: bool,
+    bookmark: Option<Bookmark>,
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum SplitMessage {
-    /// From the child, whose log durably holds this many of the attempt's batches.
-    Want {
-        child: ShardId,
-        attempt: Attempt,
-        batches: u64,
-    },
+    Want(Want),
+    /// The child is to take no more batches of earlier attempts.
+    Resume(Attempt),
+    /// Likewise, and it is to drop its rows.
     Begin(Attempt),
     Batch {
         attempt: Attempt,
@@ -47,18 +58,21 @@ pub enum SplitMessage {
 
 impl SplitMessage {
     pub(crate) fn is_logged(&self) -> bool {
-        !matches!(self, SplitMessage::Want { .. })
+        !matches!(self, SplitMessage::Want(_))
     }
 
     pub(crate) fn fits(&self, layout: &Layout) -> bool {
         match self {
-            SplitMessage::Want { child, .. } => layout.has_shard(*child),
+            SplitMessage::Want(want) => layout.has_shard(want.child) && want.batches < u64::MAX,
             SplitMessage::Batch { pieces, .. } => pieces.iter().all(|piece| match piece {
                 Piece::Delegated(_, shard) => layout.has_shard(*shard),
                 Piece::Subscriber(key, _) => Start::try_id_in(key).is_some(),
                 _ => true,
             }),
-            SplitMessage::Begin(_) | SplitMessage::Released | SplitMessage::ReleasedAfterFence(_) => true,
+            SplitMessage::Resume(_)
+            | SplitMessage::Begin(_)
+            | SplitMessage::Released
+            | SplitMessage::ReleasedAfterFence(_) => true,
         }
     }
 }
@@ -73,6 +87,8 @@ pub struct Split {
     unblocked: Queue<LeaderMessage>,
     giving: Option<Box<Giving>>,
     attempts: u64,
+    /// When this leader began.
+    began: Micros,
     /// The index of the last release, until it is durable and announced.
     released_at: Option<u64>,
     next_want: Micros,
@@ -93,6 +109,7 @@ impl Split {
             unblocked: Queue::default(),
             giving: None,
             attempts: 0,
+            began: env.now,
             released_at,
             next_want: 0,
             purging: None,
@@ -110,11 +127,10 @@ impl Split {
         context: &mut Context,
     ) {
         match message {
-            SplitMessage::Want { child, attempt, batches } => {
-                self.hear_want(child, attempt, batches, effects, executor, context)
-            }
+            SplitMessage::Want(want) => self.hear_want(want, effects, executor, context),
             _ if executor.state_machine().is_serving(&context.layout) => {}
-            SplitMessage::Begin(attempt) => self.begin_taking(attempt, executor, context),
+            SplitMessage::Resume(attempt) => self.begin_taking(attempt, false, executor, context),
+            SplitMessage::Begin(attempt) => self.begin_taking(attempt, true, executor, context),
             SplitMessage::Batch { attempt, number, pieces } => {
                 self.take_batch(attempt, number, pieces, executor, context)
             }
@@ -147,6 +163,7 @@ impl Split {
     pub fn tick(&mut self, may_log: bool, effects: &mut Effects, executor: &mut Executor, context: &mut Context) {
         self.tend_giving(effects, executor, context);
         if may_log {
+            self.forget_keys_if_deserted(executor, context);
             self.purge_some(executor, context);
             self.want_if_due(executor, context);
         }
@@ -168,11 +185,9 @@ impl Split {
         }
         // A child takes no rows until it has purged those of an abandoned attempt.
         let must_purge = may_log && self.purging.is_some() && !executor.state_machine().is_serving(&context.layout);
-        if must_purge {
-            self.purge_some(executor, context);
-        }
+        let has_purged = must_purge && self.purge_some(executor, context);
         let has_read = self.giving.as_mut().is_some_and(|giving| giving.fill_batch(executor, context));
-        self.last_turn = (context.now, must_purge || has_read);
+        self.last_turn = (context.now, has_purged || has_read);
     }
 
     pub fn wants_turn(&self) -> bool {

@@ -1,4 +1,4 @@
-//! What a parent reads to fill its child: the moving slots' rows and, once those slots are quiet, all else about them.
+//! What a parent sends its child beside the moving slots' rows, once those slots are quiet.
 
 use std::collections::{BTreeSet, VecDeque};
 
@@ -7,21 +7,8 @@ use crate::{
     context::Context,
     shard::{effects::Effects, executor::Executor, workflows::Workflows},
     speculation::{Fate, Fates, Tag},
-    state_machine::{Head, Piece, Start, Walk, is_needed_by},
+    state_machine::{Head, Piece, Start},
 };
-
-pub fn next_rows(
-    walk: &mut Walk,
-    moving: Slots,
-    limit: usize,
-    executor: &Executor,
-    context: &mut Context,
-) -> Vec<Piece> {
-    let mut rows = walk.next(&executor.state_machine().rows, limit, &mut context.store);
-    let slot_of = |name: &str| context.layout.slot_of(executor.shard(), name);
-    rows.retain(|(key, value)| value.as_ref().is_none_or(|value| is_needed_by(moving, key, value, slot_of)));
-    rows.into_iter().map(|(key, value)| Piece::Row(key, value)).collect()
-}
 
 fn steps_on(slots: Slots, head: &Head) -> impl Iterator<Item = Tag> {
     let actions = head.undecided.values();
@@ -44,11 +31,10 @@ pub fn last_pieces(
     moving: Slots,
     left_out: &BTreeSet<StepId>,
     workflows: &Workflows,
-    executor: &mut Executor,
-    context: &mut Context,
+    executor: &Executor,
+    context: &Context,
 ) -> VecDeque<Piece> {
-    let mut changed: Walk = executor.take_changed_keys().collect();
-    let mut pieces = VecDeque::from(next_rows(&mut changed, moving, usize::MAX, executor, context));
+    let mut pieces = VecDeque::new();
     let head = executor.head();
     pieces.push_back(Piece::Age { age: workflows.age(context), given_retention: head.aging.given_retention });
     let evicted = head.resident.index.evicted.iter().filter(|((_, slot), _)| moving.contains(*slot));

@@ -1,6 +1,6 @@
 //! The child's side of a split. It pulls, so it sets the pace, and its log alone says how far it has got.
 
-use super::{Split, SplitMessage, change_share, report, tell_once_saved};
+use super::{Split, SplitMessage, Want, change_share, report, tell_once_saved};
 use crate::{
     SplitStage,
     context::Context,
@@ -17,20 +17,39 @@ impl Split {
     }
 
     fn want(&mut self, executor: &mut Executor, context: &mut Context) {
-        let share = &executor.head().share;
-        let Some((parent, _)) = context.layout.parent(self.shard).filter(|_| !share.has_strays) else { return };
-        let want = SplitMessage::Want { child: self.shard, attempt: share.attempt, batches: share.batches };
+        let (share, rows) = (&executor.head().share, &executor.state_machine().rows);
+        let Some((parent, _)) = context.layout.parent(self.shard) else { return };
+        // Rows must come no faster than the store takes them.
+        if share.has_strays || (rows.is_frozen() && rows.changes() >= context.checkpoint_rows()) {
+            self.next_want = 0;
+            return;
+        }
+        let (attempt, batches, has_rows) = (share.attempt, share.batches, share.rows > 0);
+        let bookmark = executor.head().resident.split.bookmark.clone();
+        let want = Want { child: self.shard, attempt, batches, has_rows, bookmark };
         self.next_want = context.now + context.settings.resend_after();
-        tell_once_saved(parent, want, executor, context);
+        tell_once_saved(parent, SplitMessage::Want(want), executor, context);
     }
 
-    pub(super) fn begin_taking(&mut self, attempt: Attempt, executor: &mut Executor, context: &mut Context) {
+    pub(super) fn begin_taking(
+        &mut self,
+        attempt: Attempt,
+        starts_over: bool,
+        executor: &mut Executor,
+        context: &mut Context,
+    ) {
         let share = &executor.head().share;
-        if attempt > share.attempt {
+        if attempt <= share.attempt {
+            return;
+        } else if starts_over || share.rows == 0 {
             report(self.shard, if share.rows > 0 { SplitStage::StartedOver } else { SplitStage::Copying }, context);
-            change_share(ShareChange::Begin(attempt), executor, context);
-            self.want(executor, context);
         }
+        change_share(
+            if starts_over { ShareChange::Begin(attempt) } else { ShareChange::Resume(attempt) },
+            executor,
+            context,
+        );
+        self.want(executor, context);
     }
 
     pub(super) fn take_batch(

@@ -1,9 +1,8 @@
 //! Holding back the moving slots' writers while they outrun the copy, which would otherwise never end.
 
 /// For each byte that the shard writes, the copy reads so many more. So each round is that much shorter than the last.
-pub const PACE: usize = 3;
+const PACE: usize = 3;
 
-#[derive(Default)]
 pub struct Throttle {
     /// What the moving slots had written when this last looked, and when the round began.
     written: usize,
@@ -13,6 +12,14 @@ pub struct Throttle {
 }
 
 impl Throttle {
+    pub fn new(written: usize) -> Throttle {
+        Throttle { written, written_before_round: written, debt: 0 }
+    }
+
+    pub fn debt(&self) -> usize {
+        self.debt
+    }
+
     pub fn note_written(&mut self, in_all: usize) {
         self.debt += PACE * (in_all - self.written);
         self.written = in_all;
@@ -28,8 +35,11 @@ impl Throttle {
     }
 
     /// What was written before the last round has been sent, even if it came to less, as a row that is rewritten does.
-    pub fn begin_round(&mut self) {
-        self.debt = self.debt.min(PACE * self.written_in_round());
+    /// But the pass must keep its pace until it is over.
+    pub fn begin_round(&mut self, is_pass_over: bool) {
+        if is_pass_over {
+            self.debt = self.debt.min(PACE * self.written_in_round());
+        }
         self.written_before_round = self.written;
     }
 

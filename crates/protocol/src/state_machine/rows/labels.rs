@@ -3,12 +3,9 @@
 //! A row that was written by the key that names it has one more byte before the slot. That tells it from the rows of format 13,
 //! which have the same kind of key whoever wrote them.
 
-use std::collections::VecDeque;
-
 use bytes::Bytes;
-use rustc_hash::FxHashSet;
 
-use super::{Rows, key_after};
+use super::Rows;
 use crate::{
     Slot, Slots,
     row_key::flat_name,
@@ -78,60 +75,10 @@ pub fn is_needed_by(slots: Slots, key: &[u8], labelled: &[u8], slot_of: impl Fn(
 /// The keys that some slots have changed, while those slots are being copied.
 pub(super) struct Watch {
     slots: Slots,
-    changed: FxHashSet<Bytes>,
-    /// About how much any slot has written meanwhile. A walk through the store meets all of that.
+    /// Since they were last taken.
+    changed: Vec<Bytes>,
+    /// About how much those slots have written in all.
     bytes: usize,
-    /// The part of it that these slots have written.
-    own_bytes: usize,
-}
-
-/// A visit to rows, a few at a time, while they keep changing.
-#[derive(Default)]
-pub struct Walk {
-    keys: VecDeque<Bytes>,
-    /// Where to go on from in the store, after the keys.
-    next_stored: Option<Vec<u8>>,
-    /// The keys that have been met before the store's. A checkpoint may have put them there too.
-    met: FxHashSet<Bytes>,
-}
-
-impl FromIterator<Bytes> for Walk {
-    fn from_iter<Keys: IntoIterator<Item = Bytes>>(keys: Keys) -> Walk {
-        Walk { keys: keys.into_iter().collect(), ..Walk::default() }
-    }
-}
-
-impl Walk {
-    pub fn is_over(&self) -> bool {
-        self.keys.is_empty() && self.next_stored.is_none()
-    }
-
-    /// About `limit` bytes of rows as they are now, with their labels.
-    pub fn next(&mut self, rows: &Rows, limit: usize, store: &mut StoreReader) -> Vec<(Bytes, Option<Bytes>)> {
-        let (mut met, mut size) = (vec![], 0);
-        let mut meet = |key: Bytes, value: Option<Bytes>| {
-            size += key.len() + value.as_ref().map_or(0, Bytes::len);
-            met.push((key, value));
-            size < limit
-        };
-        let (mut has_room, mut from_keys) = (true, 0);
-        while has_room && let Some(key) = self.keys.pop_front() {
-            let value = rows.newer_than_stored(&key).unwrap_or_else(|| store.get(rows.shard, &key));
-            self.met.extend(self.next_stored.is_some().then(|| key.clone()));
-            (has_room, from_keys) = (meet(key, value), from_keys + 1);
-        }
-        if let Some(first) = self.next_stored.take_if(|_| has_room) {
-            let mut stored = store.view(rows.shard, &first).entries;
-            while let Some((key, value)) = stored.next().and_then(|row| store.check(row)) {
-                if !meet(key.clone(), rows.newer_than_stored(&key).unwrap_or(value)) {
-                    self.next_stored = Some(key_after(&key));
-                    break;
-                }
-            }
-            met.extract_if(from_keys.., |(key, _)| self.met.remove(key)).for_each(drop);
-        }
-        met
-    }
 }
 
 impl Rows {
@@ -145,13 +92,12 @@ impl Rows {
         self.labelled_once(key, store).is_some_and(|row| is_in(slots, &row))
     }
 
-    /// Meets every row that exists now and is not deleted meanwhile.
-    pub fn walk(&self) -> Walk {
-        let unsaved = self.all_unsaved(&[], |_| true).map(|(key, _)| Bytes::copy_from_slice(key));
-        Walk { next_stored: Some(vec![]), ..unsaved.chain(self.pools.changed_keys().iter().cloned()).collect() }
+    /// Any row, with its label.
+    pub fn labelled(&self, key: &[u8], store: &mut StoreReader) -> Option<Bytes> {
+        self.newer_than_stored(key).unwrap_or_else(|| store.get(self.shard, key))
     }
 
-    fn newer_than_stored(&self, key: &[u8]) -> Option<Option<Bytes>> {
+    pub(super) fn newer_than_stored(&self, key: &[u8]) -> Option<Option<Bytes>> {
         self.pools.changed_row(key).map(Some).or_else(|| self.unsaved(key))
     }
 
@@ -163,23 +109,25 @@ impl Rows {
     }
 
     /// For a row that is copied from another shard, or purged.
-    pub fn set_labelled(&mut self, key: Bytes, value: Option<Bytes>) {
-        self.pools.forget(&key);
-        self.change(&key, value.as_deref().as_ref().map(std::slice::from_ref));
+    pub fn set_labelled(&mut self, key: &[u8], value: Option<&[u8]>) {
+        self.pools.forget(key);
+        self.change(key, value.as_ref().map(std::slice::from_ref));
     }
 
-    /// Starts or stops noting which keys these slots change.
-    pub fn watch(&mut self, slots: Option<Slots>) {
-        self.watch = slots.map(|slots| Watch { slots, changed: FxHashSet::default(), bytes: 0, own_bytes: 0 });
+    /// Starts, goes on or stops noting which keys these slots change.
+    #[inline]
+    pub(in crate::state_machine) fn watch(&mut self, slots: Option<Slots>) {
+        if self.watch.as_ref().map(|watch| watch.slots) != slots {
+            self.watch = slots.map(|slots| Watch { slots, changed: vec![], bytes: 0 });
+        }
     }
 
     #[inline]
     pub(super) fn note_change(&mut self, key: &[u8], bytes: usize, slot: Slot) {
         let Some(watch) = &mut self.watch else { return };
-        watch.bytes += key.len() + bytes;
-        watch.own_bytes += if watch.slots.contains(slot) { key.len() + bytes } else { 0 };
+        watch.bytes += if watch.slots.contains(slot) { key.len() + bytes } else { 0 };
         if watch.slots.contains(slot) || is_past_signal(key) || is_holder_row(key) {
-            watch.changed.insert(Bytes::copy_from_slice(key));
+            watch.changed.push(Bytes::copy_from_slice(key));
         }
     }
 
@@ -187,15 +135,7 @@ impl Rows {
         self.watch.as_ref().map_or(0, |watch| watch.bytes)
     }
 
-    pub fn bytes_of_watched_slots(&self) -> usize {
-        self.watch.as_ref().map_or(0, |watch| watch.own_bytes)
-    }
-
-    pub fn watched_changes(&self) -> usize {
-        self.watch.as_ref().map_or(0, |watch| watch.changed.len())
-    }
-
-    pub fn take_watched_changes(&mut self) -> impl Iterator<Item = Bytes> + use<> {
-        self.watch.as_mut().map(|watch| std::mem::take(&mut watch.changed)).into_iter().flatten()
+    pub(in crate::state_machine) fn take_watched_changes(&mut self) -> impl Iterator<Item = Bytes> {
+        self.watch.iter_mut().flat_map(|watch| watch.changed.drain(..))
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! A write is copied once, into the [`unsaved`] rows, which become a file. A read asks the [`cache`], then those, then the
 //! store. [`counters`] and [`pools`] stay decoded, [`labels`] say where a row goes in a split, and [`pages`] list rows in order.
+//! A [`walk`] visits them all.
 
 mod cache;
 mod counters;
@@ -10,6 +11,7 @@ mod pages;
 mod pools;
 mod taken;
 mod unsaved;
+mod walk;
 
 use std::{mem::take, sync::Arc};
 
@@ -23,8 +25,9 @@ use self::{
     unsaved::Unsaved,
 };
 pub use self::{
-    labels::{Label, Walk, is_in, is_needed_by, labelled},
+    labels::{Label, is_in, is_needed_by, labelled},
     taken::Taken,
+    walk::Walk,
 };
 use crate::{
     ShardId,
@@ -178,6 +181,7 @@ impl Rows {
     /// Goes back to the last checkpoint.
     #[must_use = "it is large, and should be freed away from this thread"]
     pub fn forget_changes(&mut self) -> impl Send + use<> {
+        self.watch = None;
         let changed = self.unsaved.take_changed();
         let counters = std::mem::replace(&mut self.counters, Counters::new(self.unsaved.epoch()));
         (changed, counters, take(&mut self.pools), take(&mut self.cache))

@@ -184,7 +184,7 @@ fn restart_each_machine(mut busy: Busy) {
 fn every_promise_holds_when_faults_strike_in_the_middle_of_splits() {
     // Two of the paths below come about twice in a hundred seeds, and any change to the protocol draws them anew.
     let Some(coverage) = sweep::<Reshaped<Generated>>(0..400) else { return };
-    for rare in ["split", "split started over", "split thawed", "split released again", "split served again"] {
+    for rare in ["split", "split resumed", "split thawed", "split released again", "split served again"] {
         assert!(coverage.count(rare) > 0, "no seed reached `{rare}`");
     }
 }

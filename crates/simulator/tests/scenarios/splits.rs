@@ -171,3 +171,60 @@ fn a_split_goes_on_under_its_parents_next_leader() {
     assert_eq!(times_at(SplitStage::Serving, &stage), 1);
     assert_eq!(times_at(SplitStage::StartedOver, &stage), 0, "it started over");
 }
+
+/// A split of 250 rows, which takes a second or so.
+fn begin_long_split() -> Stage {
+    let mut stage = Stage::with(Settings { chunk_bytes: 128, ..Settings::default() });
+    rewrite_rows(0..250, 1, &mut stage);
+    stage.run_for(SECOND);
+    split_alpha(&mut stage);
+    stage.until(|cluster| times_at(SplitStage::Copying, cluster) == 1);
+    stage
+}
+
+fn rewrite_rows(routes: impl Iterator<Item = u8>, version: u8, stage: &mut Stage) {
+    for route in routes {
+        stage.start(&format!("row-{route}-{version}"), [Task { route, ..step(ALPHA, [Put(version.into())]) }]);
+    }
+}
+
+fn lose_split_messages(stage: &mut Stage) {
+    stage.lose_messages(|message| matches!(message, Message::ForLeader { message: LeaderMessage::Split(_), .. }));
+}
+
+#[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
+fn rows_that_change_behind_a_split_reach_the_child_though_all_of_the_parent_restarts_again_and_again() {
+    let mut stage = begin_long_split();
+    stage.run_for(100 * MILLISECOND);
+    lose_split_messages(&mut stage);
+    rewrite_rows(0..250, 2, &mut stage);
+    for resumed in 1..=3 {
+        // Long enough for a checkpoint, which must have the changed keys.
+        stage.run_for(6 * SECOND);
+        stage.cut_power(ALPHA);
+        stage.lose_messages(|_| false);
+        stage.until(|cluster| times_at(SplitStage::Resumed, cluster) == resumed);
+        lose_split_messages(&mut stage);
+    }
+    stage.lose_messages(|_| false);
+    stage.until(|cluster| times_at(SplitStage::Serving, cluster) == 1);
+    assert_eq!(times_at(SplitStage::StartedOver, &stage), 0);
+    stage.heal_and_check_every_promise();
+}
+
+#[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
+fn a_split_starts_over_if_many_rows_change_while_its_child_is_away_for_long() {
+    let mut stage = begin_long_split();
+    stage.run_for(100 * MILLISECOND);
+    lose_split_messages(&mut stage);
+    rewrite_rows(0..250, 2, &mut stage);
+    stage.run_for(12 * SECOND);
+    rewrite_rows(0..100, 3, &mut stage);
+    stage.run_for(SECOND);
+    stage.lose_messages(|_| false);
+    stage.until(|cluster| times_at(SplitStage::Serving, cluster) == 1);
+    assert_eq!(times_at(SplitStage::StartedOver, &stage), 1);
+    stage.heal_and_check_every_promise();
+}

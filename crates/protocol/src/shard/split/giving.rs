@@ -67,11 +67,11 @@ impl Giving {
 
     /// Reads one turn's worth of the next batch, unless that is full. Says whether it did.
     pub(super) fn fill_batch(&mut self, executor: &Executor, context: &mut Context) -> bool {
+        let (owed, wanted) = (self.owed_bytes(context), self.wanted_bytes(context));
         let (Stage::Copying, Some(copying)) = (&self.stage, &mut self.copying) else { return false };
         let ((pieces, size), mut has_read) = (&mut self.read_ahead, false);
-        let owed = self.throttle.debt().min(4 * context.settings.chunk_bytes);
         for _ in 0..MOST_READS_IN_A_TURN {
-            let (had, wanted) = (pieces.len(), if has_read { owed } else { owed.max(self.batches.wanted_bytes) });
+            let (had, wanted) = (pieces.len(), if has_read { owed } else { wanted });
             if *size >= wanted || !copying.read(pieces, executor, context) {
                 break;
             }
@@ -86,10 +86,19 @@ impl Giving {
         context.send_to_leader(child, LeaderMessage::Split(Box::new(message)));
     }
 
-    fn confirm(&mut self, env: &Environment) {
-        let last = self.batches.confirm(env).and_then(|mut batch| batch.pop());
-        if let (Some(Piece::Bookmark(bookmark)), Some(copying)) = (last, &mut self.copying) {
-            copying.saved_round = bookmark.round;
+    fn wanted_bytes(&self, env: &Environment) -> usize {
+        self.owed_bytes(env).max(self.batches.wanted_bytes)
+    }
+
+    fn owed_bytes(&self, env: &Environment) -> usize {
+        self.throttle.debt().min(4 * env.settings.chunk_bytes)
+    }
+
+    fn confirm(&mut self, saved: u64, env: &Environment) {
+        while let Some(mut batch) = self.batches.confirm_next(saved, env) {
+            if let (Some(Piece::Bookmark(bookmark)), Some(copying)) = (batch.pop(), &mut self.copying) {
+                copying.saved_round = bookmark.round;
+            }
         }
     }
 
@@ -121,9 +130,9 @@ impl Split {
             giving.invite(context);
         } else if giving.copying.is_none() {
             self.begin_copying(&mut giving, want, executor, context);
-        } else if want.batches == giving.batches.count {
-            giving.confirm(context);
-        } else if want.batches + 1 == giving.batches.count && !giving.batches.are_all_saved() {
+        } else if want.batches > giving.batches.saved {
+            giving.confirm(want.batches, context);
+        } else if want.batches == giving.batches.saved {
             giving.batches.send_again(executor, context);
         } else {
             // It is late, or an override has set the child back. Then only another attempt will do.
@@ -178,7 +187,8 @@ impl Split {
         executor: &mut Executor,
         context: &mut Context,
     ) {
-        let Some(mut giving) = self.giving.take_if(|giving| giving.batches.are_all_saved()) else { return };
+        let Some(mut giving) = self.giving.take_if(|giving| giving.batches.has_room()) else { return };
+        let was_idle = giving.batches.are_all_saved();
         if matches!(giving.stage, Stage::Copying) {
             self.copy(&mut giving, effects, executor, context);
         }
@@ -189,6 +199,7 @@ impl Split {
             }
         }
         match &mut giving.stage {
+            Stage::Finishing(pieces) if pieces.is_empty() && !was_idle => {}
             Stage::Finishing(pieces) if pieces.is_empty() => {
                 effects.pass_testimony_to(giving.batches.child, context);
                 self.release(giving.batches.child, executor, context);
@@ -204,8 +215,6 @@ impl Split {
             }
             _ => {}
         }
-        // There is room to read ahead again.
-        self.last_turn.1 |= !giving.batches.are_all_saved();
         self.giving = Some(giving);
     }
 
@@ -214,11 +223,16 @@ impl Split {
         if giving.copying.as_ref().is_some_and(Copying::is_round_saved)
             && self.end_round(giving, effects, executor, context)
         {
-            giving.fill_batch(executor, context);
+            self.last_turn.1 = true;
         }
-        if !giving.read_ahead.0.is_empty() || giving.copying.as_ref().is_some_and(Copying::has_read_a_round) {
+        let has_news =
+            !giving.read_ahead.0.is_empty() || giving.copying.as_ref().is_some_and(Copying::has_read_a_round);
+        let is_last_for_now = has_news && giving.batches.are_all_saved() && !self.last_turn.1;
+        if is_last_for_now || giving.read_ahead.1 >= giving.wanted_bytes(context) {
             let (batch, _) = std::mem::take(&mut giving.read_ahead);
             giving.send(batch, executor, context);
+            // There is room to read ahead again.
+            self.last_turn.1 = true;
         }
     }
 
@@ -234,7 +248,7 @@ impl Split {
         let changed = executor.head().resident.split.changes.as_ref().map_or(0, |changes| changes.in_round.len());
         let is_much_left = changed > context.settings.chunk_bytes / 512
             || giving.throttle.written_in_round() > 4 * context.settings.chunk_bytes;
-        let is_pass_sent = copying.is_pass_over() && giving.read_ahead.0.is_empty();
+        let is_pass_sent = copying.is_pass_over() && giving.read_ahead.0.is_empty() && giving.batches.are_all_saved();
         let may_freeze = is_pass_sent && giving.freezes.may_begin(giving.moving, effects, context);
         if may_freeze && (!is_much_left || giving.rounds >= MOST_ROUNDS) {
             self.open = context.layout.slots(self.shard, executor.head().share.depth + 1);

@@ -63,7 +63,7 @@ impl SplitMessage {
 
     pub(crate) fn fits(&self, layout: &Layout) -> bool {
         match self {
-            SplitMessage::Want(want) => layout.has_shard(want.child) && want.batches < u64::MAX,
+            SplitMessage::Want(want) => layout.has_shard(want.child),
             SplitMessage::Batch { pieces, .. } => pieces.iter().all(|piece| match piece {
                 Piece::Delegated(_, shard) => layout.has_shard(*shard),
                 Piece::Subscriber(key, _) => Start::try_id_in(key).is_some(),

@@ -184,7 +184,7 @@ fn begin_long_split() -> Stage {
 
 fn rewrite_rows(routes: impl Iterator<Item = u8>, version: u8, stage: &mut Stage) {
     for route in routes {
-        stage.start(&format!("row-{route}-{version}"), [Task { route, ..step(ALPHA, [Put(version.into())]) }]);
+        stage.start(&format!("row-{route}-{version}"), [Task { route, ..step(ALPHA, [Put(1)]) }]);
     }
 }
 

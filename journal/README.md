@@ -158,6 +158,7 @@ the [first](promise-check-1.md), [second](promise-check-2.md), [third](promise-c
 | [supervision](supervision.md) | What `up` owns |
 | [init](init.md) | Who founds a cluster, and where its layout is kept |
 | [growth](growth.md) | Growing, draining and restarting under load |
+| [split-in-one-pass](split-in-one-pass.md) | A split of a full shard under load, which goes on under a new leader |
 | [backup](backup.md) | A consistent backup, and a restore that charges nobody twice |
 | [backup-layers](backup-layers.md) | Backups that outlast a change of leader and write only what is new, and restores onto other machines |
 | [restore-lists](restore-lists.md) | Which calls a restore doubts, and when that doubt ends |

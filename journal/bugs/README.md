@@ -17,7 +17,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Hang | [A child waits for a stuck loser that may be its twin](child-waits-for-stuck-loser.md) |
 | Hang | [While one replica is suspended, no other replica of its shard can be moved](drain-waits-for-a-suspended-replica.md) |
 | Hang | [An emptied node with the old cluster file refuses its partner's new host](emptied-partner-refuses-new-host.md) |
-| Hang | [A split or a backup starts over when a shard changes its leader](long-copies-start-over.md) |
+| Hang | [A backup starts over when a shard changes its leader](long-copies-start-over.md) |
 | Hang | [One dead gateway of several holds up the checkouts that go to the others](one-gateway-of-several.md) |
 | Hang | [Runs that cannot end keep the room from those that can](stuck-runs-hold-the-room.md) |
 | Hang | [A new shard that has never served halts if two of its founders' logs are damaged first](unfounded-shard-halts.md) |

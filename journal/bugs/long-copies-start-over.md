@@ -1,19 +1,19 @@
-# A split or a backup starts over when a shard changes its leader
+# A backup starts over when a shard changes its leader
 
-**Open.** Hang.
+**Open.** Hang. A split did too, until [it got a bookmark](../split-in-one-pass.md).
 
 ## How it showed
 
-The manual admits both, as K83 and K84. A large one ends after a rolling restart, and not during it.
+The manual admits it, as K84. A large one ends after a rolling restart, and not during it.
 
 ## Cause
 
-The keys that have changed since a split's copy began, and a backup's capture, are only in the leader's memory.
+A backup's capture is only in the leader's memory.
 
 ## Why it stays
 
-It was not attempted. Every replica would have to keep both, through its own restarts, which changes the checkpoint.
+It was not attempted. Every replica would have to keep it, through its own restarts, which changes the checkpoint.
 
 ## Test
 
-`a_split_goes_on_under_its_parents_next_leader` and `a_capture_outlasts_its_leader`, in `scenarios`.
+`a_capture_outlasts_its_leader`, in `scenarios`.

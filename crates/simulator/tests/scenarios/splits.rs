@@ -176,7 +176,8 @@ fn a_split_goes_on_under_its_parents_next_leader() {
 fn begin_long_split() -> Stage {
     let mut stage = Stage::with(Settings { chunk_bytes: 128, ..Settings::default() });
     rewrite_rows(0..250, 1, &mut stage);
-    stage.run_for(SECOND);
+    // A checkpoint puts them into the store, where the pass has a cursor.
+    stage.run_for(6 * SECOND);
     split_alpha(&mut stage);
     stage.until(|cluster| times_at(SplitStage::Copying, cluster) == 1);
     stage

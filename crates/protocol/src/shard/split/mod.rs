@@ -92,6 +92,8 @@ pub struct Split {
     /// The index of the last release, until it is durable and announced.
     released_at: Option<u64>,
     next_want: Micros,
+    /// One that has overtaken the batch before it, with its number.
+    early_batch: Option<(Attempt, u64, Vec<Piece>)>,
     purging: Option<Walk>,
     /// The last turn that [`Split::use_turn`] was given, and whether it found work.
     last_turn: (Micros, bool),
@@ -112,6 +114,7 @@ impl Split {
             began: env.now,
             released_at,
             next_want: 0,
+            early_batch: None,
             purging: None,
             last_turn: (0, false),
         }

@@ -61,8 +61,14 @@ impl Split {
         context: &mut Context,
     ) {
         let share = &executor.head().share;
-        if (attempt, number) == (share.attempt, share.batches) && !share.has_strays {
+        if attempt != share.attempt || share.has_strays {
+            return;
+        } else if number == share.batches + 1 {
+            self.early_batch = Some((attempt, number, pieces));
+        } else if number == share.batches {
             change_share(ShareChange::Import(pieces), executor, context);
+            let next = self.early_batch.take().filter(|early| (early.0, early.1) == (attempt, number + 1));
+            next.into_iter().for_each(|(.., pieces)| change_share(ShareChange::Import(pieces), executor, context));
             self.want(executor, context);
         }
     }

@@ -1,0 +1,31 @@
+# A split in one pass
+
+**Problem.** At 4.9 million checkouts and 1,000 a second, a split began again seven times in 14 minutes, and never ended.
+The copy ran on the shard's thread: it opened every sorted run for each 64 KiB, and made two allocations for each row, also for the half that stays.
+The keys that changed meanwhile piled up until the pass had ended, and were then looked up in the store one at a time. The leader was judged slow and replaced, and only it had known those keys.
+
+## Options
+
+Only the last was built. The others were weighed on paper.
+
+| option | verdict |
+|---|---|
+| Each replica of the parent makes the child from its own files, by links, at the release's entry | No copy at all, until the child moves. But the child's founders would be the parent's members at that entry, which no layout knows. A replica that passes the entry by a snapshot has no child, and three such must not found an empty one. Those are new rules of founding and recovery, and need the model first |
+| Each replica of the child pulls the parent's files, and only the changes go through its log | The bases may even differ, since the changes overwrite every key in which they can. But the log then means nothing to a replica without a base. It must refuse entries, and one with an emptied disk must never replay from the start. That too changes recovery |
+| Compare digests after a change of leader | Reads all that was copied again |
+| **One filtered pass through the files, on a thread of the store's, with a bookmark in the child's log and the changed keys in the parent's head** | Chosen. Raft and recovery see an ordinary log. The price: the rows go through the child's WAL, so the time is still in step with the data |
+
+A slot is a row's last byte and no range of keys, so links would not have saved the pass either: both sides would have had to merge all their files to drop the other's rows.
+
+## What makes the bookmark true
+
+- **A batch leaves only once the parent has committed what it reflects.** A leader's rows run ahead of its log. The bookmark names that entry, so an override that takes it back makes the split start over.
+- **Every replica notes the changed keys, and the head has them.** So they outlast restarts and snapshots. They are sent in rounds during the pass, which keeps them to a few flushes' worth.
+- **A new leader fences first.** The child logs the new attempt, and only then says where it stands. Otherwise a late batch of the old leader could move the bookmark after it had been read.
+- **The store's reader begins again after each checkpoint.** Its blocks are checked against the unsaved rows, and a checkpoint takes those away.
+
+## What failed
+
+- Rounds were first named by their entry's index. Two can begin in one entry, and the child would have claimed the second before it had it. They are counted now.
+- Waiting for the parent's commit halved the speed, and `a_split_slows_the_writers_that_outrun_its_largest_batches` never ended. Two batches are now under way.
+  That alone did not help, since the simulated network let the second overtake the first, and each such batch cost a resend. The child keeps one that is early.

@@ -27,5 +27,5 @@ A slot is a row's last byte and no range of keys, so links would not have saved 
 ## What failed
 
 - Rounds were first named by their entry's index. Two can begin in one entry, and the child would have claimed the second before it had it. They are counted now.
-- Waiting for the parent's commit halved the speed, and `a_split_slows_the_writers_that_outrun_its_largest_batches` never ended. Two batches are now under way.
-  That alone did not help, since the simulated network let the second overtake the first, and each such batch cost a resend. The child keeps one that is early.
+- `a_split_slows_the_writers_that_outrun_its_largest_batches` stopped ending, and the first two guesses did not mend it. Waiting for the parent's commit had halved the speed, so two batches are now under way.
+  The second can overtake the first, so the child keeps one that is early. But the cause was that the pass met each new row again after a checkpoint, and shared its pace with the rounds. It now has to outrun the writers by itself.

@@ -103,7 +103,10 @@ impl Giving {
     }
 
     fn send(&mut self, mut pieces: Vec<Piece>, executor: &mut Executor, context: &mut Context) {
-        self.throttle.note_sent(pieces.iter().map(Piece::size).sum());
+        // The pass meets the new rows too, so it must outrun the writers by itself.
+        let is_pass_over = self.copying.as_ref().is_some_and(Copying::is_pass_over);
+        let counted = pieces.iter().filter(|piece| is_pass_over || matches!(piece, Piece::Rows(_)));
+        self.throttle.note_sent(counted.map(Piece::size).sum());
         let read_at = EntryId { term: executor.incarnation(), index: executor.point().index };
         pieces.extend(self.copying.as_ref().map(|copying| Piece::Bookmark(copying.bookmark(read_at))));
         self.batches.send(pieces, executor, context);

@@ -3,27 +3,25 @@
 use std::{collections::VecDeque, task::Poll};
 
 use bytes::Bytes;
+use rustc_hash::FxHashSet;
 
 use super::Rows;
 use crate::{PackedRows, RowBlocks, RowQuery, store_reader::StoreReader};
 
-/// It meets each row that its query wants, and that stays as it was when the walk began. It may meet a row twice.
+/// It meets each row that its query wants, and that stays as it was when the walk began.
 pub struct Walk {
     /// Its first key moves on with the walk.
     query: RowQuery,
     /// Of the rows that the store lacked when the walk began. They go first.
     unsaved: VecDeque<Bytes>,
+    /// Those that have been met. A checkpoint may have put them into the store since.
+    met: FxHashSet<Bytes>,
     /// With the oldest epoch that was unsaved when the store began to read.
     stored: Option<(u64, Box<dyn RowBlocks>)>,
     is_over: bool,
 }
 
 impl Walk {
-    /// It leaves out the rows that have yet to reach the store.
-    pub fn of_stored(query: RowQuery) -> Walk {
-        Walk { query, unsaved: VecDeque::new(), stored: None, is_over: false }
-    }
-
     /// The key from which another walk would meet all that this one has not. `None` once it is over.
     pub fn cursor(&self) -> Option<&Bytes> {
         (!self.is_over).then_some(&self.query.first)
@@ -35,10 +33,11 @@ impl Walk {
             return Some(self.next_unsaved(rows, store));
         }
         let block = self.next_stored(rows, store)?;
-        if block.iter().all(|(key, _)| rows.newer_than_stored(key).is_none()) {
+        if block.iter().all(|(key, _)| !self.met.contains(key) && rows.newer_than_stored(key).is_none()) {
             return Some(block);
         }
-        let renewed = block.iter().filter_map(|(key, stored)| match rows.newer_than_stored(key) {
+        let unmet = block.iter().filter(|(key, _)| !self.met.contains(*key));
+        let renewed = unmet.filter_map(|(key, stored)| match rows.newer_than_stored(key) {
             Some(newer) => Some((key, newer.filter(|newer| (self.query.filter)(key, newer))?)),
             None => Some((key, Bytes::copy_from_slice(stored))),
         });
@@ -46,15 +45,16 @@ impl Walk {
     }
 
     fn next_unsaved(&mut self, rows: &Rows, store: &mut StoreReader) -> PackedRows {
-        let (mut met, mut size) = (vec![], 0);
+        let (mut wanted, mut size) = (vec![], 0);
         while size < self.query.block_bytes
             && let Some(key) = self.unsaved.pop_front()
         {
             let value = rows.labelled(&key, store);
             size += key.len() + value.as_ref().map_or(0, Bytes::len);
-            met.extend(value.filter(|value| (self.query.filter)(&key, value)).map(|value| (key, value)));
+            self.met.insert(key.clone());
+            wanted.extend(value.filter(|value| (self.query.filter)(&key, value)).map(|value| (key, value)));
         }
-        met.into_iter().collect()
+        wanted.into_iter().collect()
     }
 
     fn next_stored(&mut self, rows: &Rows, store: &mut StoreReader) -> Option<PackedRows> {
@@ -84,6 +84,6 @@ impl Rows {
         });
         let pools = self.pools.changed_keys().iter().filter(|key| is_ahead(key) && key.starts_with(&query.prefix));
         let unsaved = unsaved.map(|(key, _)| Bytes::copy_from_slice(key)).chain(pools.cloned()).collect();
-        Walk { unsaved, ..Walk::of_stored(query) }
+        Walk { query, unsaved, met: FxHashSet::default(), stored: None, is_over: false }
     }
 }

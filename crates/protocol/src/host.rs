@@ -10,8 +10,8 @@ use bytes::Bytes;
 
 use crate::{
     BlockPacker, BlocksOfView, CallAnswer, ChangedRows, ConnectionId, Event, Layout, Message, Micros, NodeId,
-    OutsideCall, Request, Response, RowBlocks, RowQuery, ShardId, ThreadId, WallTime, WorkerAction, WorkerEvent,
-    health::Health,
+    OutsideCall, Request, Response, RowBlocks, RowQuery, ShardId, StoredFiles, ThreadId, WallTime, WorkerAction,
+    WorkerEvent, health::Health,
 };
 
 #[derive(Debug)]
@@ -40,7 +40,8 @@ pub enum Input {
     Stored { shard: ShardId },
     /// The answer to an [`Output::Fetch`].
     Fetched { shard: ShardId, ticket: u64 },
-    /// A copy of the shard that was not [ready](ShardCopy::is_ready) has another piece, or its [`RowBlocks`] another block.
+    /// A copy of the shard that was not [ready](ShardCopy::is_ready) has another piece. Likewise for its [`RowBlocks`] and its
+    /// [`FilePieces`](crate::FilePieces).
     CopyRead { shard: ShardId },
     /// The store has met damage in the shard's rows. It answers that shard's checkpoints without saving them, until an
     /// install has replaced the rows.
@@ -173,6 +174,11 @@ pub trait Store {
     /// Begins to read many of the shard's rows, as they were last saved. `None` if it cannot just now.
     fn read_ahead(&self, shard: ShardId, query: RowQuery) -> Result<Option<Box<dyn RowBlocks>>, StoreError> {
         Ok(Some(Box::new(BlocksOfView(self.view(shard, query.start())?, BlockPacker::new(query)))))
+    }
+
+    /// Holds on to the shard's files, as they were last saved. `None` if it has none.
+    fn files(&self, _: ShardId) -> Result<Option<Box<dyn StoredFiles>>, StoreError> {
+        Ok(None)
     }
 
     /// Begins a copy of the shard as it was last saved. `None` if it never was.

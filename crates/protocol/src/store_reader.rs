@@ -2,7 +2,9 @@
 
 use bytes::Bytes;
 
-use crate::{RowBlocks, RowQuery, ShardCopy, ShardId, Store, StoreError, StoreView, codec::DecodeError, visit};
+use crate::{
+    RowBlocks, RowQuery, ShardCopy, ShardId, Store, StoreError, StoreView, StoredFiles, codec::DecodeError, visit,
+};
 
 /// Reads the store, and keeps its failures for the thread to find. Until it has, it logs and sends nothing.
 ///
@@ -55,6 +57,11 @@ impl StoreReader {
     pub fn read_ahead(&mut self, shard: ShardId, query: RowQuery) -> Option<Box<dyn RowBlocks>> {
         let blocks = self.store.read_ahead(shard, query);
         self.check(blocks).flatten()
+    }
+
+    pub fn files(&mut self, shard: ShardId) -> Option<Box<dyn StoredFiles>> {
+        let files = self.store.files(shard);
+        self.check(files).flatten()
     }
 
     pub fn begin_copy(&mut self, shard: ShardId) -> Option<Box<dyn ShardCopy>> {

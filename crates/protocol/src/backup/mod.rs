@@ -6,6 +6,7 @@
 
 mod ancestry;
 mod doubt;
+mod install;
 mod keys;
 mod reckoning;
 mod restore;
@@ -16,18 +17,19 @@ mod unmatched;
 pub use ancestry::Ancestors;
 use bytes::Bytes;
 pub(crate) use doubt::Doubt;
+pub use install::ShardInstall;
 pub use reckoning::Met;
 pub(crate) use reckoning::Reckoning;
 pub(crate) use restore::first_serial;
-pub use restore::{Restoration, RestoreError, ShardRestoration};
+pub use restore::{Restoration, RestoreError};
 use serde::{Deserialize, Serialize};
-pub use survey::{ShardSurvey, Survey};
+pub use survey::Survey;
 pub(crate) use terms::Listing;
 pub use terms::{ListedCall, Terms};
 pub use unmatched::UNMATCHED_LABEL;
 pub(crate) use unmatched::unmatched_summary;
 
-use crate::{Depth, Incarnation, Micros, Row, ShardId};
+use crate::{Depth, FileName, Incarnation, Micros, Row, ShardId};
 
 /// What a restore must know of every shard before it reads any.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,12 +48,23 @@ pub struct Capture {
     pub effects: Vec<String>,
 }
 
-/// A piece of one shard's capture. The kinds come in this order.
+/// A piece of one shard's capture. A leader sends the head, the unsaved rows, the files' names and the end, in that order.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Part {
     Head(Bytes),
     /// Changes that had not reached the store. Later ones hide earlier ones.
     Unsaved(Vec<(Bytes, Option<Bytes>)>),
+    /// Backups of formats 12 to 14 have rows in place of files.
     Stored(Vec<Row>),
     End,
+    Files(Vec<FileName>),
+    /// Of those files, once they have been read.
+    Pieces(Vec<Bytes>),
+}
+
+/// The next pieces of one of a capture's files.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct FilePart {
+    pub pieces: Vec<Bytes>,
+    pub is_last: bool,
 }

@@ -11,12 +11,16 @@ use std::{
 use bytes::Bytes;
 
 use super::{
-    Capture, ListedCall, Part, Survey, Terms, ancestry::Legacies, keys::step_in, survey::key_of_last_watermark,
+    Capture, ListedCall, Part, Survey, Terms,
+    ancestry::Legacies,
+    install::{head_in, rows_in},
+    keys::step_in,
+    survey::key_of_last_watermark,
     unmatched_summary,
 };
 use crate::{
-    ChangedRows, HandlerId, Incarnation, Layout, Micros, RunId, SECOND, Settings, ShardId, Slot, StepId, StoreChange,
-    codec,
+    ChangedRows, HandlerId, Incarnation, Layout, Micros, RunId, SECOND, Settings, ShardId, Slot, StepId, Store,
+    StoreChange, StoreError, codec,
     context::Context,
     history::Standing,
     log::{EntryId, Members},
@@ -30,6 +34,9 @@ use crate::{
 const TERM_RANGE: Incarnation = 1 << 24;
 /// A key beyond this is not believed, since it could use up the terms.
 const MOST_LISTED_TERM: Incarnation = 1 << 56;
+
+/// Amended rows are saved once they take this much.
+const CHECKPOINT_BYTES: usize = 64 << 20;
 
 /// The serial of a leader's first run. Two restores from the same files have the same terms, so in a restored cluster it is
 /// random, and they share no run id.
@@ -52,6 +59,8 @@ pub enum RestoreError {
     AmbiguousTerms(String),
     #[error("this build cannot read the backup ({0}); restore it with the build that made it")]
     Unreadable(#[from] codec::DecodeError),
+    #[error(transparent)]
+    Store(#[from] StoreError),
 }
 
 /// What all shards of one restore share. The same arguments give the same stores, on whichever machine.
@@ -193,8 +202,27 @@ impl Restoration {
         self.captures.values().flat_map(names).cloned().collect::<BTreeSet<_>>().into_iter().collect()
     }
 
-    /// For one of the shard's founders, whose store must be given [`StoreChange::BeginInstall`] first.
-    pub fn shard(&self, shard: ShardId) -> ShardRestoration<'_> {
+    /// Takes a store in which the shard's capture has been [installed](super::ShardInstall). Has `make` carry out, for each of
+    /// the shard's founders, the changes that turn it into a shard of the new cluster.
+    pub fn amend<Error: From<RestoreError>>(
+        &self,
+        shard: ShardId,
+        store: &dyn Store,
+        mut make: impl FnMut(StoreChange) -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        let (captured, head) = head_in(store, shard)?;
+        let (mut restoring, mut rows) = (self.shard(shard, head.aging.age), ChangedRows::default());
+        for row in rows_in(store, shard, Start::KEYS)? {
+            let (key, row) = row?;
+            restoring.meet(&key, &row)?.into_iter().for_each(|renewed| rows.insert(&key, Some(&renewed)));
+            if rows.bytes() >= CHECKPOINT_BYTES {
+                make(StoreChange::Checkpoint { rows: Arc::new(std::mem::take(&mut rows)), head: captured.clone() })?;
+            }
+        }
+        make(restoring.finish(head, rows))
+    }
+
+    fn shard(&self, shard: ShardId, age: Micros) -> ShardRestoration<'_> {
         ShardRestoration {
             shard,
             anchor: self.layout.slots(shard, 0).anchor(),
@@ -204,14 +232,12 @@ impl Restoration {
             term: self.highest + self.leap,
             in_doubt: self.in_doubt.get(&shard).cloned().unwrap_or_default(),
             with_rows: BTreeSet::new(),
-            head: vec![],
-            age: None,
-            unsaved: BTreeMap::new(),
+            age,
         }
     }
 }
 
-pub struct ShardRestoration<'a> {
+struct ShardRestoration<'a> {
     shard: ShardId,
     /// The slot that it never gives away.
     anchor: Slot,
@@ -222,37 +248,14 @@ pub struct ShardRestoration<'a> {
     in_doubt: Listed,
     /// Those of them that have ended in the backup, or are evicted there.
     with_rows: BTreeSet<Bytes>,
-    head: Vec<u8>,
-    /// The head's, once it has been needed.
-    age: Option<Micros>,
-    unsaved: BTreeMap<Bytes, Option<Bytes>>,
+    age: Micros,
 }
 
 impl ShardRestoration<'_> {
-    /// Takes the capture's next part, and gives the changes to make to the store.
-    pub fn take(&mut self, part: &[u8]) -> Result<Vec<StoreChange>, RestoreError> {
-        match codec::decode(part)? {
-            Part::Head(bytes) => self.head.extend_from_slice(&bytes),
-            Part::Unsaved(rows) => self.unsaved.extend(rows),
-            Part::Stored(mut rows) => {
-                for (key, row) in &mut rows {
-                    if !self.unsaved.contains_key(key)
-                        && let Some(renewed) = self.meet(key, row)?
-                    {
-                        *row = renewed;
-                    }
-                }
-                return Ok(vec![StoreChange::InstallRows(rows)]);
-            }
-            Part::End => return self.finish(),
-        }
-        Ok(vec![])
-    }
-
     /// A mark that an earlier restore has left is made anew, so that it lasts as long as the others and has all their terms.
     /// An ending is given back with a new stamp, and as listed: its id may have expired since the backup, and have called again.
     fn meet(&mut self, key: &[u8], row: &[u8]) -> Result<Option<Bytes>, RestoreError> {
-        if key.starts_with(Start::KEYS) && EvictedRun::is_row(row) {
+        if EvictedRun::is_row(row) {
             return self.doubt_evicted_run(row).map(Some);
         }
         let Some((_, terms)) = self.in_doubt.get_mut(key) else { return Ok(None) };
@@ -261,16 +264,12 @@ impl ShardRestoration<'_> {
             return Ok(None);
         }
         self.with_rows.insert(Bytes::copy_from_slice(key));
-        let age = match self.age {
-            Some(age) => age,
-            None => *self.age.insert(codec::decode::<Head>(&self.head)?.aging.age),
-        };
         let mut label = row;
         let mut ended: EndedRun = codec::take(&mut label)?;
         ended.listed = Some(ended.listed.map(Terms::or_bare).unwrap_or_default());
         ended.listed.iter_mut().for_each(|listed| listed.add(terms));
         let mut row = vec![];
-        Ending::append_stamped(&codec::encode(&ended), age, &mut row);
+        Ending::append_stamped(&codec::encode(&ended), self.age, &mut row);
         Ok(Some([&row, label].concat().into()))
     }
 
@@ -284,13 +283,7 @@ impl ShardRestoration<'_> {
         Ok([&run.row(), label].concat().into())
     }
 
-    fn finish(&mut self) -> Result<Vec<StoreChange>, RestoreError> {
-        let mut head: Head = codec::decode(&self.head)?;
-        let mut rows = ChangedRows::default();
-        for (key, row) in std::mem::take(&mut self.unsaved) {
-            let renewed = row.as_ref().map(|row| self.meet(&key, row)).transpose()?.flatten();
-            rows.insert(&key, renewed.or(row).as_deref());
-        }
+    fn finish(self, mut head: Head, mut rows: ChangedRows) -> StoreChange {
         for (key, (slot, terms)) in self.in_doubt.iter().filter(|(key, _)| !self.with_rows.contains(*key)) {
             rows.insert(key, Some(&labelled(&Ending::doubt(head.aging.age, terms), *slot)));
             if self.homes.get(key) == Some(&self.shard) {
@@ -311,10 +304,7 @@ impl ShardRestoration<'_> {
         head.cuts.push((head.last.term, head.last.index));
         head.last = EntryId { term: self.term, index: head.last.index + 1 };
         (head.members, head.presence) = (self.members.clone(), Presence::Member);
-
-        let head = codec::encode(&head);
-        let install = StoreChange::FinishInstall { head: head.clone() };
-        Ok(vec![install, StoreChange::Checkpoint { rows: Arc::new(rows), head }])
+        StoreChange::Checkpoint { rows: Arc::new(rows), head: codec::encode(&head) }
     }
 }
 

@@ -8,9 +8,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 
-use super::{Part, RestoreError, keys::step_in};
+use super::{
+    RestoreError,
+    install::{head_in, rows_in},
+    keys::step_in,
+};
 use crate::{
-    HandlerId, Incarnation, Layout, Point, RunId, ShardId, Slot, StepId, codec,
+    HandlerId, Incarnation, Layout, Point, RunId, ShardId, StepId, Store, codec,
     log::EntryId,
     speculation::Tag,
     state_machine::{DedupRecord, EvictedRun, Head, LowWatermark, Record, Start, Write},
@@ -82,8 +86,26 @@ impl<'a> Survey<'a> {
         self.ended_ids.iter().map(|key| (Start::workflow_in(key), Start::id_in(key)))
     }
 
-    pub fn shard(&mut self, shard: ShardId) -> ShardSurvey<'_, 'a> {
-        ShardSurvey { survey: self, shard, head: vec![], unsaved: BTreeSet::new(), evicted: BTreeMap::new() }
+    /// Takes a store in which the shard's capture has been installed.
+    pub fn read_shard(&mut self, shard: ShardId, store: &dyn Store) -> Result<(), RestoreError> {
+        let (_, head) = head_in(store, shard)?;
+        for row in rows_in(store, shard, LAST_WATERMARKS)? {
+            self.last_watermarks.push(codec::decode(&row?.1)?);
+        }
+        for row in rows_in(store, shard, Start::KEYS)? {
+            let (key, row) = row?;
+            let Some(&slot) = row.last().filter(|_| EvictedRun::is_row(&row)) else { continue };
+            self.ended_ids.remove(&key);
+            let mut run = EvictedRun::take(&mut &row[..])?;
+            // A split's parent keeps the rows that it has given away until it has purged them.
+            if self.seeks(run.original) && self.layout.heir(shard, head.share.depth, slot).is_none() {
+                self.live.insert(run.original);
+                // A run is evicted only while it awaits no call.
+                self.note_answered(run.original, 0, run.start_and_steps().1);
+            }
+        }
+        self.note_head(shard, head);
+        Ok(())
     }
 
     /// Every shard must have been read to its end, since a run has ended only if none has it.
@@ -155,66 +177,4 @@ impl<'a> Survey<'a> {
             self.watermarks.entry(home).or_insert_with(|| LowWatermark::at(RunId::first(home))).raise(watermark);
         }
     }
-}
-
-pub struct ShardSurvey<'s, 'a> {
-    survey: &'s mut Survey<'a>,
-    shard: ShardId,
-    head: Vec<u8>,
-    /// The runs' keys whose stored rows are out of date.
-    unsaved: BTreeSet<Bytes>,
-    /// Each sought run's next step, and the slot of its row.
-    evicted: BTreeMap<Bytes, (StepId, Slot)>,
-}
-
-impl ShardSurvey<'_, '_> {
-    /// Takes the capture's next part.
-    pub fn take(&mut self, part: &[u8]) -> Result<(), RestoreError> {
-        match codec::decode(part)? {
-            Part::Head(bytes) => self.head.extend_from_slice(&bytes),
-            Part::Unsaved(rows) => {
-                for (key, row) in rows.into_iter().filter(|(key, _)| is_of_interest(key)) {
-                    self.evicted.remove(&key);
-                    self.note_row(&key, &row.unwrap_or_default())?;
-                    self.unsaved.insert(key);
-                }
-            }
-            Part::Stored(mut rows) => {
-                rows.retain(|(key, _)| is_of_interest(key) && !self.unsaved.contains(key));
-                rows.iter().try_for_each(|(key, row)| self.note_row(key, row))?;
-            }
-            Part::End => self.finish()?,
-        }
-        Ok(())
-    }
-
-    fn note_row(&mut self, key: &Bytes, mut row: &[u8]) -> Result<(), RestoreError> {
-        if key.starts_with(LAST_WATERMARKS) {
-            self.survey.last_watermarks.push(codec::take(&mut row)?);
-        } else if let Some(&slot) = row.last().filter(|_| EvictedRun::is_row(row)) {
-            self.survey.ended_ids.remove(key);
-            let mut run = EvictedRun::take(&mut row)?;
-            let next = StepId { run: run.original, position: run.start_and_steps().1 };
-            self.evicted.extend(self.survey.seeks(next.run).then(|| (key.clone(), (next, slot))));
-        }
-        Ok(())
-    }
-
-    fn finish(&mut self) -> Result<(), RestoreError> {
-        let head: Head = codec::decode(&self.head)?;
-        for &(next, slot) in self.evicted.values() {
-            // A split's parent keeps the rows that it has given away until it has purged them.
-            if self.survey.layout.heir(self.shard, head.share.depth, slot).is_none() {
-                self.survey.live.insert(next.run);
-                // A run is evicted only while it awaits no call.
-                self.survey.note_answered(next.run, 0, next.position);
-            }
-        }
-        self.survey.note_head(self.shard, head);
-        Ok(())
-    }
-}
-
-fn is_of_interest(key: &[u8]) -> bool {
-    key.starts_with(Start::KEYS) || key.starts_with(LAST_WATERMARKS)
 }

@@ -2,13 +2,13 @@
 
 use bytes::Bytes;
 use tidewater_protocol::{
-    BackupStep, Capture, NodeId, Part, Request, Response, Restoration, ShardId, ShardRequest, StoreChange, Survey,
-    codec,
+    BackupStep, Capture, FilePart, NodeId, Part, Request, Response, Restoration, RestoreError, ShardId, ShardInstall,
+    ShardRequest, StoreChange, Survey, codec,
 };
 
-use super::{Blueprint, Cluster, DiskCopy};
+use super::{Blueprint, Cluster, DiskCopy, shard_copy::row_in, store::MemoryStore};
 
-/// Each shard's capture, with its encoded parts.
+/// Each shard's capture, with its encoded parts. Its files are there as their rows, so that a test can look at them.
 pub type Backup = Vec<(Capture, Vec<Bytes>)>;
 
 impl Cluster {
@@ -32,11 +32,34 @@ impl Cluster {
     }
 
     fn read_capture(&mut self, capture: Capture, ticket: u64) -> Option<(Capture, Vec<Bytes>)> {
-        let mut parts = vec![];
-        while parts.last() != Some(&codec::encode(&Part::End)) {
-            parts.push(self.take_backup_step(capture.shard, BackupStep::Read { ticket, number: parts.len() as u64 })?);
+        let (shard, mut parts) = (capture.shard, vec![]);
+        for number in 0.. {
+            let part = self.take_backup_step(shard, BackupStep::Read { ticket, number })?;
+            match codec::decode(&part).ok()? {
+                Part::Files(names) => {
+                    for file in 0..names.len() as u32 {
+                        parts.push(codec::encode(&self.read_file(shard, ticket, file)?));
+                    }
+                }
+                Part::End => break,
+                _ => parts.push(part),
+            }
         }
+        parts.push(codec::encode(&Part::End));
         Some((capture, parts))
+    }
+
+    fn read_file(&mut self, shard: ShardId, ticket: u64, file: u32) -> Option<Part> {
+        let mut rows = vec![];
+        for number in 0.. {
+            let part = self.take_backup_step(shard, BackupStep::ReadFile { ticket, file, number })?;
+            let FilePart { pieces, is_last } = codec::decode(&part).ok()?;
+            rows.extend(pieces.iter().map(|piece| row_in(piece)).filter_map(|(key, value)| Some((key, value?))));
+            if is_last {
+                break;
+            }
+        }
+        Some(Part::Stored(rows))
     }
 
     fn take_backup_step(&mut self, shard: ShardId, step: BackupStep) -> Option<Bytes> {
@@ -50,8 +73,9 @@ impl Cluster {
     pub fn restoration<'a>(&self, backup: &Backup, keys: impl IntoIterator<Item = &'a str>) -> Restoration {
         let mut survey = Survey::new(&self.layout, keys);
         for (capture, parts) in backup {
-            let mut shard = survey.shard(capture.shard);
-            parts.iter().for_each(|part| shard.take(part).expect("this build made it"));
+            let store = MemoryStore::default();
+            install(capture.shard, parts, &store);
+            survey.read_shard(capture.shard, &store).expect("this build made it");
         }
         let mut restoration = Restoration::new(&self.layout, backup.iter().map(|(capture, _)| capture.clone()), "new");
         restoration.learn_from(&survey);
@@ -72,14 +96,22 @@ impl Cluster {
         self.replace_disk(node, DiskCopy::default());
         let (layout, store) = (&self.layout, &self.host(node).disk.store);
         for (capture, parts) in backup.iter().filter(|(it, _)| layout.shard(it.shard).founders.contains(&node)) {
-            let mut restoring = restoration.shard(capture.shard);
-            let changes = parts.iter().flat_map(|part| restoring.take(part).expect("this build made it"));
-            for change in [StoreChange::BeginInstall].into_iter().chain(changes) {
-                store.enqueue(capture.shard, change);
-                store.apply(capture.shard);
-            }
-            store.sync(capture.shard);
+            install(capture.shard, parts, store);
+            let make = |change| {
+                store.make(capture.shard, change);
+                Ok::<_, RestoreError>(())
+            };
+            restoration.amend(capture.shard, store, make).expect("this build made it");
         }
         self.restart(node);
+    }
+}
+
+fn install(shard: ShardId, parts: &[Bytes], store: &MemoryStore) {
+    let mut install = ShardInstall::default();
+    store.make(shard, StoreChange::BeginInstall);
+    for part in parts {
+        let changes = install.take(codec::decode(part).expect("this build made it")).expect("this build made it");
+        changes.into_iter().for_each(|change| store.make(shard, change));
     }
 }

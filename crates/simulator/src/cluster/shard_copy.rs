@@ -3,14 +3,18 @@
 use std::{
     cell::RefCell,
     collections::{BTreeMap, VecDeque},
+    hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
     rc::{Rc, Weak},
     task::Poll,
 };
 
 use bytes::Bytes;
-use tidewater_protocol::{BlocksOfView, ChangedRows, RowBlock, RowBlocks, ShardCopy, StoreError, codec};
+use tidewater_protocol::{
+    BlocksOfView, ChangedRows, FileName, FilePieces, RowBlock, RowBlocks, ShardCopy, StoreError, StoredFiles, codec,
+};
 
 const LOOKS_FOR_A_WAIT: usize = 23;
+const ROWS_IN_A_FILE: usize = 100;
 
 /// The checkpoints that a copy has yet to move on to, each as its pieces and its head.
 type Feed = RefCell<Vec<(Vec<Bytes>, Bytes)>>;
@@ -40,9 +44,13 @@ impl Feeds {
     ) -> Box<dyn ShardCopy> {
         let feed = Rc::default();
         self.0.push(Rc::downgrade(&feed));
-        let pieces = rows.iter().filter(|(_, value)| value.is_some()).map(|row| codec::encode(&(false, row)));
+        let pieces = pieces_of(rows);
         Box::new(MemoryCopy { pieces: pieces.collect(), head, feed, looks: is_cold.then_some(0), check_health })
     }
+}
+
+fn pieces_of(rows: &BTreeMap<Bytes, Option<Bytes>>) -> impl Iterator<Item = Bytes> {
+    rows.iter().filter(|(_, value)| value.is_some()).map(|row| codec::encode(&(false, row)))
 }
 
 pub(super) fn row_in(piece: &[u8]) -> (Bytes, Option<Bytes>) {
@@ -52,6 +60,44 @@ pub(super) fn row_in(piece: &[u8]) -> (Bytes, Option<Bytes>) {
 /// Whether the piece is of a checkpoint that was saved after its copy began.
 pub(super) fn is_amendment(piece: &[u8]) -> bool {
     piece[0] != 0
+}
+
+pub(super) struct MemoryFiles {
+    files: Vec<Vec<Bytes>>,
+    is_cold: bool,
+}
+
+impl MemoryFiles {
+    pub fn of(rows: &BTreeMap<Bytes, Option<Bytes>>, is_cold: bool) -> MemoryFiles {
+        let pieces = Vec::from_iter(pieces_of(rows));
+        MemoryFiles { files: pieces.chunks(ROWS_IN_A_FILE).map(<[Bytes]>::to_vec).collect(), is_cold }
+    }
+}
+
+impl StoredFiles for MemoryFiles {
+    fn names(&self) -> Vec<FileName> {
+        let name = |pieces: &Vec<Bytes>| FileName {
+            fingerprint: BuildHasherDefault::<DefaultHasher>::new().hash_one(pieces),
+            bytes: codec::size(pieces) as u64,
+            ends_run: true,
+        };
+        self.files.iter().map(name).collect()
+    }
+
+    fn open(&self, file: usize) -> Option<Box<dyn FilePieces>> {
+        Some(Box::new(MemoryFile { pieces: self.files.get(file)?.clone().into(), must_wait: self.is_cold }))
+    }
+}
+
+struct MemoryFile {
+    pieces: VecDeque<Bytes>,
+    must_wait: bool,
+}
+
+impl FilePieces for MemoryFile {
+    fn next_piece(&mut self) -> Poll<Result<Option<Bytes>, StoreError>> {
+        if std::mem::take(&mut self.must_wait) { Poll::Pending } else { Poll::Ready(Ok(self.pieces.pop_front())) }
+    }
 }
 
 /// Blocks of rows that are sometimes not ready. As with a copy, no input follows.

@@ -10,10 +10,10 @@ use std::{
 use bytes::Bytes;
 use tidewater_protocol::{
     BlockPacker, BlocksOfView, ChangedRows, RowBlocks, RowQuery, ShardCopy, ShardId, Store, StoreChange, StoreError,
-    StoreView,
+    StoreView, StoredFiles,
 };
 
-use super::shard_copy::{ColdBlocks, Feeds, row_in};
+use super::shard_copy::{ColdBlocks, Feeds, MemoryFiles, row_in};
 use crate::Dice;
 
 /// As in the real store, deleted rows stay in view for a while.
@@ -110,6 +110,13 @@ impl MemoryStore {
                 store.visible = Contents { head: Some(head), rows, ..Contents::default() };
             }
         }
+    }
+
+    /// At once, for a store that no node is using.
+    pub fn make(&self, shard: ShardId, change: StoreChange) {
+        self.enqueue(shard, change);
+        self.apply(shard);
+        self.sync(shard);
     }
 
     pub fn sync(&self, shard: ShardId) {
@@ -229,6 +236,12 @@ impl Store for MemoryStore {
         let blocks = BlocksOfView(self.view(shard, query.start())?, BlockPacker::new(query));
         let is_cold = self.page_cache.borrow().is_some();
         Ok(Some(if is_cold { Box::new(ColdBlocks { blocks, looks: 0 }) } else { Box::new(blocks) }))
+    }
+
+    fn files(&self, shard: ShardId) -> Result<Option<Box<dyn StoredFiles>>, StoreError> {
+        self.check_health(shard)?;
+        let is_cold = self.page_cache.borrow().is_some();
+        Ok(self.shards.borrow().get(&shard).map(|it| Box::new(MemoryFiles::of(&it.visible.rows, is_cold)) as _))
     }
 
     fn begin_copy(&self, shard: ShardId) -> Result<Option<Box<dyn ShardCopy>>, StoreError> {

@@ -85,8 +85,17 @@ fn pieces_of_table(table: &Table) -> Blocks {
     }))
 }
 
+/// The last table of a run also ends it. A file's name does not say whether it is of a checkpoint, so its pieces must not.
+pub fn pieces_of_file(table: &Table, ends_run: bool) -> Blocks {
+    Box::new(pieces_of_table(table).chain(ends_run.then(|| Ok(end_of_run(false)))))
+}
+
+fn end_of_run(is_checkpoint: bool) -> Vec<u8> {
+    vec![is_checkpoint.into(), END_OF_RUN]
+}
+
 fn pieces_of_run(run: Arc<Run>) -> Blocks {
-    let end = vec![run.is_checkpoint.into(), END_OF_RUN];
+    let end = end_of_run(run.is_checkpoint);
     let tables = (0..run.tables().len()).map(move |table| Ok(pieces_of_table(&run.tables()[table])));
     Box::new(flatten(tables).chain([Ok(end)]))
 }

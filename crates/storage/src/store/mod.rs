@@ -9,6 +9,7 @@ mod copies;
 mod deletions;
 mod export;
 mod fetchers;
+mod files;
 mod inspection;
 mod jobs;
 mod memory;

@@ -7,6 +7,7 @@ use std::{
         atomic::{AtomicBool, Ordering},
         mpsc::{self, Receiver, TryRecvError},
     },
+    task::Poll,
     thread,
 };
 
@@ -56,6 +57,10 @@ impl<T: Send + 'static> ReadAhead<T> {
 
     fn has_next(&mut self) -> bool {
         self.next.is_some() || self.items.try_recv().map(|item| self.next = Some(item)) != Err(TryRecvError::Empty)
+    }
+
+    pub fn poll(&mut self) -> Poll<Result<T, Fault>> {
+        if self.is_ready() { Poll::Ready(self.take()) } else { Poll::Pending }
     }
 
     /// There must be another item.

@@ -9,9 +9,13 @@ use std::{
 use arc_swap::ArcSwap;
 use bytes::Bytes;
 use rustc_hash::{FxHashMap, FxHashSet};
-use tidewater_protocol::{Input, RowBlock, RowBlocks, RowQuery, ShardCopy, ShardId, Store, StoreError, StoreView};
+use tidewater_protocol::{
+    Input, RowBlock, RowBlocks, RowQuery, ShardCopy, ShardId, Store, StoreError, StoreView, StoredFiles,
+};
 
-use super::{copies::Copies, export::Export, read_ahead::ReadAhead, snapshot::Snapshot, table::Probe};
+use super::{
+    copies::Copies, export::Export, files::HeldFiles, read_ahead::ReadAhead, snapshot::Snapshot, table::Probe,
+};
 use crate::{
     Wake,
     error::{DiskError, Fault},
@@ -43,8 +47,14 @@ impl Reader {
         (self.wake)();
     }
 
+    /// For a thread that reads ahead.
+    pub fn on_ready(&self, shard: ShardId) -> impl Fn() + Send + use<> {
+        let reader = self.clone();
+        move || reader.answer(Ok(Input::CopyRead { shard }))
+    }
+
     /// A disk that refuses a read fails the whole store. Damage is left to the shard's replica.
-    fn report(&self, shard: ShardId, fault: Fault) -> StoreError {
+    pub fn report(&self, shard: ShardId, fault: Fault) -> StoreError {
         match fault {
             Fault::Damage(reason) => StoreError::Damaged { shard, reason },
             Fault::Disk(error) => {
@@ -79,16 +89,17 @@ impl Store for Reader {
     }
 
     fn read_ahead(&self, shard: ShardId, query: RowQuery) -> Result<Option<Box<dyn RowBlocks>>, StoreError> {
-        let (snapshot, reader) = (self.published.load().get(&shard).cloned().unwrap_or_default(), self.clone());
-        let on_ready = move || reader.answer(Ok(Input::CopyRead { shard }));
-        let blocks = ReadAhead::start(BLOCKS_AHEAD, move || snapshot.row_blocks(query), on_ready).ok();
+        let snapshot = self.published.load().get(&shard).cloned().unwrap_or_default();
+        let blocks = ReadAhead::start(BLOCKS_AHEAD, move || snapshot.row_blocks(query), self.on_ready(shard)).ok();
         Ok(blocks.map(|blocks| Box::new(BlocksAhead { shard, blocks, reader: self.clone() }) as _))
     }
 
+    fn files(&self, shard: ShardId) -> Result<Option<Box<dyn StoredFiles>>, StoreError> {
+        Ok(self.published.load().get(&shard).map(|it| Box::new(HeldFiles::new(shard, it, self.clone())) as _))
+    }
+
     fn begin_copy(&self, shard: ShardId) -> Result<Option<Box<dyn ShardCopy>>, StoreError> {
-        let reader = self.clone();
-        let on_ready = move || reader.answer(Ok(Input::CopyRead { shard }));
-        let export = self.published.load().get(&shard).and_then(|snapshot| Export::of(snapshot, on_ready));
+        let export = self.published.load().get(&shard).and_then(|snapshot| Export::of(snapshot, self.on_ready(shard)));
         Ok(export.map(|export| Box::new(OutgoingCopy { shard, export, reader: self.clone() }) as _))
     }
 
@@ -113,10 +124,7 @@ struct BlocksAhead {
 
 impl RowBlocks for BlocksAhead {
     fn next_block(&mut self) -> Poll<Result<RowBlock, StoreError>> {
-        if !self.blocks.is_ready() {
-            return Poll::Pending;
-        }
-        Poll::Ready(self.blocks.take().map_err(|fault| self.reader.report(self.shard, fault)))
+        self.blocks.poll().map_err(|fault| self.reader.report(self.shard, fault))
     }
 }
 

@@ -61,10 +61,16 @@ fn back_up(site: &Site, flags: &str) -> usize {
     report["written_bytes"].as_u64().unwrap() as usize
 }
 
+/// Each replica has files of its own, so a backup builds on an earlier one only under the same leader.
+fn lead_from_the_preferred_node(site: &Site) {
+    site.run("rebalance").ends_with(0, "");
+}
+
 /// A cluster whose checkpoints have every echo, and a backup of it.
 fn filled(site: &Site) -> (Process, ClusterInfo, String) {
     let ((up, info), whole) = (site.up("--flush-ms 0 --shards 1"), site.beside("whole"));
     echo(&info, ECHOES);
+    lead_from_the_preferred_node(site);
     eventually("the rows are stored", || {
         fs::remove_dir_all(&whole).ok();
         let written = back_up(site, &format!("--out {whole}"));
@@ -119,6 +125,7 @@ pub fn a_backup_that_was_killed_is_no_backup_until_the_same_command_has_finished
     assert!(!Path::new(&site.beside("failed")).exists());
 
     let _up = site.up("--flush-ms 0");
+    lead_from_the_preferred_node(&site);
     let modified = |path: &PathBuf| fs::metadata(path).unwrap().modified().unwrap();
     let kept = chunks_in(&out).into_iter().max_by_key(size).unwrap();
     let first_written = modified(&kept);
@@ -142,6 +149,10 @@ pub fn a_backup_with_a_base_writes_only_new_rows_and_needs_neither_the_base_nor_
     });
     fs::remove_dir_all(&first).unwrap();
     assert_restores(&second, all.clone());
+    let linked = site.beside("linked");
+    let written = back_up(&site, &format!("--out {linked} --base {second} --hard-links --trust-base"));
+    assert!(written < ECHOES.len() * ECHO_BYTES / 4, "it wrote {written} bytes");
+    assert_restores(&linked, all.clone());
 
     fs::write(chunks_in(&second).into_iter().max_by_key(size).unwrap(), "corrupt").unwrap();
     new.run(&format!("restore --from {second} --nothing-in-doubt")).ends_with(1, ".rows is damaged");

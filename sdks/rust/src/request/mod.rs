@@ -302,6 +302,9 @@ pub enum BackupStep {
     Read { ticket: u64, number: u64 },
     /// Ends the hold, or frees the capture.
     Release { ticket: u64 },
+    /// Answers with the encoded `FilePart` that has this number, of one of the capture's files. Files may be left out, but
+    /// they and their parts must be asked for in order.
+    ReadFile { ticket: u64, file: u32, number: u64 },
 }
 
 impl BackupStep {

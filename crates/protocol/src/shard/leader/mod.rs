@@ -142,6 +142,7 @@ impl Leader {
     /// Goes on with whatever the barrier has released or the log has made room for. Says whether there was any.
     pub fn resume(&mut self, context: &mut Context) -> bool {
         self.workflows.begin_turn(context);
+        self.backup.resume(context);
         if self.split.has_rows_to_walk() {
             self.split.use_turn(self.takes_work(context), &mut self.executor, context);
         }

@@ -63,7 +63,8 @@ impl Split {
         let share = &executor.head().share;
         if attempt != share.attempt || share.has_strays {
             return;
-        } else if number == share.batches + 1 {
+        }
+        if number == share.batches + 1 {
             self.early_batch = Some((attempt, number, pieces));
         } else if number == share.batches {
             change_share(ShareChange::Import(pieces), executor, context);

@@ -32,6 +32,7 @@ pub fn routes() -> Router<Ingress> {
     Router::new()
         .route(BACKUP, post(capture))
         .route("/v1/cluster/backup/{shard}/{ticket}/{part}", get(read))
+        .route("/v1/cluster/backup/{shard}/{ticket}/files/{file}/{part}", get(read_file))
         .route("/v1/cluster/backup/{shard}/{ticket}/release", post(release))
 }
 
@@ -72,6 +73,14 @@ async fn read(
 ) -> Result<Vec<u8>, Problem> {
     let Path((shard, ticket, number)) = path?;
     send(&client, shard, BackupStep::Read { ticket, number }).await
+}
+
+async fn read_file(
+    Operator(client): Operator,
+    path: Result<Path<(ShardId, u64, u32, u64)>, PathRejection>,
+) -> Result<Vec<u8>, Problem> {
+    let Path((shard, ticket, file, number)) = path?;
+    send(&client, shard, BackupStep::ReadFile { ticket, file, number }).await
 }
 
 async fn release(

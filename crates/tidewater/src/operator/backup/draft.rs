@@ -1,4 +1,4 @@
-//! A backup that has no manifest yet. It remembers the rows that it holds, so that no later try writes them again.
+//! A backup that has no manifest yet. It remembers the files that it holds, so that no later try reads them again.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -9,27 +9,39 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use tidewater_protocol::{Capture, ShardId, codec};
+use tidewater_protocol::{Capture, FileName, ShardId, codec};
 
 use super::{
+    chunks::{Chunk, SavedFile, chunks_of},
     files::{MANIFEST, Manifest, SavedShard, ShardFile},
-    layers::{Chunk, ChunkStore, Entry, LayerWriter, Layers},
     location::{Location, if_sound, is_unreadable},
 };
 use crate::{Error, cluster::private_file};
 
-/// Each shard's layers so far. It needs no checksum, since any layers will do to build on.
+/// The files that have been read whole, after a checksum of that list.
 const UNFINISHED: &str = "unfinished";
 const LOCK: &str = "unfinished.lock";
+
+/// How the base's files are taken.
+#[derive(Clone, Copy)]
+pub struct Sharing {
+    /// By hard links, which share their damage too.
+    pub may_link: bool,
+    /// Unread, where they can be linked or copied within a server.
+    pub is_trusted: bool,
+}
 
 pub struct Draft {
     out: Location,
     base: Option<Location>,
-    /// Whether files may be shared with the base, and so their damage too.
-    may_link: bool,
-    layers: Mutex<BTreeMap<ShardId, Layers>>,
-    /// The files that `out` has.
-    names: Mutex<BTreeSet<String>>,
+    sharing: Sharing,
+    /// Those of the base, and those that this command or an earlier one has read, from whichever replica.
+    known: Mutex<BTreeMap<(ShardId, FileName), Vec<Chunk>>>,
+    /// The chunks that `out` had at first, and those that this command has put there or found sound.
+    left_behind: BTreeSet<String>,
+    sound: Mutex<BTreeSet<String>>,
+    /// Those of each shard's latest capture.
+    needed: Mutex<BTreeMap<ShardId, Vec<SavedFile>>>,
     /// Of the files that are new, and of those that the command has copied from the base.
     written_bytes: AtomicU64,
     copied_bytes: AtomicU64,
@@ -38,8 +50,8 @@ pub struct Draft {
 
 impl Draft {
     /// Takes up what an interrupted command has left in `out`, if anything.
-    pub fn open(out: Location, base: Option<Location>, may_link: bool) -> Result<Draft, Error> {
-        let mut layers = BTreeMap::new();
+    pub fn open(out: Location, base: Option<Location>, sharing: Sharing) -> Result<Draft, Error> {
+        let mut known = BTreeMap::new();
         if let Some(base) = &base {
             // A base with no manifest at all is more likely a mistyped name, and is refused.
             let manifest = match Manifest::read(base) {
@@ -48,45 +60,90 @@ impl Draft {
                 read => Some(read?),
             };
             for saved in manifest.into_iter().flat_map(|manifest| manifest.shards) {
-                layers.insert(saved.capture.shard, if_sound(saved.layers(base))?.unwrap_or_default());
+                let files = if_sound(saved.files(base))?.unwrap_or_default();
+                known.extend(files.into_iter().map(|(name, chunks)| ((saved.capture.shard, name), chunks)));
             }
         }
         let (lock, names) = (out.folder().map(|folder| lock(&out, folder)).transpose()?, out.list()?);
         check_unused(&out, &names)?;
         out.folder().map(private_file::create_folder).transpose()?;
-        if names.contains(UNFINISHED) {
-            layers.append(&mut codec::decode(&out.read(UNFINISHED)?).unwrap_or_default());
+        if names.contains(UNFINISHED)
+            && let Some((checksum, notes)) = out.read(UNFINISHED)?.split_first_chunk::<{ blake3::OUT_LEN }>()
+            && blake3::hash(notes) == *checksum
+        {
+            known.append(&mut codec::decode(notes).unwrap_or_default());
         }
         Ok(Draft {
             out,
             base,
-            may_link,
-            layers: layers.into(),
-            names: names.into(),
+            sharing,
+            known: known.into(),
+            left_behind: names,
+            sound: Mutex::default(),
+            needed: Mutex::default(),
             written_bytes: 0.into(),
             copied_bytes: 0.into(),
             _lock: lock,
         })
     }
 
-    pub fn writer(&self, shard: ShardId) -> LayerWriter<impl ChunkStore> {
-        LayerWriter::new(self.layers.lock().entry(shard).or_default(), Chunks { draft: self, shard })
+    /// The file's chunks, if the draft has them all now without the cluster's help.
+    pub fn reuse(&self, shard: ShardId, file: FileName) -> Result<Option<Vec<Chunk>>, Error> {
+        let Some(chunks) = self.known.lock().get(&(shard, file)).cloned() else { return Ok(None) };
+        for &chunk in &chunks {
+            if !self.has(shard, chunk)? && !self.take_from_base(shard, chunk)? {
+                return Ok(None);
+            }
+        }
+        Ok(Some(chunks))
     }
 
-    pub fn note(&self, shard: ShardId, layers: Layers) {
-        self.layers.lock().insert(shard, layers);
+    fn has(&self, shard: ShardId, chunk: Chunk) -> Result<bool, Error> {
+        let name = chunk.name(shard);
+        let is_known = self.sound.lock().contains(&name);
+        let has = is_known || (self.left_behind.contains(&name) && if_sound(chunk.read(shard, &self.out))?.is_some());
+        self.sound.lock().extend(has.then_some(name));
+        Ok(has)
+    }
+
+    fn take_from_base(&self, shard: ShardId, chunk: Chunk) -> Result<bool, Error> {
+        let (Some(base), name) = (&self.base, chunk.name(shard)) else { return Ok(false) };
+        let share = || self.out.share(base, &name, self.sharing.may_link);
+        if !(self.sharing.is_trusted && share()) {
+            let Some(contents) = if_sound(chunk.read(shard, base))? else { return Ok(false) };
+            if !share() {
+                self.out.write(&name, &contents)?;
+                self.copied_bytes.fetch_add(chunk.bytes, Relaxed);
+            }
+        }
+        self.sound.lock().insert(name);
+        Ok(true)
+    }
+
+    pub fn save_chunk(&self, shard: ShardId, contents: &[u8]) -> Result<Chunk, Error> {
+        let chunk = Chunk::of(contents);
+        if !self.has(shard, chunk)? {
+            self.out.write(&chunk.name(shard), contents)?;
+            self.written_bytes.fetch_add(chunk.bytes, Relaxed);
+            self.sound.lock().insert(chunk.name(shard));
+        }
+        Ok(chunk)
+    }
+
+    pub fn note(&self, shard: ShardId, file: FileName, chunks: &[Chunk]) {
+        self.known.lock().insert((shard, file), chunks.into());
     }
 
     /// Lets the next command go on from what has been noted, should this one be interrupted.
     pub fn save_notes(&self) -> Result<(), Error> {
-        let notes = codec::encode(&*self.layers.lock());
-        self.out.write(UNFINISHED, &notes)
+        let notes = codec::encode(&*self.known.lock());
+        self.out.write(UNFINISHED, &[blake3::hash(&notes).as_bytes(), &notes[..]].concat())
     }
 
-    pub fn finish_shard(&self, capture: &Capture, file: ShardFile, layers: Layers) -> Result<SavedShard, Error> {
-        let saved = file.write(capture.clone(), &layers, &self.out)?;
-        self.written_bytes.fetch_add(saved.bytes - layers.file_bytes(), Relaxed);
-        self.note(capture.shard, layers);
+    pub fn finish_shard(&self, capture: &Capture, file: ShardFile, files: Vec<SavedFile>) -> Result<SavedShard, Error> {
+        let saved = file.write(capture.clone(), &files, &self.out)?;
+        self.written_bytes.fetch_add(saved.bytes - chunks_of(&files).map(|it| it.bytes).sum::<u64>(), Relaxed);
+        self.needed.lock().insert(capture.shard, files);
         Ok(saved)
     }
 
@@ -101,9 +158,9 @@ impl Draft {
     pub fn finish(&self, manifest: &Manifest) -> Result<(), Error> {
         let mut leftovers = self.out.list()?;
         check_unused(&self.out, &leftovers)?;
-        let layers = self.layers.lock();
+        let files = self.needed.lock();
         for saved @ SavedShard { capture: Capture { shard, .. }, .. } in &manifest.shards {
-            let needed = BTreeSet::from_iter(layers[shard].chunks().map(|it| it.name(*shard)).chain([saved.name()]));
+            let needed = BTreeSet::from_iter(chunks_of(&files[shard]).map(|it| it.name(*shard)).chain([saved.name()]));
             if let Some(name) = needed.iter().find(|&name| !leftovers.remove(name)) {
                 return Err(self.out.failed(name)(io::Error::other("it was removed while the backup was being made")));
             }
@@ -164,34 +221,4 @@ fn is_of_a_draft(name: &str) -> bool {
     let stem = name.strip_suffix(".shard").or(name.strip_suffix(".rows"));
     [UNFINISHED, LOCK].contains(&name)
         || stem.is_some_and(|stem| stem.chars().all(|it| it == '-' || it.is_ascii_hexdigit()))
-}
-
-struct Chunks<'a> {
-    draft: &'a Draft,
-    shard: ShardId,
-}
-
-impl ChunkStore for Chunks<'_> {
-    /// A chunk of the base joins the draft here, so none joins without having been checked.
-    fn load(&self, chunk: Chunk) -> Result<Option<Vec<Entry>>, Error> {
-        let (Draft { out, base, names, .. }, name) = (self.draft, chunk.name(self.shard));
-        let base = base.as_ref().filter(|_| !names.lock().contains(&name));
-        let Some((file, entries)) = if_sound(chunk.read(self.shard, base.unwrap_or(out)))? else { return Ok(None) };
-        if let Some(base) = base {
-            if !out.share(base, &name, self.draft.may_link) {
-                out.write(&name, &file)?;
-                self.draft.copied_bytes.fetch_add(file.len() as u64, Relaxed);
-            }
-            names.lock().insert(name);
-        }
-        Ok(Some(entries))
-    }
-
-    fn save(&self, chunk: Chunk, file: &[u8]) -> Result<(), Error> {
-        let name = chunk.name(self.shard);
-        self.draft.out.write(&name, file)?;
-        self.draft.written_bytes.fetch_add(file.len() as u64, Relaxed);
-        self.draft.names.lock().insert(name);
-        Ok(())
-    }
 }

@@ -10,9 +10,12 @@ use std::{
     time::Duration,
 };
 
-use tidewater_protocol::{Capture, Part, codec};
+use bytes::Bytes;
+use serde::de::DeserializeOwned;
+use tidewater_protocol::{Capture, FilePart, Part, codec};
 
 use super::{
+    chunks::{CHUNK_BYTES, Chunk},
     draft::Draft,
     files::{SavedShard, ShardFile},
     progress::{self, Every, REPORT_EVERY},
@@ -22,7 +25,7 @@ use crate::{Error, http::operator::backup::BACKUP, remote::Remote};
 /// As many as the HTTP client keeps connections to one host.
 const SHARDS_AT_ONCE: usize = 3;
 /// About a chunk, so that a leader is read on while one is being written.
-const PARTS_AHEAD: usize = 32;
+const PARTS_AHEAD: usize = 3;
 /// A leader drops a capture that has not been read for a minute.
 const RENEW_EVERY: Duration = Duration::from_secs(15);
 
@@ -89,52 +92,67 @@ impl<'a> Fetch<'a> {
 
     fn copy_shards(&self, finished: &mpsc::Sender<SavedShard>) {
         while let Some(capture) = self.captures.get(self.begun.fetch_add(1, Relaxed)) {
-            let (sender, parts) = mpsc::sync_channel(PARTS_AHEAD);
-            let saved = thread::scope(|scope| {
-                scope.spawn(move || self.read_parts(capture, &sender));
-                self.write_parts(&capture.0, parts)
-            });
-            let Some(saved) = saved else { return };
+            let Some(saved) = self.copy_shard(capture) else { return };
             finished.send(saved).expect("the supervisor outlasts the threads");
         }
     }
 
-    fn read_parts(&self, capture: &Ticketed, parts: &mpsc::SyncSender<Part>) {
+    fn read<Answer: DeserializeOwned>(&self, path: &str) -> Option<Answer> {
+        let answer = self.check(self.remote.get_bytes(path))?;
+        self.read_bytes.fetch_add(answer.len() as u64, Relaxed);
+        self.check(codec::decode(&answer).map_err(|error| Error::Restore(error.into())))
+    }
+
+    fn copy_shard(&self, capture: &Ticketed) -> Option<SavedShard> {
+        let (shard, mut own_file, mut names, mut files) = (capture.0.shard, ShardFile::default(), vec![], vec![]);
         for number in 0.. {
-            let Some(part) = self.check(self.read_part(capture, number)) else { return };
-            let is_last = matches!(part, Part::End);
+            match self.read(&path(capture, number))? {
+                Part::End => break,
+                Part::Files(named) => {
+                    names.clone_from(&named);
+                    own_file.add(&Part::Files(named));
+                }
+                part => own_file.add(&part),
+            }
+        }
+        for (file, name) in names.into_iter().enumerate() {
+            let chunks = self.check(self.draft.reuse(shard, name))?.or_else(|| self.copy_file(capture, file))?;
+            self.draft.note(shard, name, &chunks);
+            files.push((name, chunks));
+        }
+        self.check(self.draft.finish_shard(&capture.0, own_file, files))
+    }
+
+    fn copy_file(&self, capture: &Ticketed, file: usize) -> Option<Vec<Chunk>> {
+        let (sender, parts) = mpsc::sync_channel(PARTS_AHEAD);
+        thread::scope(|scope| {
+            scope.spawn(move || self.read_file(capture, file, &sender));
+            self.write_file(&capture.0, parts)
+        })
+    }
+
+    fn read_file(&self, capture: &Ticketed, file: usize, parts: &mpsc::SyncSender<FilePart>) {
+        for number in 0.. {
+            let Some(part) = self.read::<FilePart>(&path(capture, format!("files/{file}/{number}"))) else { return };
+            let is_last = part.is_last;
             if parts.send(part).is_err() || is_last {
                 return;
             }
         }
     }
 
-    fn read_part(&self, capture: &Ticketed, number: u64) -> Result<Part, Error> {
-        let part = self.remote.get_bytes(&path(capture, number))?;
-        self.read_bytes.fetch_add(part.len() as u64, Relaxed);
-        codec::decode(&part).map_err(|error| Error::Restore(error.into()))
-    }
-
-    fn write_parts(&self, capture: &Capture, parts: mpsc::Receiver<Part>) -> Option<SavedShard> {
-        let (mut file, mut rows) = (ShardFile::default(), self.draft.writer(capture.shard));
-        let mut note = Every::new(REPORT_EVERY / 4);
-        for part in parts {
-            match part {
-                Part::Head(_) | Part::Unsaved(_) => file.add(&part),
-                Part::Stored(stored) => {
-                    if self.check(stored.into_iter().try_for_each(|row| rows.add(row))).is_none() {
-                        break;
-                    }
-                }
-                Part::End => {
-                    return self.check(rows.finish().and_then(|it| self.draft.finish_shard(capture, file, it)));
-                }
+    fn write_file(&self, capture: &Capture, parts: mpsc::Receiver<FilePart>) -> Option<Vec<Chunk>> {
+        let (mut chunks, mut unwritten) = (vec![], vec![]);
+        for FilePart { pieces, is_last } in parts {
+            unwritten.extend(pieces);
+            if is_last || unwritten.iter().map(Bytes::len).sum::<usize>() >= CHUNK_BYTES {
+                let contents = codec::encode(&std::mem::take(&mut unwritten));
+                chunks.push(self.check(self.draft.save_chunk(capture.shard, &contents))?);
             }
-            if note.is_due() {
-                self.draft.note(capture.shard, rows.so_far());
+            if is_last {
+                return Some(chunks);
             }
         }
-        self.draft.note(capture.shard, rows.so_far());
         None
     }
 }

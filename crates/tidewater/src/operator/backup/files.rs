@@ -2,21 +2,23 @@
 //!
 //! ```text
 //! manifest.json   the layout and each shard file's checksum, under a checksum of its own; written last
-//! N.shard         shard N's parts and then its `Layers`, each after its length in four bytes
-//! N-HASH.rows     a chunk of those layers
+//! N.shard         shard N's parts and then its files' chunks, each after its length in four bytes
+//! N-HASH.rows     one of those chunks
 //! ```
-//!
-//! Format 12 has no layers. Its stored rows are among the parts.
 
 use std::io;
 
 use serde::{Deserialize, Serialize, de::IgnoredAny};
 use tidewater_protocol::{Capture, Part, RuntimeVersion, ShardId, codec};
 
-use super::{layers::Layers, location::Location};
+use super::{
+    chunks::{SavedFile, chunks_of},
+    location::Location,
+    old_formats::{Layers, read_entries},
+};
 use crate::{Error, cluster::Topology};
 
-const FORMAT: u32 = 14;
+const FORMAT: u32 = 15;
 /// A backup from this format on is read as it is.
 const OLDEST_FORMAT: u32 = 12;
 pub const MANIFEST: &str = "manifest.json";
@@ -86,6 +88,11 @@ impl Manifest {
     }
 }
 
+enum StoredRows {
+    Files(Vec<SavedFile>),
+    Layers(Layers),
+}
+
 impl SavedShard {
     pub fn name(&self) -> String {
         let number = self.capture.shard.0;
@@ -96,21 +103,29 @@ impl SavedShard {
         }
     }
 
-    /// Gives the parts in the order in which the leader sent them. No part comes from a file whose checksum is wrong.
-    pub fn each_part(&self, from: &Location, mut take: impl FnMut(&[u8]) -> Result<(), Error>) -> Result<(), Error> {
-        self.read_file(from, &mut take)?.each_batch(
-            |chunk| chunk.read(self.capture.shard, from).map(|(_, entries)| entries),
-            |rows| take(&codec::encode(&Part::Stored(rows))),
-        )?;
-        take(&codec::encode(&Part::End))
+    /// Gives the parts in the order in which the leader sent them, and the stored rows before the last. No part comes from a
+    /// file whose checksum is wrong.
+    pub fn each_part(&self, from: &Location, mut take: impl FnMut(Part) -> Result<(), Error>) -> Result<(), Error> {
+        let shard = self.capture.shard;
+        match self.read_file(from, &mut take)? {
+            StoredRows::Files(files) => chunks_of(&files).try_for_each(|chunk| {
+                let pieces = codec::decode(&chunk.read(shard, from)?);
+                take(Part::Pieces(pieces.map_err(|error| from.damaged(&chunk.name(shard), error))?))
+            })?,
+            StoredRows::Layers(layers) => {
+                layers.each_batch(|chunk| read_entries(chunk, shard, from), |rows| take(Part::Stored(rows)))?
+            }
+        }
+        take(Part::End)
     }
 
-    pub fn layers(&self, from: &Location) -> Result<Layers, Error> {
-        self.read_file(from, |_| Ok(()))
+    /// A backup of an earlier format has none.
+    pub fn files(&self, from: &Location) -> Result<Vec<SavedFile>, Error> {
+        Ok(if let StoredRows::Files(files) = self.read_file(from, |_| Ok(()))? { files } else { vec![] })
     }
 
-    fn read_file(&self, from: &Location, mut take: impl FnMut(&[u8]) -> Result<(), Error>) -> Result<Layers, Error> {
-        let (name, end) = (self.name(), codec::encode(&Part::End));
+    fn read_file(&self, from: &Location, mut take: impl FnMut(Part) -> Result<(), Error>) -> Result<StoredRows, Error> {
+        let (name, mut has_files) = (self.name(), false);
         let contents = from.read(&name)?;
         if blake3::hash(&contents).to_string() != self.checksum {
             return Err(from.damaged(&name, WRONG_CHECKSUM));
@@ -118,11 +133,17 @@ impl SavedShard {
         let mut file = &contents[..];
         let mut next = || next_frame(&mut file).map_err(from.failed(&name));
         while let Some(part) = next()? {
-            if part == end {
-                let layers = next()?.map_or(Ok(Layers::default()), codec::decode);
-                return layers.map_err(|error| from.damaged(&name, error));
+            match codec::decode(part).map_err(|error| Error::Restore(error.into()))? {
+                Part::End => {
+                    let stored = match next()? {
+                        rest if has_files => codec::decode(rest.unwrap_or_default()).map(StoredRows::Files),
+                        rest => rest.map_or(Ok(Layers::default()), codec::decode).map(StoredRows::Layers),
+                    };
+                    return stored.map_err(|error| from.damaged(&name, error));
+                }
+                Part::Files(_) => has_files = true,
+                part => take(part)?,
             }
-            take(part)?;
         }
         Err(from.damaged(&name, "it lacks its last part"))
     }
@@ -148,10 +169,11 @@ impl ShardFile {
         codec::append(frame, &mut self.0);
     }
 
-    pub fn write(mut self, capture: Capture, layers: &Layers, to: &Location) -> Result<SavedShard, Error> {
+    pub fn write(mut self, capture: Capture, files: &[SavedFile], to: &Location) -> Result<SavedShard, Error> {
         self.add(&Part::End);
-        self.add(layers);
-        let (bytes, checksum) = (self.0.len() as u64 + layers.file_bytes(), blake3::hash(&self.0).to_string());
+        self.add(&files);
+        let (bytes, checksum) =
+            (self.0.len() as u64 + chunks_of(files).map(|it| it.bytes).sum::<u64>(), blake3::hash(&self.0).to_string());
         let saved = SavedShard { capture, bytes, checksum, is_named_by_checksum: to.folder().is_none() };
         to.write(&saved.name(), &self.0).map(|()| saved)
     }

@@ -1,13 +1,15 @@
 //! The `backup` and `restore` commands. `docs/backup.md` says what they promise.
 
 mod bucket;
+mod chunks;
 mod draft;
 mod fetch;
 mod files;
-mod layers;
 mod lines;
 mod lists;
 mod location;
+mod new_stores;
+mod old_formats;
 mod progress;
 mod restore;
 
@@ -21,7 +23,13 @@ pub use restore::RestoreArgs;
 use serde::de::IgnoredAny;
 use tidewater_protocol::BackupStep;
 
-use self::{bucket::S3Args, draft::Draft, fetch::Fetch, files::Manifest, location::Location};
+use self::{
+    bucket::S3Args,
+    draft::{Draft, Sharing},
+    fetch::Fetch,
+    files::Manifest,
+    location::Location,
+};
 use super::{Remote, Target};
 use crate::{
     Error,
@@ -43,12 +51,18 @@ pub struct BackupArgs {
     /// A new folder, or s3://BUCKET/NAME. If it holds a backup that was interrupted, that is taken up
     #[arg(long)]
     out: PathBuf,
-    /// An earlier backup. Its files are copied, and only the rows that differ from it are added
+    /// An earlier backup. Its files are copied, and only those that it lacks are read from the cluster
     #[arg(long)]
     base: Option<PathBuf>,
     /// Take the base's files by hard links. That saves disk space, but damage to one file then spoils both backups
     #[arg(long, requires = "base")]
     hard_links: bool,
+    /// Do not read the base's files where they are linked, or copied within a bucket. Then the time depends only on what is
+    /// new, but damage in the base goes unnoticed
+    // Off by default, since a backup would keep damage that a check mends. Turn it on for frequent backups between checked
+    // ones. See `journal/backup-by-files.md`.
+    #[arg(long, requires = "base")]
+    trust_base: bool,
     /// Give up, and exit with 3, if no cut can be made for this long, as when a shard has no leader
     #[arg(long, default_value_t = 120)]
     patience_s: u64,
@@ -62,7 +76,8 @@ impl BackupArgs {
     pub fn run(self) -> Result<(), Error> {
         let remote = self.target.remote()?;
         let base = self.base.as_ref().map(|base| Location::new(base, &self.s3)).transpose()?;
-        let draft = Draft::open(Location::new(&self.out, &self.s3)?, base, self.hard_links)?;
+        let sharing = Sharing { may_link: self.hard_links, is_trusted: self.trust_base };
+        let draft = Draft::open(Location::new(&self.out, &self.s3)?, base, sharing)?;
         let made = self.copy(&remote, &draft).and_then(|manifest| draft.finish(&manifest).map(|()| manifest));
         let Manifest { began_micros, shards, .. } = made.inspect_err(|_| draft.abandon())?;
 
@@ -78,7 +93,7 @@ impl BackupArgs {
     }
 
     /// A capture lives only in its leader's memory, and fits only the others of its cut. So if one is lost, all shards are
-    /// cut and read again.
+    /// cut again. The files that have been read are kept.
     fn copy(&self, remote: &Remote, draft: &Draft) -> Result<Manifest, Error> {
         // A cluster that does not answer at all is more likely stopped than restarting, so it is not waited for.
         remote.get::<IgnoredAny>(SHAPE)?;

@@ -4,21 +4,20 @@ use std::{
     collections::BTreeSet,
     fs, io,
     path::{Path, PathBuf},
-    sync::{Arc, mpsc},
     time::Duration,
 };
 
 use tidewater_protocol::{
-    Application, Capture, ClientToken, Layout, NodeId, Redundancy, ReplicaCounts, Restoration, RuntimeVersion, SECOND,
-    ServicePlan, ShardId, StoreChange, Survey, UNMATCHED_LABEL, codec, frames,
+    Application, Capture, ClientToken, Layout, Part, Redundancy, ReplicaCounts, Restoration, RuntimeVersion, SECOND,
+    ServicePlan, ShardId, ShardInstall, StoreChange, Survey, UNMATCHED_LABEL, codec, frames,
 };
-use tidewater_storage::{Disk, DiskConfig};
 
 use super::{
     bucket::S3Args,
-    files::{Manifest, SavedShard},
-    lists::{ListArgs, Lists},
+    files::Manifest,
+    lists::ListArgs,
     location::Location,
+    new_stores::NewStores,
     progress::{self, Every, REPORT_EVERY},
 };
 use crate::{
@@ -60,19 +59,17 @@ impl RestoreArgs {
     pub fn run(self, services: &[ServicePlan]) -> Result<(), Error> {
         let (folder, from) = (Folder::at(&self.dir)?, Location::new(&self.from, &self.s3)?);
         check_empty(&folder)?;
+        tidewater_node::make_room_for_files().map_err(Error::file(folder.path()))?;
         // The draft keeps `up` off the folder, and checking a large backup takes long enough to be interrupted.
         let draft = folder.restore_draft();
         let made: Vec<_> = draft.ancestors().take_while(|path| !path.exists()).collect();
         fs::create_dir_all(folder.path()).map_err(Error::file(folder.path()))?;
         private_file::create_folder(&draft)?;
         let take_back = |_: &Error| made.iter().for_each(|path| _ = fs::remove_dir(path));
-        let (manifest, plan, secret, restoration) = self.rehearse(&from, services).inspect_err(take_back)?;
-        let _running = claim_empty(&folder).inspect_err(take_back)?;
+        let (manifest, plan, secret, stores) = self.prepare(&from, &draft, services).inspect_err(take_back)?;
+        let (_running, stores) = claim_empty(&folder).map(|running| (running, stores)).inspect_err(take_back)?;
 
-        for entry in fs::read_dir(&draft).map_err(Error::file(&draft))? {
-            entry.and_then(|entry| fs::remove_dir_all(entry.path())).map_err(Error::file(&draft))?;
-        }
-        plan.local_nodes().try_for_each(|(node, _)| fill_node(&from, &draft, node, &plan, &manifest, &restoration))?;
+        stores.move_to(&draft)?;
         folder.save(&plan, &secret)?;
         // The data takes its place in one step, which is also the one that lets `up` in.
         let place = || fs::rename(&draft, folder.data("")).and_then(|()| private_file::sync_path(folder.path()));
@@ -99,12 +96,13 @@ impl RestoreArgs {
         Ok(())
     }
 
-    /// It covers other machines' shards too, so that a bad backup is refused everywhere and changes nothing.
-    fn rehearse(
+    /// It checks other machines' shards too, so that a bad backup is refused everywhere and changes nothing.
+    fn prepare(
         &self,
         from: &Location,
+        draft: &Path,
         services: &[ServicePlan],
-    ) -> Result<(Manifest, Plan, Secret, Restoration), Error> {
+    ) -> Result<(Manifest, Plan, Secret, NewStores), Error> {
         let (manifest, lists) = (Manifest::read(from)?, self.lists.read()?);
         let saved = self.adjusted(&manifest.shape, services)?;
         let mut plan = match self.config.as_ref().zip(self.machine.as_ref()) {
@@ -124,11 +122,23 @@ impl RestoreArgs {
         let captures = manifest.shards.iter().map(|shard| shard.capture.clone());
         let captures = captures.chain(added_shards(&plan, &manifest).map(|(capture, _)| capture));
         let mut restoration = Restoration::new(&plan.layout, captures, &plan.cluster);
-        restoration.learn_from(&survey(from, &manifest, &lists)?);
+        let (mut stores, mut survey) = (NewStores::create(draft, &plan)?, lists.survey(&manifest.shape.layout));
+        install_all(from, &manifest, &mut survey, &mut stores)?;
+        for (added, parts) in added_shards(&plan, &manifest) {
+            let decode = |part: &[u8]| codec::decode(part).map_err(|error| Error::Restore(error.into()));
+            install(added.shard, &mut stores, |take| parts.iter().try_for_each(|part| take(decode(part.as_ref())?)))?;
+        }
+        restoration.learn_from(&survey);
         self.lists.apply(&lists, &mut restoration)?;
-        each_change("checking", from, &Vec::from_iter(&manifest.shards), &restoration, |_, _| Ok(()))?;
+        for shard in plan.layout.shard_ids().filter(|&shard| shard != ShardId::COORDINATOR) {
+            if stores.are_given(shard)
+                && let Some(store) = stores.reader(shard)?
+            {
+                restoration.amend(shard, &*store, |change| stores.change(shard, &change))?;
+            }
+        }
         print(&lists.summary());
-        Ok((manifest, plan, secret, restoration))
+        Ok((manifest, plan, secret, stores))
     }
 
     /// The backup's shape without the tokens that may have been revoked, and with the listed services that workers have
@@ -159,69 +169,40 @@ impl RestoreArgs {
     }
 }
 
-/// Every shard goes to its founders, since nodes expect to find it there.
-fn fill_node(
-    from: &Location,
-    draft: &Path,
-    node: NodeId,
-    plan: &Plan,
-    manifest: &Manifest,
-    restoration: &Restoration,
-) -> Result<(), Error> {
-    let (name, is_here) = (&plan.layout.node(node).name, |shard| plan.layout.shard(shard).founders.contains(&node));
-    let mut store = NewStore::open(draft, &plan.cluster, name)?;
-    let saved = Vec::from_iter(manifest.shards.iter().filter(|saved| is_here(saved.capture.shard)));
-    each_change(&format!("filling {name}"), from, &saved, restoration, |shard, change| store.change(shard, change))?;
-    for (Capture { shard, .. }, parts) in added_shards(plan, manifest).filter(|(added, _)| is_here(added.shard)) {
-        let mut restoring = restoration.shard(shard);
-        store.change(shard, StoreChange::BeginInstall)?;
-        for part in parts {
-            restoring.take(part.as_ref())?.into_iter().try_for_each(|change| store.change(shard, change))?;
+/// Reads the backup once. The survey needs every shard in a store, if it seeks anything.
+fn install_all(from: &Location, manifest: &Manifest, survey: &mut Survey, stores: &mut NewStores) -> Result<(), Error> {
+    let (mut bytes, mut report, is_surveyed) = (0, Every::new(REPORT_EVERY), survey.seeks_anything());
+    for (done, saved) in manifest.shards.iter().enumerate() {
+        let shard = saved.capture.shard;
+        if is_surveyed && !stores.are_given(shard) {
+            stores.renew_scratch()?;
+        }
+        install(shard, stores, |take| {
+            saved.each_part(from, |part| {
+                bytes += codec::size(&part) as u64;
+                if report.is_due() {
+                    eprintln!("{}", progress::describe("restoring", done, manifest.shards.len(), bytes));
+                }
+                take(part)
+            })
+        })?;
+        if is_surveyed && let Some(store) = stores.reader(shard)? {
+            survey.read_shard(shard, &*store)?;
         }
     }
     Ok(())
 }
 
-fn survey<'a>(from: &Location, manifest: &'a Manifest, lists: &Lists) -> Result<Survey<'a>, Error> {
-    let mut survey = lists.survey(&manifest.shape.layout);
-    if !survey.seeks_anything() {
-        return Ok(survey);
-    }
-    let (mut bytes, mut report) = (0, Every::new(REPORT_EVERY));
-    for (done, saved) in manifest.shards.iter().enumerate() {
-        let mut shard = survey.shard(saved.capture.shard);
-        saved.each_part(from, |part| {
-            bytes += part.len() as u64;
-            if report.is_due() {
-                eprintln!("{}", progress::describe("looking up the listed calls", done, manifest.shards.len(), bytes));
-            }
-            Ok(shard.take(part)?)
-        })?;
-    }
-    Ok(survey)
-}
+type TakePart<'a> = &'a mut dyn FnMut(Part) -> Result<(), Error>;
 
-fn each_change(
-    stage: &str,
-    from: &Location,
-    shards: &[&SavedShard],
-    restoration: &Restoration,
-    mut make: impl FnMut(ShardId, StoreChange) -> Result<(), Error>,
+fn install(
+    shard: ShardId,
+    stores: &mut NewStores,
+    each_part: impl FnOnce(TakePart) -> Result<(), Error>,
 ) -> Result<(), Error> {
-    let (mut bytes, mut report) = (0, Every::new(REPORT_EVERY));
-    for (done, saved) in shards.iter().enumerate() {
-        let shard = saved.capture.shard;
-        let mut restoring = restoration.shard(shard);
-        make(shard, StoreChange::BeginInstall)?;
-        saved.each_part(from, |part| {
-            bytes += part.len() as u64;
-            if report.is_due() {
-                eprintln!("{}", progress::describe(stage, done, shards.len(), bytes));
-            }
-            restoring.take(part)?.into_iter().try_for_each(|change| make(shard, change))
-        })?;
-    }
-    Ok(())
+    let mut install = ShardInstall::default();
+    stores.change(shard, &StoreChange::BeginInstall)?;
+    each_part(&mut |part| install.take(part)?.iter().try_for_each(|change| stores.change(shard, change)))
 }
 
 /// The shards of the services that this build has and the backup lacks. They are restored empty.
@@ -305,32 +286,4 @@ fn check_empty(folder: &Folder) -> Result<(), Error> {
         return Ok(());
     };
     Err(Error::file(folder.path())(io::Error::other(problem)))
-}
-
-/// A node's store, changed one step at a time.
-struct NewStore {
-    folder: PathBuf,
-    disk: Disk,
-    woken: mpsc::Receiver<()>,
-}
-
-impl NewStore {
-    fn open(parent: &Path, cluster: &str, node: &str) -> Result<NewStore, Error> {
-        let (folder, (wake, woken)) = (parent.join(node), mpsc::sync_channel(1));
-        let (cluster, node) = (cluster.into(), node.into());
-        let config =
-            DiskConfig { folder: folder.clone(), cluster, node, flush_delay: Duration::ZERO, memory: 0, witness: None };
-        let opened = Disk::open(config, Arc::new(move || _ = wake.try_send(())));
-        Ok(NewStore { folder, disk: opened.map_err(|error| Error::Start(error.into()))?.0, woken })
-    }
-
-    fn change(&mut self, shard: ShardId, change: StoreChange) -> Result<(), Error> {
-        self.disk.change(shard, change);
-        let mut done = vec![];
-        while done.is_empty() {
-            self.woken.recv().expect("the disk keeps the sender");
-            self.disk.take_done(&mut done).map_err(|error| Error::file(&self.folder)(io::Error::other(error)))?;
-        }
-        Ok(())
-    }
 }

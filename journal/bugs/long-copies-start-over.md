@@ -12,7 +12,7 @@ A backup's capture is only in the leader's memory.
 
 ## Why it stays
 
-It was not attempted. Every replica would have to keep it, through its own restarts, which changes the checkpoint.
+A new try [reads only the files that the backup lacks](../backup-by-files.md), which makes it cheap for every shard that has kept its leader. More was not attempted. Every replica would have to keep it, through its own restarts, which changes the checkpoint.
 
 ## Test
 

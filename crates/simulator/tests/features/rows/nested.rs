@@ -63,7 +63,7 @@ fn a_split_leaves_nothing_on_either_side_of_the_rows_that_the_other_got() {
     let rows_in = |part: &bytes::Bytes| match codec::decode(part).unwrap() {
         Part::Stored(rows) => rows.iter().filter(|(key, _)| is_rate(key)).count(),
         Part::Unsaved(rows) => rows.iter().filter(|(key, _)| is_rate(key)).count(),
-        Part::Head(_) | Part::End => 0,
+        Part::Head(_) | Part::End | Part::Files(_) | Part::Pieces(_) => 0,
     };
     assert_eq!(backup.iter().flat_map(|(_, parts)| parts).map(rows_in).sum::<usize>(), 40);
 }

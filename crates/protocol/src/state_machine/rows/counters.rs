@@ -190,7 +190,7 @@ mod tests {
                 1 | 45..48 => rows.counters.young_bytes = GENERATION_BYTES,
                 2 => {
                     *sum = random.i128(0..2);
-                    rows.set_labelled(key, (*sum != 0).then(|| labelled(&codec::encode(sum), 3)).as_deref());
+                    rows.set_labelled(&key, (*sum != 0).then(|| labelled(&codec::encode(sum), 3)).as_deref());
                 }
                 3 if frozen.is_none() => {
                     drop(rows.forget_changes());

@@ -142,6 +142,23 @@ mod tests {
         }
     }
 
+    /// Three nodes share a core. After each pause the thread reads a whole round, of some 400 requests.
+    #[test]
+    #[should_panic(expected = "refusals took")] // Known issue: journal/bugs/refusals-pass-their-share.md
+    fn nor_do_they_on_a_node_with_a_third_of_a_core() {
+        let (began, cores) = (Instant::now(), 1.0 / 3.0);
+        let (mut budget, mut now, mut cpu) = (Budget::new(cores, began), began, Duration::ZERO);
+        while now - began < Duration::from_secs(60) {
+            for _ in 0..400 {
+                (now, cpu) = (now + COST, cpu + COST);
+                budget.count(true, || (now, cpu));
+            }
+            now = now.max(budget.paid_at);
+        }
+        let share = cpu.div_duration_f32(now - began) / cores;
+        assert!(share < 1.1 * SHARE, "refusals took {share} of the node");
+    }
+
     #[test]
     fn clients_are_spread_by_the_budget_only_while_it_has_lately_been_in_debt() {
         let now = Instant::now();

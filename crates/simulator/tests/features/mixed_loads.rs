@@ -14,6 +14,7 @@ const CAPACITY: u64 = 8_000;
 static POLL: Workflow<String, ()> = Workflow::new("home", "poll");
 static RESERVE: Workflow<String, ()> = Workflow::new("home", "reserve");
 static DAWDLE: Workflow<String, ()> = Workflow::new("home", "dawdle");
+static REMIND: Workflow<(String, u64), ()> = Workflow::new("home", "remind");
 static PAY_ALL: Workflow<String, ()> = Workflow::new("home", "pay-all");
 static NOTIFY: Workflow<String, ()> = Workflow::new("home", "notify");
 static MAIL: Effect<(), (), ()> = Effect::new("till", "mail", |_, (), ()| Ok(()));
@@ -38,6 +39,11 @@ async fn reserve(flow: Flow, key: String) -> Result<(), Failure> {
 
 async fn dawdle(flow: Flow, key: String) -> Result<(), Failure> {
     flow.sleep(Duration::from_millis(10)).await?;
+    reserve(flow, key).await
+}
+
+async fn remind(flow: Flow, (key, micros): (String, u64)) -> Result<(), Failure> {
+    flow.sleep(Duration::from_micros(micros)).await?;
     reserve(flow, key).await
 }
 
@@ -82,6 +88,38 @@ fn workflows_that_begin_by_sleeping_cannot_pile_up_without_bound() {
 
     let after = crowd.figures(&after, &crowd.stock());
     assert!(after.goodput > CAPACITY / 2 * 9 / 10 && after.refused == 0, "{after:?}");
+}
+
+/// Three seconds of the capacity fall due at one moment, while clients take a quarter of it. The first limits are for
+/// nodes that can do far more, so the first second has a queue.
+#[test]
+fn timers_that_fall_due_together_wait_for_room_and_clients_do_not() {
+    let mut crowd = Crowd::with(3, Application::new().workflow(&REMIND, remind));
+    let due = crowd.cluster.now() + 6 * SECOND;
+    let starts: Vec<_> = (0..3 * CAPACITY).map(|number| format!("reminder {number}")).collect();
+    let start = |crowd: &mut Crowd, id: &String, since: u64, until| {
+        let request = REMIND.start(crowd.cluster.layout(), id, &(id.clone(), due - since), until);
+        crowd.cluster.submit(NodeId(0), request)
+    };
+    let mut last = vec![];
+    for ids in starts.chunks(200) {
+        let now = crowd.cluster.now();
+        last = ids.iter().map(|id| (id, now)).collect();
+        ids.iter().for_each(|id| _ = start(&mut crowd, id, now, Until::Accepted));
+        crowd.come_for(0, 25 * MILLISECOND);
+    }
+    crowd.cluster.set_throttle(Throttle { shards: crowd.stock(), step_time: SECOND / CAPACITY, distance: 0 });
+    let (onset, settled) = (crowd.come(CAPACITY / 4, 4), crowd.come(CAPACITY / 4, 4));
+
+    let [onset, settled] = [onset, settled].map(|span| crowd.figures(&span, &crowd.stock()));
+    assert!(onset.refused == 0 && settled.refused == 0 && settled.p99_millis < 150, "{onset:?} {settled:?}");
+    let asked: Vec<_> = last.into_iter().map(|(id, since)| start(&mut crowd, id, since, Until::Ended)).collect();
+    crowd.cluster.run_for(30 * MILLISECOND);
+    assert!(
+        asked
+            .into_iter()
+            .all(|ticket| crowd.cluster.response(ticket).is_some_and(|it| matches!(it, Response::Ended { .. })))
+    );
 }
 
 #[test]

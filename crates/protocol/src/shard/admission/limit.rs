@@ -29,6 +29,7 @@ pub struct Limit {
     used: f32,
     size: f32,
     first_size: f32,
+    target: Micros,
     /// The part of a wait that has proved to be no queue.
     base: Micros,
     /// Waits include a time that nothing measures, so the base is taken from where a rise began.
@@ -61,6 +62,7 @@ impl Limit {
             used: 0.0,
             size,
             first_size: size,
+            target: TARGET,
             base: 0,
             has_unknown_base: false,
             late_at_the_least: 0,
@@ -71,6 +73,11 @@ impl Limit {
     /// For the calls to an external system.
     pub fn with_unknown_base(size: f32) -> Limit {
         Limit { has_unknown_base: true, ..Limit::new(size) }
+    }
+
+    /// For work that nobody waits for, and that should leave the queues short for others.
+    pub fn with_target(size: f32, target: Micros) -> Limit {
+        Limit { target, ..Limit::new(size) }
     }
 
     /// Takes permits, or gives them back.
@@ -124,7 +131,7 @@ impl Limit {
     }
 
     fn adjust(&mut self, Sample { wait, permits }: Sample) {
-        let (queue, target) = (wait.saturating_sub(self.base) as f32, TARGET as f32);
+        let (queue, target) = (wait.saturating_sub(self.base) as f32, self.target as f32);
         // The last term is the same for every home that shares a queue, and so evens out their shares.
         let change = permits * ((target - queue) / target.max(queue) + 1.0 / self.size);
         if self.is_in_use() || (change > 0.0 && self.size < self.first_size) {

@@ -1,5 +1,5 @@
 //! The gate: which new workflows a home starts, and when. Past what the cluster can do, more would only queue, time out
-//! and be sent again, until nothing else got done. It holds back no work that has begun.
+//! and be sent again, until nothing else got done. Of the work that has begun, it holds back only timers.
 //!
 //! A home has one [`limit`] on its runs under way. A start that finds it reached waits in one [`queue`], and is refused
 //! only there, when its deadline passes. So a limit that is wrong for a moment costs a wait, and no refusal.

@@ -3,9 +3,9 @@
 use super::{
     base_latency,
     lanes::{LaneId, Lanes, Route},
-    limit::{Sample, TARGET},
+    limit::{Limit, Sample, TARGET},
 };
-use crate::{Micros, SECOND, context::Environment, message::Hop};
+use crate::{MILLISECOND, Micros, SECOND, context::Environment, message::Hop};
 
 /// A run that is late for longer waits for something other than its turn, even if all its shards answer others.
 const LONGEST_QUEUE: Micros = 2 * SECOND;
@@ -13,6 +13,8 @@ const LONGEST_QUEUE: Micros = 2 * SECOND;
 const QUEUED_FOR: Micros = SECOND;
 /// Less than the queue's deadline, so that nobody is refused for runs that only wait to end.
 pub const LONGEST_END: Micros = SECOND;
+/// The queue that runs may make whose timers have rung. Others that are due wait as timers, which holds up nobody.
+const TARGET_OF_THE_WOKEN: Micros = 10 * MILLISECOND;
 
 /// A run's claim on the limits, from when it starts or wakes until it ends or waits for something else.
 pub struct Place {
@@ -24,6 +26,8 @@ pub struct Place {
     since: Micros,
     /// The route is not the run's first, and so was not known when the run was let in.
     pub is_later: bool,
+    /// A timer has woken the run.
+    is_woken: bool,
     has_chains_out: bool,
     /// A chain has gone all its way, and so has met every queue on the route.
     has_passed: bool,
@@ -53,6 +57,8 @@ pub struct Return {
 
 pub struct Places {
     pub lanes: Lanes,
+    /// Those of the runs under way that timers have woken.
+    woken: Limit,
     overdue: usize,
     outside: usize,
     queued_until: Micros,
@@ -62,7 +68,19 @@ pub struct Places {
 
 impl Places {
     pub fn new(first_limit: f32) -> Places {
-        Places { lanes: Lanes::new(first_limit), overdue: 0, outside: 0, queued_until: 0, may_have_full_lane: false }
+        let (lanes, woken) = (Lanes::new(first_limit), Limit::with_target(first_limit, TARGET_OF_THE_WOKEN));
+        Places { lanes, woken, overdue: 0, outside: 0, queued_until: 0, may_have_full_lane: false }
+    }
+
+    /// Timers may always have as many runs under way as clients do, so a queue that clients have made does not starve them.
+    pub fn may_wake(&self) -> bool {
+        !self.woken.is_reached() || 2.0 * self.woken.used() < self.lanes[LaneId::HOME].limit.used()
+    }
+
+    pub fn note_woken(&mut self, place: &mut Place) {
+        self.count(place, false);
+        place.is_woken = true;
+        self.count(place, true);
     }
 
     /// In a bad enough overload every shard seems silent. If that let runs in freely, it would never end.
@@ -89,6 +107,7 @@ impl Places {
             route,
             since: env.now,
             is_later: false,
+            is_woken: false,
             has_passed: false,
             wait: 0,
             wait_with_calls: 0,
@@ -103,7 +122,11 @@ impl Places {
         self.tell_lanes(place, env.now);
         self.count(place, false);
         let is_later = place.is_later || place.has_passed;
+        let is_woken = place.is_woken;
         *place = Place { longest_wait: place.longest_wait, is_later, ..self.enter(hops, env) };
+        if is_woken {
+            self.note_woken(place);
+        }
     }
 
     /// The run has got on, and may or may not be left with chains to wait for.
@@ -200,7 +223,11 @@ impl Places {
         if place.longest_wait > TARGET {
             self.queued_until = now + QUEUED_FOR;
         }
-        self.lanes[LaneId::HOME].limit.follow_mean(Sample { wait: place.longest_wait, permits: place.permits }, now);
+        let sample = Sample { wait: place.longest_wait, permits: place.permits };
+        self.lanes[LaneId::HOME].limit.follow_mean(sample, now);
+        if place.is_woken {
+            self.woken.follow_mean(sample, now);
+        }
     }
 
     fn tell_lanes(&mut self, place: &Place, now: Micros) {
@@ -235,7 +262,10 @@ impl Places {
         let (step, permits) = if is_entering { (1, place.permits) } else { (-1, -place.permits) };
         match place.state {
             State::Overdue => return self.overdue = self.overdue.wrapping_add_signed(step),
-            State::UnderWay => self.lanes[LaneId::HOME].limit.add(permits),
+            State::UnderWay => {
+                self.lanes[LaneId::HOME].limit.add(permits);
+                self.woken.add(if place.is_woken { permits } else { 0.0 });
+            }
             State::Outside => self.outside = self.outside.wrapping_add_signed(step),
         }
         for &id in &place.route.lanes {

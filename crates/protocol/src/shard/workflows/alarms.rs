@@ -51,6 +51,8 @@ impl Workflows {
 
     /// Says whether there was work. Timers go first, as many as a tick allows, since runs that ask for the time or a
     /// random number may never stop coming.
+    ///
+    /// Only evicted runs wait for the gate. If a short sleep did too, starts that begin with one would never meet a queue.
     pub fn ring_an_alarm(&mut self, open: Slots, executor: &mut Executor, context: &mut Context) -> bool {
         if std::mem::replace(&mut self.last_wall_time, context.wall_time()) > context.wall_time().saturating_add(SECOND)
         {
@@ -64,7 +66,7 @@ impl Workflows {
         let id = if let Some(&(_, id)) = timer.filter(|(time, _)| may_ring && *time <= context.wall_time()) {
             self.alarms_rung += 1;
             id
-        } else if may_ring && self.reload_for_alarm(open, executor, context) {
+        } else if may_ring && self.admission.places.may_wake() && self.reload_for_alarm(open, executor, context) {
             return true;
         } else if let Some(&(0, id)) = self.alarms.first() {
             id
@@ -72,7 +74,7 @@ impl Workflows {
             return false;
         };
         let due = self.run(id).progress.phase.execution().and_then(Execution::next_due);
-        let (_, number, awaitable) = due.expect("a run with an alarm has an awaitable");
+        let (time, number, awaitable) = due.expect("a run with an alarm has an awaitable");
         if awaitable == Awaitable::Decision {
             // Its memory was counted when it was accepted, and it may end the run.
             self.journal_decision(id, executor, context);
@@ -84,7 +86,11 @@ impl Workflows {
             return true;
         }
         let value = if awaitable == Awaitable::Random { context.random.u64(..) } else { context.wall_time() };
+        let is_woken = time > 0 && self.run(id).place.is_none();
         self.occur(id, Occurrence::Granted { number, awaitable, value }, executor, context);
+        if let Some(place) = self.live.get_mut(&id).and_then(|run| run.place.as_mut()).filter(|_| is_woken) {
+            self.admission.places.note_woken(place);
+        }
         true
     }
 
@@ -111,13 +117,12 @@ impl Workflows {
             return false;
         }
         self.slice.spend(1, context);
-        for key in self.stored_alarms.take_unchecked(executor.state_machine(), context) {
-            // The end of a split has every row checked again.
-            if is_open(&key, open, executor, context)
-                && let Some(id) = self.reload(&key, executor, context)
-            {
-                _ = self.catch_up(id, executor, context);
-            }
+        // The end of a split has every row checked again.
+        if let Some(key) = self.stored_alarms.take_unchecked(executor.state_machine(), context)
+            && is_open(&key, open, executor, context)
+            && let Some(id) = self.reload(&key, executor, context)
+        {
+            _ = self.catch_up(id, executor, context);
         }
         true
     }

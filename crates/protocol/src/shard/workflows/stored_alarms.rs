@@ -3,7 +3,7 @@
 //! Each workflow has a queue of its own. So a million reminders that fall due at once, or that wait for a dead mailer,
 //! delay no other workflow's timer.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 
@@ -26,6 +26,8 @@ pub struct StoredAlarms {
     /// The schedules' timers from this row up may have been set by a clock that was ahead of this leader's. A row does not
     /// tell, so each is reloaded once.
     unchecked: Option<Bytes>,
+    /// The keys of those that have been read. Each reading passes over all unsaved rows, so it takes a whole page.
+    unchecked_keys: VecDeque<Bytes>,
 }
 
 struct Queue {
@@ -111,16 +113,18 @@ impl StoredAlarms {
 
     pub fn has_unchecked(&mut self) -> bool {
         self.unchecked.take_if(|_| !self.queues.contains_key(&TIMER.id));
-        self.unchecked.is_some()
+        self.unchecked.is_some() || !self.unchecked_keys.is_empty()
     }
 
-    /// Reads on among the unchecked timers, and gives the keys of their runs.
-    pub fn take_unchecked(&mut self, state_machine: &StateMachine, context: &mut Context) -> Vec<Bytes> {
-        let Some(first) = self.unchecked.take() else { return vec![] };
-        let (slots, prefix) = (state_machine.slots(&context.layout), EvictedRun::alarms_of(TIMER.id));
-        let (rows, next) = state_machine.rows.page(slots, &prefix, &first, 1, &mut context.store);
-        self.unchecked = next;
-        rows.into_iter().map(|(_, key)| key).collect()
+    /// Gives the key of the next unchecked timer's run, unless it has to read on first and finds none.
+    pub fn take_unchecked(&mut self, state_machine: &StateMachine, context: &mut Context) -> Option<Bytes> {
+        if let Some(first) = self.unchecked.take_if(|_| self.unchecked_keys.is_empty()) {
+            let (slots, prefix) = (state_machine.slots(&context.layout), EvictedRun::alarms_of(TIMER.id));
+            let (rows, next) = state_machine.rows.page(slots, &prefix, &first, page_bytes(context), &mut context.store);
+            self.unchecked = next;
+            self.unchecked_keys.extend(rows.into_iter().map(|(_, key)| key));
+        }
+        self.unchecked_keys.pop_front()
     }
 
     /// Refills an empty queue, or finds the next workflow that has one. Says whether it read anything.

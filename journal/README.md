@@ -29,6 +29,7 @@ the [first](promise-check-1.md), [second](promise-check-2.md), [third](promise-c
 | [safe-defaults](safe-defaults.md) | Warnings for those who write applications that became defaults |
 | [safe-operation](safe-operation.md) | Warnings for operators that became defaults |
 | [questions](questions.md) | How a client asks a run, and where the answer is kept |
+| [streams](streams.md) | Where a stream's items are kept, and how they reach readers |
 
 ## Speculation
 

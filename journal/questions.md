@@ -5,7 +5,7 @@
 ## What peers do
 
 Temporal's *update* has a validator, which may not block or change state, and whose rejection leaves nothing in the history. An accepted update is in the history, with its result.
-Restate and DBOS were not read for this. Their users call a shared handler, or send a message and poll for an event.
+In Restate a workflow's other handlers read its state and resolve its durable promises. In DBOS a client sends a message, and reads an event that the workflow publishes.
 
 ## The options
 

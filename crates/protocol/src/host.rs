@@ -51,6 +51,8 @@ pub enum Input {
     WallClock { ahead: WallTime },
     /// A failure is that of the application's own code.
     OutsideAnswered { ticket: u64, answer: CallAnswer },
+    /// A call under way has [emitted](crate::take_emitted) these. Give them in order, and ahead of its answer.
+    OutsideEmitted { ticket: u64, items: Vec<crate::Emitted> },
     /// The host keeps the order of one connection's events.
     Worker { connection: ConnectionId, event: WorkerEvent },
     /// A later version of the layout. The host must give it ahead of any message from a node that has it, and must

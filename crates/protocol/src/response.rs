@@ -128,6 +128,7 @@ pub enum Response {
     },
     /// What a run has made of a question.
     Answered(crate::Answer),
+    Stream(Box<crate::StreamPage>),
 }
 
 /// Why a request got no answer. It may be sent again.

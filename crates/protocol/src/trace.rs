@@ -49,6 +49,12 @@ pub enum Trace {
         question: (String, String),
         answer: crate::Answer,
     },
+    /// The action just traced has written this event, with this id, to its run's stream.
+    Streamed {
+        stream: String,
+        id: u64,
+        event: crate::StreamEvent,
+    },
     /// By its original id.
     Evicted(RunId),
     /// An evicted run goes on under this id.
@@ -110,6 +116,8 @@ pub enum Cause {
     },
     /// New code found the journal complete, or a kill ended the run.
     Replay,
+    /// One of its calls emitted items. The code did not run.
+    Items,
     /// An operator killed the run while it had steps under way.
     Kill,
 }

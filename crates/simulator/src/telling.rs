@@ -41,6 +41,7 @@ impl Display for Brief<&Trace> {
             Trace::Conflict(handler) => write!(out, "finds a conflict in a run of {:08x}", handler.0),
             Trace::CalledWorker { call, .. } => write!(out, "gives a worker the call of step {}", Brief(&call.step)),
             Trace::Answered { question: (name, id), answer } => write!(out, "answers `{name}` `{id}`: {answer:?}"),
+            Trace::Streamed { stream, id, event } => write!(out, "writes {id} of `{stream}`: {event:?}"),
             Trace::RefusedProvisionally => write!(out, "may run that step again"),
             Trace::Evicted(run) => write!(out, "evicts run {}", Brief(run)),
             Trace::Reloaded { run, original } => write!(out, "reloads run {} as {}", Brief(original), Brief(run)),
@@ -60,6 +61,7 @@ impl Display for Brief<&Action> {
                     Cause::Adoption { by, .. } => write!(out, "is started by step {}", Brief(by))?,
                     Cause::Occurrence(occurrence) => write!(out, "gets {occurrence}")?,
                     Cause::Replay => write!(out, "is replayed")?,
+                    Cause::Items => write!(out, "takes a call's items")?,
                     Cause::Kill => write!(out, "is killed")?,
                     Cause::Succession { of } => write!(out, "goes on from run {}", Brief(of))?,
                 }

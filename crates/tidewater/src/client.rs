@@ -25,6 +25,7 @@ pub struct Client {
     tracer: Option<Tracer>,
     /// The workflows that this node's [`Api`](crate::http::Api) exposes.
     pub(crate) exposed_workflows: Arc<Mutex<Vec<HandlerId>>>,
+    pub(crate) exposed_streams: Arc<Mutex<Vec<(HandlerId, &'static str)>>>,
 }
 
 /// Where a workflow stands.
@@ -73,7 +74,7 @@ pub enum ClientError {
 
 impl Client {
     pub(crate) fn new(node: Handle) -> Client {
-        Client { node, tracer: None, exposed_workflows: Arc::default() }
+        Client { node, tracer: None, exposed_workflows: Arc::default(), exposed_streams: Arc::default() }
     }
 
     pub(crate) fn traced_by(self, tracer: Option<Tracer>) -> Client {

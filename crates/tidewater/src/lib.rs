@@ -38,6 +38,7 @@ pub use client::{Client, ClientError, Delivery, Progress, Scan};
 pub use cluster::{ClusterInfo, Counts, NodeInfo, ReplicaArgs, SharingArgs, WorkerInfo};
 pub use elsewhere::Elsewhere;
 pub use error::Error;
+pub use http::client::{Followed, StreamReader};
 pub use http::client::{HttpClient, HttpError};
 pub use http::operator::search::RunFilter;
 pub use http::server::answerer;
@@ -61,7 +62,7 @@ pub use tidewater_protocol::{
     schedules::{Missed, Overlap, Schedule},
     shard_number, shared_instance_number,
 };
-pub use tidewater_protocol::{Asked, Question};
+pub use tidewater_protocol::{Asked, Question, Stream, emit};
 pub use tidewater_protocol::{Call, FailureClass, PlainFunction, PlainStep};
 pub use up::{Up, UpArgs};
 pub use worker::{WorkerArgs, run_worker};
@@ -77,6 +78,10 @@ struct Workflows;
 #[cfg(doctest)]
 #[doc = include_str!("../../../docs/questions.md")]
 struct Questions;
+
+#[cfg(doctest)]
+#[doc = include_str!("../../../docs/streams.md")]
+struct Streams;
 
 #[cfg(doctest)]
 #[doc = include_str!("../../../docs/schedules.md")]

@@ -76,6 +76,15 @@ impl Program {
         Program { api: self.api.question(workflow, question), ..self }
     }
 
+    /// See [`Api::stream`].
+    pub fn expose_stream<Input: Json, Output: Json, V: Json>(
+        self,
+        workflow: &Workflow<Input, Output>,
+        stream: &crate::Stream<V>,
+    ) -> Program {
+        Program { api: self.api.stream(workflow, stream), ..self }
+    }
+
     /// See [`Api::query`].
     pub fn expose_query<Output: Json>(self, handler: &'static Handler<String, Output>) -> Program {
         Program { api: self.api.query(handler), ..self }

@@ -6,6 +6,7 @@ import contextlib
 import contextvars
 import dataclasses
 import ipaddress
+import itertools
 import json
 import os
 import socket
@@ -28,6 +29,7 @@ from tidewater import (
     RunFailed,
     Service,
     Signal,
+    Stream,
     View,
     current_call,
     serve,
@@ -256,6 +258,18 @@ class Host:
         ipaddress.IPv4Address(self.address)
 
 
+lines = Stream("lines")
+
+
+@bank.step(retry=Retry(attempts=None, first_pause=0.001, longest_pause=0.05))
+def recite(name: str) -> None:
+    """Emits each line that the external system gives, from a thread."""
+    while (line := request("line", name, None)) != "end":
+        if line == "broken":
+            raise RuntimeError("a bug")
+        current_call().emit(lines, line)
+
+
 do = Question("do", object, object)
 block = Question("block", Host, str)
 
@@ -273,7 +287,7 @@ async def answer(flow: Flow) -> None:
 keys = flows.limiter("keys", Limit(concurrency=1))
 
 
-@flows.workflow(expose=True, signals=[note], views=[progress], questions=[do, block])
+@flows.workflow(expose=True, signals=[note], views=[progress], questions=[do, block], streams=[lines])
 async def script(flow, operation):
     return await run(flow, operation)
 
@@ -407,6 +421,10 @@ async def run(flow, operation):
             return await run(flow.shielded(), work)
         case ["accounted-for", work]:
             return await run(flow.accounted_for(), work)
+        case ["emit", value]:
+            return flow.emit(lines, value)
+        case ["recite", name]:
+            return await recite(name)
         case ["answer"]:
             return await answer(flow)
         case ["block-host"]:
@@ -471,6 +489,11 @@ def make(client, method, name, id, rest):
                 return "replied", client.ask(workflow, question, rest[1], id=id, question_id=rest[0])
             except NoReply as error:
                 return error.state, None if error.state == "ended" else error.reason
+        case "follow":
+            events = itertools.islice(client.follow(workflow, lines, id=id, after=rest[0]), rest[1])
+            return [[it.id, it.kind, it.first or it.value] for it in events]
+        case "stream-token":
+            return client.stream_token(workflow, id=id, lifetime=rest[0])
         case "view":
             return client.view(workflow, progress, id=id)
         case "put-schedule":

@@ -164,6 +164,26 @@ const PLAIN_STEPS = Object.fromEntries(
 const flows = service("flows");
 const note = signal("note");
 const progress = view("progress");
+const lines = tidewater.stream("lines");
+
+/** Emits each line that the external system gives. */
+const recite = bank.step(
+  "recite",
+  { retry: { attempts: Infinity, firstPauseMs: 1, longestPauseMs: 50 } },
+  async (name) => {
+    for (let line; (line = await request(["line", name, null])) !== "end";) {
+      if (line === "broken") throw new Error("a bug");
+      tidewater.currentCall().emit(lines, line);
+    }
+  },
+);
+
+async function firstOf(events, most) {
+  const found = [];
+  for await (const { id, kind, first, value } of events) if (found.push([id, kind, first ?? value]) === most) break;
+  return found;
+}
+
 const doIt = tidewater.question("do");
 const block = tidewater.question("block", { value: z.object({ address: z.string().refine(net.isIPv4) }) });
 
@@ -252,6 +272,8 @@ const run = interpreter({
   shielded: (flow, work) => run(flow.shielded(), work),
   "accounted-for": (flow, work) => run(flow.accountedFor(), work),
   answer,
+  emit: (flow, value) => flow.emit(lines, value) ?? null,
+  recite: async (_, name) => (await recite(name)) ?? null,
   "block-host": blockHost,
   label: (flow, name, value) => flow.label(name, value) ?? null,
   id: (flow) => flow.id,
@@ -267,7 +289,7 @@ const run = interpreter({
 
 const script = flows.workflow(
   "script",
-  { expose: true, signals: [note], views: [progress], questions: [doIt, block] },
+  { expose: true, signals: [note], views: [progress], questions: [doIt, block], streams: [lines] },
   run,
 );
 flows.workflow("single", { expose: true, signals: [note], limit: { concurrency: 1 } }, run);
@@ -312,6 +334,8 @@ async function obey(patienceMs) {
         only(tidewater.NoReply, ({ state, reason }) => [state, state === "ended" ? null : reason]),
       );
     const requests = {
+      follow: () => firstOf(client.follow(workflow, lines, { id, after: first }), second),
+      "stream-token": () => client.streamToken(workflow, { id, lifetimeMs: first * 1000 }),
       ask: () => ask(doIt),
       "ask-to-block": () => ask(tidewater.question("block")),
       run: () => client.run(workflow, first, { id }),

@@ -64,6 +64,7 @@ tagged! {
         "unfit" => Unfit { why: Text<'a> },
         "busy" => Busy,
         "paused" => Paused,
+        "emit" => Emit { stream: Text<'a>, value: Value<'a> },
         "overdue" => Overdue { why: Text<'a>, is_awaited: bool },
     }
 }

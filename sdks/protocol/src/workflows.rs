@@ -48,6 +48,7 @@ tagged! {
         "compensate" => Compensate { number: u32 },
         "undo" => Undo { name: Text<'a>, key: Text<'a>, input: Value<'a> },
         "publish" => Publish { name: Text<'a>, value: Value<'a> },
+        "emit" => Emit { stream: Text<'a>, value: Value<'a> },
         "reply" => Reply { number: u32, value: Value<'a> },
         "refuse" => Refuse { number: u32, reason: Text<'a> },
         "drop" => Drop { number: u32 },

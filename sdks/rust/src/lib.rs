@@ -21,7 +21,7 @@ pub mod visit;
 pub mod wire_uses;
 pub mod worker_core;
 
-pub use application::{Answer, Asked, Question};
+pub use application::{Answer, Asked, Emitted, Question, Stream, emit, take_emitted};
 pub use application::{
     Application, Awaitable, CallQueue, Chain, ChildId, ChildStep, Counter, Effect, Either, Failure, Flow, Handler,
     Idempotent, Leftovers, LinkedCode, Occurrence, Outside, Pool, Purpose, Retry, Signal, SignalId, State, Step, Table,

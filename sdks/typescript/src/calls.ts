@@ -8,6 +8,7 @@ import { type Json, wholeKey } from "./json.js";
 import { atRest } from "./rest.js";
 import { LossyValue, readStable, write } from "./schema.js";
 import type { Call, Definition } from "./service.js";
+import { emitMessage } from "./streams.js";
 
 export type WireCall = [
   verb: "call" | "resolve",
@@ -39,6 +40,7 @@ class Details implements Call {
     detail: string | boolean | null,
     aborter: AbortController,
     readonly queued: Call["queued"],
+    readonly emit: Call["emit"],
   ) {
     this.idempotencyKey = typeof detail === "string" ? detail : undefined;
     this.afterRestore = typeof detail === "boolean" ? detail : undefined;
@@ -94,7 +96,11 @@ export function attempt(connection: Connection, id: number, [verb, name, key, se
     return;
   }
   const aborter = new AbortController();
-  const call = new Details(key, detail, aborter, (wait) => countWhile(wait, queuedCalls, name));
+  const emit: Call["emit"] = (stream, value) => {
+    const message = emitMessage(stream, value);
+    if (calls.has(giveUp)) connection.send(id, message);
+  };
+  const call = new Details(key, detail, aborter, (wait) => countWhile(wait, queuedCalls, name), emit);
   const end = (reply: unknown[]): void => {
     clearTimeout(timer);
     overdueCalls.delete(giveUp);

@@ -18,6 +18,7 @@ import { type Schedule, scheduleOf, type ScheduleSettings } from "./schedules.js
 import { type Schema, validate, write } from "./schema.js";
 import { positive, type Signal, type Step, type View, type Workflow } from "./service.js";
 import { reset, secureAgent, Turns } from "./sockets.js";
+import { checkStream, type Stream, type StreamEvent } from "./streams.js";
 import { ANSWER_HEADER, ELSEWHERE_HEADER, isSettledBy, type Purpose, wasNotSent } from "./verdicts.js";
 import { MOST_HELD_STARTS, MOST_HELD_WAITS, type News, Waits } from "./waits.js";
 
@@ -436,6 +437,34 @@ export class Client {
     const answer = await this.#request({ method: "GET", path: `${pathOf(workflow, id)}/views/${view.name}` }, signal);
     const { published, value } = answer as { published: boolean; value: Json };
     return published ? answerAs(view.schema, value) : undefined;
+  }
+
+  /** For `for await`: each durable event of a run's stream, once and in order, until the run has ended. */
+  async *follow<T>(
+    workflow: Workflow<never, unknown>,
+    stream: Stream<T>,
+    { id, signal, after = "0" }: RunOptions & { after?: string },
+  ): AsyncGenerator<StreamEvent<T>, void> {
+    checkStream(stream);
+    for (let hasEnded = false; !hasEnded;) {
+      const path = `${pathOf(workflow, id)}/streams/${stream.name}/page?after=${segment(after)}`;
+      const page = await this.#request({ method: "GET", path, isWait: true }, signal);
+      const { events, ended } = page as unknown as { events: StreamEvent<Json>[]; ended: boolean };
+      for (const event of events) {
+        yield event.kind === "item" ? { ...event, value: answerAs(stream.schema, event.value) } : event;
+        after = event.id;
+      }
+      hasEnded = ended;
+    }
+  }
+
+  /** A token that lets a browser read this run's streams, by default for an hour, and do nothing else. */
+  async streamToken(
+    workflow: Workflow<never, unknown>,
+    { id, signal, lifetimeMs = 3_600_000 }: RunOptions & { lifetimeMs?: number },
+  ): Promise<string> {
+    const path = `${pathOf(workflow, id)}/stream-token?seconds=${Math.floor(lifetimeMs / 1000)}`;
+    return ((await this.#request({ method: "GET", path }, signal)) as { token: string }).token;
   }
 
   /** Makes the workflow's schedule with this id, or replaces its settings. A paused one stays paused. */

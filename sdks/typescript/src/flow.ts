@@ -31,6 +31,7 @@ import {
   type View,
   type Workflow,
 } from "./service.js";
+import { emitMessage, type Stream } from "./streams.js";
 import { PlainPromise, sidesOfRaces, Task } from "./task.js";
 
 const SHIELDED = 1;
@@ -290,6 +291,11 @@ export class Flow {
   /** Shows this value to the clients that read the view, once all that led to it is durable. */
   publish<T>(view: View<T>, value: NoInfer<T>): void {
     if (!this.#run.hasLost) this.#run.command(["publish", view.name, write(view.schema, value)]);
+  }
+
+  /** Writes an item to this run's stream, without waiting. Readers get it once all that led to it is durable. */
+  emit<T>(stream: Stream<T>, value: NoInfer<T>): void {
+    if (!this.#run.hasLost) this.#run.command(emitMessage(stream, value));
   }
 
   /** Waits in turn for a place under the limit for `key`, does the work, and gives the place back. */

@@ -24,7 +24,7 @@ export type { Task } from "./task.js";
 export type { Asked, Question } from "./questions.js";
 export { retiring, type Schema } from "./schema.js";
 export type { Schedule, ScheduleSettings } from "./schedules.js";
-export { elsewhere, question, service, signal, view } from "./service.js";
+export { elsewhere, question, service, signal, stream, view } from "./service.js";
 export type {
   AtMostOnce,
   Call,
@@ -43,4 +43,5 @@ export type {
   WorkflowOptions,
 } from "./service.js";
 export type { Counter, Pool, Row, State, Table } from "./state.js";
+export type { Stream, StreamEvent } from "./streams.js";
 export { Refused, serve, type ServeOptions, Worker, type WorkerOptions } from "./worker.js";

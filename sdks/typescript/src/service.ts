@@ -16,6 +16,7 @@ import { bareDescription, describe, type Schema } from "./schema.js";
 import { SIGNAL_CHECK, SignalCheck } from "./signal-check.js";
 import { checkedCode, checkedOutside, checkResult, type Code } from "./signatures.js";
 import { Counter, Pool, Row, type State, type Table } from "./state.js";
+import { checkStream, type Stream } from "./streams.js";
 import { ADVICE, declaresNoFields } from "./untyped-rows.js";
 
 type Awaitable<T> = T | PromiseLike<T>;
@@ -105,6 +106,8 @@ export interface WorkflowOptions<In, Out> extends CodeOptions<In, Out> {
   signals?: readonly Signal<unknown>[];
   /** Those that clients can ask it. */
   questions?: readonly Question<unknown, unknown>[];
+  /** Those that clients can follow. */
+  streams?: readonly Stream<unknown>[];
   /** Those that clients can read. */
   views?: readonly View<unknown>[];
 }
@@ -120,6 +123,11 @@ export interface Call {
    * calls of one effect wait so, further steps wait in the nodes, where no crash fails them.
    */
   readonly queued: <T>(wait: PromiseLike<T>) => Promise<T>;
+  /**
+   * Writes an item to a stream of the run that this call is for, without waiting. If the call fails or is made again,
+   * readers are told that its items so far are void.
+   */
+  readonly emit: <T>(stream: Stream<T>, value: NoInfer<T>) => void;
 }
 
 interface EffectOptions<In, Answer, Out> extends CodeOptions<In, Out> {
@@ -349,7 +357,7 @@ export class Service {
   ): Workflow<In, Out>;
   workflow(name: string, second: unknown, third?: unknown): Workflow<unknown, unknown> {
     const options = (third ? second : {}) as WorkflowOptions<unknown, unknown>;
-    checkOptions(name, options, ["input", "output", "limit", "expose", "signals", "views", "questions"]);
+    checkOptions(name, options, ["input", "output", "limit", "expose", "signals", "views", "questions", "streams"]);
     const code = checkedCode(name, third ?? second, 2);
     const workflow = { ...this.#names.workflow(name, options), takesNoInput: code.length < 2 && !options.input };
     for (const it of options.signals ?? []) checkNullDefaults(it.name, it.schema);
@@ -358,6 +366,7 @@ export class Service {
     const settings = { exposed: Boolean(options.expose), signals, ...(views && { views: Object.fromEntries(views) }) };
     if (options.questions)
       Object.assign(settings, { questions: Object.fromEntries(options.questions.map(describeQuestion)) });
+    if (options.streams) Object.assign(settings, { streams: Object.fromEntries(options.streams.map(describeStream)) });
     this.#define({ ...workflow, section: "workflows", settings, code }, options.limit);
     for (const it of options.signals ?? []) this.#signalCheck.add(name, it.name, it.schema, signals[it.name] ?? {});
     if (this.#signalCheck.isNeeded && !this.definitions.has(`${this.name}/${SIGNAL_CHECK}`)) {
@@ -497,6 +506,16 @@ function describeQuestion(it: Question<unknown, unknown>): [string, object] {
   checkQuestion(it);
   checkNullDefaults(it.name, it.value);
   return [it.name, { value: describe(it.value), reply: describe(it.reply) }];
+}
+
+/** Declares a stream, with the schema of its items. */
+export function stream<T = unknown>(name: string, schema?: Schema<T>): Stream<T> {
+  return { kind: "stream", name: checkedName(name), schema };
+}
+
+function describeStream(it: Stream<unknown>): [string, object] {
+  checkStream(it);
+  return [it.name, describe(it.schema)];
 }
 
 /** Declares a view. */

@@ -69,7 +69,10 @@ impl Transit {
                     size(outcome) + leftovers.as_ref().map_or(0, |it| it.size())
                 }
                 Response::Answer(outcome) => size(outcome),
-                Response::SignalIdTaken(value) => value.len(),
+                Response::SignalIdTaken(value) | Response::Answered(tidewater_protocol::Answer::Replied(value)) => {
+                    value.len()
+                }
+                Response::Stream(page) => page.size(),
                 Response::Page { rows, .. } => rows.iter().map(|(name, row)| name.size() + row.len()).sum(),
                 _ => 0,
             },

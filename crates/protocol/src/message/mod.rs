@@ -3,6 +3,7 @@
 mod chain;
 mod chain_encoding;
 mod coordinator;
+mod items;
 mod raft;
 mod raft_batch;
 mod recall;
@@ -15,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 pub use tidewater_sdk::{ChainResult, Hop, Hops};
 
+pub use self::items::{ItemBatch, ItemsSaved, Piece, TryId};
 pub use self::{
     chain::{Handoff, Kin, Return, Trail},
     coordinator::{Bookmark, Life, Order, Registration, Status, StatusReply},
@@ -190,6 +192,9 @@ pub enum LeaderMessage {
     StepOver(StepId),
     /// To a home: these runs only wait for a slow external system.
     SlowCalls(Vec<RunId>),
+    /// To a home, and its answer to the shard of the call that has emitted them.
+    Items(Box<ItemBatch>),
+    ItemsSaved(Box<ItemsSaved>),
 }
 
 /// The point, and all before it in its incarnation, is durable.
@@ -285,6 +290,7 @@ impl LeaderMessage {
         match self {
             LeaderMessage::Chain(chain) => chain.input.len() + chain.keys.size(),
             LeaderMessage::Return(back) => back.result.size(),
+            LeaderMessage::Items(batch) => batch.pieces.iter().map(Piece::size).sum(),
             LeaderMessage::Request { request, .. } | LeaderMessage::Delegated { request, .. } => codec::size(request),
             _ => 0,
         }
@@ -316,7 +322,8 @@ impl LeaderMessage {
             LeaderMessage::Split(message) => message.fits(layout),
             LeaderMessage::Status(status) => status.fits(layout),
             LeaderMessage::Testimony(_) | LeaderMessage::KillsHeard { .. } | LeaderMessage::StepOver(_) => true,
-            LeaderMessage::SlowCalls(_) => true,
+            LeaderMessage::SlowCalls(_) | LeaderMessage::ItemsSaved(_) => true,
+            LeaderMessage::Items(batch) => layout.has_shard(batch.by.shard),
             LeaderMessage::Kills(kills) => layout.has_shard(kills.1.below.home),
             LeaderMessage::Recalled(answer) => answer.ask_also.iter().all(|&shard| layout.has_shard(shard)),
             LeaderMessage::Subscription(message) => message.fits(layout),

@@ -92,7 +92,9 @@ impl Clients {
                 return false;
             }
             // Each wait is as long as all before it together.
-            let due = pending.sent + resend_after.max(pending.sent - pending.since);
+            let is_long_poll = matches!(pending.request.run_order(), Some(RunOrder::ReadStream(_)));
+            let first_wait = if is_long_poll { timeout / 2 } else { resend_after };
+            let due = pending.sent + first_wait.max(pending.sent - pending.since);
             if context.now >= due {
                 context.locate(pending.shard);
                 if self.budget.spend(pending.since, due, context.now) {

@@ -161,7 +161,9 @@ impl Node {
             | Input::CopyRead { shard }
             | Input::Fetched { shard, .. }
             | Input::Damaged { shard, .. } => deliver(router.thread_of(shard), input),
-            Input::OutsideAnswered { ticket, .. } => deliver(router.thread_of(shard_of_ticket(ticket)), input),
+            Input::OutsideAnswered { ticket, .. } | Input::OutsideEmitted { ticket, .. } => {
+                deliver(router.thread_of(shard_of_ticket(ticket)), input)
+            }
             Input::Worker { connection, .. } => deliver(connection.thread, input),
             Input::LinkLost(peer) => all.for_each(|thread| deliver(thread, Input::LinkLost(peer))),
             Input::Gone(peer) => all.for_each(|thread| deliver(thread, Input::Gone(peer))),

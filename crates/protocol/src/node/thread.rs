@@ -124,6 +124,11 @@ impl ShardThread {
                     replica.outside_answered(ticket, answer, context);
                 }
             }
+            Input::OutsideEmitted { ticket, items } => {
+                if let Some(replica) = self.replicas.get_mut(shard_of_ticket(ticket)) {
+                    replica.outside_emitted(ticket, items, context);
+                }
+            }
             Input::Worker { connection, event } => self.take_worker_event(connection, event),
             Input::Grow(layout) => self.grow(layout),
             Input::ShortOfSpace(nodes) => {

@@ -85,6 +85,10 @@ impl Replica {
         self.with_leader(context, |leader, context| leader.outside_answered(ticket, answer, context));
     }
 
+    pub fn outside_emitted(&mut self, ticket: u64, items: Vec<crate::Emitted>, context: &mut Context) {
+        self.with_leader(context, |leader, context| leader.outside_emitted(ticket, items, context));
+    }
+
     pub fn fetched(&mut self, ticket: u64, context: &mut Context) {
         self.with_leader(context, |leader, context| leader.fetched(ticket, context));
     }

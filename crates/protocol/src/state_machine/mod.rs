@@ -36,6 +36,7 @@ mod share;
 mod split_progress;
 mod step_digest;
 mod stored_answers;
+mod stored_streams;
 mod succession;
 mod tail;
 
@@ -59,7 +60,8 @@ pub use share::{Attempt, Piece, Share, ShareChange};
 pub use split_progress::{Bookmark, SplitProgress};
 pub use step_digest::StepDigest;
 pub use stored_answers::{Lifetime, StoredAnswer};
-pub use succession::{Inheritance, Lineage, SentSignal, Signals, is_past_signal};
+pub use stored_streams::{EmittingTry, EventKeys, StreamIndex};
+pub use succession::{Inheritance, Lineage, SentSignal, Signals, decode_kept, encode_kept, is_past_signal};
 pub use tail::{Tail, Undecided};
 
 use crate::{

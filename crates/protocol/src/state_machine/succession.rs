@@ -87,11 +87,11 @@ pub(super) fn key_of_kept(name: &impl Serialize) -> Bytes {
     Start::key(PAST_SIGNALS, &format!("{:032x}", xxh3_128(&codec::encode(name))))
 }
 
-pub(super) fn encode_kept(stamp: u32, contents: &impl Serialize) -> Bytes {
+pub fn encode_kept(stamp: u32, contents: &impl Serialize) -> Bytes {
     codec::encode(&(stamp, NO_OUTCOME, contents))
 }
 
-pub(super) fn decode_kept<T: DeserializeOwned>(row: &[u8]) -> Result<T, codec::DecodeError> {
+pub fn decode_kept<T: DeserializeOwned>(row: &[u8]) -> Result<T, codec::DecodeError> {
     codec::decode(row).map(|(_stamp, _outcome, contents): (u32, u32, T)| contents)
 }
 

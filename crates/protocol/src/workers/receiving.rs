@@ -145,6 +145,10 @@ impl Workers {
             let worker = connection.worker.clone();
             return Ok(ticket.and_then(|ticket| self.note_overdue(ticket, message, worker)));
         }
+        if let (ToNode::Emit { .. }, Kind::Call { .. }) = (&message, kind) {
+            let (worker, origin) = (connection.worker.clone(), ticket.map(|it| (it, self.requests[&it].origin)));
+            return Ok(origin.map(|(ticket, origin)| Delivery { ticket, origin, is_restart: false, message, worker }));
+        }
         if !fits(&message, kind) || (ticket.is_some() && matches!(message, ToNode::Cancelled)) {
             return Err(format!("the reply to request {} is of the wrong kind", from.id));
         }
@@ -226,7 +230,7 @@ fn fits(message: &ToNode, kind: Kind) -> bool {
         ToNode::Answer { .. } | ToNode::Unclear { .. } | ToNode::NotCalled { .. } => matches!(kind, Kind::Call { .. }),
         ToNode::Decision { .. } | ToNode::Miss => kind == Kind::Run,
         ToNode::Hello { .. } | ToNode::Manifest { .. } | ToNode::Pong { .. } | ToNode::Drain => false,
-        ToNode::Begun | ToNode::Paused | ToNode::Overdue { .. } => false,
+        ToNode::Begun | ToNode::Paused | ToNode::Overdue { .. } | ToNode::Emit { .. } => false,
     }
 }
 

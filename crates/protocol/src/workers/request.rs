@@ -95,7 +95,7 @@ impl Reply<'_> {
     pub fn is_final(&self) -> bool {
         !matches!(
             self,
-            Reply::Message { message: ToNode::Read { .. } | ToNode::Overdue { .. }, .. }
+            Reply::Message { message: ToNode::Read { .. } | ToNode::Emit { .. } | ToNode::Overdue { .. }, .. }
                 | Reply::Restarted
                 | Reply::NoWorker
         )

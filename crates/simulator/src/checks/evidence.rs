@@ -46,6 +46,8 @@ pub(super) struct Act<'a> {
     pub is_provisional: bool,
     /// Each with the name and id of its question's signal.
     pub answers: Vec<(&'a (String, String), &'a tidewater_protocol::Answer)>,
+    /// What it has written to its run's streams, each with the stream and its id there.
+    pub events: Vec<(&'a str, u64, &'a tidewater_protocol::StreamEvent)>,
     pub rulings: Vec<Ruling>,
     pub lineage: Lineage,
 }
@@ -175,6 +177,7 @@ fn gather_acts<'a>(history: &'a History, layout: &Layout, logs: &Logs) -> Vec<Ac
                 is_lost,
                 is_provisional: false,
                 answers: vec![],
+                events: vec![],
                 rulings: vec![],
                 lineage: Lineage::default(),
             }
@@ -191,6 +194,9 @@ fn gather_acts<'a>(history: &'a History, layout: &Layout, logs: &Logs) -> Vec<Ac
             }
             Event::Trace(Trace::Answered { question, answer }) => {
                 acts.last_mut().expect("its action was traced first").answers.push((question, answer));
+            }
+            Event::Trace(Trace::Streamed { stream, id, event }) => {
+                acts.last_mut().expect("its action was traced first").events.push((stream, *id, event));
             }
             Event::Trace(Trace::Queried { point, handler, transcript }) => {
                 acts.push(act(*point, Work::Query(*handler, transcript)));

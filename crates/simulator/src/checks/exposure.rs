@@ -10,6 +10,7 @@ use super::{
     is_same_input,
     lineage::Source,
     one_answer::question_in,
+    whole_streams::durable_read_in,
 };
 use crate::{History, Moment, Observation};
 
@@ -67,6 +68,17 @@ pub(super) fn find_exposures(
                 expose(moment, advances, &|act| {
                     act.answers.iter().any(|it| (Some(it.0), it.1) == (asked.as_ref(), answer))
                 });
+            }
+            (ShardRequest::Order { id, order, .. }, Response::Stream(page))
+                if let Some(read) = durable_read_in(order) =>
+            {
+                let advances = by_workflow.get(id.as_str()).map_or(&[][..], Vec::as_slice);
+                for (id, (event, writer)) in (page.first..).zip(&page.events) {
+                    let is_its_writer = |act: &Act| act.point.incarnation == writer.incarnation;
+                    expose(moment, advances, &|act| {
+                        is_its_writer(act) && act.events.contains(&(&read.stream, id, event))
+                    });
+                }
             }
             (ShardRequest::Query { handler, input, .. }, Response::Answer(outcome)) => {
                 expose(moment, &queries, &|act| {

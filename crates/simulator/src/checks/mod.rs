@@ -21,6 +21,7 @@ mod tally;
 mod true_histories;
 mod true_kills;
 mod validation;
+mod whole_streams;
 
 use std::fmt;
 
@@ -77,12 +78,13 @@ impl fmt::Display for Violation {
 /// An error describes the first breach found.
 type Checker = fn(&Evidence) -> Result<(), String>;
 
-const CHECKERS: [(Promise, Checker); 13] = [
+const CHECKERS: [(Promise, Checker); 14] = [
     (Promise::NeverUndone, never_undone::check),
     (Promise::NeverUndone, true_histories::check),
     (Promise::FinishesOnce, finishes_once::check),
     (Promise::FinishesOnce, true_kills::check),
     (Promise::FinishesOnce, one_answer::check),
+    (Promise::FinishesOnce, whole_streams::check),
     (Promise::NoOrphanSurvives, no_orphan_survives::check),
     (Promise::NoOrphanSurvives, validation::check),
     (Promise::SavedStaysSaved, saved_stays_saved::check),

@@ -81,6 +81,7 @@ fn tally_act(act: &Act, evidence: &Evidence, coverage: &mut Coverage) {
             _ => "other workflow action undone",
         });
     }
+    coverage.add("item undone", if act.is_lost || act.was(Verdict::Discarded) { act.events.len() } else { 0 });
     coverage.add("answer undone", if act.is_lost || act.was(Verdict::Discarded) { act.answers.len() } else { 0 });
     if act.is_lost {
         coverage.mark("action lost");

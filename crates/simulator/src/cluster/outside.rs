@@ -101,6 +101,7 @@ impl Cluster {
         self.note_arrival(&arrived);
         let (dropped_at, caller, time_limit) = (arrived.dropped_at(), arrived.caller, arrived.call.time_limit);
         let answer = answer_at_once(self.application.code().call_outside(arrived.call));
+        let items = tidewater_protocol::take_emitted();
         if let Some((boot_id, ticket)) = caller {
             let at = self.outside_done_at() + self.dice.within(1..=self.conditions.outside_time);
             let (at, answer) = if at <= dropped_at {
@@ -108,6 +109,11 @@ impl Cluster {
             } else {
                 (dropped_at.max(self.now), Ok(Err(Unclear::after(time_limit))))
             };
+            let (count, now) = (items.len() as Micros, self.now);
+            for (place, item) in (0..).zip(items) {
+                let emitted = Input::OutsideEmitted { ticket, items: vec![item] };
+                self.agenda.add(now + (at - now) * place / count, Due::Input(boot_id, emitted));
+            }
             self.agenda.add(at, Due::Input(boot_id, Input::OutsideAnswered { ticket, answer }));
         }
     }

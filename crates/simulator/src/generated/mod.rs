@@ -9,6 +9,7 @@ mod interpreter;
 mod outside;
 mod sagas;
 mod script;
+mod stories;
 mod tills;
 
 use tidewater_protocol::{
@@ -24,6 +25,7 @@ pub use self::{
     outside::Witness,
     sagas::GeneratedSagas,
     script::{Baton, Ending, Operation, Script, Stage, Task},
+    stories::GeneratedStories,
     tills::GeneratedTills,
 };
 use self::{

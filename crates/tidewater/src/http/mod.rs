@@ -43,10 +43,11 @@ mod retry_after;
 pub(crate) mod server;
 mod staleness;
 mod start;
+mod stream_token;
 mod token;
 
 pub use api::{Api, Json};
-pub(crate) use api::{WithStart, WithWorkers};
+pub(crate) use api::{WithStart, WithWorkers, streams};
 pub use axum::{body::Body, http::StatusCode, response::Response};
 pub use cors::Origin;
 pub use outside::{BaseUrl, Method, OutsideClient, OutsideRequest, OutsideResponse};

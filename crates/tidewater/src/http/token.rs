@@ -148,6 +148,11 @@ impl Token {
         id == OPERATORS_ID || self.node.get().is_some_and(is_allowed)
     }
 
+    /// A secret that all of the cluster's nodes share.
+    pub(super) fn derive_key(&self, purpose: &str) -> [u8; 32] {
+        blake3::derive_key(purpose, self.operator.as_bytes())
+    }
+
     /// Accepts every valid token, whatever it is limited to.
     pub(crate) fn any_caller(&self, headers: &HeaderMap) -> Result<Caller, Problem> {
         self.caller_if(headers, |_| true)

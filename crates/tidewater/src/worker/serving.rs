@@ -186,7 +186,12 @@ impl Worker {
                     drop(is_timely);
                 };
                 let (overdue, tell) = (job.overdue(), report.clone());
-                let call = overdue::until_ended(limit, move || tell(overdue()), |timer| job.run(timer));
+                let tell_of_items = report.clone();
+                let call = overdue::until_ended(
+                    limit,
+                    move || tell(overdue()),
+                    |timer| job.run_and_report(timer, tell_of_items),
+                );
                 tokio::spawn(async move { report(call.await) });
             }
             WorkerEvent::Step(job) => _ = spawn_blocking(move || job.run(report)),

@@ -69,8 +69,12 @@ impl Catalog {
             return Err(ManifestError::Linked(service.into()));
         }
         let signals_and_views = manifest.workflows.values().flat_map(|it| it.signals.keys().chain(it.views.keys()));
-        let questions = manifest.workflows.values().flat_map(|it| it.questions.keys());
-        signals_and_views.chain(questions).chain(manifest.limits.keys()).try_for_each(|name| check_name(name))?;
+        let questions_and_streams =
+            manifest.workflows.values().flat_map(|it| it.questions.keys().chain(it.streams.keys()));
+        signals_and_views
+            .chain(questions_and_streams)
+            .chain(manifest.limits.keys())
+            .try_for_each(|name| check_name(name))?;
         self.set_limits_in(service, &manifest.limits);
         declarations(service, manifest).try_for_each(|declaration| self.redeclare(declaration))
     }
@@ -103,9 +107,11 @@ impl Catalog {
                     continue;
                 }
                 StepKind::Workflow => {
-                    let (signals, views, questions) = Default::default();
-                    workflows
-                        .insert(name, WorkflowManifest { input, output, exposed: false, signals, views, questions });
+                    let (signals, views, questions, streams) = Default::default();
+                    workflows.insert(
+                        name,
+                        WorkflowManifest { input, output, exposed: false, signals, views, questions, streams },
+                    );
                     continue;
                 }
                 StepKind::AtMostOnce => EffectKind::AtMostOnce,

@@ -23,7 +23,8 @@ pub fn without_defaults(manifest: &ServiceManifest) -> (ServiceManifest, BTreeSe
     let of_effects = effects.values_mut().flat_map(|it| [&mut it.input, &mut it.output]);
     let of_workflows = workflows.values_mut().flat_map(|it| {
         let of_questions = it.questions.values_mut().flat_map(|it| [&mut it.value, &mut it.reply]);
-        let named = it.signals.values_mut().chain(it.views.values_mut()).chain(of_questions);
+        let named =
+            it.signals.values_mut().chain(it.views.values_mut()).chain(it.streams.values_mut()).chain(of_questions);
         [&mut it.input, &mut it.output].into_iter().chain(named)
     });
     let mut unvisited: Vec<&mut Schema> = of_handlers.chain(of_effects).chain(of_workflows).collect();

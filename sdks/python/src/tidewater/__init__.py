@@ -25,6 +25,7 @@ from ._questions import Asked, Question
 from ._schedules import Schedule, ScheduleSettings
 from ._service import Call, Elsewhere, Limit, Limiter, Service, Signal, Step, View, Workflow
 from ._state import Counter, Pool, Row, State, Table
+from ._streams import Stream, StreamEvent
 from ._worker import Refused, Worker, serve
 
 __all__ = [
@@ -69,6 +70,8 @@ __all__ = [
     "Status",
     "Step",
     "StepRecord",
+    "Stream",
+    "StreamEvent",
     "Table",
     "Unavailable",
     "View",

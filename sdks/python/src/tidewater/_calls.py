@@ -13,6 +13,7 @@ from ._failure import INTERRUPTIONS, Failure, defect, log, report, shorten, to_w
 from ._json import BadValue, Codec, Json, LossyValue
 from ._round_trip import read_stable
 from ._service import Call, Code, Definition
+from ._streams import Stream, emit_message
 from ._threads import JOBS, count_jobs_of_pools, on_own_thread
 
 if TYPE_CHECKING:
@@ -40,13 +41,14 @@ def attempt(connection: Connection, id: int, message: Json) -> None:
     most_queued = min(max(len(connection.worker._calls), _MOST_QUEUED_AT_A_STANDSTILL), _MOST_QUEUED)
     if verb == "call" and kind == "at-most-once" and len(queue) >= most_queued:
         return connection.finish(id, ("busy",))
-    call = Call(key, detail, _queue=queue) if verb == "call" else Call(key, after_restore=detail, _queue=queue)
     code = definition.call if verb == "call" else definition.resolve
     assert code is not None
 
     # `resolve` closes an at-most-once call safely while that still runs. But the end of its step would free its permit.
     is_awaited = verb == "resolve" or kind == "idempotent" or definition.has_limit
     made = _Attempt(connection, id, name, time_limit_ms, is_awaited=is_awaited)
+    idempotency_key, after_restore = (detail, False) if verb == "call" else (None, detail)
+    call = Call(key, idempotency_key, after_restore, _queue=queue, _emit=made.emit)
     made.begin(definition, code, (input, call)[: code.arity])
     return None
 
@@ -74,6 +76,18 @@ class _Attempt:
         self._timer = loop.call_later(self._limit_ms / 1000, self._stop)
         self._task = create_lazy_task(loop, run, worker._new_context())
         worker._calls.add(self._task)
+
+    def emit(self, stream: Stream[Any], value: object) -> None:
+        """An item from another thread keeps its order, since that thread's end reaches the loop in the same way."""
+        message, loop = emit_message(stream, value), self._connection.loop
+        if asyncio._get_running_loop() is loop:
+            self._send_item(message)
+        else:
+            loop.call_soon_threadsafe(self._send_item, message)
+
+    def _send_item(self, message: Json) -> None:
+        if self._task in self._connection.worker._calls:
+            self._connection.send(self._id, message)
 
     def _lateness(self) -> str:
         return f"`{self._name}` passed its time limit of {self._limit_ms} ms"

@@ -24,7 +24,8 @@ from ._json import BadValue, Codec, Json, dumps, text
 from ._pool import Pool
 from ._questions import Question, checked_question
 from ._schedules import Schedule, ScheduleSettings, schedule_of
-from ._service import Signal, Step, View, Workflow
+from ._service import Signal, Span, Step, View, Workflow, milliseconds
+from ._streams import Stream, StreamEvent, checked_stream
 from ._verdicts import ANSWER_HEADER, ELSEWHERE_HEADER, Purpose, is_settled_by
 from ._waits import MOST_HELD_STARTS, MOST_HELD_WAITS, News, Waits
 
@@ -375,6 +376,33 @@ class AsyncClient:
         answer = await self._request("GET", f"{_path(workflow, id)}/views/{view.name}")
         return _read(view._codec_for_clients, answer["value"]) if answer["published"] else None
 
+    async def follow(
+        self, workflow: Workflow[Any, Any], stream: Stream[T], *, id: str, after: str = "0"
+    ) -> AsyncIterator[StreamEvent[T]]:
+        """For `async for`: each durable event of a run's stream, once and in order, until the run has ended."""
+        has_ended = False
+        while not has_ended:
+            events, after, has_ended = await self._stream_page(workflow, stream, id, after)
+            for event in events:
+                yield event
+
+    async def stream_token(self, workflow: Workflow[Any, Any], *, id: str, lifetime: Span = 3600) -> str:
+        """A token that lets a browser read this run's streams for so long, and do nothing else."""
+        path = f"{_path(workflow, id)}/stream-token?seconds={milliseconds(lifetime) // 1000}"
+        return str((await self._request("GET", path))["token"])
+
+    async def _stream_page(
+        self, workflow: Workflow[Any, Any], stream: Stream[T], id: str, after: str
+    ) -> tuple[list[StreamEvent[T]], str, bool]:
+        """Also gives what the next page is after, and whether this is the last."""
+        path = f"{_path(workflow, id)}/streams/{checked_stream(stream).name}/page?after={_segment(after)}"
+        page, codec = await self._request("GET", path, is_wait=True), stream._codec_for_clients
+        events = [
+            StreamEvent(it["id"], it["kind"], _read(codec, it["value"]) if "value" in it else None, it.get("first"))
+            for it in page["events"]
+        ]
+        return events, events[-1].id if events else after, page["ended"]
+
     async def put_schedule(
         self, workflow: Workflow[In, Any], input: In, *, id: str, **settings: Unpack[ScheduleSettings]
     ) -> Schedule:
@@ -681,6 +709,19 @@ class Client:
     def view(self, workflow: Workflow[Any, Any], view: View[T], *, id: str) -> T | None:
         """See `AsyncClient.view`."""
         return self._wait(self._inner.view(workflow, view, id=id))
+
+    def follow(
+        self, workflow: Workflow[Any, Any], stream: Stream[T], *, id: str, after: str = "0"
+    ) -> Iterator[StreamEvent[T]]:
+        """See `AsyncClient.follow`."""
+        has_ended = False
+        while not has_ended:
+            events, after, has_ended = self._wait(self._inner._stream_page(workflow, stream, id, after))
+            yield from events
+
+    def stream_token(self, workflow: Workflow[Any, Any], *, id: str, lifetime: Span = 3600) -> str:
+        """See `AsyncClient.stream_token`."""
+        return self._wait(self._inner.stream_token(workflow, id=id, lifetime=lifetime))
 
     def put_schedule(
         self, workflow: Workflow[In, Any], input: In, *, id: str, **settings: Unpack[ScheduleSettings]

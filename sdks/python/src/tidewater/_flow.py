@@ -19,6 +19,7 @@ from ._json import BadValue, Codec, Json, LossyValue, text
 from ._questions import Asked, Question, checked_question, take_question
 from ._run import ACCOUNTED_FOR, JOINING, SHIELDED, Run
 from ._service import Definition, Limiter, Signal, Span, Step, View, Workflow, checked_count, checked_name, milliseconds
+from ._streams import Stream, emit_message
 from ._unawaited import Origin, note_made, note_unawaited, watch_coroutines
 from ._values import codec_of
 from ._wait_for import replace_wait_for
@@ -261,6 +262,10 @@ class Flow:
     def publish(self, view: View[T], value: T) -> None:
         """Shows this value to the clients that read the view, once all that led to it is durable."""
         self._run.command("publish", view.name, view._codec.write(value, 0))
+
+    def emit(self, stream: Stream[T], value: T) -> None:
+        """Writes an item to this run's stream, without waiting. Readers get it once all that led to it is durable."""
+        self._run.command(*emit_message(stream, value))
 
     def acquire(self, limiter: Limiter, *, key: str) -> AbstractAsyncContextManager[None, None]:
         """For `async with`: waits in turn for a place under the limit for `key`, and gives it back after the block."""

@@ -23,6 +23,7 @@ from ._json import Codec, Json
 from ._parameters import names_sdk_class
 from ._run import Run
 from ._service import Call, Code, Definition, Limit, Span, Step, _limit
+from ._streams import Stream
 from ._threads import on_own_thread
 from ._unawaited import note_made
 
@@ -30,6 +31,7 @@ if TYPE_CHECKING:
     from ._service import Service
 
 P = ParamSpec("P")
+T = TypeVar("T")
 Out = TypeVar("Out")
 
 ENDLESS = Retry(attempts=None, first_pause=1, longest_pause=60)
@@ -48,6 +50,9 @@ class PlainCall(Protocol):
     @property
     def idempotency_key(self) -> str:
         """The same in every attempt of this step, and in no other step."""
+
+    def emit(self, stream: Stream[T], value: T, /) -> None:
+        """Writes an item to a stream of the run that this step is for, without waiting."""
 
 
 def current_call() -> PlainCall:

@@ -23,6 +23,7 @@ if TYPE_CHECKING:
     from ._flow import Flow, Retry
     from ._plain import PlainStep, StepDecorator
     from ._questions import Question
+    from ._streams import Stream
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -199,6 +200,16 @@ class Call:
     _queue: list[None] = field(default_factory=list, repr=False, compare=False)
     """It has an item for each of the effect's calls that is in `queued`."""
 
+    _emit: Callable[[Stream[Any], Any], None] | None = field(default=None, repr=False, compare=False)
+
+    def emit(self, stream: Stream[T], value: T) -> None:
+        """Writes an item to a stream of the run that this call is for, without waiting. Any thread may call it.
+
+        If the call fails or is made again, readers are told that its items so far are void.
+        """
+        if self._emit:
+            self._emit(stream, value)
+
     async def queued(self, wait: Awaitable[T]) -> T:
         """Awaits something during which nothing of the call has been sent, such as a place in a pool.
 
@@ -240,6 +251,7 @@ class Definition:
     signals: list[Signal[Any]] = field(default_factory=list)
     views: list[View[Any]] = field(default_factory=list)
     questions: list[Question[Any, Any]] = field(default_factory=list)
+    streams: list[Stream[Any]] = field(default_factory=list)
     answer: Codec | None = None
     has_limit: bool = False
     plain: PlainStep[..., Any] | None = None
@@ -255,6 +267,8 @@ class Definition:
         if self.questions:
             check_null_defaults(*(question._signal._type for question in self.questions))
             entry["questions"] = {question.name: question._describe() for question in self.questions}
+        if self.streams:
+            entry["streams"] = {stream.name: stream._schema for stream in self.streams}
         if self.views:
             entry["views"] = {view.name: view._codec.schema for view in self.views}
         return entry
@@ -465,6 +479,7 @@ class Service:
         signals: Iterable[Signal[Any]] = ...,
         views: Iterable[View[Any]] = ...,
         questions: Iterable[Question[Any, Any]] = ...,
+        streams: Iterable[Stream[Any]] = ...,
         limit: Limit | None = ...,
     ) -> _WorkflowDecorator: ...
     def workflow(
@@ -477,11 +492,12 @@ class Service:
         signals: Iterable[Signal[Any]] = (),
         views: Iterable[View[Any]] = (),
         questions: Iterable[Question[Any, Any]] = (),
+        streams: Iterable[Stream[Any]] = (),
         limit: Limit | None = None,
     ) -> Any:
         """Declares `async def name(flow, input)`.
 
-        With `expose`, clients can start it. They can send `signals`, ask `questions`, and read `views`.
+        With `expose`, clients can start it. They can send `signals`, ask `questions`, and read `views` and `streams`.
         """
 
         def declare(function: Callable[..., Any]) -> Any:
@@ -496,6 +512,10 @@ class Service:
                     raise TypeError(f"`questions` has {question!r}. Give it a `Question(name, value_type, reply_type)`")
                 question._signal._note_read_here()
                 definition.questions.append(question)
+            for stream in streams:
+                if not hasattr(stream, "_view"):
+                    raise TypeError(f"`streams` has {stream!r}. Give it a `Stream(name, item_type)`")
+                definition.streams.append(stream)
             return definition.declared
 
         return declare(code) if code else declare

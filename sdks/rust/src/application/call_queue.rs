@@ -31,6 +31,10 @@ pub async fn queued<T>(wait: impl Future<Output = T>) -> T {
     CURRENT.with_borrow(Clone::clone).unwrap_or_default().during(wait).await
 }
 
+pub(super) fn is_in_call() -> bool {
+    CURRENT.with_borrow(Option::is_some)
+}
+
 /// How many of one effect's calls are queued.
 #[derive(Clone, Default)]
 pub struct CallQueue(Option<Arc<AtomicUsize>>);

@@ -122,6 +122,8 @@ pub(super) struct RareState {
     pub cancelled_children: CancelledChildren,
     pub undo_inputs: UndoInputs,
     pub views: BTreeMap<String, Bytes>,
+    /// Since the home last took them.
+    pub emitted: Vec<super::Emitted>,
 }
 
 rare!(RareState);

@@ -99,6 +99,8 @@ pub enum Occurrence {
         id: String,
         answer: Answer,
     },
+    /// One of the run's calls has emitted to a stream, for the first time.
+    CallEmitted,
 }
 
 impl Occurrence {
@@ -212,6 +214,7 @@ impl Inbox {
             | Occurrence::CancelledAt { .. }
             | Occurrence::UndoNamed { .. }
             | Occurrence::Answered { .. }
+            | Occurrence::CallEmitted
             | Occurrence::Drew { .. } => {}
         }
         true
@@ -400,6 +403,7 @@ impl fmt::Display for Occurrence {
             Occurrence::Granted { awaitable, .. } => awaitable.fmt(formatter),
             Occurrence::Signal { name, id, .. } => write!(formatter, "signal `{name}` with id `{id}`"),
             Occurrence::Answered { id, .. } => write!(formatter, "the answer to the question with id `{id}`"),
+            Occurrence::CallEmitted => write!(formatter, "a call's first item for a stream"),
             Occurrence::Drew { count } => write!(formatter, "a count of {count} random numbers"),
             Occurrence::UndoNamed { .. } => write!(formatter, "an undo's input"),
             Occurrence::Cancelled { .. } | Occurrence::CancelledAt { .. } => write!(formatter, "cancellation"),

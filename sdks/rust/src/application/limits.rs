@@ -175,6 +175,14 @@ impl Usage {
         }
     }
 
+    /// Says whether the code may write a stream's item of this size.
+    pub(super) fn allows_item(&mut self, bytes: usize) -> bool {
+        if let Err(failure) = check_size("a stream's item", bytes) {
+            self.breach.get_or_insert(failure);
+        }
+        self.breach.is_none()
+    }
+
     /// Gives the breach that the run fails with.
     pub(super) fn overflow_journal(&mut self) -> Failure {
         self.exceed(format!("a journal may have {JOURNAL_LINES} lines and {} MiB", JOURNAL_BYTES >> 20));

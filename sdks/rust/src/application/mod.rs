@@ -47,6 +47,7 @@ mod signal;
 mod standing;
 mod standing_marks;
 mod state;
+mod stream;
 #[cfg(test)]
 mod tests;
 mod time;
@@ -101,6 +102,7 @@ pub use retry::Retry;
 pub use signal::Signal;
 pub use standing_marks::StandingMarks;
 pub use state::{Counter, Pool, State, Table};
+pub use stream::{Emitted, Stream, emit, take_emitted};
 pub use transcript::{Transcript, Use};
 pub use view::View;
 pub use workflow::Workflow;

@@ -1,10 +1,12 @@
 //! What a client can ask of any node. Every request is safe to send again.
 
 mod search;
+mod stream_read;
 
 use bytes::Bytes;
 pub use search::{Position, Search, Standing};
 use serde::{Deserialize, Serialize};
+pub use stream_read::{EventWriter, ReadMode, StreamEvent, StreamPage, StreamRead};
 
 use crate::{
     Failure, HandlerId, Incarnation, Layout, Micros, NodeId, RowName, RunId, ShardId, Slot, application::check_size,
@@ -237,6 +239,8 @@ pub enum RunOrder {
     /// older. The ingress fills in the `age` of that request. It is also put off if an older one has passed with a later
     /// `turn`.
     Supersede { age: Micros, turn: Option<u64> },
+    /// Answers `Stream`, even if the run has ended. It wakes no run that sleeps.
+    ReadStream(StreamRead),
 }
 
 impl RunOrder {

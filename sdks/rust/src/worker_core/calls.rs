@@ -1,6 +1,6 @@
 //! One attempt of an effect's `call` or `resolve`.
 
-use std::{pin::pin, sync::Arc, time::Duration};
+use std::{future::poll_fn, pin::pin, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures_util::future::{Either, select};
@@ -10,11 +10,12 @@ use super::{
     connection::{Connection, Open, write_failure, write_reply},
 };
 use crate::{
-    Failure, LinkedCode, OutsideCall, OutsideKind, RunId, ShardId, StepId, Unclear,
+    Emitted, Failure, LinkedCode, OutsideCall, OutsideKind, RunId, ShardId, StepId, Unclear,
     access::InputFault,
     application::written_answer,
     catalog::StepKind,
     frames::{ToNode, ToWorker, Value},
+    take_emitted,
     visit::Errand,
 };
 
@@ -44,14 +45,35 @@ impl CallJob {
         move || {
             let (mut frame, why) = (vec![], format!("{}, and its code is still running", Unclear::after(time_limit)));
             write_reply(&mut frame, id, &ToNode::Overdue { why: why.as_str().into(), is_awaited });
-            Progress { connection, id, frame, job: JobState::Overdue }
+            Progress { connection, id, frame, job: JobState::Unfinished }
         }
     }
 
     /// The call is dropped, and is unclear, if `timer` ends first. That should be after the time limit.
+    ///
+    /// Any items that the call emits come with its final reply.
     pub async fn run(self, timer: impl Future) -> Progress {
+        let mut frames = vec![];
+        let last = self.run_and_report(timer, |items| frames.extend(items.frame)).await;
+        Progress { frame: [frames, last.frame].concat(), ..last }
+    }
+
+    /// Like [`run`](Self::run), but it reports the items as they are emitted.
+    pub async fn run_and_report(self, timer: impl Future, mut report: impl FnMut(Progress)) -> Progress {
         let CallJob { time_limit, connection, id, code, call, .. } = self;
-        let answer = match select(pin!(code.call_outside(call)), pin!(timer)).await {
+        let mut calling = pin!(code.call_outside(call));
+        let calling = poll_fn(|context| {
+            let (progress, mut frame) = (calling.as_mut().poll(context), vec![]);
+            for Emitted { stream, value } in take_emitted() {
+                let value = Value::new(&value).expect("an encoded value fits a frame");
+                write_reply(&mut frame, id, &ToNode::Emit { stream: stream.as_str().into(), value });
+            }
+            if !frame.is_empty() {
+                report(Progress { connection, id, frame, job: JobState::Unfinished });
+            }
+            progress
+        });
+        let answer = match select(pin!(calling), pin!(timer)).await {
             Either::Left((Ok(answer), _)) => answer.map_err(|unclear| unclear.to_string()),
             Either::Left((Err(panic), _)) => Err(panic.to_string()),
             Either::Right(_) => Err(Unclear::after(time_limit).to_string()),

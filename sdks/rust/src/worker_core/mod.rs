@@ -104,8 +104,8 @@ pub struct Progress {
 
 enum JobState {
     Call,
-    /// A call whose code runs on past its time limit.
-    Overdue,
+    /// A call whose code has emitted items, or runs on past its time limit.
+    Unfinished,
     /// A step that is blocked in its `read` still has its attempt.
     Step {
         serial: u64,
@@ -272,7 +272,7 @@ impl WorkerCore {
                 connection.open.remove(&id);
                 connection.output.extend(frame);
             }
-            (Some(connection), JobState::Overdue) => connection.output.extend(frame),
+            (Some(connection), JobState::Unfinished) => connection.output.extend(frame),
             (Some(connection), JobState::Step { serial, attempt }) => {
                 connection.hear_from_job((id, serial), &frame, attempt, &mut self.shared);
             }

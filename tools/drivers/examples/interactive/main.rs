@@ -1,6 +1,7 @@
 //! Measures how soon a client hears from a running workflow, on a local cluster of this same program.
 
 mod questions;
+mod streams;
 
 use std::{
     env,
@@ -37,18 +38,21 @@ struct Arguments {
 enum Benchmark {
     /// Time questions that each run three steps
     Questions(questions::Arguments),
+    /// Time items from calls under way to their readers
+    Streams(streams::Arguments),
 }
 
 fn main() -> Result<ExitCode> {
     if matches!(env::args().nth(1).as_deref(), Some("up" | "node")) {
-        let program = Program::new(questions::add_to(Application::new()));
-        return Ok(questions::expose(program).main());
+        let program = Program::new(streams::add_to(questions::add_to(Application::new())));
+        return Ok(streams::expose(questions::expose(program)).main());
     }
     let Arguments { scratch, flush_ms, benchmark } = Arguments::parse();
     let cluster = Cluster::start(&scratch, flush_ms)?;
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
     match benchmark {
         Benchmark::Questions(arguments) => runtime.block_on(questions::measure(cluster.folder.path(), arguments))?,
+        Benchmark::Streams(arguments) => runtime.block_on(streams::measure(cluster.folder.path(), arguments))?,
     }
     Ok(ExitCode::SUCCESS)
 }

@@ -21,7 +21,9 @@ use std::{
 
 use parking_lot::{Mutex, MutexGuard};
 use slab::Slab;
-use tidewater_protocol::{Application, CallAnswer, HandlerId, Input, OutsideCall, Unclear, visit::Errand};
+use tidewater_protocol::{
+    Application, CallAnswer, Emitted, HandlerId, Input, OutsideCall, Unclear, take_emitted, visit::Errand,
+};
 use tokio::{task::coop, time::sleep};
 
 use super::{Origin, attempt::Attempt};
@@ -53,7 +55,8 @@ struct State {
     open: Slab<Open>,
     /// The calls that have been woken.
     ready: VecDeque<Arc<Call>>,
-    answers: Vec<(Arc<Origin>, u64, CallAnswer)>,
+    /// Each call's answer follows any items that it has emitted.
+    answers: Vec<(Arc<Origin>, Input)>,
     /// Counts the takeovers. Only the task of the last one polls calls.
     generation: u64,
     /// That task's waker, while it has nothing to do.
@@ -203,14 +206,18 @@ impl Executor {
             return Poll::Ready(());
         }
         let waker = Waker::from(call.clone());
-        let answer =
-            match attempt.poll((&self.application, &self.files), &call.deadline, &mut Context::from_waker(&waker)) {
-                Poll::Ready(answer) => answer,
-                Poll::Pending if !is_late(Instant::now()) => return Poll::Pending,
-                // It could not be answered yet anyway, and its work may still succeed.
-                Poll::Pending if self.is_limited(call.effect) && attempt.has_overdue_work() => return Poll::Pending,
-                Poll::Pending => Ok(Err(Unclear::after(call.time_limit))),
-            };
+        let polled = attempt.poll((&self.application, &self.files), &call.deadline, &mut Context::from_waker(&waker));
+        let items = take_emitted();
+        if !items.is_empty() {
+            self.pass_on(call, items);
+        }
+        let answer = match polled {
+            Poll::Ready(answer) => answer,
+            Poll::Pending if !is_late(Instant::now()) => return Poll::Pending,
+            // It could not be answered yet anyway, and its work may still succeed.
+            Poll::Pending if self.is_limited(call.effect) && attempt.has_overdue_work() => return Poll::Pending,
+            Poll::Pending => Ok(Err(Unclear::after(call.time_limit))),
+        };
         match attempt.end() {
             Some(blocking_work) if self.is_limited(call.effect) => {
                 let (executor, call) = (self.clone(), call.clone());
@@ -239,7 +246,14 @@ impl Executor {
         let mut state = self.state.lock();
         if state.open.get(call.key).is_some_and(|open| Arc::ptr_eq(&open.call, call)) {
             let Open { origin, ticket, .. } = state.open.remove(call.key);
-            state.answers.push((origin, ticket, answer));
+            state.answers.push((origin, Input::OutsideAnswered { ticket, answer }));
+        }
+    }
+
+    fn pass_on(&self, call: &Arc<Call>, items: Vec<Emitted>) {
+        let State { open, answers, .. } = &mut *self.state.lock();
+        if let Some(Open { origin, ticket, .. }) = open.get(call.key).filter(|open| Arc::ptr_eq(&open.call, call)) {
+            answers.push((origin.clone(), Input::OutsideEmitted { ticket: *ticket, items }));
         }
     }
 
@@ -247,8 +261,7 @@ impl Executor {
         let mut answers = mem::take(&mut self.state.lock().answers);
         while let Some(origin) = answers.first().map(|(origin, ..)| origin.clone()) {
             let its_own = answers.extract_if(.., |(other, ..)| Arc::ptr_eq(other, &origin));
-            let envelopes =
-                its_own.map(|(_, ticket, answer)| Envelope::Input(Input::OutsideAnswered { ticket, answer }));
+            let envelopes = its_own.map(|(_, input)| Envelope::Input(input));
             // An earlier boot's mailbox takes nothing, so they are collected first.
             origin.mailboxes.of(origin.thread).post(origin.boot_id, Vec::from_iter(envelopes));
         }

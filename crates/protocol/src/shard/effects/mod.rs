@@ -7,9 +7,11 @@
 //! restore has [`listed`]. A kill closes a call by [`recalling`] it. A worker makes the calls that are [`remote`].
 //! Operators hear of [`attempts`] that fail, and the next leader of their [`progress`]. A clear answer goes on to its [`recording`],
 //! which may be [`refused`]. The call of an [`abandoned`] run still counts against its limit. Retries keep their [`keys`].
+//! What a call is [`emitting`] goes to its run's home.
 
 mod abandoned;
 mod attempts;
+mod emitting;
 mod inquiries;
 mod keys;
 mod listed;
@@ -70,6 +72,7 @@ pub struct Effects {
     /// When each inherited call that has a limit on its rate may be repeated.
     repeats_due: BTreeMap<StepId, Micros>,
     rooms: Rooms,
+    emitters: emitting::Emitters,
     inquiries: Inquiries,
     tallies: BTreeMap<HandlerId, Tally>,
     /// The longest that a call has taken to be answered at its first attempt, since a split last began.
@@ -204,6 +207,7 @@ impl Effects {
 
     fn end(&mut self, step: StepId) -> Call {
         let call = self.open.remove(&step).expect("a call ends once");
+        self.emitters.end_try(step);
         self.rooms.leave(next_hop(&call.chain).handler, call.is_dependent(), call.called.is_some());
         call
     }
@@ -437,6 +441,7 @@ impl Effects {
 
     /// Has the external system asked again after a pause.
     fn note_unclear(&mut self, step: StepId, cause: String, defect: Option<Failure>, context: &mut Context) {
+        self.emitters.end_try(step);
         let call = self.open.get_mut(&step).expect("the call is open");
         let tally = self.tallies.entry(next_hop(&call.chain).handler).or_default();
         (call.is_answered, call.runner) = (false, Runner::Anyone);

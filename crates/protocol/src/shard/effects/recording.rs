@@ -52,6 +52,9 @@ impl KeptAnswer {
 
 impl Effects {
     pub fn record_answer(&mut self, step: StepId, answer: Bytes, executor: &mut Executor, context: &mut Context) {
+        if self.emitters.hold_answer(step, &answer, context) {
+            return;
+        }
         let Call { chain, runner, .. } =
             self.open.get_mut(&step).expect("a call stays open until its answer is logged");
         if chain.lacks_key {

@@ -148,6 +148,11 @@ impl Effects {
         executor: &mut Executor,
         context: &mut Context,
     ) -> Option<Then> {
+        if let Reply::Message { message: ToNode::Emit { stream, value }, .. } = reply {
+            let item = crate::Emitted { stream: stream.0.into(), value: owned(value) };
+            self.take_emitted(ticket, vec![item], executor, context);
+            return None;
+        }
         let step = *self.tickets.get(&ticket)?;
         let call = self.open.get_mut(&step).expect("a call stays open until its answer is logged");
         if let Reply::Message { message: ToNode::Overdue { why, .. }, .. } = &reply {

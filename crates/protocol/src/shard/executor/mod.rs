@@ -16,6 +16,7 @@ mod escrow;
 mod flat_rows;
 mod gossip;
 mod held_answers;
+mod kept_rows;
 mod large_results;
 mod notices;
 mod open_entry;

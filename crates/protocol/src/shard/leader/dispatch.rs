@@ -31,6 +31,8 @@ impl Leader {
             LeaderMessage::Chain(chain) => self.run_step(chain, context),
             LeaderMessage::Return(back) => self.workflows.take_result(back, &mut self.executor, context),
             LeaderMessage::StepOver(step) => self.workflows.release_permit_of(step, &mut self.executor, context),
+            LeaderMessage::Items(batch) => self.workflows.take_items(*batch, &mut self.executor, context),
+            LeaderMessage::ItemsSaved(saved) => self.effects.note_items_saved(*saved, &mut self.executor, context),
             LeaderMessage::Request { client, request } => self.answer(client, request, context),
             LeaderMessage::Delegated { client, request } => self.answer_here(client, request, context),
             LeaderMessage::Subscription(message) => {
@@ -241,6 +243,11 @@ impl Leader {
             (Then::Respond { client, response, .. }, true) => context.respond(client, response),
             (Then::Respond { client, response: response @ Response::Answered(_), .. }, false)
                 if crate::mutant("answer-outlives-its-rollback") =>
+            {
+                context.respond(client, response)
+            }
+            (Then::Respond { client, response: response @ Response::Stream(_), .. }, false)
+                if crate::mutant("item-outlives-its-rollback") =>
             {
                 context.respond(client, response)
             }

@@ -183,6 +183,10 @@ impl Leader {
         }
     }
 
+    pub fn outside_emitted(&mut self, ticket: u64, items: Vec<crate::Emitted>, context: &mut Context) {
+        self.effects.take_emitted(ticket, items, &self.executor, context);
+    }
+
     pub fn fetched(&mut self, ticket: u64, context: &mut Context) {
         self.executor.fetched(ticket, context);
     }
@@ -198,6 +202,7 @@ impl Leader {
         self.effects.resolve_unclear_calls(&mut self.executor, context);
         self.effects.warn_of_failing_calls(self.executor.shard(), context);
         self.effects.report_slow_calls(context);
+        self.effects.resend_items(context);
         self.effects.forget_saved_answers(&self.executor, context);
         self.effects.tend_unsent(&mut self.executor, context);
         self.executor.tend_remote_steps(context);

@@ -53,7 +53,7 @@ impl Workflows {
     }
 
     /// Whatever the run sends from now on depends on the action that is about to be logged.
-    fn begin_action(&mut self, id: RunId, executor: &Executor, context: &Context) -> &mut Progress {
+    pub(super) fn begin_action(&mut self, id: RunId, executor: &Executor, context: &Context) -> &mut Progress {
         let progress = &mut self.run(id).progress;
         context.fates.prune(&mut progress.tag);
         progress.tag.add(executor.point());
@@ -105,6 +105,11 @@ impl Workflows {
         }
         let answers = run.progress.phase.execution().and_then(Execution::take_new_answers);
         answers.iter().for_each(|it| run.write_answers(it, (is_last, retention.stamp(context)), &mut parts));
+        let emitted = run.progress.phase.execution().and_then(Execution::take_emitted);
+        let emitted = emitted.or_else(|| (run.progress.has_emitting_calls && returned.is_some()).then(Vec::new));
+        let appended = emitted.and_then(|emitted| {
+            run.write_streams((cause.as_ref(), emitted), (retention.stamp(context), &mut parts), executor, context)
+        });
         match outcome {
             Some(outcome) => run.end(outcome, retention.stamp(context), (&mut parts, lines), context),
             None => run.progress.record_digest(&mut parts, context),
@@ -118,6 +123,7 @@ impl Workflows {
         lines.shrink_to(SPARE_BYTES);
         let fresh = progress.sent.unsent();
         executor.timeline.note_chains(id, returned, fresh.map(|it| (it.position, &it.command.hops[..])), context);
+        appended.into_iter().for_each(|appended| self.announce_events(id, *appended, executor, context));
         answers.into_iter().for_each(|answers| self.send_answers(id, answers, executor, context));
         self.carry_on(id, executor, context);
     }

@@ -79,7 +79,9 @@ impl Workflows {
             Phase::Loading => self.run(id).rare.replay.take().expect("a run that is loading has its replay"),
             _ => unreachable!("a run that is loaded is not in the backlog"),
         };
-        self.askers.reconsider(&self.live[&id].start.key, executor, context);
+        let key = &self.live[&id].start.key;
+        self.askers.reconsider(key, executor, context);
+        self.readers.reconsider(key, executor, context);
         let Some(rest) = self.replay(id, replay, executor, context) else { return true };
         let run = self.run(id);
         (run.progress.phase, run.rare.replay) = (Phase::Loading, Some(rest));

@@ -17,6 +17,7 @@
 //! - [`clients`] start and await them, while there is [`room`]. In a [`shortage`] of memory, most of them wait.
 //! - Operators [`search`] for them, and read a [`listing`] of each with its [`history`]. A [`census`] counts them.
 //! - A client that asks one of them [`questions`] waits for its answers.
+//! - Their streams have [`stream_writes`] and [`stream_reads`].
 //! - A run that sleeps leaves memory, by [`eviction`]. Its [`stored_alarms`] and [`subscriptions`] bring it back.
 //! - A run that continues hands its id on, in a [`succession`].
 //! - [`unsupported`] steps and a [`deadlock`] pause them, [`retention`] forgets them once their [`holders`] have ended,
@@ -78,6 +79,8 @@ mod sleepers;
 mod slice;
 mod standing;
 mod stored_alarms;
+mod stream_reads;
+mod stream_writes;
 mod subscriptions;
 mod succession;
 mod tracing;
@@ -169,6 +172,7 @@ pub struct Workflows {
     recalls: Recalls,
     census: Census,
     askers: questions::Askers,
+    readers: stream_reads::Readers,
     /// Encoded lines of history, for the action that is about to be logged.
     history_lines: Vec<u8>,
     /// What that action writes. Kept for its capacity.
@@ -212,6 +216,7 @@ impl Workflows {
             recalls: Recalls::default(),
             census: Census::default(),
             askers: Default::default(),
+            readers: Default::default(),
             history_lines: vec![],
             parts: PartBuffer::default(),
         };
@@ -248,6 +253,7 @@ impl Workflows {
         self.stored_alarms.forget_the_latest(context);
         self.evictions.forget_clients_that_gave_up(context);
         self.askers.forget_those_that_gave_up(context);
+        self.readers.tick(context);
         self.waiting_children.offer_room(self.shard, (&self.room, self.live.len()), context);
         self.child_room.warn_if_due(self.shard, context);
         self.warn_of_stuck_runs(context);

@@ -45,6 +45,7 @@ impl Workflows {
                 let Some(signal) = self.start_for_signal(client, &key, (order, aim), executor, context) else { return };
                 signal
             }
+            RunOrder::ReadStream(read) => return self.read_stream((client, read), key, executor, context),
             RunOrder::Supersede { age, turn } => {
                 return self.supersede(client, &key, (age, turn, aim), executor, context);
             }
@@ -245,7 +246,7 @@ impl Workflows {
                 return Response::Answer(crate::application::check_size("the view", value.len()).map(|()| value));
             }
             RunOrder::SignalWithStart { .. } => unreachable!("it has become a plain signal"),
-            RunOrder::Supersede { .. } => unreachable!("it concerns no run"),
+            RunOrder::Supersede { .. } | RunOrder::ReadStream(_) => unreachable!("it needs no live run"),
             RunOrder::Describe => {
                 let report = self.listing().describe_run(id, executor.head(), context);
                 self.slice.spend(report.journal.len(), context);

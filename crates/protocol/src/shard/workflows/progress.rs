@@ -44,6 +44,8 @@ pub struct Progress {
     pub work: usize,
     pub counted_work: usize,
     pub is_cancelled: bool,
+    /// Whether any of its calls has emitted to a stream, so that a result may end such a try.
+    pub has_emitting_calls: bool,
     /// Until a successor's first action: when an earlier run was cancelled, and whether by its parent.
     pub inherited_cancellation: Option<(crate::WallTime, bool)>,
     /// They are known even while it is paused.
@@ -217,8 +219,16 @@ impl Progress {
             self.sent.at_mut(chain).into_iter().for_each(|sent| sent.note_part(steps, age));
             return true;
         }
+        self.has_emitting_calls |= *occurrence == Occurrence::CallEmitted;
         self.is_cancelled |= matches!(occurrence, Occurrence::Cancelled { .. });
         if let Phase::Running(running) = &mut self.phase { running.execution.witness(occurrence) } else { true }
+    }
+
+    /// Whether the step at this position is in a chain that has not come back.
+    pub fn is_under_way(&self, position: u32) -> bool {
+        let chain = self.sent.iter().rfind(|sent| sent.position <= position);
+        self.phase.running().is_some()
+            && chain.is_some_and(|it| ((position - it.position) as usize) < it.command.hops.len())
     }
 
     pub fn can_be_cancelled(&self) -> bool {

@@ -166,6 +166,8 @@ impl Workflows {
         executor: &mut Executor,
         context: &mut Context,
     ) {
+        // Each leaves a past signal too.
+        self.retention.new_kept_rows += 2 * answers.len() as u64;
         let run = &self.live[&id];
         for NewAnswer { name, id, answer, .. } in answers {
             let question = (name, id);

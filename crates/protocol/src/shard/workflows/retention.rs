@@ -49,6 +49,8 @@ pub struct Retention {
     runs_started: u64,
     /// With the version of the layout that it was found for, since a manifest may bring a service's first workflow.
     keeps_endings: Option<(u32, bool)>,
+    /// How many rows of answers and streams have been written since the last tick. They lie among the endings.
+    pub new_kept_rows: u64,
     pub holders: HolderNews,
     pub index: IndexPass,
 }
@@ -108,6 +110,7 @@ impl Retention {
             next_log,
             runs_started: next_serial,
             keeps_endings: None,
+            new_kept_rows: 0,
             holders: HolderNews::default(),
             index: IndexPass::default(),
         }
@@ -161,7 +164,8 @@ impl Retention {
 
     /// The age is counted whether or not it `may_log`. `started` is the serial of the next run.
     pub fn expire_endings(&mut self, started: u64, may_log: bool, executor: &mut Executor, context: &mut Context) {
-        let new_runs = started - std::mem::replace(&mut self.runs_started, started);
+        let new_runs =
+            started - std::mem::replace(&mut self.runs_started, started) + std::mem::take(&mut self.new_kept_rows);
         let (age, new_index_rows) = (self.tick(context), std::mem::take(&mut self.index.new_rows));
         let may_log = may_log && executor.state_machine().is_serving(&context.layout);
         if let Some(retention) = self.agreed_change(executor.head(), context).filter(|_| may_log) {

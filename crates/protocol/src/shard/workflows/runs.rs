@@ -181,6 +181,7 @@ impl Workflows {
             context.respond(client, response);
         }
         self.askers.reconsider(&run.start.key, executor, context);
+        self.readers.reconsider(&run.start.key, executor, context);
         if executor.head().resident.subscribers.contains_key(&run.start.key) {
             self.notifications.add(context.now, run.start.key, 0);
         }

@@ -2,6 +2,7 @@
 
 mod answers;
 mod body;
+mod event_source;
 mod of_workers;
 mod openapi;
 mod questions;
@@ -10,6 +11,7 @@ mod schema;
 mod signal_check;
 mod signal_readers;
 mod starts;
+pub(crate) mod streams;
 pub(super) mod waits;
 
 use std::sync::{Arc, Mutex};
@@ -60,6 +62,7 @@ pub struct Api {
     document: Document,
     descriptions: Vec<Description>,
     workflows: Vec<HandlerId>,
+    streams: Vec<(HandlerId, &'static str)>,
     starters: Vec<Starter>,
     signal_readers: Vec<SignalReader>,
     /// The routes of signal-with-start, each of which is added if its workflow turns out to be exposed too.
@@ -177,6 +180,7 @@ impl Api {
             }
         }
         ingress.client.exposed_workflows.lock().expect("no holder panics").append(&mut self.workflows);
+        ingress.client.exposed_streams.lock().expect("no holder panics").append(&mut self.streams);
         let parts = Arc::new((Mutex::new(self.document), Exposed::new(ingress.client.clone())));
         let document = async move |_: NoParameters| {
             let mut document = parts.0.lock().expect("no holder panics").clone();

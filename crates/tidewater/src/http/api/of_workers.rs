@@ -87,6 +87,14 @@ impl Exposed {
             || self.manifests().workflow(service, name).is_some()
     }
 
+    /// Linked or in workers. With no `stream`, any of the workflow's will do.
+    fn has_stream(&self, service: &str, name: &str, stream: Option<&str>) -> bool {
+        let (workflow, is_it) = (HandlerId::of(service, name), |other: &str| stream.is_none_or(|it| it == other));
+        let is_linked = |&(of, other): &(HandlerId, &str)| of == workflow && is_it(other);
+        self.client.exposed_streams.lock().expect("no holder panics").iter().any(is_linked)
+            || self.manifests().any_workflow(service, name).is_some_and(|(it, _)| it.streams.keys().any(|it| is_it(it)))
+    }
+
     /// Checks an input of any workflow by what the node knows of it: its type, or else its workers' schema.
     pub fn read_input(&self, service: &str, name: &str, input: Body) -> Result<axum::body::Bytes, Problem> {
         let (workflow, code) = (HandlerId::of(service, name), self.client.node().linked_code());
@@ -185,7 +193,8 @@ impl<R: Routes> WithWorkers<R> {
         let exposed = Arc::new(Exposed::new(ingress.client.clone()));
         let router = router
             .merge(schedules::routes().merge(waits::routes()).with_state((ingress.token.clone(), exposed.clone())));
-        let router = super::guard(router, &ingress).with_state(exposed.clone());
+        let streams = super::streams::routes(&run).with_state((ingress.token.clone(), exposed.clone()));
+        let router = super::guard(router, &ingress).with_state(exposed.clone()).merge(streams);
         WithWorkers { application, ingress, exposed, router }
     }
 
@@ -203,6 +212,8 @@ impl<R: Routes> WithWorkers<R> {
             _ if path.starts_with(QUERIES) => self.exposed.manifests().query(&service, &name).is_some(),
             (Some("signals"), Some(signal)) => self.exposed.manifests().signal(&service, &name, &signal).is_some(),
             (Some("questions"), Some(it)) => self.exposed.manifests().question(&service, &name, &it).is_some(),
+            (Some("streams"), Some(stream)) => self.exposed.has_stream(&service, &name, Some(&stream)),
+            (Some("stream-token"), None) => self.exposed.has_stream(&service, &name, None),
             (Some("views"), Some(view)) => self.exposed.manifests().has_view(&service, &name, &view),
             _ => self.exposed.manifests().workflow(&service, &name).is_some(),
         };

@@ -96,6 +96,26 @@ impl Document {
         self.add(path, json!({"put": ask}));
     }
 
+    /// `run` is the path of the workflow's runs.
+    pub fn add_stream<V: JsonSchema>(&mut self, run: &str, name: &str) {
+        let text = |name, description| json!({"name": name, "in": "query", "description": description, "schema": {"type": "string"}});
+        let (after, token) = (text("after", "The id of the last event that was read"), text("token", "A stream token"));
+        let mut page = self.operation::<super::streams::Page<V>>("Read a stream's next events", "They are durable");
+        page["parameters"] = json!([after, token]);
+        let mut follow = page.clone();
+        follow["summary"] = "Follow a stream by Server-Sent Events".into();
+        follow["parameters"] =
+            json!([after, token, text("tentative", "`true` for items that are not durable yet too")]);
+        follow["responses"]["200"]["content"] = json!({"text/event-stream": {"schema": {"type": "string"}}});
+        self.add(&format!("{run}/streams/{name}"), json!({"get": follow}));
+        self.add(&format!("{run}/streams/{name}/page"), json!({"get": page}));
+        let mut sign =
+            self.operation::<super::streams::StreamToken>("Get a token for one run's streams", "It is signed");
+        sign["parameters"] =
+            json!([{"name": "seconds", "in": "query", "schema": {"type": "integer", "default": 3600}}]);
+        self.add(&format!("{run}/stream-token"), json!({"get": sign}));
+    }
+
     pub fn add_query<Output: JsonSchema>(&mut self, path: &str) {
         let read = self.operation::<Output>("Read durable state", "The handler's answer");
         self.add(path, json!({"get": read}));
@@ -124,6 +144,10 @@ impl Document {
             self.add_question::<Blank<'v'>, Blank<'o'>>(&path);
             self.fill_in::<'v'>(&path, "value", &question.value);
             self.fill_in::<'o'>(&path, "reply", &question.reply);
+        }
+        for (stream, schema) in &workflow.streams {
+            self.add_stream::<Blank<'v'>>(path, stream);
+            self.fill_in::<'v'>(&format!("{path}/streams/{stream}/page"), "value", schema);
         }
         for (view, schema) in &workflow.views {
             let path = format!("{path}/views/{view}");

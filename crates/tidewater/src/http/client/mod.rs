@@ -5,6 +5,7 @@ mod ingresses;
 mod questions;
 mod schedules;
 mod status;
+mod streams;
 mod verdicts;
 mod waits;
 
@@ -20,6 +21,7 @@ pub use self::{
     balancer::Balancer,
     schedules::HttpSchedule,
     status::{RunState, Status},
+    streams::{Followed, StreamReader},
 };
 use self::{
     ingresses::Ingresses,

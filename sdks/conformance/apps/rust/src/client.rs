@@ -4,7 +4,7 @@ use std::{env, io, process::ExitCode, time::Duration};
 
 use serde_json::{Value, json};
 use tidewater::{
-    Answered, HttpClient, HttpError, Question, RunFilter, Schedule, ScheduleReport, Workflow,
+    Answered, Followed, HttpClient, HttpError, Question, RunFilter, Schedule, ScheduleReport, Workflow,
     http::client::{RunState, Status},
 };
 
@@ -78,6 +78,23 @@ async fn make(
                 Answered::Ended => json!(["ended", null]),
                 Answered::Unanswered { reason } => json!(["unanswered", reason]),
             }
+        }
+        ("follow", [after, most]) => {
+            let (mut reader, mut events) =
+                (client.follow(&workflow, &id, &crate::flows::LINES).after(text(after)), vec![]);
+            while Some(events.len()) != read(most)
+                && let Some(event) = reader.next().await?
+            {
+                events.push(match event {
+                    Followed::Item { id, value } => json!([id, "item", value]),
+                    Followed::Abort { id, first } => json!([id, "abort", first]),
+                    Followed::Gap { id } => json!([id, "gap", null]),
+                });
+            }
+            events.into()
+        }
+        ("stream-token", [seconds]) => {
+            client.stream_token(&workflow, &id, Duration::from_secs(read(seconds))).await?.into()
         }
         ("view", []) => client.view(&workflow, &id, &PROGRESS).await?.into(),
         ("put-schedule", [input, cron, zone, overlap]) => {

@@ -16,6 +16,7 @@ pub static NOTE: Signal<Value> = Signal::new("note");
 pub static PROGRESS: View<Value> = View::new("progress");
 pub static DO: Question<Value, Value> = Question::new("do");
 pub static BLOCK: Question<Host, String> = Question::new("block");
+pub static LINES: tidewater::Stream<Value> = tidewater::Stream::new("lines");
 pub static SINGLE: Workflow<Value, Value> = Workflow::new("flows", "single");
 pub static KEYS: Limiter = Limiter::new("flows", "keys", Limit::concurrency(1));
 
@@ -85,6 +86,8 @@ async fn interpret(flow: &Flow, operation: &Value) -> Outcome {
         ("catch", [work]) => run(flow, work).await.unwrap_or_else(|failure| describe(&failure)),
         ("sleep", [span]) => flow.sleep(Duration::from_millis(read(span))).await?.into(),
         ("signal", []) => flow.signal(&NOTE).await?,
+        ("emit", [value]) => flow.emit(&LINES, value).into(),
+        ("recite", [name]) => flow.step(&plain::RECITE, (read(name),)).await?.into(),
         ("answer", []) => {
             let asked = flow.question(&DO).await?;
             match run(flow, &asked.value).await {

@@ -45,6 +45,7 @@ fn main() -> ExitCode {
         .expose_view(&SCRIPT, &PROGRESS)
         .expose_question(&SCRIPT, &flows::DO)
         .expose_question(&SCRIPT, &flows::BLOCK)
+        .expose_stream(&SCRIPT, &flows::LINES)
         .expose(&SINGLE)
         .expose_signal(&SINGLE, &NOTE)
         .expose_query(&store::TOTAL)

@@ -20,6 +20,8 @@ static POST: Post = Post::new("bank", "post").with_retry(retry(u32::MAX, 1, 50))
 static THRICE: Post = Post::new("bank", "post-thrice").with_retry(retry(3, 1, 60_000)).with_undo(&UNPOST);
 static PATIENTLY: Post = Post::new("bank", "post-patiently").with_retry(retry(u32::MAX, 3_600_000, 3_600_000));
 
+pub static RECITE: PlainStep<(String,), ()> = PlainStep::new("bank", "recite").with_retry(retry(u32::MAX, 1, 50));
+
 static POSTS: [(&str, &Post); 3] = [("post", &POST), ("post-thrice", &THRICE), ("post-patiently", &PATIENTLY)];
 
 #[derive(PartialEq, Serialize, Deserialize)]
@@ -28,7 +30,9 @@ struct Declined {
 }
 
 pub fn add_to(application: Application) -> Application {
-    POSTS.iter().fold(application.step(&UNPOST, unpost), |application, (_, step)| application.step(step, post))
+    POSTS.iter().fold(application.step(&UNPOST, unpost).step(&RECITE, recite), |application, (_, step)| {
+        application.step(step, post)
+    })
 }
 
 pub fn named(name: &str) -> &'static Post {
@@ -51,6 +55,19 @@ async fn post(name: String, amount: u64) -> Outcome<Value> {
         Some("broken") => Err("a bug".into()),
         Some("needs the new build") if build() != "new" => Err("a bug".into()),
         _ => Ok(answer),
+    }
+}
+
+/// Emits each line that the external system gives.
+async fn recite(name: String) -> Outcome<()> {
+    loop {
+        let asked = json!(["line", name, null]);
+        let line = spawn_blocking(move || request(asked)).await??;
+        match line.as_str() {
+            Some("end") => return Ok(()),
+            Some("broken") => return Err("a bug".into()),
+            _ => tidewater::emit(&crate::flows::LINES, &line),
+        }
     }
 }
 

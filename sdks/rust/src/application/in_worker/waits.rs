@@ -268,6 +268,10 @@ impl Flow {
         self.commands().push(&publish);
     }
 
+    pub(in crate::application) fn tell_of_item(&self, item: &crate::Emitted) {
+        self.commands().push(&Command::Emit { stream: item.stream.as_str().into(), value: value(&item.value) });
+    }
+
     pub(in crate::application) fn tell_of_answer(&self, number: u32, answer: &crate::Answer) {
         self.commands().push(&match answer {
             crate::Answer::Replied(reply) => Command::Reply { number, value: value(reply) },

@@ -75,6 +75,7 @@ pub enum Command {
         number: u32,
         answer: Answer,
     },
+    Emit(crate::Emitted),
 }
 
 /// A command that has a result.
@@ -128,7 +129,7 @@ impl Command {
 
     /// Whether it only shows something to people, so that code may change it with no patch.
     pub fn is_for_show(&self) -> bool {
-        matches!(self, Command::Label { .. } | Command::Unlabel(_) | Command::Publish { .. })
+        matches!(self, Command::Label { .. } | Command::Unlabel(_) | Command::Publish { .. } | Command::Emit(_))
     }
 
     fn hops(&self) -> &[Hop] {
@@ -232,6 +233,9 @@ impl<'a> Names<'a> {
                 (number, flags, Wait::Acquire { limiter: name.0.into(), key: key.0.into() })
             }
             Sent::Publish { name, value } => return Ok(Command::Publish { name: name.0.into(), value: copy(value) }),
+            Sent::Emit { stream, value } => {
+                return Ok(Command::Emit(crate::Emitted { stream: stream.0.into(), value: copy(value) }));
+            }
             Sent::Reply { number, value } => {
                 return Ok(Command::Answer { number, answer: Answer::Replied(copy(value)) });
             }

@@ -283,6 +283,7 @@ impl<'a> Proxy<'a> {
                     self.signals_given.remove(number);
                     self.flow.exchange().answer(arrival, answer.clone());
                 }
+                Command::Emit(item) => self.flow.exchange().emit(item.clone()),
                 Command::Label { name, value } => self.flow.label(name, value),
                 Command::Unlabel(name) => self.flow.exchange().labels.remove(name),
                 Command::Publish { name, value } => self.flow.set_view(name, value.clone()),

@@ -1,0 +1,127 @@
+//! Has one call for each stream emit items at a fixed rate, and follows every stream by Server-Sent Events.
+
+use std::{
+    convert::Infallible,
+    path::Path,
+    sync::Arc,
+    time::{Duration, SystemTime, UNIX_EPOCH},
+};
+
+use anyhow::{Context, Result, ensure};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use hdrhistogram::Histogram;
+use parking_lot::Mutex;
+use tidewater::{Application, Failure, Flow, HttpClient, PlainStep, Program, Stream, Workflow, emit};
+use tokio::time::{Instant, sleep_until};
+
+/// When to begin, in microseconds since 1970; the items of a second; and how many in all.
+type Plan = (u64, u32, u32);
+
+static TALK: Workflow<Plan, ()> = Workflow::new("talks", "talk");
+static SPEAK: PlainStep<Plan, ()> = PlainStep::new("model", "speak").with_time_limit(Duration::from_secs(3_600));
+/// Each item has its number, and when it was emitted.
+static WORDS: Stream<(u32, u64)> = Stream::new("words");
+
+/// Items are not timed until every call is under way.
+const WARM_UP_SECONDS: u32 = 2;
+const STREAMS_OF_A_CONNECTION: usize = 500;
+
+fn now() -> u64 {
+    SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_micros() as u64
+}
+
+async fn speak(begins: u64, rate: u32, items: u32) -> Result<(), Infallible> {
+    let first = Instant::now() + Duration::from_micros(begins.saturating_sub(now()));
+    for number in 0..items {
+        sleep_until(first + Duration::from_secs(number.into()) / rate).await;
+        emit(&WORDS, &(number, now()));
+    }
+    Ok(())
+}
+
+async fn talk(flow: Flow, plan: Plan) -> Result<(), Failure> {
+    flow.sleep(
+        Duration::from_micros(plan.0).saturating_sub(flow.now().await.duration_since(UNIX_EPOCH).unwrap_or_default()),
+    )
+    .await?;
+    flow.step(&SPEAK, plan).await
+}
+
+pub fn add_to(application: Application) -> Application {
+    application.workflow(&TALK, talk).step(&SPEAK, speak)
+}
+
+pub fn expose(program: Program) -> Program {
+    program.expose(&TALK).expose_stream(&TALK, &WORDS)
+}
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[arg(long, default_value_t = 1_000, value_parser = clap::value_parser!(u32).range(1..))]
+    streams: u32,
+    /// Items a second, in each stream
+    #[arg(long, default_value_t = 50, value_parser = clap::value_parser!(u32).range(1..))]
+    rate: u32,
+    #[arg(long, default_value_t = 10)]
+    seconds: u32,
+}
+
+#[derive(serde::Deserialize)]
+struct Listed {
+    ingress: Vec<String>,
+}
+
+pub async fn measure(cluster: &Path, Arguments { streams, rate, seconds }: Arguments) -> Result<()> {
+    let (client, items) = (HttpClient::new(cluster)?, rate * (seconds + WARM_UP_SECONDS));
+    let Listed { ingress } = serde_json::from_slice(&std::fs::read(cluster.join("cluster.json"))?)?;
+    // The calls begin within one second, once all runs have their readers.
+    let begins = now() + 2_000_000 + 500 * u64::from(streams);
+    let start = async |number: u32| {
+        let id = number.to_string();
+        client.start(&TALK, &id, &(begins + fastrand::u64(..1_000_000), rate, items)).await?;
+        let token = client.stream_token(&TALK, &id, Duration::from_secs(3_600)).await?;
+        anyhow::Ok(format!("/v1/workflows/talks/talk/{id}/streams/words?token={token}"))
+    };
+    let paths: Vec<_> = stream::iter(0..streams).map(start).buffer_unordered(256).try_collect().await?;
+
+    let (waits, mut readers) = (Arc::new(Mutex::new(Histogram::new(3)?)), vec![]);
+    for (paths, ingress) in
+        paths.chunks(STREAMS_OF_A_CONNECTION.min(paths.len().div_ceil(3))).zip(ingress.iter().cycle())
+    {
+        let connection = reqwest::Client::builder().http2_prior_knowledge().no_proxy().build()?;
+        for path in paths {
+            let response = connection.get(format!("{ingress}{path}")).send().await?.error_for_status()?;
+            readers.push(tokio::spawn(read(response, (rate * WARM_UP_SECONDS, items), waits.clone())));
+        }
+    }
+    for reader in readers {
+        reader.await??;
+    }
+    let waits = waits.lock();
+    println!("{streams} streams of {rate} items a second, all read once and in order: {}", crate::describe(&waits));
+    Ok(())
+}
+
+async fn read(
+    mut response: reqwest::Response,
+    (untimed, items): (u32, u32),
+    waits: Arc<Mutex<Histogram<u64>>>,
+) -> Result<()> {
+    let (mut next, mut unread) = (0, vec![]);
+    while let Some(piece) = response.chunk().await? {
+        unread.extend_from_slice(&piece);
+        let (whole, arrived) = (unread.iter().rposition(|&byte| byte == b'\n').map_or(0, |end| end + 1), now());
+        let data = unread[..whole].split(|&byte| byte == b'\n').filter_map(|line| line.strip_prefix(b"data: "));
+        for item in data.filter(|data| !data.starts_with(b"{\"succeeded\":true")) {
+            let (number, emitted): (u32, u64) = serde_json::from_slice(item).context("a try was aborted")?;
+            ensure!(number == next, "item {number} came in the place of {next}");
+            next += 1;
+            if number >= untimed {
+                waits.lock().record(arrived.saturating_sub(emitted))?;
+            }
+        }
+        unread.drain(..whole);
+    }
+    ensure!(next == items, "a stream ended after {next} of its {items} items");
+    Ok(())
+}

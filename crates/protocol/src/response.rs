@@ -200,6 +200,10 @@ pub struct ShardStatus {
     pub unsaved_entries: u64,
     /// Actions that are neither settled nor discarded yet.
     pub undecided_actions: u64,
+    /// The lines whose records it keeps for other shards.
+    pub carried_lines: u64,
+    /// The carriers without whose answers its new leader cannot serve.
+    pub awaited_carriers: Vec<ShardId>,
     /// Its runs that cannot go on until it, or a service, has more memory.
     pub waiting_for_memory: u64,
     /// For a new shard that does not serve yet, the rows that it has got from its parent.

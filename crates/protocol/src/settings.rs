@@ -14,6 +14,10 @@ pub struct Settings {
     pub flush_depth: usize,
     /// Whether a result may move on before it is durable.
     pub speculate: bool,
+    /// Whether a step's record may ride with its chain, to be made durable in the log of the shard that has the chain's barrier.
+    /// It saves most flushes and all notices. It is off, since a shard that loses its leader then waits for other shards. Turn it on
+    /// where many lightly loaded nodes spend their time on writes and wake-ups. See `journal/log-once.md`.
+    pub log_once: bool,
     /// How long a replica with no leader waits before it stands. The limits on a node's silence are shares of it.
     pub election_timeout: Micros,
     /// How long a voter stays silent before the others take its vote away, so that they can restart without it.
@@ -59,6 +63,7 @@ impl Default for Settings {
             flush: 8 * MILLISECOND,
             flush_depth: 16,
             speculate: true,
+            log_once: false,
             election_timeout: 300 * MILLISECOND,
             suspend_after: 5 * SECOND,
             replace_after: 30 * SECOND,

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 
 use crate::{
-    ChildStep, ConnectionId, HandlerId, NodeId, Occurrence, Outcome, OutsideCall, Point, RunId, Slot, StepId,
+    ChildStep, ConnectionId, HandlerId, NodeId, Occurrence, Outcome, OutsideCall, Point, RunId, ShardId, Slot, StepId,
     Transcript, codec,
     log::{DiskRecord, Payload},
     message::Hop,
@@ -61,6 +61,28 @@ pub enum Trace {
     Reloaded {
         run: RunId,
         original: RunId,
+    },
+    /// The action just traced rides with its chain. The `record` is its exact point.
+    Stamped {
+        record: Point,
+        carrier: ShardId,
+    },
+    /// The entry at `point` carries the records with these exact points.
+    Carried {
+        point: Point,
+        records: Vec<Point>,
+    },
+    /// The entry at `point` refuses the records of this shard's incarnations before `below`.
+    Fenced {
+        point: Point,
+        shard: ShardId,
+        below: crate::Incarnation,
+    },
+    /// A new leader has proposed the entry at `point`, which closes all earlier incarnations. It logs the `rescued` records again,
+    /// each given by its exact point and its new number.
+    Closed {
+        point: Point,
+        rescued: Vec<(Point, u64)>,
     },
 }
 

@@ -44,6 +44,9 @@ impl Display for Brief<&Trace> {
             Trace::Streamed { stream, id, event } => write!(out, "writes {id} of `{stream}`: {event:?}"),
             Trace::RefusedProvisionally => write!(out, "may run that step again"),
             Trace::Evicted(run) => write!(out, "evicts run {}", Brief(run)),
+            Trace::Stamped { .. } | Trace::Carried { .. } | Trace::Fenced { .. } | Trace::Closed { .. } => {
+                write!(out, "{:?}", self.0)
+            }
             Trace::Reloaded { run, original } => write!(out, "reloads run {} as {}", Brief(original), Brief(run)),
             Trace::Committed(point) => write!(out, "commits {}", Brief(point)),
         }

@@ -21,6 +21,10 @@ pub struct ReplicaStatus {
     pub members: Members,
     pub unsaved_entries: u64,
     pub undecided_actions: u64,
+    /// How many lines' records its leader keeps for other shards.
+    pub carried_lines: u64,
+    /// The carriers whose answers it awaits, if it has won an election and cannot serve without them.
+    pub awaited_carriers: Vec<ShardId>,
     pub waiting_for_memory: u64,
     pub filling: Option<u64>,
     /// From a leader: how often its shard has been split.

@@ -187,6 +187,8 @@ impl Inspection {
             stalled_for: leader.and_then(|(_, it)| it.stalled_for),
             unsaved_entries: leader.map_or(0, |(_, it)| it.unsaved_entries),
             undecided_actions: leader.map_or(0, |(_, it)| it.undecided_actions),
+            carried_lines: leader.map_or(0, |(_, it)| it.carried_lines),
+            awaited_carriers: replicas.iter().flat_map(|(_, it)| &it.awaited_carriers).copied().collect(),
             waiting_for_memory: leader.map_or(0, |(_, it)| it.waiting_for_memory),
             filling: leader.and_then(|(_, it)| it.filling),
         }

@@ -49,6 +49,8 @@ impl Replica {
             members: self.consensus.members().clone(),
             unsaved_entries: self.consensus.last().index - self.consensus.commit(),
             undecided_actions: undecided as u64,
+            carried_lines: 0,
+            awaited_carriers: vec![],
             waiting_for_memory: self.leading.as_ref().map_or(0, |leader| leader.runs_waiting_for_memory() as u64),
             filling: filling.map(|leader| leader.state_machine().head.share.rows),
             depth: share.map_or(0, |share| share.depth),

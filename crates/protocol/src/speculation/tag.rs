@@ -14,6 +14,25 @@ pub struct Point {
 }
 
 impl Point {
+    /// An exact point has its record's place in the entry above this many bits of its index. No log gets that long.
+    const INDEX_BITS: u32 = 48;
+
+    /// The point of one stamped record in this entry, which is durable if the entry is, or if that record has been rescued.
+    pub fn exact(self, place: std::num::NonZeroU16) -> Point {
+        Point { index: u64::from(place.get()) << Self::INDEX_BITS | self.index, ..self }
+    }
+
+    #[inline]
+    pub fn is_exact(self) -> bool {
+        self.index >> Self::INDEX_BITS != 0
+    }
+
+    /// The ordinary point of its entry.
+    #[inline]
+    pub fn entry(self) -> Point {
+        Point { index: self.index & ((1 << Self::INDEX_BITS) - 1), ..self }
+    }
+
     #[inline]
     pub(crate) fn shares_incarnation_with(&self, other: &Point) -> bool {
         self.shard == other.shard && self.incarnation == other.incarnation

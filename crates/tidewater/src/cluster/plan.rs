@@ -75,6 +75,8 @@ pub struct Tuning {
     pub cors_origins: Vec<Origin>,
     pub no_speculation: bool,
     #[serde(default)]
+    pub log_once: bool,
+    #[serde(default)]
     pub no_timelines: bool,
 }
 
@@ -237,6 +239,7 @@ impl Tuning {
             listen: self.listen.or(fallback.listen),
             cors_origins: if self.cors_origins.is_empty() { fallback.cors_origins } else { self.cors_origins },
             no_speculation: self.no_speculation || fallback.no_speculation,
+            log_once: self.log_once || fallback.log_once,
             no_timelines: self.no_timelines || fallback.no_timelines,
         }
     }
@@ -256,6 +259,7 @@ impl Tuning {
             retention: self.retention_hours.map_or(default.retention, |count| count * 3_600 * SECOND),
             is_retention_given: self.retention_hours.is_some() && !self.is_retention_inherited,
             speculate: !self.no_speculation,
+            log_once: self.log_once,
             timelines: !self.no_timelines,
             ..default
         }

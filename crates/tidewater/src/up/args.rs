@@ -65,6 +65,9 @@ pub struct UpArgs {
     /// Make each step wait for its own flush before its result moves on
     #[arg(long)]
     pub no_speculation: bool,
+    /// Save a chain's steps in the log of the shard that has its barrier. It takes fewer writes, but a failover then waits for other shards
+    #[arg(long, conflicts_with = "no_speculation")]
+    pub log_once: bool,
     /// Time no workflow. There are then no timelines, stages or traces
     #[arg(long)]
     pub no_timelines: bool,
@@ -105,6 +108,7 @@ impl UpArgs {
             listen: self.listen,
             cors_origins: self.cors_origins.clone(),
             no_speculation: self.no_speculation,
+            log_once: self.log_once,
             no_timelines: self.no_timelines,
         }
     }

@@ -44,8 +44,17 @@ impl Display for Brief<&Trace> {
             Trace::Streamed { stream, id, event } => write!(out, "writes {id} of `{stream}`: {event:?}"),
             Trace::RefusedProvisionally => write!(out, "may run that step again"),
             Trace::Evicted(run) => write!(out, "evicts run {}", Brief(run)),
-            Trace::Stamped { .. } | Trace::Carried { .. } | Trace::Fenced { .. } | Trace::Closed { .. } => {
-                write!(out, "{:?}", self.0)
+            Trace::Stamped { record, carrier } => write!(out, "stamps {} for shard {}", Brief(record), carrier.0),
+            Trace::Carried { point, records } => {
+                write!(out, "carries in {}:", Brief(point))?;
+                records.iter().try_for_each(|record| write!(out, " {}", Brief(record)))
+            }
+            Trace::Fenced { point, shard, below } => {
+                write!(out, "fences in {}: shard {} below {below}", Brief(point), shard.0)
+            }
+            Trace::Closed { point, rescued } => {
+                write!(out, "closes in {}", Brief(point))?;
+                rescued.iter().try_for_each(|(record, number)| write!(out, ", rescues {} as #{number}", Brief(record)))
             }
             Trace::Reloaded { run, original } => write!(out, "reloads run {} as {}", Brief(original), Brief(run)),
             Trace::Committed(point) => write!(out, "commits {}", Brief(point)),
@@ -96,7 +105,9 @@ impl Display for Brief<&Outcome> {
 
 impl Display for Brief<&Point> {
     fn fmt(&self, out: &mut Formatter) -> fmt::Result {
-        write!(out, "({}, {}, {})", self.0.shard.0, self.0.incarnation, self.0.index)
+        let (point, entry) = (self.0, self.0.entry());
+        write!(out, "({}, {}, {})", entry.shard.0, entry.incarnation, entry.index)?;
+        if point.is_exact() { write!(out, "@{}", (point.index - entry.index) >> 48) } else { Ok(()) }
     }
 }
 

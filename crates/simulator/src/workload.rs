@@ -31,6 +31,9 @@ pub trait Workload {
     /// Set by [`Moving`](crate::Moving).
     const IS_MOVING: bool = false;
 
+    /// Set by [`LoggedOnce`](crate::LoggedOnce).
+    const LOGS_ONCE: bool = false;
+
     /// Whether a [sweep](crate::sweep()) also runs a share of its seeds with the services in workers.
     const RUNS_IN_WORKERS: bool = false;
 

@@ -10,6 +10,7 @@ use tidewater_protocol::{
 };
 
 use super::{
+    carrying::Carriage,
     exposure::{Exposure, find_exposures},
     lineage::{Lineage, trace_lineages},
     logs::Logs,
@@ -40,8 +41,12 @@ pub(super) struct Act<'a> {
     /// Its shard, or the one that that was split from in the first place. Rows move only within such a family.
     pub root: ShardId,
     pub work: Work<'a>,
+    /// Its own entry has committed, or one with a rescued copy of it.
     pub is_durable: bool,
     pub is_lost: bool,
+    /// It is durable, and its own entry was lost.
+    pub is_rescued: bool,
+    pub carriage: Carriage,
     /// A refusal, after which its step may run again.
     pub is_provisional: bool,
     /// Each with the name and id of its question's signal.
@@ -161,6 +166,7 @@ fn seconds(time: Micros) -> String {
 
 fn gather_acts<'a>(history: &'a History, layout: &Layout, logs: &Logs) -> Vec<Act<'a>> {
     let (mut acts, mut numbered, mut leading) = (Vec::<Act>::new(), FxHashMap::default(), FxHashMap::default());
+    let mut stamped = FxHashMap::default();
     for (moment, sighting) in history.iter().enumerate() {
         let (node, Observation::Reported(event)) = (sighting.node, &sighting.observation) else { continue };
         let act = |point: Point, work| {
@@ -175,6 +181,8 @@ fn gather_acts<'a>(history: &'a History, layout: &Layout, logs: &Logs) -> Vec<Ac
                 work,
                 is_durable,
                 is_lost,
+                is_rescued: false,
+                carriage: Carriage::default(),
                 is_provisional: false,
                 answers: vec![],
                 events: vec![],
@@ -187,6 +195,20 @@ fn gather_acts<'a>(history: &'a History, layout: &Layout, logs: &Logs) -> Vec<Ac
             Event::Trace(Trace::Acted { point, number, action }) => {
                 numbered.insert((*point, *number), acts.len());
                 acts.push(act(*point, Work::Action(action)));
+            }
+            Event::Trace(Trace::Stamped { record, carrier }) => {
+                assert!(stamped.insert(*record, acts.len() - 1).is_none(), "two records are named {record:?}");
+                let act = acts.last_mut().filter(|act| act.point == record.entry()).expect("its step was traced first");
+                act.carriage.carrier = Some(*carrier);
+            }
+            Event::Trace(Trace::Carried { point, records }) => {
+                records.iter().for_each(|record| acts[stamped[record]].carriage.lines.push(*point));
+            }
+            Event::Trace(Trace::Closed { point, rescued }) => {
+                for (record, number) in rescued {
+                    numbered.insert((*point, *number), stamped[record]);
+                    acts[stamped[record]].carriage.note_copy(*point, logs);
+                }
             }
             Event::Trace(Trace::RefusedProvisionally) => {
                 let is_step = |act: &&mut Act| matches!(act.action(), Some(Action::Step { .. }));
@@ -211,6 +233,9 @@ fn gather_acts<'a>(history: &'a History, layout: &Layout, logs: &Logs) -> Vec<Ac
             }
             _ => {}
         }
+    }
+    for act in acts.iter_mut().filter(|act| !act.is_durable && act.carriage.rescue.is_some()) {
+        (act.is_durable, act.is_lost, act.is_rescued) = (true, false, true);
     }
     acts
 }

@@ -25,6 +25,8 @@ pub(super) type Source = Vec<ActId>;
 pub(super) struct Lineage {
     /// The act must not outlive any of these.
     pub sources: Vec<Source>,
+    /// How many of the sources are messages. The rest wrote its keys.
+    messages: usize,
     /// Strangers whose loss could have made its answer wrong. It depends on as many of them as it needs.
     pub contenders: Vec<ActId>,
     /// It is lost, or has a source that is surely doomed.
@@ -33,6 +35,10 @@ pub(super) struct Lineage {
     pub is_suspect: bool,
     /// When it and all its sources, however remote, were on a quorum of disks.
     pub saved_at: Option<Moment>,
+    /// The rescued actions among it and its sources, however remote, that no line in between has carried.
+    rescues: Vec<ActId>,
+    /// It inherited from one of those. A rescue keeps a record's own chain, and the rest fare as if the record were lost.
+    pub is_beyond_rescue: bool,
 }
 
 impl Lineage {
@@ -42,7 +48,29 @@ impl Lineage {
     }
 
     pub fn has_suspect_source(&self, acts: &[Act]) -> bool {
-        self.sources.iter().flatten().chain(&self.contenders).any(|&act| acts[act].lineage.is_suspect)
+        self.is_beyond_rescue
+            || self.sources.iter().flatten().chain(&self.contenders).any(|&act| acts[act].lineage.is_suspect)
+    }
+
+    /// The acts whose writes it surely used.
+    pub fn writers(&self) -> impl Iterator<Item = ActId> {
+        self.sources[self.messages..].iter().flatten().copied()
+    }
+
+    fn trace_rescues(&mut self, id: ActId, acts: &[Act]) {
+        let is_step = |act: ActId| matches!(acts[act].action(), Some(Action::Step { .. }));
+        let senders = self.sources[..self.messages].iter().flatten().map(|&sender| (sender, is_step(sender)));
+        let others = self.writers().chain(self.contenders.iter().copied()).map(|other| (other, false));
+        let (mut rescues, mut inherits) = (Vec::from_iter(acts[id].is_rescued.then_some(id)), false);
+        for (source, is_of_own_chain) in senders.chain(others) {
+            let theirs = &acts[source].lineage.rescues;
+            inherits |= !is_of_own_chain && !theirs.is_empty();
+            let is_carried = |it: ActId| !is_step(id) && acts[it].carriage.lines.contains(&acts[id].point);
+            rescues.extend(theirs.iter().filter(|&&it| !(is_of_own_chain && is_carried(it))));
+        }
+        rescues.sort_unstable();
+        rescues.dedup();
+        (self.rescues, self.is_beyond_rescue) = (rescues, inherits);
     }
 }
 
@@ -56,10 +84,13 @@ pub(super) fn trace_lineages(acts: &mut [Act], logs: &Logs, application: &Applic
     for id in 0..acts.len() {
         let (act, mut lineage) = (&acts[id], Lineage::default());
         past.trace_message(act, acts, application, &mut lineage);
+        lineage.messages = lineage.sources.len();
         past.trace_keys(act, acts, &mut lineage);
+        lineage.trace_rescues(id, acts);
         lineage.is_doomed = act.is_lost || act.was(Verdict::Discarded) || lineage.doomed_source(acts).is_some();
         lineage.is_suspect = !act.is_durable || (!act.was(Verdict::Settled) && lineage.has_suspect_source(acts));
-        let all_saved = lineage.sources.iter().map(|source| saved_at(source, acts)).chain([logs.saved_at(act.point)]);
+        let own = logs.saved_at(act.point).into_iter().chain(act.carriage.saved_at(logs)).min();
+        let all_saved = lineage.sources.iter().map(|source| saved_at(source, acts)).chain([own]);
         lineage.saved_at = all_saved.reduce(|latest, other| latest.zip(other).map(|(a, b)| a.max(b))).flatten();
         past.add(id, act);
         acts[id].lineage = lineage;
@@ -97,7 +128,8 @@ fn held(earlier: &Act, now: &Act) -> Held {
         return if is_inherited { Held::Settled } else { Held::Not };
     }
     let leader = now.point.incarnation;
-    if earlier.point.incarnation > leader || (earlier.point.incarnation < leader && !earlier.is_durable) {
+    let is_inherited = (earlier.is_durable && !earlier.is_rescued) || earlier.carriage.is_copied_for(leader);
+    if earlier.point.incarnation > leader || (earlier.point.incarnation < leader && !is_inherited) {
         return Held::Not;
     }
     // If this leader or a later one has to rule again, no earlier ruling had reached the log.

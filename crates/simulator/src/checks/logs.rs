@@ -14,8 +14,8 @@ type Landings = Vec<(u64, Moment)>;
 pub(super) struct Logs {
     /// By shard, the least that any of its quorums can be.
     quorums: Vec<usize>,
-    /// Whose entry the first replica to commit each index had there.
-    committed: BTreeMap<(ShardId, u64), Incarnation>,
+    /// Whose entry the first replica to commit each index had there, and when that was.
+    committed: BTreeMap<(ShardId, u64), (Incarnation, Moment)>,
     on_disk: FxHashMap<(ShardId, Incarnation), BTreeMap<NodeId, Landings>>,
     /// When each incarnation began to serve, which is after it has cut all earlier ones.
     pub reigns: BTreeMap<(ShardId, Incarnation), Moment>,
@@ -34,7 +34,7 @@ impl Logs {
                     }
                 }
                 Observation::Reported(Event::Trace(Trace::Committed(Point { shard, incarnation, index }))) => {
-                    logs.committed.entry((shard, index)).or_insert(incarnation);
+                    logs.committed.entry((shard, index)).or_insert((incarnation, moment));
                 }
                 Observation::Reported(Event::Leading { shard, incarnation }) => {
                     logs.reigns.entry((shard, incarnation)).or_insert(moment);
@@ -46,12 +46,17 @@ impl Logs {
     }
 
     pub fn is_durable(&self, point: Point) -> bool {
-        self.committed.get(&(point.shard, point.index)) == Some(&point.incarnation)
+        self.committed_at(point).is_some()
+    }
+
+    pub fn committed_at(&self, point: Point) -> Option<Moment> {
+        let &(incarnation, moment) = self.committed.get(&(point.shard, point.index))?;
+        (incarnation == point.incarnation).then_some(moment)
     }
 
     pub fn is_lost(&self, point: Point) -> bool {
         let last = self.committed.range((point.shard, 0)..=(point.shard, u64::MAX)).next_back();
-        !self.is_durable(point) && last.is_some_and(|(_, incarnation)| *incarnation > point.incarnation)
+        !self.is_durable(point) && last.is_some_and(|(_, (incarnation, _))| *incarnation > point.incarnation)
     }
 
     /// When the point first was on a quorum of disks, by the disks' own account.

@@ -2,6 +2,7 @@
 //!
 //! [`evidence`] works out what happened to each action, and [`lineage`] what it truly depended on.
 
+mod carrying;
 mod evidence;
 mod exact_rollback;
 mod exposure;
@@ -88,6 +89,7 @@ const CHECKERS: [(Promise, Checker); 14] = [
     (Promise::NoOrphanSurvives, no_orphan_survives::check),
     (Promise::NoOrphanSurvives, validation::check),
     (Promise::SavedStaysSaved, saved_stays_saved::check),
+    (Promise::SavedStaysSaved, carrying::check),
     (Promise::NothingEarly, nothing_early::check),
     (Promise::ExactRollback, exact_rollback::check),
     (Promise::NothingRevives, nothing_revives::check),

@@ -1,13 +1,16 @@
 //! Counting the rare things in a history.
 
-use rustc_hash::FxHashSet;
-use tidewater_protocol::{Action, Awaitable, Cause, Event, Occurrence, OutsideKind, Response, SplitStage, Trace};
+use rustc_hash::{FxHashMap, FxHashSet};
+use tidewater_protocol::{
+    Action, Awaitable, Cause, Event, Occurrence, OutsideKind, Point, Response, ShardId, SplitStage, Trace,
+};
 
 use super::{
+    carrying::Carriage,
     evidence::{Act, Evidence, Verdict},
     true_kills::{DID_NOT_HAPPEN, FAILED, HAPPENED, MAY_STILL_HAPPEN, ending_of_a_kill, verdicts_in},
 };
-use crate::{Coverage, Observation};
+use crate::{Coverage, Moment, Observation};
 
 pub(super) fn tally(evidence: &Evidence) -> Coverage {
     let mut coverage = Coverage::default();
@@ -31,6 +34,7 @@ pub(super) fn tally(evidence: &Evidence) -> Coverage {
             Observation::Reported(Event::MembersChanged { voters, suspended: None, .. }) if voters.len() % 2 == 0 => {
                 "replica added"
             }
+            Observation::Reported(Event::Trace(Trace::Fenced { .. })) => "fence",
             Observation::Reported(Event::Retired { .. }) => "replica retired",
             Observation::Reported(Event::RolledBack { .. }) => "rollback",
             Observation::Reported(Event::Trace(Trace::Reloaded { run, original })) if run.home != original.home => {
@@ -49,7 +53,40 @@ pub(super) fn tally(evidence: &Evidence) -> Coverage {
             _ => continue,
         });
     }
+    tally_rescues(evidence, &mut coverage);
     coverage
+}
+
+fn tally_rescues(evidence: &Evidence, coverage: &mut Coverage) {
+    let is_call = |moment: Moment| matches!(evidence.history[moment].observation, Observation::CalledOutside(_));
+    let shown = evidence.exposures.iter().flat_map(|it| it.source.iter().map(|&act| (&evidence.acts[act], it.moment)));
+    let shown: FxHashMap<Point, Moment> = shown.rev().map(|(act, moment)| (act.point, moment)).collect();
+    let mut rescuers = FxHashSet::default();
+    for act in evidence.acts.iter().filter(|act| act.carriage.carrier.is_some()) {
+        let Carriage { lines, copies, rescue, .. } = &act.carriage;
+        coverage.mark("record stamped");
+        coverage.add("record carried", lines.len().min(1));
+        coverage.add("stamped record lost", act.is_lost.into());
+        coverage.add("rescue lost", copies.len() - rescue.iter().len());
+        let Some(rescue) = rescue.filter(|_| act.is_rescued) else { continue };
+        coverage.mark("record rescued");
+        coverage.add("rescued record discarded", act.was(Verdict::Discarded).into());
+        let rescued_at = evidence.logs.committed_at(rescue);
+        for line in lines {
+            rescuers.insert((line.shard, act.point.shard));
+            let has_failed_over = evidence.logs.succeeded_at(*line).is_some_and(|it| Some(it) < rescued_at);
+            coverage.add("record rescued from a carrier's next leader", has_failed_over.into());
+            if let Some(&moment) = shown.get(line).filter(|&&moment| Some(moment) < rescued_at) {
+                coverage.mark(if is_call(moment) {
+                    "record rescued after its call"
+                } else {
+                    "record rescued after its reply"
+                });
+            }
+        }
+    }
+    let are_mutual = |&(one, other): &(ShardId, ShardId)| one < other && rescuers.contains(&(other, one));
+    coverage.add("rescues by mutual carriers", rescuers.iter().filter(|it| are_mutual(it)).count());
 }
 
 fn tally_act(act: &Act, evidence: &Evidence, coverage: &mut Coverage) {
@@ -91,6 +128,10 @@ fn tally_act(act: &Act, evidence: &Evidence, coverage: &mut Coverage) {
         coverage.add(
             "action discarded for another run's loss",
             doomed_source.iter().filter(|it| it.run() != act.run()).count(),
+        );
+        coverage.add(
+            "action discarded beyond a rescue",
+            usize::from(doomed_source.is_none() && act.lineage.is_beyond_rescue),
         );
         coverage.add("action discarded again after a failover", usize::from(act.rulings.len() > 1));
         // Its sources could not be told apart from ones that lasted, or it lost out to a contender.

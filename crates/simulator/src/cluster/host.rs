@@ -241,6 +241,11 @@ impl Cluster {
         self.application = application.into();
     }
 
+    /// Says whether the nodes that start from now on log chains once.
+    pub fn set_log_once(&mut self, log_once: bool) {
+        self.settings.log_once = log_once;
+    }
+
     /// Nodes have this retention from their next start on.
     pub fn set_retention(&mut self, retention: Micros, is_given: bool) {
         (self.settings.retention, self.settings.is_retention_given) = (retention, is_given);

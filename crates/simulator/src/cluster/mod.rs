@@ -60,7 +60,10 @@ use self::{
     throttle::Throttled,
     workers::{ForWorker, Workers},
 };
-use crate::{Coverage, Dice, History, Observation, sweep::chosen_way};
+use crate::{
+    Coverage, Dice, History, Observation,
+    sweep::{LOG_ONCE, WORKERS, choice_of},
+};
 
 /// Far beyond any healthy run, and well short of filling the memory.
 const LONGEST_HISTORY: usize = 1_000_000;
@@ -149,15 +152,17 @@ enum Due {
 
 impl Cluster {
     /// Starts every node, on an empty disk, and [`init`](Self::init). With `TIDEWATER_WORKERS=always`, all the code is in
-    /// workers.
+    /// workers, and with `TIDEWATER_LOG_ONCE=always`, chains are logged once.
     pub fn start(blueprint: Blueprint) -> Cluster {
-        let workers = WorkerPlan::of(if chosen_way() == Some(true) { blueprint.application.services() } else { &[] });
+        let workers =
+            WorkerPlan::of(if choice_of(WORKERS) == Some(true) { blueprint.application.services() } else { &[] });
         Cluster::start_with_workers(blueprint, WorkerPlan { follows_nodes: true, ..workers })
     }
 
     /// Likewise, with some of the application's services in workers, which it also starts.
     pub fn start_with_workers(mut blueprint: Blueprint, workers: WorkerPlan) -> Cluster {
         blueprint.settings.trace = true;
+        blueprint.settings.log_once |= choice_of(LOG_ONCE) == Some(true);
         Cluster::start_as_given(blueprint, workers)
     }
 

@@ -26,6 +26,12 @@ pub enum Occasion {
     MembershipChange,
     /// It is calling outside.
     OutsideCall,
+    /// It has logged another shard's records.
+    Carrying,
+    /// It has logged a fence, as a carrier.
+    Fence,
+    /// It has logged what it has rescued, and the end of its shard's earlier incarnations.
+    Close,
 }
 
 impl Occasion {
@@ -42,6 +48,9 @@ impl Occasion {
         Occasion::OutsideCall,
     ];
 
+    /// Those that only a cluster that logs once has.
+    pub const OF_A_RESCUE: [Occasion; 3] = [Occasion::Carrying, Occasion::Fence, Occasion::Close];
+
     fn of(output: &Output) -> Option<Occasion> {
         Some(match output {
             Output::Flush { .. } => Occasion::Flush,
@@ -57,6 +66,9 @@ impl Occasion {
             Output::Event(Event::Leading { .. }) => Occasion::Election,
             Output::Event(Event::Trusted { .. }) => Occasion::Rejoining,
             Output::Event(Event::MembersChanged { .. }) => Occasion::MembershipChange,
+            Output::Event(Event::Trace(Trace::Fenced { .. })) => Occasion::Fence,
+            Output::Event(Event::Trace(Trace::Carried { .. })) => Occasion::Carrying,
+            Output::Event(Event::Trace(Trace::Closed { .. })) => Occasion::Close,
             _ => return None,
         })
     }

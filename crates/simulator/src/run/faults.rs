@@ -213,9 +213,13 @@ impl<W: Workload> Run<W> {
     }
 
     fn lose_unsaved_work(&mut self, shard: ShardId) {
-        let members = self.cluster.members(shard);
-        members.iter().for_each(|&node| self.cluster.hold_flushes(node));
         let stall = self.dice.magnitude(MILLISECOND..=60 * MILLISECOND);
+        self.cut_power_after(stall, self.cluster.members(shard));
+    }
+
+    /// Nothing more is saved until then.
+    pub(super) fn cut_power_after(&mut self, stall: Micros, members: Vec<NodeId>) {
+        members.iter().for_each(|&node| self.cluster.hold_flushes(node));
         self.plan(stall, Plan::FollowUp(Sequel::Crash(members.clone())));
         self.plan(stall, Plan::FollowUp(Sequel::ReleaseFlushes(members)));
     }
@@ -250,7 +254,7 @@ impl<W: Workload> Run<W> {
         self.plan(span, Plan::FollowUp(Sequel::MendLink(one, other)));
     }
 
-    fn lie_in_wait(&mut self, occasion: Occasion) {
+    pub(super) fn lie_in_wait(&mut self, occasion: Occasion) {
         let share =
             if matches!(occasion, Occasion::Flush | Occasion::Checkpoint | Occasion::Trim) { 0.15 } else { 0.7 };
         let marked: Vec<NodeId> = self.cluster.nodes().into_iter().filter(|_| self.dice.chance(share)).collect();

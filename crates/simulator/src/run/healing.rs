@@ -43,8 +43,8 @@ impl<W: Workload> Run<W> {
 }
 
 impl Cluster {
-    /// Waits until every workflow has ended, every replica has caught up and every action is decided. Then reads all
-    /// tables back, for the checkers to compare with the history.
+    /// Waits until every workflow has ended, every replica has caught up, every action is decided and every carried record
+    /// is released. Then reads all tables back, for the checkers to compare with the history.
     pub fn come_to_rest(&mut self) -> Result<Endings, Violation> {
         self.await_stragglers();
         self.await_calm()?;
@@ -76,7 +76,8 @@ impl Cluster {
             return Some("a node has not heard that the cluster has grown".into());
         }
         let is_calm = |shard: &ShardStatus| {
-            shard.leader.is_some() && shard.caught_up && shard.undecided_actions + shard.unsaved_entries == 0
+            let pending = shard.undecided_actions + shard.unsaved_entries + shard.carried_lines;
+            shard.leader.is_some() && shard.caught_up && pending == 0
         };
         match shards.iter().find(|shard| !is_calm(shard)) {
             Some(shard) => Some(format!("a shard is not calm: {shard:?}")),

@@ -1,6 +1,7 @@
 //! One seed's run: load and faults, then healing, then the checks.
 
 mod bad_disks;
+mod carrying;
 mod clients;
 mod faults;
 mod healing;
@@ -21,11 +22,12 @@ use std::{
     panic::{AssertUnwindSafe, catch_unwind},
 };
 
-use tidewater_protocol::{Event, MILLISECOND, Micros, NodeId, ReplicaCounts, Request, SECOND, ShardId};
+use tidewater_protocol::{Event, MILLISECOND, Micros, NodeId, ReplicaCounts, Request, SECOND, ShardId, Trace};
 
-pub use self::variants::{FiveReplicas, Moving, NeverMended, Overridden, Reshaped, ShortTurns, Zoned};
+pub use self::variants::{FiveReplicas, LoggedOnce, Moving, NeverMended, Overridden, Reshaped, ShortTurns, Zoned};
 use self::{
     bad_disks::BadDisks,
+    carrying::Ambushes,
     faults::{Fault, Sequel},
     lasting::Lasting,
     moving::Meddling,
@@ -50,15 +52,23 @@ pub struct Report {
 
 /// Runs the workload through the faults that `seed` picks, on the cluster that it picks.
 pub fn simulate<W: Workload>(seed: u64, narration: Narration) -> Report {
-    play(Run::<W>::new(seed, narration, false))
+    simulate_in::<W>(Mode::default(), seed, narration)
 }
 
 /// Likewise, with some or all of its services in workers, which have faults of their own.
 pub fn simulate_with_workers<W: Workload>(seed: u64, narration: Narration) -> Report {
-    play(Run::<W>::new(seed, narration, true))
+    simulate_in::<W>(Mode { has_workers: true, ..Mode::default() }, seed, narration)
 }
 
-fn play<W: Workload>(mut run: Run<W>) -> Report {
+/// How a seed is run, beyond what it picks itself.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Mode {
+    pub has_workers: bool,
+    pub logs_once: bool,
+}
+
+pub(crate) fn simulate_in<W: Workload>(mode: Mode, seed: u64, narration: Narration) -> Report {
+    let mut run = Run::<W>::new(seed, narration, mode);
     let ending = catch_unwind(AssertUnwindSafe(|| {
         run.prepare()?;
         match W::IS_MOVING {
@@ -106,6 +116,7 @@ struct Run<W> {
     is_siege: bool,
     /// How many more stages of splits are to be met with work and faults.
     ambushes: u64,
+    record_ambushes: Ambushes,
     is_mixing_builds: bool,
     has_workers: bool,
     /// The chance of a fault just after a step of the unlucky shard's move, or of its recovery.
@@ -116,6 +127,8 @@ enum Plan {
     SendNew,
     Send(Request),
     Strike(Fault),
+    /// Makes the shard the unlucky one first.
+    StrikeAt(ShardId, Fault),
     FollowUp(Sequel),
     Restart(NodeId),
     Change(Change),
@@ -125,12 +138,13 @@ enum Plan {
 }
 
 impl<W: Workload> Run<W> {
-    fn new(seed: u64, narration: Narration, has_workers: bool) -> Run<W> {
+    fn new(seed: u64, narration: Narration, Mode { has_workers, logs_once }: Mode) -> Run<W> {
         let mut dice = Dice::new(seed);
         let workload = W::new(&mut dice);
         let mut blueprint = shape::draw_blueprint(&mut dice, workload.application(), narration);
         blueprint.conditions.has_cold_rows = blueprint.seed.is_multiple_of(5);
         blueprint.settings.evict_after = shape::evict_after(seed);
+        blueprint.settings.log_once = logs_once || W::LOGS_ONCE;
         if W::HAS_SHORT_TURNS {
             blueprint.settings.slice_units = dice.magnitude(1..=100) as usize;
         }
@@ -167,6 +181,7 @@ impl<W: Workload> Run<W> {
             bad_disks: BadDisks::default(),
             lasting: Lasting::default(),
             ambushes: 0,
+            record_ambushes: Ambushes::default(),
             is_mixing_builds: false,
             has_workers,
             meddling_chance: 0.0,
@@ -217,8 +232,12 @@ impl<W: Workload> Run<W> {
             self.plan_overrides(burst + SECOND);
         }
         self.plan_upgrades(burst + SECOND);
+        if self.cluster.settings().log_once {
+            self.plan_ambushes_of_records(burst + SECOND);
+        }
         self.follow_plans(burst + SECOND);
         self.ambushes = 0;
+        self.end_ambushes_of_records();
     }
 
     fn plan(&mut self, delay: Micros, plan: Plan) {
@@ -245,6 +264,11 @@ impl<W: Workload> Run<W> {
                 self.bad_disks.back_up(&self.cluster, &mut self.dice);
                 self.strike(fault);
             }
+            Plan::StrikeAt(_, Fault::DamageTable) if W::IS_OVERRIDDEN => {}
+            Plan::StrikeAt(shard, fault) => {
+                self.unlucky_shard = shard;
+                self.strike(fault);
+            }
             Plan::FollowUp(sequel) => self.follow_up(sequel),
             Plan::Restart(node) => self.restart(node),
             Plan::Change(change) => self.change(change),
@@ -263,6 +287,7 @@ impl<W: Workload> Run<W> {
             self.bad_disks.leave_behind(&self.cluster, node);
         }
         self.draw_build();
+        self.draw_log_once();
         self.cluster.restart(node);
         if !self.cluster.is_up(node) {
             self.plan(300 * MILLISECOND, Plan::Restart(node));
@@ -276,6 +301,10 @@ impl<W: Workload> Run<W> {
             self.lasting.notice(node, &sighting.observation);
             match &sighting.observation {
                 Observation::Reported(Event::Split { child, .. }) => self.ambush_split(*child),
+                &Observation::Reported(Event::Trace(Trace::Stamped { record, carrier })) => {
+                    self.ambush_record(record.shard, carrier);
+                }
+                Observation::Reported(Event::Trace(Trace::Closed { point, .. })) => self.ambush_rescue(point.shard),
                 Observation::Reported(event) => {
                     self.bad_disks.notice(&self.cluster, node, event);
                     if moving::is_step_of(self.unlucky_shard, event) {

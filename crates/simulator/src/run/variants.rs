@@ -27,6 +27,9 @@ pub type Zoned<W> = Variant<W, false, false, false, false, false, true>;
 /// The workload, with five replicas of the coordinator and mostly of every shard.
 pub type FiveReplicas<W> = Variant<W, false, false, false, false, false, false, true>;
 
+/// The workload, on a cluster that logs its chains once, and with faults that aim at that.
+pub type LoggedOnce<W> = Variant<W, false, false, false, false, false, false, false, true>;
+
 /// Adds to the conditions that `W` asks for.
 pub struct Variant<
     W,
@@ -37,6 +40,7 @@ pub struct Variant<
     const MOVES: bool = false,
     const ZONES: bool = false,
     const FIVE: bool = false,
+    const ONCE: bool = false,
 >(W);
 
 impl<
@@ -48,13 +52,15 @@ impl<
     const MOVES: bool,
     const ZONES: bool,
     const FIVE: bool,
-> Workload for Variant<W, RESHAPES, SHORTENS, OVERRIDES, LASTS, MOVES, ZONES, FIVE>
+    const ONCE: bool,
+> Workload for Variant<W, RESHAPES, SHORTENS, OVERRIDES, LASTS, MOVES, ZONES, FIVE, ONCE>
 {
     const IS_OVERRIDDEN: bool = OVERRIDES || W::IS_OVERRIDDEN;
     const HAS_LASTING_FAULTS: bool = LASTS || W::HAS_LASTING_FAULTS;
     const RUNS_IN_WORKERS: bool = W::RUNS_IN_WORKERS;
     const HAS_ZONES: bool = ZONES || W::HAS_ZONES;
     const HAS_FIVE_REPLICAS: bool = FIVE || W::HAS_FIVE_REPLICAS;
+    const LOGS_ONCE: bool = ONCE || W::LOGS_ONCE;
     const IS_MOVING: bool = MOVES || W::IS_MOVING;
     const IS_RESHAPED: bool = RESHAPES || W::IS_RESHAPED;
     const HAS_SHORT_TURNS: bool = SHORTENS || W::HAS_SHORT_TURNS;

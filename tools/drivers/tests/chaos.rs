@@ -24,6 +24,11 @@ async fn work_that_a_whole_shard_lost_is_rolled_back_and_done_again() {
 }
 
 #[tokio::test]
+async fn steps_that_were_logged_once_outlast_overlapping_kills_of_their_shard_and_its_carrier() {
+    survives("kill-carrier").await;
+}
+
+#[tokio::test]
 async fn a_machines_death_rolls_back_only_the_checkouts_that_used_it() {
     survives("kill-machine").await;
 }

@@ -1,6 +1,6 @@
 //! What a schedule works with: a local cluster under load, and the means to harm it. Each act goes into the record.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, fs, time::Duration};
 
 use anyhow::{Result, ensure};
 use rustix::process::Signal;
@@ -94,6 +94,15 @@ impl Stage {
     pub async fn expect_recovery(&self) {
         self.trial.expect_whole().await;
         self.trial.expect_service().await;
+    }
+
+    /// That no charged step was lost means nothing unless one of these nodes had to get one back from its carrier.
+    pub fn expect_rescue(&self, nodes: &[String]) -> Result<()> {
+        let logs = nodes.iter().map(|node| fs::read_to_string(self.cluster.logs().join(format!("{node}.log"))));
+        let rescues: usize = logs.map(|log| Ok(log?.matches("rescued").count())).sum::<Result<_>>()?;
+        self.trial.note(format!("{rescues} new leaders rescued records"));
+        ensure!(rescues > 0, "none of {nodes:?} has rescued a record");
+        Ok(())
     }
 
     /// An empty list mends the gateway.

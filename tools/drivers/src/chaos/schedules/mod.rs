@@ -30,6 +30,8 @@ pub enum Schedule {
     KillCopyset,
     /// Lose the hot shard's work, and kill more nodes while that is being rolled back
     KillDuringRecovery,
+    /// With `--log-once`: kill the hot shard and the payment shard that carries its steps, in each order and in mid-rescue
+    KillCarrier,
     /// Kill all the coordinators, and then a leader while they are down
     KillCoordinators,
     /// Kill every node at once
@@ -91,6 +93,9 @@ impl Schedule {
             Schedule::KillShard | Schedule::KillDuringRecovery => {
                 "--shards 1,checkout=2,seat-hold=2 --nodes seat-hold=6 --threads 2"
             }
+            Schedule::KillCarrier => {
+                "--shards 1,checkout=2,seat-hold=2 --nodes seat-hold=6,payment=3 --threads 2 --log-once"
+            }
             // Many checkouts never touch the victims. With one flush at a time, a leader holds work back for long.
             Schedule::KillMachine => "--shards 4 --machines 12 --threads 2 --flush-depth 1",
             Schedule::KillCopyset => "--shards 4 --machines 12 --threads 2",
@@ -117,6 +122,7 @@ impl Schedule {
             Schedule::KillMachine => processes::kill_machine(stage).await,
             Schedule::KillCopyset => processes::kill_copyset(stage).await,
             Schedule::KillDuringRecovery => processes::kill_during_recovery(stage).await,
+            Schedule::KillCarrier => processes::kill_shard_and_carrier(stage).await,
             Schedule::KillCoordinators => processes::kill_coordinators(stage).await,
             Schedule::KillEverything => processes::kill_everything(stage).await,
             Schedule::PausePayment => processes::pause_leader(stage, "payment/0").await,

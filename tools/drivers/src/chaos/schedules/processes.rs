@@ -56,6 +56,34 @@ pub async fn kill_during_recovery(stage: &mut Stage) -> Result<()> {
     outage(stage, &second).await
 }
 
+pub async fn kill_shard_and_carrier(stage: &mut Stage) -> Result<()> {
+    const CARRIER: &str = "payment/0";
+    let (shard, carrier) = (stage.cluster.replicas(HOT).await?, stage.cluster.replicas(CARRIER).await?);
+    // The carrier dies after it has charged for steps that only it holds, and comes back last.
+    stage.kill(&shard).await;
+    stage.wait(0.05).await;
+    stage.kill(&carrier).await;
+    stage.restart(&shard)?;
+    stage.wait(NOTICEABLE).await;
+    stage.restart(&carrier)?;
+    stage.expect_recovery().await;
+    stage.wait(NOTICEABLE).await;
+
+    outage(stage, &[shard.clone(), carrier].concat()).await?;
+    stage.wait(NOTICEABLE).await;
+
+    // The second kill comes at about the time of the fence.
+    for _ in 0..3 {
+        let carriers_leader = stage.leader(CARRIER).await?;
+        stage.kill(&shard).await;
+        stage.restart(&shard)?;
+        stage.wait(0.5 * rand::random::<f64>()).await;
+        outage(stage, &[shard.clone(), vec![carriers_leader]].concat()).await?;
+        stage.wait(NOTICEABLE).await;
+    }
+    stage.expect_rescue(&shard)
+}
+
 pub async fn kill_coordinators(stage: &mut Stage) -> Result<()> {
     let coordinators = stage.cluster.replicas("coordinator/0").await?;
     stage.kill(&coordinators).await;

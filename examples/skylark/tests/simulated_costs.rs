@@ -34,15 +34,19 @@ const SPAN: Micros = SECOND;
 const ITEMS: u64 = 100;
 /// Each machine leads one shard, which has an instance of every service.
 const SHARDS: [usize; 2] = [4, 40];
+/// Logging once is meant for many shards.
+const SHARDS_LOGGED_ONCE: usize = 40;
 
 #[test]
 fn a_checkout_costs_no_more_than_its_ceilings() {
     let mut ceilings = read_ceilings();
     let rewriting = env::var("TIDEWATER_CEILINGS").ok();
     let mut excesses = vec![];
-    for shards in SHARDS {
-        for (name, count) in Trial::new(shards).run() {
-            let name = format!("{name} at {shards} shards");
+    let eager = SHARDS.into_iter().map(|shards| (format!("at {shards} shards"), Trial::new(shards)));
+    let logged_once = (format!("at {SHARDS_LOGGED_ONCE} shards, logged once"), Trial::logged_once(SHARDS_LOGGED_ONCE));
+    for (setting, trial) in eager.chain([logged_once]) {
+        for (name, count) in trial.run() {
+            let name = format!("{name} {setting}");
             if !ceilings.iter().any(|(listed, _)| *listed == name) {
                 ceilings.push((name.clone(), 0.0));
             }
@@ -52,7 +56,7 @@ fn a_checkout_costs_no_more_than_its_ceilings() {
                 Some("reset") => *ceiling = count * SLACK,
                 _ => {}
             }
-            println!("{name:<36}{count:10.2}, of at most {ceiling:.2}");
+            println!("{name:<40}{count:10.2}, of at most {ceiling:.2}");
             excesses.extend((count > *ceiling).then_some(name));
         }
     }
@@ -109,8 +113,16 @@ impl Trial {
         Trial::behind(shards, Conditions::default().latency)
     }
 
+    fn logged_once(shards: usize) -> Trial {
+        Trial::with(shards, Conditions::default().latency, Settings { log_once: true, ..Settings::default() })
+    }
+
     /// Each message takes this `latency`.
     fn behind(shards: usize, latency: Micros) -> Trial {
+        Trial::with(shards, latency, Settings::default())
+    }
+
+    fn with(shards: usize, latency: Micros, settings: Settings) -> Trial {
         let machines: Vec<_> = (0..shards).map(|number| format!("m{number}")).collect();
         let services: Vec<_> = skylark::layout::plan(2).into_iter().map(|it| ServicePlan { shards, ..it }).collect();
         let layout =
@@ -120,7 +132,7 @@ impl Trial {
             seed: 1,
             layout: layout.clone(),
             application: Arc::new(skylark::application(gateway::Gateway::default())),
-            settings: Settings::default(),
+            settings,
             conditions: Conditions { latency, ..Conditions::default() },
             narration: Narration::Silent,
         });

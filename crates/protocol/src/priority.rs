@@ -40,7 +40,7 @@ impl Message {
                 ReplicaMessage::Raft(raft) | ReplicaMessage::Ballot(raft) if raft.kind == RaftKind::Append => {
                     Class::Log
                 }
-                ReplicaMessage::CatchUp(_) | ReplicaMessage::Chunk(_) => Class::Log,
+                ReplicaMessage::CatchUp(_) | ReplicaMessage::Chunk(_) | ReplicaMessage::FenceAnswer(_) => Class::Log,
                 _ => Class::Urgent,
             },
             Message::RaftBatch(batch) if batch.has_entries => Class::Log,

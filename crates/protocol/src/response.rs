@@ -201,8 +201,10 @@ pub struct ShardStatus {
     /// Actions that are neither settled nor discarded yet.
     pub undecided_actions: u64,
     /// The lines whose records it keeps for other shards.
+    #[serde(default)]
     pub carried_lines: u64,
     /// The carriers without whose answers its new leader cannot serve.
+    #[serde(default)]
     pub awaited_carriers: Vec<ShardId>,
     /// Its runs that cannot go on until it, or a service, has more memory.
     pub waiting_for_memory: u64,

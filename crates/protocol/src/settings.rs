@@ -94,6 +94,11 @@ impl Settings {
         (1..=self.restored_shards).contains(&usize::from(shard.0))
     }
 
+    /// With no speculation every step is durable before its chain moves on, so none is worth carrying.
+    pub(crate) fn logs_once(&self) -> bool {
+        self.log_once && self.speculate
+    }
+
     /// Raft's clock. An election takes two flushes, so a slow disk stretches it.
     pub(crate) fn tick(&self) -> Micros {
         self.election_timeout.max(4 * self.flush) / Self::ELECTION_TICKS as u64

@@ -302,6 +302,7 @@ impl ShardRestoration<'_> {
         head.resident.split = Default::default();
         // The captured incarnation ends here. Its undecided actions stay, for the other shards' cuts to decide.
         head.cuts.push((head.last.term, head.last.index));
+        head.carrying.keep_only_exceptions();
         head.last = EntryId { term: self.term, index: head.last.index + 1 };
         (head.members, head.presence) = (self.members.clone(), Presence::Member);
         StoreChange::Checkpoint { rows: Arc::new(rows), head: codec::encode(&head) }

@@ -42,6 +42,8 @@ pub struct Survey<'a> {
     done: BTreeMap<StepId, Tag>,
     /// The last entry that each incarnation has in the backup.
     cuts: BTreeMap<(ShardId, Incarnation), u64>,
+    /// The exceptions to those.
+    rescued: BTreeSet<Point>,
     watermarks: BTreeMap<ShardId, LowWatermark>,
     /// The incarnations that led up to this backup, but for those that an earlier restore cut short. A low watermark passes
     /// the runs that were lost then too, and they have not ended.
@@ -65,6 +67,7 @@ impl<'a> Survey<'a> {
             reloaded_as,
             done,
             cuts,
+            rescued: BTreeSet::new(),
             watermarks,
             incarnations,
             last_watermarks,
@@ -118,7 +121,10 @@ impl<'a> Survey<'a> {
             };
             !self.live.contains(&run) && watermark.is_some_and(|watermark| watermark.passes(run))
         };
-        let survives = |it: &Point| self.cuts.get(&(it.shard, it.incarnation)).is_some_and(|&cut| it.index <= cut);
+        let survives = |it: &Point| {
+            let cut = self.cuts.get(&(it.shard, it.incarnation));
+            cut.is_some_and(|&cut| it.entry().index <= cut) || self.rescued.contains(it)
+        };
         let is_answered = |&step: &StepId| {
             let run = self.reloaded_as.get(&step.run).copied().unwrap_or(step.run);
             let is_done = self.done.get(&StepId { run, ..step }).is_some_and(|tag| tag.points().iter().all(survives));
@@ -169,6 +175,11 @@ impl<'a> Survey<'a> {
 
         let ends = Vec::from_iter(head.cuts.iter().map(|&(term, index)| EntryId { term, index }).chain([head.last]));
         self.cuts.extend(ends.iter().map(|end| ((shard, end.term), end.index)));
+        self.rescued.extend(head.carrying.rescued.iter().map(|&(incarnation, index)| Point {
+            shard,
+            incarnation,
+            index,
+        }));
         let whole = ends.windows(2).filter(|pair| !pair[1].is_a_restore_after(pair[0])).map(|pair| pair[0]);
         self.incarnations.extend(whole.chain([head.last]).map(|end| (shard, end.term)));
         self.delegated.insert(shard, head.share.delegated);

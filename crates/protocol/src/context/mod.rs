@@ -161,7 +161,7 @@ impl Context {
 
     /// Asks the owners of this tag's undecided points to send notices. The asker's own shard needs no asking.
     pub fn watch(&mut self, tag: &Tag, asker: ShardId) {
-        for &point in tag.points() {
+        for point in tag.points().iter().map(|point| point.entry()) {
             if point.shard != asker && self.fates.of_point(point) == Fate::Undecided && self.watched.insert(point) {
                 self.send_to_leader(point.shard, LeaderMessage::Watch(Notice { point, listener: asker }));
             }

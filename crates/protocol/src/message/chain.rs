@@ -85,6 +85,8 @@ pub struct Trail {
     /// Of the chain's first step.
     pub position: u32,
     pub tag: Tag,
+    /// The encoded [records](super::StampedRecord) of the steps since its last line that were stamped.
+    pub stamped: Vec<u8>,
     /// The shard that sent it on last.
     pub previous: ShardId,
     /// That shard's, for the report on its recovery.

@@ -9,6 +9,7 @@ mod raft_batch;
 mod recall;
 mod replica;
 mod replica_status;
+mod stamped;
 mod testimony;
 mod watermark;
 
@@ -25,6 +26,7 @@ pub use self::{
     recall::{Finding, Recall, Recalled},
     replica::{CatchUp, Chunk, Contents, Grant, InitOrder, OverrideOrder, RecoveryElection, ReplicaMessage, Report},
     replica_status::{Holdings, ReplicaStatus},
+    stamped::{Fence, FenceAnswer, StampedRecord},
     testimony::{IntentId, Testimony},
     watermark::LowWatermark,
 };
@@ -288,8 +290,8 @@ impl LeaderMessage {
     /// How many bytes of an application's own it holds.
     pub(crate) fn size(&self) -> usize {
         match self {
-            LeaderMessage::Chain(chain) => chain.input.len() + chain.keys.size(),
-            LeaderMessage::Return(back) => back.result.size(),
+            LeaderMessage::Chain(chain) => chain.input.len() + chain.keys.size() + chain.trail.stamped.len(),
+            LeaderMessage::Return(back) => back.result.size() + back.trail.stamped.len(),
             LeaderMessage::Items(batch) => batch.pieces.iter().map(Piece::size).sum(),
             LeaderMessage::Request { request, .. } | LeaderMessage::Delegated { request, .. } => codec::size(request),
             _ => 0,
@@ -301,6 +303,7 @@ impl LeaderMessage {
             let named = trail.tag.points().iter().map(|point| point.shard);
             let named = named.chain(trail.kin.as_ref().map(|kin| kin.original.home));
             named.chain([trail.run.home, trail.previous, trail.listener]).all(|shard| layout.has_shard(shard))
+                && StampedRecord::all_fit(&trail.stamped, layout)
         };
         match self {
             LeaderMessage::Chain(chain) | LeaderMessage::Recall(Recall { chain, .. }) => {

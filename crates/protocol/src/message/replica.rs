@@ -3,7 +3,12 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{coordinator::Registration, raft::RaftMessage, testimony::IntentId};
+use super::{
+    coordinator::Registration,
+    raft::RaftMessage,
+    stamped::{Fence, FenceAnswer},
+    testimony::IntentId,
+};
 use crate::{
     Incarnation, Layout, Micros, NodeId, ShardId,
     log::{EntryId, Members},
@@ -62,6 +67,9 @@ pub enum ReplicaMessage {
     Stopping,
     /// The answer: it may, once it has saved the leader's log this far.
     MayStop(EntryId),
+    /// This and the next go between the replicas of two shards.
+    Fence(Fence),
+    FenceAnswer(Box<FenceAnswer>),
 }
 
 /// From a replica that may not vote, or has no leader.
@@ -187,6 +195,7 @@ impl ReplicaMessage {
             ReplicaMessage::Override(order) => order.highest_term < EntryId::LIMIT,
             ReplicaMessage::Retire(members, descriptor) => members.fits(layout) && descriptor.fits(layout),
             ReplicaMessage::Registered(registration) => registration.descriptor.fits(layout),
+            ReplicaMessage::Fence(fence) => layout.has_shard(fence.shard) && layout.has_node(fence.asker),
             _ => true,
         }
     }

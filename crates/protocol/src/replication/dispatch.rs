@@ -60,6 +60,8 @@ impl Replica {
             ReplicaMessage::Ballot(_) => unreachable!("it has been unwrapped"),
             ReplicaMessage::Stopping => self.let_follower_stop(from, context),
             ReplicaMessage::MayStop(entry) => self.stops.allow_at(entry),
+            ReplicaMessage::Fence(fence) => self.take_fence(fence, context),
+            ReplicaMessage::FenceAnswer(answer) => self.take_fence_answer(*answer),
             ReplicaMessage::Excuse => self.take_excuse(from, context),
             ReplicaMessage::Inquire { intent, asker } => self.tell_call_status(from, intent, asker, context),
             ReplicaMessage::Retire(members, descriptor) => {

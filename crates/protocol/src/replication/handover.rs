@@ -72,6 +72,7 @@ impl Replica {
         {
             leader.withdraw_calls(&mut self.past_calls, context);
             leader.leave_calls_to(&mut self.past_calls);
+            leader.end_lease(context);
             self.seal();
             (self.handover.successor, self.withdrawn_at) = (Some(to), self.consensus.last().index);
         }

@@ -7,6 +7,18 @@ use crate::{
     speculation::ShardDescriptor, state_machine::Head,
 };
 
+/// Where a shard's earlier incarnations ended, and the exceptions.
+struct Cuts {
+    cuts: Vec<(Incarnation, u64)>,
+    rescued: Vec<(Incarnation, u64)>,
+}
+
+impl Cuts {
+    fn of(head: &Head) -> Cuts {
+        Cuts { cuts: head.cuts.clone(), rescued: head.carrying.rescued.clone() }
+    }
+}
+
 impl Replica {
     /// Deposes the leader as soon as Raft, or gossip from elsewhere, says that its incarnation is over.
     pub fn follow_consensus(&mut self, context: &mut Context) {
@@ -32,7 +44,7 @@ impl Replica {
         let Some(mut leader) = self.leading.take() else { return };
         leader.leave_calls_to(&mut self.past_calls);
         context.workers.release_all_of(self.shard);
-        self.unheard = Default::default();
+        (self.unheard, self.pending_fences) = Default::default();
         self.handover.end();
         context.report(Event::Deposed { shard: self.shard, incarnation: leader.incarnation() });
         self.recovery.note_leader_heard(context.now);
@@ -51,7 +63,7 @@ impl Replica {
 
     /// For a winner whose first entry has committed. Nobody else is told yet, since what they sent would be dropped.
     pub(super) fn register_first_leader(&mut self, context: &mut Context) {
-        let cuts = self.state_machine(context).head.cuts.clone();
+        let cuts = Cuts::of(&self.state_machine(context).head);
         let descriptor = self.own_descriptor(cuts, context);
         self.membership.register_mut().ask(self.recovery.boot(), Some(descriptor), context);
     }
@@ -65,7 +77,7 @@ impl Replica {
         self.handover.begin_leading(&state_machine.head, context.fates.descriptor(self.shard).incarnation, context.now);
         context.report(Event::Leading { shard: self.shard, incarnation: self.led });
         self.tally_recovery(&state_machine.head, context);
-        self.proclaim(state_machine.head.cuts.clone(), context);
+        self.proclaim(Cuts::of(&state_machine.head), context);
         self.make_leader(state_machine, context);
         if !self.is_leading() {
             return;
@@ -127,18 +139,18 @@ impl Replica {
         });
         if self.consensus.is_leader() && !members.voters.contains(&context.id) {
             self.consensus.step_down();
-        } else if let Some(cuts) = self.leading.as_ref().map(|leader| leader.state_machine().head.cuts.clone()) {
+        } else if let Some(cuts) = self.leading.as_ref().map(|leader| Cuts::of(&leader.state_machine().head)) {
             self.proclaim(cuts, context);
         }
     }
 
-    fn own_descriptor(&self, cuts: Vec<(Incarnation, u64)>, context: &Context) -> ShardDescriptor {
+    fn own_descriptor(&self, Cuts { cuts, rescued }: Cuts, context: &Context) -> ShardDescriptor {
         let (incarnation, members) = (self.consensus.term(), self.consensus.committed_members().clone());
-        ShardDescriptor { shard: self.shard, incarnation, leader: context.id, members, cuts, depth: 0 }
+        ShardDescriptor { shard: self.shard, incarnation, leader: context.id, members, cuts, depth: 0, rescued }
     }
 
     /// Tells the workflows' nodes and the coordinators. Everyone else hears from them, with their next message.
-    fn proclaim(&mut self, cuts: Vec<(Incarnation, u64)>, context: &mut Context) {
+    fn proclaim(&mut self, cuts: Cuts, context: &mut Context) {
         let descriptor = ShardDescriptor { incarnation: self.led, ..self.own_descriptor(cuts, context) };
         let is_expected = descriptor.is_expected();
         context.fates.learn_descriptor(descriptor);

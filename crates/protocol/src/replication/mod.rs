@@ -15,6 +15,7 @@
 //! - [`dispatch`] takes messages to the parts, and a [`proposer`] lets them append to a leader's log.
 //! - [`leadership`] begins and ends an incarnation. It ends early by a [`handover`], on a [`failover`], with a [`backlog`] at
 //!   the store, or when the node is [`stopping`]. [`containment`] stops a replica whose log or leader makes no sense.
+//! - A [`rescue`] comes before an incarnation, if other shards may carry this one's records.
 //! - [`reset`] replaces all of the replica's data.
 //! - [`status`] says how the replica stands, from its [`commit_history`] and its [`last_service`].
 //! - A replica writes through its node's [`flush_queue`], and starts from a [`recovered_log`].
@@ -35,6 +36,7 @@ mod membership;
 mod proposer;
 mod recovered_log;
 mod recovery;
+mod rescue;
 mod reset;
 mod snapshot;
 mod status;
@@ -58,6 +60,7 @@ use self::{
     membership::Membership,
     proposer::Proposer,
     recovery::Recovery,
+    rescue::{PendingFences, Rescue},
     snapshot::{Checkpoints, SnapshotReceiver, SnapshotSender, Stored},
     stopping::Stops,
     vote_relay::VoteRelay,
@@ -90,6 +93,8 @@ pub struct Replica {
     /// When its turn comes to hand over, while its followers complain of this node.
     gives_way_at: Option<Micros>,
     handover: Handover,
+    rescue: Option<Rescue>,
+    pending_fences: PendingFences,
     recovery: Recovery,
     membership: Membership,
     checkpoints: Checkpoints,
@@ -146,6 +151,8 @@ impl Replica {
             stop: None,
             is_preserving: is_stranded,
             handover: Handover::default(),
+            rescue: None,
+            pending_fences: PendingFences::default(),
             snapshot_sender: SnapshotSender::new(shard),
             snapshot_receiver: SnapshotReceiver::new(shard),
             vote_relay: VoteRelay::default(),
@@ -266,6 +273,7 @@ impl Replica {
         self.write_and_send(flushes, context);
         self.follow_consensus(context);
         self.apply_committed(context);
+        self.tend_rescues(context);
         self.checkpoints.save_once_committed(&self.consensus, context);
         self.serve_pulls(context);
         self.stop_working_if_held_back(context);
@@ -330,7 +338,9 @@ impl Replica {
             true => Micros::MAX,
             false if self.consensus.has_ready() || self.working_leader().is_some_and(Leader::wants_turn) => 0,
             false => {
-                self.following.iter().map(Follower::next_batch).fold(self.consensus.campaign_deadline(), Micros::min)
+                let due =
+                    self.following.iter().map(Follower::next_batch).chain(self.rescue.iter().map(Rescue::deadline));
+                due.fold(self.consensus.campaign_deadline(), Micros::min)
             }
         }
     }
@@ -351,8 +361,11 @@ impl Replica {
             // Only now are all earlier incarnations cut, and all that survived them in the state machine.
             let is_applied = follower.given() == self.consensus.last().index && !context.store.has_rejected(self.shard);
             if self.consensus.term() > self.led && is_applied {
-                let is_registered = self.membership.register().knows_of_shard(&self.consensus, context);
-                if is_registered { self.lead(context) } else { self.register_first_leader(context) }
+                if !self.membership.register().knows_of_shard(&self.consensus, context) {
+                    self.register_first_leader(context);
+                } else if self.has_closed(context) {
+                    self.lead(context);
+                }
             }
         } else if context.now >= follower.next_batch() {
             self.apply_as_follower(context);

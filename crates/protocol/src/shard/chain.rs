@@ -43,6 +43,7 @@ impl Trail {
             run,
             position,
             tag: Tag::default(),
+            stamped: vec![],
             previous: run.home,
             action_count,
             listener: run.home,

@@ -59,7 +59,7 @@ impl<Then> Barrier<Then> {
                 if !self.shards.contains(&latest.shard) {
                     self.shards.push(latest.shard);
                 }
-                self.groups.entry(latest).or_default().push((arrival, waiter));
+                self.groups.entry(latest.entry()).or_default().push((arrival, waiter));
                 self.waiting += 1;
             }
             (fate, _) => self.released.push((waiter, fate)),

@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeMap, num::NonZeroU64};
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use smallvec::SmallVec;
 
 use super::{Point, Tag};
@@ -40,6 +40,14 @@ pub struct ShardDescriptor {
     pub cuts: Vec<(Incarnation, u64)>,
     /// Says which splits of this shard are durable.
     pub depth: Depth,
+    /// The exact points beyond the cuts that are durable all the same, each as its incarnation and index, in order.
+    #[serde(deserialize_with = "none_if_missing")]
+    pub rescued: Vec<(Incarnation, u64)>,
+}
+
+/// A coordinator's note of an earlier release ends before this field.
+fn none_if_missing<'a, D: Deserializer<'a>>(deserializer: D) -> Result<Vec<(Incarnation, u64)>, D::Error> {
+    Ok(Vec::deserialize(deserializer).unwrap_or_default())
 }
 
 impl ShardDescriptor {
@@ -47,6 +55,10 @@ impl ShardDescriptor {
     pub(crate) fn is_expected(&self) -> bool {
         let is_in_place = self.members.version == EntryId::default() && self.leader == self.members.voters[0];
         is_in_place && self.cuts.is_empty() && self.depth == 0
+    }
+
+    fn has_rescued(&self, point: Point) -> bool {
+        self.rescued.binary_search(&(point.incarnation, point.index)).is_ok()
     }
 
     pub(crate) fn fits(&self, layout: &Layout) -> bool {
@@ -86,8 +98,8 @@ impl Fates {
     pub fn grow(&mut self, layout: &Layout) {
         let known = |shard| {
             let members = Members::founding(layout, shard);
-            let descriptor =
-                ShardDescriptor { shard, incarnation: 0, leader: members.voters[0], members, cuts: vec![], depth: 0 };
+            let (leader, cuts, rescued) = (members.voters[0], vec![], vec![]);
+            let descriptor = ShardDescriptor { shard, incarnation: 0, leader, members, cuts, depth: 0, rescued };
             Known { descriptor, durable: SmallVec::new(), version: 0 }
         };
         self.shards.extend(layout.shard_ids().skip(self.shards.len()).map(known));
@@ -98,11 +110,7 @@ impl Fates {
     pub fn of_point(&self, point: Point) -> Fate {
         match self.latest[usize::from(point.shard.0)] {
             Some((incarnation, durable)) if incarnation.get() == point.incarnation => {
-                if point.index <= durable {
-                    Fate::Durable
-                } else {
-                    Fate::Undecided
-                }
+                if point.entry().index <= durable { Fate::Durable } else { Fate::Undecided }
             }
             _ => self.of_any_point(point),
         }
@@ -114,8 +122,9 @@ impl Fates {
         let reaches = if has_ended { &known.descriptor.cuts[..] } else { &known.durable[..] };
         let later_counts = crate::mutant("notice-vouches-for-any-incarnation") && !has_ended;
         match reaches.iter().rfind(|(it, _)| *it == point.incarnation || (later_counts && *it > point.incarnation)) {
-            Some(&(_, durable)) if point.index <= durable => Fate::Durable,
-            _ if has_ended => Fate::Lost(point),
+            Some(&(_, durable)) if point.entry().index <= durable => Fate::Durable,
+            _ if has_ended && known.descriptor.has_rescued(point) => Fate::Durable,
+            _ if has_ended => Fate::Lost(point.entry()),
             _ => Fate::Undecided,
         }
     }
@@ -145,6 +154,15 @@ impl Fates {
             fate != Fate::Durable
         });
         rest
+    }
+
+    /// What depending on this tag comes to, in one ordinary point for each incarnation.
+    pub fn summary(&self, mut tag: Tag) -> Tag {
+        if tag.has_exact_points() {
+            self.prune(&mut tag);
+            tag.make_ordinary();
+        }
+        tag
     }
 
     /// A notice vouches for its own incarnation alone: it says nothing of where an earlier one was cut.

@@ -41,14 +41,17 @@ impl Point {
 
 /// The points, not yet known durable, that something depends on, directly or not.
 ///
-/// An incarnation's entries turn durable in order and are lost from the end, so its highest index speaks for the rest.
+/// An incarnation's entries turn durable in order and are lost from the end, so its highest index speaks for the rest. But an
+/// [exact](Point::exact) point may be rescued alone, so it speaks for no other.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tag(SmallVec<[Point; 8]>);
 
 impl Tag {
     #[inline]
     pub fn add(&mut self, point: Point) {
-        match self.0.iter_mut().find(|held| held.shares_incarnation_with(&point)) {
+        let are_ordinary = |held: &Point| !(held.is_exact() || point.is_exact()) || crate::mutant("once-4-one-maximum");
+        let merges = |held: &Point| held.shares_incarnation_with(&point) && (are_ordinary(held) || *held == point);
+        match self.0.iter_mut().find(|held| merges(held)) {
             Some(held) if crate::mutant("keep-the-lowest-index") => held.index = held.index.min(point.index),
             Some(held) => held.index = held.index.max(point.index),
             None => self.0.push(point),
@@ -60,7 +63,7 @@ impl Tag {
         other.0.iter().for_each(|&point| self.add(point));
     }
 
-    /// For a point of an incarnation that the tag lacks, as when a tag is decoded.
+    /// For a point that merges with none in the tag, as when a tag is decoded.
     #[inline]
     pub(crate) fn push_distinct(&mut self, point: Point) {
         self.0.push(point);
@@ -69,6 +72,19 @@ impl Tag {
     pub fn with(mut self, point: Point) -> Tag {
         self.add(point);
         self
+    }
+
+    #[inline]
+    pub fn has_exact_points(&self) -> bool {
+        self.0.iter().any(|point| point.is_exact())
+    }
+
+    /// Replaces each exact point by its entry's, which keeps a tag short. Prune it first: a rescued point would turn lost.
+    #[inline]
+    pub fn make_ordinary(&mut self) {
+        if self.has_exact_points() {
+            *self = self.0.iter().map(|point| point.entry()).collect();
+        }
     }
 
     #[inline]

@@ -92,7 +92,7 @@ pub struct Subscriber {
     pub waiters: Vec<RunId>,
 }
 
-/// The last part of a head.
+/// The last part of a head of format 14.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Resident {
     /// The original ids of the head's runs that have been reloaded.

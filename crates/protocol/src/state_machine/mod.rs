@@ -16,8 +16,10 @@
 //! - An ending's [`holders`] keep it from expiring.
 //! - The [`run_index`] finds runs that are rows.
 //! - [`share`] says which keys are this shard's, and [`split_progress`] how far their copy to another has got.
+//! - [`carrying`] has the lease, the fences and the records of chains that are logged once.
 
 mod action;
+mod carrying;
 mod dedup;
 mod endings;
 mod eviction;
@@ -44,6 +46,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 pub use action::{Change, Header, Part, PartBuffer, PartWriter, Parts, RowWrite};
 use bytes::Bytes;
+pub use carrying::{Carrying, CarryingChange};
 pub use dedup::{DedupRecords, hash_of_step};
 pub use eviction::{EvictedRun, Eviction, Resident, Sleep, Stored, Subscriber};
 pub use holders::{Holder, is_holder_row};
@@ -126,6 +129,8 @@ pub struct Head {
     pub share: Share,
     #[serde(serialize_with = "Resident::write", deserialize_with = "Resident::read")]
     pub resident: Resident,
+    #[serde(serialize_with = "Carrying::write", deserialize_with = "Carrying::read")]
+    pub carrying: Carrying,
 }
 
 /// Whether this replica was ever removed from its shard, and if so by which version of the members.
@@ -159,6 +164,7 @@ impl Head {
             aging: Aging::default(),
             share: Share::default(),
             resident: Resident::default(),
+            carrying: Carrying::default(),
         }
     }
 
@@ -278,6 +284,7 @@ impl StateMachine {
             Item::Share(change) => self.change_share(*change, context),
             Item::Eviction(change) => self.apply_eviction(*change, context)?,
             Item::EarliestStamp(time) => self.head.resident.earliest_stamp = time,
+            Item::Carrying(change) => self.head.carrying.apply(change, point.incarnation, context.now),
         }
         Ok(())
     }

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::{
-    EvictedRun, Eviction, Inheritance, Kill, LowWatermark, ShareChange, StepDigest, is_past_signal,
+    CarryingChange, EvictedRun, Eviction, Inheritance, Kill, LowWatermark, ShareChange, StepDigest, is_past_signal,
     repeated_input::{cut_input, restore_input},
 };
 use crate::{
@@ -51,6 +51,7 @@ pub enum Item<'a> {
         first: u64,
         more: u64,
     },
+    Carrying(CarryingChange),
 }
 
 impl Item<'_> {

@@ -1,8 +1,8 @@
 //! How a chain and its result are encoded for a link. A checkout crosses up to ten links, so this is written by hand.
 //!
 //! ```text
-//! a chain    header, keys, input, kin       its header: trail, counts, watermark, and eight bytes for each hop that remains
-//! a result   header, outcome, kin           its header: trail, counts, and the last step
+//! a chain    header, keys, input, kin, stamped records       its header: trail, counts, watermark, and eight bytes for each hop that remains
+//! a result   header, outcome, kin, stamped records           its header: trail, counts, and the last step
 //! ```
 //!
 //! Serde sees a header as one string of bytes, and only [`Kin`] and a failure go through it field by field. An incarnation takes five
@@ -23,6 +23,8 @@ const POINT_BYTES: usize = 3 * LONGEST;
 const HOP_BYTES: usize = 8;
 /// A header that may be longer is built on the heap.
 const USUAL_BYTES: usize = 512;
+/// Room for the records that the receiving shard is likely to add.
+const MORE_STAMPED_BYTES: usize = 768;
 
 /// Lends the header that `fill` writes after the trail.
 #[inline(always)]
@@ -48,6 +50,7 @@ fn write_trail(trail: &Trail, header: &mut Writer) {
         tier,
         goes_first,
         kin: _,
+        stamped: _,
         attempt,
         discarded,
         sent_at,
@@ -74,7 +77,7 @@ fn write_trail(trail: &Trail, header: &mut Writer) {
     header.fixed(sent_at.to_le_bytes());
 }
 
-/// Fills all but its kin.
+/// Fills all but its kin and its stamped records.
 #[inline(always)]
 fn read_trail(header: &mut Reader, trail: &mut Trail) -> Option<()> {
     let run = RunId { home: ShardId(header.number()?), incarnation: header.number()?, serial: header.number()? };
@@ -103,12 +106,17 @@ fn likely_incarnation<const N: usize>(shard: ShardId, known: [RunId; N]) -> Inca
 
 /// A chain is decoded straight into its allocation, which begins with this.
 #[inline(always)]
-fn blank_trail(kin: Option<Box<Kin>>) -> Trail {
-    let shard = ShardId(0);
+fn blank_trail(kin: Option<Box<Kin>>, records: &[u8]) -> Trail {
+    let (shard, mut stamped) = (ShardId(0), vec![]);
+    if !records.is_empty() {
+        stamped.reserve(records.len() + MORE_STAMPED_BYTES);
+        stamped.extend_from_slice(records);
+    }
     Trail {
         run: RunId { home: shard, incarnation: 0, serial: 0 },
         position: 0,
         tag: Tag::default(),
+        stamped,
         previous: shard,
         action_count: ActionCount { incarnation: 0, actions: 0 },
         listener: shard,
@@ -137,17 +145,19 @@ impl Serialize for Handoff {
                 header.fixed((u64::from(place) << 32 | u64::from(handler.0)).to_le_bytes());
             }
         };
-        let send = |header: &[u8]| (serde_bytes::Bytes::new(header), keys, input, &trail.kin).serialize(serializer);
+        let stamped = serde_bytes::Bytes::new(&trail.stamped);
+        let send =
+            |header: &[u8]| (serde_bytes::Bytes::new(header), keys, input, &trail.kin, stamped).serialize(serializer);
         with_header(trail, ahead.len(), fill, send)
     }
 }
 
 impl<'de> Deserialize<'de> for Box<Handoff> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Box<Handoff>, D::Error> {
-        let (header, keys, input, kin): (&[u8], Keys, Bytes, _) = Deserialize::deserialize(deserializer)?;
+        let (header, keys, input, kin, stamped): (&[u8], Keys, Bytes, _, _) = Deserialize::deserialize(deserializer)?;
         let no_run = RunId { home: ShardId(0), incarnation: 0, serial: 0 };
         let mut chain =
-            Box::write(Box::new_uninit(), Handoff::new(blank_trail(kin), (Hops::new(), keys), input, no_run));
+            Box::write(Box::new_uninit(), Handoff::new(blank_trail(kin, stamped), (Hops::new(), keys), input, no_run));
         read_chain(&mut Reader(header), &mut chain).ok_or_else(|| D::Error::custom("a malformed chain"))?;
         Ok(chain)
     }
@@ -178,16 +188,18 @@ impl Serialize for Return {
             header.fixed(last.0.to_le_bytes());
         };
         with_header(trail, 0, fill, |header| {
-            (serde_bytes::Bytes::new(header), outcome, &trail.kin).serialize(serializer)
+            (serde_bytes::Bytes::new(header), outcome, &trail.kin, serde_bytes::Bytes::new(&trail.stamped))
+                .serialize(serializer)
         })
     }
 }
 
 impl<'de> Deserialize<'de> for Box<Return> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Box<Return>, D::Error> {
-        let (header, outcome, kin): (&[u8], Result<Bytes, Failure>, _) = Deserialize::deserialize(deserializer)?;
+        let (header, outcome, kin, stamped): (&[u8], Result<Bytes, Failure>, _, _) =
+            Deserialize::deserialize(deserializer)?;
         let result = ChainResult { succeeded: 0, bytes_handed_on: 0, last: HandlerId(0), outcome };
-        let mut back = Box::write(Box::new_uninit(), Return { trail: blank_trail(kin), result });
+        let mut back = Box::write(Box::new_uninit(), Return { trail: blank_trail(kin, stamped), result });
         read_return(&mut Reader(header), &mut back).ok_or_else(|| D::Error::custom("a malformed result"))?;
         Ok(back)
     }
@@ -223,6 +235,7 @@ mod tests {
             tag: (0..points)
                 .map(|_| Point { shard: ShardId(any() as u16), incarnation: any(), index: any() })
                 .collect(),
+            stamped: vec![flags; points],
             previous: ShardId(any() as u16),
             action_count: ActionCount { incarnation: any(), actions: any() },
             listener: ShardId(any() as u16),

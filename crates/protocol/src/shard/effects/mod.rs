@@ -282,6 +282,7 @@ impl Effects {
             _ => 0,
         };
         let digest = chain.digest_for_intent(digest, executor);
+        executor.carry(&mut chain.trail, context);
         let tag = std::mem::take(&mut chain.trail.tag);
         let intent = Self::log_intent(&chain, tag, (kind, digest), executor, context);
         chain.trail.announced = true;

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::{Executor, verdicts::question_age};
-use crate::{Message, Micros, SECOND, ShardId, context::Context, speculation::Tag, state_machine::Undecided};
+use crate::{Message, Micros, SECOND, ShardId, context::Context, state_machine::Undecided};
 
 /// How many actions' tags one round of questions draws on.
 const SAMPLE: usize = 64;
@@ -25,7 +25,14 @@ impl Executor {
         // Listeners take turns by chance, so that one that is down or ill-informed holds nothing up.
         let (ripe, count) = (older_than(question_age(context)), older_than(question_age(context)).count());
         let mut questions = BTreeMap::<ShardId, BTreeSet<ShardId>>::new();
-        if let Some(listener) = ripe.clone().nth(context.random.usize(..=count / 2)).and_then(listener_of) {
+        if context.settings.logs_once() {
+            // No listener is told of stamped steps. Chains bring most of the news, and the owners are asked for the rest.
+            let mut unknown = self.carried_since(now.saturating_sub(question_age(context)));
+            ripe.step_by(count.div_ceil(SAMPLE).max(1))
+                .flat_map(Undecided::points)
+                .for_each(|it| unknown.add(it.entry()));
+            context.watch(&unknown, self.shard);
+        } else if let Some(listener) = ripe.clone().nth(context.random.usize(..=count / 2)).and_then(listener_of) {
             questions.entry(listener).or_default().extend(ripe.step_by(count.div_ceil(SAMPLE)).flat_map(shards_of));
         }
         // Among hundreds of listeners, any one hears from a given shard only every few seconds.
@@ -37,8 +44,8 @@ impl Executor {
             context.send(context.leader_of(listener), question);
         }
 
-        let mut stale = Tag::default();
-        older_than(OWN_LISTENER_TIMEOUT + 4 * flush).for_each(|action| stale.merge(&action.tag()));
+        let mut stale = self.carried_since(now.saturating_sub(OWN_LISTENER_TIMEOUT + 4 * flush));
+        older_than(OWN_LISTENER_TIMEOUT + 4 * flush).flat_map(Undecided::points).for_each(|it| stale.add(it.entry()));
         context.chase(stale, self.shard);
     }
 }

@@ -8,9 +8,11 @@
 //! - [`open_entry`] says when to seal what is logged, and [`timeline`] times some of it for operators.
 //! - [`waiting`] is this shard's barrier, [`parked`] bounds the steps at it, and [`notices`] opens those of other shards.
 //! - [`verdicts`] settles and discards, going by [`gossip`].
+//! - [`carrying`] lets a step's record ride with its chain, to be logged by another shard.
 //!
 //! It knows nothing of running workflows, open calls or splits. Their owners call it, and it never calls them.
 
+mod carrying;
 mod cold_reads;
 mod escrow;
 mod flat_rows;
@@ -38,8 +40,16 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 
 use self::{
-    cold_reads::ColdReads, large_results::LargeResults, open_entry::OpenEntry, parked::Parked, remote::RemoteSteps,
-    timeline::Timeline, unknown_reads::Scope, verdicts::Sweeps, versions::Versions,
+    carrying::{Lease, Saving, Stamps},
+    cold_reads::ColdReads,
+    large_results::LargeResults,
+    open_entry::OpenEntry,
+    parked::Parked,
+    remote::RemoteSteps,
+    timeline::Timeline,
+    unknown_reads::Scope,
+    verdicts::Sweeps,
+    versions::Versions,
 };
 pub use self::{
     large_results::{ResultBytes, SMALL_RESULT_BYTES},
@@ -74,6 +84,8 @@ pub struct Executor {
     /// Who is owed a notice when which index commits.
     watchers: Vec<(u64, NodeId, ShardId)>,
     sweeps: Sweeps,
+    lease: Lease,
+    stamps: Stamps,
     /// The shard's age at the last tick. It stays zero on a shard that keeps no endings.
     pub age: Micros,
     /// Nothing depends on it.
@@ -100,6 +112,8 @@ impl Executor {
             remote: RemoteSteps::default(),
             watchers: vec![],
             sweeps: Sweeps::default(),
+            lease: Lease::default(),
+            stamps: Stamps::default(),
             age: 0,
             timeline: Timeline::default(),
         };
@@ -169,6 +183,7 @@ impl Executor {
         if let Item::LowWatermark(watermark) = &item {
             self.large_results.forget(watermark);
         }
+        self.stamps.note_item(&item, self.point().index);
         self.write_item(&item, context.now);
         self.state_machine.apply(item, self.point(), &mut context.for_applying()).expect("this leader wrote it");
     }
@@ -203,7 +218,24 @@ impl Executor {
         action: impl FnOnce() -> Action,
         context: &mut Context,
     ) -> u64 {
-        let (point, number) = (self.fresh_point(context), self.head().next_number);
+        self.open.hurry(context.now);
+        self.act_lazily(header, parts, action, context)
+    }
+
+    /// Like [`act_in_place`](Self::act_in_place). But where chains are logged once, no flush is due until somebody waits for it.
+    #[inline]
+    pub fn act_lazily(
+        &mut self,
+        header: Header,
+        parts: impl FnOnce(&mut PartWriter),
+        action: impl FnOnce() -> Action,
+        context: &mut Context,
+    ) -> u64 {
+        match context.settings.logs_once() {
+            true => self.open.defer(self.head().undecided.open_bytes(), context.now),
+            false => self.open.hurry(context.now),
+        }
+        let (point, number) = (self.point(), self.head().next_number);
         self.open.note_item(context.now);
         let size = self.state_machine.write_action(header, parts, point, context.now);
         let tail = &self.state_machine.head.undecided;

@@ -3,11 +3,14 @@
 use smallvec::SmallVec;
 
 use super::Executor;
-use crate::{NodeId, Point, ShardId, context::Context, message::Notice, speculation::Fate};
+use crate::{Micros, NodeId, Point, ShardId, context::Context, message::Notice, speculation::Fate};
 
 impl Executor {
     /// Promises the listener's leader a notice for this index.
     pub fn announce(&mut self, index: u64, listener: ShardId, context: &Context) {
+        if listener != self.shard {
+            self.flush_for(&[Point { index, ..self.point() }], context.now);
+        }
         let node = context.leader_of(listener);
         if !context.is_here(node, listener) && context.settings.speculate {
             let mut of_entry = self.watchers.iter().rev().take_while(|(other, ..)| *other == index);
@@ -17,9 +20,18 @@ impl Executor {
         }
     }
 
+    /// Somebody waits for these points, so the open entry can be put off no longer if it is among them.
+    #[inline]
+    pub(super) fn flush_for(&mut self, awaited: &[Point], now: Micros) {
+        if self.open.is_deferred() && awaited.iter().any(|point| point.entry() == self.point()) {
+            self.open.hurry(now);
+        }
+    }
+
     /// The log has committed up to `index`, so the notices that were promised for it go out.
     pub fn committed(&mut self, index: u64, context: &mut Context) {
         let point = Point { index, ..self.point() };
+        self.stamps.committed = index;
         if context.fates.of_point(point) == Fate::Durable {
             return;
         }
@@ -34,6 +46,7 @@ impl Executor {
     }
 
     pub fn answer_watch(&mut self, from: NodeId, Notice { point, listener }: Notice, context: &mut Context) {
+        self.flush_for(&[point], context.now);
         if point.incarnation < self.incarnation {
             context.tell_descriptor(from, self.shard);
         } else if context.fates.of_point(point) == Fate::Durable {

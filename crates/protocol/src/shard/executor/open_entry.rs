@@ -10,6 +10,10 @@ use crate::{MILLISECOND, Micros};
 /// Verdicts and low watermarks ride with the next action, unless none comes for this long.
 const LONGEST_RIDE: Micros = 400 * MILLISECOND;
 
+/// An action that nobody waits for is flushed at the first tick after this long, or once its entry has this many bytes.
+const LONGEST_DEFERRAL: Micros = 20 * MILLISECOND;
+const MOST_DEFERRED_BYTES: usize = 64 << 10;
+
 /// About a thousand steps. After an outage, tens of thousands come at once. Run in one turn, they would keep the leader
 /// from its heartbeats, and be lost with it when it was voted out.
 const FULL_BYTES: usize = 256 << 10;
@@ -17,6 +21,8 @@ const FULL_BYTES: usize = 256 << 10;
 #[derive(Default)]
 pub struct OpenEntry {
     opened: Option<Micros>,
+    /// Since when it has had an action that needs no flush yet.
+    deferred: Option<Micros>,
     /// Since when someone has been waiting for this entry.
     awaited: Option<Micros>,
     /// Sealed entries that are awaited and not committed, and since when.
@@ -32,8 +38,22 @@ impl OpenEntry {
         self.awaited.get_or_insert(now);
     }
 
+    /// For an action that is added to an entry of so many `bytes`.
+    pub fn defer(&mut self, bytes: usize, now: Micros) {
+        self.deferred.get_or_insert(now);
+        if bytes >= MOST_DEFERRED_BYTES {
+            self.hurry(now);
+        }
+    }
+
+    /// Whether it has actions, and no flush is due for them.
+    pub fn is_deferred(&self) -> bool {
+        self.deferred.is_some() && !self.is_urgent()
+    }
+
     pub fn tick(&mut self, now: Micros) {
-        if self.opened.is_some_and(|opened| now - opened >= LONGEST_RIDE) {
+        let is_older = |since: Option<Micros>, age| since.is_some_and(|since| now - since >= age);
+        if is_older(self.opened, LONGEST_RIDE) || is_older(self.deferred, LONGEST_DEFERRAL) {
             self.hurry(now);
         }
     }
@@ -52,7 +72,7 @@ impl OpenEntry {
     }
 
     pub fn seal(&mut self, index: u64) {
-        self.opened = None;
+        (self.opened, self.deferred) = (None, None);
         self.unsaved.extend(self.awaited.take().map(|since| (index, since)));
     }
 

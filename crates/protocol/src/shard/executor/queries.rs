@@ -9,7 +9,7 @@ use crate::{
     frames::SIGNAL_CHECK,
     message::ClientId,
     row_key::{self, Kind},
-    speculation::Tag,
+    speculation::{Fates, Tag},
     workers::Runner,
 };
 
@@ -54,7 +54,7 @@ impl Executor {
     }
 
     pub fn begin_scan(&mut self, client: ClientId, scan: Scan, context: &mut Context) {
-        let tag = self.undecided_in(&scan.table).with(self.fresh_point(context));
+        let tag = self.undecided_in(&scan.table, &context.fates).with(self.fresh_point(context));
         self.wait(tag, false, Then::Scan { client, scan }, context);
     }
 
@@ -70,11 +70,11 @@ impl Executor {
         self.wait(point.into(), true, Then::Ask { client, request }, context);
     }
 
-    fn undecided_in(&self, table: &str) -> Tag {
+    fn undecided_in(&self, table: &str, fates: &Fates) -> Tag {
         let (prefix, mut tag) = (row_key::flat(table, Kind::Table, ""), Tag::default());
         for action in self.state_machine.head.undecided.values() {
             if action.view().parts.rows().any(|row| row.key.starts_with(&prefix)) {
-                tag.merge(&action.tag());
+                tag.merge(&fates.summary(action.tag()));
             }
         }
         tag

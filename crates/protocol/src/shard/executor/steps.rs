@@ -3,7 +3,7 @@
 use bytes::Bytes;
 
 use super::{
-    Executor, Then,
+    Executor, Saving, Then,
     large_results::size_of,
     remote::Subject,
     transaction::{Footprint, Transaction},
@@ -90,7 +90,11 @@ impl Executor {
             Footprint { refusal: Some(refusal), tag, .. } => self.report_refusal(&chain, refusal.why, tag, context),
             _ if !self.has_memory_for(&chain, size_of(&outcome), context) => {}
             _ => {
-                let outcome = self.log_outcome(&mut chain, outcome, &mut made, context);
+                // What a built-in handler or a worker has read may not all be in its footprint.
+                let may_ride = context.settings.logs_once()
+                    && given.is_empty()
+                    && !context.catalog.is_remote(next_hop(&chain).handler);
+                let outcome = self.log_outcome(&mut chain, (outcome, may_ride), &mut made, context);
                 let resends = chain.resends;
                 match self.advance(chain, outcome, context) {
                     (to, LeaderMessage::Chain(chain)) if to == self.shard && context.settings.speculate => {
@@ -211,13 +215,13 @@ impl Executor {
         mut made: Footprint,
         context: &mut Context,
     ) -> Outcome {
-        self.log_outcome(chain, outcome, &mut made, context)
+        self.log_outcome(chain, (outcome, false), &mut made, context)
     }
 
     fn log_outcome(
         &mut self,
         chain: &mut Handoff,
-        outcome: Outcome,
+        (outcome, may_ride): (Outcome, bool),
         made: &mut Footprint,
         context: &mut Context,
     ) -> Outcome {
@@ -235,20 +239,35 @@ impl Executor {
 
         self.large_results.note(step, handler, &outcome);
         let (after, slot) = (if crate::mutant("settle-out-of-order") { &[] } else { &used[..] }, next_hop(chain).slot);
+        let saving = match &outcome {
+            Ok(output) if may_ride => {
+                self.saving_for(&chain.trail, (used, writes.parts().size() + output.len()), context)
+            }
+            _ => Saving::Eager,
+        };
         let header = Header { tag: &chain.trail.tag, after, origin: Some(origin(&chain.trail)), slot };
+        let mut size = 0;
         let parts = |parts: &mut PartWriter| {
+            let before = parts.0.len();
             parts.copy(writes.parts());
             if !(crate::mutant("forget-refusals") && outcome.is_err()) {
                 parts.outcome(step.position, handler, &outcome);
             }
+            size = parts.0.len() - before;
         };
         let traced =
             || Action::Step { step, handler, slot, transcript: transcript.take().expect("it was made for the trace") };
-        self.act_in_place(header, parts, traced, context);
+        let number = self.act_lazily(header, parts, traced, context);
         writes.clear();
         std::mem::swap(&mut self.spare_parts, writes);
-        chain.trail.tag.add(self.point());
-        self.announce(self.point().index, chain.trail.listener, context);
+        if let Saving::Stamped(point) = saving {
+            let parts = self.head().undecided.at(number).last_parts(size);
+            self.stamp(&mut chain.trail.stamped, point, (header, parts), context);
+            chain.trail.tag.add(point);
+        } else {
+            chain.trail.tag.add(if saving == Saving::Eager { self.fresh_point(context) } else { self.point() });
+            self.announce(self.point().index, chain.trail.listener, context);
+        }
         if outcome.as_ref().is_err_and(Failure::is_provisional) {
             context.trace(|| crate::Trace::RefusedProvisionally);
         }

@@ -120,7 +120,9 @@ impl<'a> Transaction<'a> {
         let action = self.state_machine.head.undecided.at(number);
         let mut tag = action.full_tag();
         let is_old = self.env.now.saturating_sub(action.since) > self.env.speculation_window();
-        match self.fates.prune(&mut tag) {
+        let fate = self.fates.prune(&mut tag);
+        tag.make_ordinary();
+        match fate {
             Fate::Durable => (Risk::None, tag),
             _ if is_old || tag.points().len() > LARGEST_TAG => (Risk::Stale, tag),
             _ => (Risk::Usual, tag),

@@ -27,7 +27,7 @@ impl Executor {
         for action in self.head().undecided.values() {
             let record = action.view();
             if record.slot == slot && record.parts.rows().any(|row| Prefix::of_row(row.key) == prefix) {
-                tag.merge(&action.full_tag());
+                tag.merge(&fates.summary(action.full_tag()));
             }
         }
         fates.prune(&mut tag);

@@ -22,10 +22,12 @@ const SWEEP_ACTIONS: u64 = 32;
 /// Of actions, past which a sweep ends. A pool's items take about 20 ms a mebibyte.
 const SWEEP_BYTES: usize = 256 << 10;
 const QUESTION_INTERVAL: Micros = 15 * MILLISECOND;
+/// For a deferred flush, and then for a chain that brings the news of it.
+const LAZY_NEWS: Micros = 120 * MILLISECOND;
 
 /// How long an action's fate is hoped for before a listener is asked.
 pub(super) fn question_age(env: &Environment) -> Micros {
-    2 * env.settings.flush + 20 * MILLISECOND
+    2 * env.settings.flush + if env.settings.logs_once() { LAZY_NEWS } else { 20 * MILLISECOND }
 }
 
 /// By this age a question has been asked and answered, after a commit and a notice.
@@ -102,6 +104,7 @@ impl Executor {
             _ => self.settle_due(context),
         }
         self.versions.catch_up_with(&self.state_machine.head);
+        self.release_lines(overdue, context);
         if context.now >= self.sweeps.next_question {
             self.sweeps.next_question = context.now + QUESTION_INTERVAL;
             self.ask_about_undecided(context);
@@ -119,7 +122,7 @@ impl Executor {
             if is_durable(action, fates) {
                 self.sweeps.due.push(number);
             } else if let Some(lost) = action.points().find(|&point| fates.of_point(point).is_lost()) {
-                orphans.push((number, lost));
+                orphans.push((number, lost.entry()));
             } else if crate::mutant("roll-back-everything-after") {
                 orphans.extend(orphans.last().map(|&(_, lost)| (number, lost)));
             }

@@ -215,6 +215,7 @@ impl Leader {
         // It may use up the slice, which would starve the others.
         self.workflows.tick(&mut self.executor, context);
         self.backup.tick(context.now);
+        self.executor.review_lease(context);
         self.executor.tick(context.now);
     }
 

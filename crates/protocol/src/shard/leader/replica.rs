@@ -4,7 +4,7 @@ use bytes::Bytes;
 
 use super::Leader;
 use crate::{
-    Incarnation, Message, NodeId, Response,
+    Incarnation, Message, NodeId, Response, ShardId,
     context::{Context, Environment},
     log::EntryId,
     message::ClientId,
@@ -84,6 +84,15 @@ impl Leader {
     /// It logs which calls it has not made, and no more intents.
     pub fn withdraw_calls(&mut self, past: &mut PastCalls, env: &Environment) {
         self.effects.withdraw(past, &mut self.executor, env);
+    }
+
+    pub fn end_lease(&mut self, context: &Context) {
+        self.executor.end_lease(context);
+    }
+
+    /// Gives the index of the entry that has the fence.
+    pub fn log_fence(&mut self, shard: ShardId, below: Incarnation, context: &mut Context) -> u64 {
+        self.executor.log_fence(shard, below, context)
     }
 
     pub fn has_withdrawn_calls(&self) -> bool {

@@ -257,7 +257,7 @@ impl Split {
             self.open = context.layout.slots(self.shard, executor.head().share.depth + 1);
             giving.stage = Stage::Quieting;
             giving.freezes.begin(context.now);
-            context.watch(&undecided_on(giving.moving, executor.head()), self.shard);
+            context.watch(&undecided_on(giving.moving, executor.head(), &context.fates), self.shard);
             report(giving.batches.child, SplitStage::Frozen, context);
         } else if is_much_left || (giving.holds_writers && is_pass_sent) {
             copying.begin_round(executor, context);
@@ -318,7 +318,7 @@ impl Split {
         if giving.freezes.is_overdue(is_frozen, context.now) {
             self.thaw(&mut giving, effects, executor, context);
         } else if is_frozen {
-            context.chase(undecided_on(giving.moving, executor.head()), self.shard);
+            context.chase(undecided_on(giving.moving, executor.head(), &context.fates), self.shard);
         }
         self.giving = Some(giving);
     }

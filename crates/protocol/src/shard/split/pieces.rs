@@ -15,9 +15,9 @@ fn steps_on(slots: Slots, head: &Head) -> impl Iterator<Item = Tag> {
     actions.filter(move |it| slots.contains(it.view().slot)).map(|it| it.full_tag())
 }
 
-pub fn undecided_on(slots: Slots, head: &Head) -> Tag {
+pub fn undecided_on(slots: Slots, head: &Head, fates: &Fates) -> Tag {
     let mut all = Tag::default();
-    steps_on(slots, head).for_each(|tag| all.merge(&tag));
+    steps_on(slots, head).for_each(|tag| all.merge(&fates.summary(tag)));
     all
 }
 

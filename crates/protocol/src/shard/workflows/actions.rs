@@ -118,7 +118,7 @@ impl Workflows {
         let progress = &mut run.progress;
         let header = Header { tag: &progress.tag, after: progress.newest.as_slice(), origin: Some(origin), slot: 0 };
         let traced = || *traced.expect("it was made for the trace");
-        progress.newest = Some(executor.act_in_place(header, |parts| parts.copy(buffer.parts()), traced, context));
+        progress.newest = Some(executor.act_lazily(header, |parts| parts.copy(buffer.parts()), traced, context));
         buffer.clear();
         lines.shrink_to(SPARE_BYTES);
         let fresh = progress.sent.unsent();

@@ -64,7 +64,7 @@ impl Workflows {
         let reporter = (self.shard, self.incarnation);
         context.tallies.after(origin.previous, lost, reporter).discarded += actions;
         for &point in tag.points().iter().filter(|&&point| context.fates.of_point(point).is_lost()) {
-            context.tallies.note_loss(point, reporter);
+            context.tallies.note_loss(point.entry(), reporter);
         }
         if origin.run.home == self.shard {
             self.count_rollback(origin.run, origin.attempt, lost, context);

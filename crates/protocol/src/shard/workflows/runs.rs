@@ -102,6 +102,7 @@ impl Workflows {
         if let (Some(reckoning), Some(running)) = (&mut run.progress.reckoning, run.progress.phase.running()) {
             reckoning.bring_home(trail.position, trail.terms(), running.step_digest.steps);
         }
+        executor.carry(trail, context);
         run.progress.tag.merge(&trail.tag);
         run.progress.unannounced |= !trail.announced || trail.listener != self.shard;
         // How long a child takes says nothing about the cluster.

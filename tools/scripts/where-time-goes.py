@@ -28,6 +28,7 @@ ROWS: dict[str, tuple[int | None, int, str, str]] = {
     "24-nodes": (None, 8, "--machines 24 --shards 40", ""),
     "80-nodes": (None, 8, "--machines 80 --shards 40", ""),
 }
+ROWS |= {f"{name}-once": (*row[:2], f"{row[2]} --log-once", row[3]) for name, row in ROWS.items() if name.endswith("-nodes")}
 
 
 def processes_with(word: bytes, folder: str) -> list[Path]:

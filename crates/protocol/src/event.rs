@@ -91,6 +91,17 @@ pub enum Event {
         shard: ShardId,
         actions: usize,
     },
+    /// A new leader has heard from so many carriers, and logs so many records that only they held.
+    Rescued {
+        shard: ShardId,
+        carriers: usize,
+        records: usize,
+    },
+    /// A new leader has waited for seconds for these carriers, and serves nothing until they answer. It repeats.
+    AwaitingCarriers {
+        shard: ShardId,
+        carriers: Vec<ShardId>,
+    },
     /// The split that makes this shard has come to a new stage.
     Split {
         child: ShardId,

@@ -74,6 +74,14 @@ pub fn record(event: Event, layout: &Layout, counters: &mut Counters) {
             counters.actions_discarded += actions as u64;
             info!(shard = name(shard), actions, "rolled back");
         }
+        Event::Rescued { shard, carriers, records } => info!(shard = name(shard), carriers, records, "rescued"),
+        Event::AwaitingCarriers { shard, carriers } => {
+            let carriers = Vec::from_iter(carriers.into_iter().map(name)).join(", ");
+            warn!(
+                shard = name(shard),
+                carriers, "cannot serve until these shards, which may hold its steps, can commit"
+            );
+        }
         Event::Split { child, stage } => info!(new_shard = name(child), ?stage, "splitting"),
         Event::ChildrenPutOff { shard, times } => {
             warn!(shard = name(shard), times, "children wait for other runs to end; cancel some, or add shards");

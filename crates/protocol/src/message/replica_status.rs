@@ -73,6 +73,7 @@ impl ReplicaStatus {
         layout.has_shard(self.shard)
             && self.members.fits(layout)
             && self.waiting_for.iter().all(|&node| layout.has_node(node))
+            && self.awaited_carriers.iter().all(|&shard| layout.has_shard(shard))
             && self.register.iter().all(|(_, _, members)| members.fits(layout))
             && self
                 .holdings

@@ -75,6 +75,9 @@ pub struct ShardReport {
     /// The nodes that keep it from being caught up or, if it has no leader, from restarting.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub waiting_for: Vec<String>,
+    /// The shards that may hold steps which its log lacks, and that its new leader has yet to hear from.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub awaited_carriers: Vec<String>,
     /// The nodes that are still reading its tables for rot, as they do after each start.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub unchecked: Vec<String>,
@@ -248,6 +251,7 @@ impl ShardReport {
             replicas: status.replicas.iter().map(name).collect(),
             caught_up: status.caught_up,
             waiting_for: status.waiting_for.iter().map(name).collect(),
+            awaited_carriers: status.awaited_carriers.iter().map(|&it| layout.shard(it).name.clone()).collect(),
             unchecked: status.unchecked.iter().map(name).collect(),
             diverged: status.diverged.iter().map(name).collect(),
             stopped: status.stopped.iter().map(|(node, why)| (name(node), why.clone())).collect(),

@@ -27,10 +27,13 @@ pub fn status(report: &ClusterReport) -> String {
     let shared = shared.map(|shard| format!("\n{} has {}.", shard.name, shard.instances.join(" ")));
     let waiting = report.shards.iter().filter(|shard| !shard.waiting_for.is_empty());
     let waiting = waiting.map(|shard| format!("\n{} waits for {}.", shard.name, shard.waiting_for.join(", ")));
+    let rescuing = report.shards.iter().filter(|shard| !shard.awaited_carriers.is_empty());
+    let rescuing =
+        rescuing.map(|it| format!("\n{} waits for its carriers {}.", it.name, it.awaited_carriers.join(", ")));
     let problems = report.shards.iter().flat_map(ShardReport::problems).map(|problem| format!("\n{problem}"));
     let unwell =
         report.unwell.iter().map(|it| format!("\n{} on machine {} is unwell: {}.", it.node, it.machine, it.why));
-    [shards].into_iter().chain(shared).chain(waiting).chain(problems).chain(unwell).collect()
+    [shards].into_iter().chain(shared).chain(waiting).chain(rescuing).chain(problems).chain(unwell).collect()
 }
 
 /// A line for each reason for which any request has been refused.

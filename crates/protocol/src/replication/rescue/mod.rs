@@ -15,7 +15,7 @@ use bytes::Bytes;
 pub use self::fences::PendingFences;
 use super::Replica;
 use crate::{
-    Incarnation, MILLISECOND, Micros, Point, ShardId, Trace,
+    Event, Incarnation, MILLISECOND, Micros, Point, SECOND, ShardId, Trace,
     context::Context,
     door,
     log::Payload,
@@ -23,6 +23,7 @@ use crate::{
 };
 
 const LONGEST_PAUSE: Micros = 500 * MILLISECOND;
+const WARNING_INTERVAL: Micros = 5 * SECOND;
 
 pub struct Rescue {
     incarnation: Incarnation,
@@ -30,6 +31,7 @@ pub struct Rescue {
     answers: Vec<Bytes>,
     began: Micros,
     next_fences: Micros,
+    warnings: u64,
 }
 
 impl Rescue {
@@ -47,6 +49,10 @@ impl Rescue {
             return;
         }
         let waited = context.now - self.began;
+        if waited / WARNING_INTERVAL > self.warnings {
+            self.warnings = waited / WARNING_INTERVAL;
+            context.report(Event::AwaitingCarriers { shard, carriers: self.awaited().collect() });
+        }
         let least_pause = context.settings.flush * 3 / 2 + context.round_trip + 2 * MILLISECOND;
         self.next_fences = context.now + (waited / 4).min(LONGEST_PAUSE).max(least_pause);
         let is_overdue = waited > context.settings.election_span() / 2;
@@ -79,7 +85,8 @@ impl Replica {
                 if crate::mutant("once-6-skip-a-carrier") {
                     awaited.pop_first();
                 }
-                self.rescue = Some(Rescue { incarnation, awaited, answers: vec![], began: now, next_fences: now });
+                self.rescue =
+                    Some(Rescue { incarnation, awaited, answers: vec![], began: now, next_fences: now, warnings: 0 });
             }
             Some(rescue) if rescue.awaited.is_empty() => self.propose_close(&rescue.answers, context),
             waiting => self.rescue = waiting,
@@ -94,6 +101,7 @@ impl Replica {
         let first = state_machine.head.next_number;
         // After a malformed answer, the carriers are asked again.
         let Ok((items, rescued)) = door::enter(|| state_machine.closing_entry(point, answers)) else { return };
+        context.report(Event::Rescued { shard: self.shard, carriers: answers.len(), records: rescued.len() });
         context.trace(|| Trace::Closed { point, rescued: rescued.into_iter().zip(first..).collect() });
         self.consensus.propose(Payload::Items(items));
     }

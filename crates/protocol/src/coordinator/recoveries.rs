@@ -31,17 +31,19 @@ pub(super) fn summarise(tallies: &BTreeMap<TallyId, Tally>, fates: &Fates) -> Ve
     let parts: Vec<_> = tallies.iter().collect();
     let recoveries =
         parts.chunk_by(|(one, _), (next, _)| (one.shard, one.incarnation) == (next.shard, next.incarnation));
-    recoveries.map(|parts| add_up(parts, count_lost(parts, tallies), fates)).collect()
+    recoveries.map(|parts| add_up(parts, count_lost(parts, tallies, fates), fates)).collect()
 }
 
-fn count_lost(parts: &[(&TallyId, &Tally)], all: &BTreeMap<TallyId, Tally>) -> u64 {
+fn count_lost(parts: &[(&TallyId, &Tally)], all: &BTreeMap<TallyId, Tally>, fates: &Fates) -> u64 {
     let first = parts[0].0;
     // If the next leader never reported, a later one's count will do. It is no lower, so no action counts falsely.
     let kept = all.range(first..).take_while(|(id, _)| id.shard == first.shard).find_map(|(_, tally)| tally.kept);
-    // Any orphan shows that one was lost, even if whoever heard the count has died since.
+    // Any orphan shows that one was lost, even if whoever heard the count has died since. But a stranger who used a rescued
+    // record is an orphan too.
+    let is_any_rescued = fates.descriptor(first.shard).rescued.iter().any(|&(from, _)| from == first.incarnation);
     let lost = |tally: &Tally| {
         let counted = kept.map_or(0, |kept| tally.reached.saturating_sub(kept));
-        counted.max(u64::from(tally.reached > 0 || tally.discarded > 0 || tally.rewound > 0))
+        counted.max(u64::from(!is_any_rescued && (tally.reached > 0 || tally.discarded > 0 || tally.rewound > 0)))
     };
     let counts = parts.iter().map(|(_, tally)| lost(tally));
     if crate::mutant("add-up-lost-actions") { counts.sum() } else { counts.max().unwrap_or(0) }

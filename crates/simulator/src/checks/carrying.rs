@@ -61,8 +61,8 @@ fn check_stamp(act: &Act, evidence: &Evidence) -> Result<(), String> {
     demand!(matches!(act.action(), Some(Action::Step { .. })), "{act} was stamped, and is no step");
     for writer in act.lineage.writers().map(|writer| &evidence.acts[writer]) {
         let entries = writer.carriage.copies.iter().chain([&writer.point]);
-        let committed = entries.filter_map(|&point| evidence.logs.committed_at(point)).min();
-        demand!(committed.is_some_and(|it| it < act.moment), "{act} was stamped before {writer} had committed");
+        let saved = entries.filter(|&&it| evidence.logs.is_durable(it)).find_map(|&it| evidence.logs.saved_at(it));
+        demand!(saved.is_some_and(|it| it < act.moment), "{act} was stamped before {writer} was durable");
     }
     Ok(())
 }

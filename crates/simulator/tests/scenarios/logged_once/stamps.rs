@@ -90,9 +90,8 @@ fn a_seat_that_an_unsaved_discard_has_freed_is_not_taken_by_a_stamped_step() {
 
     stage.set_link(BETA, ALPHA, Link::Cut);
     stage.cut_power(BETA);
-    stage.await_new_leader(BETA);
-    stage.stall_disks(ALPHA);
     stage.await_event(|event| matches!(event, Event::RolledBack { shard: ALPHA, .. }));
+    stage.stall_disks(ALPHA);
     let steps = stage.steps_on(ALPHA).len();
     stage.charge("rival", [take()]);
     stage.expect_no_call();

@@ -340,6 +340,7 @@ impl Replica {
             false => {
                 let due =
                     self.following.iter().map(Follower::next_batch).chain(self.rescue.iter().map(Rescue::deadline));
+                let due = due.chain(self.working_leader().map(Leader::seal_deadline));
                 due.fold(self.consensus.campaign_deadline(), Micros::min)
             }
         }

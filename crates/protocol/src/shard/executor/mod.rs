@@ -257,6 +257,17 @@ impl Executor {
         self.open.is_urgent()
     }
 
+    /// When [`hurry_if_due`](Self::hurry_if_due) must be called at the latest.
+    pub fn seal_deadline(&self) -> Micros {
+        self.open.deadline()
+    }
+
+    pub fn hurry_if_due(&mut self, now: Micros) {
+        if now >= self.open.deadline() {
+            self.open.hurry(now);
+        }
+    }
+
     pub fn has_open_items(&self) -> bool {
         !self.open.is_empty()
     }

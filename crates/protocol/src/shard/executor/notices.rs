@@ -23,9 +23,14 @@ impl Executor {
     /// Somebody waits for these points, so the open entry can be put off no longer if it is among them.
     #[inline]
     pub(super) fn flush_for(&mut self, awaited: &[Point], now: Micros) {
-        if self.open.is_deferred() && awaited.iter().any(|point| point.entry() == self.point()) {
+        if self.defers_any(awaited) {
             self.open.hurry(now);
         }
+    }
+
+    #[inline]
+    pub(super) fn defers_any(&self, points: &[Point]) -> bool {
+        self.open.is_deferred() && points.iter().any(|point| point.entry() == self.point())
     }
 
     /// The log has committed up to `index`, so the notices that were promised for it go out.

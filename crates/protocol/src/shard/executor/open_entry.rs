@@ -14,6 +14,10 @@ const LONGEST_RIDE: Micros = 400 * MILLISECOND;
 const LONGEST_DEFERRAL: Micros = 20 * MILLISECOND;
 const MOST_DEFERRED_BYTES: usize = 64 << 10;
 
+/// Where chains are logged once, a run's end waits this long to share the next call's flush, on a shard that has made a call this lately.
+const LONGEST_SHARING: Micros = 4 * MILLISECOND;
+const RECENT_CALL: Micros = 3 * LONGEST_SHARING;
+
 /// About a thousand steps. After an outage, tens of thousands come at once. Run in one turn, they would keep the leader
 /// from its heartbeats, and be lost with it when it was voted out.
 const FULL_BYTES: usize = 256 << 10;
@@ -23,6 +27,10 @@ pub struct OpenEntry {
     opened: Option<Micros>,
     /// Since when it has had an action that needs no flush yet.
     deferred: Option<Micros>,
+    /// When it must be sealed at the latest, if that is sooner than a deferral would have it.
+    due: Option<Micros>,
+    /// Until when another call is expected soon.
+    expects_call_until: Micros,
     /// Since when someone has been waiting for this entry.
     awaited: Option<Micros>,
     /// Sealed entries that are awaited and not committed, and since when.
@@ -44,6 +52,22 @@ impl OpenEntry {
         if bytes >= MOST_DEFERRED_BYTES {
             self.hurry(now);
         }
+    }
+
+    pub fn note_call(&mut self, now: Micros) {
+        self.expects_call_until = now + RECENT_CALL;
+    }
+
+    /// Like [`hurry`](Self::hurry), unless a call is likely to need a flush in a moment.
+    pub fn hurry_soon(&mut self, now: Micros) {
+        match self.deferred.is_some() && now < self.expects_call_until {
+            true => _ = self.due.get_or_insert(now + LONGEST_SHARING),
+            false => self.hurry(now),
+        }
+    }
+
+    pub fn deadline(&self) -> Micros {
+        self.due.filter(|_| !self.is_urgent()).unwrap_or(Micros::MAX)
     }
 
     /// Whether it has actions, and no flush is due for them.
@@ -72,7 +96,7 @@ impl OpenEntry {
     }
 
     pub fn seal(&mut self, index: u64) {
-        (self.opened, self.deferred) = (None, None);
+        (self.opened, self.deferred, self.due) = (None, None, None);
         self.unsaved.extend(self.awaited.take().map(|since| (index, since)));
     }
 

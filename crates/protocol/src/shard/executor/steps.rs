@@ -265,7 +265,11 @@ impl Executor {
             self.stamp(&mut chain.trail.stamped, point, (header, parts), context);
             chain.trail.tag.add(point);
         } else {
-            chain.trail.tag.add(if saving == Saving::Eager { self.fresh_point(context) } else { self.point() });
+            if saving == Saving::Eager {
+                // The announcement hurries it, if another shard waits.
+                self.open.hurry_soon(context.now);
+            }
+            chain.trail.tag.add(self.point());
             self.announce(self.point().index, chain.trail.listener, context);
         }
         if outcome.as_ref().is_err_and(Failure::is_provisional) {

@@ -94,7 +94,11 @@ impl Then {
 impl Executor {
     /// Unless the tag's points were `announced` to this shard, their owners must be asked for notices.
     pub fn wait(&mut self, tag: Tag, announced: bool, then: Then, context: &mut Context) {
-        self.flush_for(tag.points(), context.now);
+        match then {
+            Then::Finish { .. } if self.defers_any(tag.points()) => self.open.hurry_soon(context.now),
+            Then::Call { .. } => self.open.note_call(context.now),
+            _ => self.flush_for(tag.points(), context.now),
+        }
         if !announced {
             context.watch(&tag, self.shard);
         }

@@ -143,6 +143,7 @@ impl Leader {
     pub fn resume(&mut self, context: &mut Context) -> bool {
         self.workflows.begin_turn(context);
         self.backup.resume(context);
+        self.executor.hurry_if_due(context.now);
         if self.split.has_rows_to_walk() {
             self.split.use_turn(self.takes_work(context), &mut self.executor, context);
         }

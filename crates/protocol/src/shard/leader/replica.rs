@@ -35,6 +35,11 @@ impl Leader {
         self.executor.wants_seal()
     }
 
+    /// When it must be resumed at the latest, for the sake of its open entry.
+    pub fn seal_deadline(&self) -> crate::Micros {
+        self.executor.seal_deadline()
+    }
+
     pub fn has_open_items(&self) -> bool {
         self.executor.has_open_items()
     }

@@ -21,7 +21,7 @@ const FULL_CHAIN_BYTES: usize = 16 << 10;
 /// How an action is to become durable.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Saving {
-    /// With the next flush.
+    /// With the next flush that anything needs, and within moments.
     Eager,
     /// With the first entry that somebody waits for, or after a while.
     Lazy,

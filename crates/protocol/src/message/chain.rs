@@ -5,9 +5,9 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{ActionCount, ChainResult, Hops, Keys, Tag};
+use super::{ActionCount, ChainResult, Hops, Keys, StampedRecord, Tag};
 use crate::{
-    Micros, RunId, ShardId, StepId,
+    Micros, Point, RunId, ShardId, StepId,
     backup::{Ancestors, Doubt, Terms},
     history::CallAttempts,
 };
@@ -85,8 +85,10 @@ pub struct Trail {
     /// Of the chain's first step.
     pub position: u32,
     pub tag: Tag,
-    /// The encoded [records](super::StampedRecord) of the steps since its last line that were stamped.
+    /// The encoded [records](StampedRecord) of the steps since its last line that were stamped.
     pub stamped: Vec<u8>,
+    /// How far the run's incarnation of its home had committed when the chain left, or zero. It spares the chain's shards a question.
+    pub home_commit: u64,
     /// The shard that sent it on last.
     pub previous: ShardId,
     /// That shard's, for the report on its recovery.
@@ -112,6 +114,14 @@ pub struct Trail {
 }
 
 impl Trail {
+    /// The commits that it brings news of, where chains are logged once and no notices are sent.
+    #[inline]
+    pub(crate) fn commits(&self) -> impl Iterator<Item = Point> {
+        let home = Point { shard: self.run.home, incarnation: self.run.incarnation, index: self.home_commit };
+        let stamping = StampedRecord::all_in(&self.stamped).map(|record| record.committed);
+        (home.index > 0).then_some(home.entry()).into_iter().chain(stamping)
+    }
+
     pub(crate) fn doubt(&self) -> Doubt {
         self.kin.as_ref().map_or(Doubt::None, |kin| kin.doubt)
     }

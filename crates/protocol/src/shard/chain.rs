@@ -44,6 +44,7 @@ impl Trail {
             position,
             tag: Tag::default(),
             stamped: vec![],
+            home_commit: 0,
             previous: run.home,
             action_count,
             listener: run.home,

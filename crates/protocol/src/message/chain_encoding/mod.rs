@@ -18,7 +18,7 @@ use super::{ActionCount, ChainResult, Handoff, Hop, Hops, Keys, Kin, Return, Tag
 use crate::{Failure, HandlerId, Incarnation, Point, RunId, ServiceTag, ShardId};
 
 /// For all of a header but its points and hops.
-const FIXED_BYTES: usize = 18 * LONGEST;
+const FIXED_BYTES: usize = 19 * LONGEST;
 const POINT_BYTES: usize = 3 * LONGEST;
 const HOP_BYTES: usize = 8;
 /// A header that may be longer is built on the heap.
@@ -51,6 +51,7 @@ fn write_trail(trail: &Trail, header: &mut Writer) {
         goes_first,
         kin: _,
         stamped: _,
+        home_commit,
         attempt,
         discarded,
         sent_at,
@@ -65,6 +66,7 @@ fn write_trail(trail: &Trail, header: &mut Writer) {
     header.number(u32::from_le_bytes([u8::from(announced) | u8::from(goes_first) << 1, tier, attempt, 0]));
     header.number(discarded);
     header.number(outside);
+    header.number(home_commit);
     header.number(action_count.incarnation ^ likely_incarnation(previous, [run]));
     header.number(action_count.actions);
     header.number(tag.points().len() as u64);
@@ -85,7 +87,7 @@ fn read_trail(header: &mut Reader, trail: &mut Trail) -> Option<()> {
     (trail.previous, trail.listener) = (ShardId(header.number()?), ShardId(header.number()?));
     let [flags, tier, attempt, _] = u32::to_le_bytes(header.number()?);
     (trail.announced, trail.goes_first, trail.tier, trail.attempt) = (flags & 1 != 0, flags & 2 != 0, tier, attempt);
-    (trail.discarded, trail.outside) = (header.number()?, header.number()?);
+    (trail.discarded, trail.outside, trail.home_commit) = (header.number()?, header.number()?, header.number()?);
     let incarnation = header.number::<u64>()? ^ likely_incarnation(trail.previous, [run]);
     trail.action_count = ActionCount { incarnation, actions: header.number()? };
     let sender = RunId { home: trail.previous, incarnation, serial: 0 };
@@ -117,6 +119,7 @@ fn blank_trail(kin: Option<Box<Kin>>, records: &[u8]) -> Trail {
         position: 0,
         tag: Tag::default(),
         stamped,
+        home_commit: 0,
         previous: shard,
         action_count: ActionCount { incarnation: 0, actions: 0 },
         listener: shard,
@@ -236,6 +239,7 @@ mod tests {
                 .map(|_| Point { shard: ShardId(any() as u16), incarnation: any(), index: any() })
                 .collect(),
             stamped: vec![flags; points],
+            home_commit: points as u64,
             previous: ShardId(any() as u16),
             action_count: ActionCount { incarnation: any(), actions: any() },
             listener: ShardId(any() as u16),

@@ -9,7 +9,7 @@ use crate::{
     catalog::StepKind,
     codec,
     context::Context,
-    message::{ClientId, Handoff, LeaderMessage, StampedRecord},
+    message::{ClientId, Handoff, LeaderMessage},
     schedules::ScheduleClock,
     shard::{
         chain::{next_hop, trail_of, without_tag},
@@ -26,7 +26,7 @@ impl Leader {
     pub(super) fn work_on(&mut self, mut work: LeaderMessage, context: &mut Context) {
         if let Some(trail) = trail_of(&mut work) {
             context.tallies.hear(trail.previous, trail.action_count);
-            StampedRecord::all_in(&trail.stamped).for_each(|record| context.fates.learn_durable(record.committed));
+            trail.commits().for_each(|point| context.fates.learn_durable(point));
         }
         match work {
             LeaderMessage::Chain(chain) => self.run_step(chain, context),

@@ -85,6 +85,7 @@ impl Workflows {
             let is_near = || listener == home || context.is_here(context.leader_of(listener), listener);
             let trail = Trail {
                 tag: sent.tag.clone(),
+                home_commit: executor.commit_to_tell(id, context),
                 listener,
                 announced: points.len() == own.iter().len() || (!run.progress.unannounced && is_near()),
                 goes_first,

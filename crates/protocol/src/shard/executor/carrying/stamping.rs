@@ -5,8 +5,8 @@
 use std::num::NonZeroU16;
 
 use crate::{
-    Point, Trace,
-    context::Context,
+    Point, RunId, Trace,
+    context::{Context, Environment},
     message::{StampedRecord, Trail},
     shard::executor::Executor,
     state_machine::{Header, Item, Parts},
@@ -57,6 +57,11 @@ impl Stamps {
 }
 
 impl Executor {
+    /// For the [`Trail::home_commit`] of a chain of this run.
+    pub fn commit_to_tell(&self, run: RunId, env: &Environment) -> u64 {
+        if env.settings.logs_once() && run.incarnation == self.incarnation { self.stamps.committed } else { 0 }
+    }
+
     /// For a linked handler's step that has succeeded, has built on the `used` actions, and has about so many `bytes`.
     pub(in crate::shard::executor) fn saving_for(
         &mut self,

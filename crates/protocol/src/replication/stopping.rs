@@ -66,6 +66,7 @@ impl Replica {
             && !self.handover.is_under_way()
         {
             leader.withdraw_calls(&mut self.past_calls, context);
+            leader.end_lease(context);
             self.seal();
             self.withdrawn_at = self.consensus.last().index;
         }

@@ -60,6 +60,8 @@ struct Contents {
     threads: Option<Spanned<u64>>,
     stop_notice_s: Option<Spanned<u64>>,
     #[serde(default)]
+    log_once: bool,
+    #[serde(default)]
     cors_origins: Vec<Origin>,
     replicas: Option<Spanned<usize>>,
     coordinator_replicas: Option<Spanned<usize>>,
@@ -227,6 +229,7 @@ impl ClusterFile {
             retention_hours: check(&self.contents.retention_hours, Tuning::RETENTION_HOURS)?,
             threads: check(&self.contents.threads, Tuning::THREADS)?,
             stop_notice_s: check(&self.contents.stop_notice_s, Tuning::STOP_NOTICE_S)?,
+            log_once: self.contents.log_once,
             cors_origins: self.contents.cors_origins.clone(),
             ..Tuning::default()
         })

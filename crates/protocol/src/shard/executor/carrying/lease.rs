@@ -74,11 +74,11 @@ impl Executor {
                 context.send(context.leader_of(shard), question);
             }
         }
-        self.retire(|it, context| it.is_idle(context) || it.is_stalled(context) || context.is_leaving, context);
+        self.retire(|it, context| it.is_idle(context) || it.is_stalled(context), context);
         self.lease.wanted.retain(|_, carrier| !carrier.is_idle(context));
     }
 
-    /// For a leader that is about to hand over, so that its successor need ask nobody.
+    /// For a leader that is about to hand over or stop, so that its successor need ask nobody.
     pub fn end_lease(&mut self, context: &Context) {
         self.retire(|_, _| true, context);
     }

@@ -109,7 +109,7 @@ fn a_record_is_carried_only_by_the_one_leased_group_that_it_was_stamped_for() {
 #[test]
 fn a_record_is_stamped_only_once_all_that_it_built_on_has_committed() {
     SHARED.refute(StampsDependent, REPLAYS);
-    SHARED.refute(SettledBeforeCommit, REPLAYS);
+    SHARED.refute(RescueIgnoresLostVerdicts, REPLAYS);
     CROSSED.refute(StampsPastDiscard, REPLAYS);
 }
 

@@ -91,9 +91,12 @@ fn replays(plan: &Plan, state: &State, group: &Group) -> bool {
         log.apply(entry);
         let (Entry::Step(id) | Entry::Rescued(id)) = entry else { return true };
         let (id, record) = (id as usize, &state.records[id as usize]);
-        let finds_row = !has(plan.writes, id) || record.read == last_of(&entries[..index], before.live() & plan.writes);
-        let unnamed_returns = before.undecided() & !record.after & plan.returns;
+        let unnamed = before.undecided() & !record.after;
+        let finds_row = !has(plan.writes, id)
+            || (record.read == last_of(&entries[..index], before.live() & plan.writes) && record.read & unnamed == 0);
+        // A return that has once settled is never discarded, and amounts add up in any order.
+        let unnamed_returns = unnamed & plan.returns & !record.read;
         let finds_seat = !has(state.granted, id) || state.stock_after(plan, before.live() & !unnamed_returns) >= 1;
-        !has(before.logged(), id) && finds_row && finds_seat && record.read & before.undecided() & !record.after == 0
+        !has(before.logged(), id) && finds_row && finds_seat
     })
 }

@@ -5,7 +5,7 @@ use super::{
     sets::{Set, bit, has},
 };
 
-const MOST_ENTRIES: usize = 24;
+const MOST_ENTRIES: usize = 28;
 
 #[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
 pub enum Entry {
@@ -20,8 +20,10 @@ pub enum Entry {
     Lease(u8),
     /// Refuses this shard's records from before this incarnation.
     Fence(u8, u8),
-    /// Ends every incarnation before this one.
+    /// Ends every incarnation before this one, and empties the lease. It commits together with the rescues before it.
     Close(u8),
+    /// The first entry of an incarnation that found the lease empty, and so needs no close.
+    Begin(u8),
 }
 
 /// What some entries amount to.
@@ -33,6 +35,9 @@ pub struct Summary {
     pub settled: Set,
     pub discarded: Set,
     pub lease: Set,
+    /// The incarnations before this one have been cut.
+    pub ended: u8,
+    /// No record from before this incarnation is rescued any more.
     pub closed: u8,
     pub fences: [u8; GROUPS],
 }
@@ -48,7 +53,8 @@ impl Summary {
             Entry::Discard(id) => self.discarded |= bit(id.into()),
             Entry::Lease(carriers) => self.lease = carriers.into(),
             Entry::Fence(shard, below) => self.fences[shard as usize] = below,
-            Entry::Close(below) => self.closed = below,
+            Entry::Close(below) => (self.ended, self.closed, self.lease) = (below, below, 0),
+            Entry::Begin(below) => self.ended = below,
         }
     }
 
@@ -102,8 +108,18 @@ impl Group {
     }
 
     pub fn commit_next(&mut self) {
-        self.saved.apply(self.log[self.commit as usize]);
+        let entry = self.log[self.commit as usize];
+        self.saved.apply(entry);
         self.commit += 1;
+        if matches!(entry, Entry::Rescued(_)) {
+            self.commit_next();
+        }
+    }
+
+    /// The carriers that it last chose, whether or not a close has ended that lease since.
+    pub fn last_lease(&self) -> u8 {
+        let lease = |entry: &Entry| if let Entry::Lease(carriers) = *entry { Some(carriers) } else { None };
+        self.entries().iter().rev().find_map(lease).unwrap_or(0)
     }
 
     /// The group under its next leader. Entries that outlive their leader are those committed just before.

@@ -1,5 +1,5 @@
 //! Logging a chain once: a step's record rides with its chain, and another group logs it. `journal/log-once.md` has the
-//! rules, which the protocol does not follow yet.
+//! rules.
 //!
 //! A *line* is an intent or an entry of a home's journal. The group that logs a line is the *carrier* of the records
 //! that came with it. A shard *stamps* a record for one carrier, from those that its *lease* lists. Its next leader

@@ -11,7 +11,7 @@ pub const MOST_SENDINGS: usize = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Op {
-    /// Reads and overwrites the shard's one row.
+    /// Reads and overwrites the shard's one row. An item of a pool is like that too, since each mark builds on the last.
     Write,
     Take,
     Return,
@@ -51,8 +51,8 @@ pub enum Flaw {
     CarriesForAnother,
     StampsDependent,
     StampsPastDiscard,
-    /// An action counts as settled before its verdict has committed.
-    SettledBeforeCommit,
+    /// A rescued record names only the steps that were undecided when it ran.
+    RescueIgnoresLostVerdicts,
     /// A tag keeps only the highest point of an incarnation, whatever its kind.
     OneMaximumPerShard,
     BarrierSkipsInherited,
@@ -67,6 +67,7 @@ pub enum Flaw {
     TakesOldAnswer,
     SkipsACarrier,
     LastIncarnationOnly,
+    /// A record is rescued even from an incarnation that has been closed.
     RescuesTwice,
     RescuesWithoutTag,
     RescuesWithoutDedup,

@@ -1,21 +1,27 @@
 //! What a shard's new leader does before it serves: it fences its carriers, gathers their records, and closes.
 
 use super::{
-    group::{Entry, Summary},
+    group::{Entry, Summary, last_of},
     plan::{Flaw, Plan},
     sets::{Id, Set, bit, each, has, only},
     state::State,
 };
 
 impl State {
-    /// An election, and the new leader's first commit.
+    /// An election, and the new leader's first commit. Once it serves, it leases again the carriers that the last one had.
     pub fn crash(&mut self, plan: &Plan, at: usize) {
         let old = self.groups[at];
         self.groups[at] = old.without_unsaved();
         self.crashes += 1;
         if has(plan.tagged_groups, at) {
-            self.groups[at].incarnation += 1;
-            self.groups[at].is_recovering = true;
+            let group = &mut self.groups[at];
+            group.incarnation += 1;
+            group.is_recovering = group.all.lease != 0;
+            if !group.is_recovering {
+                group.push(Entry::Begin(group.incarnation));
+                group.commit_next();
+                group.push(Entry::Lease(group.last_lease()));
+            }
             if !old.is_recovering {
                 self.deposed = Some((at, old));
             }
@@ -57,15 +63,24 @@ impl State {
 
     pub fn close(&mut self, plan: &Plan, at: usize) {
         let group = &mut self.groups[at];
-        let oldest = if plan.has(Flaw::LastIncarnationOnly) { group.incarnation - 1 } else { group.all.closed };
-        let present = if plan.has(Flaw::RescuesTwice) { group.all.steps } else { group.all.logged() };
+        let oldest = match plan.scenario.flaw {
+            Some(Flaw::LastIncarnationOnly) => group.incarnation - 1,
+            Some(Flaw::RescuesTwice) => 0,
+            _ => group.all.closed,
+        };
+        let before = *group;
         let has_ended = |id: Id| each(plan.siblings(id) & self.exposed).any(|it| plan.actions[it].is_last);
-        for id in each(group.gathered & !present) {
+        for id in each(group.gathered & !group.all.steps) {
             if self.records[id].incarnation >= oldest && !(plan.has(Flaw::SkipsEndedRuns) && has_ended(id)) {
+                // A record does not name the steps that had settled when it ran, and their verdicts may have been lost.
+                if has(plan.writes, id) && !plan.has(Flaw::RescueIgnoresLostVerdicts) {
+                    self.records[id].after |= last_of(before.entries(), before.all.undecided() & plan.writes);
+                }
                 group.push(Entry::Rescued(id as u8));
             }
         }
         group.push(Entry::Close(group.incarnation));
+        group.push(Entry::Lease(group.last_lease()));
         (group.is_recovering, group.answered, group.gathered) = (false, 0, 0);
     }
 }

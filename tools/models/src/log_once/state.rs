@@ -19,7 +19,7 @@ pub struct Record {
     pub after: Set,
     /// The records that a line holds.
     pub carried: Set,
-    /// For the checks alone: the writer of the row that it read.
+    /// For the checks alone: the writer of the row that it read, or the settled returns that its take counted on.
     pub read: Set,
     /// For the checks alone: all that it truly depends on.
     pub needs: Set,
@@ -106,14 +106,14 @@ impl State {
             let group = &self.groups[plan.actions[id].group];
             let mut log = group.saved;
             if plan.has(Flaw::CutAtFirstCommit) {
-                log.closed = group.incarnation;
+                log.ended = group.incarnation;
             } else if plan.has(Flaw::CutBeforeCloseCommits) && !group.is_recovering {
-                (log.closed, log.rescued) = (group.incarnation, group.all.rescued);
+                (log.ended, log.rescued) = (group.incarnation, group.all.rescued);
             }
             let durable = Tag { through: log.steps | log.lines, exact: log.logged() | log.lines };
             fates.durable.through |= durable.through & bit(id);
             fates.durable.exact |= durable.exact & bit(id);
-            if self.records[id].incarnation < log.closed {
+            if self.records[id].incarnation < log.ended {
                 fates.lost.through |= !durable.through & bit(id);
                 fates.lost.exact |= !durable.exact & bit(id);
             }
@@ -150,7 +150,15 @@ impl State {
         let (mut hasher, durable) = (DefaultHasher::new(), self.fates.durable);
         let mut open = plan.lines | !(durable.exact | self.fates.lost.exact);
         for group in self.groups.iter().chain(self.deposed.iter().map(|it| &it.1)) {
-            (group.saved, group.unsaved(), group.incarnation, group.is_recovering, group.answered, group.gathered)
+            (
+                group.saved,
+                group.last_lease(),
+                group.unsaved(),
+                group.incarnation,
+                group.is_recovering,
+                group.answered,
+                group.gathered,
+            )
                 .hash(&mut hasher);
             let mut writers = group.saved.live() & plan.writes;
             while writers != 0 {

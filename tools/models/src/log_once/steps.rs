@@ -32,14 +32,16 @@ impl State {
             return;
         }
 
-        let settled = if plan.has(Flaw::SettledBeforeCommit) { leader.all.settled } else { leader.saved.settled };
-        let undecided = leader.all.live() & !settled;
+        let undecided = leader.all.undecided();
         let (read, used) = match plan.actions[id].op {
             Op::Write => {
                 let writer = last_of(leader.entries(), leader.all.live() & plan.writes);
                 (writer, writer)
             }
-            Op::Take => (0, self.take(plan, leader.all.live(), undecided, id)),
+            Op::Take => {
+                let used = self.take(plan, leader.all.live(), undecided, id);
+                (used & !undecided, used)
+            }
             _ => (0, 0),
         };
         let after = used & undecided;
@@ -64,7 +66,7 @@ impl State {
         leader.push(Entry::Step(id as u8));
     }
 
-    /// Takes from the stock by escrow, and gives the undecided steps that the answer depends on.
+    /// Takes from the stock by escrow, and gives the steps that the answer depends on.
     fn take(&mut self, plan: &Plan, live: Set, undecided: Set, id: Id) -> Set {
         if self.stock_after(plan, live) < 1 {
             return undecided & self.granted;
@@ -72,10 +74,11 @@ impl State {
         let returns = undecided & plan.returns;
         let needs_returns = self.stock_after(plan, live & !returns) < 1;
         self.granted |= bit(id);
-        if needs_returns { returns } else { 0 }
+        live & plan.returns & if needs_returns { Set::MAX } else { !undecided }
     }
 
-    /// A line stands for the records that it carries: their points leave the tag, and what follows inherits the line's.
+    /// A line stands for the records that it carries: their points leave the tag, and what follows inherits the line's. The
+    /// chain's other exact points turn ordinary.
     fn log_line(&mut self, plan: &Plan, leader: &mut Group, id: Id, chain: &mut Chain) {
         let action = plan.actions[id];
         let logged_before = each(leader.all.lines & action.copies).find(|&it| !self.is_orphan(it));
@@ -86,8 +89,8 @@ impl State {
                     && (!is_fenced || plan.has(Flaw::IgnoresFence))
             };
             let carried = only(chain.tag.exact & plan.siblings(id), may_carry);
-            let exact = if plan.has(Flaw::StandsForUncarried) { 0 } else { chain.tag.exact & !carried };
-            let tag = Tag { exact, ..chain.tag }.without(self.fates.durable);
+            let left = if plan.has(Flaw::StandsForUncarried) { 0 } else { chain.tag.exact & !carried };
+            let tag = Tag { through: Tag { exact: left, ..chain.tag }.without(self.fates.durable).points(), exact: 0 };
             let incarnation = if action.is_last { 0 } else { leader.incarnation };
             self.records[id] = Record { incarnation, tag, carried, needs: chain.needs, ..Record::default() };
             self.ran |= bit(id);
@@ -122,7 +125,7 @@ fn may_stamp(plan: &Plan, leader: &Group, carrier: usize, after: Set) -> bool {
         _ => has(leader.saved.lease, carrier) && !leader.unsaved().iter().any(retires),
     };
     is_leased
-        && leader.saved.closed == leader.incarnation
+        && leader.saved.ended == leader.incarnation
         && (after & !leader.saved.logged() == 0 || plan.has(Flaw::StampsDependent))
         && (leader.all.discarded == leader.saved.discarded || plan.has(Flaw::StampsPastDiscard))
 }

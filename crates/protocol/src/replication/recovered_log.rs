@@ -16,6 +16,8 @@ pub struct WalIndex {
     newest_index: u64,
     /// A flush that has all the unsaved entries once more, and makes the earlier ones needless when it has ended.
     copy: Option<u64>,
+    /// The last flush that replaces entries. Until it has ended, a restart finds those, and needs all that come before them.
+    replacement: Option<u64>,
     /// The oldest flush that it needs, and how many bytes the node had logged when that was first so.
     pinned: Option<(u64, usize)>,
 }
@@ -25,6 +27,7 @@ impl WalIndex {
         if self.newest_index > record.previous.index {
             let replaced = self.flushes.iter_mut().rev().take_while(|(_, last)| *last > record.previous.index);
             replaced.for_each(|(_, last)| *last = record.previous.index);
+            self.replacement = Some(flush);
         }
         self.push(flush, record);
     }
@@ -56,7 +59,10 @@ impl WalIndex {
         if let Some(copy) = self.copy.take_if(|copy| *copy < ended_below) {
             self.flushes.retain(|(flush, _)| *flush >= copy);
         }
-        while self.flushes.get(1).is_some_and(|(next, _)| *next < ended_below) && self.flushes[0].1 <= saved {
+        let is_needless = |flushes: &VecDeque<(u64, u64)>| {
+            flushes.get(1).is_some_and(|(next, _)| *next < ended_below) && flushes[0].1 <= saved
+        };
+        while self.replacement.is_none_or(|flush| flush < ended_below) && is_needless(&self.flushes) {
             self.flushes.pop_front();
         }
         self.flushes.front().copied()
@@ -136,5 +142,38 @@ impl RecoveredLog {
         }
         self.term = self.term.max(self.log.last().term);
         self.commit = self.commit.clamp(checkpoint.index, self.log.last().index);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::log::{Entry, Payload};
+
+    fn record_of_one_entry(previous: EntryId, term: Incarnation) -> DiskRecord {
+        let entry =
+            Entry { id: EntryId { term, index: previous.index + 1 }, payload: Payload::Items(Default::default()) };
+        DiskRecord {
+            shard: ShardId(1),
+            term,
+            commit: 0,
+            is_damaged: false,
+            previous,
+            entries: [entry].into_iter().collect(),
+        }
+    }
+
+    #[test]
+    fn entries_that_an_unfinished_flush_replaces_are_not_trimmed_away_from_their_checkpoint() {
+        let (checkpoint, mut index) = (EntryId { term: 1, index: 10 }, WalIndex::default());
+        let old = |flush: u64| record_of_one_entry(EntryId { index: checkpoint.index + flush, ..checkpoint }, 1);
+        (0..3).for_each(|flush| index.note(flush, &old(flush)));
+        index.note(3, &record_of_one_entry(checkpoint, 2));
+
+        let (first_kept, _) = index.oldest_needed(checkpoint.index, 3).unwrap();
+        let mut after_a_crash = RecoveredLog::default();
+        (first_kept..3).for_each(|flush| after_a_crash.replay(flush, old(flush)));
+        assert!(!after_a_crash.strand_if_beyond(checkpoint, ShardId(1)));
+        assert_eq!(index.oldest_needed(checkpoint.index, 4), Some((3, 11)));
     }
 }

@@ -44,7 +44,7 @@ mod tail;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-pub use action::{Change, Header, Part, PartBuffer, PartWriter, Parts, RowWrite};
+pub use action::{ActionView, Change, Header, Part, PartBuffer, PartWriter, Parts, RowWrite};
 use bytes::Bytes;
 pub use carrying::{Carrying, CarryingChange};
 pub use dedup::{DedupRecords, hash_of_step};

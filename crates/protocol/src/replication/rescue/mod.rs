@@ -83,7 +83,9 @@ impl Replica {
             None => {
                 let mut awaited = self.state_machine(context).head.carrying.lease.clone();
                 if crate::mutant("once-6-skip-a-carrier") {
-                    awaited.pop_first();
+                    awaited.pop_last();
+                } else if crate::mutant("once-9-announce-the-cut-before-the-close") {
+                    self.register_first_leader(context);
                 }
                 self.rescue =
                     Some(Rescue { incarnation, awaited, answers: vec![], began: now, next_fences: now, warnings: 0 });

@@ -56,6 +56,9 @@ impl StateMachine {
             if !crate::mutant("once-3-rescue-ignores-lost-verdicts") {
                 record.after.extend(targets_of(action).iter().filter_map(|target| last_writers.get(target).copied()));
             }
+            if crate::mutant("once-8-rescue-without-the-tag") {
+                record.tag = Default::default();
+            }
             record.after.sort_unstable();
             record.after.dedup();
             codec::append(&Item::Action(&record.encode(point)), &mut items);
@@ -70,7 +73,8 @@ impl StateMachine {
         let StampedRecord { point, committed, .. } = *record;
         let cut = self.head.cuts.iter().rfind(|&&(ended, _)| ended == point.incarnation);
         point.shard == self.shard
-            && point.incarnation >= self.head.carrying.closed
+            && (point.incarnation >= self.head.carrying.closed || crate::mutant("once-8-rescue-twice"))
+            && !(crate::mutant("once-8-rescue-only-the-last-incarnation") && cut != self.head.cuts.last())
             && cut.is_some_and(|&(_, cut)| (committed.index..point.entry().index).contains(&cut))
     }
 

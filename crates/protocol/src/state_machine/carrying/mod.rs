@@ -80,7 +80,7 @@ impl Carrying {
             }
             CarryingChange::Fence { shard, below } => _ = self.fences.insert(shard, below.max(self.fence_of(shard))),
             CarryingChange::Close { rescued } => {
-                self.rescued.extend(rescued);
+                self.rescued.extend(rescued.into_iter().filter(|_| !crate::mutant("once-9-announce-no-exceptions")));
                 (self.lease, self.closed) = (BTreeSet::new(), incarnation);
             }
         }
@@ -99,6 +99,7 @@ impl Carrying {
 
     /// For a restore. Every capture is durable in its own log, so nothing needs a rescue.
     pub fn keep_only_exceptions(&mut self) {
+        self.rescued.retain(|_| !crate::mutant("once-9-restore-no-exceptions"));
         *self = Carrying { rescued: std::mem::take(&mut self.rescued), ..Carrying::default() };
     }
 

@@ -46,3 +46,25 @@ fn a_carrier_that_has_been_down_for_long_holds_up_no_failover() {
     stage.await_new_leader(ALPHA);
     stage.heal_and_check_every_promise();
 }
+
+#[test]
+fn a_retired_carrier_is_not_used_until_it_has_been_leased_again() {
+    let mut stage = with_leases(&[(ALPHA, GAMMA)]);
+    stage.members(GAMMA).into_iter().for_each(|node| stage.pause(node));
+    // Steps go on wanting it while it commits nothing.
+    for number in 0..20 {
+        stage.charge(&format!("waiting-{number}"), []);
+        stage.run_for(100 * MILLISECOND);
+    }
+    let stamps = stage.stamps_on(ALPHA);
+    stage.stall_disks(ALPHA);
+    stage.charge("unsaved", [Put(1)]);
+    stage.run_for(A_MOMENT);
+    stage.members(GAMMA).into_iter().for_each(|node| stage.resume(node));
+    stage.run_for(A_WHILE);
+    assert_eq!(stage.stamps_on(ALPHA), stamps);
+
+    stage.cut_power(ALPHA);
+    stage.heal_and_check_every_promise();
+    assert_eq!(stage.fences_of(ALPHA), 0);
+}

@@ -5,6 +5,7 @@
 mod fences;
 mod keeping;
 mod leases;
+mod operations;
 mod rescues;
 mod stamps;
 mod tags;

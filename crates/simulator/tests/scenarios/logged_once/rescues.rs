@@ -1,7 +1,10 @@
 //! Rules 8, 9 and 11: what a new leader does with the records that it has gathered.
 
-use tidewater_protocol::SECOND;
-use tidewater_simulator::{Link, generated::Operation::*};
+use tidewater_protocol::{Message, SECOND, Until};
+use tidewater_simulator::{
+    Link,
+    generated::{self, Operation::*, WORKFLOW},
+};
 
 use super::*;
 
@@ -111,4 +114,29 @@ fn a_step_is_rescued_after_its_runs_low_watermark_has_passed() {
 
     stage.heal_and_check_every_promise();
     assert_eq!(stage.rescued_on(ALPHA), [charged]);
+}
+
+#[test]
+fn a_rescued_write_settles_after_the_one_that_it_replaced_though_that_ones_verdict_was_lost() {
+    let mut stage = with_leases(&[(ALPHA, GAMMA), (BETA, HOME)]);
+    let script =
+        vec![generated::Stage::Sleep(2_000), generated::Stage::Chain(vec![step(ALPHA, [Put(1)]), effect(GAMMA)])];
+    let request = WORKFLOW.start(stage.layout(), "rewrite", &script, Until::Ended);
+    let rewrite = stage.ask(request);
+    stage.run_for(1_500 * MILLISECOND);
+
+    // The first write rests on a step of Beta's, which only Alpha's present leader knows to be durable.
+    stage.start("first", [step(BETA, []), step(ALPHA, [Put(1)]), effect(GAMMA)]);
+    stage.await_event(|event| matches!(event, Event::Trace(Trace::Settled { point, .. }) if point.shard == ALPHA));
+    let first = stage.last_step_on(ALPHA);
+    assert!(stage.settled_on(ALPHA).contains(&first));
+    stage.stall_disks(ALPHA);
+    assert!(stage.await_end(rewrite).0.is_ok());
+
+    stage.members(BETA).into_iter().for_each(|node| stage.crash(node));
+    stage.lose_messages(|message| matches!(message, Message::PullNotices { .. }));
+    stage.cut_power(ALPHA);
+    stage.run_for(2 * SECOND);
+    stage.heal_and_check_every_promise();
+    assert_eq!(stage.rescued_on(ALPHA).len(), 1);
 }

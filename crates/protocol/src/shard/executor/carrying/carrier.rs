@@ -6,7 +6,7 @@ use crate::{
     message::{StampedRecord, Trail},
     shard::executor::Executor,
     speculation::{Fate, Tag},
-    state_machine::{CarryingChange, Item},
+    state_machine::{ActionView, CarryingChange, Item},
 };
 
 impl Executor {
@@ -18,6 +18,9 @@ impl Executor {
     pub fn carry(&mut self, trail: &mut Trail, context: &mut Context) {
         if !trail.stamped.is_empty() {
             self.log_records_of(trail, context);
+        }
+        if crate::mutant("once-5-stand-for-what-is-not-carried") {
+            trail.tag.retain(|point| !point.is_exact());
         }
         trail.announced &= !trail.tag.has_exact_points();
         trail.tag.make_ordinary();
@@ -55,7 +58,15 @@ impl Executor {
         let (mut below, mut kept) = (0, vec![]);
         for line in &self.head().carrying.lines {
             let is_decided = line.records().all(|record| context.fates.of_point(record.point) != Fate::Undecided);
-            if is_decided || crate::mutant("once-10-release-at-once") {
+            let is_fenced = |it: StampedRecord| it.point.incarnation < self.head().carrying.fence_of(it.point.shard);
+            let is_over = |it: StampedRecord| {
+                let origin = ActionView::of(it.action).ok().and_then(|action| action.origin);
+                origin.is_some_and(|origin| self.head().is_over(origin.run))
+            };
+            let is_released_early = crate::mutant("once-10-release-at-once")
+                || (crate::mutant("once-10-release-at-the-fence") && line.records().all(is_fenced))
+                || (crate::mutant("once-11-release-when-the-run-is-over") && line.records().all(is_over));
+            if is_decided || is_released_early {
                 below = line.number + 1;
             } else if line.since <= overdue {
                 kept.push(line.number);

@@ -50,7 +50,9 @@ impl Executor {
         let (open, carrier) = (self.point().index, self.lease.wanted.entry(shard).or_default());
         carrier.last_wanted = context.now;
         carrier.awaited_since.get_or_insert(context.now);
-        if let Some(index) = carrier.leased_at {
+        if crate::mutant("once-1-use-a-retiring-lease") && carrier.leased_at.is_none() && carrier.frontier.is_some() {
+            return true;
+        } else if let Some(index) = carrier.leased_at {
             return index <= self.stamps.committed || crate::mutant("once-1-use-an-unsaved-lease");
         }
         if !carrier.is_stalled(context) && !context.is_leaving {

@@ -43,7 +43,7 @@ pub struct Survey<'a> {
     /// The last entry that each incarnation has in the backup.
     cuts: BTreeMap<(ShardId, Incarnation), u64>,
     /// The exceptions to those.
-    rescued: BTreeSet<Point>,
+    rescued: BTreeMap<ShardId, crate::speculation::Exceptions>,
     watermarks: BTreeMap<ShardId, LowWatermark>,
     /// The incarnations that led up to this backup, but for those that an earlier restore cut short. A low watermark passes
     /// the runs that were lost then too, and they have not ended.
@@ -67,7 +67,7 @@ impl<'a> Survey<'a> {
             reloaded_as,
             done,
             cuts,
-            rescued: BTreeSet::new(),
+            rescued: BTreeMap::new(),
             watermarks,
             incarnations,
             last_watermarks,
@@ -123,7 +123,8 @@ impl<'a> Survey<'a> {
         };
         let survives = |it: &Point| {
             let cut = self.cuts.get(&(it.shard, it.incarnation));
-            cut.is_some_and(|&cut| it.entry().index <= cut) || self.rescued.contains(it)
+            cut.is_some_and(|&cut| it.entry().index <= cut)
+                || self.rescued.get(&it.shard).is_some_and(|all| all.contains(*it))
         };
         let is_answered = |&step: &StepId| {
             let run = self.reloaded_as.get(&step.run).copied().unwrap_or(step.run);
@@ -175,11 +176,7 @@ impl<'a> Survey<'a> {
 
         let ends = Vec::from_iter(head.cuts.iter().map(|&(term, index)| EntryId { term, index }).chain([head.last]));
         self.cuts.extend(ends.iter().map(|end| ((shard, end.term), end.index)));
-        self.rescued.extend(head.carrying.rescued.iter().map(|&(incarnation, index)| Point {
-            shard,
-            incarnation,
-            index,
-        }));
+        self.rescued.insert(shard, head.carrying.rescued.clone());
         let whole = ends.windows(2).filter(|pair| !pair[1].is_a_restore_after(pair[0])).map(|pair| pair[0]);
         self.incarnations.extend(whole.chain([head.last]).map(|end| (shard, end.term)));
         self.delegated.insert(shard, head.share.delegated);

@@ -40,7 +40,7 @@ fn count_lost(parts: &[(&TallyId, &Tally)], all: &BTreeMap<TallyId, Tally>, fate
     let kept = all.range(first..).take_while(|(id, _)| id.shard == first.shard).find_map(|(_, tally)| tally.kept);
     // Any orphan shows that one was lost, even if whoever heard the count has died since. But a stranger who used a rescued
     // record is an orphan too.
-    let is_any_rescued = fates.descriptor(first.shard).rescued.iter().any(|&(from, _)| from == first.incarnation);
+    let is_any_rescued = fates.descriptor(first.shard).rescued.has_any_of(first.incarnation);
     let lost = |tally: &Tally| {
         let counted = kept.map_or(0, |kept| tally.reached.saturating_sub(kept));
         counted.max(u64::from(!is_any_rescued && (tally.reached > 0 || tally.discarded > 0 || tally.rewound > 0)))

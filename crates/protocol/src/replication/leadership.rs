@@ -3,14 +3,17 @@
 
 use super::{Follower, Replica};
 use crate::{
-    CallAnswer, Event, Incarnation, Micros, NodeId, Point, ShardId, context::Context, log::EntryId,
-    speculation::ShardDescriptor, state_machine::Head,
+    CallAnswer, Event, Incarnation, Micros, NodeId, Point, ShardId,
+    context::Context,
+    log::EntryId,
+    speculation::{Exceptions, ShardDescriptor},
+    state_machine::Head,
 };
 
 /// Where a shard's earlier incarnations ended, and the exceptions.
 struct Cuts {
     cuts: Vec<(Incarnation, u64)>,
-    rescued: Vec<(Incarnation, u64)>,
+    rescued: Exceptions,
 }
 
 impl Cuts {

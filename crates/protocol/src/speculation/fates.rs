@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, num::NonZeroU64};
 use serde::{Deserialize, Deserializer, Serialize};
 use smallvec::SmallVec;
 
-use super::{Point, Tag};
+use super::{Exceptions, Point, Tag};
 use crate::{
     Depth, Incarnation, Layout, NodeId, ShardId,
     log::{EntryId, Members},
@@ -40,14 +40,13 @@ pub struct ShardDescriptor {
     pub cuts: Vec<(Incarnation, u64)>,
     /// Says which splits of this shard are durable.
     pub depth: Depth,
-    /// The exact points beyond the cuts that are durable all the same, each as its incarnation and index, in order.
     #[serde(deserialize_with = "none_if_missing")]
-    pub rescued: Vec<(Incarnation, u64)>,
+    pub rescued: Exceptions,
 }
 
 /// A coordinator's note of an earlier release ends before this field.
-fn none_if_missing<'a, D: Deserializer<'a>>(deserializer: D) -> Result<Vec<(Incarnation, u64)>, D::Error> {
-    Ok(Vec::deserialize(deserializer).unwrap_or_default())
+fn none_if_missing<'a, D: Deserializer<'a>>(deserializer: D) -> Result<Exceptions, D::Error> {
+    Ok(Exceptions::deserialize(deserializer).unwrap_or_default())
 }
 
 impl ShardDescriptor {
@@ -55,10 +54,6 @@ impl ShardDescriptor {
     pub(crate) fn is_expected(&self) -> bool {
         let is_in_place = self.members.version == EntryId::default() && self.leader == self.members.voters[0];
         is_in_place && self.cuts.is_empty() && self.depth == 0
-    }
-
-    fn has_rescued(&self, point: Point) -> bool {
-        self.rescued.binary_search(&(point.incarnation, point.index)).is_ok()
     }
 
     pub(crate) fn fits(&self, layout: &Layout) -> bool {
@@ -98,7 +93,7 @@ impl Fates {
     pub fn grow(&mut self, layout: &Layout) {
         let known = |shard| {
             let members = Members::founding(layout, shard);
-            let (leader, cuts, rescued) = (members.voters[0], vec![], vec![]);
+            let (leader, cuts, rescued) = (members.voters[0], vec![], Exceptions::default());
             let descriptor = ShardDescriptor { shard, incarnation: 0, leader, members, cuts, depth: 0, rescued };
             Known { descriptor, durable: SmallVec::new(), version: 0 }
         };
@@ -123,7 +118,7 @@ impl Fates {
         let later_counts = crate::mutant("notice-vouches-for-any-incarnation") && !has_ended;
         match reaches.iter().rfind(|(it, _)| *it == point.incarnation || (later_counts && *it > point.incarnation)) {
             Some(&(_, durable)) if point.entry().index <= durable => Fate::Durable,
-            _ if has_ended && known.descriptor.has_rescued(point) => Fate::Durable,
+            _ if has_ended && known.descriptor.rescued.contains(point) => Fate::Durable,
             _ if has_ended => Fate::Lost(point.entry()),
             _ => Fate::Undecided,
         }

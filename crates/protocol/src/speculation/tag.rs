@@ -22,9 +22,15 @@ impl Point {
         Point { index: u64::from(place.get()) << Self::INDEX_BITS | self.index, ..self }
     }
 
+    /// Zero unless it is exact.
+    #[inline]
+    pub(super) fn place(self) -> u16 {
+        (self.index >> Self::INDEX_BITS) as u16
+    }
+
     #[inline]
     pub fn is_exact(self) -> bool {
-        self.index >> Self::INDEX_BITS != 0
+        self.place() != 0
     }
 
     /// The ordinary point of its entry.

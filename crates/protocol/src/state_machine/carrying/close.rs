@@ -63,7 +63,7 @@ impl StateMachine {
             record.after.dedup();
             codec::append(&Item::Action(&record.encode(point)), &mut items);
         }
-        let rescued = lacking.iter().map(|record| (record.point.incarnation, record.point.index)).collect();
+        let rescued = lacking.iter().map(|record| record.point).collect();
         codec::append(&Item::Carrying(CarryingChange::Close { rescued }), &mut items);
         (items.into(), lacking.iter().map(|record| record.point).collect())
     }

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::{Incarnation, Micros, ShardId, codec, message::StampedRecord};
+use crate::{Incarnation, Micros, ShardId, codec, message::StampedRecord, speculation::Exceptions};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum CarryingChange {
@@ -30,7 +30,7 @@ pub enum CarryingChange {
     },
     /// Every incarnation before this entry's has ended. The actions before this item were `rescued` from them.
     Close {
-        rescued: Vec<(Incarnation, u64)>,
+        rescued: Exceptions,
     },
 }
 
@@ -40,8 +40,7 @@ pub struct Carrying {
     pub lease: BTreeSet<ShardId>,
     /// No record from before this incarnation can be rescued any more.
     closed: Incarnation,
-    /// The exceptions to this shard's cuts, in order. Like those, they are kept for good.
-    pub rescued: Vec<(Incarnation, u64)>,
+    pub rescued: Exceptions,
     fences: BTreeMap<ShardId, Incarnation>,
     pub lines: VecDeque<CarriedLine>,
     next_line: u64,
@@ -80,7 +79,9 @@ impl Carrying {
             }
             CarryingChange::Fence { shard, below } => _ = self.fences.insert(shard, below.max(self.fence_of(shard))),
             CarryingChange::Close { rescued } => {
-                self.rescued.extend(rescued.into_iter().filter(|_| !crate::mutant("once-9-announce-no-exceptions")));
+                if !crate::mutant("once-9-announce-no-exceptions") {
+                    self.rescued.append(rescued);
+                }
                 (self.lease, self.closed) = (BTreeSet::new(), incarnation);
             }
         }
@@ -99,8 +100,10 @@ impl Carrying {
 
     /// For a restore. Every capture is durable in its own log, so nothing needs a rescue.
     pub fn keep_only_exceptions(&mut self) {
-        self.rescued.retain(|_| !crate::mutant("once-9-restore-no-exceptions"));
-        *self = Carrying { rescued: std::mem::take(&mut self.rescued), ..Carrying::default() };
+        let Carrying { rescued, .. } = std::mem::take(self);
+        if !crate::mutant("once-9-restore-no-exceptions") {
+            self.rescued = rescued;
+        }
     }
 
     /// As a string of bytes, so that [`read`](Self::read) can tell a missing part from a malformed one.

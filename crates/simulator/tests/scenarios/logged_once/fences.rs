@@ -94,3 +94,26 @@ fn a_carrier_that_waits_for_its_own_carrier_holds_up_nobody() {
     assert_eq!((stage.rescued_on(ALPHA), stage.reigns_of(GAMMA)), (vec![charged], 1));
     stage.heal_and_check_every_promise();
 }
+
+#[test]
+fn an_answer_to_an_earlier_leaders_fence_does_not_count() {
+    let mut stage = with_leases(&[(ALPHA, GAMMA)]);
+    let (old_carrier, askers) = (stage.leader_of(GAMMA), stage.members(ALPHA));
+    stage.set_links(&[old_carrier], &askers, Link::Held);
+    stage.cut_power(ALPHA);
+    stage.await_fence(ALPHA);
+    stage.run_for(20 * MILLISECOND);
+    stage.crash(old_carrier);
+    stage.await_new_leader(ALPHA);
+
+    stage.lease(&[(ALPHA, GAMMA)]);
+    let charged = stage.charge_on_a_carried_record("charged", [Put(1)]);
+    stage.members(GAMMA).into_iter().for_each(|node| stage.pause(node));
+    stage.cut_power(ALPHA);
+    stage.run_for(SECOND);
+    stage.set_links(&[old_carrier], &askers, Link::Open);
+    stage.run_for(A_WHILE);
+
+    stage.heal_and_check_every_promise();
+    assert_eq!(stage.rescued_on(ALPHA), [charged]);
+}

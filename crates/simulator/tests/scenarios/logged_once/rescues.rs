@@ -66,6 +66,22 @@ fn a_rescue_that_has_committed_is_not_made_again() {
 }
 
 #[test]
+fn a_rescue_is_not_made_again_from_a_carrier_that_has_not_heard_of_it() {
+    let mut stage = with_leases(&[(ALPHA, GAMMA)]);
+    let charged = stage.charge_on_a_carried_record("charged", [Take { key: 1, amount: 1, limit: 9 }]);
+    stage.lose_messages(|message| matches!(message, Message::Gossip(_) | Message::StatusReply(_)));
+    stage.cut_power(ALPHA);
+    stage.await_new_leader(ALPHA);
+    stage.lease(&[(ALPHA, GAMMA)]);
+    assert_eq!(stage.status(GAMMA).carried_lines, 1);
+
+    stage.cut_power(ALPHA);
+    stage.await_close(ALPHA);
+    stage.heal_and_check_every_promise();
+    assert_eq!(stage.rescued_on(ALPHA), [charged]);
+}
+
+#[test]
 fn a_rescued_step_does_not_run_again_when_its_chain_is_sent_again() {
     let mut stage = with_leases(&[(ALPHA, GAMMA)]);
     stage.stall_disks(ALPHA);

@@ -503,6 +503,7 @@ Each has a page: how it showed, its cause, the fix, its test and what the fix co
 | Hang | [An output of `z.void()` failed or paused its run](void-output-pauses-run.md) |
 | Hang | [A replica that was taken back could retire as it became a voter, and one bad disk then halted its shard](voter-retired-by-late-notice.md) |
 | Hang | [Runs whose ends waited for a stopped shard got everyone else refused](waiting-ends-fill-bound.md) |
+| Hang | [A sound replica came back as damaged, if it had crashed while its entries were being replaced](trim-under-an-unsaved-replacement.md) |
 | Hang | [A blocked TypeScript worker that was process 1 did not end itself](watchdog-fails-in-a-container.md) |
 | Hang | [In a move, a slow link and another bad one stopped a shard once the leaving voter had restarted](winner-gives-up-in-a-move.md) |
 | Hang | [With a slow link between its followers, a shard stopped once its leader had restarted](winner-gives-up-on-a-slow-link.md) |

@@ -79,7 +79,7 @@ impl fmt::Display for Violation {
 /// An error describes the first breach found.
 type Checker = fn(&Evidence) -> Result<(), String>;
 
-const CHECKERS: [(Promise, Checker); 14] = [
+const CHECKERS: [(Promise, Checker); 15] = [
     (Promise::NeverUndone, never_undone::check),
     (Promise::NeverUndone, true_histories::check),
     (Promise::FinishesOnce, finishes_once::check),

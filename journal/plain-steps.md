@@ -24,3 +24,21 @@ The reason became a `Box<str>`, so a `Failure`, and with it every outcome, is as
 
 A class is sent as its name and those of its bases, so `except Declined` catches another language's `CardExpired`. Nothing is imported by name, and no constructor runs, as one would with DBOS's pickles.
 JavaScript cannot list subclasses, so `instanceof` compares names there.
+
+## A call that is given up
+
+A run with a timeout and a fallback had its answer at 1.3 s, and ended at 31 s, when the dead provider came back.
+
+| option | against |
+|---|---|
+| End the run with its chain still out | An ended run's steps are forgotten by watermark, and the restore's lists and a parent's books rely on all chains being back |
+| Answer the client before the run ends | Two kinds of result, and the notes would change after they were reported |
+| Send the kill's `Recall` | Its fence is an outcome that no code may see, and a cancelled run's code does see this one |
+| **Mark the step's next copy as unwanted, and have its shard fail it in doubt** | The run still waits one round trip and a flush, and for a shard that is down |
+
+The mark follows from the journal, so nothing new is stored, and a new home says it again. The copy carries the run's whole tag, and its shard waits for that. Otherwise a race that is rolled back would give the code a cancellation that nobody asked for: that is the deliberate bug `interrupt-on-an-unsaved-loss`.
+
+Existing effects are not interrupted unless they ask, since the manual promises that a step finishes. Nor is a call that an undo or a permit depends on. To tell such a call to stop, and still wait for it, would turn a step that can be undone into one that is in doubt.
+
+A heartbeat is only a flag, which the call's host looks at when the time limit ends. So any number of them cost one frame for each limit, and they are safe on any thread. A dead attempt is found after one to two limits, where Temporal finds it after one.
+A heartbeat carries no progress, so the next attempt cannot resume from it.

@@ -12,6 +12,7 @@ import os
 import socket
 import sys
 import threading
+import time
 
 from tidewater import (
     AsyncClient,
@@ -239,7 +240,22 @@ async def unpost(name: str, amount: int) -> None:
     await asyncio.to_thread(request, "unpost", name, amount)
 
 
+def watch(name: str, _: int) -> object:
+    call, answer = current_call(), None
+    while not call.is_cancelled:
+        if answer != "fall silent":
+            call.heartbeat()
+            answer = request("watch", name, None)
+        if answer == "done":
+            return answer
+        time.sleep(0.02)
+    return request("stopped", name, None)
+
+
 PLAIN_STEPS = {
+    "watch": bank.step(watch),
+    "watch-briefly": bank.step(name="watch-briefly", time_limit=3)(watch),
+    "post-soon": bank.step(name="post-soon", deadline=0.3)(post),
     "post": bank.step(retry=Retry(None, 0.001, 0.05))(post),
     "post-thrice": bank.step(name="post-thrice", retry=Retry(3, 0.001), undo=unpost)(post),
     "post-patiently": bank.step(name="post-patiently", retry=Retry(None, 3600, 3600))(post),
@@ -380,6 +396,10 @@ async def run(flow, operation):
             return await flow.step(PLAIN_STEPS[which], name, amount)
         case ["function", which, name, amount]:
             return await PLAIN_STEPS[which](name, amount=amount)
+        case ["unless-late", work]:
+            with contextlib.suppress(TimeoutError):
+                return await run(flow, work)
+            return "late"
         case ["unless-declined", work]:
             try:
                 return await run(flow, work)

@@ -4,6 +4,7 @@ import net from "node:net";
 import process from "node:process";
 import { createInterface } from "node:readline";
 import { text } from "node:stream/consumers";
+import { setTimeout as sleep } from "node:timers/promises";
 import { parseArgs } from "node:util";
 
 import * as tidewater from "../../typescript/dist/index.js";
@@ -152,13 +153,26 @@ async function post(name, amount) {
   return answer;
 }
 
+async function watch(name) {
+  const { heartbeat, signal } = tidewater.currentCall();
+  for (let answer; !signal.aborted; await sleep(20)) {
+    if (answer === "fall silent") continue;
+    heartbeat();
+    if ((answer = await request(["watch", name, null])) === "done") return answer;
+  }
+  return request(["stopped", name, null]);
+}
+
 const unpost = bank.step("unpost", async (name, amount) => void (await request(["unpost", name, amount])));
 const PLAIN_STEPS = Object.fromEntries(
   Object.entries({
     post: { retry: { attempts: Infinity, firstPauseMs: 1, longestPauseMs: 50 } },
     "post-thrice": { retry: { attempts: 3, firstPauseMs: 1 }, undo: unpost },
     "post-patiently": { retry: { attempts: Infinity, firstPauseMs: 3_600_000, longestPauseMs: 3_600_000 } },
-  }).map(([name, options]) => [name, bank.step(name, options, post)]),
+    "post-soon": { deadlineMs: 300 },
+    watch: {},
+    "watch-briefly": { timeLimitMs: 3000 },
+  }).map(([name, options]) => [name, bank.step(name, options, name.startsWith("post") ? post : watch)]),
 );
 
 const flows = service("flows");
@@ -254,6 +268,7 @@ const run = interpreter({
   chain: buildChain,
   step: (flow, which, name, amount) => flow.step(PLAIN_STEPS[which], name, amount),
   function: (_, which, name, amount) => PLAIN_STEPS[which](name, amount),
+  "unless-late": (flow, work) => run(flow, work).catch(only(TimedOut, () => "late")),
   "unless-declined": (flow, work) => run(flow, work).catch(only(Declined, ({ code }) => ({ declined: code }))),
   undo: (flow, name, key, input) => flow.undoWith(step(name), input, { key }) ?? null,
   compensate: (flow) => flow.compensate(),

@@ -111,6 +111,8 @@ pub struct EffectManifest {
     pub attempts: Option<NonZeroU32>,
     pub deadline_ms: Option<u64>,
     pub may_repeat_after_restore: bool,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub interruptible: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

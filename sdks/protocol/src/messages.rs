@@ -66,6 +66,7 @@ tagged! {
         "paused" => Paused,
         "emit" => Emit { stream: Text<'a>, value: Value<'a> },
         "overdue" => Overdue { why: Text<'a>, is_awaited: bool },
+        "heartbeat" => Heartbeat,
     }
 }
 

@@ -41,6 +41,7 @@ class Details implements Call {
     aborter: AbortController,
     readonly queued: Call["queued"],
     readonly emit: Call["emit"],
+    readonly heartbeat: Call["heartbeat"],
   ) {
     this.idempotencyKey = typeof detail === "string" ? detail : undefined;
     this.afterRestore = typeof detail === "boolean" ? detail : undefined;
@@ -96,15 +97,19 @@ export function attempt(connection: Connection, id: number, [verb, name, key, se
     return;
   }
   const aborter = new AbortController();
+  let hasBeaten = false;
+  const heartbeat = (): void => void (hasBeaten = true);
   const emit: Call["emit"] = (stream, value) => {
     const message = emitMessage(stream, value);
     if (calls.has(giveUp)) connection.send(id, message);
   };
-  const call = new Details(key, detail, aborter, (wait) => countWhile(wait, queuedCalls, name), emit);
+  const call = new Details(key, detail, aborter, (wait) => countWhile(wait, queuedCalls, name), emit, heartbeat);
   const end = (reply: unknown[]): void => {
     clearTimeout(timer);
     overdueCalls.delete(giveUp);
-    if (calls.delete(giveUp)) connection.finish(id, reply);
+    if (!calls.delete(giveUp)) return;
+    connection.interrupts.delete(id);
+    connection.finish(id, reply);
   };
   const giveUp = (why: string): void => {
     end(["unclear", why]);
@@ -120,11 +125,18 @@ export function attempt(connection: Connection, id: number, [verb, name, key, se
     connection.host.noteOverdue(giveUp, { connection, id, isAwaited });
   };
   const stop = (): void => {
+    if (hasBeaten && !call.isInterrupted) {
+      hasBeaten = false;
+      connection.send(id, ["heartbeat"]);
+      timer = setTimeout(stop, Math.min(limit, LONGEST_TIMER_MS));
+      return;
+    }
     timer = setTimeout(tellOfDelay, ABORT_MS);
     aborter.abort(new Abandoned(late));
   };
   let timer = setTimeout(stop, Math.min(limit, LONGEST_TIMER_MS));
   calls.add(giveUp);
+  connection.interrupts.set(id, aborter);
   void replyOf(definition, () => definition[verb]?.(input, call), logger).then((reply) => {
     end(call.isInterrupted ? ["unclear", late] : reply);
   });

@@ -3,7 +3,7 @@
 import type { Socket } from "node:net";
 
 import { attempt, type WireCall } from "./calls.js";
-import { messageOf } from "./failure.js";
+import { Abandoned, messageOf } from "./failure.js";
 import { begin, type Start } from "./flow.js";
 import { FrameReader, FrameTooLarge, FrameWriter } from "./frames.js";
 import type { Host } from "./host.js";
@@ -43,6 +43,8 @@ function isActivation(value: Json | undefined): boolean {
 export class Connection {
   isWelcome = false;
   readonly open = new Map<number, Line | undefined>();
+  /** For each open call, what tells its code to stop. */
+  readonly interrupts = new Map<number, AbortController>();
   readonly runs = new Map<number, Run>();
   readonly closed: Promise<void>;
   readonly host: Host;
@@ -128,6 +130,7 @@ export class Connection {
     host.connections.delete(this);
     for (const [id, line] of this.open) {
       line?.stop(id);
+      this.interrupts.get(id)?.abort(new Abandoned("its run has given the call up"));
       if (line || this.#waitsAlone(id) || this.#alone(id)?.goOn) this.open.delete(id);
     }
     for (const id of this.runs.keys()) host.take(this, id);

@@ -25,10 +25,12 @@ export interface FunctionOptions<Arguments extends unknown[], Out> {
   retry?: Retry;
   /** Owed once the step has succeeded. It is a plain step of the same service, and gets the same arguments. */
   undo?: PlainStep<NoInfer<Arguments>, unknown>;
+  /** The workflow waits so long for all the attempts together, and then gets `TimedOut`. */
+  deadlineMs?: number;
 }
 
 export interface PlainStepOptions<Arguments extends unknown[], Out> extends FunctionOptions<Arguments, Out> {
-  /** An attempt that takes longer has its signal aborted, and is made again. */
+  /** An attempt that goes so long without a heartbeat has its signal aborted, and is made again. */
   timeLimitMs?: number;
   limit?: Limit;
 }
@@ -63,16 +65,19 @@ export function attemptWith(code: Code): Code {
 /** Without `code`, another program has the function. */
 export function plainStep<Arguments extends unknown[], Out>(
   declared: Step<unknown, Out>,
-  { retry = ENDLESS, undo }: FunctionOptions<Arguments, Out>,
+  { retry = ENDLESS, undo, deadlineMs }: FunctionOptions<Arguments, Out>,
   code?: Code,
 ): PlainStep<Arguments, Out> {
   const { name, service } = declared;
   checkCalling(name, service, retry, undo);
+  if (deadlineMs !== undefined && !(deadlineMs > 0))
+    throw new RangeError(`the deadline of \`${name}\` must be above 0`);
   const send = (flow: Flow, parameters: Arguments): Task<Out> => {
     // A new parameter with a default then fits the runs that are under way. No arguments are null, which is Rust's `()`.
     const given = parameters.slice(0, parameters.findLastIndex((it) => it !== undefined) + 1);
     const input = given.length > 0 || declared.input ? given : null;
-    return flow.call(declared, input, { key: flow.id, retry, undo: undo?.declared });
+    const tries = flow.call(declared, input, { key: flow.id, retry, undo: undo?.declared });
+    return deadlineMs ? flow.timeout(deadlineMs, tries) : tries;
   };
   const step = (...parameters: Arguments): unknown => {
     const flow = currentContext()?.owner.run.flow;

@@ -116,7 +116,9 @@ export interface WorkflowOptions<In, Out> extends CodeOptions<In, Out> {
 export interface Call {
   /** The key that the step was sent to. `resolve` should go by its input, since a killed run may lack its keys. */
   readonly key: string;
-  /** Aborted at the time limit. Code that does not pass it on goes on running, and counts against every limit. */
+  /** Says that the attempt is getting on. If it has said so by the end of its time limit, it gets as long again. */
+  readonly heartbeat: () => void;
+  /** Aborted at the time limit, or by an interruption. Code that does not pass it on goes on running, and counts against every limit. */
   readonly signal: AbortSignal;
   /**
    * Awaits something during which nothing of the call has been sent, such as a place in a pool. While 16 of a worker's
@@ -156,6 +158,8 @@ export interface Idempotent<In, Answer, Out> extends EffectOptions<In, Answer, O
   attempts?: number;
   deadlineMs?: number;
   mayRepeatAfterRestore?: boolean;
+  /** A call that its run no longer waits for has its signal aborted, as a plain step's does. */
+  interruptible?: boolean;
 }
 
 /** What a worker has under one name. */
@@ -218,7 +222,7 @@ export class Elsewhere {
     name: string,
     options: FunctionOptions<Arguments, Out> = {},
   ): PlainStep<Arguments, Out> {
-    checkOptions(name, options, ["input", "output", "retry", "undo"]);
+    checkOptions(name, options, ["input", "output", "retry", "undo", "deadlineMs"]);
     return plainStep(this.step<unknown, Out>(name, options), options);
   }
 
@@ -305,7 +309,7 @@ export class Service {
     // A minifier changes a function's own name, and with it the name that journals have.
     if (typeof name !== "string") throw new TypeError('a step needs a name first, as in `step("charge", charge)`');
     const options = (third ? second : {}) as PlainStepOptions<unknown[], unknown>;
-    checkOptions(name, options, ["input", "output", "retry", "undo", "timeLimitMs", "limit"]);
+    checkOptions(name, options, ["input", "output", "retry", "undo", "deadlineMs", "timeLimitMs", "limit"]);
     const type: unknown = options.input && Reflect.get(bareDescription(options.input) ?? {}, "type");
     if (type !== undefined && type !== "array") {
       throw new TypeError(`the \`input\` of \`${name}\` is of all its arguments, so write \`z.tuple([...])\``);
@@ -320,6 +324,7 @@ export class Service {
       attempts: attempts === Infinity ? null : positive("attempts", attempts),
       deadline_ms: null,
       may_repeat_after_restore: true,
+      interruptible: true,
     };
     this.#effect<unknown, unknown, unknown>(name, { ...options, call: attemptWith(code) }, undefined, settings, true);
     return step;
@@ -384,12 +389,13 @@ export class Service {
 
   /** An effect whose outside drops repeated calls by a key. */
   idempotent<In, Answer, Out = Answer>(name: string, effect: Idempotent<In, Answer, Out>): Step<In, Out> {
-    checkOptions(name, effect, [...EFFECT_OPTIONS, "attempts", "deadlineMs", "mayRepeatAfterRestore"]);
+    checkOptions(name, effect, [...EFFECT_OPTIONS, "attempts", "deadlineMs", "mayRepeatAfterRestore", "interruptible"]);
     return this.#effect(name, effect, undefined, {
       kind: "idempotent",
       attempts: positive("attempts", effect.attempts),
       deadline_ms: positive("deadlineMs", effect.deadlineMs, Number.MAX_SAFE_INTEGER),
       may_repeat_after_restore: Boolean(effect.mayRepeatAfterRestore),
+      ...(effect.interruptible && { interruptible: true }),
     });
   }
 

@@ -5,7 +5,7 @@ import type { Schema } from "./schema.js";
 export type Code = (...parameters: unknown[]) => unknown;
 
 const ONE_INPUT = "A step or a workflow has one input, so pass several values as an object";
-const OF_A_CALL = "key|signal|queued|emit|idempotencyKey|afterRestore";
+const OF_A_CALL = "key|signal|queued|emit|heartbeat|idempotencyKey|afterRestore";
 /** Names of one or two letters may be a minifier's. */
 const PLACEHOLDER = /^(_.*|..?|.*(call|ctx|context|opt(ion)?s))$/i;
 /** The types of Zod, from 4 on, whose values JSON cannot hold. */

@@ -91,4 +91,8 @@ impl CodeHost for LinkedCode {
     fn has_long_queue(&self, effect: HandlerId) -> bool {
         self.is_queue_long(effect)
     }
+
+    fn interrupt_call(&self, key: &str) {
+        self.open_calls.interrupt(key);
+    }
 }

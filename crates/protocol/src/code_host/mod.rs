@@ -43,6 +43,9 @@ pub(crate) trait CodeHost: Send + Sync {
 
     /// Whether so many of the effect's calls wait unsent that a crash would close too many.
     fn has_long_queue(&self, effect: HandlerId) -> bool;
+
+    /// Tells the code of the call with this idempotency key to stop, if it is running here.
+    fn interrupt_call(&self, key: &str);
 }
 
 /// A shard, and the handler, effect or workflow that it needs.

@@ -61,6 +61,10 @@ impl Handoff {
         StepId { run: self.trail.run, position: self.trail.position.wrapping_add(self.done) }
     }
 
+    pub(crate) fn is_unwanted(&self) -> bool {
+        self.trail.kin.as_ref().is_some_and(|kin| kin.is_unwanted)
+    }
+
     pub(crate) fn retries_in_place(&self) -> bool {
         self.trail.kin.as_ref().is_some_and(|kin| kin.retries_in_place)
     }
@@ -151,6 +155,8 @@ pub struct Kin {
     pub wants_to_subscribe: bool,
     /// Whether a retryable refusal is provisional, so that the next such copy runs the step again.
     pub retries_in_place: bool,
+    /// Whether the run no longer waits for this interruptible call.
+    pub is_unwanted: bool,
     /// The idempotency key of the refused call that the chain's first step tries again.
     pub earlier_key: Option<crate::CallKey>,
     /// For the run's history.
@@ -185,6 +191,7 @@ impl Kin {
             waiters,
             wants_to_subscribe,
             retries_in_place,
+            is_unwanted: false,
             earlier_key,
             calls,
             doubt,

@@ -139,6 +139,10 @@ impl Workers {
             }
             return Ok(None);
         }
+        if let (ToNode::Heartbeat, Kind::Call { .. }) = (&message, kind) {
+            attempt.began = self.now;
+            return Ok(None);
+        }
         if let (ToNode::Overdue { .. }, Kind::Call { .. }) = (&message, kind) {
             // The call's code still runs, so the call keeps its place in the window until its final reply.
             (attempt.time_limit, attempt.company) = (Micros::MAX, Company::Others);
@@ -230,7 +234,7 @@ fn fits(message: &ToNode, kind: Kind) -> bool {
         ToNode::Answer { .. } | ToNode::Unclear { .. } | ToNode::NotCalled { .. } => matches!(kind, Kind::Call { .. }),
         ToNode::Decision { .. } | ToNode::Miss => kind == Kind::Run,
         ToNode::Hello { .. } | ToNode::Manifest { .. } | ToNode::Pong { .. } | ToNode::Drain => false,
-        ToNode::Begun | ToNode::Paused | ToNode::Overdue { .. } | ToNode::Emit { .. } => false,
+        ToNode::Begun | ToNode::Paused | ToNode::Overdue { .. } | ToNode::Emit { .. } | ToNode::Heartbeat => false,
     }
 }
 

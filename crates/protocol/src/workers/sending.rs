@@ -280,6 +280,24 @@ impl Workers {
         );
     }
 
+    /// Tells the worker to stop the call that its leader knows by this `note`. The call keeps its place until its final reply.
+    pub fn interrupt_call(&mut self, shard: ShardId, note: u64) {
+        let is_it = |it: &Origin| matches!(it.kind, Kind::Call { .. }) && (it.shard, it.note) == (shard, note);
+        for &Address { connection, id } in
+            self.requests.values().filter(|it| is_it(&it.origin)).flat_map(|it| &it.attempts)
+        {
+            // A worker would answer `cancelled` for a request that waits to run alone, which is no reply to a call.
+            let has_begun = |it: &&mut super::connection::Connection| {
+                it.open.get(&id).is_some_and(|it| it.company != Company::AloneOnceBegun)
+            };
+            self.connections
+                .get_mut(&connection)
+                .filter(has_begun)
+                .into_iter()
+                .for_each(|it| it.say(id, &ToWorker::Cancel));
+        }
+    }
+
     pub(super) fn abandon_attempts(&mut self, ticket: Ticket, except: Option<Address>) {
         let Some(request) = self.requests.get_mut(&ticket) else { return };
         request.attempts.retain(|&mut address| {

@@ -181,8 +181,12 @@ impl Worker {
             }
             WorkerEvent::Call(job) => {
                 let (timer, is_timely) = (sleep(job.time_limit), self.timely_calls.subscribe());
+                let (span, heartbeat, tell) = (job.time_limit, job.heartbeats(), report.clone());
                 let limit = async move {
                     timer.await;
+                    while heartbeat().map(&tell).is_some() {
+                        sleep(span).await;
+                    }
                     drop(is_timely);
                 };
                 let (overdue, tell) = (job.overdue(), report.clone());

@@ -128,6 +128,7 @@ impl Catalog {
                 attempts: limits.attempts.map(|most| NonZeroU32::new(most).unwrap_or(NonZeroU32::MIN)),
                 deadline_ms: limits.deadline.map(to_milliseconds),
                 may_repeat_after_restore: kind == EffectKind::Idempotent && !limits.needs_first_key,
+                interruptible: limits.is_interruptible,
             };
             effects.insert(name, effect);
         }
@@ -148,8 +149,8 @@ fn declarations(service: &str, manifest: &ServiceManifest) -> impl Iterator<Item
             EffectKind::AtMostOnce => (StepKind::AtMostOnce, CallLimits { time_limit, ..CallLimits::default() }),
             EffectKind::Idempotent => {
                 let (attempts, deadline) = (effect.attempts.map(u32::from), effect.deadline_ms.map(from_milliseconds));
-                let needs_first_key = !effect.may_repeat_after_restore;
-                (StepKind::Idempotent, CallLimits { attempts, deadline, time_limit, needs_first_key })
+                let (needs_first_key, is_interruptible) = (!effect.may_repeat_after_restore, effect.interruptible);
+                (StepKind::Idempotent, CallLimits { attempts, deadline, time_limit, needs_first_key, is_interruptible })
             }
         };
         let remote = Remote { records: effect.records, ..Remote::new(service, name) };

@@ -256,6 +256,8 @@ pub struct CallLimits {
     pub time_limit: Option<Duration>,
     /// The effect must not be called under a new key for what may have been done under another.
     pub needs_first_key: bool,
+    /// A call that its run no longer waits for is told to stop, and its step ends at once.
+    pub is_interruptible: bool,
 }
 
 impl CallLimits {

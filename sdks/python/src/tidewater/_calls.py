@@ -12,7 +12,7 @@ from ._eager import create_lazy_task
 from ._failure import INTERRUPTIONS, Failure, defect, log, report, shorten, to_wire
 from ._json import BadValue, Codec, Json, LossyValue
 from ._round_trip import read_stable
-from ._service import Call, Code, Definition
+from ._service import Call, Code, Definition, Signs
 from ._streams import Stream, emit_message
 from ._threads import JOBS, count_jobs_of_pools, on_own_thread
 
@@ -46,20 +46,34 @@ def attempt(connection: Connection, id: int, message: Json) -> None:
 
     # `resolve` closes an at-most-once call safely while that still runs. But the end of its step would free its permit.
     is_awaited = verb == "resolve" or kind == "idempotent" or definition.has_limit
-    made = _Attempt(connection, id, name, time_limit_ms, is_awaited=is_awaited)
+    signs = Signs()
+    made = _Attempt(connection, id, name, time_limit_ms, signs, is_awaited=is_awaited)
     idempotency_key, after_restore = (detail, False) if verb == "call" else (None, detail)
-    call = Call(key, idempotency_key, after_restore, _queue=queue, _emit=made.emit)
+    call = Call(key, idempotency_key, after_restore, _queue=queue, _emit=made.emit, _signs=signs)
     made.begin(definition, code, (input, call)[: code.arity])
     return None
 
 
 class _Attempt:
-    __slots__ = ("_connection", "_id", "_is_awaited", "_is_cancelled", "_jobs", "_limit_ms", "_name", "_task", "_timer")
+    __slots__ = (
+        "_connection",
+        "_id",
+        "_is_awaited",
+        "_is_cancelled",
+        "_jobs",
+        "_limit_ms",
+        "_name",
+        "_signs",
+        "_task",
+        "_timer",
+    )
 
-    def __init__(self, connection: Connection, id: int, name: str, limit_ms: int, *, is_awaited: bool) -> None:
+    def __init__(
+        self, connection: Connection, id: int, name: str, limit_ms: int, signs: Signs, *, is_awaited: bool
+    ) -> None:
         self._connection, self._id, self._limit_ms, self._is_awaited = connection, id, limit_ms, is_awaited
         self._jobs: set[Future[Any]] = set()
-        self._name, self._is_cancelled = name, False
+        self._name, self._signs, self._is_cancelled = name, signs, False
 
     def begin(self, definition: Definition, code: Code, arguments: tuple[object, ...]) -> None:
         async def run() -> None:
@@ -73,9 +87,33 @@ class _Attempt:
 
         count_jobs_of_pools()
         loop, worker = self._connection.loop, self._connection.worker
-        self._timer = loop.call_later(self._limit_ms / 1000, self._stop)
+        self._timer = loop.call_later(self._limit_ms / 1000, self._reach_limit)
         self._task = create_lazy_task(loop, run, worker._new_context())
         worker._calls.add(self._task)
+        self._connection.interrupts[self._id] = self._interrupt
+
+    def _reach_limit(self) -> None:
+        if self._signs.has_beaten and not self._signs.is_cancelled:
+            self._signs.has_beaten = False
+            self._connection.send(self._id, ("heartbeat",))
+            self._timer = self._connection.loop.call_later(self._limit_ms / 1000, self._reach_limit)
+        else:
+            self._signs.is_cancelled = True
+            self._stop()
+
+    def _interrupt(self) -> None:
+        """The call's run has given it up. A task that waits for a thread is cancelled once that has ended."""
+        self._signs.is_cancelled = True
+        if self._task.done() or self._is_cancelled:
+            return
+        # A task that is cancelled before it has begun would send no reply.
+        if inspect.getcoroutinestate(self._task.get_coro()) == inspect.CORO_CREATED or self._has_threads():  # type: ignore[arg-type]
+            self._connection.loop.call_later(_LOOK_AGAIN_SECONDS, self._interrupt)
+        else:
+            self._task.cancel()
+
+    def _has_threads(self) -> bool:
+        return any(job.running() for job in list(self._jobs))
 
     def emit(self, stream: Stream[Any], value: object) -> None:
         """An item from another thread keeps its order, since that thread's end reaches the loop in the same way."""
@@ -94,7 +132,7 @@ class _Attempt:
 
     def _stop(self, *, had_threads: bool = False) -> None:
         """Code that waits for a thread is not cancelled, since the thread would go on and its answer be lost."""
-        has_threads = any(job.running() for job in list(self._jobs))
+        has_threads = self._has_threads()
         if has_threads or self._is_cancelled:
             self._tell_of_delay()
         elif not had_threads:
@@ -117,6 +155,7 @@ class _Attempt:
         worker = self._connection.worker
         if self._task in worker._calls:
             self._timer.cancel()
+            del self._connection.interrupts[self._id]
             worker._calls.discard(self._task)
             worker._overdue_calls.pop(self._task, None)
             self._connection.finish(self._id, reply)

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import functools
+from collections.abc import Callable
 from typing import TYPE_CHECKING
 
 from . import _calls, _flow
@@ -27,6 +28,8 @@ class Connection(Frames):
         self.is_welcome = False
         self.closed = asyncio.Event()
         self.open: dict[int, Line | None] = {}
+        self.interrupts: dict[int, Callable[[], None]] = {}
+        """For each open call, what tells its code to stop."""
         self._endpoint = endpoint
         self._silent_seconds = 0
         self._watch: asyncio.TimerHandle | None = None
@@ -177,6 +180,9 @@ class Connection(Frames):
     def _cancel(self, id: int) -> None:
         if line := self.open.get(id):
             line.stop(id)
+        elif interrupt := self.interrupts.get(id):
+            interrupt()
+            return
         elif not self.worker._waits_alone(self, id):
             return
         self.finish(id, ("cancelled",))

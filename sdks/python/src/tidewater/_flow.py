@@ -205,7 +205,7 @@ class Flow:
 
     def step(self, step: PlainStep[P, T], /, *positional: P.args, **named: P.kwargs) -> Coroutine[Any, Any, T]:
         """The same as calling a plain step, but through this handle, which may be `shielded` or `accounted_for`."""
-        return step._chain(self, sys._getframe(1), positional, named).run()
+        return step._in_time(step._chain(self, sys._getframe(1), positional, named).run())
 
     def chain(self, input: T, *, retry: Retry | None = None) -> Chain[T, T]:
         """Begins a chain of steps. It takes half the hops of calling each in turn, and one activation in all."""

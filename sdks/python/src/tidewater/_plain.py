@@ -54,6 +54,13 @@ class PlainCall(Protocol):
     def emit(self, stream: Stream[T], value: T, /) -> None:
         """Writes an item to a stream of the run that this step is for, without waiting."""
 
+    @property
+    def is_cancelled(self) -> bool:
+        """Whether the attempt should stop. Async code also gets `CancelledError`, so this is for code on a thread."""
+
+    def heartbeat(self) -> None:
+        """Says that the attempt is getting on. If it does so within its time limit, it gets as long again."""
+
 
 def current_call() -> PlainCall:
     """The attempt that this plain step's function is making. Raises `LookupError` anywhere else."""
@@ -86,6 +93,7 @@ class PlainStep(Generic[P, Out]):
         name: str | None,
         retry: Retry,
         undo: PlainStep[P, Any] | None,
+        deadline: Span | None,
         *,
         is_elsewhere: bool,
     ) -> None:
@@ -94,7 +102,7 @@ class PlainStep(Generic[P, Out]):
             raise TypeError(f"the `retry` of `{name}` must be a `Retry`, such as `Retry(attempts=3)`")
         self._step = _Declared(service, name, Arguments(function), is_elsewhere=is_elsewhere)
         self._function, self._retry, self._undo = function, retry._to_wire(), self._name_of_undo(undo)
-        self.name = self._step.name
+        self.name, self._deadline_ms = self._step.name, _limit(deadline)
         functools.update_wrapper(self, function, updated=())
 
     def __repr__(self) -> str:
@@ -104,7 +112,7 @@ class PlainStep(Generic[P, Out]):
         """In a workflow, runs the step until it succeeds, raises a `Failure`, or has used up its attempts."""
         run = asyncio._get_running_loop()
         if isinstance(run, Run):
-            return self._chain(Flow(run.shared), sys._getframe(1), positional, named).run()
+            return self._in_time(self._chain(Flow(run.shared), sys._getframe(1), positional, named).run())
         if self._step._is_elsewhere:
             raise TypeError(f"another program has the code of `{self.name}`, so only a workflow can call it")
         return self._function(*positional, **named)  # type: ignore[no-any-return]
@@ -115,6 +123,9 @@ class PlainStep(Generic[P, Out]):
         note_made(run, caller)
         steps, built_at = ((step.name, flow.id, self._undo),), flow._shared.compensations
         return Chain(flow, input, self._retry, built_at, steps, step, None, run.unsent.add(step.name))
+
+    def _in_time(self, tries: Coroutine[Any, Any, Out]) -> Coroutine[Any, Any, Out]:
+        return asyncio.wait_for(tries, self._deadline_ms / 1000) if self._deadline_ms else tries
 
     def _name_of_undo(self, undo: PlainStep[P, Any] | None) -> str | None:
         if undo is None:
@@ -190,6 +201,7 @@ def define(service: Service, step: PlainStep[Any, Any], time_limit: Span | None,
         "attempts": attempts if time_limit is not None and attempts != ENDLESS._to_wire()["attempts"] else None,
         "deadline_ms": None,
         "may_repeat_after_restore": True,
+        "interruptible": True,
         "records": False,
         "small_results": False,
         "time_limit_ms": _limit(time_limit),

@@ -188,6 +188,14 @@ class Limiter:
     name: str
 
 
+@dataclass(slots=True)
+class Signs:
+    """What passes between an attempt's code, which may be on any thread, and its worker."""
+
+    has_beaten: bool = False
+    is_cancelled: bool = False
+
+
 @dataclass(frozen=True, slots=True)
 class Call:
     """What an effect's function may be told, as its second parameter."""
@@ -199,6 +207,16 @@ class Call:
     """For `resolve`: the cluster was restored from a backup, so a call that arrived may have had another input."""
     _queue: list[None] = field(default_factory=list, repr=False, compare=False)
     """It has an item for each of the effect's calls that is in `queued`."""
+    _signs: Signs = field(default_factory=Signs, repr=False, compare=False)
+
+    @property
+    def is_cancelled(self) -> bool:
+        """Whether the attempt should stop. Async code also gets `CancelledError`, so this is for code on a thread."""
+        return self._signs.is_cancelled
+
+    def heartbeat(self) -> None:
+        """Says that the attempt is getting on. If it does so within its time limit, it gets as long again."""
+        self._signs.has_beaten = True
 
     _emit: Callable[[Stream[Any], Any], None] | None = field(default=None, repr=False, compare=False)
 
@@ -314,13 +332,18 @@ class Elsewhere:
         return Step(self.name, name, lambda: (input, output), is_elsewhere=True)
 
     def function(
-        self, *, name: str | None = None, retry: Retry | None = None, undo: PlainStep[Any, Any] | None = None
+        self,
+        *,
+        name: str | None = None,
+        retry: Retry | None = None,
+        undo: PlainStep[Any, Any] | None = None,
+        deadline: Span | None = None,
     ) -> StepDecorator:
         """One of its plain steps. Put this on a function that has its name and signature, and `...` as its body."""
         from ._plain import ENDLESS, PlainStep
 
         def declare(function: Callable[..., Any]) -> Any:
-            return PlainStep(self.name, function, name, retry or ENDLESS, undo, is_elsewhere=True)
+            return PlainStep(self.name, function, name, retry or ENDLESS, undo, deadline, is_elsewhere=True)
 
         return declare
 
@@ -398,6 +421,7 @@ class Service:
         name: str | None = ...,
         retry: Retry | None = ...,
         undo: PlainStep[Any, Any] | None = ...,
+        deadline: Span | None = ...,
         time_limit: Span | None = ...,
         limit: Limit | None = ...,
     ) -> StepDecorator: ...
@@ -409,6 +433,7 @@ class Service:
         name: str | None = None,
         retry: Retry | None = None,
         undo: PlainStep[Any, Any] | None = None,
+        deadline: Span | None = None,
         time_limit: Span | None = None,
         limit: Limit | None = None,
     ) -> Any:
@@ -417,11 +442,14 @@ class Service:
         A `Failure` that it raises goes to the workflow. Any other exception is tried again by `retry`: by default
         without end, after pauses that grow from a second to a minute. Once the step has succeeded `undo` is owed, with
         the same arguments. A function that is not async runs on a thread.
+
+        The workflow waits for all the attempts together until the `deadline`, and then gets `TimeoutError`. One attempt
+        is cancelled, and made again, if it goes a whole `time_limit` without a heartbeat.
         """
         from ._plain import ENDLESS, PlainStep, define
 
         def declare(function: Callable[..., Any]) -> Any:
-            step: PlainStep[Any, Any] = PlainStep(self.name, function, name, retry or ENDLESS, undo, is_elsewhere=False)
+            step: Any = PlainStep(self.name, function, name, retry or ENDLESS, undo, deadline, is_elsewhere=False)
             define(self, step, time_limit, limit)
             return step
 
@@ -586,6 +614,7 @@ class Service:
         limit: Limit | None = ...,
         small_results: bool = ...,
         may_repeat_after_restore: bool = ...,
+        interruptible: bool = ...,
     ) -> Step[In, Out]: ...
     @overload
     def idempotent(
@@ -598,6 +627,7 @@ class Service:
         time_limit: Span | None = ...,
         small_results: bool = ...,
         may_repeat_after_restore: bool = ...,
+        interruptible: bool = ...,
     ) -> Step[In, Answer]: ...
     @overload
     def idempotent(
@@ -611,6 +641,7 @@ class Service:
         limit: Limit | None = ...,
         small_results: bool = ...,
         may_repeat_after_restore: bool = ...,
+        interruptible: bool = ...,
     ) -> Step[In, Answer]: ...
     def idempotent(
         self,
@@ -624,16 +655,19 @@ class Service:
         limit: Limit | None = None,
         small_results: bool = False,
         may_repeat_after_restore: bool = False,
+        interruptible: bool = False,
     ) -> Step[Any, Any]:
         """Declares an effect whose `call` runs until it answers. The outside must drop repeats of `idempotency_key`.
 
-        Past `attempts` or `deadline` the step fails in doubt.
+        Past `attempts` or `deadline` the step fails in doubt. If it is `interruptible`, a call that its run no longer
+        waits for is cancelled, as a plain step's is.
         """
         settings = {
             "kind": "idempotent",
             "attempts": None if attempts is None else checked_count("attempts", attempts),
             "deadline_ms": _limit(deadline),
             "may_repeat_after_restore": bool(may_repeat_after_restore),
+            **({"interruptible": True} if interruptible else {}),
         }
         return self._effect(name, _outside(call), None, record, time_limit, small_results, settings, limit)
 

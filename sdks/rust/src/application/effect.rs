@@ -128,4 +128,10 @@ pub trait Idempotent<Input, Answer>: Send + Sync + 'static {
     fn may_repeat_after_restore(&self) -> bool {
         false
     }
+
+    /// Say `true` to have the call dropped once its run no longer waits for it, as a [`PlainStep`](super::PlainStep)'s is. The
+    /// run then ends without it, and names it as still open. The call can also use [`Call::current`](super::Call::current).
+    fn is_interruptible(&self) -> bool {
+        false
+    }
 }

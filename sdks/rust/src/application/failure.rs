@@ -391,6 +391,7 @@ impl From<frames::Failure<'_>> for Failure {
             (FailureKind::OverLimit, false) => Kind::OverLimit,
         };
         let failure = Failure { kind, keeps_writes: keep_writes, ..Failure::new(reason.0) };
+        let failure = if failure.is_still_open() { failure.still_cancelled() } else { failure };
         let failure = match class {
             Some(class) => failure.with_class_as_written(class.names.iter().map(|it| &**it), class.data.as_str()),
             None => failure,

@@ -140,6 +140,7 @@ pub struct Command {
     pub input: Bytes,
     pub(super) input_type: InputType,
     pub is_accounted_for: bool,
+    pub(super) is_shielded: bool,
     /// A worker's decision has put its input in the journal already.
     pub is_decided: bool,
     /// That of the refused call which its first step tries again.
@@ -157,6 +158,7 @@ impl Command {
             input,
             input_type,
             is_accounted_for: false,
+            is_shielded: false,
             is_decided: false,
             earlier_key: None,
         }
@@ -265,6 +267,7 @@ impl Flow {
                 input,
                 input_type,
                 is_accounted_for,
+                is_shielded: self.is_shielded,
                 is_decided,
                 earlier_key: None,
             },

@@ -200,7 +200,11 @@ pub(super) fn of_earlier_runs(lists: &str) -> String {
 }
 
 fn list_doubts(doubts: &[(u32, HandlerId, Failure)], catalog: &Catalog) -> String {
-    list("In doubt", doubts.iter().map(|&(position, step, _)| name(position, step, catalog)))
+    let names = |is_open| {
+        let doubts = doubts.iter().filter(move |(.., why)| why.is_still_open() == is_open);
+        doubts.map(|&(position, step, _)| name(position, step, catalog))
+    };
+    list("In doubt", names(false)) + &list("Still open when the code gave up waiting", names(true))
 }
 
 fn name(position: u32, step: HandlerId, catalog: &Catalog) -> String {

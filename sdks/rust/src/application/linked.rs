@@ -51,6 +51,8 @@ struct Entry {
 #[derive(Clone, Default)]
 pub struct LinkedCode {
     entries: FxHashMap<HandlerId, Entry>,
+    #[doc(hidden)]
+    pub open_calls: super::OpenCalls,
 }
 
 impl LinkedCode {

@@ -5,7 +5,9 @@
 
 use std::{error::Error, time::Duration};
 
-use super::{Application, Call, Effect, Failure, Flow, Idempotent, Retry, Step, Unclear, Value, branch::Own};
+use futures_util::FutureExt;
+
+use super::{Application, Effect, Failure, Flow, Idempotent, Retry, Step, Unclear, Value, branch::Own};
 use crate::HandlerId;
 
 /// Names a function that runs at least once, when all that it depends on is durable. `Arguments` is a tuple.
@@ -17,6 +19,7 @@ pub struct PlainStep<Arguments: 'static, Output> {
     retry: Retry,
     undo: Option<&'static PlainStep<Arguments, ()>>,
     time_limit: Option<Duration>,
+    deadline: Option<Duration>,
 }
 
 impl<Arguments: Value, Output: Value> PlainStep<Arguments, Output> {
@@ -24,7 +27,8 @@ impl<Arguments: Value, Output: Value> PlainStep<Arguments, Output> {
     pub const fn new(service: &'static str, name: &'static str) -> Self {
         let (first_pause, longest_pause) = (Duration::from_secs(1), Duration::from_secs(60));
         let retry = Retry { attempts: u32::MAX, first_pause, longest_pause };
-        PlainStep { effect: Effect::new(service, name, |_, _, answer| answer), retry, undo: None, time_limit: None }
+        let effect = Effect::new(service, name, |_, _, answer| answer);
+        PlainStep { effect, retry, undo: None, time_limit: None, deadline: None }
     }
 
     /// Sets how often an error is retried, and how far apart.
@@ -38,7 +42,14 @@ impl<Arguments: Value, Output: Value> PlainStep<Arguments, Output> {
         PlainStep { undo: Some(undo), ..self }
     }
 
-    /// An attempt that takes longer is dropped, and made again. The default is as in
+    /// The workflow waits so long for all the attempts together, as in [`Flow::timeout`], and then gets a failure of the class
+    /// `TimedOut`.
+    pub const fn with_deadline(self, deadline: Duration) -> Self {
+        assert!(!deadline.is_zero(), "a deadline must be above zero");
+        PlainStep { deadline: Some(deadline), ..self }
+    }
+
+    /// An attempt that goes so long without a [heartbeat](super::Call::heartbeat) is dropped, and made again. The default is as in
     /// [`Outside::time_limit`](super::Outside::time_limit).
     pub const fn with_time_limit(self, time_limit: Duration) -> Self {
         assert!(!time_limit.is_zero(), "a time limit must be above zero");
@@ -105,8 +116,8 @@ struct Caller<Function> {
 impl<Arguments: Send, Output, Function: PlainFunction<Arguments, Output>> Idempotent<Arguments, Result<Output, Failure>>
     for Caller<Function>
 {
-    async fn call(&self, key: String, arguments: Arguments) -> Result<Result<Output, Failure>, Unclear> {
-        Ok(Call::new(key).during(self.function.call(arguments)).await)
+    async fn call(&self, _: String, arguments: Arguments) -> Result<Result<Output, Failure>, Unclear> {
+        Ok(self.function.call(arguments).await)
     }
 
     fn time_limit(&self) -> Option<Duration> {
@@ -119,6 +130,10 @@ impl<Arguments: Send, Output, Function: PlainFunction<Arguments, Output>> Idempo
     }
 
     fn may_repeat_after_restore(&self) -> bool {
+        true
+    }
+
+    fn is_interruptible(&self) -> bool {
         true
     }
 }
@@ -145,10 +160,13 @@ impl Flow {
         step: &PlainStep<Arguments, Output>,
         arguments: Arguments,
     ) -> impl Future<Output = Result<Output, Failure>> {
-        self.retry(step.retry, move || {
+        let tries = self.retry(step.retry, move || {
             let chain = self.call(step, self.id(), &arguments);
             let chain = if let Some(undo) = step.undo { chain.undo_with(undo) } else { chain };
             Own { future: chain.into_future() }
-        })
+        });
+        let Some(deadline) = step.deadline else { return Own { future: tries.left_future() } };
+        let late = || Failure::new(format!("`{}` passed its deadline", step.effect.name)).with_class("TimedOut", &());
+        Own { future: self.timeout(deadline, tries).map(move |result| result?.ok_or_else(late)).right_future() }
     }
 }

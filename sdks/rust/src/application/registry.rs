@@ -87,13 +87,20 @@ impl Application {
             deadline: outside.deadline(),
             time_limit: outside.time_limit(),
             needs_first_key: !outside.may_repeat_after_restore(),
+            is_interruptible: outside.is_interruptible(),
         };
         let declaration =
             Declaration { call_limits, ..Declaration::new(effect.service, effect.name, StepKind::Idempotent) };
-        let outside = Arc::new(outside);
+        let (outside, open_calls) =
+            (Arc::new(outside), call_limits.is_interruptible.then(|| self.code.open_calls.clone()));
         self.register_effect(effect, declaration, move |call, input| {
-            let outside = outside.clone();
-            async move { outside.call(call.idempotency_key(), input).await }
+            let (outside, open_calls, key) = (outside.clone(), open_calls.clone(), call.idempotency_key());
+            async move {
+                match open_calls {
+                    Some(open_calls) => open_calls.run(key.clone(), outside.call(key, input)).await,
+                    None => outside.call(key, input).await,
+                }
+            }
         })
     }
 

@@ -49,6 +49,16 @@ impl CallJob {
         }
     }
 
+    /// For the end of the time limit. If the call has sent a heartbeat, this makes the report of that, and the limit begins again.
+    pub fn heartbeats(&self) -> impl Fn() -> Option<Progress> + use<> {
+        let (connection, id, code, key) = (self.connection, self.id, self.code.clone(), self.call.listed_key.clone());
+        move || {
+            let mut frame = code.open_calls.take_heartbeat(key.as_ref()?).then(Vec::new)?;
+            write_reply(&mut frame, id, &ToNode::Heartbeat);
+            Some(Progress { connection, id, frame, job: JobState::Overdue })
+        }
+    }
+
     /// The call is dropped, and is unclear, if `timer` ends first. That should be after the time limit.
     ///
     /// Any items that the call emits come with its final reply.
@@ -144,8 +154,8 @@ impl Connection {
             time_limit,
             begin_within: None,
         };
+        self.open.insert(id, Open::Call(call.listed_key.clone()));
         let job = CallJob { time_limit, connection: self.number, id, code: code.clone(), call, is_awaited };
-        self.open.insert(id, Open::Call);
         shared.calls_under_way += 1;
         shared.events.push_back(WorkerEvent::Call(job));
     }

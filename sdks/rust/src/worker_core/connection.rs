@@ -26,7 +26,8 @@ pub struct Connection {
 
 /// A request that has had no final reply. A step that has begun keeps the rest of its line.
 pub enum Open {
-    Call,
+    /// With its idempotency key, if it has one.
+    Call(Option<String>),
     WaitsToBeAlone,
     Replaying(Box<Deciding>),
     InLine {

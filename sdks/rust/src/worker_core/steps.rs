@@ -126,7 +126,9 @@ impl Connection {
 
     /// A job cannot be stopped, but its next read ends it, and its reply is dropped.
     pub(super) fn cancel(&mut self, id: u32, shared: &mut Shared) {
-        if matches!(self.open.get(&id), None | Some(Open::Call | Open::Replaying(_))) {
+        if let Some(Open::Call(key)) = self.open.get(&id) {
+            return key.iter().for_each(|key| shared.application.code().open_calls.interrupt(key));
+        } else if matches!(self.open.get(&id), None | Some(Open::Replaying(_))) {
             return;
         }
         self.send(id, &ToNode::Cancelled);

@@ -71,6 +71,8 @@ pub struct Attempt {
     blocking: Blocking,
     /// Set when the attempt is first found late: the blocking work that it had then.
     overdue: Option<Blocking>,
+    /// The idempotency key of a call that can send heartbeats.
+    key: Option<String>,
 }
 
 enum Stage {
@@ -82,7 +84,7 @@ enum Stage {
 
 impl Attempt {
     pub fn new(call: OutsideCall, arrived: Instant) -> Attempt {
-        Attempt { stage: Stage::New(call), arrived, permit: None, blocking: None, overdue: None }
+        Attempt { stage: Stage::New(call), arrived, permit: None, blocking: None, overdue: None, key: None }
     }
 
     /// Sets the `deadline` before any of the application's code runs. The time limit counts from the attempt's permit, so that a
@@ -112,6 +114,8 @@ impl Attempt {
             self.stage = if self.permit.is_some() {
                 let now = Instant::now();
                 _ = now.checked_add(call.time_limit).map(|end| deadline.set(end));
+                self.key =
+                    application.catalog().call_limits(call.effect).is_interruptible.then(|| call.idempotency_key());
                 Stage::Calling(self.begin(call, (application, files), now))
             } else {
                 let (queue, files, effect) = (application.code().call_queue(call.effect), files.clone(), call.effect);
@@ -134,6 +138,11 @@ impl Attempt {
             }
             application.code().call_outside(call).await
         })
+    }
+
+    /// Whether the call has sent a heartbeat since this was last asked.
+    pub fn take_heartbeat(&self, application: &Application) -> bool {
+        self.key.as_ref().is_some_and(|key| application.code().open_calls.take_heartbeat(key))
     }
 
     /// For an attempt that is late: whether blocking work from before its deadline is still running. Later work does not count,

@@ -11,7 +11,7 @@ use std::{
     sync::{
         Arc, OnceLock, Weak,
         atomic::{
-            AtomicBool,
+            AtomicBool, AtomicU32,
             Ordering::{AcqRel, Relaxed},
         },
     },
@@ -81,6 +81,8 @@ struct Call {
     effect: HandlerId,
     time_limit: Duration,
     deadline: OnceLock<Instant>,
+    /// How often heartbeats have put that off by another time limit.
+    extensions: AtomicU32,
     is_ready: AtomicBool,
     /// A blocked thread keeps this locked.
     attempt: Mutex<Attempt>,
@@ -152,7 +154,7 @@ impl Executor {
             is_alive.store(true, Relaxed);
             let Some(call) = self.next(generation, polls % 2 == 0, context)? else { return Ok(()) };
             if self.poll(&call, now).is_pending()
-                && let Some(&deadline) = call.deadline.get().filter(|&&deadline| deadline > now)
+                && let Some(deadline) = call.current_deadline().filter(|&deadline| deadline > now)
             {
                 *sweep_at = Some(sweep_at.map_or(deadline, |time| time.min(deadline)));
             }
@@ -185,6 +187,7 @@ impl Executor {
             effect: call.effect,
             time_limit: call.time_limit,
             deadline: OnceLock::new(),
+            extensions: AtomicU32::new(0),
             is_ready: AtomicBool::new(false),
             attempt: Mutex::new(Attempt::new(call, arrived)),
         });
@@ -195,7 +198,7 @@ impl Executor {
     /// Ready once the call needs no more polls.
     fn poll(self: &Arc<Self>, call: &Arc<Call>, now: Instant) -> Poll<()> {
         call.is_ready.swap(false, AcqRel);
-        let is_late = |now| call.deadline.get().is_some_and(|&deadline| deadline <= now);
+        let is_late = |now| call.current_deadline().is_some_and(|deadline| deadline <= now);
         let Some(mut attempt) = call.attempt.try_lock() else {
             if is_late(now) && !self.is_limited(call.effect) {
                 self.answer(call, Ok(Err(Unclear::because("a call blocked the thread that this one was on"))));
@@ -214,6 +217,10 @@ impl Executor {
         let answer = match polled {
             Poll::Ready(answer) => answer,
             Poll::Pending if !is_late(Instant::now()) => return Poll::Pending,
+            Poll::Pending if attempt.take_heartbeat(&self.application) => {
+                call.extensions.fetch_add(1, Relaxed);
+                return Poll::Pending;
+            }
             // It could not be answered yet anyway, and its work may still succeed.
             Poll::Pending if self.is_limited(call.effect) && attempt.has_overdue_work() => return Poll::Pending,
             Poll::Pending => Ok(Err(Unclear::after(call.time_limit))),
@@ -271,7 +278,7 @@ impl Executor {
     fn sweep(&self, now: Instant) -> Option<Instant> {
         let State { open, ready, generation, .. } = &mut *self.state.lock();
         let look_again = open.iter().filter_map(|(_, open)| {
-            let (deadline, is_moved) = (open.call.deadline.get().copied(), open.generation != *generation);
+            let (deadline, is_moved) = (open.call.current_deadline(), open.generation != *generation);
             if !is_moved && deadline.is_none_or(|deadline| deadline > now) {
                 return deadline;
             } else if !open.call.is_ready.swap(true, AcqRel) {
@@ -280,6 +287,12 @@ impl Executor {
             Some(now + POLL_MOVED_EVERY)
         });
         look_again.min().map(|time| time.max(now + BETWEEN_SWEEPS))
+    }
+}
+
+impl Call {
+    fn current_deadline(&self) -> Option<Instant> {
+        self.deadline.get()?.checked_add(self.time_limit.checked_mul(self.extensions.load(Relaxed))?)
     }
 }
 

@@ -4,7 +4,7 @@
 //! its calls become [`past`] ones. In a [`takeover`], the next leader holds [`inquiries`], and logs an intent of its own
 //! if [`Testimony`] shows that the call was never made. A leader that sees its end coming logs that testimony beforehand.
 //! Every other path leads to `resolve`, and so does a call that a
-//! restore has [`listed`]. A kill closes a call by [`recalling`] it. A worker makes the calls that are [`remote`].
+//! restore has [`listed`]. A kill closes a call by [`recalling`] it, and a lost race by [`interrupting`] it. A worker makes the calls that are [`remote`].
 //! Operators hear of [`attempts`] that fail, and the next leader of their [`progress`]. A clear answer goes on to its [`recording`],
 //! which may be [`refused`]. The call of an [`abandoned`] run still counts against its limit. Retries keep their [`keys`].
 //! What a call is [`emitting`] goes to its run's home.
@@ -13,6 +13,7 @@ mod abandoned;
 mod attempts;
 mod emitting;
 mod inquiries;
+mod interrupting;
 mod keys;
 mod listed;
 mod past;
@@ -233,6 +234,8 @@ impl Effects {
         let (handler, trail) = (next_hop(&chain).handler, &chain.trail);
         if self.is_withdrawn {
             return;
+        } else if chain.is_unwanted() && kind == StepKind::Idempotent {
+            return Self::refuse_unwanted(chain, executor, context);
         } else if let Some(failure) = lateness(&chain, context) {
             let failure = chain.earlier_key(executor).into_iter().fold(failure, Failure::passing_on);
             return executor.refuse_step(chain, failure, context);

@@ -80,7 +80,9 @@ impl Effects {
         context: &mut Context,
     ) {
         let step = chain.step();
-        if let Some(call) = self.open.get(&step) {
+        if chain.is_unwanted() && kind == StepKind::Idempotent && self.is_unanswered(step) {
+            return self.interrupt(chain, digest, executor, context);
+        } else if let Some(call) = self.open.get(&step) {
             self.report_obstacle(&chain, executor, context);
             call.news(context).into_iter().for_each(|news| report_attempts(executor.shard(), &chain, news, context));
             return call.defect.iter().for_each(|defect| report_defect(executor.shard(), &chain, defect, context));

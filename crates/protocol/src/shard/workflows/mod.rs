@@ -86,6 +86,7 @@ mod succession;
 mod tracing;
 mod trials;
 mod unsupported;
+mod unwanted;
 mod waiting_children;
 mod worker_waits;
 

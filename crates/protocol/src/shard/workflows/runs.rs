@@ -159,8 +159,12 @@ impl Workflows {
                 executor.wait(progress.tag.clone(), announced, Then::Continue(id), context)
             }
             _ => {
+                let may_have_given_up = progress.phase.execution().is_some_and(|it| it.may_have_given_up_any());
                 if let Some(first) = progress.sent.take_first_unsent() {
                     self.send_chains_at((id, first..=u32::MAX), &mut |sent| sent.due == 0, executor, context);
+                }
+                if may_have_given_up {
+                    self.send_unwanted(id, executor, context);
                 }
                 self.activate(id, context);
             }

@@ -79,12 +79,14 @@ impl Workflows {
             ahead.reverse();
             ahead.iter_mut().for_each(|hop| *hop = context.routed(*hop));
             let (first, listener) = (ahead[steps - 1].shard, listener(&ahead, home, context));
-            let points = sent.tag.points();
+            // A step is interrupted only once all that its run has seen is durable.
+            let tag = if sent.is_marked_unwanted { &run.progress.tag } else { &sent.tag };
+            let points = tag.points();
             let own = points.iter().find(|point| point.shard == home && point.incarnation == self.incarnation);
             // Notices for earlier steps are on their way to this thread, and serve every shard that it leads.
             let is_near = || listener == home || context.is_here(context.leader_of(listener), listener);
             let trail = Trail {
-                tag: sent.tag.clone(),
+                tag: tag.clone(),
                 home_commit: executor.commit_to_tell(id, context),
                 listener,
                 announced: points.len() == own.iter().len() || (!run.progress.unannounced && is_near()),
@@ -144,6 +146,9 @@ impl Run {
             kin.insert(Kin::of_run(*original)).waiters = waiters().clone();
         } else if self.retries_in_place(sent, &terms, env) {
             kin.insert(Kin::of_run(*original)).retries_in_place = true;
+        }
+        if sent.is_marked_unwanted && self.is_unwanted(sent, env) {
+            kin.get_or_insert_with(|| Kin::of_run(*original)).is_unwanted = true;
         }
         if let Some(key) = &sent.command.earlier_key {
             kin.get_or_insert_with(|| Kin::of_run(*original)).earlier_key = Some((**key).clone());

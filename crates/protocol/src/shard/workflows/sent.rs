@@ -27,6 +27,8 @@ pub struct Sent {
     pub is_put_off: bool,
     /// Its last copy was not to be put off.
     pub went_first: bool,
+    /// A copy has said that the run no longer waits for it.
+    pub is_marked_unwanted: bool,
 }
 
 /// Why a chain is getting nowhere.
@@ -91,6 +93,7 @@ impl Sent {
             is_subscribed: false,
             is_put_off: false,
             went_first: false,
+            is_marked_unwanted: false,
         };
         Box::new(sent)
     }

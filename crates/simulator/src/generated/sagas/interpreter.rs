@@ -14,7 +14,10 @@ use tidewater_protocol::{
     Application, Chain, Effect, Either, Failure, Flow, Handler, Idempotent, Retry, State, Table, Unclear, Workflow,
 };
 
-use super::plan::{Ending, MOST_STEPS, Plan, Step};
+use super::{
+    plain::DEAD,
+    plan::{Ending, MOST_STEPS, Plan, Step},
+};
 
 /// Its output, or else its failure's reason, begins with the names of the chains and children whose results its code
 /// has received. Each is followed by a comma.
@@ -54,7 +57,7 @@ static FREE_SEAT: Handler<u32, ()> = Handler::new(SERVICE, "free-seat", |state, 
     if is_refused { Err(Failure::retryable("not now").keeping_writes()) } else { Ok(()) }
 });
 
-const RETRY: Retry =
+pub const RETRY: Retry =
     Retry { attempts: 4, first_pause: Duration::from_millis(10), longest_pause: Duration::from_millis(40) };
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -174,6 +177,13 @@ impl Saga {
                 }
                 Plan::Retry(plan) => flow.retry(RETRY, || part(0, plan)).await,
                 Plan::Ignore(plan) => part(0, plan).await.or(Ok(())),
+                Plan::Plain(errand) => match errand.run(flow, &name).await {
+                    (true, result) => self.hear(&name, result),
+                    (false, result) => result,
+                },
+                Plan::Dead { millis } => {
+                    flow.timeout(Duration::from_millis(*millis), flow.call(&DEAD, &name, &name)).await.map(drop)
+                }
             }
         })
     }

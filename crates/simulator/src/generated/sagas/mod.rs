@@ -3,27 +3,30 @@
 //! The audit compares what each run says of itself with what its steps really did.
 
 mod interpreter;
+mod plain;
 mod plan;
 
-use tidewater_protocol::{Application, Layout, Outcome, Request, Until, value};
+use tidewater_protocol::{Application, Layout, Outcome, Request, Until, history::Search, value};
 
 use self::interpreter::{CHAINS, COMPENSATED, Doubts, Facts, SAGA, SEATS, SERVICE};
 use crate::{Cluster, Dice, Endings, Promise, Violation, Workload};
 
-pub struct GeneratedSagas {
+pub struct GeneratedSagas<const HAS_PLAIN_STEPS: bool = false> {
+    office: plain::PostOffice,
     doubts: Doubts,
     started: usize,
 }
 
-impl Workload for GeneratedSagas {
+impl<const HAS_PLAIN_STEPS: bool> Workload for GeneratedSagas<HAS_PLAIN_STEPS> {
     const RUNS_IN_WORKERS: bool = true;
 
-    fn new(_: &mut Dice) -> GeneratedSagas {
-        GeneratedSagas { doubts: Doubts::default(), started: 0 }
+    fn new(_: &mut Dice) -> Self {
+        GeneratedSagas { office: Default::default(), doubts: Doubts::default(), started: 0 }
     }
 
     fn application(&self) -> Application {
-        interpreter::application(self.doubts.clone())
+        let application = interpreter::application(self.doubts.clone());
+        if HAS_PLAIN_STEPS { self.office.add_to(application) } else { application }
     }
 
     fn next_request(&mut self, dice: &mut Dice, layout: &Layout) -> Request {
@@ -31,7 +34,7 @@ impl Workload for GeneratedSagas {
             return SAGA.cancel(layout, &format!("s{}", self.started.saturating_sub(dice.below(3))));
         }
         self.started += 1;
-        SAGA.start(layout, &format!("s{}", self.started), &plan::draw(dice, 0), Until::Accepted)
+        SAGA.start(layout, &format!("s{}", self.started), &plan::draw(dice, 0, HAS_PLAIN_STEPS), Until::Accepted)
     }
 
     fn audit(&self, cluster: &mut Cluster, endings: &Endings) -> Result<(), Violation> {
@@ -69,6 +72,22 @@ impl Workload for GeneratedSagas {
                 return broken(&name, if is_held { "outlives its undo" } else { "has lost its seat" }, &told);
             } else if is_held && undo_tries > 0 {
                 cluster.coverage.mark("second try after an undo");
+            }
+        }
+        let runs = if HAS_PLAIN_STEPS { cluster.search(&Search::ended())? } else { vec![] };
+        if runs.iter().any(|run| run.leftovers.notes.contains("Still open")) {
+            cluster.coverage.mark("success with a call still open");
+        }
+        for (name, deeds) in self.office.deeds().iter() {
+            // After an error, a late copy of an attempt may act with nobody to hear of it.
+            let Some(errand) = deeds.errand.filter(|errand| errand.errors == 0) else { continue };
+            let (told, id) = (run_of(name), name.split(' ').next().unwrap_or_default());
+            let has_notes = runs.iter().any(|run| run.id == id && run.leftovers.notes.contains("`desk/post"));
+            let is_named = if told.has_succeeded { has_notes } else { !told.has_failed_cleanly };
+            if errand.has_undo && !deeds.was_undone && !(told.has_heard(name) && told.has_succeeded) {
+                return broken(name, "is a plain step that outlives its undo", &told);
+            } else if !errand.has_undo && !told.has_heard(name) && !is_named {
+                return broken(name, "is a plain step that has acted unheard and unnamed", &told);
             }
         }
         for (id, ending) in endings {

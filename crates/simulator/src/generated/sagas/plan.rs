@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::plain::Errand;
 use crate::Dice;
 
 pub const MOST_STEPS: usize = 3;
@@ -36,6 +37,11 @@ pub enum Plan {
     Retry(Box<Plan>),
     /// Goes on after any failure, even one in doubt.
     Ignore(Box<Plan>),
+    Plain(Errand),
+    /// Calls a provider that never answers, and waits so long for it.
+    Dead {
+        millis: u64,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -56,11 +62,15 @@ pub enum Ending {
     Doubt,
 }
 
-pub fn draw(dice: &mut Dice, depth: usize) -> Plan {
+pub fn draw(dice: &mut Dice, depth: usize, has_plain_steps: bool) -> Plan {
     let millis = dice.magnitude(0..=100);
-    let inner = |dice: &mut Dice| Box::new(draw(dice, depth + 1));
-    let both = |dice: &mut Dice| Box::new([draw(dice, depth + 1), draw(dice, depth + 1)]);
+    let inner = |dice: &mut Dice| Box::new(draw(dice, depth + 1, has_plain_steps));
+    let both =
+        |dice: &mut Dice| Box::new([draw(dice, depth + 1, has_plain_steps), draw(dice, depth + 1, has_plain_steps)]);
     if dice.below(4) < depth {
+        if has_plain_steps && dice.chance(0.5) {
+            return if dice.chance(0.2) { Plan::Dead { millis } } else { Plan::Plain(Errand::draw(dice)) };
+        }
         return match dice.below(11) {
             0..5 => Plan::Chain(chain(dice)),
             5 => Plan::JoinChains((0..dice.within(2..=3)).map(|_| chain(dice)).collect()),

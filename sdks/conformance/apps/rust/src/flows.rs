@@ -79,6 +79,9 @@ async fn interpret(flow: &Flow, operation: &Value) -> Outcome {
         ("step" | "function", [which, name, amount]) => {
             flow.step(plain::named(text(which)), (read(name), read(amount))).await?
         }
+        ("unless-late", [work]) => run(flow, work)
+            .await
+            .or_else(|failure| failure.data_of("TimedOut").map(|()| json!("late")).ok_or(failure))?,
         ("unless-declined", [work]) => run(flow, work).await.or_else(plain::unless_declined)?,
         ("undo", [name, key, input]) => flow.undo_with(&step::<Value>(text(name)), text(key), input).into(),
         ("compensate", []) => flow.compensate().await?.into(),

@@ -19,10 +19,15 @@ static UNPOST: PlainStep<(String, u64), ()> = PlainStep::new("bank", "unpost");
 static POST: Post = Post::new("bank", "post").with_retry(retry(u32::MAX, 1, 50));
 static THRICE: Post = Post::new("bank", "post-thrice").with_retry(retry(3, 1, 60_000)).with_undo(&UNPOST);
 static PATIENTLY: Post = Post::new("bank", "post-patiently").with_retry(retry(u32::MAX, 3_600_000, 3_600_000));
+static SOON: Post = Post::new("bank", "post-soon").with_deadline(Duration::from_millis(300));
+static WATCH: Post = Post::new("bank", "watch");
+static BRIEFLY: Post = Post::new("bank", "watch-briefly").with_time_limit(Duration::from_secs(3));
 
 pub static RECITE: PlainStep<(String,), ()> = PlainStep::new("bank", "recite").with_retry(retry(u32::MAX, 1, 50));
 
-static POSTS: [(&str, &Post); 3] = [("post", &POST), ("post-thrice", &THRICE), ("post-patiently", &PATIENTLY)];
+static POSTS: [(&str, &Post); 4] =
+    [("post", &POST), ("post-thrice", &THRICE), ("post-patiently", &PATIENTLY), ("post-soon", &SOON)];
+static WATCHES: [(&str, &Post); 2] = [("watch", &WATCH), ("watch-briefly", &BRIEFLY)];
 
 #[derive(PartialEq, Serialize, Deserialize)]
 struct Declined {
@@ -30,13 +35,14 @@ struct Declined {
 }
 
 pub fn add_to(application: Application) -> Application {
+    let application = WATCHES.iter().fold(application, |application, (_, step)| application.step(step, watch));
     POSTS.iter().fold(application.step(&UNPOST, unpost).step(&RECITE, recite), |application, (_, step)| {
         application.step(step, post)
     })
 }
 
 pub fn named(name: &str) -> &'static Post {
-    POSTS.iter().find(|(own, _)| *own == name).expect("the script names a plain step").1
+    POSTS.iter().chain(&WATCHES).find(|(own, _)| *own == name).expect("the script names a plain step").1
 }
 
 pub fn declined(code: u64) -> Failure {
@@ -69,6 +75,26 @@ async fn recite(name: String) -> Outcome<()> {
             _ => tidewater::emit(&crate::flows::LINES, &line),
         }
     }
+}
+
+/// On a thread that nobody waits for, so that it sees the attempt's end by its `Call` alone.
+async fn watch(name: String, _: u64) -> Outcome<Value> {
+    let call = Call::current().expect("this is a plain step");
+    let watching = move || {
+        let mut answer = Value::Null;
+        while !call.is_cancelled() {
+            if answer != "fall silent" {
+                call.heartbeat();
+                answer = request(json!(["watch", name, null]))?;
+            }
+            if answer == "done" {
+                return Ok(answer);
+            }
+            std::thread::sleep(Duration::from_millis(20));
+        }
+        request(json!(["stopped", name, null]))
+    };
+    Ok(tokio::task::spawn_blocking(watching).await??)
 }
 
 async fn unpost(name: String, amount: u64) -> Outcome<()> {

@@ -17,6 +17,9 @@ The first guess was the second option. Reading `retry.rs` showed that the third 
 
 The key is the run's id, which spreads calls over the shards as runs are spread. Arguments are an array and not an object, since TypeScript and Rust have no names for them.
 
+That key alone was wrong for a step with an undo, as 4 of the generator's first 60 seeds showed. In `race(hold("a"), hold("b"))` the two had one key, so the loser was taken for the winner's twin, and was named and not undone.
+A digest of the arguments in each SDK would pause runs when a deploy adds a field with a default. So the SDK only marks the key, and the engine takes the digest, from the journaled input.
+
 ## Options for a failure's class
 
 Stored failures have three fields in a format without names, so a fourth would not open old folders. In memory the class is a field, and on disk it is a last variant of the kind. As a kind in memory too, it was lost wherever code writes `Failure { kind, ..self }`.

@@ -87,6 +87,19 @@ def test_the_loser_of_a_race_is_undone(app: App, key: str) -> None:
     assert (run.output(), app.outside.requests("unpost", key)) == (["first", None], [3])
 
 
+def test_a_loser_is_undone_though_the_same_function_has_won_with_other_arguments(app: App, key: str, other: str) -> None:
+    app.outside.answer("unpost", key, None)
+    race = ["race", post(key, 3, "post-thrice"), post(other, 3, "post-thrice")]
+    run = app.start(seq(race, ["label", "status", "raced"]))
+    app.outside.wait_for("post", key)
+    app.outside.answer("post", other, "won")
+    eventually(run.history, lambda history: history.labels == {"status": "raced"})
+    app.deploy("new")
+    app.outside.answer("post", key, "done")
+    assert (run.output(), app.outside.requests("unpost", key)) == (["won", None], [3])
+    assert app.outside.requests("unpost", other) == []
+
+
 def test_a_shielded_step_runs_after_a_cancellation(app: App, key: str) -> None:
     app.outside.answer("post", key, "cleaned up")
     run = app.start(seq(["catch", SIGNAL], ["shielded", ["step", "post", key, 1]])).waiting_for()

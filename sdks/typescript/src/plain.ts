@@ -16,6 +16,9 @@ import type { Task } from "./task.js";
 
 export const ENDLESS: Retry = { attempts: Infinity, firstPauseMs: 1000, longestPauseMs: 60_000 };
 
+/** Has the node take the arguments for what an undo acts on. */
+const BY_ARGUMENTS = "tidewater.arguments:";
+
 /** How a plain step is called. */
 export interface FunctionOptions<Arguments extends unknown[], Out> {
   /** Of the arguments as one array, such as `z.tuple([z.string(), z.int()])`. */
@@ -76,7 +79,8 @@ export function plainStep<Arguments extends unknown[], Out>(
     // A new parameter with a default then fits the runs that are under way. No arguments are null, which is Rust's `()`.
     const given = parameters.slice(0, parameters.findLastIndex((it) => it !== undefined) + 1);
     const input = given.length > 0 || declared.input ? given : null;
-    const tries = flow.call(declared, input, { key: flow.id, retry, undo: undo?.declared });
+    const key = undo ? BY_ARGUMENTS + flow.id : flow.id;
+    const tries = flow.call(declared, input, { key, retry, undo: undo?.declared });
     return deadlineMs ? flow.timeout(deadlineMs, tries) : tries;
   };
   const step = (...parameters: Arguments): unknown => {

@@ -36,6 +36,8 @@ Out = TypeVar("Out")
 
 ENDLESS = Retry(attempts=None, first_pause=1, longest_pause=60)
 
+_BY_ARGUMENTS = "tidewater.arguments:"
+"""Has the node take the arguments for what an undo acts on."""
 _CALL: contextvars.ContextVar[Call] = contextvars.ContextVar("the plain step's call")
 _INSTEAD = {
     "Call": "Use `current_call()` in its body",
@@ -121,7 +123,8 @@ class PlainStep(Generic[P, Out]):
         step, run = self._step, flow._run
         input = _written(step._input, step.arguments.pack(positional, named), step.name)
         note_made(run, caller)
-        steps, built_at = ((step.name, flow.id, self._undo),), flow._shared.compensations
+        key = _BY_ARGUMENTS + flow.id if self._undo else flow.id
+        steps, built_at = ((step.name, key, self._undo),), flow._shared.compensations
         return Chain(flow, input, self._retry, built_at, steps, step, None, run.unsent.add(step.name))
 
     def _in_time(self, tries: Coroutine[Any, Any, Out]) -> Coroutine[Any, Any, Out]:

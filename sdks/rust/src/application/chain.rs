@@ -169,6 +169,7 @@ impl Draft {
     fn run(mut self: Box<Self>) -> impl Future<Output = Result<(Option<u32>, Bytes), Failure>> {
         async move {
             let (flow, built, steps) = (self.flow.clone(), self.built, self.leg.route.hops.len());
+            self.leg.key_by_arguments(&self.input);
             flow.begin_wait().await;
             flow.wait_for_undos_of_losers(Some(&self.leg.route)).await;
             self.leg.input = std::mem::replace(&mut self.input, Ok(Bytes::new()))?;

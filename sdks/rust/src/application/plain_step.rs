@@ -1,14 +1,17 @@
 //! An ordinary async function as a step: any arguments, no key, at least once, with a backoff.
 //!
-//! It adds no rule. To a node it is an idempotent effect on the run's own id, inside a [`Flow::retry`]. An error of the
+//! To a node it is an idempotent effect on the run's own id, inside a [`Flow::retry`]. An error of the
 //! function is a retryable failure, so its pauses are the journal's timers, which outlast crashes and end at a cancellation.
 
 use std::{error::Error, time::Duration};
 
 use futures_util::FutureExt;
 
-use super::{Application, Effect, Failure, Flow, Idempotent, Retry, Step, Unclear, Value, branch::Own};
-use crate::HandlerId;
+use super::{Application, Effect, Failure, Flow, Idempotent, Retry, Step, Unclear, Value, branch::Own, chain::Leg};
+use crate::{HandlerId, Outcome, value};
+
+/// Every SDK puts this before the key of a plain step that has an undo.
+const BY_ARGUMENTS: &str = "tidewater.arguments:";
 
 /// Names a function that runs at least once, when all that it depends on is durable. `Arguments` is a tuple.
 ///
@@ -153,6 +156,22 @@ impl Application {
     }
 }
 
+impl Leg {
+    /// The rules for losers take a key for what an undo acts on, and a plain step's undo acts on its arguments. So their digest
+    /// becomes its key. An SDK cannot send that key, since a new build may write the same arguments otherwise.
+    #[inline]
+    pub(super) fn key_by_arguments(&mut self, input: &Outcome) {
+        if let ([(_, undo)], [_], Ok(input)) = (&mut self.undos[..], &self.route.hops[..], input)
+            && undo.key().starts_with(BY_ARGUMENTS.as_bytes())
+        {
+            let key = format!("{BY_ARGUMENTS}{:016x}", value::untyped_digest(input));
+            undo.set_key(key.as_bytes());
+            self.route.keys = Default::default();
+            self.route.keys.push(key.as_bytes());
+        }
+    }
+}
+
 impl Flow {
     /// Runs a plain step until it succeeds, fails for good, or has used up its attempts.
     pub fn step<Arguments: Value, Output: Value>(
@@ -161,8 +180,10 @@ impl Flow {
         arguments: Arguments,
     ) -> impl Future<Output = Result<Output, Failure>> {
         let tries = self.retry(step.retry, move || {
-            let chain = self.call(step, self.id(), &arguments);
-            let chain = if let Some(undo) = step.undo { chain.undo_with(undo) } else { chain };
+            let chain = match step.undo {
+                Some(undo) => self.call(step, &[BY_ARGUMENTS, self.id()].concat(), &arguments).undo_with(undo),
+                None => self.call(step, self.id(), &arguments),
+            };
             Own { future: chain.into_future() }
         });
         let Some(deadline) = step.deadline else { return Own { future: tries.left_future() } };

@@ -48,6 +48,15 @@ impl Target {
         }
     }
 
+    pub fn key(&self) -> &[u8] {
+        &self.key
+    }
+
+    /// It keeps its shard, and what a replay compares.
+    pub fn set_key(&mut self, key: &[u8]) {
+        self.key = SmallVec::from_slice(key);
+    }
+
     pub fn owner(&self) -> Owner {
         ((self.hop.shard, self.hop.service), xxh3_64(&self.key))
     }

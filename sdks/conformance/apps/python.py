@@ -240,7 +240,7 @@ async def unpost(name: str, amount: int) -> None:
     await asyncio.to_thread(request, "unpost", name, amount)
 
 
-def watch(name: str, _: int) -> object:
+def watch(name: str, amount: int) -> object:
     call, answer = current_call(), None
     while not call.is_cancelled:
         if answer != "fall silent":

@@ -130,7 +130,6 @@ export class Connection {
     host.connections.delete(this);
     for (const [id, line] of this.open) {
       line?.stop(id);
-      this.interrupts.get(id)?.abort(new Abandoned("its run has given the call up"));
       if (line || this.#waitsAlone(id) || this.#alone(id)?.goOn) this.open.delete(id);
     }
     for (const id of this.runs.keys()) host.take(this, id);
@@ -151,6 +150,7 @@ export class Connection {
     } else if (kind === "cancel") {
       const line = this.open.get(id);
       line?.stop(id);
+      this.interrupts.get(id)?.abort(new Abandoned("its run has given the call up"));
       if (line || this.#waitsAlone(id)) this.finish(id, ["cancelled"]);
     } else if (kind === "forget") {
       this.host.take(this, id);

@@ -83,7 +83,8 @@ class _Attempt:
             except asyncio.CancelledError:
                 reply = "unclear", f"`{self._name}` was cancelled"
             # Code that has caught its cancellation may answer without having heard from the external system.
-            self._end(("unclear", self._lateness()) if self._is_cancelled else reply)
+            was_cut_short = self._is_cancelled or self._signs.has_seen_cancellation
+            self._end(("unclear", self._lateness()) if was_cut_short else reply)
 
         count_jobs_of_pools()
         loop, worker = self._connection.loop, self._connection.worker

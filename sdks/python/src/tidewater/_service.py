@@ -194,6 +194,7 @@ class Signs:
 
     has_beaten: bool = False
     is_cancelled: bool = False
+    has_seen_cancellation: bool = False
 
 
 @dataclass(frozen=True, slots=True)
@@ -212,7 +213,8 @@ class Call:
     @property
     def is_cancelled(self) -> bool:
         """Whether the attempt should stop. Async code also gets `CancelledError`, so this is for code on a thread."""
-        return self._signs.is_cancelled
+        self._signs.has_seen_cancellation = self._signs.is_cancelled
+        return self._signs.has_seen_cancellation
 
     def heartbeat(self) -> None:
         """Says that the attempt is getting on. If it does so within its time limit, it gets as long again."""

@@ -29,7 +29,11 @@ pub struct Call(Arc<Attempt>);
 #[derive(Debug, Default)]
 struct Attempt {
     idempotency_key: String,
+    /// Its future is to be dropped, or has been.
     is_cancelled: AtomicBool,
+    /// It has passed its time limit. Its host may still wait for its blocking work.
+    is_late: AtomicBool,
+    has_seen_cancellation: AtomicBool,
     has_beaten: AtomicBool,
     waker: AtomicWaker,
 }
@@ -56,9 +60,12 @@ impl Call {
         &self.0.idempotency_key
     }
 
-    /// Whether nobody waits for this attempt any more. Its future is then dropped, so this is for work on other threads.
+    /// Whether the attempt should stop. Its future is then dropped, so this is for work on other threads. Once this has said so,
+    /// the attempt's result is not taken.
     pub fn is_cancelled(&self) -> bool {
-        self.0.is_cancelled.load(SeqCst)
+        let is_cancelled = self.0.is_cancelled.load(SeqCst) || self.0.is_late.load(SeqCst);
+        self.0.has_seen_cancellation.fetch_or(is_cancelled, SeqCst);
+        is_cancelled
     }
 
     /// Says that the attempt is getting on. If it has said so by the end of its time limit, it gets as long again.
@@ -75,9 +82,11 @@ impl OpenCalls {
         attempt.waker.wake();
     }
 
-    /// Whether the call has sent a heartbeat since this was last asked.
+    /// For the end of a time limit: whether the call has sent a heartbeat since the last. If not, it is late from now on.
     pub fn take_heartbeat(&self, key: &str) -> bool {
-        self.lock().get(key).is_some_and(|call| call.0.has_beaten.swap(false, SeqCst))
+        let Some(Call(attempt)) = self.lock().get(key).cloned() else { return false };
+        let has_beaten = attempt.has_beaten.swap(false, SeqCst);
+        !attempt.is_late.fetch_or(!has_beaten, SeqCst) && has_beaten
     }
 
     /// Runs one attempt, which is the current call whenever it is polled.
@@ -91,11 +100,14 @@ impl OpenCalls {
         let (_listed, mut work) = (Listed(self, call.clone()), pin!(work));
         poll_fn(|context| {
             call.0.waker.register(context.waker());
-            if call.is_cancelled() {
+            if call.0.is_cancelled.load(SeqCst) {
                 return Poll::Ready(Err(Unclear::because("its run has given the call up")));
             }
             let _entered = Entered(CURRENT.replace(Some(call.clone())));
-            work.as_mut().poll(context)
+            work.as_mut().poll(context).map(|answer| match call.0.has_seen_cancellation.load(SeqCst) {
+                true => Err(Unclear::because("the call passed its time limit, and has stopped")),
+                false => answer,
+            })
         })
         .await
     }

@@ -77,7 +77,6 @@ async fn recite(name: String) -> Outcome<()> {
     }
 }
 
-/// On a thread that nobody waits for, so that it sees the attempt's end by its `Call` alone.
 async fn watch(name: String, _: u64) -> Outcome<Value> {
     let call = Call::current().expect("this is a plain step");
     let watching = move || {
@@ -94,7 +93,7 @@ async fn watch(name: String, _: u64) -> Outcome<Value> {
         }
         request(json!(["stopped", name, null]))
     };
-    Ok(tokio::task::spawn_blocking(watching).await??)
+    Ok(spawn_blocking(watching).await??)
 }
 
 async fn unpost(name: String, amount: u64) -> Outcome<()> {

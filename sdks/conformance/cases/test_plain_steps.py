@@ -87,7 +87,9 @@ def test_the_loser_of_a_race_is_undone(app: App, key: str) -> None:
     assert (run.output(), app.outside.requests("unpost", key)) == (["first", None], [3])
 
 
-def test_a_loser_is_undone_though_the_same_function_has_won_with_other_arguments(app: App, key: str, other: str) -> None:
+def test_a_loser_is_undone_though_the_same_function_has_won_with_other_arguments(
+    app: App, key: str, other: str
+) -> None:
     app.outside.answer("unpost", key, None)
     race = ["race", post(key, 3, "post-thrice"), post(other, 3, "post-thrice")]
     run = app.start(seq(race, ["label", "status", "raced"]))

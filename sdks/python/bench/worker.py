@@ -71,6 +71,11 @@ async def hold(state: State, checkout: Checkout) -> Trip:
     return Trip(checkout=checkout, seats=taken, price=on_sale.price)
 
 
+@bench.step
+async def price(order: Order, each: int) -> int:
+    return order.seats * each
+
+
 other = Service.elsewhere("other")
 record, confirm = other.step("record", Checkout, Checkout), other.step("confirm", Trip, Booking)
 step, undo = other.step("step", Trip, Trip), other.step("undo")

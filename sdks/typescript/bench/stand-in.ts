@@ -15,11 +15,14 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 
 const SECONDS = 3;
+const KINDS = ["step", "workflow", "plain step"] as const;
+
+type Kind = (typeof KINDS)[number];
 
 /** Requests that are sent in turn under one id, each with a text that its reply must hold. */
 type Exchange = [request: string, expected: string][];
 
-function exchangesOf(number: number): Record<"step" | "workflow", Exchange> {
+function exchangesOf(number: number): Record<Kind, Exchange> {
   const flight = `f${number % 7}`;
   const order = { traveler: `t${number}`, card: `c${number}`, flight, seats: 2, hotel: "h3", car: "d7", points: 100 };
   const [id, seats, time] = [`k${number}`, [number + 1, number + 2], 1_800_000_000_000];
@@ -35,6 +38,7 @@ function exchangesOf(number: number): Record<"step" | "workflow", Exchange> {
         `${json(seats)}]],${json(trip)}]`,
       ],
     ],
+    "plain step": [[json(["call", "bench/price", id, [order, 21_900], 60_000, `2-1-${number}-1`]), '["answer",43800]']],
     workflow: [
       [json(start), `["decision",[[["chain",1,0,${json({ id, order })},`],
       [json(["activate", [time + 9, false, [[1, true, booking]]]]), json(["decision", [[["return", booking]]]])],
@@ -95,7 +99,7 @@ function workerSeconds(): number {
 }
 
 /** Keeps `window` exchanges open. */
-async function load(kind: "step" | "workflow", window: number, seconds: number): Promise<string> {
+async function load(kind: Kind, window: number, seconds: number): Promise<string> {
   const slots = Array.from({ length: window }, (_, index) => ({
     turns: exchangesOf(index)[kind].map(
       ([request, expected]) => [frame(index + 1, request), Buffer.from(expected)] as const,
@@ -131,7 +135,7 @@ async function load(kind: "step" | "workflow", window: number, seconds: number):
   return `${kind}s, ${window} at once: ${rate}/s, ${cpu} µs of CPU each, p50 ${p50 ?? 0} µs, p99 ${p99 ?? 0} µs`;
 }
 
-for (const kind of ["step", "workflow"] as const) {
+for (const kind of KINDS) {
   await load(kind, 256, 1);
   console.log(await load(kind, 1, SECONDS));
   console.log(await load(kind, 256, SECONDS));

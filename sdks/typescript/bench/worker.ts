@@ -32,6 +32,8 @@ const hold = bench.handler("hold", { input: chosen(Checkout), output: chosen(Tri
   return { checkout, seats: taken, price: onSale.price };
 });
 
+bench.step("price", (order: z.infer<typeof Order>, each: number) => order.seats * each);
+
 const other = elsewhere("other");
 const record = other.step("record", { input: chosen(Checkout), output: chosen(Checkout) });
 const [step, undo, confirm] = [

@@ -39,17 +39,6 @@ def test_a_deadline_ends_a_step_whatever_its_call_does(app: App, key: str) -> No
     app.outside.answer("post", key, "late")
 
 
-def test_a_loser_is_given_up_after_a_deploy_and_the_death_of_every_node(app: App, key: str) -> None:
-    run = app.start(["race", ["function", "post", key, 1], SIGNAL])
-    app.outside.wait_for("post", key)
-    with app.cluster.killed(*app.cluster.nodes):
-        app.worker.kill()
-    app.start_worker("new")
-    run.signal("too slow")
-    assert run.ended().leftovers == STILL_OPEN.format("post")
-    app.outside.answer("post", key, "late")
-
-
 def test_heartbeats_keep_one_attempt_going_past_its_time_limit(app: App, key: str) -> None:
     """The limit is 3 s, and the node's own is a second longer."""
     app.outside.answer("watch", key, "go on")
@@ -68,3 +57,15 @@ def test_an_attempt_whose_heartbeats_end_is_cancelled_and_made_again(app: App, k
     app.outside.answer("watch", key, "done")
     app.outside.answer("stopped", key, None)
     assert run.output() == "done"
+
+
+def test_a_loser_is_given_up_after_a_deploy_and_the_death_of_every_node(app: App, key: str) -> None:
+    """It comes last, since leaders may still move after it, and a call is then made again."""
+    run = app.start(["race", ["function", "post", key, 1], SIGNAL])
+    app.outside.wait_for("post", key)
+    with app.cluster.killed(*app.cluster.nodes):
+        app.worker.kill()
+    app.start_worker("new")
+    run.signal("too slow")
+    assert run.ended().leftovers == STILL_OPEN.format("post")
+    app.outside.answer("post", key, "late")

@@ -46,17 +46,6 @@ def test_a_deploy_of_the_fix_lets_a_run_go_on_without_repeating_its_earlier_step
     assert (len(keys_of(app, key)), len(set(keys_of(app, other)))) == (1, 1)
 
 
-def test_a_call_is_made_again_under_its_key_after_everything_has_died(app: App, key: str) -> None:
-    run = app.start(post(key, which="post-thrice"))
-    app.outside.wait_for("post", key)
-    with app.cluster.killed(*app.cluster.nodes):
-        app.worker.kill()
-    app.start_worker()
-    app.outside.answer("post", key, "done")
-    assert run.output() == "done"
-    assert len(keys_of(app, key)) > len(set(keys_of(app, key))) == 1
-
-
 def test_a_cancellation_ends_the_backoff_and_runs_the_undos_with_their_arguments(
     app: App, key: str, other: str
 ) -> None:
@@ -129,3 +118,15 @@ def test_arguments_and_a_failures_class_cross_languages(app: App, key: str, othe
     declines = post(other, 2**53 + 1), call("store/act", key, ["decline", 54])
     script = seq(post(key, 1), *(["unless-declined", it] for it in declines))
     assert app.run(script) == [2, {"declined": 2**53 + 1}, {"declined": 54}]
+
+
+def test_a_call_is_made_again_under_its_key_after_everything_has_died(app: App, key: str) -> None:
+    """It comes last, since leaders may still move after it, and a call is then made again."""
+    run = app.start(post(key, which="post-thrice"))
+    app.outside.wait_for("post", key)
+    with app.cluster.killed(*app.cluster.nodes):
+        app.worker.kill()
+    app.start_worker()
+    app.outside.answer("post", key, "done")
+    assert run.output() == "done"
+    assert len(keys_of(app, key)) > len(set(keys_of(app, key))) == 1

@@ -151,6 +151,10 @@ def test_a_run_that_cannot_end_says_why_and_does_not_hang(simulation: Simulation
         simulation.run(buy, "ada")
 
 
+def test_a_client_that_gives_no_id_starts_a_new_run_each_time(simulation: Simulation) -> None:
+    assert [simulation.client.run(buy, "ada") for _ in range(2)] == [[1, "real", 2], [3, "real", 4]]
+
+
 def test_a_handler_runs_by_itself(simulation: Simulation) -> None:
     assert [simulation.call(count, 2, key=key) for key in ("ada", "ada", "bob")] == [2, 4, 2]
     with pytest.raises(Declined):

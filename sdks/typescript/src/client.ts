@@ -78,6 +78,8 @@ export class ClientError extends Error {}
  */
 export class Unavailable extends ClientError {
   override name = "Unavailable";
+  /** With this id, any client can ask for the run again, and joins it if it has started. */
+  id?: string;
   /** With this id, any client can send the signal again, and the run takes it once. */
   signalId?: string;
   /** With this id, any client can ask the question again, and gets its one answer. */
@@ -208,6 +210,24 @@ function unavailable(cause: string): Unavailable {
   return new Unavailable(`the outcome is not known, and the same request may be sent again. The last try met ${cause}`);
 }
 
+/** Sends with the id that makes a request safe to repeat. A caller who is told to repeat it is told the id too. */
+async function withId<T>(
+  option: "id" | "signalId" | "questionId" | "triggerId",
+  given: string | undefined,
+  send: (id: string) => Promise<T>,
+): Promise<T> {
+  const id = given ?? randomUUID();
+  try {
+    return await send(id);
+  } catch (error) {
+    if (error instanceof Unavailable) {
+      error[option] = id;
+      error.message += `. To count once, a repeat needs ${option}: ${JSON.stringify(id)}`;
+    }
+    throw error;
+  }
+}
+
 function statusOf<Out>(workflow: Workflow<never, Out>, answer: unknown): Status<Out> {
   const { status: state, output, reason, in_doubt, unread_signals, leftovers, rollbacks } = answer as WireStatus;
   if (state === "running") return { state };
@@ -313,8 +333,24 @@ export class Client {
     for (const { agent } of this.#balancer.all) agent.destroy();
   }
 
-  /** Starts a run, or joins the one with this id and input, and gives its output. Throws `RunFailed`. */
-  async run<In, Out>(workflow: Workflow<In, Out>, input: NoInfer<In>, options: RunOptions): Promise<Out> {
+  /**
+   * Starts a run, or joins the one with this id and input, and gives its output. Throws `RunFailed`.
+   * Without options, each call starts a new run. Pass an `id` if you may ask for the same work again.
+   */
+  async run<In, Out>(workflow: Workflow<In, Out>, input: NoInfer<In>, options?: RunOptions): Promise<Out> {
+    if (
+      !options &&
+      /^id(,signal)?$/.test(
+        Object.keys(input ?? {})
+          .sort()
+          .join(),
+      )
+    ) {
+      throw new TypeError(
+        `this could be the input of \`${workflow.name}\` or its options. Give both: \`null, { id }\``,
+      );
+    }
+    if (!options) return withId("id", undefined, (id) => this.run(workflow, input, { id }));
     const start = startOf(workflow, input, options.id);
     const send = (isHeld: boolean): Promise<Json> => this.#insist(start(isHeld), options.signal);
     const answer = await this.#turns.take(() => this.#waits.withPlace(MOST_HELD_STARTS, send));
@@ -594,19 +630,9 @@ export class Client {
     given: string | undefined,
     signal: AbortSignal | undefined,
   ): Promise<Json> {
-    const id = given ?? randomUUID();
-    try {
-      return await this.#request(
-        { method: "PUT", path: target + route.replace("{id}", () => segment(id)), ...content },
-        signal,
-      );
-    } catch (error) {
-      if (error instanceof Unavailable) {
-        error[option] = id;
-        error.message += `. To count once, a repeat needs ${option}: ${JSON.stringify(id)}`;
-      }
-      throw error;
-    }
+    return withId(option, given, (id) =>
+      this.#request({ method: "PUT", path: target + route.replace("{id}", () => segment(id)), ...content }, signal),
+    );
   }
 
   #request(request: Request, outer: AbortSignal | undefined): Promise<Json> {

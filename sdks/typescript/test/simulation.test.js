@@ -81,6 +81,12 @@ test("a run that cannot end says why, and does not hang", async () => {
   await assert.rejects(simulation.withMock(charge, JSON.parse, buying), isStuck(/failed 100 times.*SyntaxError/));
 });
 
+test("a client that gives no id starts a new run each time", async () => {
+  assert.deepEqual(await simulation.client.run(buy, "ada"), [1, "real", 2]);
+  assert.deepEqual(await simulation.client.run(buy, "ada"), [3, "real", 4]);
+  await assert.rejects(simulation.client.run(wait, { id: "a" }), /or its options. Give both/);
+});
+
 test("a handler runs by itself", async () => {
   assert.equal(await simulation.call(count, 2, { key: "ada" }), 2);
   assert.equal(await simulation.call(count, 2, { key: "ada" }), 4);

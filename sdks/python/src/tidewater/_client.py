@@ -61,6 +61,8 @@ class Unavailable(ClientError):
     No ingress answered in time, or one refused after an earlier try may have acted.
     """
 
+    id: str | None = None
+    """With this id, any client can ask for the run again, and joins it if it has started."""
     signal_id: str | None = None
     """With this id, any client can send the signal again, and the run takes it once."""
     question_id: str | None = None
@@ -262,8 +264,14 @@ class AsyncClient:
         await asyncio.gather(*here.probes.values(), return_exceptions=True)
         await here.http.close()
 
-    async def run(self, workflow: Workflow[In, Out], input: In = _NO_INPUT, *, id: str) -> Out:
-        """Starts a run, or joins the one with this id and input, and gives its output. Raises `RunFailed`."""
+    async def run(self, workflow: Workflow[In, Out], input: In = _NO_INPUT, *, id: str | None = None) -> Out:
+        """Starts a run, or joins the one with this id and input, and gives its output. Raises `RunFailed`.
+
+        Without an `id`, each call starts a new run. Pass one if you may ask for the same work again.
+        """
+        if id is None:
+            with _id_for("id", None) as drawn:
+                return await self.run(workflow, input, id=drawn)
         body = dumps(workflow._input.write(input, 0))
         path = _path(workflow, id)
         async with self._turn("start"):
@@ -643,7 +651,7 @@ class Client:
             self._thread.join()
             self._loop.close()
 
-    def run(self, workflow: Workflow[In, Out], input: In = _NO_INPUT, *, id: str) -> Out:
+    def run(self, workflow: Workflow[In, Out], input: In = _NO_INPUT, *, id: str | None = None) -> Out:
         """See `AsyncClient.run`."""
         return self._wait(self._inner.run(workflow, input, id=id))
 

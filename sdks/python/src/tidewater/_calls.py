@@ -57,6 +57,7 @@ def attempt(connection: Connection, id: int, message: Json) -> None:
 class _Attempt:
     __slots__ = (
         "_connection",
+        "_has_begun",
         "_id",
         "_is_awaited",
         "_is_cancelled",
@@ -73,11 +74,12 @@ class _Attempt:
     ) -> None:
         self._connection, self._id, self._limit_ms, self._is_awaited = connection, id, limit_ms, is_awaited
         self._jobs: set[Future[Any]] = set()
-        self._name, self._signs, self._is_cancelled = name, signs, False
+        self._name, self._signs, self._has_begun, self._is_cancelled = name, signs, False, False
 
     def begin(self, definition: Definition, code: Code, arguments: tuple[object, ...]) -> None:
         async def run() -> None:
             JOBS.set(self._jobs)
+            self._has_begun = True
             try:
                 reply = await _reply(definition, code, arguments)
             except asyncio.CancelledError:
@@ -108,7 +110,7 @@ class _Attempt:
         if self._task.done() or self._is_cancelled:
             return
         # A task that is cancelled before it has begun would send no reply.
-        if inspect.getcoroutinestate(self._task.get_coro()) == inspect.CORO_CREATED or self._has_threads():  # type: ignore[arg-type]
+        if not self._has_begun or self._has_threads():
             self._connection.loop.call_later(_LOOK_AGAIN_SECONDS, self._interrupt)
         else:
             self._task.cancel()

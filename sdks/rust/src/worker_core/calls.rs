@@ -55,7 +55,7 @@ impl CallJob {
         move || {
             let mut frame = code.open_calls.take_heartbeat(key.as_ref()?).then(Vec::new)?;
             write_reply(&mut frame, id, &ToNode::Heartbeat);
-            Some(Progress { connection, id, frame, job: JobState::Overdue })
+            Some(Progress { connection, id, frame, job: JobState::Unfinished })
         }
     }
 
